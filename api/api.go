@@ -1,0 +1,150 @@
+// Package api defines the requests and replies of Tine's control API.
+package api
+
+import (
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// The types that the API shares with the stores.
+type (
+	// Error is the body of every failed call.
+	Error = branch.Error
+	// Store is "rows", "schema", "files" or "objects".
+	Store = branch.Store
+	// Conflict is one reason for refusing a merge.
+	Conflict = branch.Conflict
+	// Change is one line of a diff.
+	Change = branch.Change
+	// Exclusion leaves a table, path or key prefix out of a merge.
+	Exclusion = branch.Exclusion
+	// Choice settles one reported conflict.
+	Choice = branch.Choice
+	// Usage is the storage that Tine holds in one store.
+	Usage = branch.Usage
+)
+
+// Branch describes a live branch.
+type Branch struct {
+	Name     string            `json:"name"`
+	ID       uint64            `json:"id"`
+	Parent   string            `json:"parent,omitempty"`
+	ParentID uint64            `json:"parent_id,omitempty"`
+	Depth    int               `json:"depth"`
+	Snapshot bool              `json:"snapshot,omitempty"`
+	Created  time.Time         `json:"created"`
+	Expires  time.Time         `json:"expires,omitzero"`
+	Labels   map[string]string `json:"labels,omitempty"`
+}
+
+// Credentials open one branch on every door, and end with it.
+type Credentials struct {
+	User   string `json:"user"`   // the SQL user and the S3 access key id
+	Secret string `json:"secret"` // the SQL password and the S3 secret key
+}
+
+// Doors lists where branches can be opened. Addresses are host:port, with the answering node's first.
+type Doors struct {
+	SQL      []string `json:"sql"`
+	S3       []string `json:"s3"`
+	File     []string `json:"file"`
+	TLS      bool     `json:"tls,omitempty"`
+	Database string   `json:"database"`
+	Bucket   string   `json:"bucket"`
+	Region   string   `json:"region"`
+}
+
+// Fork is a branch together with what opens it.
+type Fork struct {
+	Branch
+	Credentials Credentials `json:"credentials"`
+}
+
+// ForkRequest asks for Count forks of one cut. With a Name and a Count above
+// one, they are called NAME-1, NAME-2 and so on.
+type ForkRequest struct {
+	RequestID  string            `json:"request_id,omitempty"`
+	Name       string            `json:"name,omitempty"`
+	From       string            `json:"from,omitempty"`  // default "main"
+	Count      int               `json:"count,omitempty"` // default 1
+	TTLSeconds float64           `json:"ttl_seconds,omitempty"`
+	Labels     map[string]string `json:"labels,omitempty"`
+	Snapshot   bool              `json:"snapshot,omitempty"`
+}
+
+// ForkReply lists the new branches.
+type ForkReply struct {
+	Branches []Fork `json:"branches"`
+	Doors    Doors  `json:"doors"`
+}
+
+// OpenRequest asks for an existing branch's credentials.
+type OpenRequest struct {
+	Branch string `json:"branch"`
+}
+
+// OpenReply is everything needed to connect to one branch.
+type OpenReply struct {
+	Fork
+	Doors Doors `json:"doors"`
+}
+
+// RenewRequest gives branches a new time to live, counted from now. Zero means for ever.
+type RenewRequest struct {
+	RequestID  string   `json:"request_id,omitempty"`
+	Branches   []string `json:"branches"`
+	TTLSeconds float64  `json:"ttl_seconds"`
+}
+
+// DiscardRequest discards branches. Names that do not exist are ignored.
+type DiscardRequest struct {
+	RequestID string   `json:"request_id,omitempty"`
+	Branches  []string `json:"branches"`
+}
+
+// ListRequest asks for live branches that carry all of Labels, oldest first.
+type ListRequest struct {
+	Labels map[string]string `json:"labels,omitempty"`
+	After  uint64            `json:"after,omitempty"` // the previous page's Next
+	Limit  int               `json:"limit,omitempty"` // default and most 10,000
+}
+
+// ListReply is one page of branches. Next is zero on the last.
+type ListReply struct {
+	Branches []Branch `json:"branches"`
+	Next     uint64   `json:"next,omitempty"`
+}
+
+// DiffRequest asks what a branch has changed since it left an ancestor.
+type DiffRequest struct {
+	Branch  string `json:"branch"`
+	Against string `json:"against,omitempty"` // default: the nearest live ancestor
+	Limit   int    `json:"limit,omitempty"`   // changes listed for each store; default 1,000
+}
+
+// DiffReply lists changes up to the limit, and counts them all.
+type DiffReply struct {
+	Against string        `json:"against"`
+	Changes []Change      `json:"changes"`
+	Counts  map[Store]int `json:"counts"`
+}
+
+// MergeRequest merges a branch into an ancestor.
+type MergeRequest struct {
+	RequestID string      `json:"request_id,omitempty"`
+	Branch    string      `json:"branch"`
+	Into      string      `json:"into,omitempty"` // default: the nearest live ancestor
+	DryRun    bool        `json:"dry_run,omitempty"`
+	Exclude   []Exclusion `json:"exclude,omitempty"`
+	Choices   []Choice    `json:"choices,omitempty"`
+}
+
+// MergeReply is the outcome of a merge. A dry run never lands; it would have if Conflicts is empty.
+type MergeReply struct {
+	Branch    string        `json:"branch"`
+	Into      string        `json:"into"`
+	Landed    bool          `json:"landed"`
+	Counts    map[Store]int `json:"counts"`
+	Conflicts []Conflict    `json:"conflicts"`
+}

@@ -1,0 +1,16 @@
+package api
+
+import "context"
+
+// Service is the control API. A node implements it, and so does the Go client.
+// Repeating a call with the same RequestID returns the first outcome.
+type Service interface {
+	Fork(context.Context, ForkRequest) (ForkReply, error)
+	Open(context.Context, OpenRequest) (OpenReply, error)
+	Renew(context.Context, RenewRequest) error
+	Discard(context.Context, DiscardRequest) error
+	List(context.Context, ListRequest) (ListReply, error)
+	Diff(context.Context, DiffRequest) (DiffReply, error)
+	Merge(context.Context, MergeRequest) (MergeReply, error)
+	Status(context.Context) (Status, error)
+}

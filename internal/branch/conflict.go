@@ -1,0 +1,71 @@
+package branch
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+)
+
+// ConflictKind says why a merge was refused.
+type ConflictKind string
+
+// The kinds of conflict.
+const (
+	BothChanged ConflictKind = "both_changed"
+	Unique      ConflictKind = "unique"
+	ForeignKey  ConflictKind = "foreign_key"
+	Constraint  ConflictKind = "constraint"
+	TreeShape   ConflictKind = "tree_shape"
+)
+
+// MaxConflicts bounds the conflicts that one store lists in a report.
+const MaxConflicts = 1000
+
+// Conflict is one reason for refusing a merge. Base, Ours and Theirs are JSON
+// objects (a row's columns; a file's or object's metadata), or null if absent.
+type Conflict struct {
+	ID     string          `json:"id"`
+	Store  Store           `json:"store"`
+	Kind   ConflictKind    `json:"kind"`
+	Table  string          `json:"table,omitempty"`
+	Key    string          `json:"key"` // a path, an object key, or a row's key as a JSON object
+	Detail string          `json:"detail,omitempty"`
+	Base   json.RawMessage `json:"base"`
+	Ours   json.RawMessage `json:"ours"`
+	Theirs json.RawMessage `json:"theirs"`
+}
+
+// ConflictID derives a Conflict's ID from its key and the identity of the
+// target's version of that key.
+func ConflictID(store Store, table, key, theirs string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", store, table, key, theirs))
+	return hex.EncodeToString(sum[:12])
+}
+
+// Op is what a branch did to a key.
+type Op string
+
+// The three changes.
+const (
+	Added    Op = "added"
+	Modified Op = "modified"
+	Deleted  Op = "deleted"
+)
+
+// Change is one line of a diff. Before and After are as in Conflict.
+type Change struct {
+	Store  Store           `json:"store"`
+	Op     Op              `json:"op"`
+	Table  string          `json:"table,omitempty"`
+	Key    string          `json:"key"`
+	Before json.RawMessage `json:"before"`
+	After  json.RawMessage `json:"after"`
+}
+
+// Staging is one store's answer to a merge: the number of keys that it will
+// change, or the conflicts that refuse it.
+type Staging struct {
+	Changes   int
+	Conflicts []Conflict
+}

@@ -1,0 +1,35 @@
+package branch
+
+import (
+	"context"
+	"strconv"
+	"strings"
+)
+
+// Directory is how a door turns credentials into a branch. It answers from the
+// node's copy of the manifest, which may lag behind a discard; the stores'
+// fences, not the directory, keep a discarded branch from being read.
+type Directory interface {
+	// Open finds a branch by its user name, which is also its S3 access key id.
+	// The caller must check the client's proof against Access.Secret. Open
+	// returns ErrDenied for an unknown user and ErrDiscarded for a past one.
+	Open(ctx context.Context, user string) (Access, error)
+}
+
+// Access is one open branch.
+type Access struct {
+	View   *View
+	Secret string          // the SQL password, S3 secret key and file door secret
+	Gone   <-chan struct{} // closed when this node learns of the branch's discard
+}
+
+const userPrefix = "tine"
+
+// User returns the user name that opens the branch on every door.
+func (id ID) User() string { return userPrefix + strconv.FormatUint(uint64(id), 10) }
+
+// ParseUser is the inverse of ID.User.
+func ParseUser(user string) (ID, bool) {
+	n, err := strconv.ParseUint(strings.TrimPrefix(user, userPrefix), 10, 64)
+	return ID(n), err == nil && ID(n).User() == user
+}

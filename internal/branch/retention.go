@@ -1,0 +1,29 @@
+package branch
+
+// Horizon is an instant that no later cut may precede: the manifest refuses
+// forks and merges whose cut does. Snapshots and shard versions order all
+// branches at once, so one horizon serves every branch.
+type Horizon struct {
+	Rows  RowCut              `cbor:"1,keyasint"`
+	Index map[ShardID]Version `cbor:"2,keyasint"`
+}
+
+// Retention says which versions must stay. It is one consistent reading of the
+// manifest, and it is safe however old it is: cuts that it does not list are
+// later than Horizon, and a cut leaves it only after every branch that reads
+// through the cut has been fenced in every store.
+type Retention struct {
+	Horizon Horizon
+	// Cuts lists, for each branch that has any, the cuts of it that descendants
+	// or running merges still read.
+	Cuts map[ID][]*Cut
+	// Retired holds branches that are discarded and fenced, but kept for
+	// descendants. Their versions count as closed: only Cuts see them.
+	Retired map[ID]bool
+}
+
+// Usage is the storage that Tine holds in one store, beyond main's current data.
+type Usage struct {
+	Versions int64 `json:"versions"`
+	Bytes    int64 `json:"bytes"`
+}

@@ -1,0 +1,31 @@
+package branch
+
+import "iter"
+
+// View is what a branch sees: its own current versions, then each ancestor's
+// as of the cut at which the lineage left it. The nearest wins. A View never
+// changes, and children point at their parent's.
+type View struct {
+	Branch   ID
+	Shard    ShardID
+	ReadOnly bool
+	Parent   *View // nil for Main
+	Cut      *Cut  // of Parent; nil for Main
+}
+
+// Ancestors yields each ancestor with the cut of it that v sees, nearest first.
+func (v *View) Ancestors() iter.Seq2[*View, *Cut] {
+	return func(yield func(*View, *Cut) bool) {
+		for at := v; at.Parent != nil && yield(at.Parent, at.Cut); at = at.Parent {
+		}
+	}
+}
+
+// Depth is the number of ancestors.
+func (v *View) Depth() int {
+	depth := 0
+	for range v.Ancestors() {
+		depth++
+	}
+	return depth
+}

@@ -1,0 +1,33 @@
+// Package codec is the one binary encoding, CBOR, for Raft commands, stored
+// records and calls between processes. Strings travel as bytes, because paths
+// need not be UTF-8. Stored structs number their fields (`cbor:"1,keyasint"`).
+package codec
+
+import (
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+var (
+	encoder = must(cbor.EncOptions{String: cbor.StringToByteString, Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoder = must(cbor.DecOptions{
+		ByteStringToString:  cbor.ByteStringToStringAllowed,
+		FieldNameByteString: cbor.FieldNameByteStringAllowed,
+		MaxArrayElements:    math.MaxInt32,
+		MaxMapPairs:         math.MaxInt32,
+	}.DecMode())
+)
+
+// Marshal encodes v. It panics on a type that CBOR cannot hold, which is a bug.
+func Marshal(v any) []byte { return must(encoder.Marshal(v)) }
+
+// Unmarshal decodes data into v, and keeps no reference to data.
+func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,56 @@
+package index
+
+import (
+	"io/fs"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Space is one of a branch's sorted maps.
+type Space byte
+
+// The spaces. Uploads holds multipart uploads in progress: forks do not
+// inherit it, and merges and diffs ignore it.
+const (
+	Files Space = iota + 1
+	Objects
+	Uploads
+)
+
+// Entry is what a version of a file or object holds. Entries are shared between
+// views and must not be changed once they have been put or read.
+type Entry struct {
+	Size     int64         `cbor:"1,keyasint,omitempty"`
+	Modified int64         `cbor:"2,keyasint,omitempty"` // Unix nanoseconds
+	Extents  []blob.Extent `cbor:"3,keyasint,omitempty"`
+
+	// Files only.
+	Mode    fs.FileMode `cbor:"4,keyasint,omitempty"`
+	Inode   uint64      `cbor:"5,keyasint,omitempty"`
+	Changed int64       `cbor:"6,keyasint,omitempty"` // ctime
+	UID     uint32      `cbor:"7,keyasint,omitempty"`
+	GID     uint32      `cbor:"8,keyasint,omitempty"`
+	Target  string      `cbor:"9,keyasint,omitempty"`  // of a symbolic link
+	Links   []string    `cbor:"10,keyasint,omitempty"` // every path of a file that has several
+
+	// Objects only.
+	ETag string `cbor:"11,keyasint,omitempty"`
+
+	// Meta holds an object's headers and checksums, or a file's extended attributes.
+	Meta map[string]string `cbor:"12,keyasint,omitempty"`
+}
+
+// Stamp is the identity of a version: who wrote it, and when.
+type Stamp struct {
+	Branch branch.ID      `cbor:"1,keyasint"`
+	From   branch.Version `cbor:"2,keyasint"`
+}
+
+// Record is one version of one key. A key that was never written has a zero Stamp.
+type Record struct {
+	Key    string
+	Entry  *Entry // nil if the key is deleted or was never written
+	Stamp  Stamp
+	Origin Stamp // zero unless a merge wrote the version; see branch.Merge
+}
