@@ -1,0 +1,53 @@
+// Package postgrestest gives tests a real PostgreSQL of their own.
+package postgrestest
+
+import (
+	"crypto/rand"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/freeport"
+	"github.com/tinedb/tine/internal/standin/postgres"
+)
+
+// Start runs a server until the test ends, and returns its superuser's URL.
+// $TINE_POSTGRES_BIN picks the version.
+func Start(t testing.TB) string { return StartWith(t, nil) }
+
+// StartWith is Start with server settings.
+func StartWith(t testing.TB, settings map[string]string) string {
+	t.Helper()
+	dir := t.TempDir()
+	log, err := os.Create(filepath.Join(dir, "log"))
+	require.NoError(t, err)
+	defer log.Close()
+
+	config, err := Config(filepath.Join(dir, "postgres"))
+	require.NoError(t, err)
+	config.Log = log
+	maps.Copy(config.Settings, settings)
+	server, err := postgres.Start(t.Context(), config)
+	if err != nil {
+		said, _ := os.ReadFile(log.Name())
+		t.Fatalf("%v\n%s", err, said)
+	}
+	t.Cleanup(server.Crash)
+	return config.URL()
+}
+
+// Config describes a small server on a free port that does not wait for its
+// disk. It is for tests that call postgres.Start themselves: to share a server
+// from TestMain, or to restart one.
+func Config(dir string) (postgres.Config, error) {
+	address, err := freeport.Address()
+	return postgres.Config{
+		Dir:      dir,
+		Listen:   address,
+		Password: rand.Text(),
+		Settings: map[string]string{"fsync": "off", "shared_buffers": "128MB"},
+	}, err
+}

@@ -1,0 +1,128 @@
+// Package postgres runs a stock PostgreSQL server for test clusters.
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/url"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/child"
+)
+
+// Superuser is the role that Config.Password opens.
+const Superuser = "postgres"
+
+// Config describes one server. Password and Database take effect when Dir is first used.
+type Config struct {
+	Dir      string
+	Listen   string // host:port
+	Password string
+	Database string            // default "app"
+	Settings map[string]string // server settings, over the defaults
+	Log      io.Writer
+}
+
+var defaultSettings = map[string]string{
+	"unix_socket_directories":   "",
+	"max_connections":           "500",
+	"max_prepared_transactions": "100",
+	"max_locks_per_transaction": "256",
+	"shared_buffers":            "512MB",
+	"max_wal_size":              "4GB",
+	"random_page_cost":          "1.1",
+	"jit":                       "off",
+	// Containers often have a /dev/shm too small for parallel queries.
+	"min_dynamic_shared_memory": "64MB",
+}
+
+// URL returns the superuser's connection URL.
+func (c Config) URL() string {
+	u := url.URL{
+		Scheme:   "postgres",
+		User:     url.UserPassword(Superuser, c.Password),
+		Host:     c.Listen,
+		Path:     "/" + c.database(),
+		RawQuery: "sslmode=disable",
+	}
+	return u.String()
+}
+
+func (c Config) database() string { return cmp.Or(c.Database, "app") }
+
+// Server is a running PostgreSQL. It ends with the process that started it.
+type Server struct{ *child.Process }
+
+// Start creates the database if need be, and returns once it accepts connections.
+func Start(ctx context.Context, config Config) (*Server, error) {
+	host, port, err := net.SplitHostPort(config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("the address to listen on must be host:port: %w", err)
+	}
+	config.Database = config.database()
+	if config.Password == "" || strings.ContainsAny(config.Password+config.Database, "\r\n") {
+		return nil, errors.New("the database needs a password, and neither it nor the name may span lines")
+	}
+	home, err := openHome(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer home.dir.Close()
+	if err := home.create(ctx, config); err != nil {
+		return nil, err
+	}
+
+	settings := maps.Clone(defaultSettings)
+	maps.Copy(settings, config.Settings)
+	args := []string{"-D", inherited + "/data", "-h", cmp.Or(host, "*"), "-p", port}
+	for name, value := range settings {
+		args = append(args, "-c", name+"="+value)
+	}
+	cmd := home.command(context.WithoutCancel(ctx), "postgres", args...)
+	cmd.Stdout, cmd.Stderr = config.Log, config.Log
+	process, err := child.Start(cmd, syscall.SIGQUIT)
+	if err != nil {
+		return nil, err
+	}
+	server := &Server{process}
+	if err := server.awaitReady(ctx, config.URL()); err != nil {
+		server.Crash()
+		return nil, err
+	}
+	return server, nil
+}
+
+func (s *Server) awaitReady(ctx context.Context, url string) error {
+	const cannotConnectNow = "57P03"
+	for {
+		conn, err := pgconn.Connect(ctx, url)
+		if err == nil {
+			return conn.Close(ctx)
+		}
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code != cannotConnectNow {
+			return err
+		}
+		select {
+		case <-s.Done():
+			return fmt.Errorf("PostgreSQL stopped while starting (%v); its log says why", s.Wait()) //nolint:errorlint // it may be nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// Shutdown ends all sessions and stops the server cleanly.
+func (s *Server) Shutdown() { s.Stop(syscall.SIGINT, time.Minute) }
+
+// Crash stops the server with no checkpoint, so that its next start runs recovery.
+func (s *Server) Crash() { s.Stop(syscall.SIGQUIT, 10*time.Second) }
