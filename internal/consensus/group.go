@@ -1,0 +1,4 @@
+package consensus
+
+// Group is this node's copy of one Raft group.
+type Group struct{}

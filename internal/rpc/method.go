@@ -1,0 +1,67 @@
+// Package rpc carries calls between processes, multiplexed on one TCP
+// connection, with bodies in package codec's encoding.
+package rpc
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+)
+
+// MaxMessage is the size limit of an encoded request or reply. A larger one is
+// refused with branch.ErrLimit.
+const MaxMessage = 64 << 20
+
+// Method names a call, in at most 255 bytes, and fixes its types.
+type Method[Req, Resp any] string
+
+// Handle serves m on s. The context of fn ends when the caller gives up or the
+// connection drops.
+func (m Method[Req, Resp]) Handle(s *Server, fn func(context.Context, *Req) (*Resp, error)) {
+	s.calls.Store(string(m), callHandler(func(ctx context.Context, body []byte) ([]byte, error) {
+		req := new(Req)
+		if err := codec.Unmarshal(body, req); err != nil {
+			return nil, branch.ErrInvalid.Withf("malformed %s request: %v", m, err)
+		}
+		resp, err := fn(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return codec.Marshal(resp), nil
+	}))
+}
+
+// Call runs m on the server behind c, at most once. The handler's error arrives
+// as a *branch.Error. A transport failure is branch.ErrUnavailable; so is the
+// end of ctx, which also matches ctx.Err().
+func (m Method[Req, Resp]) Call(ctx context.Context, c *Client, req *Req) (*Resp, error) {
+	body, err := c.call(ctx, string(m), codec.Marshal(req))
+	if err != nil {
+		return nil, err
+	}
+	resp := new(Resp)
+	if err := codec.Unmarshal(body, resp); err != nil {
+		return nil, branch.ErrInternal.Withf("malformed %s reply: %v", m, err)
+	}
+	return resp, nil
+}
+
+// Notice names a one-way message of raw bytes, which may be lost.
+type Notice string
+
+// Handle serves n on s. A connection's notices reach fn in order and hold up
+// its other traffic, so fn must not wait. It may keep the body.
+func (n Notice) Handle(s *Server, fn func(body []byte)) { s.notices.Store(string(n), fn) }
+
+// Send queues body without waiting. It reports false, having dropped it, if c
+// is not connected or is too far behind.
+func (n Notice) Send(c *Client, body []byte) bool {
+	s := c.begin()
+	select {
+	case <-s.dialed:
+		return s.wire != nil && s.wire.send(frame{kind: kindNotice, name: string(n), body: body}) == nil
+	default:
+		return false
+	}
+}

@@ -1,0 +1,203 @@
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const (
+	headerSize   = 4 + 8 + 1 + 1 // body length, call id, kind, name length
+	maxBacklog   = 2 * MaxMessage
+	maxSpare     = 1 << 20
+	inlineWindow = 32 << 10
+	pulse        = 500 * time.Millisecond
+	silentPulses = 10
+)
+
+type kind byte
+
+const (
+	kindPing kind = iota
+	kindCall
+	kindCancel
+	kindReply
+	kindError
+	kindNotice
+)
+
+type frame struct {
+	kind kind
+	id   uint64
+	name string
+	body []byte
+}
+
+var errSilent = errors.New("the peer has stopped answering")
+
+// wire frames one connection. At most one goroutine writes to the socket, and
+// takes along all that was queued meanwhile. That is the sender itself, which
+// saves a hand-off, unless so much has gone out since the peer was last heard
+// that the socket might block.
+//
+// Each end pings when it has nothing to say, and hangs up on a silent peer.
+// Silence is counted in pulses, so a process that was paused blames nobody.
+type wire struct {
+	conn    net.Conn
+	reader  *bufio.Reader
+	names   map[string]string
+	silence atomic.Int32
+	unheard atomic.Int64
+	spoke   atomic.Bool
+	closed  chan struct{}
+
+	mu       sync.Mutex
+	queued   []byte
+	spare    []byte
+	flushing bool
+	err      error
+}
+
+func newWire(conn net.Conn) *wire {
+	w := &wire{conn: conn, names: map[string]string{}, closed: make(chan struct{})}
+	w.reader = bufio.NewReaderSize(w, 64<<10)
+	go w.watch()
+	return w
+}
+
+// Read counts any bytes as a sign of life, so that a slow frame is not silence.
+func (w *wire) Read(p []byte) (int, error) {
+	n, err := w.conn.Read(p)
+	w.silence.Store(0)
+	w.unheard.Store(0)
+	return n, err
+}
+
+func (w *wire) receive() (frame, error) {
+	header, err := w.reader.Peek(headerSize)
+	if err != nil {
+		return frame{}, err
+	}
+	size, start := binary.BigEndian.Uint32(header), headerSize+int(header[13])
+	if size > MaxMessage {
+		return frame{}, tooLarge(int(size))
+	}
+	if header, err = w.reader.Peek(start); err != nil {
+		return frame{}, err
+	}
+	f := frame{
+		id:   binary.BigEndian.Uint64(header[4:]),
+		kind: kind(header[12]),
+		name: w.intern(header[headerSize:]),
+		body: make([]byte, size),
+	}
+	_, _ = w.reader.Discard(start)
+	_, err = io.ReadFull(w.reader, f.body)
+	return f, err
+}
+
+func (w *wire) intern(raw []byte) string {
+	name, ok := w.names[string(raw)]
+	if !ok {
+		if name = string(raw); len(w.names) < 256 {
+			w.names[name] = name
+		}
+	}
+	return name
+}
+
+func tooLarge(size int) error {
+	return branch.ErrLimit.Withf("a message of %d bytes is over the limit of %d; send it in parts", size, MaxMessage)
+}
+
+// send queues f. After an error, none of f has been sent.
+func (w *wire) send(f frame) error {
+	if len(f.body) > MaxMessage {
+		return tooLarge(len(f.body))
+	}
+	w.mu.Lock()
+	if err := w.err; err != nil {
+		w.mu.Unlock()
+		return err
+	}
+	if len(w.queued) > maxBacklog && len(f.body) > 0 && f.kind != kindError {
+		w.mu.Unlock()
+		return branch.ErrBusy.Withf("too much is queued for %s; try again", w.conn.RemoteAddr())
+	}
+	w.queued = binary.BigEndian.AppendUint32(w.queued, uint32(len(f.body)))
+	w.queued = binary.BigEndian.AppendUint64(w.queued, f.id)
+	w.queued = append(w.queued, byte(f.kind), byte(len(f.name)))
+	w.queued = append(append(w.queued, f.name...), f.body...)
+	idle := !w.flushing
+	w.flushing = true
+	w.mu.Unlock()
+
+	roomy := w.unheard.Add(int64(headerSize+len(f.body))) < inlineWindow
+	if idle && (!roomy || w.flush()) {
+		go w.drain()
+	}
+	return nil
+}
+
+func (w *wire) drain() {
+	for more := true; more; {
+		more = w.flush()
+	}
+}
+
+// flush writes what is queued, and reports whether the caller must flush again.
+func (w *wire) flush() bool {
+	w.mu.Lock()
+	out := w.queued
+	w.queued, w.spare = w.spare[:0], nil
+	w.mu.Unlock()
+
+	w.spoke.Store(true)
+	if _, err := w.conn.Write(out); err != nil {
+		w.close(err)
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if cap(out) <= maxSpare {
+		w.spare = out
+	}
+	w.flushing = len(w.queued) > 0 && w.err == nil
+	return w.flushing
+}
+
+func (w *wire) watch() {
+	ticker := time.NewTicker(pulse)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.closed:
+			return
+		case <-ticker.C:
+		}
+		if w.silence.Add(1) > silentPulses {
+			w.close(errSilent)
+		} else if !w.spoke.Swap(false) {
+			go func() { _ = w.send(frame{kind: kindPing}) }()
+		}
+	}
+}
+
+// close hangs up, and returns the first cause that was given.
+func (w *wire) close(cause error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		w.err = branch.ErrUnavailable.Withf("lost the connection to %s: %v", w.conn.RemoteAddr(), cause)
+		close(w.closed)
+		go func() { _ = w.conn.Close() }() // TLS says goodbye, which can block
+	}
+	return w.err
+}
