@@ -1,0 +1,122 @@
+package client
+
+import (
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/api"
+)
+
+// Branch is everything that opens one branch, and nothing else.
+type Branch struct {
+	api.Fork
+	Doors api.Doors `json:"doors"`
+}
+
+// Via returns the branch with the doors of the nth node, counting round, in first place.
+func (b Branch) Via(n int) Branch {
+	for _, doors := range []*[]string{&b.Doors.SQL, &b.Doors.S3, &b.Doors.File} {
+		if len(*doors) > 0 {
+			i := n % len(*doors)
+			*doors = slices.Concat((*doors)[i:], (*doors)[:i])
+		}
+	}
+	return b
+}
+
+// DatabaseURL returns the branch's PostgreSQL URL. It names one node, as some drivers require.
+func (b Branch) DatabaseURL() string { return b.databaseURL(first(b.Doors.SQL)) }
+
+// FailoverDatabaseURL names every node, for drivers that try them in turn, as libpq and pgx do.
+func (b Branch) FailoverDatabaseURL() string { return b.databaseURL(strings.Join(b.Doors.SQL, ",")) }
+
+func (b Branch) databaseURL(host string) string {
+	u := url.URL{
+		Scheme:   "postgresql",
+		User:     url.UserPassword(b.Credentials.User, b.Credentials.Secret),
+		Host:     host,
+		Path:     "/" + b.Doors.Database,
+		RawQuery: "sslmode=" + b.sslMode(),
+	}
+	return u.String()
+}
+
+func (b Branch) sslMode() string {
+	if b.Doors.TLS {
+		return "verify-full"
+	}
+	return "disable"
+}
+
+// S3Endpoint returns the URL of the first S3 door.
+func (b Branch) S3Endpoint() string {
+	if b.Doors.TLS {
+		return "https://" + first(b.Doors.S3)
+	}
+	return "http://" + first(b.Doors.S3)
+}
+
+// Env returns NAME=value for each variable that points stock clients, and a mount, at the branch.
+func (b Branch) Env() []string {
+	host, port, _ := net.SplitHostPort(first(b.Doors.SQL))
+	return []string{
+		"PGHOST=" + host,
+		"PGPORT=" + port,
+		"PGUSER=" + b.Credentials.User,
+		"PGPASSWORD=" + b.Credentials.Secret,
+		"PGDATABASE=" + b.Doors.Database,
+		"PGSSLMODE=" + b.sslMode(),
+		"DATABASE_URL=" + b.DatabaseURL(),
+		"AWS_ENDPOINT_URL=" + b.S3Endpoint(),
+		"AWS_ENDPOINT_URL_S3=" + b.S3Endpoint(), // outranks the line above, if the caller had it set
+		"AWS_REGION=" + b.Doors.Region,
+		"AWS_DEFAULT_REGION=" + b.Doors.Region,
+		"AWS_ACCESS_KEY_ID=" + b.Credentials.User,
+		"AWS_SECRET_ACCESS_KEY=" + b.Credentials.Secret,
+		"TINE_BUCKET=" + b.Doors.Bucket,
+		"TINE_BRANCH=" + b.Name,
+		"TINE_USER=" + b.Credentials.User,
+		"TINE_SECRET=" + b.Credentials.Secret,
+		"TINE_FILE_DOORS=" + strings.Join(b.Doors.File, ","),
+	}
+}
+
+// BranchFromEnv returns the branch whose Env this process has, if there is one.
+func BranchFromEnv() (b Branch, ok bool) {
+	b.Name = os.Getenv("TINE_BRANCH")
+	b.Credentials = api.Credentials{User: os.Getenv("TINE_USER"), Secret: os.Getenv("TINE_SECRET")}
+	scheme, s3, _ := strings.Cut(os.Getenv("AWS_ENDPOINT_URL"), "://")
+	b.Doors = api.Doors{
+		SQL:      []string{net.JoinHostPort(os.Getenv("PGHOST"), os.Getenv("PGPORT"))},
+		S3:       []string{s3},
+		File:     strings.Split(os.Getenv("TINE_FILE_DOORS"), ","),
+		TLS:      scheme == "https",
+		Database: os.Getenv("PGDATABASE"),
+		Bucket:   os.Getenv("TINE_BUCKET"),
+		Region:   os.Getenv("AWS_REGION"),
+	}
+	return b, b.Name != "" && b.Credentials.User != ""
+}
+
+// WithoutAdmin returns environ less the admin token, the node's settings, and
+// the variables that would send a client somewhere other than Env says.
+func WithoutAdmin(environ []string) []string {
+	return slices.DeleteFunc(slices.Clone(environ), func(entry string) bool {
+		switch name, _, _ := strings.Cut(entry, "="); name {
+		case "TINE_TOKEN", "TINE_DATABASE", "TINE_FILES", "TINE_OBJECTS", "TINE_POSTGRES_PASSWORD",
+			"PGHOSTADDR", "PGSERVICE", "AWS_SESSION_TOKEN", "AWS_PROFILE":
+			return true
+		}
+		return false
+	})
+}
+
+func first(addresses []string) string {
+	if len(addresses) == 0 {
+		return ""
+	}
+	return addresses[0]
+}
