@@ -1,8 +1,6 @@
-// Package blob keeps the contents of files and objects in the user's own stores.
 package blob
 
-// ID names an immutable blob under its store's reserved prefix.
-type ID string
+import "slices"
 
 // Extent is a run of bytes in a file or object. Contents are the concatenation
 // of their extents. An extent with neither Blob nor Original is a hole of zeros.
@@ -18,4 +16,64 @@ type Extent struct {
 type Original struct {
 	Path string `cbor:"1,keyasint"`
 	Tag  string `cbor:"2,keyasint"` // an ETag, or size, time and inode; reads are conditional on it
+}
+
+func (e Extent) hole() bool { return e.Blob == "" && e.Original == nil }
+
+// Size is the length of the contents that extents make up.
+func Size(extents []Extent) int64 {
+	var size int64
+	for _, e := range extents {
+		size += e.Length
+	}
+	return size
+}
+
+// Slice returns the extents of bytes [off, off+n), or of as many as there are.
+func Slice(extents []Extent, off, n int64) []Extent {
+	var out []Extent
+	for _, e := range extents {
+		if n <= 0 {
+			break
+		}
+		if off >= e.Length {
+			off -= e.Length
+			continue
+		}
+		e.Length = min(e.Length-off, n)
+		if !e.hole() {
+			e.Offset += off
+		}
+		out = append(out, e)
+		off, n = 0, n-e.Length
+	}
+	return out
+}
+
+// Splice returns extents with the bytes from off on overwritten by those of
+// with, as pwrite would leave them: a gap before off becomes a hole. It changes
+// neither argument.
+func Splice(extents []Extent, off int64, with []Extent) []Extent {
+	size := Size(extents)
+	gap := []Extent{{Length: max(off-size, 0)}}
+	return coalesce(slices.Concat(Slice(extents, 0, off), gap, with, Slice(extents, off+Size(with), size)))
+}
+
+func coalesce(extents []Extent) []Extent {
+	out := extents[:0]
+	for _, e := range extents {
+		if e.Length == 0 {
+			continue
+		}
+		if n := len(out); n > 0 && out[n-1].continuesInto(e) {
+			out[n-1].Length += e.Length
+		} else {
+			out = append(out, e)
+		}
+	}
+	return out
+}
+
+func (e Extent) continuesInto(next Extent) bool {
+	return e.hole() && next.hole() || e.Blob != "" && e.Blob == next.Blob && e.Offset+e.Length == next.Offset
 }

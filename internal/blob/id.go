@@ -1,0 +1,87 @@
+package blob
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// ID names an immutable blob under its store's reserved prefix. It reads
+//
+//	1 TTTTTTTTTTT RRRRRRRRRRRRRRRR - owner - size
+//
+// in hexadecimal and without the spaces: the version of the blob format, the
+// millisecond of creation, and 64 random bits. So IDs sort by age, and a reader
+// knows a blob's exact layout before it asks the store for anything.
+type ID string
+
+const (
+	formatVersion = "1"
+	timeEnd       = 12
+	randomEnd     = timeEnd + 16
+	lastMilli     = 1<<44 - 1
+)
+
+// NewID returns a fresh ID for a blob of size bytes.
+func NewID(owner branch.ID, size int64) ID {
+	return ID(fmt.Sprintf("%s%016x-%x-%x", FirstID(time.Now()), rand.Uint64(), uint64(owner), size))
+}
+
+// FirstID sorts before every blob created in or after t's millisecond, and after all others.
+func FirstID(t time.Time) ID {
+	return ID(fmt.Sprintf("%s%011x", formatVersion, min(max(t.UnixMilli(), 0), lastMilli)))
+}
+
+// Owner is the branch that wrote the blob. Others may have come to share it.
+func (id ID) Owner() branch.ID {
+	owner, _, _ := id.parse()
+	return owner
+}
+
+// Size is the length of the blob's contents.
+func (id ID) Size() int64 {
+	_, size, _ := id.parse()
+	return size
+}
+
+// Created is when the ID was made, by its writer's clock.
+func (id ID) Created() time.Time {
+	if !id.Valid() {
+		return time.Time{}
+	}
+	milli, _ := strconv.ParseInt(string(id[len(formatVersion):timeEnd]), 16, 64)
+	return time.UnixMilli(milli)
+}
+
+// Valid reports whether id is well formed, in a format that this build knows.
+func (id ID) Valid() bool {
+	_, _, ok := id.parse()
+	return ok
+}
+
+func (id ID) check() error {
+	if !id.Valid() {
+		return branch.ErrInvalid.Withf("%q is not a blob id of format version %s", id, formatVersion)
+	}
+	return nil
+}
+
+func (id ID) parse() (branch.ID, int64, bool) {
+	stamp, rest, _ := strings.Cut(string(id), "-")
+	if len(stamp) != randomEnd || !strings.HasPrefix(stamp, formatVersion) || strings.ContainsFunc(stamp, notHex) {
+		return 0, 0, false
+	}
+	ownerText, sizeText, _ := strings.Cut(rest, "-")
+	owner, ownerErr := strconv.ParseUint(ownerText, 16, 64)
+	size, sizeErr := strconv.ParseUint(sizeText, 16, 32)
+	if ownerErr != nil || sizeErr != nil || size == 0 || size > MaxSize {
+		return 0, 0, false
+	}
+	return branch.ID(owner), int64(size), true
+}
+
+func notHex(r rune) bool { return (r < '0' || r > '9') && (r < 'a' || r > 'f') }

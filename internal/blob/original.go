@@ -1,0 +1,121 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Plain returns the store's real paths, or nil if it holds only blobs.
+func (s *Store) Plain() Plain {
+	plain, _ := s.driver.(Plain)
+	return plain
+}
+
+// Adopt returns extents that point into item where it lies, and stores nothing.
+// There is one for each MaxSize bytes, and each names the blob, not yet
+// written, in which Preserve will keep that piece.
+func Adopt(item Item) []Extent {
+	var extents []Extent
+	original := &Original{Path: item.Path, Tag: item.Tag}
+	for off := int64(0); off < item.Size; off += MaxSize {
+		n := min(MaxSize, item.Size-off)
+		extents = append(extents, Extent{Blob: NewID(branch.Main, n), Original: original, Offset: off, Length: n})
+	}
+	return extents
+}
+
+// Preserve copies the pieces of originals that extents point into to their
+// blobs, so that the extents, and any cut from the same ones, stay readable once
+// the real paths change. It may be repeated, before or after that change. It
+// returns ErrChanged if a piece is neither at its path nor preserved.
+func (s *Store) Preserve(ctx context.Context, extents []Extent) error {
+	done := map[ID]bool{}
+	for _, e := range extents {
+		if e.Original == nil || done[e.Blob] {
+			continue
+		}
+		done[e.Blob] = true
+		size := e.Blob.Size()
+		piece := Extent{Blob: e.Blob, Original: e.Original, Offset: e.Offset - e.Offset%MaxSize, Length: size}
+		var contents bytes.Buffer
+		if err := s.readOriginal(ctx, &contents, piece); err != nil {
+			return err
+		}
+		stored, _ := readFrames(make([]byte, 0, storedSize(size)), &contents)
+		if err := s.put(ctx, e.Blob, stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readOriginal tries the real path first. Write-back preserves before it
+// replaces, so if the path has changed and there is no blob, Tine did not change it.
+func (s *Store) readOriginal(ctx context.Context, w io.Writer, e Extent) error {
+	plain := s.Plain()
+	if plain == nil {
+		return fmt.Errorf("%q was adopted from a store other than this one", e.Original.Path)
+	}
+	contents, err := plain.ReadOriginal(ctx, *e.Original, e.Offset, e.Length)
+	if err == nil {
+		_, err = w.Write(contents)
+		return err
+	}
+	if !errors.Is(err, ErrChanged) {
+		return err
+	}
+	err = s.readBlob(ctx, w, e.Blob, e.Offset%MaxSize, e.Length)
+	if errors.Is(err, ErrMissing) {
+		return fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", e.Original.Path, ErrChanged)
+	}
+	return err
+}
+
+// ReaderAt returns the contents that extents make up, for Plain.Replace. Each
+// call of its ReadAt is a read of the store, so use large buffers.
+func (s *Store) ReaderAt(ctx context.Context, extents []Extent) io.ReaderAt {
+	return readerAt(func(p []byte, off int64) (int, error) {
+		into := bytes.NewBuffer(p[:0])
+		err := s.Read(ctx, into, extents, off, int64(len(p)))
+		if err == nil && into.Len() < len(p) {
+			err = io.EOF
+		}
+		return into.Len(), err
+	})
+}
+
+type readerAt func(p []byte, off int64) (int, error)
+
+func (f readerAt) ReadAt(p []byte, off int64) (int, error) { return f(p, off) }
+
+// Equal reports whether two lists of extents make up the same bytes. It reads
+// only the stretches in which they point to different places.
+func (s *Store) Equal(ctx context.Context, a, b []Extent) (bool, error) {
+	size := Size(a)
+	if size != Size(b) {
+		return false, nil
+	}
+	var left, right bytes.Buffer
+	for off := int64(0); off < size; {
+		x, y := Slice(a, off, size)[0], Slice(b, off, size)[0]
+		n := min(x.Length, y.Length)
+		if x.Blob != y.Blob || x.Offset != y.Offset {
+			n = min(n, readSize)
+			left.Reset()
+			right.Reset()
+			if err := errors.Join(s.Read(ctx, &left, a, off, n), s.Read(ctx, &right, b, off, n)); err != nil {
+				return false, err
+			}
+			if !bytes.Equal(left.Bytes(), right.Bytes()) {
+				return false, nil
+			}
+		}
+		off += n
+	}
+	return true, nil
+}

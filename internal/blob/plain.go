@@ -1,0 +1,55 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"time"
+)
+
+// ErrChanged means that a real path does not hold what a condition named.
+var ErrChanged = errors.New("changed outside Tine")
+
+// Item is a file, directory, symbolic link or object at its real path.
+type Item struct {
+	Path     string // relative to the tree's root, or an object key
+	Tag      string // changes when the contents do; never empty
+	Size     int64
+	Modified time.Time
+
+	// Files only.
+	Mode     fs.FileMode
+	Inode    uint64
+	Links    uint64
+	UID, GID uint32
+	Target   string
+
+	// Meta holds an object's headers under their lower-case names. Walk leaves it out.
+	Meta map[string]string
+}
+
+// Plain is a store as its other users see it: the real paths, without the
+// reserved prefix. No call follows a symbolic link. The directory and S3
+// drivers are Plain; a replicated set of stand-ins holds only blobs.
+type Plain interface {
+	// Walk yields the items after the given path, or all of them for "". Objects
+	// come in key order. Files come depth first, each directory before its
+	// entries and those in byte order, which is the order of ComparePaths.
+	Walk(ctx context.Context, after string) iter.Seq2[Item, error]
+	// Stat returns fs.ErrNotExist if nothing is at path.
+	Stat(ctx context.Context, path string) (Item, error)
+	// ReadOriginal returns n bytes at off, or ErrChanged.
+	ReadOriginal(ctx context.Context, original Original, off, n int64) ([]byte, error)
+	// Replace puts item at its path, atomically and durably, if what is there
+	// has the tag old ("" for nothing), and returns the new tag. Otherwise it
+	// returns ErrChanged. A file's parent must exist; a directory can replace
+	// only nothing or a directory, whose mode it then sets.
+	Replace(ctx context.Context, item Item, old string, contents io.ReaderAt) (string, error)
+	// Remove deletes path if it has the tag old, and succeeds if nothing is
+	// there. It returns ErrChanged for another tag or a directory with entries.
+	Remove(ctx context.Context, path, old string) error
+	// Purge removes the reserved prefix and every blob in it.
+	Purge(ctx context.Context) error
+}

@@ -1,0 +1,217 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/fault"
+)
+
+const (
+	defaultCacheBytes = 64 << 20
+	maxCachedSize     = 4 * frameSize
+	cacheOverhead     = 160 // bytes of bookkeeping for each cached blob
+
+	// A writer fills a buffer of leanSize, and moves on to one of MaxSize if
+	// fewer than fullBuffers are in use. It never waits for one, so slow
+	// clients can make others' blobs smaller but cannot hold them up.
+	leanSize    = 1 << 20
+	fullBuffers = 16
+	putsAhead   = 3
+
+	readSize = 2 << 20
+)
+
+// Store reads and writes contents of any length as extents over a Driver.
+type Store struct {
+	driver  Driver
+	cache   *otter.Cache[ID, []byte] // small blobs, whole and verified
+	buffers *semaphore.Weighted
+}
+
+// NewStore returns a Store with a cache of 64 MiB.
+func NewStore(driver Driver) *Store {
+	return &Store{
+		driver: driver,
+		cache: otter.Must(&otter.Options[ID, []byte]{
+			MaximumWeight: defaultCacheBytes,
+			Weigher:       func(_ ID, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
+		}),
+		buffers: semaphore.NewWeighted(fullBuffers),
+	}
+}
+
+// SetCacheBytes changes the memory given to hot small blobs.
+func (s *Store) SetCacheBytes(n int64) { s.cache.SetMaximum(uint64(n)) }
+
+// Close closes the driver.
+func (s *Store) Close() error { return s.driver.Close() }
+
+var leanBuffers = sync.Pool{New: func() any { return new([leanSize / frameSize * storedFrame]byte) }}
+
+// Write stores all of r, durably, and returns its extents: none if r is empty.
+// An error from r is returned as it is. Blobs left by a failed Write are
+// collected like any upload that was never committed.
+func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Extent, error) {
+	var extents []Extent
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(putsAhead)
+	var err error
+	for err == nil {
+		var stored []byte
+		var release func()
+		if stored, release, err = s.nextBlob(r); len(stored) == 0 {
+			continue
+		}
+		size := contentSize(stored)
+		id := NewID(owner, size)
+		extents = append(extents, Extent{Blob: id, Length: size})
+		if release != nil {
+			puts.Go(func() error {
+				defer release()
+				return s.put(ctx, id, stored)
+			})
+		} else if putErr := s.put(ctx, id, stored); putErr != nil {
+			err = putErr
+		}
+		if err == nil {
+			err = ctx.Err()
+		}
+	}
+	if putErr := puts.Wait(); putErr != nil {
+		return nil, putErr
+	}
+	if err != io.EOF { //nolint:errorlint // a wrapped EOF is a failure, not the end of r
+		return nil, err
+	}
+	fault.Point("blob.written")
+	return extents, nil
+}
+
+// nextBlob reads one blob's frames. If release is not nil, they hold one of the
+// full buffers until it is called. It returns nothing with an error but io.EOF.
+func (s *Store) nextBlob(r io.Reader) (stored []byte, release func(), err error) {
+	lean := leanBuffers.Get().(*[leanSize / frameSize * storedFrame]byte)
+	defer leanBuffers.Put(lean)
+	stored, err = readFrames(lean[:0], r)
+	if err == nil && s.buffers.TryAcquire(1) {
+		release = func() { s.buffers.Release(1) }
+		stored, err = readFrames(append(make([]byte, 0, storedSize(MaxSize)), stored...), r)
+	} else {
+		stored = bytes.Clone(stored)
+	}
+	if err != nil && err != io.EOF { //nolint:errorlint // as in Write
+		if release != nil {
+			release()
+		}
+		return nil, nil, err
+	}
+	return stored, release, err
+}
+
+func (s *Store) put(ctx context.Context, id ID, stored []byte) error {
+	seal(id, stored)
+	if err := s.driver.Put(ctx, id, stored); err != nil {
+		return fmt.Errorf("storing blob %s: %w", id, err)
+	}
+	if len(stored) <= maxCachedSize {
+		s.cache.Set(id, stored)
+	}
+	return nil
+}
+
+var zeros [frameSize]byte
+
+// Read writes bytes [off, off+n) of the contents to w, or as many as there are.
+// Every byte is checked before it is written.
+func (s *Store) Read(ctx context.Context, w io.Writer, extents []Extent, off, n int64) error {
+	for _, e := range Slice(extents, off, n) {
+		limit := int64(readSize)
+		if e.hole() {
+			limit = frameSize
+		}
+		for end := e.Offset + e.Length; e.Offset < end; e.Offset += e.Length {
+			e.Length = min(end-e.Offset, limit-e.Offset%limit)
+			if err := s.readExtent(ctx, w, e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) readExtent(ctx context.Context, w io.Writer, e Extent) error {
+	switch {
+	case e.Original != nil:
+		return s.readOriginal(ctx, w, e)
+	case e.Blob != "":
+		return s.readBlob(ctx, w, e.Blob, e.Offset, e.Length)
+	}
+	if _, err := w.Write(zeros[:e.Length]); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func (s *Store) readBlob(ctx context.Context, w io.Writer, id ID, off, n int64) error {
+	size := id.Size()
+	if off < 0 || off+n > size {
+		return errors.Join(id.check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
+	}
+	if whole := storedSize(size); whole <= maxCachedSize {
+		stored, ok := s.cache.GetIfPresent(id)
+		if !ok {
+			var err error
+			if stored, err = getVerified(ctx, s.driver, id, 0, whole); err != nil {
+				return err
+			}
+			s.cache.Set(id, stored)
+		}
+		return writeContents(w, stored, off, n)
+	}
+	start := off / frameSize * storedFrame
+	end := min((off+n+frameSize-1)/frameSize*storedFrame, storedSize(size))
+	stored, err := getVerified(ctx, s.driver, id, start, end-start)
+	if err != nil {
+		return err
+	}
+	return writeContents(w, stored, off%frameSize, n)
+}
+
+func getVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byte, error) {
+	stored, err := driver.Get(ctx, id, off, n)
+	if err != nil {
+		return nil, fmt.Errorf("reading blob %s: %w", id, err)
+	}
+	return stored, verify(id, off, n, stored)
+}
+
+// Delete removes blobs and gives their space back. Missing ones are no error.
+func (s *Store) Delete(ctx context.Context, ids []ID) error {
+	for _, id := range ids {
+		if err := id.check(); err != nil {
+			return err
+		}
+		s.cache.Invalidate(id)
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.driver.Delete(ctx, ids)
+}
+
+// List yields, oldest first, the blobs with from <= Created < to, to the millisecond.
+func (s *Store) List(ctx context.Context, from, to time.Time) iter.Seq2[ID, error] {
+	return s.driver.List(ctx, FirstID(from), FirstID(to))
+}
