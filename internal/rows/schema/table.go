@@ -1,0 +1,182 @@
+package schema
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// Open is the tine_to of a version that is still current. No snapshot sees it.
+const Open = "9223372036854775807"
+
+// Table is a table, or a whole tree of partitions.
+//
+// Its side tables name columns by Field, so renames leave them alone. A change
+// that they cannot follow (of the key, or a column dropped or retyped on main)
+// gives the table a new ID, and earlier cuts keep the old side tables.
+type Table struct {
+	Name
+	ID      int64  `json:"id"`
+	OID     uint32 `json:"oid"`
+	Private bool   `json:"private"` // made in a branch: it has Versions, but no Live or History
+
+	Columns []Column `json:"columns"`
+	// Key names the columns that identify a row. Without one, the side tables
+	// are ledgers of whole rows added and removed.
+	Key         []string     `json:"key"`
+	Indexes     []Index      `json:"indexes"`
+	Checks      []Check      `json:"checks"`
+	ForeignKeys []ForeignKey `json:"foreign_keys"`
+	Triggers    []Trigger    `json:"triggers"`
+
+	PartitionBy string      `json:"partition_by"` // such as RANGE (day)
+	Partitions  []Partition `json:"partitions"`   // every descendant, parents first
+	Inherits    []Name      `json:"inherits"`     // parents by INHERITS; Live holds only the table's own rows
+	Inherited   bool        `json:"inherited"`    // it has children by INHERITS
+	RowSecurity bool        `json:"row_security"`
+	HasRules    bool        `json:"has_rules"`
+}
+
+// Live names the view of main's current rows.
+func (t *Table) Live() string { return fmt.Sprintf("tine_rows.l%d", t.ID) }
+
+// History names the table of what main has overwritten.
+func (t *Table) History() string { return fmt.Sprintf("tine_rows.h%d", t.ID) }
+
+// Versions names the table of what branches have written.
+func (t *Table) Versions() string { return fmt.Sprintf("tine_rows.v%d", t.ID) }
+
+// Column finds a column by name.
+func (t *Table) Column(name string) *Column {
+	for i := range t.Columns {
+		if t.Columns[i].Name == name {
+			return &t.Columns[i]
+		}
+	}
+	return nil
+}
+
+// KeyColumns returns the columns of Key.
+func (t *Table) KeyColumns() []*Column {
+	columns := make([]*Column, len(t.Key))
+	for i, name := range t.Key {
+		columns[i] = t.Column(name)
+	}
+	return columns
+}
+
+// Partition finds a partition by name.
+func (t *Table) Partition(name Name) *Partition {
+	for i := range t.Partitions {
+		if t.Partitions[i].Name == name {
+			return &t.Partitions[i]
+		}
+	}
+	return nil
+}
+
+// Column is a column of a table.
+type Column struct {
+	Name      string `json:"name"`
+	Field     string `json:"field"`     // its name in the side tables
+	Type      string `json:"type"`      // with its modifier
+	Stored    string `json:"stored"`    // its type in the side tables: Type, or a domain's base type
+	Collation string `json:"collation"` // quoted; empty if the type has none
+	Equal     string `json:"equal"`     // for a key column, its equality as OPERATOR(...)
+	NotNull   bool   `json:"not_null"`
+	Default   string `json:"default"`   // or the expression of a generated column
+	Generated string `json:"generated"` // s (stored), v (virtual) or empty
+	Identity  string `json:"identity"`  // a (always), d (by default) or empty
+	Sequence  *Name  `json:"sequence"`  // of a serial or identity column
+
+	// Extra marks a column added in a branch. Versions hold its text in
+	// tine_extra under Field, and rows that lack it read as Missing.
+	Extra   bool   `json:"extra"`
+	Missing string `json:"missing"`
+}
+
+// FromMain returns the column's value, as its Stored type, in a row of Live or History.
+func (c *Column) FromMain(row string) string {
+	if c.Extra {
+		return fmt.Sprintf("(%s)::%s", cmp.Or(c.Missing, "NULL"), c.Stored)
+	}
+	return row + "." + c.Field
+}
+
+// FromVersion returns the column's value, as its Stored type, in a row of Versions.
+func (c *Column) FromVersion(row string) string {
+	if c.Extra {
+		return fmt.Sprintf("CASE WHEN %[1]s.tine_extra ? '%[2]s' THEN (%[1]s.tine_extra ->> '%[2]s')::%[3]s ELSE %[4]s END",
+			row, c.Field, c.Stored, c.FromMain(row))
+	}
+	return row + "." + c.Field
+}
+
+// Index is an index, and the constraint that it backs, if any.
+type Index struct {
+	Name             string     `json:"name"`
+	Constraint       string     `json:"constraint"` // p, u, x (exclusion) or empty
+	Unique           bool       `json:"unique"`
+	NullsNotDistinct bool       `json:"nulls_not_distinct"`
+	Deferrable       bool       `json:"deferrable"`
+	Deferred         bool       `json:"deferred"`
+	Method           string     `json:"method"`
+	Keys             []IndexKey `json:"keys"`
+	Predicate        string     `json:"predicate"`
+	// Definition is what follows ADD CONSTRAINT name, or else the CREATE INDEX statement.
+	Definition string `json:"definition"`
+}
+
+// IndexKey is one key of an index.
+type IndexKey struct {
+	Column     string `json:"column"`     // empty for an expression
+	Expression string `json:"expression"` // the expression, or the quoted column
+	Collation  string `json:"collation"`
+	Operator   string `json:"operator"` // OPERATOR(...): equality, or an exclusion constraint's operator
+}
+
+// Check is a check constraint.
+type Check struct {
+	Name       string `json:"name"`
+	Expression string `json:"expression"`
+	Definition string `json:"definition"` // what follows ADD CONSTRAINT name
+}
+
+// ForeignKey is a foreign key, listed under the table that holds the reference.
+type ForeignKey struct {
+	Name          string   `json:"name"`
+	Columns       []string `json:"columns"`
+	Parent        Name     `json:"parent"`
+	ParentColumns []string `json:"parent_columns"`
+	Operators     []string `json:"operators"` // parent OPERATOR(...) child, for each column
+	// OnUpdate and OnDelete are a (no action), r (restrict), c (cascade), n (set null) or d (set default).
+	OnUpdate   string   `json:"on_update"`
+	OnDelete   string   `json:"on_delete"`
+	SetColumns []string `json:"set_columns"` // of ON DELETE SET NULL (...); empty means all
+	MatchFull  bool     `json:"match_full"`
+	Deferrable bool     `json:"deferrable"`
+	Deferred   bool     `json:"deferred"`
+	Definition string   `json:"definition"` // what follows ADD CONSTRAINT name
+}
+
+// Trigger is one of the user's triggers.
+type Trigger struct {
+	Name       string `json:"name"`
+	Function   Name   `json:"function"`
+	Enabled    string `json:"enabled"`    // pg_trigger.tgenabled: O, A, R or D
+	Definition string `json:"definition"` // the CREATE TRIGGER statement
+}
+
+// Partition is a partition at any level, with what it has beyond its parent.
+type Partition struct {
+	Name
+	OID         uint32 `json:"oid"`
+	Parent      Name   `json:"parent"`
+	Bound       string `json:"bound"`        // FOR VALUES ..., or DEFAULT
+	Constraint  string `json:"constraint"`   // true of exactly its rows; empty if that is all of them
+	PartitionBy string `json:"partition_by"` // empty for a leaf
+
+	Indexes     []Index      `json:"indexes"`
+	Checks      []Check      `json:"checks"`
+	ForeignKeys []ForeignKey `json:"foreign_keys"`
+	Triggers    []Trigger    `json:"triggers"`
+}
