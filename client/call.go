@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/tinedb/tine/api"
@@ -24,10 +25,11 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any) (
 		return reply, ErrInvalid.Withf("%v", err)
 	}
 	var (
-		giveUp  time.Time
-		unknown bool // some attempt may have taken effect
-		backoff = firstBackoff
-		turn    = int(c.turn.Add(1) % uint32(len(c.nodes)))
+		failing  time.Time
+		patience = c.connectFor
+		unknown  bool // some attempt may have taken effect
+		backoff  = firstBackoff
+		turn     = int(c.turn.Add(1) % uint32(len(c.nodes)))
 	)
 	for attempt := 1; ; attempt++ {
 		turn = c.pick(turn)
@@ -37,23 +39,27 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any) (
 			return reply, json.Unmarshal(answer, &reply)
 		case ctx.Err() != nil:
 			return reply, ctx.Err()
-		case errors.Is(err, ErrUnavailable):
-			unknown = true
+		case errors.Is(err, syscall.ECONNREFUSED):
 			c.nodes[turn].shun()
-		case !errors.Is(err, ErrBusy):
+		case errors.Is(err, ErrUnavailable):
+			patience, unknown = c.retryFor, true
+			c.nodes[turn].shun()
+		case errors.Is(err, ErrBusy):
+			patience = c.retryFor
+		default:
 			return reply, err
 		}
 
 		if attempt == 1 {
-			giveUp = time.Now().Add(c.retryFor)
+			failing = time.Now()
 		}
 		turn++
 		if attempt%len(c.nodes) != 0 {
 			continue
 		}
-		if time.Now().After(giveUp) {
-			if unknown {
-				return reply, ErrUnavailable.Withf("no node completed the call in %v; check that the cluster is running and TINE_URL is right. Last error: %v", c.retryFor, err)
+		if time.Since(failing) > patience {
+			if unknown || !errors.Is(err, ErrBusy) {
+				return reply, ErrUnavailable.Withf("no node completed the call in %v; check that the cluster is running and TINE_URL is right. Last error: %v", patience, err)
 			}
 			return reply, err
 		}
@@ -93,6 +99,9 @@ func (c *Client) attempt(ctx context.Context, n *node, name string, body []byte)
 	response, err := c.http.Do(request)
 	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 		return nil, fmt.Errorf("%s: %w; set SSL_CERT_FILE to the cluster's certificate authority", n.url, untrusted)
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return nil, err
 	}
 	if err != nil {
 		return nil, ErrUnavailable.Withf("%v", err)

@@ -45,16 +45,19 @@ type Config struct {
 	TLS   *tls.Config // for https URLs; nil trusts the system's roots
 	// RetryFor is how long a call goes on trying after its first failure; default 30 s.
 	RetryFor time.Duration
+	// ConnectFor replaces RetryFor while no node has even accepted a connection.
+	ConnectFor time.Duration
 }
 
 // Client calls the control API. It is safe for concurrent use. It gives every
 // change a request id, and repeats it on other nodes until one answers.
 type Client struct {
-	nodes    []*node
-	turn     atomic.Uint32
-	token    string
-	retryFor time.Duration
-	http     *http.Client
+	nodes      []*node
+	turn       atomic.Uint32
+	token      string
+	retryFor   time.Duration
+	connectFor time.Duration
+	http       *http.Client
 }
 
 var _ api.Service = (*Client)(nil)
@@ -82,6 +85,7 @@ func New(config Config) (*Client, error) {
 			IdleConnTimeout:     time.Minute,
 		}},
 	}
+	c.connectFor = cmp.Or(config.ConnectFor, c.retryFor)
 	for address := range strings.SplitSeq(config.URL, ",") {
 		address = strings.TrimRight(strings.TrimSpace(address), "/")
 		u, err := url.Parse(address)

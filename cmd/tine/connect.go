@@ -3,6 +3,10 @@ package main
 import (
 	"context"
 	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
 )
@@ -20,4 +24,36 @@ func openBranch(ctx context.Context, name string) (client.Branch, error) {
 	return c.Branch(ctx, name)
 }
 
-func connect() (*client.Client, error) { return client.FromEnv() }
+func connect() (*client.Client, error) {
+	config := client.EnvConfig()
+	config.ConnectFor = 2 * time.Second
+	return client.New(config)
+}
+
+// withClient adapts a command that calls the control API.
+func withClient(run func(cmd *cobra.Command, c *client.Client, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		c, err := connect()
+		if err != nil {
+			return err
+		}
+		return run(cmd, c, args)
+	}
+}
+
+func completeBranches(cmd *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
+	c, err := connect()
+	if err != nil {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), time.Second)
+	defer cancel()
+	branches, _ := c.ListAll(ctx, nil)
+	var names []string
+	for _, b := range branches {
+		if strings.HasPrefix(b.Name, prefix) {
+			names = append(names, b.Name)
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/internal/shell"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:               "env BRANCH",
+		Short:             "Print the environment that points stock clients at a branch",
+		Example:           `  eval "$(tine env main)" && psql`,
+		Args:              arguments(1, 1),
+		ValidArgsFunction: completeBranches,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			b, err := openBranch(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			variables := map[string]string{}
+			for _, entry := range b.Env() {
+				name, value, _ := strings.Cut(entry, "=")
+				variables[name] = value
+			}
+			return report(cmd, variables, func(w io.Writer) { fmt.Fprint(w, shell.Exports(b.Env())) })
+		},
+	}
+	jsonFlag(cmd)
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+const many = math.MaxInt
+
+// arguments accepts from least to most arguments, none of them empty. An empty
+// one is usually an unset shell variable, and must not come to mean a default.
+func arguments(least, most int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		switch {
+		case len(args) < least:
+			return fmt.Errorf("missing argument; usage: %s", cmd.UseLine())
+		case len(args) > most:
+			return fmt.Errorf("unexpected argument %q; usage: %s", args[most], cmd.UseLine())
+		case slices.Contains(args, ""):
+			return fmt.Errorf("an argument is empty; usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+// branchName is a flag that, like an argument, may be left out but not empty.
+type branchName string
+
+func (n *branchName) String() string { return string(*n) }
+func (n *branchName) Type() string   { return "branch" }
+
+func (n *branchName) Set(name string) error {
+	if name == "" {
+		return errors.New("name a branch")
+	}
+	*n = branchName(name)
+	return nil
+}
+
+func branchFlag(cmd *cobra.Command, target *string, name, usage string) {
+	cmd.Flags().Var((*branchName)(target), name, usage)
+	_ = cmd.RegisterFlagCompletionFunc(name, completeBranches)
+}
+
+// ttl is a flag that holds a time to live, in seconds.
+type ttl float64
+
+func (t *ttl) String() string { return fmt.Sprint(float64(*t)) }
+func (t *ttl) Type() string   { return "duration" }
+
+func (t *ttl) Set(text string) error {
+	d, err := time.ParseDuration(text)
+	if err != nil || d < 0 {
+		return errors.New("use a duration such as 90s, 15m or 2h, or 0 for no limit")
+	}
+	*t = ttl(d.Seconds())
+	return nil
+}
+
+// pairs is a repeatable KEY=VALUE flag. Commas and quotes in a value are plain text.
+type pairs map[string]string
+
+func (p *pairs) String() string { return formatPairs(*p) }
+func (p *pairs) Type() string   { return "key=value" }
+
+func (p *pairs) Set(text string) error {
+	key, value, ok := strings.Cut(text, "=")
+	if !ok || key == "" {
+		return errors.New("use KEY=VALUE")
+	}
+	if _, again := (*p)[key]; again {
+		return fmt.Errorf("%q is given twice", key)
+	}
+	if *p == nil {
+		*p = pairs{}
+	}
+	(*p)[key] = value
+	return nil
+}
+
+func requestIDFlag(cmd *cobra.Command, target *string) {
+	cmd.Flags().StringVar(target, "request-id", "", "running the command again with the same `id` returns the first outcome")
+}

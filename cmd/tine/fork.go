@@ -1,0 +1,54 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+)
+
+func init() {
+	root.AddCommand(
+		forkCommand("fork [NAME]", "Fork a branch in all three stores, and print each new name", false),
+		forkCommand("snapshot [NAME]", "Make a read-only fork, and print its name", true),
+	)
+}
+
+func forkCommand(use, short string, snapshot bool) *cobra.Command {
+	request := api.ForkRequest{From: "main", Count: 1, Snapshot: snapshot}
+	cmd := &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  arguments(0, 1),
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			if request.Count < 1 {
+				return errors.New("--count must be 1 or more")
+			}
+			if len(args) == 1 {
+				request.Name = args[0]
+			}
+			reply, err := c.Fork(cmd.Context(), request)
+			if err != nil {
+				return err
+			}
+			return report(cmd, reply, func(w io.Writer) {
+				for _, fork := range reply.Branches {
+					fmt.Fprintln(w, fork.Name)
+				}
+			})
+		}),
+	}
+	branchFlag(cmd, &request.From, "from", "the parent")
+	if !snapshot {
+		cmd.Flags().IntVar(&request.Count, "count", 1, "how many forks to make of one cut; they are called NAME-1, NAME-2 and so on")
+	}
+	cmd.Flags().Var((*ttl)(&request.TTLSeconds), "ttl", "discard the branch after this long, such as 15m (default never)")
+	cmd.Flags().Var((*pairs)(&request.Labels), "label", "a label to find the branch by; repeatable")
+	requestIDFlag(cmd, &request.RequestID)
+	jsonFlag(cmd)
+	return cmd
+}

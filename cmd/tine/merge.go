@@ -1,0 +1,111 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const refused = exitStatus(3)
+
+func init() {
+	var (
+		request api.MergeRequest
+		exclude []string
+		choose  pairs
+	)
+	cmd := &cobra.Command{
+		Use:               "merge BRANCH",
+		Short:             "Merge a branch into an ancestor, in every store or in none",
+		Long:              "Merge a branch into an ancestor, in every store or in none.\nExits 0 if it landed, 3 if it was refused for conflicts, and 1 on any other failure.",
+		Args:              arguments(1, 1),
+		ValidArgsFunction: completeBranches,
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
+			request.Branch = args[0]
+			if request.Exclude, err = parseExclusions(exclude); err != nil {
+				return err
+			}
+			if request.Choices, err = parseChoices(choose); err != nil {
+				return err
+			}
+			reply, err := c.Merge(cmd.Context(), request)
+			if err != nil {
+				return err
+			}
+			if err := report(cmd, reply, func(w io.Writer) { printMerge(w, reply) }); err != nil {
+				return err
+			}
+			if len(reply.Conflicts) > 0 {
+				return refused
+			}
+			return nil
+		}),
+	}
+	branchFlag(cmd, &request.Into, "into", "the ancestor to merge into (default the nearest live one)")
+	cmd.Flags().BoolVar(&request.DryRun, "dry-run", false, "report the outcome, and change nothing")
+	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX; repeatable")
+	cmd.Flags().Var(&choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
+	requestIDFlag(cmd, &request.RequestID)
+	jsonFlag(cmd)
+	root.AddCommand(cmd)
+}
+
+func parseExclusions(words []string) (exclusions []api.Exclusion, _ error) {
+	for _, word := range words {
+		kind, name, _ := strings.Cut(word, ":")
+		store := api.Store(kind)
+		if name == "" || store != branch.Rows && store != branch.Files && store != branch.Objects {
+			return nil, fmt.Errorf("cannot exclude %q; use rows:TABLE, files:PATH or objects:PREFIX", word)
+		}
+		exclusions = append(exclusions, api.Exclusion{Store: store, Name: name})
+	}
+	return exclusions, nil
+}
+
+func parseChoices(sides pairs) (choices []api.Choice, _ error) {
+	for id, word := range sides {
+		side := branch.Side(word)
+		if side != branch.Ours && side != branch.Theirs {
+			return nil, fmt.Errorf("cannot choose %q; use ID=ours or ID=theirs", word)
+		}
+		choices = append(choices, api.Choice{Conflict: id, Take: side})
+	}
+	return choices, nil
+}
+
+func printMerge(w io.Writer, merge api.MergeReply) {
+	switch {
+	case merge.Landed:
+		fmt.Fprintf(w, "merged %s into %s: %s\n", merge.Branch, merge.Into, formatCounts(merge.Counts))
+	case len(merge.Conflicts) == 0:
+		fmt.Fprintf(w, "%s would merge into %s: %s\n", merge.Branch, merge.Into, formatCounts(merge.Counts))
+	default:
+		fmt.Fprintf(w, "refused: %s has %s with %s, which is unchanged\n", merge.Branch, plural(len(merge.Conflicts), "conflict"), merge.Into)
+		for _, conflict := range merge.Conflicts {
+			printConflict(w, conflict)
+		}
+		fmt.Fprintln(w, "\nMerge again with --choose ID=ours or ID=theirs for each conflict, or with --exclude.")
+	}
+}
+
+func printConflict(w io.Writer, c api.Conflict) {
+	fmt.Fprintf(w, "\n%s %s: %s\n", c.Store, formatKey(c.Table, c.Key), strings.ReplaceAll(string(c.Kind), "_", " "))
+	if c.Detail != "" {
+		fmt.Fprintf(w, "  why     %s\n", printable(c.Detail))
+	}
+	fmt.Fprintf(w, "  base    %s\n  ours    %s\n  theirs  %s\n  id      %s\n", formatSide(c.Base), formatSide(c.Ours), formatSide(c.Theirs), c.ID)
+}
+
+func formatSide(side json.RawMessage) string {
+	if len(side) == 0 || string(side) == "null" {
+		return "(absent)"
+	}
+	return printable(string(side))
+}
