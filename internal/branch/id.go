@@ -33,3 +33,12 @@ const (
 	Files   Store = "files"
 	Objects Store = "objects"
 )
+
+// Home returns the shard that orders a branch's file and object writes, in a
+// cluster with that many shards besides main's.
+func Home(id ID, shards int) ShardID {
+	if id == Main {
+		return MainShard
+	}
+	return 1 + ShardID(uint64(id)%uint64(shards))
+}
