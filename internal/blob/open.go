@@ -1,6 +1,75 @@
 package blob
 
-import "context"
+import (
+	"context"
+	"net/url"
+	"strings"
 
-// Open returns the driver that a URL names.
-func Open(_ context.Context, location string) (Driver, error) { return OpenDir(location) }
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// The one bucket of an S3 stand-in, and the access key that opens it.
+const (
+	StandinBucket = "tine"
+	StandinUser   = "tine"
+	StandinRegion = "us-east-1"
+)
+
+// Open returns the driver that location names. It contacts no server.
+//
+//	/path or file:///path                     a directory
+//	s3://[KEY:SECRET@]BUCKET[?endpoint=URL&region=R]
+//	standin+file://SECRET@HOST:PORT,...       replicated file stand-ins
+//	standin+s3://SECRET@HOST:PORT,...         replicated S3 stand-ins
+//
+// Errors never repeat location, which may hold a secret.
+func Open(ctx context.Context, location string) (Driver, error) {
+	scheme, rest, isURL := strings.Cut(location, "://")
+	switch {
+	case !isURL && location != "":
+		return OpenDir(location)
+	case scheme == "file" && strings.HasPrefix(rest, "/"):
+		return OpenDir(rest)
+	case scheme == "s3":
+		config, err := parseS3(location)
+		if err != nil {
+			return nil, err
+		}
+		return OpenS3(ctx, config)
+	case strings.HasPrefix(scheme, "standin+"):
+		escaped, addrs, ok := strings.Cut(rest, "@")
+		secret, err := url.QueryUnescape(escaped)
+		if !ok || err != nil {
+			return nil, branch.ErrInvalid.Withf("a stand-in URL reads %s://SECRET@HOST:PORT,HOST:PORT", scheme)
+		}
+		set, err := OpenStandins(strings.TrimPrefix(scheme, "standin+"), secret, strings.Split(addrs, ","))
+		if err != nil {
+			return nil, err
+		}
+		return set, nil
+	}
+	return nil, branch.ErrInvalid.Withf("a store is a directory, or a URL that starts with file:///, s3://, standin+file:// or standin+s3://")
+}
+
+// StandinURL is the location of a set of stand-ins of one kind, "file" or "s3".
+func StandinURL(kind, secret string, addrs []string) string {
+	return "standin+" + kind + "://" + url.QueryEscape(secret) + "@" + strings.Join(addrs, ",")
+}
+
+func parseS3(location string) (S3Config, error) {
+	u, err := url.Parse(location)
+	if err != nil || u.Host == "" || strings.Trim(u.Path, "/") != "" {
+		return S3Config{}, branch.ErrInvalid.Withf("an S3 URL reads s3://[KEY:SECRET@]BUCKET[?endpoint=URL&region=REGION], with no path")
+	}
+	query := u.Query()
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return S3Config{}, branch.ErrInvalid.Withf("an S3 URL takes endpoint and region, not %q", name)
+		}
+	}
+	secret, _ := u.User.Password()
+	return S3Config{
+		Bucket: u.Host, Endpoint: query.Get("endpoint"), Region: query.Get("region"),
+		AccessKey: u.User.Username(), Secret: secret,
+	}, nil
+}

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -11,6 +12,8 @@ import (
 
 // ErrChanged means that a real path does not hold what a condition named.
 var ErrChanged = errors.New("changed outside Tine")
+
+func errChanged(path string) error { return fmt.Errorf("%q was %w", path, ErrChanged) }
 
 // Item is a file, directory, symbolic link or object at its real path.
 type Item struct {

@@ -60,7 +60,7 @@ func (s *Store) Close() error { return s.driver.Close() }
 
 var leanBuffers = sync.Pool{New: func() any { return new([leanSize / frameSize * storedFrame]byte) }}
 
-// Write stores all of r, durably, and returns its extents: none if r is empty.
+// Write stores all of r, durably, for a branch, and returns its extents: none if r is empty.
 // An error from r is returned as it is. Blobs left by a failed Write are
 // collected like any upload that was never committed.
 func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Extent, error) {

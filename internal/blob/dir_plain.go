@@ -1,0 +1,314 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Real paths are opened one name at a time with O_NOFOLLOW, so a symbolic link,
+// even one swapped in meanwhile, can never lead a call elsewhere.
+
+// dirTag is the tag of every directory: its entries come and go on their own.
+const dirTag = "dir"
+
+// ComparePaths orders paths as Walk yields them from a directory tree.
+func ComparePaths(a, b string) int { return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/")) }
+
+func openAt(parent *os.File, name string, flags int) (*os.File, error) {
+	fd, err := unix.Openat(int(parent.Fd()), name, flags|unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
+	path := filepath.Join(parent.Name(), name)
+	if errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP) {
+		err = unix.ENOENT
+	}
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
+}
+
+// openParent opens the directory that holds path, and returns path's last name.
+func (d *dir) openParent(path string) (*os.File, string, error) {
+	names := strings.Split(path, "/")
+	if names[0] == Reserved || slices.ContainsFunc(names, func(n string) bool { return n == "" || n == "." || n == ".." }) {
+		return nil, "", branch.ErrInvalid.Withf("%q is reserved, or is not a clean path inside the tree", path)
+	}
+	at, err := os.Open(d.root)
+	for _, name := range names[:len(names)-1] {
+		if err != nil {
+			break
+		}
+		parent := at
+		at, err = openAt(parent, name, unix.O_DIRECTORY)
+		parent.Close()
+	}
+	return at, names[len(names)-1], err
+}
+
+// fileTag leaves out ctime, which renaming or linking a file changes.
+func fileTag(stat *unix.Stat_t) string {
+	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
+		return dirTag
+	}
+	return fmt.Sprintf("%x-%x-%x", stat.Size, stat.Mtim.Nano(), stat.Ino)
+}
+
+var modeBits = map[uint32]fs.FileMode{unix.S_ISUID: fs.ModeSetuid, unix.S_ISGID: fs.ModeSetgid, unix.S_ISVTX: fs.ModeSticky}
+
+func statAt(parent *os.File, name, path string) (Item, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstatat(int(parent.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return Item{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	item := Item{
+		Path: path, Tag: fileTag(&stat), Modified: time.Unix(stat.Mtim.Unix()), Mode: fs.FileMode(stat.Mode).Perm(),
+		Inode: stat.Ino, Links: uint64(stat.Nlink), UID: stat.Uid, GID: stat.Gid, //nolint:unconvert // Nlink's width varies
+	}
+	if stat.Mode&(unix.S_ISUID|unix.S_ISGID|unix.S_ISVTX) != 0 {
+		for bit, mode := range modeBits {
+			if stat.Mode&bit != 0 {
+				item.Mode |= mode
+			}
+		}
+	}
+	switch stat.Mode & unix.S_IFMT {
+	case unix.S_IFREG:
+		item.Size = stat.Size
+	case unix.S_IFDIR:
+		item.Mode |= fs.ModeDir
+	case unix.S_IFLNK:
+		target := make([]byte, unix.PathMax)
+		n, err := unix.Readlinkat(int(parent.Fd()), name, target)
+		if err != nil {
+			return Item{}, &fs.PathError{Op: "readlink", Path: path, Err: err}
+		}
+		item.Mode, item.Target = item.Mode|fs.ModeSymlink, string(target[:n])
+	default:
+		item.Mode |= fs.ModeIrregular
+	}
+	return item, nil
+}
+
+func (d *dir) Stat(_ context.Context, path string) (Item, error) {
+	parent, name, err := d.openParent(path)
+	if err != nil {
+		return Item{}, err
+	}
+	defer parent.Close()
+	return statAt(parent, name, path)
+}
+
+var errStopped = errors.New("the caller stopped the walk")
+
+func (d *dir) Walk(ctx context.Context, after string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		root, err := os.Open(d.root)
+		if err == nil {
+			err = walkDir(ctx, root, "", after, yield)
+		}
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(Item{}, err)
+		}
+	}
+}
+
+// walkDir yields what follows after, a path relative to at, and closes at.
+func walkDir(ctx context.Context, at *os.File, prefix, after string, yield func(Item, error) bool) error {
+	defer at.Close()
+	names, err := at.Readdirnames(0)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	slices.Sort(names)
+	resume, below, _ := strings.Cut(after, "/")
+	for _, name := range names {
+		if name < resume || prefix == "" && name == Reserved {
+			continue
+		}
+		if name != resume {
+			below = ""
+		}
+		item, err := statAt(at, name, prefix+name)
+		if err == nil && name != resume && !yield(item, nil) {
+			return errStopped
+		}
+		if err == nil && item.Mode.IsDir() {
+			var child *os.File
+			if child, err = openAt(at, name, unix.O_DIRECTORY); err == nil {
+				err = walkDir(ctx, child, item.Path+"/", below, yield)
+			}
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadOriginal checks the tag after it has read, since a write in place moves
+// a file's time before it changes its bytes.
+func (d *dir) ReadOriginal(_ context.Context, original Original, off, n int64) ([]byte, error) {
+	var file *os.File
+	parent, name, err := d.openParent(original.Path)
+	if err == nil {
+		file, err = openAt(parent, name, 0)
+		parent.Close()
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errChanged(original.Path)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	contents := make([]byte, n)
+	_, readErr := file.ReadAt(contents, off)
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
+		return nil, err
+	}
+	if fileTag(&stat) != original.Tag {
+		return nil, errChanged(original.Path)
+	}
+	return contents, readErr
+}
+
+// tagAt returns the tag of a directory's entry, or "" if there is none.
+func tagAt(parent *os.File, name string) (string, error) {
+	item, err := statAt(parent, name, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return item.Tag, err
+}
+
+// Replace builds a file under the reserved prefix and renames it into place.
+// POSIX has no conditional rename, so an outside write in the microseconds
+// between the check and the rename is not noticed.
+func (d *dir) Replace(_ context.Context, item Item, old string, contents io.ReaderAt) (string, error) {
+	parent, name, err := d.openParent(item.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", errChanged(filepath.Dir(item.Path))
+	} else if err != nil {
+		return "", err
+	}
+	defer parent.Close()
+	if item.Mode.IsDir() {
+		return dirTag, replaceDir(parent, name, item, old)
+	}
+	temp := filepath.Join(d.root, Reserved, "tmp-"+rand.Text())
+	defer os.Remove(temp)
+	if err := cmp.Or(d.makeDirs(filepath.Dir(temp)), build(temp, item, contents)); err != nil {
+		return "", err
+	}
+	var built unix.Stat_t
+	if err := unix.Lstat(temp, &built); err != nil {
+		return "", err
+	}
+	tag, err := tagAt(parent, name)
+	if err != nil {
+		return "", err
+	}
+	if tag != old || tag == dirTag {
+		return "", errChanged(item.Path)
+	}
+	if err := unix.Renameat(unix.AT_FDCWD, temp, int(parent.Fd()), name); err != nil {
+		return "", &fs.PathError{Op: "rename", Path: item.Path, Err: err}
+	}
+	return fileTag(&built), parent.Sync()
+}
+
+func replaceDir(parent *os.File, name string, item Item, old string) error {
+	tag, err := tagAt(parent, name)
+	switch {
+	case err != nil:
+		return err
+	case tag != old || tag != "" && tag != dirTag:
+		return errChanged(item.Path)
+	case tag == "":
+		if err := unix.Mkdirat(int(parent.Fd()), name, 0o700); err != nil {
+			return &fs.PathError{Op: "mkdir", Path: item.Path, Err: err}
+		}
+	}
+	made, err := openAt(parent, name, unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(ownIfAllowed(made.Chown(int(item.UID), int(item.GID))), made.Chmod(item.Mode), made.Sync(), made.Close(), parent.Sync())
+}
+
+// ownIfAllowed lets a node that does not run as root keep the files it writes.
+func ownIfAllowed(chownErr error) error {
+	if errors.Is(chownErr, fs.ErrPermission) {
+		return nil
+	}
+	return chownErr
+}
+
+// build makes item, a file or a symbolic link, at path.
+func build(path string, item Item, contents io.ReaderAt) error {
+	describe := func() error {
+		modified := unix.NsecToTimespec(item.Modified.UnixNano())
+		return errors.Join(
+			ownIfAllowed(os.Lchown(path, int(item.UID), int(item.GID))),
+			unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW))
+	}
+	if item.Mode.Type() == fs.ModeSymlink {
+		return cmp.Or(os.Symlink(item.Target, path), describe())
+	}
+	if !item.Mode.IsRegular() {
+		return branch.ErrUnsupported.Withf("%q is not a file, a directory or a symbolic link", item.Path)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err := io.CopyN(file, newSection(contents, 0, item.Size), item.Size); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	return errors.Join(describe(), file.Chmod(item.Mode), file.Sync(), file.Close())
+}
+
+func (d *dir) Remove(_ context.Context, path, old string) error {
+	parent, name, err := d.openParent(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer parent.Close()
+	tag, err := tagAt(parent, name)
+	if err != nil || tag == "" {
+		return err
+	}
+	if tag != old {
+		return errChanged(path)
+	}
+	flags := 0
+	if tag == dirTag {
+		flags = unix.AT_REMOVEDIR
+	}
+	if err := unix.Unlinkat(int(parent.Fd()), name, flags); errors.Is(err, unix.ENOTEMPTY) {
+		return errChanged(path)
+	} else if err != nil {
+		return &fs.PathError{Op: "remove", Path: path, Err: err}
+	}
+	return parent.Sync()
+}
+
+func (d *dir) Purge(context.Context) error {
+	return errors.Join(os.RemoveAll(filepath.Join(d.root, Reserved)), syncDir(d.root))
+}

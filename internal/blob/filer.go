@@ -1,0 +1,75 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+// The protocol of a file stand-in.
+const (
+	FilerPut    rpc.Method[Piece, struct{}] = "blob.put"
+	FilerGet    rpc.Method[Piece, Piece]    = "blob.get" // branch.ErrNotFound for a missing blob
+	FilerDelete rpc.Method[[]ID, struct{}]  = "blob.delete"
+	FilerList   rpc.Method[[2]ID, []ID]     = "blob.list" // the first few in [from, to)
+)
+
+// Piece names some of a blob's stored bytes, or carries them.
+type Piece struct {
+	ID     ID     `cbor:"1,keyasint,omitempty"`
+	Offset int64  `cbor:"2,keyasint,omitempty"`
+	Length int64  `cbor:"3,keyasint,omitempty"`
+	Stored []byte `cbor:"4,keyasint,omitempty"`
+}
+
+// filer is the driver for one file stand-in.
+type filer struct{ client *rpc.Client }
+
+func (f filer) Put(ctx context.Context, id ID, stored []byte) error {
+	_, err := FilerPut.Call(ctx, f.client, &Piece{ID: id, Stored: stored})
+	return err
+}
+
+func (f filer) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+	piece, err := FilerGet.Call(ctx, f.client, &Piece{ID: id, Offset: off, Length: n})
+	if errors.Is(err, branch.ErrNotFound) {
+		return nil, ErrMissing
+	} else if err != nil {
+		return nil, err
+	}
+	return piece.Stored, nil
+}
+
+func (f filer) Delete(ctx context.Context, ids []ID) error {
+	_, err := FilerDelete.Call(ctx, f.client, &ids)
+	return err
+}
+
+func (f filer) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
+	return func(yield func(ID, error) bool) {
+		for next := from; ; {
+			page, err := FilerList.Call(ctx, f.client, &[2]ID{next, to})
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if len(*page) == 0 {
+				return
+			}
+			for _, id := range *page {
+				if !yield(id, nil) {
+					return
+				}
+				next = id + " "
+			}
+		}
+	}
+}
+
+func (f filer) Close() error {
+	f.client.Close()
+	return nil
+}

@@ -1,0 +1,339 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"iter"
+	"log/slog"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+// Copies is how many stand-ins keep each blob.
+const Copies = 3
+
+const (
+	quorum = 2
+	places = Copies + 2 // servers that may ever hold a given blob
+
+	callTimeout = 20 * time.Second
+	readHedge   = 100 * time.Millisecond
+	writeHedge  = time.Second
+	shunFor     = 2 * time.Second
+	maxBehind   = 64 << 20
+)
+
+// Replicas is the driver for a set of stand-ins.
+//
+// A blob's ID ranks the servers, and the blob is only ever on the first five:
+// on the first three that are up, and durable on two of them before Put
+// returns. So reads and deletes know where to go with no directory, and losing
+// one server loses nothing. The servers make up missing copies among themselves.
+type Replicas struct {
+	members []*member
+	mending atomic.Bool
+}
+
+type member struct {
+	Driver
+	addr    string
+	shunned atomic.Pointer[time.Time] // since its last failure or late answer
+	behind  atomic.Int64              // bytes in puts that their callers no longer wait for
+}
+
+func (m *member) shun() { m.shunned.Store(new(time.Now())) }
+
+func (m *member) healthy() bool {
+	since := m.shunned.Load()
+	return (since == nil || time.Since(*since) > shunFor) && m.behind.Load() < maxBehind
+}
+
+// failed names the member in err, and steers calls away from it for a while.
+func (m *member) failed(err error) error {
+	m.shun()
+	return fmt.Errorf("stand-in %s: %w", m.addr, err)
+}
+
+// OpenStandins returns the driver for stand-ins of one kind, "file" or "s3".
+// Every user of a set must list it in the same order.
+func OpenStandins(kind, secret string, addrs []string) (*Replicas, error) {
+	if kind != "file" && kind != "s3" {
+		return nil, branch.ErrInvalid.Withf("a stand-in's kind is file or s3, not %q", kind)
+	}
+	set := &Replicas{}
+	for i, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil || slices.Index(addrs, addr) != i {
+			return nil, branch.ErrInvalid.Withf("stand-in %d of the list is not HOST:PORT, or is listed twice", i+1)
+		}
+		m := &member{addr: addr}
+		if kind == "file" {
+			m.Driver = filer{rpc.NewClient(addr, rpc.Security{Token: secret})}
+		} else {
+			m.Driver = newS3Bucket(aws.Config{
+				Region: StandinRegion, BaseEndpoint: aws.String("http://" + addr), HTTPClient: newHTTPClient(), RetryMaxAttempts: 1,
+				Credentials: credentials.NewStaticCredentialsProvider(StandinUser, secret, ""),
+			}, StandinBucket)
+		}
+		set.members = append(set.members, m)
+	}
+	return set, nil
+}
+
+// Member returns the driver for the i-th server alone.
+func (r *Replicas) Member(i int) Driver { return r.members[i].Driver }
+
+// Places returns the servers that may hold a blob, best first, by rendezvous hashing.
+func (r *Replicas) Places(id ID) []int {
+	hash := uint64(crc32.Checksum([]byte(id), castagnoli)) << 32
+	score := func(i int) uint64 {
+		x := hash | uint64(i) // the SplitMix64 finalizer
+		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+		x = (x ^ x>>27) * 0x94d049bb133111eb
+		return x ^ x>>31
+	}
+	order := make([]int, len(r.members))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(score(a), score(b)) })
+	return order[:min(places, len(order))]
+}
+
+// candidates is Places with the healthy servers first, and how many those are.
+func (r *Replicas) candidates(id ID) ([]*member, int) {
+	var healthy, others []*member
+	for _, i := range r.Places(id) {
+		if m := r.members[i]; m.healthy() {
+			healthy = append(healthy, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return append(healthy, others...), len(healthy)
+}
+
+func (r *Replicas) quorum() int { return min(quorum, len(r.members)) }
+
+func unavailable(action string, failures []error) error {
+	return branch.ErrUnavailable.Withf("too few stand-ins could %s: %v", action, errors.Join(failures...))
+}
+
+// Put returns once two servers have the blob, and lets the third finish alone.
+func (r *Replicas) Put(ctx context.Context, id ID, stored []byte) error {
+	order, healthy := r.candidates(id)
+	results := make(chan error, len(order))
+	settled := make([]atomic.Bool, len(order)) // by the put's end or by this call's, whichever is first
+	started := 0
+	start := func() {
+		if started == len(order) {
+			return
+		}
+		m, settled := order[started], &settled[started]
+		started++
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			defer cancel()
+			err := m.Put(ctx, id, stored)
+			if err != nil {
+				err = m.failed(err)
+			}
+			if settled.Swap(true) {
+				m.behind.Add(-weight(stored))
+			}
+			results <- err
+		}()
+	}
+	defer func() {
+		for i, m := range order[:started] {
+			if !settled[i].Swap(true) {
+				m.behind.Add(weight(stored))
+			}
+		}
+	}()
+	for range max(min(Copies, healthy), r.quorum()) {
+		start()
+	}
+	hedge := time.NewTicker(writeHedge)
+	defer hedge.Stop()
+	var failures []error
+	for acks := 0; acks < r.quorum(); {
+		select {
+		case err := <-results:
+			if err == nil {
+				acks++
+			} else if failures = append(failures, err); len(order)-len(failures) < r.quorum() {
+				return unavailable("store it", failures)
+			} else {
+				start()
+			}
+		case <-hedge.C:
+			start()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// weight counts a put's connection and goroutine as well as its bytes.
+func weight(stored []byte) int64 { return int64(len(stored)) + 256<<10 }
+
+// Get asks one server, and the next whenever one fails, lacks the blob, has it
+// damaged or is late. It mends damaged copies in the background.
+func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+	type result struct {
+		stored []byte
+		err    error
+	}
+	order, _ := r.candidates(id)
+	results := make(chan result, len(order))
+	calls, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	started := 0
+	start := func() {
+		if started == len(order) {
+			return
+		}
+		m := order[started]
+		started++
+		go func() {
+			stored, err := getVerified(calls, m, id, off, n)
+			if errors.Is(err, ErrCorrupt) {
+				r.mendSoon(id)
+			} else if err != nil && !errors.Is(err, ErrMissing) && !errors.Is(calls.Err(), context.Canceled) {
+				err = m.failed(err)
+			}
+			results <- result{stored, err}
+		}()
+	}
+	start()
+	hedge := time.NewTicker(readHedge)
+	defer hedge.Stop()
+	var failures []error
+	for answers := 0; answers < len(order); {
+		select {
+		case got := <-results:
+			if answers++; got.err == nil {
+				return got.stored, nil
+			} else if !errors.Is(got.err, ErrMissing) {
+				failures = append(failures, got.err)
+			}
+		case <-hedge.C:
+			order[started-1].shun()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		start()
+	}
+	switch {
+	case len(failures) == 0:
+		return nil, ErrMissing
+	case !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, ErrCorrupt) }):
+		return nil, failures[0]
+	}
+	return nil, unavailable("read it", failures)
+}
+
+// mendSoon mends one blob at a time. The servers' scrubs find any that it skips.
+func (r *Replicas) mendSoon(id ID) {
+	if r.mending.Swap(true) {
+		return
+	}
+	go func() {
+		defer r.mending.Store(false)
+		if err := r.Mend(context.Background(), id); err != nil {
+			slog.Warn("could not mend a blob", "blob", id, "error", err)
+		}
+	}()
+}
+
+// Mend overwrites the damaged copies of a blob with a sound one.
+func (r *Replicas) Mend(ctx context.Context, id ID) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var sound []byte
+	var damaged []*member
+	order, healthy := r.candidates(id)
+	for i, m := range order {
+		if i >= healthy && sound != nil && damaged != nil {
+			break
+		}
+		if stored, err := getVerified(ctx, m, id, 0, id.StoredSize()); err == nil {
+			sound = stored
+		} else if errors.Is(err, ErrCorrupt) {
+			damaged = append(damaged, m)
+		}
+	}
+	if sound == nil && damaged != nil {
+		return fmt.Errorf("%w, and no sound copy answers", ErrCorrupt)
+	}
+	var err error
+	for _, m := range damaged {
+		slog.Warn("mending a damaged blob", "blob", id, "standin", m.addr)
+		err = errors.Join(err, m.Put(ctx, id, sound))
+	}
+	return err
+}
+
+// List merges the servers' lists. It can do without one, since every
+// acknowledged blob is on two.
+func (r *Replicas) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
+	return func(yield func(ID, error) bool) {
+		var failures []error
+		heads := make([]ID, len(r.members)) // "" once a list has ended
+		advance := make([]func(), len(r.members))
+		for i, m := range r.members {
+			calls, cancel := context.WithCancel(ctx)
+			defer cancel()
+			late := time.AfterFunc(callTimeout, cancel)
+			next, stop := iter.Pull2(m.List(calls, from, to))
+			defer stop()
+			advance[i] = func() {
+				late.Reset(callTimeout)
+				defer late.Stop()
+				var err error
+				if heads[i], err, _ = next(); err != nil {
+					failures = append(failures, m.failed(err))
+				}
+			}
+			advance[i]()
+		}
+		for len(failures) < r.quorum() {
+			var least ID
+			for _, head := range heads {
+				if least == "" || head != "" && head < least {
+					least = head
+				}
+			}
+			if least == "" || !least.IsNote() && !yield(least, nil) {
+				return
+			}
+			for i, head := range heads {
+				if head == least {
+					advance[i]()
+				}
+			}
+		}
+		yield("", unavailable("list their blobs", failures))
+	}
+}
+
+// Close closes the connections to the servers.
+func (r *Replicas) Close() error {
+	var err error
+	for _, m := range r.members {
+		err = errors.Join(err, m.Close())
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+package blob
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+)
+
+// KeyPrefix comes before a blob's ID in its object key.
+const KeyPrefix = Reserved + "/"
+
+const maxDeleteBatch = 1000
+
+// S3Config names a bucket. What it leaves empty, bar the bucket, comes from the
+// usual AWS environment variables and files.
+type S3Config struct {
+	Bucket, Endpoint, Region string
+	AccessKey, Secret        string
+}
+
+// s3Bucket keeps each blob in an object of its own.
+type s3Bucket struct {
+	client   *s3.Client
+	name     *string
+	maxWhole int64 // the largest object that Replace sends in one request
+}
+
+// OpenS3 returns the driver for a bucket on any S3 endpoint.
+func OpenS3(ctx context.Context, c S3Config) (Driver, error) {
+	options := []func(*config.LoadOptions) error{
+		config.WithRegion(c.Region), config.WithBaseEndpoint(c.Endpoint), config.WithHTTPClient(newHTTPClient()),
+	}
+	if c.AccessKey != "" {
+		options = append(options, config.WithCredentialsProvider(credentials.NewStaticCredentialsProvider(c.AccessKey, c.Secret, "")))
+	}
+	settings, err := config.LoadDefaultConfig(ctx, options...)
+	if err != nil {
+		return nil, fmt.Errorf("loading the AWS settings: %w", err)
+	}
+	settings.Region = cmp.Or(settings.Region, "us-east-1")
+	return newS3Bucket(settings, c.Bucket), nil
+}
+
+func newHTTPClient() *awshttp.BuildableClient {
+	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+		t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 256
+		t.ResponseHeaderTimeout = time.Minute
+		t.WriteBufferSize, t.ReadBufferSize = 32<<10, 32<<10
+		t.DisableCompression = true
+	})
+}
+
+func newS3Bucket(settings aws.Config, name string) *s3Bucket {
+	client := s3.NewFromConfig(settings, func(o *s3.Options) {
+		o.UsePathStyle = o.BaseEndpoint != nil
+		// Blobs carry their own checksums, and not every S3 server knows the newer ones.
+		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
+		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	})
+	return &s3Bucket{client: client, name: &name, maxWhole: 5 << 30}
+}
+
+func objectKey(id ID) *string { return aws.String(KeyPrefix + string(id)) }
+
+func byteRange(off, n int64) *string { return aws.String(fmt.Sprintf("bytes=%d-%d", off, off+n-1)) }
+
+// isCode reports whether err is an S3 error with one of the codes.
+func isCode(err error, codes ...string) bool {
+	var failure smithy.APIError
+	return errors.As(err, &failure) && slices.Contains(codes, failure.ErrorCode())
+}
+
+func (b *s3Bucket) Put(ctx context.Context, id ID, stored []byte) error {
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)})
+	return err
+}
+
+func (b *s3Bucket) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: objectKey(id), Range: byteRange(off, n)})
+	switch {
+	case isCode(err, "NoSuchKey"):
+		return nil, ErrMissing
+	case isCode(err, "InvalidRange"):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	defer out.Body.Close()
+	stored := make([]byte, min(n, aws.ToInt64(out.ContentLength)))
+	_, err = io.ReadFull(out.Body, stored)
+	return stored, err
+}
+
+func (b *s3Bucket) Delete(ctx context.Context, ids []ID) error {
+	for batch := range slices.Chunk(ids, maxDeleteBatch) {
+		objects := make([]types.ObjectIdentifier, len(batch))
+		for i, id := range batch {
+			objects[i].Key = objectKey(id)
+		}
+		if err := b.deleteObjects(ctx, objects); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *s3Bucket) deleteObjects(ctx context.Context, objects []types.ObjectIdentifier) error {
+	out, err := b.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+		Bucket: b.name, Delete: &types.Delete{Objects: objects, Quiet: aws.Bool(true)},
+	})
+	if err == nil && len(out.Errors) > 0 {
+		first := out.Errors[0]
+		return fmt.Errorf("deleting %s: %s: %s", aws.ToString(first.Key), aws.ToString(first.Code), aws.ToString(first.Message))
+	}
+	return err
+}
+
+func (b *s3Bucket) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
+	return func(yield func(ID, error) bool) {
+		// Listing starts after a key, so start just short of from.
+		for object, err := range b.objects(ctx, KeyPrefix, *objectKey(from[:min(len(from), randomEnd)])) {
+			id := ID(strings.TrimPrefix(aws.ToString(object.Key), KeyPrefix))
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if id >= to || id >= from && id.Valid() && !yield(id, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (b *s3Bucket) Close() error { return nil }

@@ -1,0 +1,278 @@
+package blob
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"net/url"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const (
+	metaPrefix = "x-amz-meta-"
+	maxParts   = 10000
+	// pastReserved sorts after every key that Tine writes under KeyPrefix.
+	pastReserved = KeyPrefix + "\U0010FFFF"
+)
+
+// ObjectHeader reports whether an object keeps the header, named in lower
+// case, and gives it back to readers.
+func ObjectHeader(name string) bool {
+	switch name {
+	case "cache-control", "content-disposition", "content-encoding", "content-language", "content-type",
+		"expires", "x-amz-storage-class", "x-amz-website-redirect-location":
+		return true
+	}
+	return strings.HasPrefix(name, metaPrefix)
+}
+
+// TagsMeta is the name under which an object's Meta holds its tags, as a URL query.
+const TagsMeta = "x-amz-tagging"
+
+// objects yields the objects under prefix whose keys follow after.
+func (b *s3Bucket) objects(ctx context.Context, prefix, after string) iter.Seq2[types.Object, error] {
+	return func(yield func(types.Object, error) bool) {
+		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{
+			Bucket: b.name, Prefix: &prefix, StartAfter: &after, EncodingType: types.EncodingTypeUrl,
+		})
+		for pages.HasMorePages() {
+			page, err := pages.NextPage(ctx)
+			if err != nil {
+				yield(types.Object{}, err)
+				return
+			}
+			for _, object := range page.Contents {
+				if page.EncodingType == types.EncodingTypeUrl {
+					*object.Key, err = url.QueryUnescape(*object.Key)
+				}
+				if !yield(object, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (b *s3Bucket) Walk(ctx context.Context, after string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for object, err := range b.objects(ctx, "", after) {
+			key := aws.ToString(object.Key)
+			if strings.HasPrefix(key, KeyPrefix) {
+				if after >= pastReserved {
+					continue
+				}
+				b.Walk(ctx, pastReserved)(yield)
+				return
+			}
+			item := Item{Path: key, Tag: unquote(object.ETag), Size: aws.ToInt64(object.Size), Modified: aws.ToTime(object.LastModified)}
+			if !yield(item, err) {
+				return
+			}
+		}
+	}
+}
+
+func unquote(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
+
+func quote(tag string) *string { return aws.String(`"` + tag + `"`) }
+
+func checkKey(key string) error {
+	if key == "" || strings.HasPrefix(key, KeyPrefix) {
+		return branch.ErrInvalid.Withf("the key %q is empty or reserved", key)
+	}
+	return nil
+}
+
+// changed turns the ways in which S3 refuses a condition into ErrChanged.
+func changed(key string, err error) error {
+	if isCode(err, "PreconditionFailed", "NoSuchKey", "InvalidRange") {
+		return errChanged(key)
+	}
+	return err
+}
+
+func (b *s3Bucket) Stat(ctx context.Context, key string) (Item, error) {
+	if err := checkKey(key); err != nil {
+		return Item{}, err
+	}
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
+	if isCode(err, "NotFound", "NoSuchKey") {
+		return Item{}, &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
+	} else if err != nil {
+		return Item{}, err
+	}
+	meta := map[string]string{}
+	for name, values := range rawResponse(out).Header {
+		if name = strings.ToLower(name); ObjectHeader(name) {
+			meta[name] = strings.Join(values, ",")
+		}
+	}
+	if aws.ToInt32(out.TagCount) > 0 {
+		tagging, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: b.name, Key: &key})
+		if err != nil {
+			return Item{}, err
+		}
+		tags := url.Values{}
+		for _, tag := range tagging.TagSet {
+			tags.Set(aws.ToString(tag.Key), aws.ToString(tag.Value))
+		}
+		meta[TagsMeta] = tags.Encode()
+	}
+	return Item{Path: key, Tag: unquote(out.ETag), Size: aws.ToInt64(out.ContentLength), Modified: aws.ToTime(out.LastModified), Meta: meta}, nil
+}
+
+func rawResponse(out *s3.HeadObjectOutput) *smithyhttp.Response {
+	return awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response)
+}
+
+func (b *s3Bucket) ReadOriginal(ctx context.Context, original Original, off, n int64) ([]byte, error) {
+	if err := checkKey(original.Path); err != nil {
+		return nil, err
+	}
+	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{
+		Bucket: b.name, Key: &original.Path, IfMatch: quote(original.Tag), Range: byteRange(off, n),
+	})
+	if err != nil {
+		return nil, changed(original.Path, err)
+	}
+	defer out.Body.Close()
+	if unquote(out.ETag) != original.Tag || aws.ToInt64(out.ContentLength) != n {
+		return nil, errChanged(original.Path)
+	}
+	contents := make([]byte, n)
+	_, err = io.ReadFull(out.Body, contents)
+	return contents, err
+}
+
+func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents io.ReaderAt) (string, error) {
+	if err := checkKey(item.Path); err != nil {
+		return "", err
+	}
+	ifMatch, ifNoneMatch := quote(old), (*string)(nil)
+	if old == "" {
+		ifMatch, ifNoneMatch = nil, aws.String("*")
+	}
+	headers := func(o *s3.Options) {
+		for name, value := range item.Meta {
+			if ObjectHeader(name) || name == TagsMeta {
+				o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(name, value))
+			}
+		}
+	}
+	if item.Size <= b.maxWhole {
+		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: b.name, Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+			Body: newSection(contents, 0, item.Size), ContentLength: &item.Size,
+		}, headers)
+		if err != nil {
+			return "", changed(item.Path, err)
+		}
+		return unquote(out.ETag), nil
+	}
+
+	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &item.Path}, headers)
+	if err != nil {
+		return "", err
+	}
+	parts, err := b.uploadParts(ctx, item, upload.UploadId, contents)
+	if err == nil {
+		var out *s3.CompleteMultipartUploadOutput
+		out, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: b.name, Key: &item.Path, UploadId: upload.UploadId, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		})
+		if err == nil {
+			return unquote(out.ETag), nil
+		}
+	}
+	_, abortErr := b.client.AbortMultipartUpload(context.WithoutCancel(ctx), &s3.AbortMultipartUploadInput{
+		Bucket: b.name, Key: &item.Path, UploadId: upload.UploadId,
+	})
+	return "", errors.Join(changed(item.Path, err), abortErr)
+}
+
+func (b *s3Bucket) uploadParts(ctx context.Context, item Item, upload *string, contents io.ReaderAt) ([]types.CompletedPart, error) {
+	var parts []types.CompletedPart
+	partSize := max(MaxSize, item.Size/maxParts+1)
+	for off := int64(0); off < item.Size; off += partSize {
+		number, size := int32(len(parts)+1), min(partSize, item.Size-off)
+		out, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: b.name, Key: &item.Path, UploadId: upload, PartNumber: &number,
+			Body: newSection(contents, off, size), ContentLength: &size,
+		})
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, types.CompletedPart{ETag: out.ETag, PartNumber: &number})
+	}
+	return parts, nil
+}
+
+// section reads part of some contents in large steps, and can be rewound for a retry.
+type section struct {
+	source *io.SectionReader
+	buffer *bufio.Reader
+}
+
+func newSection(contents io.ReaderAt, off, n int64) *section {
+	source := io.NewSectionReader(contents, off, n)
+	return &section{source, bufio.NewReaderSize(source, int(min(n, readSize)))}
+}
+
+func (s *section) Read(p []byte) (int, error) { return s.buffer.Read(p) }
+
+func (s *section) Seek(off int64, whence int) (int64, error) {
+	if whence == io.SeekCurrent {
+		off -= int64(s.buffer.Buffered())
+	}
+	s.buffer.Reset(s.source)
+	return s.source.Seek(off, whence)
+}
+
+// Remove looks before it deletes, because some servers ignore If-Match on a delete.
+func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
+	item, err := b.Stat(ctx, key)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case item.Tag != old:
+		return errChanged(key)
+	}
+	_, err = b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &key, IfMatch: quote(old)})
+	if isCode(err, "NoSuchKey") {
+		return nil
+	}
+	return changed(key, err)
+}
+
+func (b *s3Bucket) Purge(ctx context.Context) error {
+	var batch []types.ObjectIdentifier
+	for object, err := range b.objects(ctx, KeyPrefix, "") {
+		if err != nil {
+			return err
+		}
+		if batch = append(batch, types.ObjectIdentifier{Key: object.Key}); len(batch) == maxDeleteBatch {
+			if err := b.deleteObjects(ctx, batch); err != nil {
+				return err
+			}
+			batch = nil
+		}
+	}
+	if len(batch) == 0 {
+		return nil
+	}
+	return b.deleteObjects(ctx, batch)
+}
