@@ -1,0 +1,144 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+// WriteFiles commits this many files at a time, in this many requests at once.
+const (
+	batchFiles    = 1000
+	batchesAtOnce = 4
+)
+
+// File is one file for WriteFiles.
+type File struct {
+	Path string
+	Data []byte
+	Mode fs.FileMode // of a new file; zero means 0644
+}
+
+// WriteFile sets a file's contents. If need be it makes the file, with perm, and
+// its directories. Up to 8 MiB are written atomically; for more, see Upload.
+func (f *Files) WriteFile(ctx context.Context, path string, data []byte, perm fs.FileMode) error {
+	if len(data) > filewire.MaxWrite {
+		return f.Upload(ctx, path, bytes.NewReader(data), perm)
+	}
+	return f.apply(ctx, "write", writeOp(path, data, perm))
+}
+
+// Upload is WriteFile from a stream. As on a disk, readers see the file grow:
+// to hide that, upload to another name and Rename.
+func (f *Files) Upload(ctx context.Context, path string, r io.Reader, perm fs.FileMode) error {
+	var part bytes.Buffer
+	for off := int64(0); ; off += filewire.MaxWrite {
+		part.Reset()
+		_, err := io.CopyN(&part, r, filewire.MaxWrite)
+		last := errors.Is(err, io.EOF)
+		if err != nil && !last {
+			return pathError("write", path, err)
+		}
+		op := writeOp(path, part.Bytes(), perm)
+		if off > 0 {
+			op.Verb, op.Edit.Keep, op.Edit.Writes[0].Offset = filewire.Update, nil, off
+		}
+		if err := f.apply(ctx, "write", op); err != nil || last {
+			return err
+		}
+	}
+}
+
+// WriteFiles is WriteFile for many files, in few commits and no set order. It
+// keeps each Data until it returns. After an error, some files have been written.
+func (f *Files) WriteFiles(ctx context.Context, files iter.Seq[File]) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(batchesAtOnce)
+	var batch []filewire.Op
+	size := 0
+	send := func() {
+		ops := batch
+		batch, size = nil, 0
+		group.Go(func() error {
+			if _, err := f.session.Apply(running, 0, ops); err != nil {
+				return fileError{err}
+			}
+			return nil
+		})
+	}
+	for file := range files {
+		if running.Err() != nil {
+			break
+		}
+		perm := cmp.Or(file.Mode, 0o644)
+		if len(file.Data) > filewire.MaxWrite {
+			group.Go(func() error { return f.WriteFile(running, file.Path, file.Data, perm) })
+			continue
+		}
+		if len(batch) == batchFiles || size+len(file.Data) > filewire.MaxWrite {
+			send()
+		}
+		batch, size = append(batch, writeOp(file.Path, file.Data, perm)), size+len(file.Data)
+	}
+	if len(batch) > 0 {
+		send()
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// Mkdir makes a directory, which must not exist.
+func (f *Files) Mkdir(ctx context.Context, path string, perm fs.FileMode) error {
+	return f.apply(ctx, "mkdir", filewire.Op{Verb: filewire.Create, Path: path, Mode: fs.ModeDir | perm&filewire.Permissions, Exclusive: true})
+}
+
+// MkdirAll makes a directory and those above it, unless they exist.
+func (f *Files) MkdirAll(ctx context.Context, path string, perm fs.FileMode) error {
+	return f.apply(ctx, "mkdir", filewire.Op{Verb: filewire.Create, Path: path, Mode: fs.ModeDir | perm&filewire.Permissions, Parents: true})
+}
+
+// Symlink makes a symbolic link to target.
+func (f *Files) Symlink(ctx context.Context, target, path string) error {
+	return f.apply(ctx, "symlink", filewire.Op{Verb: filewire.Create, Path: path, To: target, Mode: fs.ModeSymlink | fs.ModePerm, Exclusive: true})
+}
+
+// Link gives the file at from a further name.
+func (f *Files) Link(ctx context.Context, from, to string) error {
+	return f.apply(ctx, "link", filewire.Op{Verb: filewire.Link, Path: from, To: treePath(to)})
+}
+
+// Chmod sets the permissions of what is at path.
+func (f *Files) Chmod(ctx context.Context, path string, perm fs.FileMode) error {
+	return f.apply(ctx, "chmod", filewire.Op{Verb: filewire.Update, Path: path, Edit: filewire.Edit{Mode: &perm}})
+}
+
+// Rename moves a file or directory atomically, replacing a file or empty directory.
+func (f *Files) Rename(ctx context.Context, from, to string) error {
+	return f.apply(ctx, "rename", filewire.Op{Verb: filewire.Rename, Path: from, To: treePath(to)})
+}
+
+// Remove removes a file or an empty directory.
+func (f *Files) Remove(ctx context.Context, path string) error {
+	return f.apply(ctx, "remove", filewire.Op{Verb: filewire.Remove, Path: path})
+}
+
+func (f *Files) apply(ctx context.Context, name string, op filewire.Op) error {
+	op.Path, op.Time = treePath(op.Path), time.Now().UnixNano()
+	_, err := f.session.Apply(ctx, 0, []filewire.Op{op})
+	return pathError(name, op.Path, err)
+}
+
+func writeOp(path string, data []byte, perm fs.FileMode) filewire.Op {
+	return filewire.Op{
+		Verb: filewire.Create, Path: treePath(path), Time: time.Now().UnixNano(), Mode: perm & filewire.Permissions, Parents: true,
+		Edit: filewire.Edit{Keep: new(int64), Writes: []filewire.Write{{Data: data}}},
+	}
+}

@@ -1,0 +1,35 @@
+// Package filewire is the protocol of the file door, and a connection that
+// speaks it to whichever node answers.
+package filewire
+
+import (
+	"io/fs"
+
+	"github.com/tinedb/tine/internal/blob"
+)
+
+// SealSize is the length of the proof that comes with each extent.
+const SealSize = 16
+
+// File is a file, directory, symbolic link, pipe or socket. Files are shared
+// between caches, so one that has been received must not be changed.
+type File struct {
+	_        struct{} `cbor:",toarray"`
+	Name     string
+	Mode     fs.FileMode
+	Inode    uint64
+	Size     int64
+	Modified int64 // Unix nanoseconds
+	Changed  int64
+	UID, GID uint32
+	Target   string
+	Links    []string // every path of a file that has several
+	Extents  []blob.Extent
+	// Seals holds SealSize bytes for each extent: the door's word that it showed
+	// the extent to a branch. Contents are read by extent and seal, not by path,
+	// so an open file stays readable when its name is taken away.
+	Seals []byte
+}
+
+// Seal returns the seal of the i'th extent.
+func (f *File) Seal(i int) []byte { return f.Seals[i*SealSize : (i+1)*SealSize] }

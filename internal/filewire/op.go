@@ -1,0 +1,75 @@
+package filewire
+
+import "io/fs"
+
+// MaxWrite is how many bytes clients put in one Op before they start another.
+const MaxWrite = 8 << 20
+
+// Verb says what an Op does.
+type Verb byte
+
+// The verbs, each with the meaning of its system call.
+const (
+	Create Verb = iota + 1 // open(O_CREAT), mkdir, symlink or mknod, by Mode; then the Edit
+	Update                 // the Edit
+	Unlink
+	Rmdir
+	Remove // Unlink or Rmdir, whichever fits
+	Rename
+	Exchange
+	Link
+)
+
+// Op is one change to a tree. No symbolic link is followed.
+type Op struct {
+	Verb Verb   `cbor:"1,keyasint"`
+	Path string `cbor:"2,keyasint"`
+	To   string `cbor:"3,keyasint,omitempty"` // the new path, or a symbolic link's target
+	// Time is the client's clock in Unix nanoseconds, so that a file's times are
+	// the same before and after it is committed.
+	Time int64 `cbor:"4,keyasint"`
+	// Inode numbers the file that Create makes. If Update or Link has one, and
+	// finds another at Path, it fails with ErrStale.
+	Inode uint64      `cbor:"5,keyasint,omitempty"`
+	Mode  fs.FileMode `cbor:"6,keyasint,omitempty"` // of a new file
+	UID   uint32      `cbor:"7,keyasint,omitempty"`
+	GID   uint32      `cbor:"8,keyasint,omitempty"`
+	// Exclusive makes Create and Rename fail if the new path exists.
+	Exclusive bool `cbor:"9,keyasint,omitempty"`
+	// Parents makes Create add missing directories.
+	Parents bool `cbor:"10,keyasint,omitempty"`
+	Edit    Edit `cbor:"11,keyasint,omitzero"`
+}
+
+// Edit changes a file's contents and attributes, in the order of its fields.
+type Edit struct {
+	Keep     *int64       `cbor:"1,keyasint,omitempty"` // drop all but this many bytes
+	Append   bool         `cbor:"2,keyasint,omitempty"` // Writes count from the end of the file
+	Writes   []Write      `cbor:"3,keyasint,omitempty"`
+	Extend   int64        `cbor:"4,keyasint,omitempty"` // pad with zeros to at least this size
+	Mode     *fs.FileMode `cbor:"5,keyasint,omitempty"`
+	UID      *uint32      `cbor:"6,keyasint,omitempty"`
+	GID      *uint32      `cbor:"7,keyasint,omitempty"`
+	Modified *int64       `cbor:"8,keyasint,omitempty"`
+}
+
+// Write is one pwrite.
+type Write struct {
+	Offset int64  `cbor:"1,keyasint,omitempty"`
+	Data   []byte `cbor:"2,keyasint"`
+}
+
+// Permissions are the bits of a mode that chmod sets.
+const Permissions = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
+
+// Bytes is the amount of data in the edit.
+func (e *Edit) Bytes() int {
+	total := 0
+	for _, write := range e.Writes {
+		total += len(write.Data)
+	}
+	return total
+}
+
+// ChangesContents reports whether the edit goes beyond attributes.
+func (e *Edit) ChangesContents() bool { return e.Keep != nil || len(e.Writes) > 0 || e.Extend > 0 }

@@ -1,0 +1,125 @@
+package filewire
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+// patience is how long a call goes on trying after its first failure.
+const patience = time.Minute
+
+// Cluster is this process's connections to one cluster's file doors.
+type Cluster struct {
+	doors   []*rpc.Client
+	current atomic.Uint64 // counts moves to the next door
+}
+
+var clusters sync.Map
+
+// Dial returns the Cluster with these doors, whatever their order. It connects
+// when first used, starting with the first door, and lasts as long as the process.
+func Dial(addrs []string, useTLS bool) *Cluster {
+	key := fmt.Sprint(useTLS, strings.Join(slices.Sorted(slices.Values(addrs)), ","))
+	if known, ok := clusters.Load(key); ok {
+		return known.(*Cluster)
+	}
+	var security rpc.Security
+	if useTLS {
+		security.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
+	}
+	cluster := &Cluster{}
+	for _, addr := range addrs {
+		cluster.doors = append(cluster.doors, rpc.NewClient(addr, security))
+	}
+	known, _ := clusters.LoadOrStore(key, cluster)
+	return known.(*Cluster)
+}
+
+// Session is one branch of a Cluster.
+type Session struct {
+	Cluster      *Cluster
+	User, Secret string
+}
+
+// Call runs method for the session's branch, moving on from doors that fail.
+func Call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Request[Body], Reply], body Body) (*Reply, error) {
+	reply, _, err := call(ctx, s, method, body)
+	return reply, err
+}
+
+// call also reports whether an attempt was left with an unknown outcome.
+func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Request[Body], Reply], body Body) (reply *Reply, lost bool, err error) {
+	doors := s.Cluster.doors
+	if len(doors) == 0 {
+		return nil, false, branch.ErrInvalid.Withf("no file door is known; get the branch's settings from `tine env`")
+	}
+	request := &Request[Body]{User: s.User, Secret: s.Secret, Body: body}
+	var deadline time.Time
+	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		door := s.Cluster.current.Load()
+		reply, err = method.Call(ctx, doors[door%uint64(len(doors))], request)
+		switch {
+		case errors.Is(err, branch.ErrUnavailable):
+			lost = true
+			if ctx.Err() == nil {
+				s.Cluster.current.CompareAndSwap(door, door+1)
+			}
+		case !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall):
+			return reply, lost, err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(patience)
+		} else if time.Now().After(deadline) {
+			return nil, lost, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, lost, err
+		case <-time.After(pause):
+		}
+	}
+}
+
+// Apply commits ops exactly once. After any error but ErrUnavailable, they have
+// not been applied and never will be.
+func (s Session) Apply(ctx context.Context, holder uint64, ops []Op) (*ApplyReply, error) {
+	request := ApplyRequest{Holder: holder, Ops: ops}
+	_, _ = rand.Read(request.ID[:])
+	reply, lost, refusal := call(ctx, s, ApplyCall, request)
+	if refusal == nil || !lost || errors.Is(refusal, branch.ErrUnavailable) ||
+		errors.Is(refusal, branch.ErrReadOnly) || errors.Is(refusal, branch.ErrDenied) {
+		return reply, refusal
+	}
+	// The lost attempt may be waiting in a paused node, to succeed later. Use up its ID.
+	request.Ops = nil
+	reply, lost, err := call(ctx, s, ApplyCall, request)
+	switch {
+	case errors.Is(err, branch.ErrDiscarded):
+		return nil, err
+	case err != nil || reply.Repeated && lost:
+		return nil, branch.ErrUnavailable.Withf("nodes failed during the change, and it may have been made; check before repeating it")
+	case reply.Repeated:
+		return reply, nil
+	}
+	return nil, refusal
+}
+
+// ReadExtent returns n bytes at off in the i'th extent of file.
+func (s Session) ReadExtent(ctx context.Context, file *File, i int, off, n int64) ([]byte, error) {
+	data, err := Call(ctx, s, ReadCall, ReadRequest{Extent: file.Extents[i], Seal: file.Seal(i), Offset: off, Length: n})
+	if err != nil {
+		return nil, err
+	}
+	return *data, nil
+}
