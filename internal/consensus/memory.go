@@ -11,7 +11,10 @@ func NewMemory() Writer {
 	return memory{btree.NewBTreeG(func(a, b pair) bool { return bytes.Compare(a.Key, b.Key) < 0 })}
 }
 
-type pair struct{ Key, Value []byte }
+type pair struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value []byte
+}
 
 type memory struct{ tree *btree.BTreeG[pair] }
 
@@ -20,8 +23,10 @@ func (m memory) Get(key []byte) ([]byte, bool) {
 	return p.Value, ok
 }
 
-func (m memory) Set(key, value []byte) { m.tree.Set(pair{bytes.Clone(key), bytes.Clone(value)}) }
-func (m memory) Delete(key []byte)     { m.tree.Delete(pair{Key: key}) }
+func (m memory) Set(key, value []byte) {
+	m.tree.Set(pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+}
+func (m memory) Delete(key []byte) { m.tree.Delete(pair{Key: key}) }
 
 func (m memory) DeleteRange(lo, hi []byte) {
 	c := m.Cursor(lo, hi)

@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// applyLoop runs the Machine apart from Raft, so that a slow command delays no heartbeat.
+func (r *replica) applyLoop() {
+	for {
+		select {
+		case <-r.stopping:
+			return
+		case <-r.committed.ready:
+		}
+		work := r.committed.take()
+		var entries []*pb.Entry
+		for _, m := range work {
+			entries = append(entries, m.GetEntries()...)
+		}
+		r.applying.Lock()
+		r.group.apply(entries)
+		r.applying.Unlock()
+		for _, m := range work {
+			r.inbox.put(m.GetResponses()...)
+		}
+	}
+}
+
+func (g *Group) apply(entries []*pb.Entry) {
+	type outcome struct {
+		proposal uint64
+		result   any
+	}
+	outcomes := make([]outcome, 0, len(entries))
+	at := g.position()
+	b := g.host.state.db.NewIndexedBatch()
+	var w Writer = newWriter(b, g.ID())
+	for _, e := range entries {
+		if e.GetIndex() <= at.Index { // a snapshot has overtaken it
+			continue
+		}
+		at.Index, at.Term = e.GetIndex(), e.GetTerm()
+		if change := confChange(e); change != nil {
+			at.Members = at.Members.with(change)
+		} else if data := e.GetData(); len(data) >= proposalIDSize {
+			result := g.machine.Apply(w, at.Index, data[proposalIDSize:])
+			outcomes = append(outcomes, outcome{binary.BigEndian.Uint64(data), result})
+		}
+	}
+	setRecord(b, g.ID(), tagPosition, at)
+	g.advance(at, func() { check(b.Commit(pebble.NoSync)) })
+	g.announce(at)
+	check(b.Close())
+	for _, o := range outcomes {
+		g.proposals.finish(o.proposal, o.result, nil)
+	}
+}
+
+// confChange returns the change of members that e holds, or nil.
+func confChange(e *pb.Entry) *pb.ConfChange {
+	if e.GetType() != pb.EntryConfChange {
+		return nil
+	}
+	change := new(pb.ConfChange)
+	check(proto.Unmarshal(e.GetData(), change))
+	return change
+}

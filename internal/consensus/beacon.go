@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+const beaconNotice rpc.Notice = "consensus.beacon"
+
+const (
+	beaconTicks = 2
+	freshTicks  = 6  // for which a beacon stands in for Raft's heartbeats
+	upTicks     = 20 // for which it shows that its node is up
+)
+
+// beacon is what every node keeps telling every other. It travels with Raft's
+// messages, so it arrives when they would.
+type beacon struct {
+	_      struct{} `cbor:",toarray"`
+	Sender stamp
+	Name   NodeName
+	Addr   string
+	Copies []status
+}
+
+// status is what one copy knows of its group.
+type status struct {
+	_       struct{} `cbor:",toarray"`
+	Group   GroupID
+	Replica replicaID
+	Term    uint64
+	Lead    replicaID
+	Commit  uint64
+	// Only in beacons.
+	Applied uint64
+	Members *members // from the leader
+}
+
+func (s *status) leads() bool { return s.Replica != 0 && s.Lead == s.Replica }
+
+// sighting is a node's last beacon.
+type sighting struct {
+	beacon
+	at    int64 // the tick at which it came
+	since int64 // from which the node has been up without a break
+}
+
+func (h *Host) sendBeacons() {
+	if !h.admitted.Load() || h.log.stalled() {
+		return
+	}
+	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr}
+	for _, g := range h.groups() {
+		s, at := *g.status.Load(), g.position()
+		if s.Applied = at.Index; s.leads() {
+			s.Members = &at.Members
+		}
+		if s.Replica != 0 {
+			b.Copies = append(b.Copies, s)
+		}
+	}
+	h.peers.note(b)
+	body := codec.Marshal(b)
+	for _, name := range h.acquaintances() {
+		beaconNotice.Send(h.peers.client(name), body)
+	}
+}
+
+func (h *Host) receiveBeacon(body []byte) {
+	var b beacon
+	if codec.Unmarshal(body, &b) != nil || !h.trusts(b.Sender) {
+		return
+	}
+	h.peers.note(b)
+	for _, s := range b.Copies {
+		h.observe(s)
+	}
+}
+
+func (p *peers) note(b beacon) {
+	now := p.host.now()
+	s := &sighting{b, now, now}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := p.heard[b.Sender.Node]; last != nil && last.Sender.Boot == b.Sender.Boot && now-last.at <= freshTicks {
+		s.since = last.since
+	}
+	p.heard[b.Sender.Node], p.addrs[b.Name] = s, b.Addr
+}
+
+func (p *peers) sighting(node nodeID) *sighting {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.heard[node]
+}
+
+// silence returns the ticks since a node was heard, or else since this one started.
+func (p *peers) silence(node nodeID) int64 {
+	if s := p.sighting(node); s != nil {
+		return p.host.now() - s.at
+	}
+	return p.host.now()
+}
+
+func (p *peers) up(node nodeID) bool { return p.sighting(node) != nil && p.silence(node) <= upTicks }
+
+// upNames returns the nodes that have been heard lately.
+func (p *peers) upNames() (names []NodeName) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, s := range p.heard {
+		if p.host.now()-s.at <= upTicks {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
+// statusOf returns what a node has just said of a group, or the zero status.
+func (p *peers) statusOf(node nodeID, group GroupID) *status {
+	if s := p.sighting(node); s != nil && p.host.now()-s.at <= freshTicks {
+		for i := range s.Copies {
+			if s.Copies[i].Group == group {
+				return &s.Copies[i]
+			}
+		}
+	}
+	return &status{}
+}
+
+// membersOf returns a group's members according to its leader, or nil.
+func (h *Host) membersOf(group GroupID) *members {
+	return h.peers.statusOf(h.routes[group].Load().leader, group).Members
+}

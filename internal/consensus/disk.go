@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tinedb/tine/internal/codec"
+)
+
+// diskFormat versions the layout of both stores. It is kept in the identity.
+const diskFormat = 1
+
+// Every key is a group id, one of these tags, and a suffix.
+const (
+	// In the state store.
+	tagPosition byte = 0
+	tagData     byte = 1
+	// In the log store. The last three are the node's own, filed under group 0.
+	tagEntry    byte = 2
+	tagHard     byte = 3
+	tagCopy     byte = 4
+	tagIdentity byte = 5
+	tagWrites   byte = 6
+	tagMarks    byte = 7
+
+	prefixSize = 5
+)
+
+func diskKey(group GroupID, tag byte, suffix []byte) []byte {
+	key := binary.BigEndian.AppendUint32(make([]byte, 0, prefixSize+len(suffix)), uint32(group))
+	return append(append(key, tag), suffix...)
+}
+
+func entryKey(group GroupID, index uint64) []byte {
+	return diskKey(group, tagEntry, binary.BigEndian.AppendUint64(nil, index))
+}
+
+func pebbleOptions(fs vfs.FS) *pebble.Options {
+	return &pebble.Options{
+		FS:                    fs,
+		FormatMajorVersion:    pebble.FormatVirtualSSTables,
+		Logger:                libraryLogger{slog.Default()},
+		MaxOpenFiles:          1000,
+		L0StopWritesThreshold: 100,
+	}
+}
+
+func get(r pebble.Reader, key []byte) ([]byte, bool) {
+	value, closer, err := r.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	check(err)
+	value = bytes.Clone(value)
+	check(closer.Close())
+	return value, true
+}
+
+// getRecord returns the zero T if there is no record.
+func getRecord[T any](r pebble.Reader, group GroupID, tag byte) (record T) {
+	if value, ok := get(r, diskKey(group, tag, nil)); ok {
+		check(codec.Unmarshal(value, &record))
+	}
+	return record
+}
+
+func setRecord(b *pebble.Batch, group GroupID, tag byte, record any) {
+	check(b.Set(diskKey(group, tag, nil), codec.Marshal(record), nil))
+}
+
+// check ends the process on a failure of the disk. A node that cannot keep its
+// promises must fall silent; the other copies carry on.
+func check(err error) {
+	if err != nil {
+		panic(fmt.Errorf("consensus: cannot go on with this node's disk: %w", err))
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}

@@ -1,0 +1,248 @@
+// Package consensus runs many Raft groups on one node. A group's state is a
+// key-value space, so durability, snapshots, placement and recovery from a lost
+// disk are written once, here, and a Machine only gives meaning to commands.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+// Config describes a node. The same one founds a cluster, restarts the node, and
+// brings it back after the loss of its disk.
+type Config struct {
+	Name NodeName
+	Dir  string
+	Addr string // at which the other nodes reach Server
+	// Peers are the founding members, who must all be up for the founding. A node
+	// that is not among them joins through them. None means this node alone.
+	Peers    map[NodeName]string
+	Server   *rpc.Server
+	Security rpc.Security
+	Groups   []GroupSpec
+	Info     []byte // published to all nodes
+
+	CacheBytes int64         // for the state's blocks and write buffers; default 256 MiB
+	LogBytes   int64         // by which the logs grow between cuts; default 48 MiB
+	DeadAfter  time.Duration // of silence, before a node's copies are rebuilt elsewhere; default 1 minute
+
+	// FS and Dial replace the disk and the network, for fault tests.
+	FS   vfs.FS
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// Host is one node's part in all groups.
+type Host struct {
+	config Config
+	specs  map[GroupID]GroupSpec
+	logger *slog.Logger
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	closed sync.Once
+	ticks  atomic.Int64
+
+	log    *logStore
+	state  *stateStore
+	logged atomic.Int64 // bytes, since the logs were last cut
+
+	identity    atomic.Pointer[identity]
+	nextID      nodeID // to rejoin under, once the disk is known to be outdated
+	boot        uint64
+	startWrites uint64
+	witness     witness
+	admitted    atomic.Bool
+	obstacle    atomic.Pointer[error]
+	complaints  sync.Map
+
+	copying      sync.Mutex // held while copies come, go, start or stop
+	held         atomic.Pointer[map[GroupID]*Group]
+	invitations  chan invitation
+	snapshotsOut *semaphore.Weighted
+
+	peers    *peers
+	nodes    atomic.Pointer[registry]
+	routes   map[GroupID]*atomic.Pointer[route]
+	handlers sync.Map // LeaderMethod → its direct form
+	news     signal   // worth a beacon now
+	changed  signal   // worth a look by the steward
+}
+
+// Start opens the node's stores and returns without waiting for other nodes.
+// The Everywhere groups exist at once. The host runs until Close.
+func Start(ctx context.Context, config Config) (*Host, error) {
+	h, err := newHost(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.open(); err != nil {
+		h.Close()
+		return nil, err
+	}
+	raftNotice.Handle(config.Server, h.peers.receive)
+	beaconNotice.Handle(config.Server, h.receiveBeacon)
+	snapshotMethod.Handle(config.Server, h.receiveSnapshot)
+	helloMethod.Handle(config.Server, h.greet)
+	joinMethod.Handle(config.Server, h.letIn)
+	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact} {
+		h.tasks.Go(task)
+	}
+	return h, nil
+}
+
+func newHost(ctx context.Context, config Config) (*Host, error) {
+	if config.Name == "" || config.Dir == "" {
+		return nil, branch.ErrInvalid.Withf("a node needs a name and a directory")
+	}
+	if len(config.Peers) == 0 {
+		config.Peers = map[NodeName]string{config.Name: config.Addr}
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
+	config.LogBytes = cmp.Or(config.LogBytes, 48<<20)
+	config.DeadAfter = cmp.Or(config.DeadAfter, time.Minute)
+	config.FS = cmp.Or(config.FS, vfs.Default)
+
+	h := &Host{
+		config: config, logger: slog.With("node", config.Name), boot: rand.Uint64(),
+		invitations: make(chan invitation, 64), snapshotsOut: semaphore.NewWeighted(maxSnapshotsOut),
+		routes: map[GroupID]*atomic.Pointer[route]{}, news: newSignal(), changed: newSignal(),
+	}
+	h.specs = map[GroupID]GroupSpec{registryGroup: {Everywhere: true, New: func(*Group) Machine { return registryMachine{h} }}}
+	for _, spec := range config.Groups {
+		if _, taken := h.specs[spec.ID]; taken {
+			return nil, branch.ErrInvalid.Withf("group id %d is taken", spec.ID)
+		}
+		h.specs[spec.ID] = spec
+	}
+	h.ctx, h.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	for id := range h.specs {
+		h.routes[id] = new(atomic.Pointer[route])
+		h.routes[id].Store(h.newRoute(0, 0))
+	}
+	h.peers = newPeers(h)
+	h.held.Store(&map[GroupID]*Group{})
+	h.nodes.Store(new(registry))
+	return h, nil
+}
+
+func (h *Host) stagingDir() string { return h.config.FS.PathJoin(h.config.Dir, "incoming") }
+
+func (h *Host) open() error {
+	if err := h.openStores(); err != nil {
+		return fmt.Errorf("open %s: %w", h.config.Dir, err)
+	}
+	h.startWrites = h.log.writes.Load()
+	h.witness.load(h.log)
+	if err := h.loadIdentity(); err != nil {
+		return err
+	}
+	for id, spec := range h.specs {
+		if spec.Everywhere || h.copyRecord(id).present() {
+			g, err := openGroup(h, spec)
+			if err != nil {
+				return err
+			}
+			h.setGroup(id, g)
+		}
+	}
+	if h.identity.Load().Founding == nil && len(h.acquaintances()) == 0 {
+		return h.findCluster(nil, nil)
+	}
+	return nil
+}
+
+func (h *Host) openStores() (err error) {
+	fs := h.config.FS
+	if h.log, err = openLog(fs, fs.PathJoin(h.config.Dir, "log")); err != nil {
+		return err
+	}
+	if h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes); err != nil {
+		return err
+	}
+	if err := fs.RemoveAll(h.stagingDir()); err != nil {
+		return err
+	}
+	return fs.MkdirAll(h.stagingDir(), 0o700)
+}
+
+// Name returns this node's name.
+func (h *Host) Name() NodeName { return h.config.Name }
+
+// Standing returns nil if the node takes part in the cluster, and otherwise why not.
+func (h *Host) Standing() error {
+	if h.admitted.Load() {
+		return nil
+	}
+	if cause := h.obstacle.Load(); cause != nil && *cause != nil {
+		return *cause
+	}
+	return branch.ErrUnavailable.Withf("the node is starting")
+}
+
+// Close stops the groups, waits for open Views, and closes the stores. Stop
+// whatever answers clients first. Close leaves the rpc server alone.
+func (h *Host) Close() {
+	h.closed.Do(func() {
+		h.cancel()
+		h.peers.close()
+		h.tasks.Wait()
+		h.withdraw()
+		for _, g := range h.groups() {
+			close(g.done)
+		}
+		if h.state != nil {
+			h.state.close()
+		}
+		if h.log != nil {
+			h.witness.save(h.log)
+			h.log.close()
+		}
+	})
+}
+
+func (h *Host) now() int64 { return h.ticks.Load() }
+
+func (h *Host) clock() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.news:
+			h.sendBeacons()
+		case <-ticker.C:
+			h.log.tick()
+			if h.ticks.Add(1)%beaconTicks == 0 {
+				h.sendBeacons()
+				h.witness.save(h.log)
+			}
+			for _, g := range h.groups() {
+				g.wake.raise()
+			}
+		}
+	}
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+// raftNotice is a stamp, a group id, and that group's messages to one node.
+const raftNotice rpc.Notice = "consensus.raft"
+
+const envelopeSize = 5*8 + 4
+
+// peers knows how to reach the other nodes, and what each last said. An address
+// that a node gave for itself counts before a configured one, and that before
+// the registry's, which may be out of date.
+type peers struct {
+	host *Host
+
+	mu      sync.RWMutex
+	addrs   map[NodeName]string
+	clients map[string]*rpc.Client
+	heard   map[nodeID]*sighting
+	closed  bool
+}
+
+func newPeers(h *Host) *peers {
+	p := &peers{host: h, addrs: map[NodeName]string{}, clients: map[string]*rpc.Client{}, heard: map[nodeID]*sighting{}}
+	maps.Copy(p.addrs, h.config.Peers)
+	p.addrs[h.config.Name] = h.config.Addr
+	return p
+}
+
+func (p *peers) learn(name NodeName, addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.addrs[name] = addr
+}
+
+func (p *peers) names() []NodeName {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return slices.Collect(maps.Keys(p.addrs))
+}
+
+func (p *peers) client(name NodeName) *rpc.Client {
+	p.mu.RLock()
+	addr, ok := p.addrs[name]
+	if !ok {
+		addr = p.host.registry().Nodes[name].Addr
+	}
+	client := p.clients[addr]
+	p.mu.RUnlock()
+	if client != nil {
+		return client
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if client = p.clients[addr]; client == nil {
+		client = rpc.NewClient(addr, p.host.config.Security)
+		if dial := p.host.config.Dial; dial != nil {
+			client.Dial = dial
+		}
+		if p.closed || addr == "" {
+			client.Close()
+		}
+		p.clients[addr] = client
+	}
+	return client
+}
+
+func (p *peers) clientOf(node nodeID) *rpc.Client {
+	if s := p.sighting(node); s != nil {
+		return p.client(s.Name)
+	}
+	return p.client(p.host.registry().nameOf(node))
+}
+
+func (p *peers) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	for _, client := range p.clients {
+		client.Close()
+	}
+}
+
+// send packs r's messages into one notice for each node, or a few if they are large.
+func (p *peers) send(r *replica, messages []*pb.Message) {
+	if len(messages) == 0 || p.host.log.stalled() {
+		return
+	}
+	s := p.host.stamp()
+	body := make([]byte, 0, 512)
+	for _, field := range []uint64{s.Cluster, uint64(r.id.node()), s.Boot, s.Started, s.Writes} {
+		body = binary.BigEndian.AppendUint64(body, field)
+	}
+	body = binary.BigEndian.AppendUint32(body, uint32(r.group.ID()))
+
+	slices.SortStableFunc(messages, func(a, b *pb.Message) int { return int(int64(a.GetTo() - b.GetTo())) })
+	for i, m := range messages {
+		body = binary.AppendUvarint(body, uint64(proto.Size(m)))
+		body = must(proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body, m))
+		to := m.GetTo()
+		if i+1 < len(messages) && messages[i+1].GetTo() == to && len(body) < maxBatchBytes {
+			continue
+		}
+		if !raftNotice.Send(p.clientOf(replicaID(to).node()), body) && m.GetType() == pb.MsgApp {
+			r.chores.put(func() { r.raft.ReportUnreachable(to) })
+		}
+		body = body[:envelopeSize]
+	}
+}
+
+func (p *peers) receive(body []byte) {
+	if len(body) < envelopeSize {
+		return
+	}
+	field := func(i int) uint64 { return binary.BigEndian.Uint64(body[8*i:]) }
+	if !p.host.trusts(stamp{field(0), nodeID(field(1)), field(2), field(3), field(4)}) {
+		return
+	}
+	group := GroupID(binary.BigEndian.Uint32(body[envelopeSize-4:]))
+	var messages []*pb.Message
+	for body = body[envelopeSize:]; len(body) > 0; {
+		encoded, n := protowire.ConsumeBytes(body)
+		m := new(pb.Message)
+		if n < 0 || proto.Unmarshal(encoded, m) != nil || m.GetType() == pb.MsgSnap {
+			return
+		}
+		messages, body = append(messages, m), body[n:]
+	}
+	if len(messages) == 0 {
+		return
+	}
+	if r := p.host.replicaFor(group, replicaID(messages[0].GetTo())); r != nil && r.inbox.len() < maxInbox {
+		r.inbox.put(messages...)
+	}
+}

@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// MaxCommand is the size limit of a command.
+const MaxCommand = 32 << 20
+
+const (
+	maxProposedBytes = 2 * MaxCommand // by one copy, and not yet applied
+	maxBatchBytes    = 4 << 20
+	proposalIDSize   = 8
+)
+
+var errUnknownOutcome = branch.ErrUnavailable.Withf("lost touch with the group's leader; the command may or may not be applied")
+
+// proposal is a command and its waiting caller. The entry starts with the id,
+// by which the proposer knows it again.
+type proposal struct {
+	id       uint64
+	entry    []byte
+	sent     bool
+	deadline int64 // a tick; 0 while Raft is sure to settle it
+	done     chan struct{}
+	result   any
+	err      error
+}
+
+func (p *proposal) size() int { return len(p.entry) + entryOverhead }
+
+// proposals holds a copy's commands from Propose until they are applied or given up.
+type proposals struct {
+	mu     sync.Mutex
+	lastID uint64
+	open   map[uint64]*proposal
+	queue  []*proposal // not yet handed to Raft; may hold finished ones
+	bytes  int
+}
+
+func (ps *proposals) init() {
+	ps.lastID = rand.Uint64()
+	ps.open = map[uint64]*proposal{}
+}
+
+func (ps *proposals) add(cmd []byte) (*proposal, error) {
+	if len(cmd) > MaxCommand {
+		return nil, branch.ErrLimit.Withf("a change of %d bytes is over the limit of %d; make it in parts", len(cmd), MaxCommand)
+	}
+	p := &proposal{entry: make([]byte, proposalIDSize+len(cmd)), done: make(chan struct{})}
+	copy(p.entry[proposalIDSize:], cmd)
+
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.bytes+p.size() > maxProposedBytes {
+		return nil, branch.ErrBusy.Withf("too many changes are waiting to be committed; try again")
+	}
+	ps.lastID++
+	p.id = ps.lastID
+	binary.BigEndian.PutUint64(p.entry, p.id)
+	ps.open[p.id] = p
+	ps.queue = append(ps.queue, p)
+	ps.bytes += p.size()
+	return p, nil
+}
+
+// send offers the next batch of entries to propose. If that refuses them, they stay queued.
+func (ps *proposals) send(deadline int64, propose func([][]byte) bool) (more bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.dropFinished()
+	var entries [][]byte
+	for size := 0; len(entries) < len(ps.queue) && size < maxBatchBytes; {
+		p := ps.queue[len(entries)]
+		entries, size = append(entries, p.entry), size+p.size()
+	}
+	if len(entries) == 0 || !propose(entries) {
+		return false
+	}
+	for _, p := range ps.queue[:len(entries)] {
+		p.sent, p.deadline = true, deadline
+	}
+	ps.queue = slices.Delete(ps.queue, 0, len(entries))
+	return len(ps.queue) > 0
+}
+
+func (ps *proposals) dropFinished() {
+	ps.queue = slices.DeleteFunc(ps.queue, func(p *proposal) bool { return p.entry == nil })
+}
+
+func (ps *proposals) finish(id uint64, result any, err error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.open[id]; p != nil {
+		ps.settle(p, result, err)
+	}
+}
+
+func (ps *proposals) settle(p *proposal, result any, err error) {
+	delete(ps.open, p.id)
+	ps.bytes -= p.size()
+	p.entry, p.result, p.err = nil, result, err
+	close(p.done)
+}
+
+// hurry brings forward the deadline of all that Raft has been given.
+func (ps *proposals) hurry(deadline int64) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range ps.open {
+		if p.sent && (p.deadline == 0 || p.deadline > deadline) {
+			p.deadline = deadline
+		}
+	}
+}
+
+func (ps *proposals) expire(now int64) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range ps.open {
+		if p.deadline != 0 && p.deadline <= now {
+			ps.settle(p, nil, errUnknownOutcome)
+		}
+	}
+}
+
+// abandon gives up all that Raft has been given.
+func (ps *proposals) abandon() {
+	ps.hurry(1)
+	ps.expire(1)
+}

@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// entryOverhead is roughly the memory that an entry takes beside its command.
+const entryOverhead = 160
+
+type hardState struct {
+	Term   uint64 `cbor:"1,keyasint"`
+	Vote   uint64 `cbor:"2,keyasint"`
+	Commit uint64 `cbor:"3,keyasint"`
+}
+
+// raftLog is one group's log. Its durable entries are all in memory too, so the
+// disk is read only at start. On disk they are contiguous, and the first one
+// marks where the log was cut: only its index and term count.
+type raftLog struct {
+	*raft.MemoryStorage
+	group *Group
+	store *logStore
+	// needed is the lowest index that a live follower has yet to get, or 0.
+	needed atomic.Uint64
+
+	// Owned by the running replica.
+	hard hardState
+	last uint64
+}
+
+// loadLog reads g's log and squares it with g's state, which is ahead of it
+// after a crash in the middle of installing a snapshot.
+func loadLog(g *Group, at position) *raftLog {
+	l := &raftLog{MemoryStorage: raft.NewMemoryStorage(), group: g, store: g.host.log}
+	l.hard = getRecord[hardState](l.store.db, g.ID(), tagHard)
+	if at.Index == 0 {
+		l.hard.Commit = 0
+		return l
+	}
+	var entries []*pb.Entry
+	iter := entryIter(l.store.db, g.ID())
+	for ok := iter.First(); ok; ok = iter.Next() {
+		entries = append(entries, decodeEntry(iter))
+	}
+	check(iter.Close())
+	if len(entries) > 0 {
+		first := entries[0]
+		if i := at.Index - first.GetIndex(); i < uint64(len(entries)) && entries[i].GetTerm() == at.Term {
+			check(l.ApplySnapshot(position{Index: first.GetIndex(), Term: first.GetTerm()}.snapshot()))
+			check(l.Append(entries[1:]))
+			l.last = entries[len(entries)-1].GetIndex()
+			l.hard.Commit = max(l.hard.Commit, at.Index)
+			g.host.logged.Add(entriesSize(entries))
+			return l
+		}
+	}
+	l.restart(at)
+	return l
+}
+
+func entryIter(db *pebble.DB, id GroupID) *pebble.Iterator {
+	return must(db.NewIter(&pebble.IterOptions{LowerBound: entryKey(id, 0), UpperBound: entryKey(id, math.MaxUint64)}))
+}
+
+func decodeEntry(iter *pebble.Iterator) *pb.Entry {
+	entry := new(pb.Entry)
+	check(proto.Unmarshal(must(iter.ValueAndErr()), entry))
+	return entry
+}
+
+// logStart returns the index at which a group's stored log was cut, or 0.
+func logStart(db *pebble.DB, id GroupID) (index uint64) {
+	iter := entryIter(db, id)
+	if iter.First() {
+		index = decodeEntry(iter).GetIndex()
+	}
+	check(iter.Close())
+	return index
+}
+
+func entriesSize(entries []*pb.Entry) (size int64) {
+	for _, e := range entries {
+		size += entryOverhead + int64(len(e.GetData()))
+	}
+	return size
+}
+
+func (p position) snapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &p.Index, Term: &p.Term, ConfState: p.Members.confState()}}
+}
+
+func (l *raftLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	hard := l.hard
+	return &pb.HardState{Term: &hard.Term, Vote: &hard.Vote, Commit: &hard.Commit}, l.group.position().Members.confState(), nil
+}
+
+// Snapshot describes the state. The keys travel apart from Raft's message.
+func (l *raftLog) Snapshot() (*pb.Snapshot, error) { return l.group.position().snapshot(), nil }
+
+func (l *raftLog) put(b *pebble.Batch, e *pb.Entry) {
+	check(b.Set(entryKey(l.group.ID(), e.GetIndex()), must(proto.Marshal(e)), nil))
+}
+
+func (l *raftLog) erase(b *pebble.Batch, from, to uint64) {
+	check(b.DeleteRange(entryKey(l.group.ID(), from), entryKey(l.group.ID(), to), nil))
+}
+
+// append queues entries and the hard state, and calls durable when they are.
+func (l *raftLog) append(entries []*pb.Entry, durable func()) {
+	hard, oldLast := l.hard, l.last
+	if len(entries) > 0 {
+		l.last = entries[len(entries)-1].GetIndex()
+		l.group.host.logged.Add(entriesSize(entries))
+	}
+	last := l.last
+	l.store.queue.put(logWrite{
+		promise: true,
+		fill: func(b *pebble.Batch) {
+			if last < oldLast {
+				l.erase(b, last+1, oldLast+1)
+			}
+			for _, e := range entries {
+				l.put(b, e)
+			}
+			setRecord(b, l.group.ID(), tagHard, hard)
+		},
+		durable: func() {
+			check(l.Append(entries))
+			durable()
+		},
+	})
+}
+
+// restart durably empties the log, to go on from a state that is durable.
+func (l *raftLog) restart(at position) {
+	if l.hard.Term < at.Term {
+		l.hard = hardState{Term: at.Term}
+	}
+	l.hard.Commit, l.last = at.Index, at.Index
+	l.store.write(logWrite{promise: true, fill: func(b *pebble.Batch) {
+		l.erase(b, 0, math.MaxUint64)
+		l.put(b, &pb.Entry{Index: &at.Index, Term: &at.Term})
+		setRecord(b, l.group.ID(), tagHard, l.hard)
+	}})
+	check(l.ApplySnapshot(at.snapshot()))
+}
+
+// cut drops entries up to flushed, an index whose state is durable. It spares
+// the last keep bytes, and up to limit bytes that a follower is known to need.
+func (l *raftLog) cut(flushed uint64, keep, limit int64) {
+	first := must(l.FirstIndex())
+	if flushed < first {
+		return
+	}
+	entries, err := l.Entries(first, flushed+1, math.MaxUint64)
+	if err != nil { // a snapshot has just replaced them
+		return
+	}
+	needed, size := l.needed.Load(), int64(0)
+	for i := len(entries) - 1; i >= 0; i-- {
+		index := entries[i].GetIndex()
+		size += entriesSize(entries[i : i+1])
+		if size > limit || size > keep && (needed == 0 || index < needed) {
+			if l.Compact(index) == nil {
+				l.store.queue.put(logWrite{fill: func(b *pebble.Batch) { l.erase(b, 0, index) }})
+			}
+			return
+		}
+	}
+}

@@ -1,0 +1,170 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	stewardInterval = 500 * time.Millisecond
+	stewardTimeout  = 2 * time.Second
+	steadyTicks     = 20   // that a node must have been up before it is handed leadership
+	maxApplyLag     = 5000 // entries, for the same
+)
+
+// steward does the node's share of keeping the cluster as the registry says.
+func (h *Host) steward() {
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.changed:
+		case <-time.After(stewardInterval):
+		}
+		if h.admitted.Load() {
+			ctx, cancel := context.WithTimeout(h.ctx, stewardTimeout)
+			h.publishSelf(ctx)
+			h.plan(ctx)
+			h.reconcile(ctx)
+			cancel()
+			h.dropRemovedCopies()
+		}
+	}
+}
+
+// whenChanged commits edit only if it would change the registry, so that a
+// settled cluster sends nothing. A failure is retried at the steward's next turn.
+func (h *Host) whenChanged(ctx context.Context, edit func(*registry)) {
+	current := h.registry()
+	next := current.clone()
+	if edit(next); !next.equal(current) {
+		_ = h.updateRegistry(ctx, func(r *registry) error { edit(r); return nil })
+	}
+}
+
+func (h *Host) publishSelf(ctx context.Context) {
+	h.whenChanged(ctx, func(r *registry) {
+		if node := r.Nodes[h.config.Name]; node.ID == h.identity.Load().ID {
+			node.Addr, node.Info = h.config.Addr, h.config.Info
+			r.Nodes[h.config.Name] = node
+		}
+	})
+}
+
+func (h *Host) plan(ctx context.Context) {
+	if _, ok := h.Group(registryGroup).Leading(); ok {
+		h.whenChanged(ctx, func(r *registry) { r.place(h.health) })
+	}
+}
+
+func (h *Host) health(id nodeID) health {
+	switch {
+	case h.peers.up(id):
+		return healthUp
+	case h.peers.silence(id) > int64(h.config.DeadAfter/tickInterval):
+		return healthDead
+	}
+	return healthSilent
+}
+
+// reconcile takes one step for each group that this node leads, having made
+// sure that its registry is not behind the one that an earlier leader followed.
+func (h *Host) reconcile(ctx context.Context) {
+	for _, g := range h.groups() {
+		r, needed := g.replica.Load(), false
+		if _, ok := g.Leading(); !ok || r == nil || !r.do(func() { needed = r.nextStep() != nil }) || !needed {
+			continue
+		}
+		if _, err := h.Group(registryGroup).Barrier(ctx); err != nil {
+			return
+		}
+		r.do(func() {
+			if step := r.nextStep(); step != nil {
+				step()
+			}
+		})
+	}
+}
+
+// nextStep returns what brings the group nearer to the registry, or nil. A copy
+// starts as a learner and votes only once it has caught up; a voter goes only
+// after its successor votes, unless it can never come back.
+func (r *replica) nextStep() func() {
+	state, at := r.raft.Status(), r.group.position()
+	reg, now := r.host.registry(), at.Members
+	voters, wanted := reg.Voters[r.group.ID()], reg.wanted(r.group.spec)
+	if state.Lead != uint64(r.id) || r.changes != now.Changes || len(voters) == 0 {
+		return nil
+	}
+	caughtUp := func(id replicaID) bool {
+		p := state.Progress[uint64(id)]
+		return id == r.id || r.host.peers.up(id.node()) && p.State == tracker.StateReplicate && p.Match >= r.lastCommit
+	}
+	change := func(kind pb.ConfChangeType, id replicaID) func() {
+		return func() {
+			r.host.logger.Info("changing members", "group", r.group.ID(), "change", kind, "member", reg.nameOf(id.node()))
+			_ = r.raft.ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
+		}
+	}
+
+	for _, id := range now.all() {
+		if _, retired := reg.Retired[id.node()]; id != r.id && (retired || !now.votes(id) && !slices.Contains(wanted, id.node())) {
+			return change(pb.ConfChangeRemoveNode, id)
+		}
+	}
+	complete := true
+	for _, node := range voters {
+		id := now.on(node)
+		if id != 0 && !now.votes(id) && caughtUp(id) {
+			return change(pb.ConfChangeAddNode, id)
+		}
+		complete = complete && now.votes(id)
+	}
+	for _, node := range wanted {
+		if now.on(node) == 0 {
+			return change(pb.ConfChangeAddLearnerNode, node.replica(now.Changes+1))
+		}
+	}
+	for _, id := range now.Voters {
+		if id == r.id || slices.Contains(voters, id.node()) || !complete && len(now.Voters) <= votersPerGroup {
+			continue
+		}
+		if rest := count(now.Voters, func(v replicaID) bool { return v != id && caughtUp(v) }); 2*rest > len(now.Voters)-1 {
+			return change(pb.ConfChangeAddLearnerNode, id)
+		}
+	}
+	return r.handOver(reg, now, caughtUp)
+}
+
+// handOver passes leadership to the preferred node or, if this one is being
+// emptied, to any that will do.
+func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) bool) func() {
+	voters := reg.Voters[r.group.ID()]
+	if slices.Contains(voters, r.id.node()) && !reg.Nodes[r.host.config.Name].Draining {
+		voters = voters[:1]
+	}
+	for _, node := range voters {
+		id, seen := now.on(node), r.host.peers.sighting(node)
+		if id == r.id {
+			break
+		}
+		if now.votes(id) && caughtUp(id) && r.now-seen.since >= steadyTicks &&
+			r.host.peers.statusOf(node, r.group.ID()).Applied+maxApplyLag >= r.group.Applied() {
+			return func() { r.raft.TransferLeader(uint64(id)) }
+		}
+	}
+	return nil
+}
+
+func count[T any](items []T, match func(T) bool) (n int) {
+	for _, item := range items {
+		if match(item) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,177 @@
+package consensus
+
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// position says how far a copy's state has got, and who was in the group then.
+type position struct {
+	Index   uint64  `cbor:"1,keyasint"`
+	Term    uint64  `cbor:"2,keyasint"`
+	Members members `cbor:"3,keyasint"`
+}
+
+// stateStore holds the keys of all of a node's groups. It has no write-ahead
+// log: each batch includes its group's position, so a crash leaves an earlier
+// state, and the Raft log is cut only below a position that has been flushed.
+type stateStore struct {
+	db      *pebble.DB
+	options *pebble.Options
+
+	mu     sync.Mutex
+	closed bool
+	parted map[*pebble.Snapshot]struct{} // the last states of removed copies
+	views  sync.WaitGroup
+}
+
+func openState(fs vfs.FS, dir string, cacheBytes int64) (*stateStore, error) {
+	options := pebbleOptions(fs)
+	options.DisableWAL = true
+	options.CacheSize = cacheBytes
+	options.MemTableSize = 32 << 20
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EnsureDefaults()
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	return &stateStore{db: db, options: options, parted: map[*pebble.Snapshot]struct{}{}}, nil
+}
+
+// reset durably empties some groups' state, and then runs fill, if any.
+func (s *stateStore) reset(groups []GroupID, fill func(*pebble.Batch)) {
+	b := s.db.NewBatch()
+	for _, id := range groups {
+		check(b.DeleteRange(diskKey(id, tagPosition, nil), diskKey(id, tagData+1, nil), nil))
+	}
+	if fill != nil {
+		fill(b)
+	}
+	check(b.Commit(pebble.NoSync))
+	check(b.Close())
+	check(s.db.Flush())
+}
+
+// enter keeps the store open until views.Done, unless it is closed already.
+func (s *stateStore) enter() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		s.views.Add(1)
+	}
+	return !s.closed
+}
+
+// keep returns a snapshot that lasts until release or close.
+func (s *stateStore) keep() *pebble.Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	snapshot := s.db.NewSnapshot()
+	s.parted[snapshot] = struct{}{}
+	return snapshot
+}
+
+func (s *stateStore) release(snapshot *pebble.Snapshot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		delete(s.parted, snapshot)
+		check(snapshot.Close())
+	}
+}
+
+func (s *stateStore) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.views.Wait()
+	for snapshot := range s.parted {
+		check(snapshot.Close())
+	}
+	check(s.db.Flush())
+	check(s.db.Close())
+}
+
+// View is a group's state at one index. Close it soon, and after its cursors.
+type View struct {
+	Reader
+	at      position
+	release func()
+}
+
+// Index returns the index of the last command that v shows.
+func (v *View) Index() uint64 { return v.at.Index }
+
+// Close releases v.
+func (v *View) Close() {
+	if v.release != nil {
+		v.release()
+		v.release = nil
+	}
+}
+
+type reader struct {
+	source pebble.Reader
+	group  GroupID
+}
+
+func (r reader) key(key []byte) []byte { return diskKey(r.group, tagData, key) }
+
+func (r reader) end(hi []byte) []byte {
+	if hi == nil {
+		return diskKey(r.group, tagData+1, nil)
+	}
+	return r.key(hi)
+}
+
+func (r reader) Get(key []byte) ([]byte, bool) { return get(r.source, r.key(key)) }
+
+func (r reader) Cursor(lo, hi []byte) Cursor {
+	iter := must(r.source.NewIter(&pebble.IterOptions{LowerBound: r.key(lo), UpperBound: r.end(hi)}))
+	c := &cursor{iter: iter}
+	c.target = append(c.space[:0], r.key(nil)...)
+	return c
+}
+
+type writer struct {
+	reader
+	batch *pebble.Batch
+}
+
+func newWriter(b *pebble.Batch, group GroupID) writer { return writer{reader{b, group}, b} }
+
+func (w writer) Set(key, value []byte)     { check(w.batch.Set(w.key(key), value, nil)) }
+func (w writer) Delete(key []byte)         { check(w.batch.Delete(w.key(key), nil)) }
+func (w writer) DeleteRange(lo, hi []byte) { check(w.batch.DeleteRange(w.key(lo), w.end(hi), nil)) }
+
+type cursor struct {
+	iter   *pebble.Iterator
+	target []byte
+	space  [96]byte
+}
+
+func (c *cursor) aim(key []byte) []byte {
+	c.target = append(c.target[:prefixSize], key...)
+	return c.target
+}
+
+func (c *cursor) landed(ok bool) bool {
+	if !ok {
+		check(c.iter.Error())
+	}
+	return ok
+}
+
+func (c *cursor) SeekGE(key []byte) bool { return c.landed(c.iter.SeekGE(c.aim(key))) }
+func (c *cursor) SeekLT(key []byte) bool { return c.landed(c.iter.SeekLT(c.aim(key))) }
+func (c *cursor) First() bool            { return c.landed(c.iter.First()) }
+func (c *cursor) Next() bool             { return c.landed(c.iter.Next()) }
+func (c *cursor) Key() []byte            { return c.iter.Key()[prefixSize:] }
+func (c *cursor) Value() []byte          { return must(c.iter.ValueAndErr()) }
+func (c *cursor) Close()                 { check(c.iter.Close()) }
