@@ -60,7 +60,7 @@ type Namespace struct {
 type View struct {
 	Name
 	OID        uint32    `json:"oid"`
-	Kind       string    `json:"kind"` // pg_class.relkind: v, m (materialized) or f (foreign)
+	Kind       string    `json:"kind"` // pg_class.relkind: v, m (materialized), f (foreign) or r (an extension's table)
 	Columns    []string  `json:"columns"`
 	Definition string    `json:"definition"` // the SELECT
 	Options    []string  `json:"options"`    // such as check_option=local
@@ -84,6 +84,7 @@ type Function struct {
 type Sequence struct {
 	Name
 	OID     uint32 `json:"oid"`
+	Type    string `json:"type"`
 	Options string `json:"options"` // as CREATE SEQUENCE takes them
 	// OwnerTable and OwnerColumn name the serial or identity column that it feeds, if any.
 	OwnerTable  *Name  `json:"owner_table"`

@@ -1,0 +1,25 @@
+package rows
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Cut marks this instant of the database. The marker is a real, replicated
+// commit: after a crash PostgreSQL reuses transaction ids that never reached
+// its log, which would change what the snapshot means.
+func (s *Store) Cut(ctx context.Context) (branch.RowCut, error) {
+	var cut branch.RowCut
+	var snapshot string
+	err := durably(ctx, s.cuts, func(conn *pgxpool.Conn) error {
+		return conn.QueryRow(ctx, `SELECT * FROM tine.cut()`).Scan(&cut.Marker, &snapshot)
+	})
+	if err != nil {
+		return cut, classify("taking a cut of the database", err)
+	}
+	cut.Snapshot, err = branch.ParseSnapshot(snapshot)
+	return cut, err
+}

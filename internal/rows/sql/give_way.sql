@@ -1,0 +1,9 @@
+SELECT pg_terminate_backend(holder.pid)
+FROM pg_stat_activity waiter, unnest(pg_blocking_pids(waiter.pid)) blocking (pid)
+JOIN pg_stat_activity holder USING (pid)
+WHERE waiter.datname = current_database()
+  AND waiter.wait_event = 'relation'
+  AND waiter.query_start < now() - interval '1 second'
+  AND NOT starts_with(waiter.usename, 'tine_branch')
+  AND waiter.application_name <> 'tine'
+  AND starts_with(holder.usename, 'tine_branch')

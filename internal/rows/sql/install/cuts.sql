@@ -1,0 +1,123 @@
+-- Cuts and fences. Tine's advisory locks count down from -2^62: that key is the
+-- gate on cuts, and each branch has the key that its id gives below it.
+
+CREATE OR REPLACE FUNCTION tine.lock_key(branch int8) RETURNS int8
+LANGUAGE sql IMMUTABLE RETURN -4611686018427387904 - branch;
+
+CREATE OR REPLACE FUNCTION tine.cut(OUT marker int8, OUT snapshot text)
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(tine.lock_key(0));
+    INSERT INTO tine.markers AS m (snapshot) SELECT pg_current_snapshot() FROM tine.state WHERE ready
+    RETURNING m.id, m.snapshot::text INTO marker, snapshot;
+    IF NOT FOUND THEN
+        RAISE 'Tine is still adopting the tables of this database' USING ERRCODE = 'lock_not_available';
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.read_committed() RETURNS bool
+LANGUAGE sql STABLE RETURN current_setting('transaction_isolation') IN ('read committed', 'read uncommitted');
+
+-- Whether a cut exists. A snapshot of the whole transaction may hide a marker,
+-- but not the sequence.
+CREATE OR REPLACE FUNCTION tine.any_cut() RETURNS bool
+LANGUAGE sql RETURN EXISTS (SELECT FROM tine.markers) OR (NOT tine.read_committed()
+    AND coalesce(pg_sequence_last_value('tine.marker_ids'), 0) > (SELECT horizon FROM tine.state));
+
+-- Whether rows that main is about to lose must be copied first. When it says
+-- no, it holds off new cuts until this transaction ends, so that stays true.
+CREATE OR REPLACE FUNCTION tine.must_preserve(name text) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT tine.any_cut() THEN
+        PERFORM pg_advisory_xact_lock(tine.lock_key(0));
+        IF NOT tine.any_cut() THEN
+            RETURN false;
+        END IF;
+    END IF;
+    IF NOT tine.read_committed() THEN
+        RAISE 'cannot keep the rows of % for the forks that read them at this isolation level', name
+        USING ERRCODE = 'feature_not_supported', HINT = 'Run the statement in a READ COMMITTED transaction.';
+    END IF;
+    PERFORM tine.note_rewrite();
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.note_rewrite() RETURNS int8
+LANGUAGE sql RETURN setval('tine.last_rewrite', pg_current_xact_id()::text::int8);
+
+CREATE OR REPLACE FUNCTION tine.fenced(branch int8) RETURNS bool
+LANGUAGE sql STABLE PARALLEL SAFE RETURN EXISTS (SELECT FROM tine.fences WHERE span @> branch);
+
+CREATE OR REPLACE FUNCTION tine.check_open(branch int8) RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    rewriter xid8;
+BEGIN
+    IF EXISTS (SELECT FROM tine.fences WHERE span @> branch) THEN
+        RAISE 'branch discarded' USING ERRCODE = 'TN002';
+    END IF;
+    IF NOT tine.read_committed() THEN
+        rewriter := pg_sequence_last_value('tine.last_rewrite')::text::xid8;
+        IF NOT pg_visible_in_snapshot(rewriter, pg_current_snapshot()) AND pg_xact_status(rewriter) = 'committed' THEN
+            RAISE 'could not serialize access due to a concurrent change of a whole table on main'
+            USING ERRCODE = 'serialization_failure';
+        END IF;
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.begin_write(branch int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(tine.lock_key(branch));
+    IF tine.read_committed() THEN
+        PERFORM FROM tine.fences WHERE span @> branch;
+        IF NOT FOUND THEN
+            RETURN true;
+        END IF;
+    ELSE
+        -- The exclusion constraint sees fences that the snapshot does not.
+        BEGIN
+            INSERT INTO tine.fences VALUES (int8range(branch, branch, '[]'));
+            RAISE SQLSTATE 'TN000';
+        EXCEPTION
+            WHEN SQLSTATE 'TN000' THEN RETURN true;
+            WHEN exclusion_violation THEN NULL;
+        END;
+    END IF;
+    RAISE 'branch discarded' USING ERRCODE = 'TN002';
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.fence(branches int8[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    spans int8multirange := (SELECT range_agg(int8range(b, b, '[]')) FROM unnest(branches) b);
+BEGIN
+    PERFORM FROM tine.state FOR UPDATE;
+    WITH touching AS (
+        DELETE FROM tine.fences USING unnest(spans) s WHERE span && int8range(lower(s) - 1, upper(s) + 1) RETURNING span
+    )
+    SELECT spans + coalesce(range_agg(span), '{}') INTO spans FROM touching;
+    INSERT INTO tine.fences SELECT unnest(spans);
+END $$;
+
+-- The objects of a lineage: each branch as of its snapshot (NULL: now), nearest first.
+CREATE OR REPLACE FUNCTION tine.objects_of(branches int8[], snapshots pg_snapshot[]) RETURNS SETOF tine.objects
+LANGUAGE sql STABLE AS $$
+    SELECT * FROM (
+        SELECT DISTINCT ON (o.kind, o.object) o.*
+        FROM unnest(branches, snapshots) WITH ORDINALITY l (branch, snapshot, depth)
+        JOIN tine.objects o ON o.branch = l.branch AND coalesce(
+            pg_visible_in_snapshot(o.from_xid, l.snapshot) AND NOT pg_visible_in_snapshot(o.to_xid, l.snapshot),
+            o.to_xid = '9223372036854775807')
+        ORDER BY o.kind, o.object, l.depth
+    ) nearest
+$$;
+
+CREATE OR REPLACE FUNCTION tine.generation(branches int8[], snapshots pg_snapshot[]) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT left(encode(sha256(coalesce(string_agg(int8send(id), '' ORDER BY id), '')), 'hex'), 16)
+            FROM tine.objects_of(branches, snapshots));
+END $$;

@@ -1,0 +1,205 @@
+-- Descriptions of the user's objects, in the JSON that package schema reads.
+-- Callers set search_path to pg_catalog, so that deparsed names are qualified.
+
+CREATE OR REPLACE FUNCTION tine.is_users(schema name) RETURNS bool
+LANGUAGE sql IMMUTABLE RETURN schema !~ '^(pg_|tine_|tine$|information_schema$)';
+
+CREATE OR REPLACE FUNCTION tine.in_extension(catalog regclass, object oid) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object AND deptype = 'e');
+
+CREATE OR REPLACE FUNCTION tine.name(namespace oid, name name) RETURNS jsonb
+LANGUAGE sql STABLE RETURN jsonb_build_object('schema', (pg_identify_object_as_address('pg_namespace'::regclass, namespace, 0)).object_names[1], 'name', name);
+
+CREATE OR REPLACE FUNCTION tine.relation_name(relation oid) RETURNS jsonb
+LANGUAGE sql STABLE STRICT RETURN (SELECT tine.name(relnamespace, relname) FROM pg_class WHERE oid = relation);
+
+CREATE OR REPLACE FUNCTION tine.column_names(relation oid, numbers int2[]) RETURNS name[]
+LANGUAGE sql STABLE STRICT RETURN ARRAY(
+    SELECT attname FROM unnest(numbers) WITH ORDINALITY k (number, position)
+    JOIN pg_attribute ON attrelid = relation AND attnum = number ORDER BY position);
+
+CREATE OR REPLACE FUNCTION tine.operator(operator oid) RETURNS text
+LANGUAGE sql STABLE STRICT RETURN (SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname) FROM pg_operator WHERE oid = operator);
+
+CREATE OR REPLACE FUNCTION tine.equality(opclass oid) RETURNS oid
+LANGUAGE sql STABLE STRICT RETURN (
+    SELECT amopopr FROM pg_opclass c JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
+    WHERE c.oid = opclass AND amopstrategy = 3 AND opcmethod = (SELECT oid FROM pg_am WHERE amname = 'btree'));
+
+CREATE OR REPLACE FUNCTION tine.base_type(type oid, modifier int) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT CASE typtype WHEN 'd' THEN tine.base_type(typbasetype, typtypmod) ELSE format_type(type, modifier) END
+            FROM pg_type WHERE oid = type);
+END $$;
+
+-- The tables that hold the rows of a table.
+CREATE OR REPLACE FUNCTION tine.leaves(relation oid) RETURNS oid[]
+LANGUAGE sql STABLE RETURN ARRAY(
+    SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r'
+    UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf);
+
+-- The kind of object that a relation is described as, if any.
+CREATE OR REPLACE FUNCTION tine.relation_kind(c pg_class) RETURNS text
+LANGUAGE sql STABLE RETURN CASE
+    WHEN c.relispartition THEN NULL
+    WHEN c.relkind = 'S' THEN 'sequence'
+    WHEN c.relkind IN ('v', 'm', 'f') THEN 'view'
+    WHEN c.relkind NOT IN ('r', 'p') THEN NULL
+    WHEN tine.in_extension('pg_class', c.oid) THEN 'view'
+    ELSE 'table' END;
+
+CREATE OR REPLACE VIEW tine.present (kind, object, schema) AS
+    SELECT 'schema', oid, nspname FROM pg_namespace
+    UNION ALL
+    SELECT tine.relation_kind(c), c.oid, nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT relispartition
+    UNION ALL
+    SELECT 'function', p.oid, nspname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE p.oid >= 16384 AND NOT tine.in_extension('pg_proc', p.oid)
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'i')
+    UNION ALL
+    SELECT 'type', t.oid, nspname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+    WHERE t.oid >= 16384 AND (typtype IN ('e', 'd') OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
+      AND NOT tine.in_extension('pg_type', t.oid);
+
+CREATE OR REPLACE FUNCTION tine.describe_triggers(relation oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_agg(jsonb_build_object('name', tgname, 'function', tine.name(pronamespace, proname),
+                   'enabled', tgenabled, 'definition', pg_get_triggerdef(t.oid)) ORDER BY tgname)
+            FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+            WHERE tgrelid = relation AND NOT tgisinternal AND tgparentid = 0 AND tgname NOT IN ('tine_history', 'tine_truncate'));
+END $$;
+
+-- What a table or partition has that it does not take from a parent.
+CREATE OR REPLACE FUNCTION tine.describe_parts(relation oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN tine.relation_name(relation) || jsonb_build_object(
+        'oid', relation::int8,
+        'partition_by', pg_get_partkeydef(relation),
+        'triggers', tine.describe_triggers(relation),
+        'indexes', (
+            SELECT jsonb_agg(jsonb_build_object(
+                'name', c.relname, 'constraint', k.contype, 'unique', indisunique, 'nulls_not_distinct', indnullsnotdistinct,
+                'deferrable', k.condeferrable, 'deferred', k.condeferred, 'method', amname,
+                'predicate', pg_get_expr(indpred, relation),
+                'definition', coalesce(pg_get_constraintdef(k.oid), pg_get_indexdef(indexrelid)),
+                'keys', (
+                    SELECT jsonb_agg(jsonb_build_object(
+                        'column', (tine.column_names(relation, ARRAY[indkey[n - 1]]))[1],
+                        'expression', pg_get_indexdef(indexrelid, n, false),
+                        'collation', nullif(indcollation[n - 1], 0)::regcollation,
+                        'operator', tine.operator(coalesce(k.conexclop[n], tine.equality(indclass[n - 1])))) ORDER BY n)
+                    FROM generate_series(1, indnkeyatts) n)) ORDER BY indexrelid)
+            FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
+            LEFT JOIN pg_constraint k ON conrelid = relation AND conindid = indexrelid AND contype IN ('p', 'u', 'x')
+            WHERE indrelid = relation AND indisvalid AND NOT EXISTS (
+                SELECT FROM pg_inherits JOIN pg_index parent ON parent.indexrelid = inhparent WHERE inhrelid = c.oid AND parent.indisvalid)),
+        'checks', (
+            SELECT jsonb_agg(jsonb_build_object('name', conname, 'expression', pg_get_expr(conbin, relation),
+                   'definition', pg_get_constraintdef(k.oid)) ORDER BY conname)
+            FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid
+            WHERE conrelid = relation AND contype = 'c' AND (conislocal OR NOT relispartition)
+              AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false'),
+        'foreign_keys', (
+            SELECT jsonb_agg(jsonb_build_object(
+                'name', conname, 'columns', tine.column_names(relation, conkey),
+                'parent', tine.relation_name(confrelid), 'parent_columns', tine.column_names(confrelid, confkey),
+                'operators', ARRAY(SELECT tine.operator(o) FROM unnest(conpfeqop) o),
+                'on_update', confupdtype, 'on_delete', confdeltype, 'set_columns', tine.column_names(relation, confdelsetcols),
+                'match_full', confmatchtype = 'f', 'deferrable', condeferrable, 'deferred', condeferred,
+                'definition', pg_get_constraintdef(k.oid)) ORDER BY k.oid)
+            FROM pg_constraint k WHERE conrelid = relation AND contype = 'f' AND conparentid = 0
+              AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false'));
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.describe_table(relation oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    key_columns int2[];
+    key_classes oid[];
+BEGIN
+    SELECT (indkey::int2[])[0:indnkeyatts - 1], (indclass::oid[])[0:indnkeyatts - 1] INTO key_columns, key_classes
+    FROM pg_index WHERE indrelid = relation AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+      AND NOT EXISTS (
+        SELECT FROM generate_series(0, indnkeyatts - 1) n JOIN pg_attribute ON attrelid = relation AND attnum = indkey[n]
+        WHERE NOT attnotnull OR attcollation <> indcollation[n] OR tine.equality(indclass[n]) IS NULL)
+    ORDER BY indisprimary DESC, indexrelid LIMIT 1;
+
+    RETURN (SELECT tine.describe_parts(relation) || jsonb_build_object(
+        'key', tine.column_names(relation, key_columns),
+        'row_security', relrowsecurity,
+        'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation),
+        'inherits', (SELECT jsonb_agg(tine.relation_name(inhparent) ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = relation),
+        'inherited', relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = relation),
+        'columns', (
+            SELECT coalesce(jsonb_agg(jsonb_build_object(
+                'name', attname, 'field', 'c' || attnum,
+                'type', format_type(atttypid, atttypmod), 'stored', tine.base_type(atttypid, atttypmod),
+                'collation', nullif(attcollation, 0)::regcollation,
+                'equal', tine.operator(tine.equality(key_classes[array_position(key_columns, attnum)])),
+                'not_null', attnotnull, 'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0)),
+                'generated', attgenerated, 'identity', attidentity,
+                'sequence', tine.relation_name(pg_get_serial_sequence(relation::regclass::text, attname)::regclass)
+            ) ORDER BY attnum), '[]')
+            FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = relation AND adnum = attnum
+            WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
+        'partitions', (
+            SELECT jsonb_agg(tine.describe_parts(relid) || jsonb_build_object(
+                'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
+                'constraint', pg_get_partition_constraintdef(relid)) ORDER BY level, p.oid)
+            FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0))
+    FROM pg_class WHERE oid = relation);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.describe(kind text, object oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    CASE kind
+    WHEN 'table' THEN
+        RETURN tine.describe_table(object);
+    WHEN 'schema' THEN
+        RETURN (SELECT jsonb_build_object('oid', object::int8, 'name', nspname) FROM pg_namespace WHERE oid = object);
+    WHEN 'view' THEN
+        RETURN (SELECT tine.relation_name(object) || jsonb_build_object(
+            'oid', object::int8, 'kind', relkind, 'options', reloptions, 'triggers', tine.describe_triggers(object),
+            'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = object AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+            'definition', rtrim(pg_get_viewdef(object), ';'))
+        FROM pg_class WHERE oid = object);
+    WHEN 'function' THEN
+        RETURN (SELECT tine.name(pronamespace, proname) || jsonb_build_object(
+            'oid', object::int8, 'kind', prokind, 'arguments', pg_get_function_identity_arguments(object),
+            'result', pg_get_function_result(object), 'language', lanname, 'volatility', provolatile, 'security_definer', prosecdef,
+            'definition', CASE WHEN prokind <> 'a' THEN pg_get_functiondef(object) END)
+        FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid = object);
+    WHEN 'sequence' THEN
+        RETURN (SELECT tine.relation_name(object) || jsonb_build_object(
+            'oid', object::int8, 'type', seqtypid::regtype,
+            'options', format('INCREMENT %s MINVALUE %s MAXVALUE %s START %s CACHE %s %s',
+                seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN seqcycle THEN 'CYCLE' ELSE 'NO CYCLE' END),
+            'owner_table', tine.relation_name(refobjid), 'identity', deptype = 'i',
+            'owner_column', (tine.column_names(refobjid, ARRAY[refobjsubid::int2]))[1])
+        FROM pg_sequence LEFT JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = object
+             AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i')
+        WHERE seqrelid = object);
+    WHEN 'type' THEN
+        RETURN (SELECT tine.name(typnamespace, typname) || jsonb_build_object(
+            'oid', object::int8, 'kind', typtype, 'labels', labels,
+            'definition', CASE typtype
+                WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', object::regtype,
+                    (SELECT string_agg(quote_literal(label), ', ') FROM unnest(labels) label))
+                WHEN 'd' THEN concat_ws(' ', 'CREATE DOMAIN', object::regtype, format_type(typbasetype, typtypmod),
+                    'COLLATE ' || nullif(typcollation, 0)::regcollation, 'DEFAULT ' || pg_get_expr(typdefaultbin, 0),
+                    CASE WHEN typnotnull THEN 'NOT NULL' END,
+                    (SELECT string_agg(format('CONSTRAINT %I %s', conname, replace(pg_get_constraintdef(k.oid), ') NOT VALID', ')')), ' ' ORDER BY conname)
+                     FROM pg_constraint k WHERE contypid = object AND contype = 'c'))
+                ELSE format('CREATE TYPE %s AS (%s)', object::regtype,
+                    (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
+                     FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped))
+                END)
+        FROM pg_type, LATERAL (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = object) e (labels)
+        WHERE oid = object);
+    END CASE;
+END $$;

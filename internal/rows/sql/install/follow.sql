@@ -1,0 +1,274 @@
+-- Following main's DDL, in the DDL's own transaction.
+
+-- Brings a table's side tables and triggers in step with it, and returns their id.
+CREATE OR REPLACE FUNCTION tine.adopt(target oid, description jsonb) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    t tine.tables;
+    columns_now jsonb := description -> 'columns';
+    leaves_now oid[] := tine.leaves(target);
+    added text;
+    leaf oid;
+BEGIN
+    SELECT * INTO t FROM tine.tables WHERE relation = target;
+    IF FOUND AND (t.key <> tine.key_fields(description) OR to_regclass('tine_rows.l' || t.id) IS NULL) THEN
+        PERFORM tine.retire(t);
+        t := NULL;
+    END IF;
+
+    IF t.id IS NULL THEN
+        INSERT INTO tine.tables (relation, name, columns, key)
+        VALUES (target, target::regclass, columns_now, tine.key_fields(description)) RETURNING * INTO t;
+        PERFORM tine.create_versions(t), tine.create_history(t), tine.create_live(t), tine.create_recorder(t);
+    ELSIF t.columns <> columns_now THEN
+        added := tine.each((SELECT jsonb_agg(c) FROM jsonb_array_elements(columns_now) c
+                            WHERE NOT t.columns @> jsonb_build_array(jsonb_build_object('field', c -> 'field'))),
+                           'ADD COLUMN %1$s %3$s%4$s');
+        t.columns := columns_now;
+        IF added IS NOT NULL THEN
+            EXECUTE format('ALTER TABLE tine_rows.h%1$s %2$s; ALTER TABLE tine_rows.v%1$s %2$s', t.id, added);
+            PERFORM tine.create_live(t);
+        END IF;
+        PERFORM tine.create_recorder(t);
+    END IF;
+
+    FOR leaf IN SELECT unnest(t.leaves) EXCEPT SELECT unnest(leaves_now) LOOP
+        IF EXISTS (SELECT FROM pg_class WHERE oid = leaf) THEN
+            PERFORM tine.unwatch(t, leaf);
+        ELSIF t.created <> pg_current_xact_id() AND tine.must_preserve(t.name) THEN
+            PERFORM tine.refuse_loss(t.name);
+        END IF;
+    END LOOP;
+    FOREACH leaf IN ARRAY leaves_now LOOP
+        IF (SELECT relkind FROM pg_class WHERE oid = leaf) = 'f' THEN
+            RAISE 'Tine cannot version %, whose partition % is a foreign table', t.name, leaf::regclass
+            USING ERRCODE = 'feature_not_supported', HINT = 'Detach the foreign partition.';
+        END IF;
+        IF leaf <> ALL (t.leaves) THEN
+            PERFORM tine.record_leaf_added(t, leaf);
+        END IF;
+        PERFORM tine.watch(t, leaf);
+    END LOOP;
+
+    PERFORM tine.mirror_indexes(t);
+    UPDATE tine.tables SET name = target::regclass, columns = columns_now, leaves = leaves_now
+    WHERE id = t.id AND (name, columns, leaves) <> (target::regclass::text, columns_now, leaves_now);
+    RETURN t.id;
+END $$;
+
+-- Makes description the current version of one of a branch's objects.
+CREATE OR REPLACE FUNCTION tine.put_object(branch int8, kind text, object int8, description jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+DECLARE
+    current tine.objects;
+BEGIN
+    SELECT * INTO current FROM tine.objects o
+    WHERE (o.branch, o.kind, o.object, o.to_xid) = (branch, kind, object, '9223372036854775807');
+    IF current.description = description THEN
+        RETURN;
+    ELSIF current.from_xid = pg_current_xact_id() THEN
+        DELETE FROM tine.objects o WHERE o.id = current.id;
+    ELSE
+        UPDATE tine.objects o SET to_xid = pg_current_xact_id() WHERE o.id = current.id;
+    END IF;
+    IF description IS NOT NULL OR branch <> 1 THEN
+        INSERT INTO tine.objects (branch, kind, object, description) VALUES (branch, kind, object, description);
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.refresh(kind text, object oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC
+SET extra_float_digits = 3 SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
+DECLARE
+    description jsonb;
+BEGIN
+    -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
+    PERFORM FROM tine.tables WHERE kind = 'table' AND relation = object FOR UPDATE;
+    description := tine.describe(kind, object);
+    IF kind = 'table' AND description IS NOT NULL THEN
+        description := description || jsonb_build_object('id', tine.adopt(object, description));
+    END IF;
+    PERFORM tine.put_object(1, kind, object::int8, description);
+END $$;
+
+-- Whether an event trigger has work to do. If so, it is kept from firing for its own DDL until it calls tine.leave.
+CREATE OR REPLACE FUNCTION tine.enter() RETURNS bool
+LANGUAGE sql RETURN CASE
+    WHEN starts_with(session_user, 'tine_branch') THEN false
+    WHEN current_setting('tine.installing', true) = 'on' THEN false
+    ELSE set_config('tine.installing', 'on', true) = 'on' END;
+
+CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
+LANGUAGE sql RETURN set_config('tine.installing', 'off', true);
+
+-- The statements that may be running, without comments. An event trigger cannot
+-- see the parsed command, so this is a guess: it may hold too much or too little.
+CREATE OR REPLACE FUNCTION tine.running_statements() RETURNS SETOF text
+LANGUAGE plpgsql AS $$
+DECLARE
+    stack text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    stack := substring(stack FROM '_ddl\(\)[^\n]*\nSQL statement "(.*)$');
+    RETURN QUERY SELECT regexp_split_to_table(regexp_replace(
+        coalesce(split_part(stack, E'"\nPL/pgSQL ', 1), current_query()),
+        '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/', ' ', 'g'), ';');
+END $$;
+
+-- The tables and partitions that a statement seems about to drop, or take a column from.
+CREATE OR REPLACE FUNCTION tine.threatened(tag text, path name[]) RETURNS SETOF oid
+LANGUAGE plpgsql AS $$
+DECLARE
+    part CONSTANT text := '(?:"(?:[^"]|"")+"|[[:alpha:]_][\w$]*)';
+    name CONSTANT text := format('%1$s(?:\s*\.\s*%1$s)*', part);
+    pattern CONSTANT text := format(CASE tag
+        WHEN 'ALTER TABLE' THEN '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?(%1$s)[\s*](?:.*[\s,])?'
+            '(?:drop\s+(?!(?:not|default|constraint|identity|expression)\M)|alter\s+(?:column\s+)?%2$s\s+(?:set\s+data\s+)?type\M)'
+        WHEN 'DROP TABLE' THEN '\mdrop\s+table\s+(?:if\s+exists\s+)?(%1$s(?:\s*,\s*%1$s)*)'
+        WHEN 'DROP SCHEMA' THEN '\mdrop\s+schema\s+(?:if\s+exists\s+)?(%1$s(?:\s*,\s*%1$s)*)\s+cascade'
+        END, name, part);
+BEGIN
+    RETURN QUERY
+    WITH RECURSIVE named (parts) AS (
+        SELECT parse_ident(one[1])::name[]
+        FROM tine.running_statements() statement, regexp_matches(statement, pattern, 'i') list, regexp_matches(list[1], name, 'g') one
+    ), found (relation) AS (
+        SELECT c.oid FROM named, LATERAL (
+            SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE CASE WHEN tag = 'DROP SCHEMA' THEN nspname = parts[1]
+                  ELSE relname = parts[cardinality(parts)] AND coalesce(nspname = parts[cardinality(parts) - 1], nspname = ANY (path)) END
+            ORDER BY array_position(path, nspname) LIMIT CASE WHEN tag <> 'DROP SCHEMA' THEN 1 END) c
+        UNION
+        SELECT inhrelid FROM found JOIN pg_inherits ON inhparent = relation
+    )
+    SELECT relation FROM found JOIN pg_class c ON c.oid = relation WHERE pg_has_role(session_user, relowner, 'MEMBER');
+END $$;
+
+-- Keeps what a statement is about to destroy. A wrong guess costs a needless
+-- copy; a missed one is caught by the dependency of the live view, or afterwards.
+CREATE OR REPLACE FUNCTION tine.prepare_for(tag text, path name[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
+DECLARE
+    threatened oid[];
+    schema name;
+BEGIN
+    IF tag IN ('ALTER TABLE', 'DROP TABLE', 'DROP SCHEMA') THEN
+        threatened := ARRAY(SELECT tine.threatened(tag, path));
+        PERFORM tine.retire(t) FROM tine.tables t WHERE relation = ANY (threatened);
+        PERFORM tine.unwatch(t, leaf) FROM tine.tables t, unnest(leaves) leaf WHERE tag <> 'ALTER TABLE' AND leaf = ANY (threatened);
+    END IF;
+    IF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM tine.running_statements() s WHERE s ~* '\mdetach\s+partition\s.*\sconcurrently\s*$')
+       AND tine.must_preserve('a partition') THEN
+        RAISE 'DETACH PARTITION CONCURRENTLY would hide rows that forks still read'
+        USING ERRCODE = 'feature_not_supported', HINT = 'Leave out CONCURRENTLY.';
+    END IF;
+    -- What was kept for forks that are gone must not hold on to the user's types and functions.
+    IF NOT tine.any_cut() THEN
+        PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN relation IS NULL THEN NOT tine.must_preserve(name) END;
+        FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP
+            EXECUTE format('DROP SCHEMA %I CASCADE', schema);
+        END LOOP;
+    END IF;
+END $$;
+
+-- This one keeps the caller's search_path, to learn it, and so qualifies every name.
+CREATE OR REPLACE FUNCTION tine.before_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    IF (pg_catalog.starts_with(TG_TAG, 'DROP') OR pg_catalog.texteq(TG_TAG, 'ALTER TABLE')) AND tine.enter() THEN
+        PERFORM tine.prepare_for(TG_TAG, pg_catalog.current_schemas(true));
+        PERFORM tine.leave();
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.before_rewrite() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM set_config('tine.rewrote', 'on', true), tine.note_rewrite()
+    FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
+END $$;
+
+-- The objects whose descriptions the finished command may have changed.
+CREATE OR REPLACE FUNCTION tine.touched(tag text) RETURNS SETOF oid
+LANGUAGE plpgsql AS $$
+BEGIN
+    -- Deparsed text anywhere may hold a name that changed.
+    IF tag ^@ 'ALTER' AND EXISTS (SELECT FROM tine.running_statements() s WHERE s ~* '\m(rename|set\s+schema)\M') THEN
+        RETURN QUERY SELECT object FROM tine.present;
+    END IF;
+    RETURN QUERY
+    WITH RECURSIVE named (object) AS (
+        SELECT CASE classid
+            WHEN 'pg_trigger'::regclass THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid)
+            WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
+            ELSE objid END
+        FROM pg_event_trigger_ddl_commands()
+        UNION
+        -- A cascade names nothing, but locks what it changes.
+        SELECT relation FROM pg_locks
+        WHERE (tag ^@ 'DROP' OR tag LIKE '% EXTENSION' OR tag = 'ALTER TABLE' AND EXISTS (
+                SELECT FROM tine.running_statements() s WHERE s ~* '\m(cascade|detach|inherit)\M'))
+          AND pid = pg_backend_pid() AND mode IN ('AccessExclusiveLock', 'ShareUpdateExclusiveLock')
+    ), family (object) AS (
+        SELECT coalesce(indrelid, object) FROM named LEFT JOIN pg_index ON indexrelid = object
+        UNION
+        SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = object
+    )
+    SELECT unnest(ARRAY[object, pg_partition_root(object),
+        (SELECT reltype FROM pg_class WHERE oid = object AND relkind = 'c')]) FROM family
+    UNION SELECT inhparent FROM family JOIN pg_inherits ON inhrelid = object
+    UNION SELECT refobjid FROM family JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = object
+        AND refclassid = 'pg_class'::regclass AND deptype = 'a';
+
+    RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
+    SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
+    WHERE tag = 'DROP INDEX' AND (branch, kind, to_xid) = (1, 'table', '9223372036854775807')
+      AND to_regclass(format('%I.%I', description ->> 'schema', name #>> '{}')) IS NULL;
+    RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
+    SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
+    WHERE (objects.branch, kind, to_xid) = (1, 'table', '9223372036854775807')
+      AND (relation IS NULL OR (tag ^@ 'DROP' AND description ->> 'partition_by' IS NOT NULL));
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.after_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    touched oid[];
+BEGIN
+    IF TG_TAG IN ('GRANT', 'REVOKE', 'COMMENT', 'REFRESH MATERIALIZED VIEW')
+       OR (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
+        RETURN;
+    END IF;
+    IF NOT tine.enter() THEN
+        RETURN;
+    END IF;
+    touched := ARRAY(SELECT tine.touched(TG_TAG));
+
+    IF TG_TAG !~ '^CREATE' THEN
+        PERFORM tine.retire(t) FROM tine.tables t
+        WHERE relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND NOT relispartition);
+        PERFORM tine.refuse_loss(name) FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
+        PERFORM tine.put_object(1, kind, object, NULL) FROM (
+            SELECT kind, object FROM tine.objects WHERE branch = 1 AND to_xid = '9223372036854775807'
+            EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
+    END IF;
+    -- Partitioned tables first: a partition must leave its parent before it is adopted by itself.
+    PERFORM tine.refresh(kind, object) FROM (
+        SELECT kind, object FROM tine.present WHERE object = ANY (touched) AND tine.is_users(schema)
+        ORDER BY pg_partition_root(object) IS NULL, object) changed;
+    PERFORM tine.leave();
+END $$;
+
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_after_ddl') THEN
+        CREATE EVENT TRIGGER tine_before_ddl ON ddl_command_start EXECUTE FUNCTION tine.before_ddl();
+        CREATE EVENT TRIGGER tine_before_rewrite ON table_rewrite EXECUTE FUNCTION tine.before_rewrite();
+        CREATE EVENT TRIGGER tine_after_ddl ON ddl_command_end EXECUTE FUNCTION tine.after_ddl();
+        ALTER EVENT TRIGGER tine_before_ddl ENABLE ALWAYS;
+        ALTER EVENT TRIGGER tine_before_rewrite ENABLE ALWAYS;
+        ALTER EVENT TRIGGER tine_after_ddl ENABLE ALWAYS;
+    END IF;
+END $$;
+
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC;

@@ -1,0 +1,156 @@
+-- What main writes to its history.
+--
+-- Every transaction that changes a key leaves a row for it. The first holds the
+-- row that it replaced, from the transaction that left the key's previous
+-- history row; any other is marked absent. So at most one history row of a key
+-- is visible in a cut, and it can tell by itself.
+
+-- Whether this transaction wrote a visible row. Its xmin may be a savepoint's.
+CREATE OR REPLACE FUNCTION tine.wrote(writer xid) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    me int8 := pg_current_xact_id()::text::int8;
+    ahead int8 := (writer::text::int8 - me) & 4294967295;
+BEGIN
+    RETURN ahead = 0 OR (ahead < 2147483648 AND pg_xact_status((me + ahead)::text::xid8) = 'in progress');
+EXCEPTION WHEN invalid_parameter_value THEN
+    RETURN false; -- a frozen row, whose old id now lies in the future
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.refuse_branch() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE 'a branch cannot write to main' USING ERRCODE = 'insufficient_privilege';
+END $$;
+
+-- The values of a trigger's OLD or NEW, which leave virtual columns empty.
+CREATE OR REPLACE FUNCTION tine.trigger_values(columns jsonb, source text) RETURNS text
+LANGUAGE sql STABLE RETURN (
+    SELECT string_agg(CASE generated WHEN 'v' THEN format(', (SELECT %s FROM (SELECT %s.*) r)', "default", source)
+                      ELSE format(', %s.%I', source, name) END, '' ORDER BY ordinal)
+    FROM tine.columns(columns));
+
+-- AFTER triggers can fire out of order (one trigger may update a row whose own
+-- event is still queued), so the body asks the old row, not the history, whether
+-- this transaction wrote it. The writer's history row has the same xmin as the
+-- row itself, which finds it near the end of the index even on a hot key.
+CREATE OR REPLACE FUNCTION tine.create_recorder(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    key jsonb := tine.key_columns(t);
+    body text;
+BEGIN
+    IF key IS NULL THEN
+        body := format($sql$
+            IF TG_OP <> 'INSERT' THEN
+                INSERT INTO tine_rows.h%1$s (tine_absent %2$s) VALUES (false %3$s);
+            END IF;
+            IF TG_OP <> 'DELETE' THEN
+                INSERT INTO tine_rows.h%1$s (tine_absent %2$s) VALUES (true %4$s);
+            END IF;
+        $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'), tine.trigger_values(t.columns, 'NEW'));
+    ELSE
+        body := format($sql$
+            IF TG_OP <> 'INSERT' THEN
+                IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) THEN
+                    -- Unless a rewrite of the table gave it that xmin.
+                    replaces := current_setting('tine.rewrote', true) = 'on';
+                    IF replaces THEN
+                        replaces := NOT EXISTS (SELECT FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to = pg_current_xact_id());
+                    END IF;
+                END IF;
+                IF replaces THEN
+                    INSERT INTO tine_rows.h%1$s (tine_from, tine_absent %2$s) VALUES (coalesce(
+                        (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.xmin = OLD.xmin ORDER BY h.tine_to DESC LIMIT 1),
+                        (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to <> pg_current_xact_id() ORDER BY h.tine_order DESC LIMIT 1),
+                        '0'), false %3$s);
+                END IF;
+            END IF;
+            IF TG_OP = 'INSERT' OR (TG_OP = 'UPDATE' AND NOT (%5$s)) THEN
+                INSERT INTO tine_rows.h%1$s (tine_absent %6$s) VALUES (true %7$s);
+            END IF;
+        $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
+            tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
+            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'));
+    END IF;
+    -- Without enable_seqscan, a plan made while the history was empty would scan it for ever.
+    EXECUTE format($sql$
+        CREATE OR REPLACE FUNCTION tine_rows.record%s() RETURNS trigger LANGUAGE plpgsql
+        SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS %L
+    $sql$, t.id, format($sql$
+        #variable_conflict use_column
+        DECLARE
+            replaces bool := true;
+        BEGIN
+            IF starts_with(session_user, 'tine_branch') THEN
+                PERFORM tine.refuse_branch();
+            END IF;
+            IF TG_OP = 'TRUNCATE' THEN
+                PERFORM tine.record_leaf_removed(t, TG_RELID) FROM tine.tables t WHERE t.id = %s;
+                RETURN NULL;
+            END IF;
+            %s
+            RETURN NULL;
+        END
+    $sql$, t.id, body));
+END $$;
+
+-- Puts the triggers on a table that holds rows, or back after DISABLE TRIGGER ALL.
+CREATE OR REPLACE FUNCTION tine.watch(t tine.tables, leaf regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF (SELECT count(*) FROM pg_trigger WHERE tgrelid = leaf AND tgenabled = 'A'
+        AND tgfoid = format('tine_rows.record%s', t.id)::regproc) < 2 THEN
+        EXECUTE format($sql$
+            CREATE OR REPLACE TRIGGER tine_history AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION tine_rows.record%2$s();
+            CREATE OR REPLACE TRIGGER tine_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION tine_rows.record%2$s();
+            ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tine_history, ENABLE ALWAYS TRIGGER tine_truncate
+        $sql$, leaf, t.id);
+    END IF;
+END $$;
+
+-- Records the rows of source, whose columns are named by field, as deleted.
+CREATE OR REPLACE FUNCTION tine.record_removed(t tine.tables, source text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format($sql$
+        INSERT INTO tine_rows.h%1$s (tine_from, tine_absent %2$s)
+        SELECT coalesce(previous.tine_to, '0'), false %3$s FROM %4$s l
+        LEFT JOIN LATERAL (SELECT tine_to FROM tine_rows.h%1$s h WHERE %5$s ORDER BY tine_order DESC LIMIT 1) previous ON true
+        WHERE previous.tine_to IS DISTINCT FROM pg_current_xact_id()
+    $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.each(t.columns, ', l.%s', ''), source,
+        coalesce(tine.each(tine.key_columns(t), 'h.%1$s %5$s l.%1$s', ' AND '), 'false'));
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.record_leaf_removed(t tine.tables, leaf regclass) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    IF t.created <> pg_current_xact_id() AND tine.must_preserve(t.name) THEN
+        EXECUTE format('LOCK TABLE ONLY %s', leaf);
+        PERFORM tine.record_removed(t, format('(SELECT %s FROM ONLY %s)', tine.each(t.columns, '%2$s AS %1$s'), leaf));
+    END IF;
+END $$;
+
+-- Records the rows of a newly attached partition as inserted. Readers take a row
+-- older than their cut to be in it, so the rows are written afresh too.
+CREATE OR REPLACE FUNCTION tine.record_leaf_added(t tine.tables, leaf regclass) RETURNS void
+LANGUAGE plpgsql SET session_replication_role = replica AS $$
+BEGIN
+    IF pg_relation_size(leaf) > 0 AND t.created <> pg_current_xact_id() AND tine.must_preserve(t.name) THEN
+        EXECUTE format($sql$
+            WITH fresh AS (UPDATE ONLY %2$s SET %3$I = %3$I RETURNING *)
+            INSERT INTO tine_rows.h%1$s (tine_absent, %4$s) SELECT true, %5$s FROM fresh
+        $sql$, t.id, leaf,
+            (SELECT attname FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped
+             ORDER BY attgenerated <> '' OR attidentity = 'a' LIMIT 1),
+            tine.each(t.columns, '%s'), tine.each(t.columns, '%2$s'));
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.unwatch(t tine.tables, leaf regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.record_leaf_removed(t, leaf);
+    EXECUTE format('DROP TRIGGER tine_history ON %1$s; DROP TRIGGER tine_truncate ON %1$s', leaf);
+    UPDATE tine.tables SET leaves = array_remove(leaves, leaf::oid) WHERE id = t.id;
+END $$;

@@ -1,0 +1,158 @@
+-- The side tables of one table: l (a view of main's rows), h (history) and v (versions).
+
+CREATE OR REPLACE FUNCTION tine.columns(columns jsonb)
+RETURNS TABLE (name text, field text, stored text, "collation" text, equal text, generated text, "default" text, ordinal int8)
+LANGUAGE sql IMMUTABLE AS $$
+    SELECT * FROM ROWS FROM (jsonb_to_recordset(columns)
+        AS (name text, field text, stored text, "collation" text, equal text, generated text, "default" text)) WITH ORDINALITY
+$$;
+
+-- Formats pattern for each column and joins the results. The pattern's arguments
+-- are the field, the quoted name, the stored type, a COLLATE clause and the equality operator.
+CREATE OR REPLACE FUNCTION tine.each(columns jsonb, pattern text, separator text DEFAULT ', ') RETURNS text
+LANGUAGE sql STABLE RETURN (
+    SELECT string_agg(format(pattern, field, quote_ident(name), stored, ' COLLATE ' || "collation", equal), separator ORDER BY ordinal)
+    FROM tine.columns(columns));
+
+CREATE OR REPLACE FUNCTION tine.key_columns(t tine.tables) RETURNS jsonb
+LANGUAGE sql IMMUTABLE RETURN (
+    SELECT jsonb_agg(c ORDER BY array_position(t.key, c ->> 'field')) FROM jsonb_array_elements(t.columns) c WHERE c ->> 'field' = ANY (t.key));
+
+CREATE OR REPLACE FUNCTION tine.key_fields(description jsonb) RETURNS text[]
+LANGUAGE sql IMMUTABLE RETURN ARRAY(
+    SELECT field FROM jsonb_array_elements_text(nullif(description -> 'key', 'null')) WITH ORDINALITY k (name, position)
+    JOIN tine.columns(description -> 'columns') c USING (name) ORDER BY k.position);
+
+CREATE OR REPLACE FUNCTION tine.create_versions(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format($sql$
+        CREATE TABLE tine_rows.v%1$s (
+            tine_branch int8 NOT NULL,
+            tine_from xid8 NOT NULL DEFAULT pg_current_xact_id(),
+            tine_to xid8 NOT NULL DEFAULT '9223372036854775807',
+            tine_deleted bool NOT NULL DEFAULT false,
+            tine_origin_branch int8,
+            tine_origin_from xid8,
+            tine_extra jsonb
+            %2$s);
+        CREATE %3$s INDEX v%1$s_key ON tine_rows.v%1$s (tine_branch, %4$s tine_to);
+        CREATE INDEX v%1$s_closed ON tine_rows.v%1$s (tine_to) WHERE tine_to <> '9223372036854775807'
+    $sql$, t.id, tine.each(t.columns, ', %1$s %3$s%4$s', ''), CASE WHEN t.key <> '{}' THEN 'UNIQUE' END,
+        tine.each(tine.key_columns(t), '%s,', ' '));
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.create_history(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format($sql$
+        CREATE TABLE tine_rows.h%1$s (
+            tine_from xid8,
+            tine_to xid8 NOT NULL DEFAULT pg_current_xact_id(),
+            tine_order int8 NOT NULL DEFAULT nextval('tine.history_order'),
+            tine_absent bool NOT NULL,
+            tine_origin_branch int8,
+            tine_origin_from xid8
+            %2$s);
+        CREATE INDEX h%1$s_to ON tine_rows.h%1$s (tine_to)
+    $sql$, t.id, tine.each(t.columns, ', %1$s %3$s%4$s', ''));
+    IF t.key <> '{}' THEN
+        EXECUTE format('CREATE INDEX h%1$s_key ON tine_rows.h%1$s (%2$s, tine_to)', t.id, array_to_string(t.key, ', '));
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.create_live(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%s AS SELECT xmin AS tine_xmin, ctid AS tine_ctid %s FROM %s %s',
+        t.id, tine.each(t.columns, ', %2$s::%3$s%4$s AS %1$s', ''),
+        (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass);
+END $$;
+
+-- Gives the side tables an index for each of the user's b-trees, so that a
+-- branch's query finds one in every layer. Versions get only plain columns:
+-- an expression that main adds later must not fail on an earlier fork's rows.
+CREATE OR REPLACE FUNCTION tine.mirror_indexes(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    mirror record;
+BEGIN
+    FOR mirror IN
+        WITH source AS (
+            SELECT indexrelid, indexprs IS NULL AS plain, CASE
+                WHEN indexprs IS NULL THEN (
+                    SELECT string_agg(concat_ws(' ', 'c' || indkey[n], 'COLLATE ' || nullif(indcollation[n], 0)::regcollation,
+                        CASE WHEN NOT opcdefault THEN format('%s.%I', opcnamespace::regnamespace, opcname) END,
+                        CASE WHEN indoption[n] & 1 = 1 THEN 'DESC' END,
+                        CASE WHEN indoption[n] & 2 = 2 THEN 'NULLS FIRST' ELSE 'NULLS LAST' END), ', ' ORDER BY n)
+                    FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n])
+                ELSE '(' || pg_get_expr(indexprs, 'tine.fields'::regclass) || ')' END AS keys
+            FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
+            WHERE indrelid = t.relation AND indisvalid AND amname = 'btree'
+              AND ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> t.key
+              AND indnkeyatts < 32
+              AND (indpred IS NULL OR (indexprs IS NULL AND NOT EXISTS (
+                    SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0 AND NOT indisunique)))
+              AND (indexprs IS NULL OR (indnkeyatts = 1 AND NOT EXISTS (
+                    SELECT FROM pg_depend WHERE objid = indexrelid AND refclassid = 'pg_proc'::regclass)))
+        ), wanted (name, definition) AS (
+            SELECT format('h%s_i%s', t.id, indexrelid), format('tine_rows.h%s (%s)', t.id, keys) FROM source
+            UNION ALL
+            SELECT format('v%s_i%s', t.id, indexrelid), format('tine_rows.v%s (tine_branch, %s)', t.id, keys) FROM source WHERE plain
+        ), existing (name) AS (
+            SELECT relname::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+            WHERE indrelid IN (('tine_rows.h' || t.id)::regclass, ('tine_rows.v' || t.id)::regclass) AND relname ~ '_i\d+$'
+        )
+        SELECT name, definition FROM wanted FULL JOIN existing USING (name) WHERE wanted.name IS NULL OR existing.name IS NULL
+    LOOP
+        IF mirror.definition IS NULL THEN
+            EXECUTE format('DROP INDEX tine_rows.%I', mirror.name);
+            CONTINUE;
+        END IF;
+        BEGIN
+            EXECUTE format('CREATE INDEX %I ON %s', mirror.name, mirror.definition);
+        EXCEPTION WHEN data_exception OR program_limit_exceeded THEN
+            NULL; -- an old version that the index cannot hold; reads do without it
+        END;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.drop_side_tables(id int8) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+BEGIN
+    EXECUTE format($sql$
+        DROP FUNCTION IF EXISTS tine_rows.record%1$s() CASCADE;
+        DROP VIEW IF EXISTS tine_rows.l%1$s CASCADE;
+        DROP TABLE IF EXISTS tine_rows.h%1$s, tine_rows.v%1$s CASCADE
+    $sql$, id);
+    DELETE FROM tine.tables t WHERE t.id = drop_side_tables.id;
+END $$;
+
+-- Ends a table's side tables. Cuts that do not see this transaction go on
+-- reading them, from a full copy in the history.
+CREATE OR REPLACE FUNCTION tine.retire(t tine.tables) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+BEGIN
+    IF t.created = pg_current_xact_id() OR NOT tine.must_preserve(t.name) THEN
+        PERFORM tine.drop_side_tables(t.id);
+        RETURN;
+    END IF;
+    IF to_regclass('tine_rows.l' || t.id) IS NULL THEN
+        PERFORM tine.refuse_loss(t.name);
+    END IF;
+    EXECUTE format('LOCK TABLE %s', t.relation::regclass);
+    PERFORM tine.record_removed(t, 'tine_rows.l' || t.id);
+    EXECUTE format($sql$
+        DROP FUNCTION tine_rows.record%1$s() CASCADE;
+        CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT NULL::xid AS tine_xmin, NULL::tid AS tine_ctid %2$s WHERE false
+    $sql$, t.id, tine.each(t.columns, ', NULL::%3$s%4$s AS %1$s', ''));
+    UPDATE tine.tables SET relation = NULL, leaves = '{}', retired = pg_current_xact_id() WHERE id = t.id;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.refuse_loss(name text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE 'this statement would destroy data of % that forks still read', name
+    USING ERRCODE = 'dependent_objects_still_exist',
+        HINT = 'Tine keeps the data for them when DROP TABLE, DROP SCHEMA or ALTER TABLE names it. For anything else, discard the forks first.';
+END $$;

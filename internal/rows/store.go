@@ -1,0 +1,149 @@
+// Package rows keeps the versions of a PostgreSQL database's rows, in that database.
+//
+// Main is the user's own tables. A trigger keeps what main overwrites in a
+// history table, and branches write to a versions table beside it. Versions are
+// stamped with transaction ids, and a cut is a snapshot that tells which of them it sees.
+package rows
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Config says which database a Store works on.
+type Config struct {
+	URL    string // of a role that may create event triggers
+	Secret string // the cluster's
+}
+
+// Store is one node's handle on the database. It holds no durable state of its own.
+type Store struct {
+	secret string
+	// Each kind of work has connections of its own, so that none can starve
+	// another. Decisions never queue behind the merges that wait for their locks.
+	admin, cuts, merges, decisions, reclaim *pgxpool.Pool
+
+	catalogs *catalogs
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// settings make a session independent of the database's and the role's defaults.
+var settings = map[string]string{
+	"application_name":                    "tine",
+	"search_path":                         "pg_catalog,pg_temp",
+	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
+	"statement_timeout":                   "0",
+	"idle_in_transaction_session_timeout": "30s",
+	"standard_conforming_strings":         "on",
+	"DateStyle":                           "ISO",
+	"IntervalStyle":                       "postgres",
+	"TimeZone":                            "UTC",
+	"extra_float_digits":                  "3",
+	"jit":                                 "off",
+	"tine.installing":                     "on",
+}
+
+// Open prepares a Store. It connects when first used.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	base, err := pgxpool.ParseConfig(config.URL)
+	if err != nil {
+		return nil, branch.ErrInvalid.Withf("the database URL is not valid: %v", err)
+	}
+	maps.Copy(base.ConnConfig.RuntimeParams, settings)
+	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	base.ConnConfig.OnNotice = noteWarning
+	base.AfterConnect = requireDurableCommits
+
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s := &Store{secret: config.Secret, catalogs: newCatalogs(), stop: stop}
+	for _, p := range []struct {
+		pool        **pgxpool.Pool
+		size        int32
+		lockTimeout string
+	}{
+		{&s.admin, 8, "0"}, {&s.cuts, 8, "1s"}, {&s.merges, 8, "500ms"}, {&s.decisions, 4, "0"}, {&s.reclaim, 2, "200ms"},
+	} {
+		config := base.Copy()
+		config.MaxConns = p.size
+		config.ConnConfig.RuntimeParams["lock_timeout"] = p.lockTimeout
+		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
+			stop()
+			return nil, err
+		}
+	}
+	s.background.Go(func() { s.giveWay(ctx) })
+	return s, nil
+}
+
+// Close ends the Store's connections.
+func (s *Store) Close() {
+	s.stop()
+	s.background.Wait()
+	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim} {
+		pool.Close()
+	}
+}
+
+// Database returns the name of the database.
+func (s *Store) Database() string {
+	config := s.Config()
+	if config.Database == "" {
+		return config.User
+	}
+	return config.Database
+}
+
+// Pool returns connections with Tine's own rights. Main's event triggers ignore their DDL.
+func (s *Store) Pool() *pgxpool.Pool { return s.admin }
+
+// Config returns a copy of the URL's settings, without those that Tine adds for itself.
+func (s *Store) Config() *pgx.ConnConfig {
+	config := s.admin.Config().ConnConfig
+	for name := range settings {
+		delete(config.RuntimeParams, name)
+	}
+	delete(config.RuntimeParams, "lock_timeout")
+	config.OnNotice = nil
+	return config
+}
+
+// Secret returns the cluster's secret.
+func (s *Store) Secret() string { return s.secret }
+
+// CodeDiscarded is the SQLSTATE of a read or write that met a fence.
+const CodeDiscarded = "TN002"
+
+func sqlState(err error) string {
+	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return pgErr.Code
+	}
+	return ""
+}
+
+// classify gives an error from the database the code that callers act on.
+func classify(doing string, err error) error {
+	if _, ok := errors.AsType[*branch.Error](err); ok || err == nil {
+		return err
+	}
+	switch state := sqlState(err); {
+	case state == CodeDiscarded:
+		return branch.ErrDiscarded
+	case state == "55P03", state == "40P01", state == "40001":
+		return branch.ErrBusy.Withf("%s: %v; try again", doing, err)
+	case state == "", state == "25006", state[:2] == "08", state[:2] == "53", state[:2] == "57":
+		return fmt.Errorf("%w: %w", branch.ErrUnavailable.Withf("%s", doing), err)
+	}
+	return fmt.Errorf("%s: %w", doing, err)
+}
