@@ -1,0 +1,150 @@
+package manifest
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// Limits on the branch tree.
+const (
+	MaxDepth    = 1000
+	MaxBranches = 1_000_000
+)
+
+// Phase is how far a branch is through its life.
+type Phase byte
+
+// A branch is live, then discarded, then retired once every store has fenced it.
+// It is forgotten when nothing depends on it and the stores have dropped it.
+const (
+	Live Phase = iota
+	Discarded
+	Retired
+)
+
+// Branch is a branch's record.
+type Branch struct {
+	ID       branch.ID         `cbor:"1,keyasint"`
+	Name     string            `cbor:"2,keyasint"`
+	Parent   branch.ID         `cbor:"3,keyasint,omitempty"`
+	Marker   uint64            `cbor:"4,keyasint,omitempty"` // of its cut of Parent
+	Shard    branch.ShardID    `cbor:"5,keyasint,omitempty"`
+	Depth    uint16            `cbor:"6,keyasint,omitempty"`
+	ReadOnly bool              `cbor:"7,keyasint,omitempty"`
+	Phase    Phase             `cbor:"8,keyasint,omitempty"`
+	Created  int64             `cbor:"9,keyasint"`            // Unix milliseconds
+	Expires  int64             `cbor:"10,keyasint,omitempty"` // likewise; only for display
+	Deadline time.Duration     `cbor:"11,keyasint,omitempty"` // on the manifest's clock
+	Labels   map[string]string `cbor:"12,keyasint,omitempty"`
+}
+
+// node is a branch in memory.
+type node struct {
+	Branch
+	view       branch.View
+	parent     *node
+	dependants int // children, and merges that name it
+}
+
+func (n *node) save(w consensus.Writer) { put(w, key(branchRecord, uint64(n.ID)), n.Branch) }
+
+// link adds a record to the tree. Its parent and cut are already there.
+func (s *State) link(b Branch) *node {
+	n := &node{Branch: b, view: branch.View{Branch: b.ID, Shard: b.Shard, ReadOnly: b.ReadOnly}}
+	if b.ID != branch.Main {
+		n.parent = s.node(b.Parent)
+		n.parent.dependants++
+		n.view.Parent, n.view.Cut = &n.parent.view, s.holdCut(b.Marker)
+	}
+	s.branches.Set(b.ID, n)
+	switch b.Phase {
+	case Live:
+		s.names[b.Name] = n
+		if b.Deadline != 0 {
+			s.expiring.Set(n)
+		}
+	case Discarded:
+		s.unfenced[b.ID] = n
+	case Retired:
+		s.retired[b.ID] = n
+	}
+	return n
+}
+
+func (s *State) node(id branch.ID) *node {
+	n, _ := s.branches.Get(id)
+	return n
+}
+
+func (s *State) live(id branch.ID) (*node, *branch.Error) {
+	n := s.node(id)
+	if n == nil || n.Phase != Live {
+		return nil, branch.ErrDiscarded
+	}
+	return n, nil
+}
+
+func (s *State) named(name string) (*node, *branch.Error) {
+	n := s.names[name]
+	if n == nil {
+		return nil, branch.ErrNotFound.Withf("no branch is named %q; `tine list` shows those that exist", name)
+	}
+	return n, nil
+}
+
+// Fork creates Count branches of one cut. With no Name, each is named after its id.
+type Fork struct {
+	Cut      *branch.Cut       `cbor:"1,keyasint"`
+	Name     string            `cbor:"2,keyasint,omitempty"`
+	Count    int               `cbor:"3,keyasint"`
+	ReadOnly bool              `cbor:"4,keyasint,omitempty"`
+	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
+	Life     Life              `cbor:"6,keyasint"`
+}
+
+func (f *Fork) name(i int) string {
+	if f.Name == "" || f.Count == 1 {
+		return f.Name
+	}
+	return fmt.Sprintf("%s-%d", f.Name, i+1)
+}
+
+func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
+	parent, err := s.admit(f.Cut)
+	switch {
+	case err != nil:
+		return Outcome{Err: err}
+	case parent.Depth >= MaxDepth:
+		return Outcome{Err: branch.ErrLimit.Withf("%q is %d forks deep, which is the limit; merge it and fork from the target", parent.Name, MaxDepth)}
+	case len(s.names)+f.Count > MaxBranches:
+		return Outcome{Err: branch.ErrLimit.Withf("a cluster holds at most %d branches; discard some", MaxBranches)}
+	}
+	for i := range f.Count {
+		if s.names[f.name(i)] != nil {
+			return Outcome{Err: branch.ErrExists.Withf("a branch named %q already exists; discard it or choose another name", f.name(i))}
+		}
+	}
+	s.addCut(w, f.Cut)
+	made := make([]Branch, f.Count)
+	for i := range made {
+		b := Branch{
+			Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1,
+			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels,
+		}
+		for b.Name == "" || s.names[b.Name] != nil { // a user may have taken a generated name
+			b.ID, b.Name = s.NextBranch, f.name(i)
+			if b.Name == "" {
+				b.Name = fmt.Sprintf("b%d", b.ID)
+			}
+			s.NextBranch++
+		}
+		b.Shard = branch.Home(b.ID, s.Shards)
+		b.Expires, b.Deadline = s.expiry(f.Life)
+		s.link(b).save(w)
+		made[i] = b
+	}
+	return Outcome{Branches: made}
+}

@@ -1,0 +1,80 @@
+package manifest
+
+import (
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// heldCut is a cut and the number of branches and merges that read through it.
+type heldCut struct {
+	*branch.Cut
+	holders int
+}
+
+// admit checks that a new fork or merge may read through cut, and returns its branch.
+func (s *State) admit(cut *branch.Cut) (*node, *branch.Error) {
+	n, err := s.live(cut.Branch)
+	if err != nil {
+		return nil, err
+	}
+	if cut.Index < s.Horizon.Index[n.Shard] || !cut.Rows.Snapshot.Covers(s.Horizon.Rows.Snapshot) {
+		return nil, branch.ErrBusy.Withf("reclaim overtook the cut of %q; try again", n.Name)
+	}
+	return n, nil
+}
+
+func (s *State) addCut(w consensus.Writer, cut *branch.Cut) {
+	if s.cuts[cut.Rows.Marker] == nil {
+		s.cuts[cut.Rows.Marker] = &heldCut{Cut: cut}
+		put(w, key(cutRecord, cut.Rows.Marker), cut)
+	}
+	s.noteMarker(cut.Rows)
+}
+
+func (s *State) noteMarker(rows branch.RowCut) {
+	if rows.Snapshot.Covers(s.Latest.Snapshot) {
+		s.Latest = rows
+	}
+}
+
+func (s *State) holdCut(marker uint64) *branch.Cut {
+	held := s.cuts[marker]
+	held.holders++
+	return held.Cut
+}
+
+func (s *State) releaseCut(w consensus.Writer, marker uint64) {
+	held := s.cuts[marker]
+	if held.holders--; held.holders == 0 {
+		delete(s.cuts, marker)
+		w.Delete(key(cutRecord, marker))
+	}
+}
+
+// advance moves the horizon forward in each store; a deposed reclaimer cannot move it back.
+func (s *State) advance(to *branch.Horizon) {
+	for shard, version := range s.Horizon.Index {
+		to.Index[shard] = max(to.Index[shard], version)
+	}
+	if !to.Rows.Snapshot.Covers(s.Horizon.Rows.Snapshot) {
+		to.Rows = s.Horizon.Rows
+	}
+	s.Horizon = *to
+	s.noteMarker(to.Rows)
+}
+
+// Retention returns what the stores must keep.
+func (s *State) Retention() *branch.Retention {
+	r := &branch.Retention{Horizon: s.Horizon, Cuts: map[branch.ID][]*branch.Cut{}, Retired: map[branch.ID]bool{}}
+	for _, held := range s.cuts {
+		r.Cuts[held.Branch] = append(r.Cuts[held.Branch], held.Cut)
+	}
+	for id := range s.retired {
+		r.Retired[id] = true
+	}
+	// A merge still reads and writes the current versions of a target that is discarded under it.
+	for _, m := range s.merges.Values() {
+		delete(r.Retired, m.Target)
+	}
+	return r
+}

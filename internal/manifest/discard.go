@@ -1,0 +1,80 @@
+package manifest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+func (s *State) discardNames(w consensus.Writer, names []string) Outcome {
+	if slices.Contains(names, branch.MainName) {
+		return Outcome{Err: branch.ErrInvalid.Withf("main cannot be discarded; nothing was")}
+	}
+	for _, name := range names {
+		if n := s.names[name]; n != nil {
+			s.discard(w, n)
+		}
+	}
+	return Outcome{}
+}
+
+func (s *State) discard(w consensus.Writer, n *node) {
+	delete(s.names, n.Name)
+	s.expiring.Delete(n)
+	n.Phase, n.Labels = Discarded, nil
+	s.unfenced[n.ID] = n
+	n.save(w)
+}
+
+func (s *State) fenced(w consensus.Writer, ids []branch.ID) {
+	for _, id := range ids {
+		if n := s.unfenced[id]; n != nil {
+			delete(s.unfenced, id)
+			n.Phase = Retired
+			s.retired[id] = n
+			n.save(w)
+		}
+	}
+}
+
+// Unfenced returns the discarded branches that the stores may still serve.
+func (s *State) Unfenced() []*branch.View {
+	views := make([]*branch.View, 0, len(s.unfenced))
+	for _, n := range s.unfenced {
+		views = append(views, &n.view)
+	}
+	return views
+}
+
+// Unneeded returns the retired branches on which only others in the result
+// depend, children first. A retired branch gains no dependants, so the answer
+// stays true however old it gets.
+func (s *State) Unneeded() []*branch.View {
+	var views []*branch.View
+	freed := map[*node]int{}
+	for _, n := range slices.SortedFunc(maps.Values(s.retired), func(a, b *node) int { return cmp.Compare(b.ID, a.ID) }) {
+		if n.dependants == freed[n] {
+			views = append(views, &n.view)
+			freed[n.parent]++
+		}
+	}
+	return views
+}
+
+func (s *State) forget(w consensus.Writer, ids []branch.ID) {
+	for _, id := range ids {
+		n := s.retired[id]
+		if n == nil || n.dependants > 0 {
+			continue
+		}
+		delete(s.retired, id)
+		s.branches.Delete(id)
+		w.Delete(key(branchRecord, uint64(id)))
+		n.parent.dependants--
+		s.releaseCut(w, n.Marker)
+		s.forgetReceipts(w, id)
+	}
+}

@@ -1,0 +1,168 @@
+package manifest
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// GroupID is the manifest's Raft group.
+const GroupID consensus.GroupID = 1
+
+// retryPause is the wait before asking a group that could not answer again.
+const retryPause = 20 * time.Millisecond
+
+// Manifest is one node's copy of the manifest. The copy may lag; Sync catches it up.
+type Manifest struct {
+	mu      sync.RWMutex
+	group   *consensus.Group
+	state   *State
+	changed chan struct{} // closed and replaced when the state changes
+	opened  map[branch.ID]opening
+}
+
+// New returns a manifest that starts to work once a consensus.Host runs its Group.
+func New() *Manifest {
+	return &Manifest{state: NewState(), changed: make(chan struct{}), opened: map[branch.ID]opening{}}
+}
+
+// Group describes the manifest's Raft group.
+func (m *Manifest) Group() consensus.GroupSpec {
+	return consensus.GroupSpec{ID: GroupID, Everywhere: true, New: func(g *consensus.Group) consensus.Machine {
+		m.change(func() { m.group = g })
+		return (*machine)(m)
+	}}
+}
+
+// machine is the side of a Manifest that Raft drives.
+type machine Manifest
+
+func (mc *machine) Load(r consensus.Reader, _ uint64) error {
+	state, err := LoadState(r)
+	if err != nil {
+		return err
+	}
+	m := (*Manifest)(mc)
+	m.change(func() {
+		m.state = state
+		for id := range m.opened {
+			if _, err := state.live(id); err != nil {
+				m.closeAccess(id)
+			}
+		}
+	})
+	return nil
+}
+
+func (mc *machine) Apply(w consensus.Writer, _ uint64, data []byte) any {
+	var command Command
+	if err := codec.Unmarshal(data, &command); err != nil {
+		panic(fmt.Errorf("manifest command: %w", err))
+	}
+	m := (*Manifest)(mc)
+	var outcome Outcome
+	m.change(func() {
+		before := len(m.state.unfenced)
+		outcome = m.state.Apply(w, &command)
+		if len(m.state.unfenced) > before {
+			for id := range m.state.unfenced {
+				m.closeAccess(id)
+			}
+		}
+	})
+	return outcome
+}
+
+func (m *Manifest) change(fn func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fn()
+	close(m.changed)
+	m.changed = make(chan struct{})
+}
+
+// Read runs fn on this node's copy of the state.
+func (m *Manifest) Read(fn func(*State)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	fn(m.state)
+}
+
+// Await returns once done is true of this node's copy of the state.
+func (m *Manifest) Await(ctx context.Context, done func(*State) bool) error {
+	for {
+		m.mu.RLock()
+		ok, changed := done(m.state), m.changed
+		m.mu.RUnlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return branch.ErrUnavailable.Withf("gave up waiting on the manifest: %v", context.Cause(ctx))
+		}
+	}
+}
+
+// withGroup runs fn until it succeeds, through elections and changes of membership.
+func (m *Manifest) withGroup(ctx context.Context, fn func(*consensus.Group) error) error {
+	for {
+		var group *consensus.Group
+		if err := m.Await(ctx, func(*State) bool { group = m.group; return group != nil }); err != nil {
+			return err
+		}
+		err := fn(group)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-ctx.Done():
+			return branch.ErrUnavailable.Withf("the manifest did not answer; check that most nodes are up (%v)", err)
+		}
+	}
+}
+
+// Sync returns once this node's copy holds everything committed before the call.
+func (m *Manifest) Sync(ctx context.Context) error {
+	return m.withGroup(ctx, func(g *consensus.Group) error {
+		_, err := g.Barrier(ctx)
+		return err
+	})
+}
+
+// Do commits a command and applies it here. The error is the outcome's own, or
+// ErrUnavailable if the outcome is unknown.
+func (m *Manifest) Do(ctx context.Context, command Command) (Outcome, error) {
+	data := codec.Marshal(command)
+	var outcome Outcome
+	err := m.withGroup(ctx, func(g *consensus.Group) error {
+		result, err := g.Propose(ctx, data)
+		outcome, _ = result.(Outcome)
+		return err
+	})
+	if err == nil && outcome.Err != nil {
+		err = outcome.Err
+	}
+	return outcome, err
+}
+
+// Found creates main and the cluster's secret, unless another node already has.
+func (m *Manifest) Found(ctx context.Context, shards int) (secret string, err error) {
+	if _, err := m.Do(ctx, Command{Found: &Found{Secret: rand.Text() + rand.Text(), Shards: shards, Created: time.Now()}}); err != nil {
+		return "", err
+	}
+	m.Read(func(s *State) {
+		if secret = s.Secret; s.Shards != shards {
+			err = branch.ErrInvalid.Withf("this cluster was founded with %d shards, not %d; give every node the same number", s.Shards, shards)
+		}
+	})
+	return secret, err
+}

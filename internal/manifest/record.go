@@ -1,0 +1,68 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// format is the version of the records and commands that this code reads and writes.
+const format = 1
+
+// A record's key is one of these bytes, then big-endian numbers.
+const (
+	rootRecord    = '0'
+	branchRecord  = 'b' // id
+	cutRecord     = 'c' // marker
+	endedRecord   = 'e' // merge id
+	mergeRecord   = 'm' // id
+	outcomeRecord = 'o' // request id
+	receiptRecord = 'r' // target, branch, version
+	ageRecord     = 't' // clock, request id
+)
+
+func key(kind byte, numbers ...uint64) []byte {
+	k := []byte{kind}
+	for _, n := range numbers {
+		k = binary.BigEndian.AppendUint64(k, n)
+	}
+	return k
+}
+
+func put(w consensus.Writer, key []byte, record any) { w.Set(key, codec.Marshal(record)) }
+
+// each decodes every record of one kind, in key order.
+func each[T any](r consensus.Reader, kind byte, fn func(T)) error {
+	cursor := r.Cursor(key(kind), key(kind+1))
+	defer cursor.Close()
+	for ok := cursor.First(); ok; ok = cursor.Next() {
+		var record T
+		if err := codec.Unmarshal(cursor.Value(), &record); err != nil {
+			return fmt.Errorf("manifest record %q: %w", cursor.Key(), err)
+		}
+		fn(record)
+	}
+	return nil
+}
+
+// LoadState rebuilds a State from its records.
+func LoadState(r consensus.Reader) (*State, error) {
+	s := NewState()
+	if err := each(r, rootRecord, func(record root) { s.root = record }); err != nil {
+		return nil, err
+	}
+	if s.Format > format {
+		return nil, fmt.Errorf("the manifest has format %d and this tine reads up to %d; upgrade it", s.Format, format)
+	}
+	return s, errors.Join(
+		each(r, cutRecord, func(cut *branch.Cut) { s.cuts[cut.Rows.Marker] = &heldCut{Cut: cut} }),
+		each(r, branchRecord, func(b Branch) { s.link(b) }),
+		each(r, mergeRecord, s.linkMerge),
+		each(r, endedRecord, func(m Merge) { s.recent = append(s.recent, m) }),
+		each(r, receiptRecord, s.receipts.link),
+	)
+}

@@ -1,0 +1,82 @@
+package manifest
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// OutcomeLifetime is how long a request's outcome is kept for retries.
+const OutcomeLifetime = time.Hour
+
+// Request identifies one control call across its retries.
+type Request struct {
+	ID     [16]byte `cbor:"1,keyasint"`
+	Digest [8]byte  `cbor:"2,keyasint"` // of the call, to catch an id used for two
+}
+
+// NewRequest identifies call by the client's id, or by a random one if that is empty.
+func NewRequest(id string, call any) *Request {
+	if id == "" {
+		id = rand.Text()
+	}
+	body, _ := json.Marshal(call) // sorts map keys, and cannot fail on a decoded call
+	name, digest := sha256.Sum256([]byte(id)), sha256.Sum256(fmt.Appendf(body, "%T", call))
+	return &Request{ID: [16]byte(name[:]), Digest: [8]byte(digest[:])}
+}
+
+type remembered struct {
+	Digest  [8]byte `cbor:"1,keyasint"`
+	Outcome Outcome `cbor:"2,keyasint"`
+}
+
+var errRequestReused = branch.ErrInvalid.Withf("this request id was already used for a different call; give each call its own")
+
+func outcomeKey(id []byte) []byte { return append(key(outcomeRecord), id...) }
+
+// recall finds the outcome of an earlier copy of the request. Outcomes are only
+// ever on disk, so an hour of calls costs no memory.
+func recall(r consensus.Reader, request *Request) (Outcome, bool) {
+	if request == nil {
+		return Outcome{}, false
+	}
+	stored, ok := r.Get(outcomeKey(request.ID[:]))
+	if !ok {
+		return Outcome{}, false
+	}
+	var record remembered
+	if err := codec.Unmarshal(stored, &record); err != nil {
+		panic(fmt.Errorf("manifest outcome: %w", err))
+	}
+	if record.Digest != request.Digest {
+		return Outcome{Err: errRequestReused}, true
+	}
+	return record.Outcome, true
+}
+
+func (s *State) remember(w consensus.Writer, request *Request, outcome Outcome) {
+	if request != nil {
+		put(w, outcomeKey(request.ID[:]), remembered{request.Digest, outcome})
+		w.Set(append(key(ageRecord, uint64(s.Clock)), request.ID[:]...), nil)
+	}
+}
+
+// forgetOutcomes drops the outcomes remembered while the clock was in [from, to).
+func forgetOutcomes(w consensus.Writer, from, to time.Duration) {
+	start := key(ageRecord, uint64(max(from, 0)))
+	var old [][]byte
+	cursor := w.Cursor(start, key(ageRecord, uint64(max(to, 0))))
+	for ok := cursor.First(); ok; ok = cursor.Next() {
+		old = append(old, append([]byte(nil), cursor.Key()...), outcomeKey(cursor.Key()[len(start):]))
+	}
+	cursor.Close()
+	for _, k := range old {
+		w.Delete(k)
+	}
+}

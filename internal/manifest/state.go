@@ -1,0 +1,142 @@
+// Package manifest is the one log that orders forks, merges, discards and
+// reclaim. Its rules are a deterministic state machine, State; Manifest runs
+// them over a Raft group that every node follows.
+package manifest
+
+import (
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// State is the manifest's contents. Apply changes the stored records and their
+// copy in memory together; everything else in State is derived from the records.
+//
+// The invariant that reclaim rests on: a branch's record stays while any child's
+// record or any merge names it, a cut stays while any branch or merge holds it,
+// and no cut is accepted that precedes the horizon. So whatever a reader can
+// still ask for is either in a listed cut or later than the horizon.
+type State struct {
+	root
+	branches btree.Map[branch.ID, *node]
+	names    map[string]*node
+	expiring *btree.BTreeG[*node] // live branches with a TTL, soonest first
+	unfenced map[branch.ID]*node
+	retired  map[branch.ID]*node
+	cuts     map[uint64]*heldCut // by marker
+	merges   btree.Map[branch.MergeID, *Merge]
+	recent   []Merge // ended, oldest first
+	receipts receipts
+}
+
+// root is the record that holds the manifest's counters.
+type root struct {
+	Format     int            `cbor:"1,keyasint"`
+	Secret     string         `cbor:"2,keyasint"`
+	Shards     int            `cbor:"3,keyasint"`
+	NextBranch branch.ID      `cbor:"4,keyasint"`
+	NextMerge  branch.MergeID `cbor:"5,keyasint"`
+	// Clock is how long the manifest has had a leader. TTLs run on it, so that
+	// no wall clock that jumps can discard a branch early.
+	Clock   time.Duration  `cbor:"6,keyasint"`
+	Horizon branch.Horizon `cbor:"7,keyasint"`
+	Latest  branch.RowCut  `cbor:"8,keyasint"` // the latest cut accepted
+}
+
+// NewState returns the state of a cluster that has not been founded.
+func NewState() *State {
+	return &State{
+		names:    map[string]*node{},
+		expiring: btree.NewBTreeGOptions(expiresSooner, btree.Options{NoLocks: true}),
+		unfenced: map[branch.ID]*node{},
+		retired:  map[branch.ID]*node{},
+		cuts:     map[uint64]*heldCut{},
+		receipts: newReceipts(),
+	}
+}
+
+// Command is one entry of the log. At most one of its operations is set; with
+// none, it only asks for the Request's outcome. Every command may be repeated.
+type Command struct {
+	Request *Request `cbor:"1,keyasint,omitempty"`
+
+	Found   *Found          `cbor:"2,keyasint,omitempty"`
+	Tick    *Tick           `cbor:"3,keyasint,omitempty"`
+	Fork    *Fork           `cbor:"4,keyasint,omitempty"`
+	Renew   *Renew          `cbor:"5,keyasint,omitempty"`
+	Discard []string        `cbor:"6,keyasint,omitempty"`
+	Fenced  []branch.ID     `cbor:"7,keyasint,omitempty"`
+	Forget  []branch.ID     `cbor:"8,keyasint,omitempty"`
+	Horizon *branch.Horizon `cbor:"9,keyasint,omitempty"`
+	Intend  *Merge          `cbor:"10,keyasint,omitempty"`
+	Decide  *Decide         `cbor:"11,keyasint,omitempty"`
+	Finish  branch.MergeID  `cbor:"12,keyasint,omitempty"`
+}
+
+// Outcome is a command's result.
+type Outcome struct {
+	Err      *branch.Error `cbor:"1,keyasint,omitempty"`
+	Branches []Branch      `cbor:"2,keyasint,omitempty"` // of Fork
+	Merge    *Merge        `cbor:"3,keyasint,omitempty"` // of Intend and Decide
+}
+
+// Found creates main. Only the first has any effect.
+type Found struct {
+	Secret  string    `cbor:"1,keyasint"`
+	Shards  int       `cbor:"2,keyasint"`
+	Created time.Time `cbor:"3,keyasint"`
+}
+
+// Apply runs one command.
+func (s *State) Apply(w consensus.Writer, c *Command) Outcome {
+	if outcome, ok := recall(w, c.Request); ok {
+		return outcome
+	}
+	outcome := s.run(w, c)
+	if c.Intend == nil && (outcome.Err == nil || !outcome.Err.Is(branch.ErrBusy)) {
+		s.remember(w, c.Request, outcome)
+	}
+	put(w, key(rootRecord), s.root)
+	return outcome
+}
+
+func (s *State) run(w consensus.Writer, c *Command) Outcome {
+	switch {
+	case c.Found != nil:
+		s.found(w, c.Found)
+	case c.Tick != nil:
+		s.tick(w, c.Tick)
+	case c.Fork != nil:
+		return s.fork(w, c.Fork)
+	case c.Renew != nil:
+		return s.renew(w, c.Renew)
+	case c.Discard != nil:
+		return s.discardNames(w, c.Discard)
+	case c.Fenced != nil:
+		s.fenced(w, c.Fenced)
+	case c.Forget != nil:
+		s.forget(w, c.Forget)
+	case c.Horizon != nil:
+		s.advance(c.Horizon)
+	case c.Intend != nil:
+		return s.intend(w, c.Intend, c.Request)
+	case c.Decide != nil:
+		return s.decide(w, c.Decide)
+	case c.Finish != 0:
+		s.finish(w, c.Finish)
+	default:
+		return Outcome{Err: branch.ErrBusy.Withf("the request has no outcome yet")}
+	}
+	return Outcome{}
+}
+
+func (s *State) found(w consensus.Writer, f *Found) {
+	if s.Format != 0 {
+		return
+	}
+	s.root = root{Format: format, Secret: f.Secret, Shards: f.Shards, NextBranch: branch.Main + 1, NextMerge: 1}
+	s.link(Branch{ID: branch.Main, Name: branch.MainName, Shard: branch.MainShard, Created: f.Created.UnixMilli()}).save(w)
+}

@@ -1,0 +1,183 @@
+package manifest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// script runs commands on a State. Time in the stores is one counter, which
+// every cut advances. After each command the State is rebuilt from its records,
+// so whatever a script shows would also survive a restart.
+type script struct {
+	t       *testing.T
+	records consensus.Writer
+	state   *State
+	now     uint64
+	ids     map[string]branch.ID
+	cuts    map[string]*branch.Cut
+}
+
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &script{t: t, records: consensus.NewMemory(), state: NewState(), cuts: map[string]*branch.Cut{}}
+		s.ids = map[string]branch.ID{branch.MainName: branch.Main}
+		s.apply(Command{Found: &Found{Secret: "secret", Shards: 2}})
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+			var out []string
+			for line := range strings.Lines(d.Input) {
+				out = append(out, s.run(line)...)
+			}
+			return strings.Join(out, "\n")
+		})
+	})
+}
+
+func (s *script) apply(c Command) Outcome {
+	var decoded Command
+	require.NoError(s.t, codec.Unmarshal(codec.Marshal(c), &decoded))
+	outcome := s.state.Apply(s.records, &decoded)
+	before := s.show()
+	var err error
+	s.state, err = LoadState(s.records)
+	require.NoError(s.t, err)
+	require.Equal(s.t, before, s.show())
+	return outcome
+}
+
+func (s *script) cut(name string) *branch.Cut {
+	if cut := s.cuts[name]; cut != nil {
+		return cut
+	}
+	s.now++
+	rows := branch.RowCut{Marker: s.now, Snapshot: branch.Snapshot{Xmin: s.now, Xmax: s.now}}
+	return &branch.Cut{Branch: s.ids[name], Rows: rows, Index: branch.Version(s.now)}
+}
+
+func (s *script) run(line string) []string {
+	verb, args, err := datadriven.ParseLine(strings.TrimSpace(line))
+	require.NoError(s.t, err)
+	var words []string
+	option := map[string]string{}
+	for _, arg := range args {
+		if len(arg.Vals) == 0 {
+			words = append(words, arg.Key)
+		} else {
+			option[arg.Key] = arg.Vals[0]
+		}
+	}
+	number := func(text string) (n uint64) { _, _ = fmt.Sscan(text, &n); return n }
+	ttl := Life{TTL: time.Duration(number(option["ttl"])) * time.Second}
+	var c Command
+	if id := option["request"]; id != "" {
+		c.Request = NewRequest(id, words)
+	}
+	switch verb {
+	case "cut": // NAME BRANCH: take a cut to use later
+		s.cuts[words[0]] = s.cut(words[1])
+		return nil
+	case "fork": // NAME FROM
+		c.Fork = &Fork{Name: strings.Trim(words[0], "_"), Cut: s.cut(words[1]), Count: max(1, int(number(option["count"]))), Life: ttl}
+	case "renew":
+		c.Renew = &Renew{Names: words, Life: ttl}
+	case "wait":
+		for range number(words[0]) {
+			s.apply(Command{Tick: &Tick{From: s.state.Clock, Elapsed: time.Second}})
+		}
+		return nil
+	case "jump": // a leader that was paused proposes one long tick
+		c.Tick = &Tick{From: s.state.Clock, Elapsed: 24 * time.Hour}
+	case "discard":
+		c.Discard = words
+	case "fence":
+		c.Fenced = ids(s.state.Unfenced())
+	case "drop":
+		if c.Forget = ids(s.state.Unneeded()); c.Forget == nil {
+			return []string{"nothing to drop"}
+		}
+	case "horizon":
+		cut := s.cut(words[0])
+		c.Horizon = &branch.Horizon{Rows: cut.Rows, Index: map[branch.ShardID]branch.Version{0: cut.Index, 1: cut.Index, 2: cut.Index}}
+	case "intend": // SOURCE TARGET
+		c.Intend = &Merge{Cut: s.cut(words[0]), Target: s.ids[words[1]], Attempt: fmt.Sprint(s.now), DryRun: option["dry"] != ""}
+	case "decide": // ID VERDICT
+		s.now++
+		c.Decide = &Decide{ID: branch.MergeID(number(words[0])), Verdict: Verdict(words[1]), ClosedAt: branch.Version(s.now)}
+	case "finish":
+		c.Finish = branch.MergeID(number(words[0]))
+	case "plan":
+		p := s.state.Plan(branch.MergeID(number(words[0])))
+		return []string{fmt.Sprintf("layers %v base %v known %v received %v", s.names(p.Layers...), s.names(p.Base),
+			s.names(slices.Collect(maps.Values(p.Known))...), s.names(slices.Collect(maps.Values(p.Received))...))}
+	case "show":
+		return s.show()
+	default:
+		s.t.Fatalf("unknown command %q", verb)
+	}
+	return s.describe(s.apply(c))
+}
+
+func (s *script) describe(outcome Outcome) (out []string) {
+	for _, b := range outcome.Branches {
+		s.ids[b.Name] = b.ID
+		out = append(out, fmt.Sprintf("%s is branch %d", b.Name, b.ID))
+	}
+	if m := outcome.Merge; m != nil {
+		out = append(out, strings.TrimSpace(fmt.Sprintf("merge %d %s", m.ID, m.Verdict)))
+	}
+	if outcome.Err != nil {
+		out = append(out, fmt.Sprintf("%s: %s", outcome.Err.Code, outcome.Err))
+	}
+	return out
+}
+
+func ids(views []*branch.View) (ids []branch.ID) {
+	for _, view := range views {
+		ids = append(ids, view.Branch)
+	}
+	return ids
+}
+
+// names shows cuts as branch@time.
+func (s *script) names(cuts ...*branch.Cut) (names []string) {
+	for _, cut := range cuts {
+		names = append(names, fmt.Sprintf("%d@%d", cut.Branch, cut.Index))
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s *script) show() []string {
+	var branches, merges, receipts []string
+	for _, n := range s.state.branches.Values() {
+		branches = append(branches, n.Name+[]string{"", "(discarded)", "(retired)"}[n.Phase])
+	}
+	for _, m := range s.state.Merges() {
+		merges = append(merges, fmt.Sprintf("%d(turn=%t)", m.ID, s.state.HasTurn(&m)))
+	}
+	for target, of := range s.state.receipts.of {
+		for _, r := range slices.Concat(slices.Collect(maps.Values(of))...) {
+			receipts = append(receipts, fmt.Sprintf("%d<-%s", target, s.names(r.Cut)[0]))
+		}
+	}
+	slices.Sort(receipts)
+	cuts := s.names(slices.Concat(slices.Collect(maps.Values(s.state.Retention().Cuts))...)...)
+	return []string{fmt.Sprintf("branches %v cuts %v merges %v receipts %v", branches, cuts, merges, receipts)}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	records := consensus.NewMemory()
+	put(records, key(rootRecord), root{Format: format + 1})
+	_, err := LoadState(records)
+	require.ErrorContains(t, err, "upgrade")
+}
