@@ -1,0 +1,36 @@
+"""The Python client for Tine.
+
+with tine.Client().fork(count=16, ttl=600) as group:
+    for branch in group:
+        branch.run(["make", "test"])
+"""
+
+from ._async import AsyncBranch, AsyncClient, AsyncGroup
+from ._client import Branch, Client, Group
+from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, TineError, Unavailable
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, MergeResult
+
+__all__ = [
+    "Access",
+    "AsyncBranch",
+    "AsyncClient",
+    "AsyncGroup",
+    "Branch",
+    "BranchInfo",
+    "Busy",
+    "Change",
+    "Choice",
+    "Client",
+    "Conflict",
+    "Denied",
+    "Diff",
+    "Discarded",
+    "Exclusion",
+    "Exists",
+    "Group",
+    "Invalid",
+    "MergeResult",
+    "NotFound",
+    "TineError",
+    "Unavailable",
+]

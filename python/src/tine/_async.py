@@ -1,0 +1,179 @@
+"""The asyncio client. Each call is the blocking client's, run on a thread."""
+
+import asyncio
+import builtins
+import contextlib
+import functools
+import os
+import ssl
+import subprocess
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Generic, ParamSpec, Self, TypeVar
+
+from ._client import Branch, Client, Duration, Group
+from ._types import BranchInfo, Choice, Diff, Exclusion, Json, MergeResult
+
+P = ParamSpec("P")
+T = TypeVar("T")
+Made = TypeVar("Made", "AsyncBranch", "AsyncGroup")
+
+# Threads start only as calls overlap; asyncio's own pool would hold a group's commands to a few at a time.
+_threads = ThreadPoolExecutor(max_workers=4096, thread_name_prefix="tine")
+
+
+async def _call(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
+    return await asyncio.wrap_future(_threads.submit(function, *args, **kwargs))
+
+
+async def _acquire(make: Callable[[], T], undo: Callable[[T], object]) -> T:
+    """As `_call`, but what is made for a task that has been cancelled meanwhile is undone."""
+    future = _threads.submit(make)
+    try:
+        return await asyncio.wrap_future(future)
+    except asyncio.CancelledError:
+        _threads.submit(lambda: undo(future.result()))
+        raise
+
+
+class Pending(Generic[Made]):
+    """Branches about to be made: `await` it to keep them, or use `async with` to discard them after."""
+
+    def __init__(self, making: Callable[[], Awaitable[Made]]) -> None:
+        self._making: Callable[[], Awaitable[Made]] = making
+
+    def __await__(self) -> Generator[Any, None, Made]:
+        return self._making().__await__()
+
+    async def __aenter__(self) -> Made:
+        self._made: Made = await self
+        return self._made
+
+    async def __aexit__(self, *_: object) -> None:
+        await asyncio.shield(self._made.discard())
+
+
+def _fork(make: Callable[[], Group]) -> "Pending[AsyncGroup]":
+    async def making() -> AsyncGroup:
+        return AsyncGroup(await _acquire(make, Group.discard))
+
+    return Pending(making)
+
+
+class AsyncClient:
+    """As `Client`."""
+
+    def __init__(
+        self,
+        url: str | None = None,
+        token: str | None = None,
+        *,
+        retry_for: float = 30,
+        tls: ssl.SSLContext | None = None,
+        program: str = "tine",
+    ) -> None:
+        self._client = Client(url, token, retry_for=retry_for, tls=tls, program=program)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._client.close()
+
+    def fork(
+        self,
+        parent: str = "main",
+        *,
+        name: str | None = None,
+        count: int = 1,
+        ttl: Duration | None = None,
+        labels: Mapping[str, str] | None = None,
+        snapshot: bool = False,
+    ) -> "Pending[AsyncGroup]":
+        return _fork(lambda: self._client.fork(parent, name=name, count=count, ttl=ttl, labels=labels, snapshot=snapshot))
+
+    async def branch(self, name: str) -> "AsyncBranch":
+        return AsyncBranch(await _call(self._client.branch, name))
+
+    async def list(self, labels: Mapping[str, str] | None = None) -> builtins.list[BranchInfo]:
+        return await _call(self._client.list, labels)
+
+    async def renew(self, *names: str, ttl: Duration | None) -> None:
+        await _call(self._client.renew, *names, ttl=ttl)
+
+    async def discard(self, *names: str) -> None:
+        await _call(self._client.discard, *names)
+
+    async def status(self) -> Json:
+        return await _call(self._client.status)
+
+
+class AsyncBranch:
+    """As `Branch`."""
+
+    def __init__(self, branch: Branch) -> None:
+        self._branch = branch
+        self.name, self.info, self.access = branch.name, branch.info, branch.access
+
+    def __repr__(self) -> str:
+        return f"<AsyncBranch {self.name}>"
+
+    def fork(
+        self, *, name: str | None = None, count: int = 1, ttl: Duration | None = None, labels: Mapping[str, str] | None = None
+    ) -> "Pending[AsyncGroup]":
+        return _fork(lambda: self._branch.fork(name=name, count=count, ttl=ttl, labels=labels))
+
+    def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Pending[AsyncBranch]":
+        async def making() -> AsyncBranch:
+            return AsyncBranch(await _acquire(functools.partial(self._branch.snapshot, name=name, ttl=ttl), Branch.discard))
+
+        return Pending(making)
+
+    async def diff(self, against: str | None = None, *, limit: int | None = None) -> Diff:
+        return await _call(self._branch.diff, against, limit=limit)
+
+    async def merge(
+        self, into: str | None = None, *, dry_run: bool = False, exclude: Iterable[Exclusion] = (), choices: Iterable[Choice] = ()
+    ) -> MergeResult:
+        return await _call(self._branch.merge, into, dry_run=dry_run, exclude=exclude, choices=choices)
+
+    async def renew(self, ttl: Duration | None) -> None:
+        await _call(self._branch.renew, ttl)
+
+    async def discard(self) -> None:
+        await _call(self._branch.discard)
+
+    async def run(
+        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any
+    ) -> "subprocess.CompletedProcess[Any]":
+        return await _call(self._branch.run, command, env=env, **options)
+
+    @contextlib.asynccontextmanager
+    async def mount(self, directory: str | os.PathLike[str] | None = None) -> AsyncIterator[Path]:
+        stack = contextlib.ExitStack()
+        path = await _acquire(lambda: stack.enter_context(self._branch.mount(directory)), lambda _: stack.close())
+        try:
+            yield path
+        finally:
+            await asyncio.shield(_call(stack.close))
+
+
+class AsyncGroup(tuple[AsyncBranch, ...]):
+    """As `Group`."""
+
+    _group: Group
+
+    def __new__(cls, group: Group) -> Self:
+        wrapped = super().__new__(cls, map(AsyncBranch, group))
+        wrapped._group = group
+        return wrapped
+
+    async def renew(self, ttl: Duration | None) -> None:
+        await _call(self._group.renew, ttl)
+
+    async def discard(self) -> None:
+        await _call(self._group.discard)

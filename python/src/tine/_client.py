@@ -1,0 +1,211 @@
+"""The blocking client."""
+
+import builtins
+import contextlib
+import os
+import ssl
+import subprocess
+import tempfile
+import time
+import uuid
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import asdict
+from datetime import timedelta
+from pathlib import Path
+from typing import Any, Self
+
+from ._errors import TineError
+from ._transport import Transport
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Json, MergeResult, decode
+
+Duration = float | timedelta
+"""A time to live: seconds, or a timedelta."""
+
+
+def _seconds(ttl: Duration | None) -> float | None:
+    return ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
+
+
+class Client:
+    """A cluster, by default the one in $TINE_URL and $TINE_TOKEN. Safe to share between threads.
+
+    Every change carries a request id and is repeated on other nodes for up to `retry_for`
+    seconds, so it happens once even if a node dies. `program` is the `tine` that mounts.
+    """
+
+    def __init__(
+        self,
+        url: str | None = None,
+        token: str | None = None,
+        *,
+        retry_for: float = 30,
+        tls: ssl.SSLContext | None = None,
+        program: str = "tine",
+    ) -> None:
+        url, token = url or os.environ.get("TINE_URL"), token or os.environ.get("TINE_TOKEN")
+        if not url or not token:
+            raise ValueError("no cluster given: set TINE_URL and TINE_TOKEN ('tine dev --dir DIR' writes both to DIR/env)")
+        self._transport = Transport(url, token, retry_for, tls)
+        self._program = program
+        self._admin = {"TINE_URL": url, "TINE_TOKEN": token}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes idle connections."""
+        self._transport.close()
+
+    def _change(self, call: str, **request: Any) -> Json:
+        return self._transport.call(call, request | {"request_id": uuid.uuid4().hex})
+
+    def fork(
+        self,
+        parent: str = "main",
+        *,
+        name: str | None = None,
+        count: int = 1,
+        ttl: Duration | None = None,
+        labels: Mapping[str, str] | None = None,
+        snapshot: bool = False,
+    ) -> "Group":
+        """Makes `count` forks of one instant of `parent`. A `with` block discards them at its end."""
+        if count < 1:
+            raise ValueError(f"count must be at least 1, not {count}")
+        reply = self._change(
+            "fork", name=name, count=count, ttl_seconds=_seconds(ttl), labels=dict(labels or {}), snapshot=snapshot, **{"from": parent}
+        )
+        return Group(self, [Branch(self, fork, reply["doors"]) for fork in reply["branches"]])
+
+    def branch(self, name: str) -> "Branch":
+        """An existing branch, or "main"."""
+        reply = self._transport.call("open", {"branch": name})
+        return Branch(self, reply, reply["doors"])
+
+    def list(self, labels: Mapping[str, str] | None = None) -> builtins.list[BranchInfo]:
+        """The live branches that carry all the labels, oldest first."""
+        found: builtins.list[BranchInfo] = []
+        page: Json = {"next": 0}
+        while "next" in page:
+            page = self._transport.call("list", {"labels": dict(labels or {}), "after": page["next"]})
+            found += map(BranchInfo.from_reply, page["branches"])
+        return found
+
+    def renew(self, *names: str, ttl: Duration | None) -> None:
+        """Gives branches a new time to live, counted from now. None means for ever."""
+        self._change("renew", branches=names, ttl_seconds=_seconds(ttl))
+
+    def discard(self, *names: str) -> None:
+        """Discards branches, if they exist. Their descendants live on."""
+        self._change("discard", branches=names)
+
+    def status(self) -> Json:
+        """Nodes, stores and merges, as `tine status --json` prints them."""
+        return self._transport.call("status", {})
+
+
+class Branch:
+    """One branch. `access` opens it with stock clients. A `with` block discards it at its end."""
+
+    def __init__(self, client: Client, fork: Json, doors: Json) -> None:
+        self._client = client
+        self.info = BranchInfo.from_reply(fork)
+        self.name = self.info.name
+        self.access = decode(Access, doors | fork["credentials"], branch=self.name)
+
+    def __repr__(self) -> str:
+        return f"<Branch {self.name}>"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.discard()
+
+    def fork(
+        self, *, name: str | None = None, count: int = 1, ttl: Duration | None = None, labels: Mapping[str, str] | None = None
+    ) -> "Group":
+        """As `Client.fork`, from this branch."""
+        return self._client.fork(self.name, name=name, count=count, ttl=ttl, labels=labels)
+
+    def snapshot(self, *, name: str | None = None, ttl: Duration | None = None) -> "Branch":
+        """A read-only fork."""
+        return self._client.fork(self.name, name=name, ttl=ttl, snapshot=True)[0]
+
+    def diff(self, against: str | None = None, *, limit: int | None = None) -> Diff:
+        """What this branch has changed since it left an ancestor, by default the nearest."""
+        reply = self._client._transport.call("diff", {"branch": self.name, "against": against, "limit": limit})
+        return decode(Diff, reply, changes=[decode(Change, change) for change in reply["changes"]])
+
+    def merge(
+        self, into: str | None = None, *, dry_run: bool = False, exclude: Iterable[Exclusion] = (), choices: Iterable[Choice] = ()
+    ) -> MergeResult:
+        """Lands this branch's changes in an ancestor, by default the nearest, in every store or in none."""
+        reply = self._client._change(
+            "merge", branch=self.name, into=into, dry_run=dry_run, exclude=[*map(asdict, exclude)], choices=[*map(asdict, choices)]
+        )
+        return decode(MergeResult, reply, conflicts=[decode(Conflict, conflict) for conflict in reply["conflicts"]])
+
+    def renew(self, ttl: Duration | None) -> None:
+        """Gives the branch a new time to live, counted from now. None means for ever."""
+        self._client.renew(self.name, ttl=ttl)
+
+    def discard(self) -> None:
+        """Discards the branch. Its descendants live on."""
+        self._client.discard(self.name)
+
+    def run(self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any) -> "subprocess.CompletedProcess[Any]":
+        """Runs a command in the mounted tree, with the branch's environment and no admin token.
+
+        `options` are those of `subprocess.run`.
+        """
+        environment = {**(os.environ if env is None else env), **self._client._admin}
+        return subprocess.run([self._client._program, "run", self.name, "--", *command], env=environment, **options)  # noqa: PLW1510
+
+    @contextlib.contextmanager
+    def mount(self, directory: str | os.PathLike[str] | None = None) -> Iterator[Path]:
+        """Mounts the branch's tree for the length of a `with` block, by default at a temporary directory."""
+        with contextlib.ExitStack() as stack:
+            if directory is None:
+                directory = tempfile.mkdtemp(prefix="tine-")
+                stack.callback(os.rmdir, directory)
+            path = Path(directory).absolute()
+            errors = stack.enter_context(tempfile.TemporaryFile("w+"))
+            command = [self._client._program, "mount", self.name, str(path)]
+            environment = os.environ | self._client._admin
+            process = stack.enter_context(subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL, stderr=errors))
+            stack.callback(process.terminate)
+            while not path.is_mount():
+                if process.poll() is not None:
+                    errors.seek(0)
+                    raise TineError(errors.read().strip())
+                time.sleep(0.002)
+            yield path
+
+
+class Group(tuple[Branch, ...]):
+    """Forks of one instant. A `with` block discards them all at its end."""
+
+    _client: Client
+
+    def __new__(cls, client: Client, branches: Iterable[Branch]) -> Self:
+        group = super().__new__(cls, branches)
+        group._client = client
+        return group
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.discard()
+
+    def renew(self, ttl: Duration | None) -> None:
+        """Gives every branch a new time to live, counted from now."""
+        self._client.renew(*(branch.name for branch in self), ttl=ttl)
+
+    def discard(self) -> None:
+        """Discards every branch in one call."""
+        self._client.discard(*(branch.name for branch in self))

@@ -1,0 +1,55 @@
+"""The errors that the control API returns."""
+
+
+class TineError(Exception):
+    """A call failed. `code` is the control API's name for the reason."""
+
+    code = "internal"
+
+
+class Invalid(TineError):
+    """The request is wrong as it stands."""
+
+    code = "invalid"
+
+
+class Denied(TineError):
+    """The admin token is wrong."""
+
+    code = "denied"
+
+
+class NotFound(TineError):
+    """No branch has that name."""
+
+    code = "not_found"
+
+
+class Exists(TineError):
+    """A branch has that name already."""
+
+    code = "exists"
+
+
+class Discarded(TineError):
+    """The branch was discarded during the call."""
+
+    code = "discarded"
+
+
+class Busy(TineError):
+    """The cluster stayed overloaded. Nothing was changed."""
+
+    code = "busy"
+
+
+class Unavailable(TineError):
+    """No node completed the call, which may or may not have taken effect."""
+
+    code = "unavailable"
+
+
+def from_reply(code: str, message: str) -> TineError:
+    error = {kind.code: kind for kind in TineError.__subclasses__()}.get(code, TineError)(message)
+    error.code = code
+    return error

@@ -1,0 +1,139 @@
+"""What the control API's replies hold."""
+
+import dataclasses
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any, Literal, TypeVar
+from urllib.parse import quote
+
+Store = Literal["rows", "schema", "files", "objects"]
+Json = dict[str, Any]
+T = TypeVar("T")
+
+
+def decode(kind: type[T], reply: Json, **given: Any) -> T:
+    """Builds a dataclass from a reply, ignoring fields that a newer server has added."""
+    names = {f.name for f in dataclasses.fields(kind)}  # type: ignore[arg-type]
+    return kind(**({k: v for k, v in reply.items() if k in names} | given))
+
+
+@dataclass(frozen=True)
+class BranchInfo:
+    """A live branch, as `Client.list` shows it."""
+
+    name: str
+    id: int
+    depth: int
+    created: datetime
+    parent: str | None = None
+    snapshot: bool = False
+    expires: datetime | None = None
+    labels: Mapping[str, str] = field(default_factory=dict)
+
+    @staticmethod
+    def from_reply(reply: Json) -> "BranchInfo":
+        times = {k: datetime.fromisoformat(reply[k]) for k in ("created", "expires") if k in reply}
+        return decode(BranchInfo, reply, **times)
+
+
+@dataclass(frozen=True)
+class Access:
+    """What opens one branch, and nothing else. Addresses are host:port, one for each of a few nodes."""
+
+    branch: str
+    user: str
+    secret: str = field(repr=False)
+    sql: list[str]
+    s3: list[str]
+    file: list[str]
+    database: str
+    bucket: str
+    region: str
+    tls: bool = False
+
+    @property
+    def database_url(self) -> str:
+        """For psycopg, SQLAlchemy or any other PostgreSQL client."""
+        return f"postgresql://{self.user}:{self.secret}@{self.sql[0]}/{quote(self.database, safe='')}?sslmode={self._sslmode}"
+
+    @property
+    def s3_options(self) -> dict[str, str]:
+        """Keyword arguments for `boto3.client("s3", ...)`."""
+        return {
+            "endpoint_url": f"{'https' if self.tls else 'http'}://{self.s3[0]}",
+            "region_name": self.region,
+            "aws_access_key_id": self.user,
+            "aws_secret_access_key": self.secret,
+        }
+
+    @property
+    def _sslmode(self) -> str:
+        return "verify-full" if self.tls else "disable"
+
+
+@dataclass(frozen=True)
+class Change:
+    """One changed row, file or object. `before` and `after` are its columns or metadata."""
+
+    store: Store
+    op: Literal["added", "modified", "deleted"]
+    key: str
+    before: Json | None
+    after: Json | None
+    table: str | None = None
+
+
+@dataclass(frozen=True)
+class Diff:
+    """What a branch has changed. `counts` includes the changes past the limit."""
+
+    against: str
+    changes: list[Change]
+    counts: Mapping[Store, int]
+
+
+@dataclass(frozen=True)
+class Choice:
+    """Settles one conflict. It is void if the target changes that key after the report."""
+
+    conflict: str
+    take: Literal["ours", "theirs"]
+
+
+@dataclass(frozen=True)
+class Exclusion:
+    """Leaves a table, a file or directory, or an object key prefix out of a merge."""
+
+    store: Literal["rows", "files", "objects"]
+    name: str
+
+
+@dataclass(frozen=True)
+class Conflict:
+    """One reason for refusing a merge. `ours` is the source's side, `theirs` the target's."""
+
+    id: str
+    store: Store
+    kind: str
+    key: str
+    base: Json | None
+    ours: Json | None
+    theirs: Json | None
+    table: str | None = None
+    detail: str = ""
+
+    def take(self, side: Literal["ours", "theirs"]) -> Choice:
+        """The choice to pass to the next merge."""
+        return Choice(self.id, side)
+
+
+@dataclass(frozen=True)
+class MergeResult:
+    """The outcome of a merge. A refusal is a result, not an exception."""
+
+    branch: str
+    into: str
+    landed: bool
+    counts: Mapping[Store, int]
+    conflicts: list[Conflict]
