@@ -1,5 +1,3 @@
-// Package index keeps the version records of files and objects in Raft shards,
-// and serves each branch's view of them on any node.
 package index
 
 import "iter"

@@ -1,0 +1,86 @@
+// Package index keeps the version records of files and objects in Raft shards,
+// and serves each branch's view of them on any node.
+//
+// A transaction runs on the calling node, against a cached view. A read first
+// checks the view's head with the branch's shard. A write skips that check: it
+// sends what it read along with what it wrote, and the shard refuses it if the
+// view was out of date in a way that matters.
+package index
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// Config holds the settings of an Index. Every zero but Shards has a default.
+type Config struct {
+	Shards     int           // besides main's; the same on every node, for ever
+	CacheBytes int64         // for cached views; 256 MiB
+	WriteLimit int64         // bytes that one branch other than main may write; 100 GiB
+	LeaseTerm  time.Duration // the same on every node; 8 s
+	UploadLife time.Duration // how long an upload can wait to be committed; 1 h
+}
+
+// callTimeout bounds every call, whatever it is waiting for.
+const callTimeout = time.Minute
+
+// Index is one node's access to all shards.
+type Index struct {
+	config  Config
+	host    *consensus.Host
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	cache   *cache
+	loading singleflight.Group // of cuts
+	// mainHead is the latest version of main that a commit from this node has
+	// met. The next transaction waits for it, so as not to conflict with it.
+	mainHead  atomic.Uint64
+	collector collector
+}
+
+// New returns an Index, which can be used once it is started.
+func New(config Config) *Index {
+	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
+	config.WriteLimit = cmp.Or(config.WriteLimit, 100<<30)
+	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
+	config.UploadLife = cmp.Or(config.UploadLife, time.Hour)
+	x := &Index{config: config, cache: newCache(config.CacheBytes)}
+	x.ctx, x.cancel = context.WithCancel(context.Background())
+	return x
+}
+
+// GroupOf returns the Raft group of a shard.
+func GroupOf(id branch.ShardID) consensus.GroupID { return 2 + consensus.GroupID(id) }
+
+// Groups describes the shards to the consensus host.
+func (x *Index) Groups() []consensus.GroupSpec {
+	groups := make([]consensus.GroupSpec, 1+x.config.Shards)
+	for i := range groups {
+		home := shard.Home{Shard: branch.ShardID(i), Shards: x.config.Shards}
+		groups[i] = consensus.GroupSpec{
+			ID:         GroupOf(home.Shard),
+			Everywhere: home.Shard == branch.MainShard,
+			New:        func(g *consensus.Group) consensus.Machine { return newReplica(g, home, &x.config) },
+		}
+	}
+	return groups
+}
+
+// Start serves the shards that host runs.
+func (x *Index) Start(host *consensus.Host) {
+	x.host = host
+	for _, m := range methods {
+		m.serve(host)
+	}
+}
+
+// Close stops work in the background.
+func (x *Index) Close() { x.cancel() }

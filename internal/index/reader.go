@@ -1,0 +1,127 @@
+package index
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// reader is a layer over this node's copy of main. For main itself the layer
+// is empty, but for a transaction's own writes.
+type reader struct {
+	ctx   context.Context
+	index *Index
+	layer *layer
+	main  instant  // opened by the first call that gets past the layer
+	held  []string // keys of a closed merge, sorted
+	// waits is set by a read of a held key: the result is void.
+	waits bool
+	err   error
+}
+
+func keyOf(space Space, key string) string { return string(rune(space)) + key }
+
+func spanOf(space Space, from, to string) shard.Span {
+	if to == "" {
+		return shard.Span{From: keyOf(space, from), To: keyOf(space+1, "")}
+	}
+	return shard.Span{From: keyOf(space, from), To: keyOf(space, to)}
+}
+
+func (r *reader) close() {
+	if r.main.View != nil {
+		r.main.Close()
+	}
+}
+
+// inherits reports whether the view shows versions in space by that branch.
+func (r *reader) inherits(space Space, from branch.ID) bool {
+	return space != Uploads || from == r.layer.id.branch
+}
+
+// openMain reports whether main can be read. The cut is checked in the very
+// state that is then read, so no pause can let reclaim slip in between.
+func (r *reader) openMain() bool {
+	if r.main.View != nil || r.err != nil {
+		return r.err == nil
+	}
+	local, err := r.index.main(r.ctx)
+	if err == nil {
+		err = local.group.WaitApplied(r.ctx, uint64(r.layer.main))
+	}
+	if r.err = err; err == nil {
+		r.main = local.applied()
+		b := r.main.Branch(branch.Main)
+		r.err = r.main.Intact(branch.Main, &b, r.layer.main)
+	}
+	return r.err == nil
+}
+
+func (r *reader) decode(v shard.Version) Record {
+	record, err := recordOf(branch.Main, v)
+	if err != nil {
+		r.err = err
+	}
+	return record
+}
+
+func (r *reader) touch(span shard.Span) {
+	i, found := slices.BinarySearch(r.held, span.From)
+	r.waits = r.waits || found || i < len(r.held) && r.held[i] < span.To
+}
+
+func (r *reader) Get(space Space, key string) Record {
+	full := keyOf(space, key)
+	r.touch(shard.Span{From: full})
+	if record, ok := r.layer.tree.Get(full); ok && r.inherits(space, record.Stamp.Branch) {
+		return *record
+	}
+	if r.inherits(space, branch.Main) && r.openMain() {
+		if v, ok := r.main.State.Get(branch.Main, full, r.layer.main); ok {
+			return r.decode(v)
+		}
+	}
+	return Record{Key: key}
+}
+
+func (r *reader) Scan(space Space, from, to string) iter.Seq[Record] {
+	return func(yield func(Record) bool) { r.scan(r.layer, space, from, to, yield) }
+}
+
+// scan merges l with main, and returns the span that it covered.
+func (r *reader) scan(l *layer, space Space, from, to string, yield func(Record) bool) (span shard.Span) {
+	span = spanOf(space, from, to)
+	defer func() { r.touch(span) }()
+	emit := func(record Record) bool {
+		if record.Entry == nil || !r.inherits(space, record.Stamp.Branch) || yield(record) {
+			return true
+		}
+		span.To = keyOf(space, record.Key) + "\x00"
+		return false
+	}
+	own := l.tree.Iter()
+	more := own.Seek(span.From)
+	emitOwnBefore := func(key string) bool {
+		for ; more && own.Key() < key; more = own.Next() {
+			if !emit(*own.Value()) {
+				return false
+			}
+		}
+		return true
+	}
+	if span.From < span.To && r.inherits(space, branch.Main) && r.openMain() {
+		for v := range r.main.Scan(branch.Main, span.From, span.To, l.main) {
+			if !emitOwnBefore(v.Key) {
+				return span
+			}
+			if shadowed := more && own.Key() == v.Key; !shadowed && !emit(r.decode(v)) {
+				return span
+			}
+		}
+	}
+	emitOwnBefore(span.To)
+	return span
+}

@@ -1,0 +1,173 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// replica is this node's copy of a shard: the state machine, and what the copy
+// keeps in memory while it leads. Losing that memory costs only time.
+type replica struct {
+	*shard.Machine
+	group  *consensus.Group
+	home   shard.Home
+	config *Config
+	gates  gates
+	lessor lessor
+	marks  marks
+}
+
+func newReplica(g *consensus.Group, home shard.Home, config *Config) *replica {
+	return &replica{Machine: shard.New(home), group: g, home: home, config: config}
+}
+
+// instant is one state of a replica. It must be closed.
+type instant struct {
+	shard.State
+	*consensus.View
+}
+
+func (i instant) version() branch.Version { return branch.Version(i.Index()) }
+
+// applied returns the state that this copy has reached, which may be old.
+func (r *replica) applied() instant {
+	view := r.group.View()
+	return instant{shard.State{KV: view, Home: r.home}, view}
+}
+
+// latest returns a state that includes everything committed before the call.
+func (r *replica) latest(ctx context.Context) (instant, error) {
+	if _, err := r.group.Barrier(ctx); err != nil {
+		return instant{}, err
+	}
+	return r.applied(), nil
+}
+
+// await returns the branch's state, as applied here, once it is ready.
+func (r *replica) await(ctx context.Context, id branch.ID, ready func(shard.Branch) bool) error {
+	for {
+		now := r.applied()
+		b, seen := now.Branch(id), now.Index()
+		now.Close()
+		if ready(b) {
+			return nil
+		}
+		if err := r.group.WaitApplied(ctx, seen+1); err != nil {
+			return err
+		}
+	}
+}
+
+// propose returns the command's Result, and its refusal as the error. Every
+// command may be repeated, so one whose outcome is unknown is left to the next leader.
+func (r *replica) propose(ctx context.Context, command shard.Command) (shard.Result, error) {
+	out, err := r.group.Propose(ctx, command.Encode())
+	if err != nil {
+		if ctx.Err() == nil && !errors.Is(err, branch.ErrLimit) {
+			err = consensus.ErrNotLeader
+		}
+		return shard.Result{}, err
+	}
+	result := out.(shard.Result)
+	return result, result.Err
+}
+
+// method is a call to a shard.
+type method[Req, Resp any] struct {
+	remote  consensus.LeaderMethod[Req, Resp]
+	run     func(*replica, context.Context, *Req) (*Resp, error)
+	anyCopy bool
+}
+
+var methods []interface{ serve(*consensus.Host) }
+
+// onLeader declares a call that the shard's leader runs, perhaps more than once.
+func onLeader[Req, Resp any](name string, run func(*replica, context.Context, *Req) (*Resp, error)) *method[Req, Resp] {
+	m := &method[Req, Resp]{remote: consensus.LeaderMethod[Req, Resp]("index." + name), run: run}
+	methods = append(methods, m)
+	return m
+}
+
+// onAnyCopy declares a call that the caller's own copy runs, if it has one.
+func onAnyCopy[Req, Resp any](name string, run func(*replica, context.Context, *Req) (*Resp, error)) *method[Req, Resp] {
+	m := onLeader(name, run)
+	m.anyCopy = true
+	return m
+}
+
+func (m *method[Req, Resp]) serve(host *consensus.Host) {
+	m.remote.Handle(host, func(ctx context.Context, g *consensus.Group, req *Req) (*Resp, error) {
+		return m.run(g.Machine().(*replica), ctx, req)
+	})
+}
+
+func (m *method[Req, Resp]) call(ctx context.Context, x *Index, id branch.ShardID, req *Req) (*Resp, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if r := x.replica(id); r != nil && m.anyCopy {
+		resp, err := m.run(r, ctx, req)
+		select {
+		case <-r.group.Done(): // the copy has moved to another node
+		default:
+			return resp, err
+		}
+	}
+	return m.remote.Call(ctx, x.host, GroupOf(id), req)
+}
+
+// replica returns nil if this node has no copy of the shard.
+func (x *Index) replica(id branch.ShardID) *replica {
+	if g := x.host.Group(GroupOf(id)); g != nil {
+		return g.Machine().(*replica)
+	}
+	return nil
+}
+
+// main returns this node's copy of main's shard. A node that has just joined waits for one.
+func (x *Index) main(ctx context.Context) (*replica, error) {
+	for {
+		if r := x.replica(branch.MainShard); r != nil {
+			return r, nil
+		}
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
+			return nil, branch.ErrUnavailable.Withf("this node has no copy of main yet; try another")
+		}
+	}
+}
+
+// eachShard calls fn for all shards at once, and returns their results in order.
+// One shard's failure does not stop the others.
+func eachShard[T any](x *Index, fn func(branch.ShardID) (T, error)) ([]T, error) {
+	results := make([]T, 1+x.config.Shards)
+	var group errgroup.Group
+	for i := range results {
+		group.Go(func() (err error) {
+			results[i], err = fn(branch.ShardID(i))
+			return err
+		})
+	}
+	return results, group.Wait()
+}
+
+var applyCommand = onLeader("apply", func(r *replica, ctx context.Context, command *shard.Command) (*branch.Version, error) {
+	result, err := r.propose(ctx, *command)
+	return &result.Version, err
+})
+
+// apply runs a command that needs nothing from the leader but its log.
+func (x *Index) apply(ctx context.Context, id branch.ShardID, command shard.Command) (branch.Version, error) {
+	version, err := applyCommand.call(ctx, x, id, &command)
+	if err != nil {
+		return 0, err
+	}
+	return *version, nil
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+)
+
+// A blob gains a reference in one of two ways: its owner commits the upload, or
+// a transaction copies a reference that is kept, in some shard, until after it
+// commits. So once the upload is closed, and at one instant no shard has a
+// reference, none ever will. Probe lets a collector establish both.
+
+// Use is what one shard knows of a blob.
+type Use byte
+
+// The uses.
+const (
+	Unused     Use = iota
+	Referenced     // a version points into it
+	Open           // it is an upload that can still be committed
+	Stirred        // it may have been referenced since the version asked about
+)
+
+// Suspect is a blob that has lost its last reference in a shard.
+type Suspect struct {
+	Blob  blob.ID        `cbor:"1,keyasint,omitempty"`
+	Space byte           `cbor:"2,keyasint"`
+	Since branch.Version `cbor:"3,keyasint"`
+}
+
+// Acquit strikes off suspects that have been deleted or found in use, unless
+// they have come under suspicion again.
+type Acquit struct {
+	Suspects []Suspect `cbor:"1,keyasint"`
+}
+
+// Listed records that a space's store holds no leftover upload from before a Unix millisecond.
+type Listed struct {
+	Space  byte  `cbor:"1,keyasint"`
+	Before int64 `cbor:"2,keyasint"`
+}
+
+// Suspects lists up to limit suspects whose IDs follow after.
+func (s State) Suspects(after blob.ID, limit int) []Suspect {
+	var found []Suspect
+	for key, value := range s.between(suspects.text(string(after)+"\x00"), end(suspects.key())) {
+		suspect := decode[Suspect](value)
+		suspect.Blob = blob.ID(tail(key, 0))
+		if found = append(found, suspect); len(found) == limit {
+			break
+		}
+	}
+	return found
+}
+
+// Probe returns the use of each blob. Unused means that it has had no reference
+// here from version since, or Latest, until now.
+func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
+	meta := s.Meta()
+	firstOpen := meta.firstOpen()
+	fenced := map[branch.ID]bool{}
+	open := func(id blob.ID) bool {
+		owner := id.Owner()
+		if !s.Home.holds(owner) {
+			return false
+		}
+		if _, known := fenced[owner]; !known {
+			fenced[owner] = s.Branch(owner).Fenced
+		}
+		return !fenced[owner] && !s.closed(id, firstOpen)
+	}
+	stirred := func(id blob.ID) bool {
+		suspect, _ := load[Suspect](s, suspects.text(string(id)))
+		return max(suspect.Since, meta.Acquitted) > since
+	}
+	uses := make([]Use, len(ids))
+	for i, id := range ids {
+		switch {
+		case s.references(id) > 0:
+			uses[i] = Referenced
+		case open(id):
+			uses[i] = Open
+		case since != Latest && stirred(id):
+			uses[i] = Stirred
+		}
+	}
+	return uses
+}
+
+func (m *Meta) firstOpen() blob.ID { return blob.FirstID(time.UnixMilli(m.Sealed)) }
+
+// closed reports whether it is too late for a live owner to commit an upload.
+func (s State) closed(id, firstOpen blob.ID) bool {
+	return id < firstOpen || s.has(spent.text(string(id)))
+}
+
+func (s State) references(id blob.ID) uint64 {
+	stored, _ := s.KV.Get(refs.text(string(id)))
+	n, _ := binary.Uvarint(stored)
+	return n
+}
+
+func (s *step) refer(ids []blob.ID) {
+	for _, id := range ids {
+		s.w.Set(refs.text(string(id)), binary.AppendUvarint(nil, s.references(id)+1))
+	}
+}
+
+func (s *step) unrefer(space byte, id blob.ID) {
+	if n := s.references(id); n > 1 {
+		s.w.Set(refs.text(string(id)), binary.AppendUvarint(nil, n-1))
+		return
+	}
+	s.w.Delete(refs.text(string(id)))
+	s.w.Set(suspects.text(string(id)), codec.Marshal(Suspect{Space: space, Since: s.now}))
+	if owner, ok := load[Branch](s.State, branches.of(id.Owner())); ok && !owner.Fenced && id >= s.meta.firstOpen() {
+		s.w.Set(spent.text(string(id)), nil)
+	}
+}
+
+func (s *step) acquit(a *Acquit) {
+	for _, suspect := range a.Suspects {
+		key := suspects.text(string(suspect.Blob))
+		if stored, ok := load[Suspect](s.State, key); ok && stored.Since == suspect.Since {
+			s.w.Delete(key)
+			s.meta.Acquitted = s.now
+		}
+	}
+}

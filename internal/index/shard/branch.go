@@ -1,0 +1,33 @@
+package shard
+
+import (
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+)
+
+// Branch is what a shard knows of one branch besides its versions. A branch
+// that nobody has written, leased or fenced has none stored.
+type Branch struct {
+	Head     branch.Version `cbor:"1,keyasint,omitempty"` // of its latest change
+	Written  int64          `cbor:"2,keyasint,omitempty"` // bytes, over its life
+	Leases   []Lease        `cbor:"3,keyasint,omitempty"`
+	Merge    branch.MergeID `cbor:"4,keyasint,omitempty"` // the merge that is staged
+	Closed   bool           `cbor:"5,keyasint,omitempty"` // whether Merge is closed
+	ClosedAt branch.Version `cbor:"6,keyasint,omitempty"` // of the latest merge to be closed
+	Finished branch.MergeID `cbor:"7,keyasint,omitempty"` // the highest revealed or unstaged
+	Fenced   bool           `cbor:"8,keyasint,omitempty"`
+	Retired  bool           `cbor:"9,keyasint,omitempty"`
+
+	dropped bool
+}
+
+// Branch returns the state of a branch whose home this is.
+func (s State) Branch(id branch.ID) Branch {
+	b, ok := load[Branch](s, branches.of(id))
+	if !ok && s.inFence(id) {
+		return Branch{Fenced: true, dropped: true}
+	}
+	return b
+}
+
+func (s *step) save(id branch.ID, b *Branch) { s.w.Set(branches.of(id), codec.Marshal(b)) }

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+)
+
+// Change records which keys were written at one version. A branch's changes
+// form a chain from its head, which does four jobs: it validates commits,
+// recognises a commit that is delivered twice, brings cached views up to date,
+// and tells sweep which versions were closed.
+type Change struct {
+	Branch  branch.ID      `cbor:"1,keyasint"`
+	Prev    branch.Version `cbor:"2,keyasint,omitempty"`
+	Keys    []string       `cbor:"3,keyasint"`
+	Attempt uint64         `cbor:"4,keyasint,omitempty"`
+	Request string         `cbor:"5,keyasint,omitempty"`
+}
+
+// change writes versions as the branch's new head. The caller saves b.
+func (s *step) change(b *Branch, change Change, versions []Version) {
+	change.Prev, change.Keys = b.Head, keysOf(versions)
+	for _, v := range versions {
+		s.put(change.Branch, v)
+	}
+	s.w.Set(changes.key(uint64(s.now)), codec.Marshal(&change))
+	b.Head, s.meta.Changed = s.now, s.now
+}
+
+func keysOf(versions []Version) []string {
+	keys := make([]string, len(versions))
+	for i := range versions {
+		keys[i] = versions[i].Key
+	}
+	return keys
+}
+
+// chain visits the changes after since, from head back, for as long as visit
+// returns true. It reports whether it got to the end of them.
+func (s State) chain(head, since branch.Version, visit func(branch.Version, *Change) bool) bool {
+	for head > since {
+		change, ok := load[Change](s, changes.key(uint64(head)))
+		if !ok || !visit(head, &change) {
+			return false
+		}
+		head = change.Prev
+	}
+	return true
+}
+
+// Query asks for a branch's own versions that At sees and that are later than Since.
+type Query struct {
+	Branch  branch.ID
+	Since   branch.Version
+	At      branch.Version
+	From    string // the key at which to start
+	Request string // if set, fail with ErrApplied if the branch has applied it
+}
+
+// Delta answers a Query.
+type Delta struct {
+	Head     branch.Version
+	Versions []Version
+	Next     string   // if set, the From of the next page
+	Held     []string // keys that a closed merge is about to change; not to be read
+}
+
+const (
+	pageBytes = 8 << 20
+	maxChain  = 4096 // keys; beyond it a scan is as quick
+)
+
+// Delta answers q. It refuses the present of a fenced branch, and a cut that is
+// no longer intact, from the same state in which it would have read them.
+func (s State) Delta(q *Query) (*Delta, error) {
+	b := s.Branch(q.Branch)
+	delta := &Delta{Head: b.Head}
+	switch {
+	case q.At != Latest:
+		if err := s.Intact(q.Branch, &b, q.At); err != nil {
+			return nil, err
+		}
+	case s.applied(q.Branch, q.Request):
+		return nil, ErrApplied
+	case b.Fenced:
+		return nil, branch.ErrDiscarded
+	case b.Closed:
+		delta.Held = s.lock(q.Branch).Writes
+	}
+	if min(b.Head, q.At) <= q.Since {
+		return delta, nil
+	}
+	size := 0
+	add := func(v Version) bool {
+		if v.From <= q.Since {
+			return true
+		}
+		if size > pageBytes {
+			delta.Next = v.Key
+			return false
+		}
+		v.Data = bytes.Clone(v.Data)
+		delta.Versions = append(delta.Versions, v)
+		size += len(v.Key) + len(v.Data) + 32
+		return true
+	}
+	if keys, ok := s.changedKeys(b.Head, q); ok {
+		for _, key := range keys {
+			if v, ok := s.Get(q.Branch, key, q.At); ok && !add(v) {
+				break
+			}
+		}
+	} else {
+		s.Scan(q.Branch, q.From, string(rune(Spaces)), q.At)(add)
+	}
+	return delta, nil
+}
+
+// changedKeys lists the keys written since q.Since, if that beats a scan.
+func (s State) changedKeys(head branch.Version, q *Query) (keys []string, ok bool) {
+	if q.Since == 0 || q.From != "" {
+		return nil, false
+	}
+	ok = s.chain(head, q.Since, func(_ branch.Version, change *Change) bool {
+		keys = append(keys, change.Keys...)
+		return len(keys) <= maxChain
+	})
+	slices.Sort(keys)
+	return slices.Compact(keys), ok
+}

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// ErrApplied means that the branch has already applied a request with that id.
+var ErrApplied = &branch.Error{Code: "applied", Message: "already applied"}
+
+// Commit is a transaction that ran elsewhere, on the branch as it was at Base.
+// It is applied if no later change touched Reads, and at most once however
+// often it is delivered: an earlier delivery would be among those changes.
+type Commit struct {
+	Branch  branch.ID      `cbor:"1,keyasint"`
+	Attempt uint64         `cbor:"2,keyasint"` // random
+	Base    branch.Version `cbor:"3,keyasint,omitempty"`
+	Reads   Spans          `cbor:"4,keyasint,omitempty"`
+	Writes  []Version      `cbor:"5,keyasint,omitempty"` // one for each key
+	// Uploads are the blobs in Writes that no version in Reads points into.
+	Uploads []blob.ID      `cbor:"6,keyasint,omitempty"`
+	Bytes   int64          `cbor:"7,keyasint,omitempty"` // to add to Branch.Written
+	Limit   int64          `cbor:"8,keyasint,omitempty"` // on Branch.Written; zero for none
+	Holder  Holder         `cbor:"9,keyasint,omitempty"`
+	Request string         `cbor:"10,keyasint,omitempty"` // the client's id, if it gave one
+	Merge   branch.MergeID `cbor:"11,keyasint,omitempty"` // if set, stage the writes
+}
+
+func (s *step) commit(c *Commit) Result {
+	b := s.Branch(c.Branch)
+	var earlier *Result
+	conflict := false
+	whole := s.chain(b.Head, c.Base, func(at branch.Version, change *Change) bool {
+		if change.Attempt == c.Attempt {
+			earlier = &Result{Version: at, Prev: change.Prev}
+		}
+		conflict = conflict || c.Reads.ContainsAny(change.Keys)
+		return earlier == nil
+	})
+	result := Result{Version: s.now, Prev: b.Head}
+	switch {
+	case earlier != nil:
+		return *earlier
+	case s.applied(c.Branch, c.Request):
+		result.Err = ErrApplied
+	case b.Fenced:
+		result.Err = branch.ErrDiscarded
+	case !whole:
+		result.Err = branch.ErrUnavailable.Withf("a write was delayed for minutes, and its outcome is no longer known")
+	case conflict:
+		result.Err = ErrConflict
+	case c.Merge != 0:
+		result.Err = s.stage(&b, c)
+	default:
+		result.Err = s.write(&b, c)
+	}
+	return result
+}
+
+func (s *step) write(b *Branch, c *Commit) error {
+	if b.Merge != 0 && s.lock(c.Branch).bars(c, b.Closed) {
+		return ErrLocked
+	}
+	if c.Limit != 0 && b.Written+c.Bytes > c.Limit {
+		return branch.ErrLimit.Withf("the branch has written %d bytes, and may write %d; go on in a fork of it", b.Written, c.Limit)
+	}
+	if err := s.admit(b, c); err != nil {
+		return err
+	}
+	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: c.Request}, c.Writes)
+	if c.Request != "" {
+		s.w.Set(requestKey(c.Branch, c.Request), nil)
+	}
+	b.Written += c.Bytes
+	s.save(c.Branch, b)
+	return nil
+}
+
+// admit checks what writes and merges have in common.
+func (s *step) admit(b *Branch, c *Commit) error {
+	firstOpen := s.meta.firstOpen()
+	for _, id := range c.Uploads {
+		if s.closed(id, firstOpen) && !s.has(refs.text(string(id))) {
+			return branch.ErrInvalid.Withf("upload %s has expired; send the contents again", id)
+		}
+	}
+	if len(b.LeasesAgainst(c.Holder)) > 0 && slices.ContainsFunc(c.Writes, func(v Version) bool { return v.Key[0] == Files }) {
+		return ErrLeased
+	}
+	return nil
+}
+
+func requestKey(id branch.ID, request string) []byte { return append(requests.of(id), request...) }
+
+func (s State) applied(id branch.ID, request string) bool {
+	return request != "" && s.has(requestKey(id, request))
+}

@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// table is the first byte of a stored key. Numbers follow it, eight bytes each
+// and big-endian, and then any text. A version's key starts with its space.
+type table byte
+
+const (
+	branches table = 'b' // branch → Branch
+	current  table = 'c' // branch, key → its latest Version, which may be a deletion
+	history  table = 'h' // branch, len(key), key, to → a closed Version
+	changes  table = 'l' // version → Change
+	requests table = 'q' // branch, request id → nothing
+	locks    table = 'm' // branch → lock of its staged merge
+	staged   table = 'n' // branch → the writes of its staged merge
+	fences   table = 'f' // last slot of a range → first slot
+	dropping table = 'd' // branch → nothing, until its versions are gone
+	kept     table = 'k' // branch, cut → nothing
+	pins     table = 'p' // branch, cut, to, key → nothing
+	unpinned table = 'u' // branch, cut → nothing, until its pins are gone
+	refs     table = 'r' // blob → the number of versions that point into it
+	spent    table = 'x' // blob → nothing: committed once, and since released
+	suspects table = 'g' // blob → suspicion
+)
+
+var metaKey = []byte{'#'}
+
+func (t table) key(numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 96), byte(t))
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+func (t table) of(id branch.ID) []byte { return t.key(uint64(id)) }
+
+func (t table) text(text string) []byte { return append(t.key(), text...) }
+
+func currentKey(id branch.ID, key string) []byte { return append(current.of(id), key...) }
+
+func historyKey(id branch.ID, key string, to branch.Version) []byte {
+	return binary.BigEndian.AppendUint64(append(history.key(uint64(id), uint64(len(key))), key...), uint64(to))
+}
+
+// number returns the i-th number of a stored key.
+func number(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i:]) }
+
+// tail returns the text after the n numbers of a stored key.
+func tail(key []byte, n int) string { return string(key[1+8*n:]) }
+
+// end returns the first key after all that start with prefix.
+func end(prefix []byte) []byte {
+	last := len(prefix) - 1
+	for prefix[last] == 0xff {
+		last--
+	}
+	return append(prefix[:last:last], prefix[last]+1)
+}
+
+// State reads one instant of a shard.
+type State struct {
+	KV   consensus.Reader
+	Home Home
+}
+
+// Meta returns the state of the shard as a whole.
+func (s State) Meta() Meta {
+	if meta, ok := load[Meta](s, metaKey); ok {
+		return meta
+	}
+	return Meta{Format: format}
+}
+
+// between yields the pairs in [lo, hi), each valid until the next.
+func (s State) between(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func([]byte, []byte) bool) {
+		cursor := s.KV.Cursor(lo, hi)
+		defer cursor.Close()
+		for ok := cursor.First(); ok && yield(cursor.Key(), cursor.Value()); ok = cursor.Next() {
+		}
+	}
+}
+
+func (s State) under(prefix []byte) iter.Seq2[[]byte, []byte] { return s.between(prefix, end(prefix)) }
+
+func (s State) has(key []byte) bool {
+	_, ok := s.KV.Get(key)
+	return ok
+}
+
+func load[T any](s State, key []byte) (value T, ok bool) {
+	data, ok := s.KV.Get(key)
+	if ok {
+		value = decode[T](data)
+	}
+	return value, ok
+}
+
+// decode reads what this package stored. The disk checks its own sums, so a failure is a bug.
+func decode[T any](data []byte) (value T) {
+	if err := codec.Unmarshal(data, &value); err != nil {
+		panic(fmt.Sprintf("stored %T is damaged: %v", value, err))
+	}
+	return value
+}

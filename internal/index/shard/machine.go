@@ -1,0 +1,155 @@
+// Package shard is the state machine of one index shard: plain, deterministic
+// code over a key-value space, with no clock and no I/O of its own.
+//
+// A shard knows each of its branches' own versions and nothing of ancestry. It
+// orders their writes, stages merges, records who holds a lease, counts
+// references to blobs, and deletes what no cut sees.
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// format is the version of the commands and of the key layout.
+const format = 1
+
+// Command is one entry of a shard's log. Exactly one field is set.
+type Command struct {
+	Commit  *Commit     `cbor:"1,keyasint,omitempty"`
+	Close   *MergeStep  `cbor:"2,keyasint,omitempty"`
+	Reveal  *MergeStep  `cbor:"3,keyasint,omitempty"`
+	Unstage *MergeStep  `cbor:"4,keyasint,omitempty"`
+	Grant   *Lease      `cbor:"5,keyasint,omitempty"`
+	Release *Lease      `cbor:"6,keyasint,omitempty"`
+	Fence   []branch.ID `cbor:"7,keyasint,omitempty"`
+	Drop    []branch.ID `cbor:"8,keyasint,omitempty"`
+	Retain  *Retain     `cbor:"9,keyasint,omitempty"`
+	Retire  *Retire     `cbor:"10,keyasint,omitempty"`
+	Sweep   *Sweep      `cbor:"11,keyasint,omitempty"`
+	Acquit  *Acquit     `cbor:"12,keyasint,omitempty"`
+	Listed  *Listed     `cbor:"13,keyasint,omitempty"`
+}
+
+// Encode returns the command as Apply takes it.
+func (c *Command) Encode() []byte { return append([]byte{format}, codec.Marshal(c)...) }
+
+// Result is what Apply returns.
+type Result struct {
+	Version branch.Version // at which the command took effect
+	Prev    branch.Version // of a commit: the branch's head before it
+	More    bool           // of a bounded step: there is work left
+	Err     error          // the command changed nothing
+}
+
+// Refusals that the node acts on, and that no client sees.
+var (
+	// ErrConflict means that something a commit read has changed. It is final:
+	// a second delivery of the same commit is refused too.
+	ErrConflict = errors.New("conflict")
+	// ErrLocked means that a staged merge is in the way.
+	ErrLocked = errors.New("locked by a merge")
+	// ErrLeased means that a lease must be recalled first.
+	ErrLeased = errors.New("leased")
+)
+
+// Meta is the state of the shard as a whole.
+type Meta struct {
+	Format int `cbor:"1,keyasint"`
+	// Every cut from Horizon on is intact; an earlier one only if it is kept.
+	Horizon branch.Version `cbor:"2,keyasint,omitempty"`
+	// The versions closed by changes through Swept have been deleted or pinned.
+	Swept branch.Version `cbor:"3,keyasint,omitempty"`
+	// The changes through Forgotten have been deleted.
+	Forgotten branch.Version `cbor:"4,keyasint,omitempty"`
+	// Changed is the version of the latest change.
+	Changed branch.Version `cbor:"5,keyasint,omitempty"`
+	// No upload from before this Unix millisecond can be committed.
+	Sealed int64 `cbor:"6,keyasint,omitempty"`
+	// Acquitted is the latest version at which suspects were struck off.
+	Acquitted branch.Version `cbor:"7,keyasint,omitempty"`
+	// Listed is, by space, the Unix millisecond before which no upload is left over.
+	Listed [Spaces]int64 `cbor:"8,keyasint"`
+	// Usage counts, by space, every version but main's current ones.
+	Usage [Spaces]branch.Usage `cbor:"9,keyasint"`
+}
+
+// Machine is one copy of a shard. It implements consensus.Machine.
+type Machine struct {
+	home Home
+	meta Meta // as stored
+}
+
+// New returns the machine of the shard at home.
+func New(home Home) *Machine { return &Machine{home: home} }
+
+// Load refuses state of another format.
+func (m *Machine) Load(r consensus.Reader, _ uint64) error {
+	m.meta = State{r, m.home}.Meta()
+	if m.meta.Format != format {
+		return fmt.Errorf("index shard %d has format %d, and this build reads only %d", m.home.Shard, m.meta.Format, format)
+	}
+	return nil
+}
+
+// Apply runs one encoded Command and returns a Result.
+func (m *Machine) Apply(w consensus.Writer, index uint64, data []byte) any {
+	if data[0] != format {
+		panic(fmt.Sprintf("index command of format %d; this build applies only %d", data[0], format))
+	}
+	s := step{State: State{w, m.home}, w: w, now: branch.Version(index), meta: m.meta}
+	s.meta.Format = format
+	result := s.run(decode[Command](data[1:]))
+	if s.meta != m.meta {
+		m.meta = s.meta
+		w.Set(metaKey, codec.Marshal(&m.meta))
+	}
+	return result
+}
+
+// step is the application of one command.
+type step struct {
+	State
+	w    consensus.Writer
+	now  branch.Version
+	meta Meta
+}
+
+func (s *step) run(c Command) Result {
+	result := Result{Version: s.now}
+	switch {
+	case c.Commit != nil:
+		return s.commit(c.Commit)
+	case c.Close != nil:
+		result.Version, result.Err = s.closeMerge(c.Close)
+	case c.Reveal != nil:
+		s.finishMerge(c.Reveal, true)
+	case c.Unstage != nil:
+		s.finishMerge(c.Unstage, false)
+	case c.Grant != nil:
+		result.Err = s.grant(c.Grant)
+	case c.Release != nil:
+		s.release(c.Release)
+	case c.Fence != nil:
+		result.Err = s.fence(c.Fence)
+	case c.Drop != nil:
+		result.Err = s.drop(c.Drop)
+	case c.Retain != nil:
+		result.Err = s.retain(c.Retain)
+	case c.Retire != nil:
+		result.More = s.retire(c.Retire)
+	case c.Sweep != nil:
+		result.More = s.sweep(c.Sweep)
+	case c.Acquit != nil:
+		s.acquit(c.Acquit)
+	case c.Listed != nil:
+		s.meta.Listed[c.Listed.Space] = max(s.meta.Listed[c.Listed.Space], c.Listed.Before)
+	default:
+		panic("index command that this build does not know")
+	}
+	return result
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+)
+
+// MergeStep names a merge and its target.
+type MergeStep struct {
+	Target branch.ID      `cbor:"1,keyasint"`
+	ID     branch.MergeID `cbor:"2,keyasint"`
+}
+
+// lock keeps a staged merge valid until it is revealed: nobody changes what it
+// read or will write. Once it is closed nobody reads what it will write either,
+// since its rows may be showing already.
+type lock struct {
+	Reads  Spans    `cbor:"1,keyasint,omitempty"`
+	Writes []string `cbor:"2,keyasint,omitempty"` // sorted
+}
+
+func (s State) lock(id branch.ID) lock {
+	l, _ := load[lock](s, locks.of(id))
+	return l
+}
+
+func (l lock) bars(c *Commit, closed bool) bool {
+	return closed && c.Reads.ContainsAny(l.Writes) || slices.ContainsFunc(c.Writes, func(v Version) bool {
+		_, written := slices.BinarySearch(l.Writes, v.Key)
+		return written || l.Reads.Contains(v.Key)
+	})
+}
+
+// admitsMerge says whether merge id may go on.
+func (b *Branch) admitsMerge(id branch.MergeID) error {
+	switch {
+	case b.Fenced:
+		return branch.ErrDiscarded
+	case id <= b.Finished || id < b.Merge:
+		return branch.ErrBusy.Withf("merge %d is over", id)
+	case b.Merge != 0 && b.Merge != id:
+		return branch.ErrBusy.Withf("merge %d is still staged", b.Merge)
+	}
+	return nil
+}
+
+func (s *step) stage(b *Branch, c *Commit) error {
+	if err := b.admitsMerge(c.Merge); err != nil {
+		return err
+	}
+	if b.Closed {
+		return branch.ErrBusy.Withf("merge %d is closed", c.Merge)
+	}
+	if err := s.admit(b, c); err != nil {
+		return err
+	}
+	for _, v := range c.Writes {
+		s.refer(v.Blobs)
+	}
+	s.unstage(c.Branch, b)
+	keys := keysOf(c.Writes)
+	slices.Sort(keys)
+	s.w.Set(locks.of(c.Branch), codec.Marshal(lock{c.Reads, keys}))
+	s.w.Set(staged.of(c.Branch), codec.Marshal(c.Writes))
+	b.Merge = c.Merge
+	s.save(c.Branch, b)
+	return nil
+}
+
+func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
+	b := s.Branch(m.Target)
+	if err := b.admitsMerge(m.ID); err != nil {
+		return 0, err
+	}
+	if b.Closed {
+		return b.ClosedAt, nil
+	}
+	b.Merge, b.Closed, b.ClosedAt = m.ID, true, s.now
+	s.save(m.Target, &b)
+	return s.now, nil
+}
+
+func (s *step) finishMerge(m *MergeStep, reveal bool) {
+	b := s.Branch(m.Target)
+	if b.dropped {
+		return
+	}
+	if b.Merge == m.ID {
+		if writes := s.stagedWrites(m.Target); reveal && len(writes) > 0 {
+			s.change(&b, Change{Branch: m.Target}, writes)
+		}
+		s.unstage(m.Target, &b)
+	}
+	b.Finished = max(b.Finished, m.ID)
+	s.save(m.Target, &b)
+}
+
+func (s State) stagedWrites(id branch.ID) []Version {
+	writes, _ := load[[]Version](s, staged.of(id))
+	return writes
+}
+
+func (s *step) unstage(id branch.ID, b *Branch) {
+	if b.Merge == 0 {
+		return
+	}
+	for _, v := range s.stagedWrites(id) {
+		for _, id := range v.Blobs {
+			s.unrefer(v.Key[0], id)
+		}
+	}
+	s.w.Delete(locks.of(id))
+	s.w.Delete(staged.of(id))
+	b.Merge, b.Closed = 0, false
+}

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Cut names a cut of one of the shard's branches.
+type Cut struct {
+	_      struct{} `cbor:",toarray"`
+	Branch branch.ID
+	At     branch.Version
+}
+
+func (c Cut) key(t table) []byte { return t.key(uint64(c.Branch), uint64(c.At)) }
+
+func cutOf(key []byte) Cut {
+	return Cut{Branch: branch.ID(number(key, 0)), At: branch.Version(number(key, 1))}
+}
+
+// Retain moves the horizon. The shard keeps its own list of the cuts behind the
+// horizon that it has left intact, so that a reader can check its cut in the
+// state that it reads. A cut joins that list only as the horizon passes it, and
+// never returns to it, which makes a late Retain harmless.
+type Retain struct {
+	From    branch.Version `cbor:"1,keyasint,omitempty"` // the horizon that this was planned against
+	Horizon branch.Version `cbor:"2,keyasint,omitempty"`
+	Keep    []Cut          `cbor:"3,keyasint,omitempty"`
+	Release []Cut          `cbor:"4,keyasint,omitempty"`
+}
+
+// Intact checks that the shard still has every version of b that the cut at sees.
+func (s State) Intact(id branch.ID, b *Branch, at branch.Version) error {
+	if !b.dropped && (at >= b.Head || s.has(Cut{Branch: id, At: at}.key(kept)) || at >= s.Meta().Horizon) {
+		return nil
+	}
+	return branch.ErrDiscarded
+}
+
+// PlanRetain returns the command that keeps only cuts, and whatever follows
+// horizon. It returns nil if that would free nothing.
+func (s State) PlanRetain(horizon branch.Version, cuts []Cut) *Retain {
+	meta := s.Meta()
+	plan := &Retain{From: meta.Horizon, Horizon: max(horizon, meta.Horizon)}
+	listed := make(map[Cut]bool, len(cuts))
+	for _, cut := range cuts {
+		if !listed[cut] && plan.From <= cut.At && cut.At < plan.Horizon {
+			plan.Keep = append(plan.Keep, cut)
+		}
+		listed[cut] = true
+	}
+	for key := range s.under(kept.key()) {
+		if cut := cutOf(key); cut.At < horizon && !listed[cut] {
+			plan.Release = append(plan.Release, cut)
+		}
+	}
+	if len(plan.Release) == 0 && (plan.Horizon == plan.From || meta.Changed <= plan.From) {
+		return nil
+	}
+	return plan
+}
+
+func (s *step) retain(r *Retain) error {
+	if r.From != s.meta.Horizon || r.Horizon > s.now {
+		return branch.ErrBusy.Withf("the horizon is at %d of %d; it cannot go from %d to %d", s.meta.Horizon, s.now, r.From, r.Horizon)
+	}
+	s.meta.Horizon = r.Horizon
+	for _, cut := range r.Keep {
+		s.w.Set(cut.key(kept), nil)
+	}
+	for _, cut := range r.Release {
+		s.w.Delete(cut.key(kept))
+		s.w.Set(cut.key(unpinned), nil)
+	}
+	return nil
+}
+
+// keptBefore returns the branch's latest kept cut in [from, to).
+func (s State) keptBefore(id branch.ID, from, to branch.Version) (Cut, bool) {
+	hi := Cut{Branch: id, At: to}.key(kept)
+	cursor := s.KV.Cursor(Cut{Branch: id, At: from}.key(kept), hi)
+	defer cursor.Close()
+	if !cursor.SeekLT(hi) {
+		return Cut{}, false
+	}
+	return cutOf(cursor.Key()), true
+}
+
+// Retire closes the versions of a fenced branch that its oldest cut does not
+// see, by deleting their keys. From then on they go like any closed version.
+type Retire struct {
+	Branch branch.ID      `cbor:"1,keyasint"`
+	Oldest branch.Version `cbor:"2,keyasint"`
+}
+
+// NeedsRetiring reports whether r has anything to do.
+func (s State) NeedsRetiring(r *Retire) bool {
+	b := s.Branch(r.Branch)
+	return b.Fenced && !b.Retired && b.Head > r.Oldest
+}
+
+// retireBatch is large because each batch scans the branch from its start.
+const retireBatch = 16 * sweepBatch
+
+func (s *step) retire(r *Retire) (more bool) {
+	if !s.NeedsRetiring(r) {
+		return false
+	}
+	var deletions []Version
+	for v := range s.Scan(r.Branch, "", string(rune(Spaces)), Latest) {
+		if more = len(deletions) == retireBatch; more {
+			break
+		}
+		if v.From > r.Oldest && !v.Deleted() {
+			deletions = append(deletions, Version{Key: v.Key})
+		}
+	}
+	b := s.Branch(r.Branch)
+	s.change(&b, Change{Branch: r.Branch}, deletions)
+	b.Retired = !more
+	s.save(r.Branch, &b)
+	return more
+}

@@ -1,0 +1,155 @@
+package shard
+
+import "github.com/tinedb/tine/internal/branch"
+
+// Sweep deletes a bounded amount of what nothing depends on.
+//
+// Each closed version is looked at once, when the horizon passes the change
+// that closed it. If a kept cut sees it, it is pinned under the latest such cut
+// and not looked at again until that cut is released. So a sweep costs what was
+// written or released, whatever is stored.
+type Sweep struct {
+	Forget branch.Version `cbor:"1,keyasint,omitempty"` // delete the swept changes through this one
+	Seal   int64          `cbor:"2,keyasint,omitempty"` // the new Meta.Sealed
+}
+
+// sweepBatch is the number of keys after which a Sweep lets other commands in.
+const sweepBatch = 1024
+
+// NeedsSweep reports whether c has anything to do.
+func (s State) NeedsSweep(c *Sweep) bool {
+	meta := s.Meta()
+	for _, t := range []table{dropping, unpinned} {
+		for range s.under(t.key()) {
+			return true
+		}
+	}
+	return meta.Swept < meta.Horizon || meta.Forgotten < min(c.Forget, meta.Swept) || meta.Sealed < c.Seal
+}
+
+// budget counts down the keys that a Sweep may still touch.
+type budget int
+
+func (b *budget) spend(keys int) bool {
+	if *b <= 0 {
+		return false
+	}
+	*b -= budget(keys)
+	return true
+}
+
+func (s *step) sweep(c *Sweep) (more bool) {
+	left := budget(sweepBatch)
+	return !s.sweepDropped(&left) || !s.sweepChanges(&left) || !s.sweepPins(&left) ||
+		!s.forget(&left, min(c.Forget, s.meta.Swept)) || !s.seal(&left, c.Seal)
+}
+
+func (s *step) sweepDropped(left *budget) (done bool) {
+	for marker := range s.under(dropping.key()) {
+		id := branch.ID(number(marker, 0))
+		for numbers, t := range []table{current, history} {
+			for key, stored := range s.under(t.of(id)) {
+				if !left.spend(1) {
+					return false
+				}
+				s.erase(tail(key, numbers+1)[0], key, stored)
+			}
+		}
+		s.w.Delete(marker)
+	}
+	return true
+}
+
+func (s *step) sweepChanges(left *budget) (done bool) {
+	dropped := map[branch.ID]bool{}
+	for key, value := range s.between(changes.key(uint64(s.meta.Swept)+1), changes.key(uint64(s.meta.Horizon)+1)) {
+		change, at := decode[Change](value), branch.Version(number(key, 0))
+		if !left.spend(len(change.Keys)) {
+			return false
+		}
+		if _, known := dropped[change.Branch]; !known {
+			dropped[change.Branch] = !s.has(branches.of(change.Branch))
+		}
+		if !dropped[change.Branch] {
+			for _, key := range change.Keys {
+				s.review(change.Branch, key, at)
+			}
+		}
+		s.meta.Swept = at
+	}
+	s.meta.Swept = s.meta.Horizon
+	return true
+}
+
+func (s *step) sweepPins(left *budget) (done bool) {
+	for marker := range s.under(unpinned.key()) {
+		cut := cutOf(marker)
+		for pin := range s.under(cut.key(pins)) {
+			if !left.spend(1) {
+				return false
+			}
+			s.w.Delete(pin)
+			s.review(cut.Branch, tail(pin, 3), branch.Version(number(pin, 2)))
+		}
+		s.w.Delete(marker)
+	}
+	return true
+}
+
+// review deletes or pins what a write of key at version at, which the horizon
+// has passed, left behind.
+func (s *step) review(id branch.ID, key string, at branch.Version) {
+	pinOrErase := func(seenFrom branch.Version, storedKey, stored []byte) {
+		if cut, ok := s.keptBefore(id, seenFrom, at); ok {
+			s.w.Set(append(pins.key(uint64(id), uint64(cut.At), uint64(at)), key...), nil)
+		} else {
+			s.erase(key[0], storedKey, stored)
+		}
+	}
+	closed := historyKey(id, key, at)
+	if stored, ok := s.KV.Get(closed); ok {
+		v, _ := parse(stored)
+		pinOrErase(v.From, closed, stored)
+	}
+	// A deletion on any other branch hides an ancestor's version. On main it is
+	// only the way to the key's history, and the proof for a merge that main
+	// changed the key: it can go once no earlier cut is left.
+	if id != branch.Main {
+		return
+	}
+	latest := currentKey(id, key)
+	if stored, ok := s.KV.Get(latest); ok {
+		if v, _ := parse(stored); v.Deleted() && v.From == at {
+			pinOrErase(0, latest, stored)
+		}
+	}
+}
+
+func (s *step) forget(left *budget, through branch.Version) (done bool) {
+	if through <= s.meta.Forgotten {
+		return true
+	}
+	for key, value := range s.between(changes.key(uint64(s.meta.Forgotten)+1), changes.key(uint64(through)+1)) {
+		if !left.spend(1) {
+			return false
+		}
+		if change := decode[Change](value); change.Request != "" {
+			s.w.Delete(requestKey(change.Branch, change.Request))
+		}
+		s.meta.Forgotten = branch.Version(number(key, 0))
+		s.w.Delete(key)
+	}
+	s.meta.Forgotten = through
+	return true
+}
+
+func (s *step) seal(left *budget, before int64) (done bool) {
+	s.meta.Sealed = max(s.meta.Sealed, before)
+	for key := range s.between(spent.key(), spent.text(string(s.meta.firstOpen()))) {
+		if !left.spend(1) {
+			return false
+		}
+		s.w.Delete(key)
+	}
+	return true
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// The first byte of a version's key is its space.
+const (
+	Files = iota + 1
+	Objects
+	Uploads
+	Spaces // one more than the highest
+)
+
+// Latest reads a branch's current versions, where a cut's version could be given.
+const Latest = branch.Version(math.MaxUint64)
+
+// Version is one version of one key. The shard does not look inside Data.
+type Version struct {
+	_            struct{} `cbor:",toarray"`
+	Key          string
+	From         branch.Version // zero until it is committed
+	OriginBranch branch.ID
+	OriginFrom   branch.Version
+	Size         int64
+	Blobs        []blob.ID // without repeats; reads leave it out
+	Data         []byte    // empty for a deletion
+}
+
+// Deleted reports whether the version is a deletion.
+func (v *Version) Deleted() bool { return len(v.Data) == 0 }
+
+// encode lays a version out by hand, so that a scan can pass over one for the
+// price of a few varints: from, origin, size, data, then the blobs.
+func (v *Version) encode() []byte {
+	out := make([]byte, 0, 32+len(v.Data)+48*len(v.Blobs))
+	for _, n := range [...]uint64{uint64(v.From), uint64(v.OriginBranch), uint64(v.OriginFrom), uint64(v.Size), uint64(len(v.Data))} {
+		out = binary.AppendUvarint(out, n)
+	}
+	out = append(out, v.Data...)
+	for _, id := range v.Blobs {
+		out = append(binary.AppendUvarint(out, uint64(len(id))), id...)
+	}
+	return out
+}
+
+// parse returns a stored version without its key, and its blobs still encoded.
+// Both point into stored.
+func parse(stored []byte) (v Version, blobs []byte) {
+	var fields [5]uint64
+	for i := range fields {
+		n, width := binary.Uvarint(stored)
+		fields[i], stored = n, stored[width:]
+	}
+	return Version{
+		From: branch.Version(fields[0]), OriginBranch: branch.ID(fields[1]), OriginFrom: branch.Version(fields[2]),
+		Size: int64(fields[3]), Data: stored[:fields[4]],
+	}, stored[fields[4]:]
+}
+
+// Get returns the branch's own version of key as of at, which must be intact.
+func (s State) Get(id branch.ID, key string, at branch.Version) (Version, bool) {
+	stored, ok := s.KV.Get(currentKey(id, key))
+	if !ok {
+		return Version{}, false
+	}
+	return s.asOf(id, key, stored, at)
+}
+
+// Scan yields the branch's own versions in [from, to) as of at, which must be
+// intact, deletions included. Each one's Data is valid until the next. A key's
+// history costs one seek if the key has changed since at, and otherwise nothing.
+func (s State) Scan(id branch.ID, from, to string, at branch.Version) iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		for key, stored := range s.between(currentKey(id, from), currentKey(id, to)) {
+			if v, ok := s.asOf(id, tail(key, 1), stored, at); ok && !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+func (s State) asOf(id branch.ID, key string, latest []byte, at branch.Version) (Version, bool) {
+	v, _ := parse(latest)
+	if v.From > at {
+		for _, stored := range s.between(historyKey(id, key, at+1), historyKey(id, key, Latest)) {
+			v, _ = parse(append([]byte(nil), stored...))
+			break
+		}
+	}
+	v.Key = key
+	return v, v.From <= at
+}
+
+// put closes the branch's version of a key, and opens v.
+func (s *step) put(id branch.ID, v Version) {
+	key := currentKey(id, v.Key)
+	if stored, ok := s.KV.Get(key); ok {
+		s.w.Set(historyKey(id, v.Key, s.now), stored)
+		if old, _ := parse(stored); id == branch.Main && !old.Deleted() {
+			s.count(v.Key[0], 1, old.Size)
+		}
+	}
+	v.From = s.now
+	s.w.Set(key, v.encode())
+	s.refer(v.Blobs)
+	if id != branch.Main || v.Deleted() {
+		s.count(v.Key[0], 1, v.Size)
+	}
+}
+
+// erase deletes the version stored under key.
+func (s *step) erase(space byte, key, stored []byte) {
+	v, blobs := parse(stored)
+	for len(blobs) > 0 {
+		n, width := binary.Uvarint(blobs)
+		s.unrefer(space, blob.ID(blobs[width:width+int(n)]))
+		blobs = blobs[width+int(n):]
+	}
+	s.count(space, -1, -v.Size)
+	s.w.Delete(key)
+}
+
+func (s *step) count(space byte, versions, bytes int64) {
+	s.meta.Usage[space].Versions += versions
+	s.meta.Usage[space].Bytes += bytes
+}

@@ -1,0 +1,150 @@
+package index
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// The limits of one transaction, which is one entry of a Raft log.
+const (
+	MaxWrites = 250_000
+	MaxBytes  = consensus.MaxCommand - 2<<20
+)
+
+// transaction is one run of a function against a reader. Its writes go into a
+// private copy of the layer, which becomes the cached view if they commit.
+type transaction struct {
+	*reader
+	reads  []shard.Span
+	seen   []*Entry // that were read, and have contents
+	writes []write
+	slots  map[string]int // in writes, by key
+}
+
+type write struct {
+	key    string
+	record *Record // its Stamp has no From until it commits
+}
+
+func (t *transaction) see(record Record) {
+	if record.Entry != nil && len(record.Entry.Extents) > 0 && record.Stamp.From != 0 {
+		t.seen = append(t.seen, record.Entry)
+	}
+}
+
+func (t *transaction) Get(space Space, key string) Record {
+	record := t.reader.Get(space, key)
+	if ownWrite := record.Stamp == (Stamp{Branch: t.layer.id.branch}); !ownWrite {
+		t.reads = append(t.reads, shard.Span{From: keyOf(space, key)})
+		t.see(record)
+	}
+	return record
+}
+
+func (t *transaction) Scan(space Space, from, to string) iter.Seq[Record] {
+	return func(yield func(Record) bool) {
+		frozen := t.layer
+		if len(t.writes) > 0 {
+			t.layer = frozen.edit() // the loop's body may write
+		}
+		span := t.scan(frozen, space, from, to, func(record Record) bool {
+			t.see(record)
+			return yield(record)
+		})
+		if span.From < span.To {
+			t.reads = append(t.reads, span)
+		}
+	}
+}
+
+func (t *transaction) Put(space Space, key string, entry *Entry) { t.Land(space, key, entry, Stamp{}) }
+
+func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) {
+	if space < Files || space > Uploads {
+		t.err = branch.ErrInvalid.Withf("there is no space %d", space)
+	}
+	if len(t.writes) == 0 {
+		t.layer, t.slots = t.layer.edit(), map[string]int{}
+	}
+	w := write{keyOf(space, key), &Record{Entry: entry, Stamp: Stamp{Branch: t.layer.id.branch}, Origin: origin}}
+	w.record.Key = w.key[1:]
+	switch slot, again := t.slots[w.key]; {
+	case again:
+		t.writes[slot] = w
+	case len(t.writes) == MaxWrites:
+		t.err = branch.ErrLimit.Withf("one step can change at most %d files or objects; split it up", MaxWrites)
+		return
+	default:
+		t.slots[w.key] = len(t.writes)
+		t.writes = append(t.writes, w)
+	}
+	t.layer.set(w.key, w.record)
+}
+
+// prepare fills in what the transaction read and wrote.
+func (t *transaction) prepare(c *shard.Commit) error {
+	c.Base, c.Reads = t.layer.head, shard.Join(t.reads)
+	c.Writes = make([]shard.Version, len(t.writes))
+	size := 0
+	for i, w := range t.writes {
+		v := shard.Version{Key: w.key, OriginBranch: w.record.Origin.Branch, OriginFrom: w.record.Origin.From}
+		if entry := w.record.Entry; entry != nil {
+			v.Size, v.Blobs, v.Data = entry.Size, blobsOf(entry), codec.Marshal(entry)
+			c.Bytes += int64(len(v.Key) + len(v.Data))
+		}
+		c.Writes[i] = v
+		size += len(v.Key) + len(v.Data) + 96*len(v.Blobs) + 16
+	}
+	for _, span := range c.Reads {
+		size += len(span.From) + len(span.To) + 4
+	}
+	if size > MaxBytes {
+		return branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
+	}
+	if c.Merge != 0 {
+		return nil // the merge's cuts keep the blobs that it lands
+	}
+	return t.findUploads(c)
+}
+
+// findUploads finds the blobs that the transaction did not get from a version
+// that it read. Nothing keeps those, so the shard has to vouch for them.
+func (t *transaction) findUploads(c *shard.Commit) error {
+	known := map[blob.ID]bool{}
+	for _, entry := range t.seen {
+		for _, extent := range entry.Extents {
+			known[extent.Blob] = true
+		}
+	}
+	for _, v := range c.Writes {
+		for _, id := range v.Blobs {
+			if known[id] {
+				continue
+			}
+			if id.Owner() != c.Branch {
+				return branch.ErrInvalid.Withf("%q points into blob %s, which the branch neither uploaded nor read", v.Key[1:], id)
+			}
+			known[id] = true
+			c.Uploads = append(c.Uploads, id)
+			c.Bytes += id.Size()
+		}
+	}
+	return nil
+}
+
+func blobsOf(entry *Entry) []blob.ID {
+	var ids []blob.ID
+	for _, extent := range entry.Extents {
+		if extent.Blob != "" {
+			ids = append(ids, extent.Blob)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
