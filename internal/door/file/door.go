@@ -1,0 +1,138 @@
+// Package filedoor serves branches' trees to mounts and to the Go client.
+package filedoor
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	"errors"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/filewire"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/tree"
+)
+
+// Door answers the calls of package filewire. It keeps no state.
+type Door struct {
+	directory branch.Directory
+	tree      *tree.Tree
+	index     *index.Index
+	sealer    *sealer
+}
+
+// New returns a door. Every node of a cluster must have the same secret.
+func New(directory branch.Directory, files *tree.Tree, ix *index.Index, secret string) *Door {
+	return &Door{directory: directory, tree: files, index: ix, sealer: newSealer(secret)}
+}
+
+// Register serves the door on s.
+func (d *Door) Register(s *rpc.Server) {
+	handle(d, s, filewire.OpenCall, d.open)
+	handle(d, s, filewire.WatchCall, d.watch)
+	handle(d, s, filewire.StatCall, d.stat)
+	handle(d, s, filewire.ListCall, d.list)
+	handle(d, s, filewire.ReadCall, d.read)
+	handle(d, s, filewire.ApplyCall, d.apply)
+	handle(d, s, filewire.AcquireCall, d.acquire)
+	handle(d, s, filewire.ReleaseCall, d.release)
+	handle(d, s, filewire.RenewCall, d.renew)
+}
+
+// handle serves method to callers that prove which branch they are.
+func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn func(context.Context, branch.Access, *Body) (*Reply, error)) {
+	method.Handle(s, func(ctx context.Context, request *filewire.Request[Body]) (*Reply, error) {
+		access, err := d.directory.Open(ctx, request.User)
+		if err != nil {
+			return nil, err
+		}
+		if subtle.ConstantTimeCompare([]byte(request.Secret), []byte(access.Secret)) != 1 {
+			return nil, branch.ErrDenied.Withf("wrong credentials; get the branch's own from `tine env`")
+		}
+		return fn(ctx, access, &request.Body)
+	})
+}
+
+func (*Door) open(_ context.Context, access branch.Access, _ *filewire.None) (*filewire.OpenReply, error) {
+	view := access.View
+	reply := &filewire.OpenReply{Branch: view.Branch, Shard: view.Shard, ReadOnly: view.ReadOnly}
+	if view.Cut != nil {
+		reply.Base = filewire.Base{Parent: view.Cut.Branch, Version: view.Cut.Index}
+	}
+	return reply, nil
+}
+
+func (*Door) watch(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.None, error) {
+	select {
+	case <-access.Gone:
+		return nil, branch.ErrDiscarded
+	case <-ctx.Done():
+		return nil, branch.ErrUnavailable
+	}
+}
+
+func (d *Door) stat(ctx context.Context, access branch.Access, request *filewire.StatRequest) (*filewire.StatReply, error) {
+	entry, err := d.tree.Stat(ctx, access.View, request.Path)
+	if err != nil {
+		return nil, err
+	}
+	reply := &filewire.StatReply{File: d.sealer.file(request.Path, entry)}
+	if entry != nil && len(entry.Extents) > 0 && entry.Size <= min(request.Inline, filewire.MaxWrite) {
+		reply.Data, err = d.contents(ctx, access, entry.Extents, 0, entry.Size)
+	}
+	return reply, err
+}
+
+func (d *Door) list(ctx context.Context, access branch.Access, request *filewire.ListRequest) (*filewire.ListReply, error) {
+	page, err := d.tree.List(ctx, access.View, request.Dir, request.After)
+	if err != nil {
+		return nil, err
+	}
+	reply := &filewire.ListReply{Files: make([]*filewire.File, len(page.Items)), More: page.More, Inherited: page.Inherited}
+	for i, item := range page.Items {
+		reply.Files[i] = d.sealer.file(item.Name, item.Entry)
+	}
+	return reply, nil
+}
+
+func (d *Door) read(ctx context.Context, access branch.Access, request *filewire.ReadRequest) (*[]byte, error) {
+	if !d.sealer.valid(request.Seal, request.Extent) {
+		return nil, branch.ErrDenied.Withf("the extent's seal is not this cluster's; look the file up again")
+	}
+	if request.Offset < 0 || request.Length < 0 || request.Length > filewire.MaxWrite || request.Offset > request.Extent.Length-request.Length {
+		return nil, branch.ErrInvalid.Withf("a read must lie within its extent, and be at most %d bytes", filewire.MaxWrite)
+	}
+	data, err := d.contents(ctx, access, []blob.Extent{request.Extent}, request.Offset, request.Length)
+	return &data, err
+}
+
+// contents reads bytes that the branch was shown, and that may have been reclaimed since.
+func (d *Door) contents(ctx context.Context, access branch.Access, extents []blob.Extent, off, n int64) ([]byte, error) {
+	data := bytes.NewBuffer(make([]byte, 0, n))
+	err := d.tree.Read(ctx, data, extents, off, n)
+	if !errors.Is(err, blob.ErrMissing) {
+		return data.Bytes(), err
+	}
+	if _, err := d.tree.Stat(ctx, access.View, ""); err != nil {
+		return nil, err
+	}
+	return nil, filewire.ErrStale.Withf("this version of the file is no longer stored; open it again")
+}
+
+func (d *Door) apply(ctx context.Context, access branch.Access, request *filewire.ApplyRequest) (*filewire.ApplyReply, error) {
+	options := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder)}
+	outcome, err := d.tree.Apply(ctx, access.View, options, request.Ops)
+	if errors.Is(err, index.ErrApplied) {
+		return &filewire.ApplyReply{Repeated: true}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply := &filewire.ApplyReply{Changes: make([]filewire.Change, len(outcome.Changes)), Moved: outcome.Moved}
+	for i, item := range outcome.Changes {
+		reply.Changes[i] = filewire.Change{Path: item.Name, File: d.sealer.file(item.Name, item.Entry)}
+	}
+	return reply, nil
+}

@@ -1,0 +1,36 @@
+package filedoor
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/filewire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+func (d *Door) acquire(ctx context.Context, access branch.Access, request *filewire.LeaseRequest) (*filewire.AcquireReply, error) {
+	lease, err := d.index.Acquire(ctx, access.View, index.Holder(request.Holder))
+	if err != nil {
+		return nil, err
+	}
+	pristine, err := d.tree.Pristine(ctx, access.View)
+	return &filewire.AcquireReply{Lease: uint64(lease), Pristine: pristine}, err
+}
+
+func (d *Door) release(ctx context.Context, access branch.Access, request *filewire.LeaseRequest) (*filewire.None, error) {
+	return &filewire.None{}, d.index.Release(ctx, access.View, index.Holder(request.Holder), index.Lease(request.Lease))
+}
+
+// renew speaks for every branch that the holder has in the shard. That shows
+// nothing of them to a caller who does not know the holder's random number.
+func (d *Door) renew(ctx context.Context, access branch.Access, request *filewire.RenewRequest) (*filewire.RenewReply, error) {
+	renewal, err := d.index.Renew(ctx, access.View.Shard, index.Holder(request.Holder), request.After)
+	if err != nil {
+		return nil, err
+	}
+	reply := &filewire.RenewReply{Term: renewal.Term, Seq: renewal.Seq}
+	for _, recall := range renewal.Recalls {
+		reply.Recalls = append(reply.Recalls, filewire.Recall{Branch: recall.Branch, Lease: uint64(recall.Lease)})
+	}
+	return reply, nil
+}
