@@ -9,6 +9,7 @@ type Status struct {
 	Branches  int           `json:"branches"`  // live, main included
 	Retired   int           `json:"retired"`   // discarded, but kept for descendants
 	Discarded int           `json:"discarded"` // awaiting reclaim
+	Horizon   uint64        `json:"horizon"`   // rises with each round of reclaim
 	Merges    []MergeStatus `json:"merges"`    // in progress
 	Recent    []MergeStatus `json:"recent"`    // ended, newest first
 }

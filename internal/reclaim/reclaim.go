@@ -1,0 +1,101 @@
+// Package reclaim gives back the storage that nothing depends on.
+//
+// Each step is committed to the manifest before the next relies on it: a branch
+// is fenced in every store before it is retired, retired before anything that it
+// sees may go, and dropped before it is forgotten; a horizon is committed before
+// anything is pruned up to it. So a reclaimer that resumes after any pause, with
+// any old reading of the manifest, deletes only what is still safe to delete.
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+const (
+	interval = 2 * time.Second
+	// roundTimeout bounds one round of any job; the next carries on from there.
+	roundTimeout = 5 * time.Minute
+)
+
+// Rows is the database's part in reclaim.
+type Rows interface {
+	Cut(context.Context) (branch.RowCut, error)
+	Fence(context.Context, []branch.ID) error
+	Drop(context.Context, []branch.ID) error
+	Prune(context.Context, *branch.Retention) error
+}
+
+// Reclaimer works while its node leads the manifest.
+type Reclaimer struct {
+	Manifest *manifest.Manifest
+	Index    *index.Index
+	Rows     Rows
+	Blobs    map[index.Space]*blob.Store
+
+	nextHorizon *branch.Horizon
+}
+
+// Run reclaims until ctx ends.
+func (r *Reclaimer) Run(ctx context.Context) {
+	var jobs sync.WaitGroup
+	jobs.Go(func() { r.Manifest.Duty(ctx, "fence", 0, r.fence) })
+	for name, round := range map[string]func(context.Context) error{"drop": r.drop, "prune": r.prune, "collect blobs": r.collect} {
+		jobs.Go(func() { r.Manifest.Duty(ctx, name, interval, paced(round)) })
+	}
+	jobs.Wait()
+}
+
+// paced rests after each round for as long as it took, which leaves the stores to the rollouts.
+func paced(round func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+		defer cancel()
+		began := time.Now()
+		err := round(ctx)
+		select {
+		case <-time.After(min(time.Since(began), 10*interval)):
+		case <-ctx.Done():
+		}
+		return err
+	}
+}
+
+// prune deletes the versions that neither a kept cut nor any later one can see.
+// It commits the horizon that it read a round ago, which no cut still on its way
+// to the manifest is likely to precede.
+func (r *Reclaimer) prune(ctx context.Context) error {
+	if r.nextHorizon != nil {
+		if _, err := r.Manifest.Do(ctx, manifest.Command{Horizon: r.nextHorizon}); err != nil {
+			return err
+		}
+		var retention *branch.Retention
+		r.Manifest.Read(func(s *manifest.State) { retention = s.Retention() })
+		fault.Point("reclaim.horizon")
+		if fault.Planted("prune-live-cuts") {
+			retention.Cuts = nil
+		}
+		if err := errors.Join(r.Rows.Prune(ctx, retention), r.Index.Prune(ctx, retention)); err != nil {
+			return err
+		}
+	}
+	rows, rowsErr := r.Rows.Cut(ctx)
+	versions, indexErr := r.Index.Versions(ctx)
+	if err := errors.Join(rowsErr, indexErr); err != nil {
+		return err
+	}
+	r.nextHorizon = &branch.Horizon{Rows: rows, Index: versions}
+	return nil
+}
+
+func (r *Reclaimer) collect(ctx context.Context) error {
+	return r.Index.CollectBlobs(ctx, r.Blobs)
+}
