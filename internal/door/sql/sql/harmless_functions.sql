@@ -1,0 +1,11 @@
+-- Names that can precede "(" without running code that might change the session.
+SELECT name
+FROM (
+    SELECT proname::text, provolatile <> 'v' OR prolang IN (SELECT oid FROM pg_language WHERE lanname IN ('internal', 'c'))
+                          OR pronamespace = 'pg_catalog'::regnamespace
+    FROM pg_proc
+    UNION ALL
+    SELECT word, true FROM pg_get_keywords()
+) AS known (name, harmless)
+GROUP BY name
+HAVING bool_and(harmless)

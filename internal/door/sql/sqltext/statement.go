@@ -1,0 +1,286 @@
+package sqltext
+
+import (
+	"iter"
+	"strings"
+)
+
+// Kind is the sort of a statement, as finely as the door tells them apart.
+type Kind uint8
+
+// The kinds of statement.
+const (
+	Other Kind = iota
+	Query      // SELECT, INSERT, UPDATE, DELETE, MERGE and their relatives
+	Copy
+	Set // also RESET and SHOW
+	Begin
+	Commit // also PREPARE TRANSACTION
+	Rollback
+	Savepoint // also RELEASE
+	RollbackTo
+	Prepare
+	Execute
+	Deallocate
+	DiscardAll
+	Channel // LISTEN, UNLISTEN and NOTIFY
+)
+
+// Controls reports whether statements of this kind control the transaction.
+func (k Kind) Controls() bool { return Begin <= k && k <= RollbackTo }
+
+// Effect is a set of things that a statement may do. Functions that it calls
+// and triggers that it fires may do more.
+type Effect uint8
+
+// The effects.
+const (
+	Writes      Effect = 1 << iota
+	SetsLocal          // changes how the rest of the transaction is read
+	SetsSession        // leaves state that outlives the transaction
+	Pins               // leaves state that cannot be read back
+	ReadsClock         // holds a literal such as 'now', which is evaluated when parsed
+	ReadsDrawn         // calls currval or lastval
+	Chains             // ends with AND CHAIN
+)
+
+// Statement is one statement of a text.
+type Statement struct {
+	Text     string
+	Offset   int // of Text in the whole, in bytes
+	Kind     Kind
+	Effect   Effect
+	Name     string   // the prepared statement or channel; "" for all of them
+	NameSpan [2]int   // where Name is spelled in Text
+	Settings []string // custom settings that it may change, which PostgreSQL cannot list
+}
+
+// Has reports whether the statement has any of the effects.
+func (s *Statement) Has(e Effect) bool { return s.Effect&e != 0 }
+
+// Split appends the statements of text to list, leaving out empty ones.
+// Backslashes says that standard_conforming_strings is off.
+func Split(list []Statement, text string, backslashes bool) []Statement {
+	l := lexer{text: text, backslashes: backslashes}
+	for l.at < len(text) {
+		s := Statement{Offset: l.at}
+		head := l
+		if stop, empty := s.scan(&l); !empty {
+			s.Text = text[s.Offset:stop]
+			head.text = text[:stop]
+			s.classify(&head)
+			list = append(list, s)
+		}
+	}
+	return list
+}
+
+// scan reads to the end of the statement, noting what its words imply.
+func (s *Statement) scan(l *lexer) (stop int, empty bool) {
+	var previous token
+	parens, blocks := 0, 0
+	for {
+		t := l.next()
+		switch {
+		case t.kind == end:
+			return l.at, previous.kind == end
+		case t.isSymbol(';') && parens <= 0 && blocks == 0:
+			return l.at - 1, previous.kind == end
+		case t.isSymbol('('):
+			parens++
+			s.noteCall(previous, *l)
+		case t.isSymbol(')'):
+			parens--
+		case t.kind == literal:
+			if namesTheClock(t.text) {
+				s.Effect |= ReadsClock
+			}
+		case t.is("atomic") && previous.is("begin"), t.is("case") && blocks > 0:
+			blocks++
+		case t.is("end") && blocks > 0:
+			blocks--
+		case t.is("into"), t.is("update"), t.is("delete"):
+			s.Effect |= Writes
+		case t.is("temp"), t.is("temporary"), t.is("pg_temp"):
+			if previous.is("into") || previous.is("local") || previous.is("global") || previous.is("create") ||
+				previous.is("replace") || t.is("pg_temp") {
+				s.Effect |= SetsLocal | SetsSession
+			}
+		case t.is("hold") && previous.is("with"):
+			s.Effect |= SetsSession
+		case t.is("chain") && previous.is("and"):
+			s.Effect |= Chains
+		case t.is("pg_settings") && previous.is("update"):
+			s.Effect |= SetsLocal | SetsSession
+		}
+		previous = t
+	}
+}
+
+func namesTheClock(text string) bool {
+	if len(text) > 64 || !strings.ContainsAny(text, "wWyY") {
+		return false
+	}
+	for w := range strings.FieldsFuncSeq(strings.ToLower(text), func(r rune) bool { return r < 'a' || r > 'z' }) {
+		if w == "now" || w == "today" || w == "tomorrow" || w == "yesterday" {
+			return true
+		}
+	}
+	return false
+}
+
+// noteCall handles the built-in functions that keep state in the session.
+func (s *Statement) noteCall(function token, arguments lexer) {
+	if function.kind == quotedWord {
+		function.kind = word
+	}
+	switch {
+	case function.is("set_config"):
+		s.noteSetConfig(&arguments)
+	case function.is("currval"), function.is("lastval"):
+		s.Effect |= ReadsDrawn
+	case function.is("nextval"), function.is("setval"):
+		s.Effect |= Writes
+	case function.is("setseed"), function.is("dblink_connect"):
+		s.Effect |= Pins
+	case function.is("pg_advisory_lock"), function.is("pg_advisory_lock_shared"),
+		function.is("pg_try_advisory_lock"), function.is("pg_try_advisory_lock_shared"):
+		s.Effect |= SetsSession
+	}
+}
+
+func (s *Statement) noteSetConfig(l *lexer) {
+	s.Effect |= SetsLocal
+	name := l.next()
+	var last token
+	for t, depth := name, 0; t.kind != end && (depth > 0 || !t.isSymbol(')')); t = l.next() {
+		if t.isSymbol('(') {
+			depth++
+		} else if t.isSymbol(')') {
+			depth--
+		}
+		last = t
+	}
+	switch {
+	case last.is("true"):
+	case name.kind == literal:
+		s.noteSetting(name.text)
+	default:
+		s.Effect |= Pins
+	}
+}
+
+func (s *Statement) noteSetting(name string) {
+	s.Effect |= SetsLocal | SetsSession
+	if strings.Contains(name, ".") {
+		s.Settings = append(s.Settings, strings.ToLower(name))
+	}
+}
+
+// classify reads the opening words.
+func (s *Statement) classify(l *lexer) {
+	first := l.next()
+	rest := *l
+	second := l.next()
+	switch {
+	case first.is("select"), first.is("with"), first.is("values"), first.is("table"), first.isSymbol('('),
+		first.is("insert"), first.is("update"), first.is("delete"), first.is("merge"):
+		s.Kind = Query
+	case first.is("begin"), first.is("start"):
+		s.Kind = Begin
+	case second.is("prepared") && (first.is("commit") || first.is("rollback")):
+	case first.is("commit"), first.is("end"), first.is("prepare") && second.is("transaction") && l.next().kind == literal:
+		s.Kind = Commit
+	case first.is("rollback"), first.is("abort"):
+		s.Kind = Rollback
+		if second.is("to") || l.next().is("to") {
+			s.Kind = RollbackTo
+		}
+	case first.is("savepoint"), first.is("release"):
+		s.Kind = Savepoint
+	case first.is("show"):
+		s.Kind = Set
+	case first.is("set"), first.is("reset"):
+		s.classifySet(second, l)
+	case first.is("listen"), first.is("unlisten"):
+		s.named(Channel, SetsSession, &rest)
+	case first.is("notify"):
+		s.named(Channel, Writes, &rest)
+	case first.is("prepare"):
+		s.named(Prepare, SetsSession, &rest)
+	case first.is("execute"):
+		s.named(Execute, Writes, &rest)
+	case first.is("deallocate"):
+		if after := *l; second.is("prepare") && l.next().kind != end {
+			rest = after
+		}
+		s.named(Deallocate, 0, &rest)
+	case first.is("discard"):
+		s.Effect |= SetsLocal | SetsSession
+		if second.is("all") {
+			s.Kind = DiscardAll
+		}
+	case first.is("do"), first.is("call"):
+		s.Effect |= Writes | SetsLocal | SetsSession
+		s.Settings = append(s.Settings, CustomSettings(s.Text)...)
+	case first.is("load"):
+		s.Effect |= Pins
+	case first.is("copy"):
+		s.Kind = Copy
+		s.Effect |= Writes
+	case first.is("fetch"), first.is("move"), first.is("close"), first.is("declare"):
+	default:
+		s.Effect |= Writes
+	}
+}
+
+func (s *Statement) classifySet(t token, l *lexer) {
+	s.Kind = Set
+	switch {
+	case t.is("transaction"), t.is("constraints"):
+		return
+	case t.is("local"):
+		s.Effect |= SetsLocal
+		return
+	case t.is("session"):
+		t = l.next()
+	}
+	name := t.name()
+	for l.next().isSymbol('.') {
+		name += "." + l.next().name()
+	}
+	s.noteSetting(name)
+	if name == "seed" {
+		s.Effect |= Pins
+	}
+}
+
+func (s *Statement) named(kind Kind, effect Effect, l *lexer) {
+	l.skipSpace()
+	start := l.at
+	t := l.next()
+	if t.name() == "" && !t.isSymbol('*') {
+		return
+	}
+	s.Kind, s.Effect = kind, s.Effect|effect
+	if !t.is("all") {
+		s.Name, s.NameSpan = t.name(), [2]int{start - s.Offset, l.at - s.Offset}
+	}
+}
+
+// Calls yields the names in text that may be calls of functions.
+func Calls(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		l := lexer{text: text}
+		var previous token
+		relation := false // the name being read follows INTO, AS or COPY
+		for t := l.next(); t.kind != end; previous, t = t, l.next() {
+			if t.isSymbol('(') && !relation && previous.name() != "" && !yield(previous.name()) {
+				return
+			}
+			if !t.isSymbol('.') && !previous.isSymbol('.') {
+				relation = previous.is("into") || previous.is("as") || previous.is("copy") || previous.is("with")
+			}
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package sqldoor
+
+import (
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tinedb/tine/internal/door/sql/rewrite"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/fault"
+)
+
+// The states of a transaction, as ReadyForQuery spells them.
+const (
+	idle    = 'I'
+	open    = 'T'
+	aborted = 'E'
+)
+
+// transaction describes the backend as it will be if all that is queued
+// succeeds. That is exact enough: after a failure nothing more is queued until
+// Sync, which reads the true status.
+type transaction struct {
+	status byte
+	// implicit says that the door opened the block, to stand for the implicit
+	// transaction of a multi-statement query or a pipeline.
+	implicit bool
+	wrote    bool
+	bound    bool // the backend knows the branch
+
+	culprit  *call  // whose failure is unreported
+	withheld []byte // a simple query's last CommandComplete, which must follow the commit
+	answered int64  // where the last ReadyForQuery ended in the client's stream
+}
+
+func (s *session) openImplicit() {
+	if s.status == idle {
+		s.own("BEGIN")
+		s.expect(reply{undo: func() { s.implicit = false }})
+		s.status, s.implicit = open, true
+	}
+}
+
+func (s *session) bindContext() {
+	if s.branch != nil && !s.bound && s.status != aborted {
+		s.own(rewrite.BindSQL, s.branch.Token)
+		s.bound = true
+	}
+}
+
+func (s *session) beforeExecute(c *call) {
+	st := c.statement
+	if s.implicit && st.Kind.Controls() {
+		s.drain()
+		switch {
+		case s.failed, st.Kind == sqltext.Begin:
+		case st.Kind == sqltext.Savepoint, st.Kind == sqltext.RollbackTo, st.Has(sqltext.Chains):
+			s.fail(sqlError(codeNoTransaction, "this statement can only be used in transaction blocks"))
+		default:
+			s.client.Send((*pgproto3.NoticeResponse)(response("WARNING", sqlError(codeNoTransaction, "there is no transaction in progress"))))
+		}
+	}
+	if st.Kind == sqltext.Commit {
+		s.beforeCommit()
+	}
+	if c.plan.Writes || st.Has(sqltext.ReadsDrawn) {
+		s.claimSequences()
+	}
+}
+
+// beforeCommit makes sure that what follows commits only in a live branch, and
+// only together with a standby.
+func (s *session) beforeCommit() {
+	if !s.wrote || s.status == aborted || s.failed {
+		return
+	}
+	if s.branch != nil && s.status == open {
+		s.bindContext()
+		s.own(rewrite.CommitSQL)
+	}
+	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
+		s.own(forceDurabilitySQL)
+	}
+	if s.status == open {
+		s.holdCancels()
+	}
+	fault.Point("sql.commit")
+}
+
+func (s *session) afterExecute(c *call) {
+	st := c.statement
+	if s.openSince.Load() == 0 {
+		s.openSince.Store(int64(now()))
+	}
+	switch st.Kind {
+	case sqltext.Begin:
+		s.status = open
+	case sqltext.RollbackTo:
+		s.status, s.bound = open, false
+	case sqltext.Commit, sqltext.Rollback:
+		s.status, s.wrote, s.bound = idle, false, false
+		if st.Has(sqltext.Chains) {
+			s.status = open
+		}
+	default:
+		s.wrote = s.wrote || c.plan.Writes
+	}
+	if st.Kind == sqltext.Copy || st.Kind.Controls() && s.implicit || st.Kind == sqltext.Commit && !c.last {
+		s.drain()
+		s.allowCancel(true)
+		s.implicit = s.implicit && (s.failed || !st.Kind.Controls())
+	}
+	s.noteState(c)
+}
+
+// holdCancels keeps cancels from the commit that is about to be queued. One that
+// struck during the wait for a standby would leave the commit unconfirmed.
+func (s *session) holdCancels() {
+	if s.backend.owesClient() {
+		s.drain()
+	}
+	s.allowCancel(false)
+}
+
+func (b *backend) owesClient() bool {
+	for i := range b.replies {
+		if r := &b.replies[i]; r.to == 'E' && !r.hidden {
+			return true
+		}
+	}
+	return false
+}
+
+// queueSync ends the batch, and with it any implicit transaction.
+func (s *session) queueSync() {
+	b := s.backend
+	if b == nil || b.synced || s.ended != nil {
+		return
+	}
+	if s.implicit || s.status == idle {
+		s.beforeCommit()
+	}
+	if s.implicit {
+		s.own("COMMIT")
+	}
+	b.Put('S', nil)
+	s.expect(reply{to: 'S'})
+}
+
+// finish syncs the backend on the door's own account, and reports whether all went well.
+func (s *session) finish() bool {
+	if b := s.backend; b != nil && !b.synced && s.ended == nil {
+		b.Put('S', nil)
+		s.expect(reply{to: 'S'})
+	}
+	s.drain()
+	return !s.failed
+}
+
+// sync answers the client's Sync, and gives the backend up if it can.
+func (s *session) sync() {
+	s.queueSync()
+	s.drain()
+	if s.ended != nil {
+		return
+	}
+	if !s.failed {
+		s.client.Raw(s.withheld)
+	}
+	s.report()
+	s.failed = false
+	if s.implicit && s.status != idle {
+		s.own("ROLLBACK")
+		if !s.finish() {
+			s.end(errLost())
+		}
+	}
+	s.implicit = false
+	if s.status == idle {
+		s.settle()
+	}
+	if s.ended != nil {
+		return
+	}
+	if s.backend != nil {
+		s.allowCancel(true)
+	}
+	s.client.Put('Z', []byte{s.status})
+	s.answered = s.client.Position()
+	s.flush()
+}
+
+// settle runs between transactions.
+func (s *session) settle() {
+	s.wrote, s.bound, s.portals = false, false, nil
+	s.openSince.Store(0)
+	if s.backend == nil {
+		return
+	}
+	fit := true
+	if s.touched {
+		s.allowCancel(false)
+		fit = s.capture()
+	} else if s.unsettled {
+		s.unsettled, s.scopeStale, s.scope.SearchPath = false, false, s.settings.values["search_path"]
+	}
+	if !s.pinned && s.ended == nil {
+		s.release(fit)
+	}
+}

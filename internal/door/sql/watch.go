@@ -1,0 +1,139 @@
+package sqldoor
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	watchEvery = 100 * time.Millisecond
+	// cancelGrace is how long a statement over its limit has to obey the cancel.
+	cancelGrace = 5 * time.Second
+)
+
+// Limits bound what one branch can take of a node. Main has none. A zero field takes its default.
+type Limits struct {
+	Connections     int           `toml:"connections"`      // default 1,000
+	Statement       time.Duration `toml:"statement"`        // default 10 minutes
+	IdleTransaction time.Duration `toml:"idle_transaction"` // default 10 minutes
+	Transaction     time.Duration `toml:"transaction"`      // default 1 hour
+	Wait            time.Duration `toml:"wait"`             // for a backend, main's clients too; default 30 seconds
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Connections:     cmp.Or(l.Connections, 1000),
+		Statement:       cmp.Or(l.Statement, 10*time.Minute),
+		IdleTransaction: cmp.Or(l.IdleTransaction, 10*time.Minute),
+		Transaction:     cmp.Or(l.Transaction, time.Hour),
+		Wait:            cmp.Or(l.Wait, 30*time.Second),
+	}
+}
+
+// An instant is a reading of the monotonic clock. Zero is never.
+type instant int64
+
+var epoch = time.Now()
+
+func now() instant { return instant(time.Since(epoch)) + 1 }
+
+func (i instant) age() time.Duration {
+	if i == 0 {
+		return 0
+	}
+	return time.Duration(now() - i)
+}
+
+// watch enforces every deadline by polling, so that a statement costs no timer.
+func (d *Door) watch() {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-d.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		d.evictDiscarded()
+		for _, p := range []*pool{d.main, d.branches} {
+			for _, s := range p.holders() {
+				d.police(s)
+			}
+			p.trim(func(*backend) bool { return false })
+		}
+	}
+}
+
+func (d *Door) evictDiscarded() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	gone := map[*tenant]bool{}
+	for _, t := range d.tenants {
+		if t.isGone() {
+			gone[t] = true
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	for _, s := range d.sessions {
+		if gone[s.tenant] {
+			s.interrupt(errDiscarded)
+		}
+	}
+}
+
+func (d *Door) police(s *session) {
+	limits := d.config.Limits
+	running := instant(s.runningSince.Load()).age()
+	switch {
+	case running > watchEvery && hungUp(s.socket):
+		s.interrupt(errClientGone)
+	case s.tenant.isMain():
+	case running > limits.Statement+cancelGrace:
+		s.interrupt(errStatementTime(limits.Statement))
+	case running > limits.Statement:
+		d.running.Go(func() { s.cancel(errStatementTime(limits.Statement)) })
+	case instant(s.idleSince.Load()).age() > limits.IdleTransaction:
+		s.interrupt(errIdleTime(limits.IdleTransaction))
+	case instant(s.openSince.Load()).age() > limits.Transaction:
+		s.interrupt(errTransactionTime(limits.Transaction))
+	}
+}
+
+// terminate ends the server process of a closed backend. Left alone, it would
+// not notice until its statement ended, and it can catch a mere cancel.
+func (d *Door) terminate(b *backend) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(d.ctx), cancelGrace)
+	defer cancel()
+	if _, err := d.config.Rows.Pool().Exec(ctx, terminateSQL, b.pid, b.started); err != nil {
+		slog.Warn("cannot end an abandoned statement", "pid", b.pid, "error", err)
+	}
+}
+
+// hungUp reports whether the peer has closed the connection, without reading from it.
+func hungUp(conn net.Conn) bool {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return true
+	}
+	var ready int
+	err = raw.Control(func(fd uintptr) {
+		ready, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+	})
+	return err != nil || ready > 0
+}

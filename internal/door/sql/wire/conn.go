@@ -1,0 +1,186 @@
+// Package wire frames PostgreSQL protocol messages without decoding them, so
+// that the door can relay rows at the cost of a copy.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync"
+)
+
+const (
+	headerSize  = 5
+	restingSize = 512
+
+	// BufferSize is the size of the buffers that a busy Conn borrows.
+	BufferSize = 32 << 10
+)
+
+// ErrLength reports a message whose length is impossible, or over the caller's limit.
+var ErrLength = errors.New("invalid message length")
+
+var buffers = sync.Pool{New: func() any { return new([BufferSize]byte) }}
+
+func borrow() []byte { return buffers.Get().(*[BufferSize]byte)[:0] }
+
+func giveBack(b []byte) {
+	if cap(b) == BufferSize {
+		buffers.Put((*[BufferSize]byte)(b[:BufferSize]))
+	}
+}
+
+// Conn is a buffered connection that owns 512 bytes while it rests, and borrows
+// the rest. One goroutine may read while another writes. A read that times out
+// loses nothing, and can be repeated.
+type Conn struct {
+	net.Conn
+	in      []byte // in[read:] is unread
+	read    int
+	out     []byte
+	flushed int64
+	resting [restingSize]byte
+}
+
+// NewConn wraps conn.
+func NewConn(conn net.Conn) *Conn {
+	c := &Conn{Conn: conn}
+	c.in = c.resting[:0]
+	return c
+}
+
+// Buffered is the number of bytes that have arrived and are unread.
+func (c *Conn) Buffered() int { return len(c.in) - c.read }
+
+// Rest gives back the read buffer if nothing in it is unread.
+func (c *Conn) Rest() {
+	if c.Buffered() == 0 {
+		giveBack(c.in)
+		c.in, c.read = c.resting[:0], 0
+	}
+}
+
+// fill reads until n bytes are buffered. The buffer grows with the bytes that
+// arrive, not with the length that the peer announces.
+func (c *Conn) fill(n int) error {
+	for c.Buffered() < n {
+		unread, full := c.in[c.read:], len(c.in) == cap(c.in)
+		switch {
+		case full && cap(c.in) == restingSize, len(unread) == 0 && cap(c.in) > BufferSize:
+			c.in, c.read = append(borrow(), unread...), 0
+		case full && c.read == 0:
+			grown := append(make([]byte, 0, min(n, 4*cap(c.in))), unread...)
+			giveBack(c.in)
+			c.in = grown
+		case full || len(unread) == 0:
+			c.in, c.read = append(c.in[:0], unread...), 0
+		}
+		got, err := c.Conn.Read(c.in[len(c.in):cap(c.in)])
+		c.in = c.in[:len(c.in)+got]
+		if err != nil && c.Buffered() < n {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Conn) take(skip, n int) ([]byte, error) {
+	if err := c.fill(skip + n); err != nil {
+		return nil, err
+	}
+	c.read += skip + n
+	return c.in[c.read-n : c.read : c.read], nil
+}
+
+// Startup reads the one kind of message that has no type byte.
+func (c *Conn) Startup(limit int) ([]byte, error) {
+	if err := c.fill(4); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(c.in[c.read:])) - 4
+	if size < 4 || size > limit {
+		return nil, ErrLength
+	}
+	return c.take(4, size)
+}
+
+// Peek returns the type and body size of the next message, and leaves it unread.
+func (c *Conn) Peek() (kind byte, size int, err error) {
+	if err := c.fill(headerSize); err != nil {
+		return 0, 0, err
+	}
+	size = int(binary.BigEndian.Uint32(c.in[c.read+1:])) - 4
+	if size < 0 {
+		return 0, 0, ErrLength
+	}
+	return c.in[c.read], size, nil
+}
+
+// PeekBody returns the body of the next message, and leaves it unread.
+func (c *Conn) PeekBody(limit int) ([]byte, error) {
+	_, body, err := c.Next(limit)
+	if err == nil {
+		c.read -= headerSize + len(body)
+	}
+	return body, err
+}
+
+// Next reads a message. The body is valid until the next read.
+func (c *Conn) Next(limit int) (kind byte, body []byte, err error) {
+	kind, size, err := c.Peek()
+	if err != nil {
+		return 0, nil, err
+	}
+	if size > limit {
+		return 0, nil, ErrLength
+	}
+	body, err = c.take(headerSize, size)
+	return kind, body, err
+}
+
+// Relay moves the next message, whose size Peek gave, to dst in bounded memory.
+// It flushes dst only to make room.
+func (c *Conn) Relay(dst *Conn, size int) error {
+	for left := headerSize + size; left > 0; {
+		if err := c.fill(1); err != nil {
+			return err
+		}
+		if len(dst.out) >= BufferSize {
+			if err := dst.Flush(); err != nil {
+				return err
+			}
+		}
+		n := min(left, c.Buffered(), BufferSize-len(dst.out))
+		dst.Raw(c.in[c.read : c.read+n])
+		c.read += n
+		left -= n
+	}
+	return nil
+}
+
+// Unflushed is the number of bytes that Flush would write.
+func (c *Conn) Unflushed() int { return len(c.out) }
+
+// Position is the number of bytes queued since the connection opened.
+func (c *Conn) Position() int64 { return c.flushed + int64(len(c.out)) }
+
+// Retract takes back all that was queued after a Position, unless some of it has been flushed.
+func (c *Conn) Retract(position int64) bool {
+	if position < c.flushed {
+		return false
+	}
+	c.out = c.out[:position-c.flushed]
+	return true
+}
+
+// Flush writes the queued messages, and gives back their buffer.
+func (c *Conn) Flush() error {
+	if len(c.out) == 0 {
+		return nil
+	}
+	_, err := c.Write(c.out)
+	c.flushed += int64(len(c.out))
+	giveBack(c.out)
+	c.out = nil
+	return err
+}
