@@ -27,7 +27,9 @@ import (
 const dirTag = "dir"
 
 // ComparePaths orders paths as Walk yields them from a directory tree.
-func ComparePaths(a, b string) int { return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/")) }
+func ComparePaths(a, b string) int {
+	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/"))
+}
 
 func openAt(parent *os.File, name string, flags int) (*os.File, error) {
 	fd, err := unix.Openat(int(parent.Fd()), name, flags|unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)

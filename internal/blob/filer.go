@@ -63,7 +63,7 @@ func (f filer) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
 				if !yield(id, nil) {
 					return
 				}
-				next = id + " "
+				next = id.Next()
 			}
 		}
 	}

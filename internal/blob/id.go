@@ -27,9 +27,17 @@ const (
 )
 
 // NewID returns a fresh ID for a blob of size bytes.
-func NewID(owner branch.ID, size int64) ID {
-	return ID(fmt.Sprintf("%s%016x-%x-%x", FirstID(time.Now()), rand.Uint64(), uint64(owner), size))
+func NewID(owner branch.ID, size int64) ID { return newID(FirstID(time.Now()), owner, size) }
+
+func newID(start ID, owner branch.ID, size int64) ID {
+	return ID(fmt.Sprintf("%s%016x-%x-%x", start, rand.Uint64(), uint64(owner), size))
 }
+
+// EndID sorts after every ID.
+const EndID ID = "~"
+
+// Next sorts after id, and before every later ID.
+func (id ID) Next() ID { return id + "!" }
 
 // FirstID sorts before every blob created in or after t's millisecond, and after all others.
 func FirstID(t time.Time) ID {
@@ -63,7 +71,8 @@ func (id ID) Valid() bool {
 	return ok
 }
 
-func (id ID) check() error {
+// Check is Valid as an error.
+func (id ID) Check() error {
 	if !id.Valid() {
 		return branch.ErrInvalid.Withf("%q is not a blob id of format version %s", id, formatVersion)
 	}

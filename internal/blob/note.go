@@ -11,12 +11,12 @@ import (
 )
 
 // A server that missed a delete would later copy the blob back to the others.
-// So a delete that does not reach every server leaves a note: a blob with no
-// owner that lists what was deleted. Whichever server holds the note repeats
+// So a delete that does not reach every server leaves a note: a blob that
+// lists what was deleted. Whichever server holds the note repeats
 // the delete once all are up, and only then deletes the note.
 
-// IsNote reports whether the blob is a stand-in's note of an unfinished delete.
-func (id ID) IsNote() bool { return id.Valid() && id.Owner() == 0 }
+// FirstNote sorts before every note and after every other blob: a note is dated at the end of time.
+const FirstNote ID = formatVersion + "fffffffffff"
 
 // Delete removes the blobs from every server that answers, and notes the rest.
 func (r *Replicas) Delete(ctx context.Context, ids []ID) error {
@@ -25,7 +25,7 @@ func (r *Replicas) Delete(ctx context.Context, ids []ID) error {
 			continue
 		}
 		contents := codec.Marshal(batch)
-		note := NewID(0, int64(len(contents)))
+		note := newID(FirstNote, 0, int64(len(contents)))
 		stored, _ := readFrames(make([]byte, 0, note.StoredSize()), bytes.NewReader(contents))
 		seal(note, stored)
 		if err := r.Put(ctx, note, stored); err != nil {
@@ -57,7 +57,7 @@ func (r *Replicas) Settle(ctx context.Context, note ID) error {
 var errShunned = errors.New("a stand-in is not answering")
 
 func (r *Replicas) deleteEverywhere(ctx context.Context, ids []ID) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	shares := make([][]ID, len(r.members))
 	for _, id := range ids {

@@ -23,15 +23,17 @@ import (
 // Copies is how many stand-ins keep each blob.
 const Copies = 3
 
+// CallTimeout is how long a stand-in has to answer.
+const CallTimeout = 20 * time.Second
+
 const (
 	quorum = 2
 	places = Copies + 2 // servers that may ever hold a given blob
 
-	callTimeout = 20 * time.Second
-	readHedge   = 100 * time.Millisecond
-	writeHedge  = time.Second
-	shunFor     = 2 * time.Second
-	maxBehind   = 64 << 20
+	readHedge  = 100 * time.Millisecond
+	writeHedge = time.Second
+	shunFor    = 2 * time.Second
+	maxBehind  = 64 << 20
 )
 
 // Replicas is the driver for a set of stand-ins.
@@ -110,6 +112,11 @@ func (r *Replicas) Places(id ID) []int {
 	return order[:min(places, len(order))]
 }
 
+// Belongs reports whether the i-th server should have a copy of the blob when all are up.
+func (r *Replicas) Belongs(id ID, i int) bool {
+	return slices.Contains(r.Places(id)[:min(Copies, len(r.members))], i)
+}
+
 // candidates is Places with the healthy servers first, and how many those are.
 func (r *Replicas) candidates(id ID) ([]*member, int) {
 	var healthy, others []*member
@@ -142,7 +149,7 @@ func (r *Replicas) Put(ctx context.Context, id ID, stored []byte) error {
 		m, settled := order[started], &settled[started]
 		started++
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+			ctx, cancel := context.WithTimeout(context.Background(), CallTimeout)
 			defer cancel()
 			err := m.Put(ctx, id, stored)
 			if err != nil {
@@ -198,7 +205,7 @@ func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 	}
 	order, _ := r.candidates(id)
 	results := make(chan result, len(order))
-	calls, cancel := context.WithTimeout(ctx, callTimeout)
+	calls, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	started := 0
 	start := func() {
@@ -260,7 +267,7 @@ func (r *Replicas) mendSoon(id ID) {
 
 // Mend overwrites the damaged copies of a blob with a sound one.
 func (r *Replicas) Mend(ctx context.Context, id ID) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	var sound []byte
 	var damaged []*member
@@ -296,11 +303,11 @@ func (r *Replicas) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
 		for i, m := range r.members {
 			calls, cancel := context.WithCancel(ctx)
 			defer cancel()
-			late := time.AfterFunc(callTimeout, cancel)
-			next, stop := iter.Pull2(m.List(calls, from, to))
+			late := time.AfterFunc(CallTimeout, cancel)
+			next, stop := iter.Pull2(m.List(calls, from, min(to, FirstNote)))
 			defer stop()
 			advance[i] = func() {
-				late.Reset(callTimeout)
+				late.Reset(CallTimeout)
 				defer late.Stop()
 				var err error
 				if heads[i], err, _ = next(); err != nil {
@@ -316,7 +323,7 @@ func (r *Replicas) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
 					least = head
 				}
 			}
-			if least == "" || !least.IsNote() && !yield(least, nil) {
+			if least == "" || !yield(least, nil) {
 				return
 			}
 			for i, head := range heads {

@@ -167,7 +167,7 @@ func (s *Store) readExtent(ctx context.Context, w io.Writer, e Extent) error {
 func (s *Store) readBlob(ctx context.Context, w io.Writer, id ID, off, n int64) error {
 	size := id.Size()
 	if off < 0 || off+n > size {
-		return errors.Join(id.check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
+		return errors.Join(id.Check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
 	}
 	if whole := storedSize(size); whole <= maxCachedSize {
 		stored, ok := s.cache.GetIfPresent(id)
@@ -200,7 +200,7 @@ func getVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byt
 // Delete removes blobs and gives their space back. Missing ones are no error.
 func (s *Store) Delete(ctx context.Context, ids []ID) error {
 	for _, id := range ids {
-		if err := id.check(); err != nil {
+		if err := id.Check(); err != nil {
 			return err
 		}
 		s.cache.Invalidate(id)

@@ -1,0 +1,119 @@
+package s3wire
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const maxDocument = 8 << 20
+
+// Document builds an XML response. Unlike encoding/xml, it writes a control
+// character as a reference, as S3 does, and so never shows a key as another.
+type Document struct {
+	body []byte
+	open []string
+}
+
+// NewDocument starts a response in S3's namespace.
+func NewDocument(root string) *Document {
+	return (&Document{}).OpenWith(root, ` xmlns="http://s3.amazonaws.com/doc/2006-03-01/"`)
+}
+
+// Open starts an element.
+func (d *Document) Open(name string) *Document { return d.OpenWith(name, "") }
+
+// OpenWith starts an element with attributes, which are not escaped.
+func (d *Document) OpenWith(name, attributes string) *Document {
+	if d.body == nil {
+		d.body = append(make([]byte, 0, 1024), xml.Header...)
+	}
+	d.body = append(append(append(append(d.body, '<'), name...), attributes...), '>')
+	d.open = append(d.open, name)
+	return d
+}
+
+// Close ends the innermost open element.
+func (d *Document) Close() *Document {
+	last := len(d.open) - 1
+	d.body = append(append(append(d.body, "</"...), d.open[last]...), '>')
+	d.open = d.open[:last]
+	return d
+}
+
+// Chars adds text to the open element.
+func (d *Document) Chars(text string) *Document {
+	for _, c := range []byte(text) {
+		if c < ' ' || c == '<' || c == '>' || c == '&' {
+			d.body = fmt.Appendf(d.body, "&#%d;", c)
+		} else {
+			d.body = append(d.body, c)
+		}
+	}
+	return d
+}
+
+// Text adds an element that holds text.
+func (d *Document) Text(name, text string) *Document { return d.Open(name).Chars(text).Close() }
+
+// Optional is Text, but adds nothing if text is empty.
+func (d *Document) Optional(name, text string) *Document {
+	if text == "" {
+		return d
+	}
+	return d.Text(name, text)
+}
+
+// Int adds an element that holds a number.
+func (d *Document) Int(name string, n int64) *Document { return d.Text(name, strconv.FormatInt(n, 10)) }
+
+// Bool adds an element that holds true or false.
+func (d *Document) Bool(name string, b bool) *Document { return d.Text(name, strconv.FormatBool(b)) }
+
+// Time adds an element that holds a time, in whole seconds like Last-Modified.
+func (d *Document) Time(name string, t time.Time) *Document {
+	text := t.UTC().Format(time.RFC3339)
+	return d.Text(name, text[:len(text)-1]+".000Z")
+}
+
+// Send closes the open elements and answers with the document.
+func (d *Document) Send(w http.ResponseWriter) { d.SendStatus(w, http.StatusOK) }
+
+// SendStatus is Send with another status.
+func (d *Document) SendStatus(w http.ResponseWriter, status int) {
+	for len(d.open) > 0 {
+		d.Close()
+	}
+	w.Header().Set("Content-Type", "application/xml")
+	w.Header().Set("Content-Length", strconv.Itoa(len(d.body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(d.body) // a client that has gone needs no answer
+}
+
+// ReadXML decodes a body once all of it has arrived and been checked.
+func ReadXML(body io.Reader, into any) error {
+	text, err := io.ReadAll(io.LimitReader(body, maxDocument))
+	if err != nil {
+		return err
+	}
+	if len(text) == maxDocument {
+		return MalformedXML.Withf("an XML body must be under %d MiB", maxDocument>>20)
+	}
+	if err := xml.Unmarshal(text, into); err != nil {
+		return MalformedXML.Withf("%s: %v", MalformedXML.Message, err)
+	}
+	return nil
+}
+
+// Delete is the body of DeleteObjects.
+type Delete struct {
+	XMLName xml.Name `xml:"Delete"`
+	Quiet   bool
+	Objects []struct {
+		Key, ETag string
+		VersionID string `xml:"VersionId"`
+	} `xml:"Object"`
+}
