@@ -1,0 +1,30 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+func (s *server) serveFiles(filer *rpc.Server) {
+	blob.FilerPut.Handle(filer, func(ctx context.Context, piece *blob.Piece) (*struct{}, error) {
+		return &struct{}{}, s.put(ctx, piece.ID, piece.Stored)
+	})
+	blob.FilerGet.Handle(filer, func(ctx context.Context, piece *blob.Piece) (*blob.Piece, error) {
+		stored, err := s.get(ctx, piece.ID, piece.Offset, piece.Length)
+		if errors.Is(err, blob.ErrMissing) {
+			return nil, branch.ErrNotFound
+		}
+		return &blob.Piece{Stored: stored}, err
+	})
+	blob.FilerDelete.Handle(filer, func(ctx context.Context, ids *[]blob.ID) (*struct{}, error) {
+		return &struct{}{}, s.delete(ctx, *ids)
+	})
+	blob.FilerList.Handle(filer, func(ctx context.Context, span *[2]blob.ID) (*[]blob.ID, error) {
+		ids, err := s.page(ctx, span[0], span[1])
+		return &ids, err
+	})
+}

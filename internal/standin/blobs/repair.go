@@ -1,0 +1,118 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/blob"
+)
+
+const (
+	copiesAtOnce = 16
+	// A pass over the whole disk is followed by a rest of this many repair
+	// intervals, and of this many times its own length.
+	restFactor = 60
+)
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// follow copies from one peer the blobs that belong here and are missing. IDs
+// sort by age, so it mostly looks only at those made since it last succeeded. It
+// looks at all when it starts, which refills an empty disk, and now and then after.
+func (s *server) follow(ctx context.Context, peer int) {
+	every := s.config.RepairEvery
+	var done, nextFull time.Time
+	for wait := every / 10; sleep(ctx, wait); {
+		start, from := time.Now(), done
+		if start.After(nextFull) {
+			from = time.Time{}
+		}
+		to := start.Add(-every) // younger blobs may still be on their way here
+		if err := s.pull(ctx, s.set.Member(peer), blob.FirstID(from), blob.FirstID(to)); err != nil {
+			slog.Debug("could not compare blobs with a peer", "peer", s.config.Peers[peer], "error", err)
+			wait = min(2*wait, every)
+			continue
+		}
+		if done, wait = to, every; from.IsZero() {
+			nextFull = start.Add(restFactor * max(every, time.Since(start)))
+		}
+	}
+}
+
+func (s *server) pull(ctx context.Context, peer blob.Driver, from, to blob.ID) error {
+	var copies errgroup.Group
+	copies.SetLimit(copiesAtOnce)
+	for id, err := range peer.List(ctx, from, to) {
+		if err != nil {
+			return errors.Join(err, copies.Wait())
+		}
+		if _, err := s.disk.Get(ctx, id, 0, 1); errors.Is(err, blob.ErrMissing) && s.set.Belongs(id, s.self) && !s.deleted.has(id) {
+			copies.Go(func() error { return s.fetch(ctx, id) })
+		}
+	}
+	return copies.Wait()
+}
+
+// fetch stores a sound copy of a blob, from whichever server has one.
+func (s *server) fetch(ctx context.Context, id blob.ID) error {
+	stored, err := s.set.Get(ctx, id, 0, id.StoredSize())
+	switch {
+	case errors.Is(err, blob.ErrMissing): // it has just been deleted
+		return nil
+	case errors.Is(err, blob.ErrCorrupt):
+		slog.Error("every copy of a blob is damaged", "blob", id)
+		return nil
+	case err != nil:
+		return err
+	}
+	return s.put(ctx, id, stored)
+}
+
+// settle finishes the deletes that this server holds notes of.
+func (s *server) settle(ctx context.Context) {
+	for sleep(ctx, s.config.RepairEvery) {
+		for id, err := range s.disk.List(ctx, blob.FirstNote, blob.EndID) {
+			if err == nil {
+				err = s.set.Settle(ctx, id)
+			}
+			if err != nil {
+				slog.Debug("could not finish a delete", "error", err)
+				break
+			}
+		}
+	}
+}
+
+// scrub checks every blob against its checksums, in a small share of the time.
+func (s *server) scrub(ctx context.Context) {
+	for sleep(ctx, restFactor*s.config.RepairEvery/10) {
+		rested := time.Now()
+		for id, err := range s.disk.List(ctx, "", blob.FirstID(time.Now())) {
+			if err != nil {
+				break
+			}
+			stored, err := s.disk.Get(ctx, id, 0, id.StoredSize())
+			if !errors.Is(err, blob.ErrMissing) && (err != nil || blob.Verify(id, stored) != nil) {
+				slog.Warn("replacing a damaged blob", "blob", id, "error", s.fetch(ctx, id))
+			}
+			if worked := time.Since(rested); worked > 5*time.Millisecond {
+				if !sleep(ctx, restFactor*min(worked, time.Second)) {
+					return
+				}
+				rested = time.Now()
+			}
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package blobs
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+// ServeHTTP speaks the part of S3 that the S3 driver uses for blobs.
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch err := s.serveS3(w, r); {
+	case errors.Is(err, blob.ErrMissing):
+		s3wire.NoSuchKey.Send(w)
+	case errors.Is(err, branch.ErrInvalid):
+		s3wire.InvalidArgument.Withf("%v", err).Send(w)
+	case err != nil:
+		s3wire.AsError(err).Send(w)
+	}
+}
+
+func (s *server) serveS3(w http.ResponseWriter, raw *http.Request) error {
+	r, err := s3wire.Authenticate(raw, func(accessKey string) (string, error) {
+		if accessKey != blob.StandinUser {
+			return "", s3wire.InvalidAccessKeyID
+		}
+		return s.config.Secret, nil
+	})
+	if err != nil {
+		return err
+	}
+	name, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	switch id := idOf(key); {
+	case name != blob.StandinBucket:
+		return s3wire.NoSuchBucket
+	case r.Method == http.MethodPut && id.Valid():
+		return s.putObject(r, id)
+	case r.Method == http.MethodGet && id.Valid():
+		return s.getObject(w, r, id)
+	case r.Method == http.MethodGet && key == "" && r.Query.Get("list-type") == "2" && r.Query.Get("prefix") == blob.KeyPrefix:
+		return s.listObjects(w, r)
+	case r.Method == http.MethodPost && key == "" && r.Query.Has("delete"):
+		return s.deleteObjects(w, r)
+	}
+	return s3wire.NotImplemented.Withf("a stand-in only puts, gets, lists and deletes the blobs under %s", blob.KeyPrefix)
+}
+
+func idOf(key string) blob.ID {
+	if id, ok := strings.CutPrefix(key, blob.KeyPrefix); ok {
+		return blob.ID(id)
+	}
+	return ""
+}
+
+func (s *server) putObject(r *s3wire.Request, id blob.ID) error {
+	body, err := r.OpenBody()
+	if err != nil {
+		return err
+	}
+	stored := make([]byte, id.StoredSize()+1) // the spare byte makes the read reach the body's end
+	n, err := io.ReadFull(body, stored)
+	if err != nil && err != io.ErrUnexpectedEOF {
+		return err
+	}
+	return s.put(r.Context(), id, stored[:n])
+}
+
+func (s *server) getObject(w http.ResponseWriter, r *s3wire.Request, id blob.ID) error {
+	span, err := s3wire.ParseRange(r.Header.Get("Range"), id.StoredSize())
+	if err != nil {
+		return err
+	}
+	stored, err := s.get(r.Context(), id, span.Offset, span.Length)
+	if err != nil {
+		return err
+	}
+	if span.Length = int64(len(stored)); span.Length == 0 {
+		return s3wire.InvalidRange
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	span.Send(w, id.StoredSize())
+	_, _ = w.Write(stored) // a client that has gone needs no answer
+	return nil
+}
+
+func (s *server) listObjects(w http.ResponseWriter, r *s3wire.Request) error {
+	after := max(idOf(r.Query.Get("start-after")), blob.ID(r.Query.Get("continuation-token")))
+	ids, err := s.page(r.Context(), after.Next(), blob.EndID)
+	if err != nil {
+		return err
+	}
+	doc := s3wire.NewDocument("ListBucketResult").Bool("IsTruncated", len(ids) == pageSize)
+	if len(ids) == pageSize {
+		doc.Text("NextContinuationToken", string(ids[pageSize-1]))
+	}
+	for _, id := range ids {
+		doc.Open("Contents").Text("Key", blob.KeyPrefix+string(id)).Close()
+	}
+	doc.Send(w)
+	return nil
+}
+
+func (s *server) deleteObjects(w http.ResponseWriter, r *s3wire.Request) error {
+	body, err := r.OpenBody()
+	if err != nil {
+		return err
+	}
+	var request s3wire.Delete
+	if err := s3wire.ReadXML(body, &request); err != nil {
+		return err
+	}
+	ids := make([]blob.ID, len(request.Objects))
+	for i, object := range request.Objects {
+		ids[i] = idOf(object.Key)
+	}
+	if err := s.delete(r.Context(), ids); err != nil {
+		return err
+	}
+	s3wire.NewDocument("DeleteResult").Send(w)
+	return nil
+}

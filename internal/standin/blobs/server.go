@@ -1,0 +1,128 @@
+// Package blobs holds the file and S3 stand-ins: servers that each keep a share
+// of a set's blobs on one disk, and repair it from the others. blob.Replicas is
+// their client. The two kinds differ only in the protocol that they speak.
+package blobs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+// Config describes one stand-in.
+type Config struct {
+	Kind   string // "file" or "s3"
+	Dir    string
+	Secret string
+	Self   string   // this server's address in Peers
+	Peers  []string // the whole set, in the order in which its clients list it
+
+	// RepairEvery is the time between comparisons with the peers; 5 s.
+	RepairEvery time.Duration
+}
+
+type server struct {
+	config  Config
+	self    int
+	disk    blob.Driver
+	set     *blob.Replicas
+	deleted recent
+}
+
+// Serve answers on l, and closes it, when ctx ends or the listener fails.
+func Serve(ctx context.Context, l net.Listener, config Config) error {
+	defer l.Close()
+	config.RepairEvery = cmp.Or(config.RepairEvery, 5*time.Second)
+	s := &server{config: config, self: slices.Index(config.Peers, config.Self)}
+	if s.self < 0 {
+		return branch.ErrInvalid.Withf("the stand-in's own address, %s, is not among its peers", config.Self)
+	}
+	var err error
+	if s.set, err = blob.OpenStandins(config.Kind, config.Secret, config.Peers); err != nil {
+		return err
+	}
+	defer s.set.Close()
+	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+		return err
+	}
+	if s.disk, err = blob.OpenDir(config.Dir); err != nil {
+		return err
+	}
+	defer s.disk.Close()
+
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	for peer := range config.Peers {
+		if peer != s.self {
+			background.Go(func() { s.follow(ctx, peer) })
+		}
+	}
+	background.Go(func() { s.settle(ctx) })
+	background.Go(func() { s.scrub(ctx) })
+
+	if config.Kind == "file" {
+		filer := rpc.NewServer(rpc.Security{Token: config.Secret})
+		s.serveFiles(filer)
+		context.AfterFunc(ctx, filer.Close)
+		return filer.Serve(l)
+	}
+	web := &http.Server{Handler: s, ReadHeaderTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { _ = web.Close() })
+	if err := web.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// put refuses a blob that was damaged on its way, and drops one that its own
+// delete has overtaken. Nothing can refer to a blob once it has been deleted.
+func (s *server) put(ctx context.Context, id blob.ID, stored []byte) error {
+	if err := cmp.Or(id.Check(), blob.Verify(id, stored)); err != nil {
+		return branch.ErrInvalid.Withf("%v", err)
+	}
+	if err := s.disk.Put(ctx, id, stored); err != nil || !s.deleted.has(id) {
+		return err
+	}
+	return s.disk.Delete(ctx, []blob.ID{id})
+}
+
+func (s *server) get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
+	if off < 0 || n <= 0 || n > id.StoredSize()-off {
+		return nil, branch.ErrInvalid.Withf("%d bytes at offset %d are not in blob %q", n, off, id)
+	}
+	return s.disk.Get(ctx, id, off, n)
+}
+
+func (s *server) delete(ctx context.Context, ids []blob.ID) error {
+	ids = slices.DeleteFunc(ids, func(id blob.ID) bool { return !id.Valid() })
+	s.deleted.add(ids)
+	return s.disk.Delete(ctx, ids)
+}
+
+const pageSize = 1000
+
+// page returns the first blobs in [from, to).
+func (s *server) page(ctx context.Context, from, to blob.ID) ([]blob.ID, error) {
+	var ids []blob.ID
+	for id, err := range s.disk.List(ctx, from, to) {
+		if err != nil {
+			return nil, err
+		}
+		if ids = append(ids, id); len(ids) == pageSize {
+			break
+		}
+	}
+	return ids, nil
+}
