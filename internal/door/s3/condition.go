@@ -1,0 +1,88 @@
+package s3
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+func etag(entry *index.Entry) string { return `"` + entry.ETag + `"` }
+
+func modified(entry *index.Entry) time.Time {
+	return time.Unix(0, entry.Modified).Truncate(time.Second).UTC()
+}
+
+// matches reports whether a list of ETags, quoted or not, names the object.
+func matches(list string, entry *index.Entry) bool {
+	for tag := range strings.SplitSeq(list, ",") {
+		if tag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`); tag == "*" || tag == entry.ETag {
+			return true
+		}
+	}
+	return false
+}
+
+// checkRead applies the conditional headers whose names have a prefix. An ETag
+// outranks a date, as in RFC 9110.
+func (c *call) checkRead(prefix string, entry *index.Entry) error {
+	since := func(name string) (changed, asked bool) {
+		text := c.Header.Get(prefix + name)
+		if text == "" {
+			return false, false
+		}
+		at, err := http.ParseTime(text)
+		return modified(entry).After(at), err == nil
+	}
+	if list := c.Header.Get(prefix + "If-Match"); list != "" {
+		if !matches(list, entry) {
+			return s3wire.PreconditionFailed
+		}
+	} else if changed, asked := since("If-Unmodified-Since"); asked && changed {
+		return s3wire.PreconditionFailed
+	}
+	if list := c.Header.Get(prefix + "If-None-Match"); list != "" {
+		if matches(list, entry) {
+			return s3wire.NotModified
+		}
+	} else if changed, asked := since("If-Modified-Since"); asked && !changed {
+		return s3wire.NotModified
+	}
+	return nil
+}
+
+// ifMatch returns the condition that an object exists and has one of the ETags.
+func ifMatch(list string) bucket.Condition {
+	if list == "" {
+		return nil
+	}
+	return func(current *index.Entry) error {
+		if current == nil {
+			return s3wire.NoSuchKey
+		} else if !matches(list, current) {
+			return s3wire.PreconditionFailed
+		}
+		return nil
+	}
+}
+
+func ifAbsent(current *index.Entry) error {
+	if current != nil {
+		return s3wire.PreconditionFailed
+	}
+	return nil
+}
+
+func (c *call) writeCondition() (bucket.Condition, error) {
+	match, noneMatch := c.Header.Get("If-Match"), c.Header.Get("If-None-Match")
+	switch {
+	case noneMatch == "":
+		return ifMatch(match), nil
+	case noneMatch == "*" && match == "":
+		return ifAbsent, nil
+	}
+	return nil, s3wire.NotImplemented.Withf("a write takes either If-Match, or If-None-Match: *")
+}

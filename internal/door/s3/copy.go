@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"cmp"
+	"crypto/md5"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+const copySourceHeader = "X-Amz-Copy-Source"
+
+// usingSource is using for the object that a copy reads, which is in the same branch.
+func (c *call) usingSource(fn func(index.Record) error) error {
+	escaped, version, _ := strings.Cut(c.Header.Get(copySourceHeader), "?versionId=")
+	path, err := url.PathUnescape(escaped)
+	name, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	switch {
+	case err != nil || key == "":
+		return s3wire.InvalidArgument.Withf("x-amz-copy-source reads BUCKET/KEY, percent-encoded")
+	case name != c.config.Name:
+		return c.noSuchBucket(name)
+	}
+	if err := checkVersion(version); err != nil {
+		return err
+	}
+	return c.using(key, func(source index.Record) error {
+		if c.checkRead(copySourceHeader+"-", source.Entry) != nil {
+			return s3wire.PreconditionFailed
+		}
+		return fn(source)
+	})
+}
+
+// replaces reads a header that says whether a copy keeps something of its source's.
+func (c *call) replaces(header string) (bool, error) {
+	directive := cmp.Or(c.Header.Get(header), "COPY")
+	if directive != "COPY" && directive != "REPLACE" {
+		return false, s3wire.InvalidArgument.Withf("%s is COPY or REPLACE", header)
+	}
+	return directive == "REPLACE", nil
+}
+
+func (c *call) copyObject(asked map[string]string, condition bucket.Condition) error {
+	newHeaders, headersErr := c.replaces("x-amz-metadata-directive")
+	newTags, tagsErr := c.replaces("x-amz-tagging-directive")
+	algorithm, algorithmErr := s3wire.FindAlgorithm(c.Header.Get("X-Amz-Checksum-Algorithm"))
+	if err := errors.Join(headersErr, tagsErr, algorithmErr); err != nil {
+		return err
+	}
+	replaced := func(name string) bool {
+		if name == blob.TagsMeta {
+			return newTags
+		}
+		return newHeaders || name == storageClassHeader || name == "x-amz-website-redirect-location"
+	}
+	return c.usingSource(func(source index.Record) (err error) {
+		if source.Key == c.key && !newHeaders && algorithm == nil && c.Header.Get(storageClassHeader) == "" {
+			return s3wire.InvalidRequest.Withf("a copy of an object to itself must change its metadata or storage class")
+		}
+		meta := map[string]string{}
+		for name, value := range source.Entry.Meta {
+			if !replaced(name) {
+				meta[name] = value
+			}
+		}
+		for name, value := range asked {
+			if replaced(name) {
+				meta[name] = value
+			}
+		}
+		entry := new(*source.Entry)
+		if had := bucket.ChecksumOf(entry); algorithm != nil && (algorithm != had.Algorithm || !had.Full) {
+			if entry, err = c.rehash(source, s3wire.Range{Length: entry.Size}, algorithm); err != nil {
+				return err
+			}
+		}
+		entry.Meta, entry.Modified = bucket.Redescribed(entry.Meta, meta), time.Now().UnixNano()
+		if err := c.bucket.Copy(c.ctx, c.view, source, c.key, entry, condition); err != nil {
+			return err
+		}
+		return c.copied("CopyObjectResult", entry)
+	})
+}
+
+func (c *call) copyPart(number int, algorithm *s3wire.Algorithm) error {
+	return c.usingSource(func(source index.Record) error {
+		wanted := c.Header.Get(copySourceHeader + "-Range")
+		span, err := s3wire.ParseRange(wanted, source.Entry.Size)
+		if err != nil || wanted != "" && wanted != fmt.Sprintf("bytes=%d-%d", span.Offset, span.Offset+span.Length-1) {
+			return s3wire.InvalidArgument.Withf("x-amz-copy-source-range reads bytes=FIRST-LAST, within the source's %d bytes", source.Entry.Size)
+		}
+		if span.Length > s3wire.MaxBody {
+			return s3wire.EntityTooLarge
+		}
+		entry, err := c.rehash(source, span, algorithm)
+		if err != nil {
+			return err
+		}
+		if err := c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, &source); err != nil {
+			return err
+		}
+		return c.copied("CopyPartResult", entry)
+	})
+}
+
+// rehash returns an entry that shares some of source's contents, which it reads
+// for their ETag and, if algorithm is not nil, their checksum.
+func (c *call) rehash(source index.Record, span s3wire.Range, algorithm *s3wire.Algorithm) (*index.Entry, error) {
+	digest := md5.New()
+	sum, hashes := digest, io.Writer(digest)
+	if algorithm != nil {
+		sum = algorithm.New()
+		hashes = io.MultiWriter(digest, sum)
+	}
+	if err := c.bucket.Read(c.ctx, c.view, hashes, source, span); err != nil {
+		return nil, err
+	}
+	entry := &index.Entry{
+		Size: span.Length, Modified: time.Now().UnixNano(), ETag: hex.EncodeToString(digest.Sum(nil)),
+		Extents: blob.Slice(source.Entry.Extents, span.Offset, span.Length),
+	}
+	bucket.SetChecksum(entry, bucket.Checksum{Algorithm: algorithm, Value: s3wire.Encode(sum)})
+	return entry, nil
+}
+
+func (c *call) copied(result string, entry *index.Entry) error {
+	return c.send(addChecksum(s3wire.NewDocument(result).Text("ETag", etag(entry)).Time("LastModified", modified(entry)), entry))
+}

@@ -1,0 +1,160 @@
+// Package s3 is the S3 door: one bucket, in the branch that the credentials name.
+package s3
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+// stallLimit is how long a client may go without sending or taking any of a body.
+const stallLimit = 2 * time.Minute
+
+// Config describes the bucket to its clients.
+type Config struct {
+	Name   string
+	Region string
+	Host   string // if set, the bucket also answers at Name.Host
+}
+
+// Door answers S3 requests.
+type Door struct {
+	directory branch.Directory
+	bucket    *bucket.Bucket
+	config    Config
+}
+
+// New returns a door. It must be given requests whose paths have not been cleaned.
+func New(directory branch.Directory, b *bucket.Bucket, config Config) *Door {
+	return &Door{directory: directory, bucket: b, config: config}
+}
+
+// call is one request.
+type call struct {
+	*Door
+	*s3wire.Request
+	ctx  context.Context
+	w    http.ResponseWriter
+	view *branch.View
+	key  string
+}
+
+func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	c := &call{Door: d, ctx: r.Context(), w: w}
+	if err := c.serve(r); err != nil {
+		failure := translate(err)
+		if errors.Is(failure, s3wire.InternalError) && c.ctx.Err() == nil {
+			slog.Error("an S3 request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		}
+		failure.Send(w)
+	}
+}
+
+func (c *call) serve(r *http.Request) (err error) {
+	if r.ContentLength != 0 {
+		r = r.WithContext(c.ctx) // net/http must still see its own Body
+		r.Body = patientBody{r.Body, http.NewResponseController(c.w)}
+	} else if r.Header.Get("Expect") != "" {
+		c.w.WriteHeader(http.StatusContinue) // net/http would not, and botocore then misreads the next reply
+	}
+	name, key := c.locate(r)
+	if c.Request, err = s3wire.Authenticate(r, c.open); err != nil {
+		return err
+	}
+	c.key = key
+	switch {
+	case name == "" && key == "" && r.Method == http.MethodGet:
+		return c.listBuckets()
+	case name == c.config.Name:
+		return c.route()
+	case key == "" && r.Method == http.MethodPut:
+		return s3wire.AccessDenied.Withf("a branch has one bucket, %q, and cannot create another", c.config.Name)
+	}
+	return c.noSuchBucket(name)
+}
+
+func (c *call) noSuchBucket(name string) error {
+	return s3wire.NoSuchBucket.Withf("there is no bucket %q; a branch has one bucket, %q", name, c.config.Name)
+}
+
+// open is the s3wire.Secrets that chooses the call's branch.
+func (c *call) open(accessKey string) (string, error) {
+	access, err := c.directory.Open(c.ctx, accessKey)
+	c.view = access.View
+	return access.Secret, err
+}
+
+func (d *Door) locate(r *http.Request) (name, key string) {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	host, _, _ := strings.Cut(r.Host, ":")
+	if domain, ok := strings.CutPrefix(host, d.config.Name+"."); ok && (domain == d.config.Host || domain == "localhost") {
+		return d.config.Name, path
+	}
+	name, key, _ = strings.Cut(path, "/")
+	return name, key
+}
+
+var translations = map[branch.Code]*s3wire.Error{
+	branch.ErrInvalid.Code:     s3wire.InvalidArgument,
+	branch.ErrDenied.Code:      s3wire.InvalidAccessKeyID,
+	branch.ErrDiscarded.Code:   s3wire.InvalidAccessKeyID,
+	branch.ErrReadOnly.Code:    s3wire.AccessDenied,
+	branch.ErrLimit.Code:       s3wire.QuotaExceeded,
+	branch.ErrUnsupported.Code: s3wire.NotImplemented,
+	branch.ErrBusy.Code:        s3wire.SlowDown,
+	branch.ErrUnavailable.Code: s3wire.ServiceUnavailable,
+}
+
+func translate(err error) *s3wire.Error {
+	if kind, ok := translations[branch.AsError(err).Code]; ok {
+		return kind.Withf("%v", err)
+	}
+	return s3wire.AsError(err)
+}
+
+// patientBody fails once the client has sent nothing for stallLimit.
+type patientBody struct {
+	io.ReadCloser
+	control *http.ResponseController
+}
+
+func (b patientBody) Read(p []byte) (int, error) {
+	_ = b.control.SetReadDeadline(time.Now().Add(stallLimit))
+	defer func() { _ = b.control.SetReadDeadline(time.Time{}) }()
+	return b.ReadCloser.Read(p)
+}
+
+// readXML decodes the request's body, which its checksums cover.
+func (c *call) readXML(into any) error {
+	body, err := c.OpenBody()
+	if err != nil {
+		return err
+	}
+	if _, err := body.MD5(c.Header); err != nil {
+		return err
+	}
+	if !c.Query.Has("uploadId") { // there the checksum is the object's
+		if _, _, err := body.Checksum(c.Header, nil); err != nil {
+			return err
+		}
+	}
+	return s3wire.ReadXML(body, into)
+}
+
+func (c *call) noContent() error {
+	c.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (c *call) send(doc *s3wire.Document) error {
+	doc.Send(c.w)
+	return nil
+}

@@ -1,0 +1,194 @@
+package s3
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+func (c *call) find(key string) (index.Record, error) {
+	record, err := c.bucket.Get(c.ctx, c.view, key)
+	if err == nil && record.Entry == nil {
+		err = s3wire.NoSuchKey
+	}
+	return record, err
+}
+
+// using runs fn on the key's version, and again on the next one if that is replaced too soon.
+func (c *call) using(key string, fn func(index.Record) error) error {
+	for {
+		record, err := c.find(key)
+		if err != nil {
+			return err
+		}
+		if err := fn(record); err != bucket.ErrReplaced {
+			return err
+		}
+	}
+}
+
+func (c *call) getObject() error {
+	return c.using(c.key, func(record index.Record) error {
+		entry := record.Entry
+		if err := c.checkRead("", entry); err != nil {
+			c.setValidators(entry)
+			return err
+		}
+		span, err := c.span(entry)
+		if err != nil {
+			return err
+		}
+		out := &download{call: c, entry: entry, span: span}
+		if c.Method == http.MethodGet {
+			err = c.bucket.Read(c.ctx, c.view, out, record, span)
+		}
+		if err == nil {
+			out.start()
+		} else if out.started {
+			slog.Debug("a download was cut short", "key", c.key, "error", err)
+			panic(http.ErrAbortHandler) // the client sees a body shorter than its length
+		}
+		return err
+	})
+}
+
+// span returns the bytes that the request asks for, by Range or by part number.
+func (c *call) span(entry *index.Entry) (s3wire.Range, error) {
+	wanted := c.Header.Get("Range")
+	if !c.Query.Has("partNumber") {
+		if only := c.Header.Get("If-Range"); only != "" && only != etag(entry) {
+			wanted = ""
+		}
+		return s3wire.ParseRange(wanted, entry.Size)
+	}
+	number, err := c.partNumber()
+	sizes := bucket.PartSizes(entry)
+	if sizes == nil {
+		sizes = []int64{entry.Size}
+	}
+	switch {
+	case err != nil:
+		return s3wire.Range{}, err
+	case wanted != "":
+		return s3wire.Range{}, s3wire.InvalidRequest.Withf("a request cannot have both a Range and a partNumber")
+	case number > len(sizes):
+		return s3wire.Range{}, s3wire.InvalidPartNumber
+	}
+	span := s3wire.Range{Length: sizes[number-1], Partial: sizes[number-1] > 0}
+	for _, size := range sizes[:number-1] {
+		span.Offset += size
+	}
+	return span, nil
+}
+
+// download sends the response's header with the first bytes, so that a failure
+// before then still gets an error response.
+type download struct {
+	*call
+	entry   *index.Entry
+	span    s3wire.Range
+	started bool
+}
+
+func (d *download) Write(p []byte) (int, error) {
+	d.start()
+	_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(stallLimit)) // net/http clears it after the response
+	return d.w.Write(p)
+}
+
+func (d *download) start() {
+	if d.started {
+		return
+	}
+	d.started = true
+	header, entry := d.w.Header(), d.entry
+	d.setValidators(entry)
+	header.Set("Content-Type", bucket.DefaultContentType)
+	for name, value := range entry.Meta {
+		if strings.HasPrefix(name, "x-amz-meta-") {
+			header[name] = []string{value} // boto3 keeps the case of these names
+		} else if blob.ObjectHeader(name) {
+			header.Set(name, value)
+		}
+	}
+	for name, values := range d.Query {
+		if name, ok := strings.CutPrefix(name, "response-"); ok && blob.ObjectHeader(name) {
+			header.Set(name, values[0])
+		}
+	}
+	if tags := entry.Meta[blob.TagsMeta]; tags != "" {
+		header.Set("X-Amz-Tagging-Count", strconv.Itoa(1+strings.Count(tags, "&")))
+	}
+	if d.Query.Has("partNumber") {
+		if count := len(bucket.PartSizes(entry)); count > 0 {
+			header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(count))
+		}
+	}
+	if d.span.Length == entry.Size && strings.EqualFold(d.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
+		d.setChecksum(entry)
+	}
+	d.span.Send(d.w, entry.Size)
+}
+
+func (c *call) setValidators(entry *index.Entry) {
+	c.w.Header()["ETag"] = []string{etag(entry)}
+	c.w.Header().Set("Last-Modified", modified(entry).Format(http.TimeFormat))
+}
+
+func (c *call) setChecksum(entry *index.Entry) {
+	if sum := bucket.ChecksumOf(entry); sum.Algorithm != nil {
+		c.w.Header().Set(sum.Algorithm.Header(), sum.Value)
+		c.w.Header().Set("X-Amz-Checksum-Type", sum.Type())
+	}
+}
+
+func addChecksum(doc *s3wire.Document, entry *index.Entry) *s3wire.Document {
+	if sum := bucket.ChecksumOf(entry); sum.Algorithm != nil {
+		doc.Text("Checksum"+sum.Algorithm.Name, sum.Value).Text("ChecksumType", sum.Type())
+	}
+	return doc
+}
+
+func storageClass(entry *index.Entry) string {
+	return cmp.Or(entry.Meta[storageClassHeader], standardClass)
+}
+
+func (c *call) getAttributes() error {
+	record, err := c.find(c.key)
+	if err != nil {
+		return err
+	}
+	entry, doc := record.Entry, s3wire.NewDocument("GetObjectAttributesResponse")
+	for name := range strings.SplitSeq(strings.Join(c.Header.Values("X-Amz-Object-Attributes"), ","), ",") {
+		switch name = strings.TrimSpace(name); name {
+		case "ETag":
+			doc.Text(name, entry.ETag)
+		case "ObjectSize":
+			doc.Int(name, entry.Size)
+		case "StorageClass":
+			doc.Text(name, storageClass(entry))
+		case "Checksum":
+			addChecksum(doc.Open(name), entry).Close()
+		case "ObjectParts":
+			if count := len(bucket.PartSizes(entry)); count > 0 {
+				doc.Open(name).Int("PartsCount", int64(count)).Close()
+			}
+		default:
+			err = errors.Join(err, s3wire.InvalidArgument.Withf("an object has no attribute %q", name))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c.w.Header().Set("Last-Modified", modified(entry).Format(http.TimeFormat))
+	return c.send(doc)
+}

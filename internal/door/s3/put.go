@@ -1,0 +1,119 @@
+package s3
+
+import (
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+const (
+	maxUserMeta = 2 << 10
+	maxMeta     = 8 << 10
+
+	storageClassHeader = "x-amz-storage-class"
+	standardClass      = "STANDARD"
+)
+
+// instantClasses are the storage classes whose objects can be read without a restore.
+var instantClasses = []string{standardClass, "REDUCED_REDUNDANCY", "STANDARD_IA", "ONEZONE_IA", "INTELLIGENT_TIERING", "GLACIER_IR"}
+
+// describe returns the headers and tags that an object keeps from a request.
+func describe(header http.Header) (map[string]string, error) {
+	meta := map[string]string{}
+	var userSize, size int
+	for name, values := range header {
+		name, value := strings.ToLower(name), strings.Join(values, ",")
+		if !blob.ObjectHeader(name) {
+			continue
+		}
+		if name == "content-encoding" && strings.Contains(value, "aws-chunked") {
+			value = withoutChunked(value)
+		}
+		if short, ok := strings.CutPrefix(name, "x-amz-meta-"); ok {
+			userSize += len(short) + len(value)
+		} else if value == "" {
+			continue
+		}
+		meta[name], size = value, size+len(name)+len(value)
+	}
+	if userSize > maxUserMeta || size > maxMeta {
+		return nil, s3wire.MetadataTooLarge
+	}
+	if class, ok := meta[storageClassHeader]; class == standardClass {
+		delete(meta, storageClassHeader)
+	} else if ok && !slices.Contains(instantClasses, class) {
+		return nil, &s3wire.Error{Status: http.StatusBadRequest, Code: "InvalidStorageClass", Message: "the storage class is unknown, or needs a restore"}
+	}
+	return meta, setTagsFromHeader(meta, header.Get(blob.TagsMeta))
+}
+
+// withoutChunked takes the encoding of the request out of that of the object.
+func withoutChunked(encodings string) string {
+	return strings.TrimSpace(strings.Join(slices.DeleteFunc(strings.Split(encodings, ","), func(encoding string) bool {
+		return strings.TrimSpace(encoding) == "aws-chunked"
+	}), ","))
+}
+
+func (c *call) putObject() error {
+	condition, err := c.writeCondition()
+	if err != nil {
+		return err
+	}
+	meta, err := describe(c.Header)
+	if err != nil {
+		return err
+	}
+	if c.Header.Get(copySourceHeader) != "" {
+		return c.copyObject(meta, condition)
+	}
+	entry, err := c.store(meta, nil)
+	if err != nil {
+		return err
+	}
+	if err := c.bucket.Put(c.ctx, c.view, c.key, entry, condition); err != nil {
+		return err
+	}
+	return c.stored(entry)
+}
+
+// store makes the request's body durable. If required is not nil, the entry gets that kind of checksum.
+func (c *call) store(meta map[string]string, required *s3wire.Algorithm) (*index.Entry, error) {
+	if c.ContentLength == 0 && c.Header.Get("Content-Length") == "" {
+		return nil, s3wire.MissingContentLength
+	}
+	body, err := c.OpenBody()
+	if err != nil {
+		return nil, err
+	}
+	md5, err := body.MD5(c.Header)
+	if err != nil {
+		return nil, err
+	}
+	algorithm, sum, err := body.Checksum(c.Header, required)
+	if err != nil {
+		return nil, err
+	}
+	if required != nil && algorithm != required {
+		return nil, s3wire.InvalidRequest.Withf("the upload takes %s checksums, not %s", required.Name, algorithm.Name)
+	}
+	entry, err := c.bucket.Store(c.ctx, c.view, body)
+	if err != nil {
+		return nil, err
+	}
+	if entry.ETag, entry.Meta = hex.EncodeToString(md5.Sum(nil)), meta; algorithm != nil {
+		bucket.SetChecksum(entry, bucket.Checksum{Algorithm: algorithm, Value: s3wire.Encode(sum)})
+	}
+	return entry, nil
+}
+
+func (c *call) stored(entry *index.Entry) error {
+	c.w.Header()["ETag"] = []string{etag(entry)}
+	c.setChecksum(entry)
+	return nil
+}
