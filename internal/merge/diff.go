@@ -1,0 +1,65 @@
+package merge
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// Diff is what a branch has changed since it left an ancestor.
+type Diff struct {
+	Against string
+	Changes []branch.Change // at most the limit for each store
+	Counts  map[branch.Store]int
+}
+
+// Diff compares a cut of source with what it inherited from the ancestor named
+// against, by default the nearest live one. It runs as a dry run of a merge, so
+// that its cut is kept from reclaim for as long as it reads.
+func (m *Merger) Diff(ctx context.Context, source, against string, limit int) (Diff, error) {
+	var diff Diff
+	request := Request{Source: source, Target: against, DryRun: true, readOnly: true}
+	record, err := m.run(ctx, request, func(ctx context.Context, plan *branch.Merge) (_ manifest.Report, err error) {
+		diff.Changes, diff.Counts, err = m.Rows.Diff(ctx, plan, limit)
+		for _, space := range m.Spaces {
+			if err == nil {
+				err = m.diffSpace(ctx, plan, space, limit, &diff)
+			}
+		}
+		return manifest.Report{}, err
+	})
+	if err != nil {
+		return Diff{}, err
+	}
+	diff.Against = record.TargetName
+	return diff, nil
+}
+
+func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space, limit int, diff *Diff) error {
+	records, err := m.ours(ctx, plan, space)
+	if err != nil {
+		return err
+	}
+	bases, err := m.bases(ctx, plan, space, records)
+	count := 0
+	for i, ours := range records {
+		op := branch.Modified
+		switch {
+		case bases[i] == nil && ours.Entry == nil:
+			continue
+		case bases[i] == nil:
+			op = branch.Added
+		case ours.Entry == nil:
+			op = branch.Deleted
+		}
+		if count++; count <= limit {
+			diff.Changes = append(diff.Changes, branch.Change{
+				Store: space.store, Op: op, Key: space.name(ours.Key),
+				Before: space.describe(bases[i]), After: space.describe(ours.Entry),
+			})
+		}
+	}
+	diff.Counts[space.store] = count
+	return err
+}
