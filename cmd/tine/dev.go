@@ -1,0 +1,44 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/internal/dev"
+	"github.com/tinedb/tine/internal/shell"
+)
+
+func init() {
+	var config dev.Config
+	cmd := &cobra.Command{
+		Use:   "dev --dir DIR",
+		Short: "Run a whole local cluster in the foreground",
+		Long: "Run nodes, PostgreSQL and stand-in stores on free loopback ports, each its own process.\n" +
+			"The cluster is empty on first start, and kept in DIR after. Once it is ready, DIR/env points at it.",
+		Args: arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if config.Dir == "" {
+				return errors.New("say where to keep the cluster, with --dir DIR")
+			}
+			if config.Nodes < 1 {
+				return errors.New("--nodes must be 1 or more")
+			}
+			if !cmd.Flags().Changed("nodes") {
+				config.Nodes = 0
+			}
+			config.Ready = func(plan dev.Plan) {
+				fmt.Fprintf(cmd.OutOrStdout(), "Tine is ready, with %s. Stop it with Ctrl-C. To use it from another shell:\n\n  source %s\n",
+					plural(len(plan.Nodes), "node"), shell.Quote(config.Dir.EnvFile()))
+			}
+			return dev.Run(cmd.Context(), config)
+		},
+	}
+	cmd.Flags().StringVar((*string)(&config.Dir), "dir", "", "where to keep the cluster")
+	cmd.Flags().IntVar(&config.Nodes, "nodes", 3, "how many nodes a new cluster has")
+	cmd.Flags().StringArrayVar(&config.NodeFlags, "node-flag", nil, "a flag for every 'tine node', such as --node-flag=--shards=4; repeatable")
+	cmd.Flags().Var((*pairs)(&config.PostgresSettings), "postgres-set", "a PostgreSQL setting; repeatable")
+	_ = cmd.MarkFlagDirname("dir")
+	root.AddCommand(cmd)
+}

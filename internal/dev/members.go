@@ -1,0 +1,149 @@
+package dev
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/node"
+	"github.com/tinedb/tine/internal/standin/postgres"
+)
+
+// members turns a plan into processes.
+type members struct {
+	Config
+	plan Plan
+}
+
+func (m members) stores() []process {
+	stores := []process{m.postgres()}
+	for i, name := range numbered("files", len(m.plan.Files)) {
+		stores = append(stores, m.blobServer(name, "file", m.plan.Files[i], m.plan.Files))
+	}
+	for i, name := range numbered("objects", len(m.plan.Objects)) {
+		stores = append(stores, m.blobServer(name, "s3", m.plan.Objects[i], m.plan.Objects))
+	}
+	return stores
+}
+
+func (m members) postgres() process {
+	// Every node has a pool of its own for branch SQL, and a few connections besides.
+	settings := map[string]string{"max_connections": strconv.Itoa(200 + 100*len(m.plan.Nodes))}
+	maps.Copy(settings, m.PostgresSettings)
+	return process{
+		name: Postgres,
+		start: func(ctx context.Context, log *os.File) (*child.Process, error) {
+			server, err := postgres.Start(ctx, postgres.Config{
+				Dir: m.Dir.Data(Postgres), Listen: m.plan.Postgres, Password: m.plan.PostgresPassword, Settings: settings, Log: log,
+			})
+			if err != nil {
+				return nil, err
+			}
+			return server.Process, nil
+		},
+		ready: func(context.Context) bool { return true },
+		stop:  syscall.SIGINT,
+	}
+}
+
+func (m members) blobServer(name, kind, address string, peers []string) process {
+	return process{
+		name: name,
+		start: func(_ context.Context, log *os.File) (*child.Process, error) {
+			return tine(log, []string{"TINE_TOKEN=" + m.plan.StandinSecret},
+				"standin", kind, "--dir", m.Dir.Data(name), "--listen", address, "--peers", strings.Join(peers, ","))
+		},
+		ready: func(context.Context) bool { return accepts(address) },
+		stop:  syscall.SIGTERM,
+	}
+}
+
+func (m members) nodes() []process {
+	peers := map[string]string{}
+	for i, name := range m.plan.NodeNames() {
+		peers[name] = m.plan.Nodes[i].Peer
+	}
+	var nodes []process
+	for i, name := range m.plan.NodeNames() {
+		nodes = append(nodes, m.node(node.Config{
+			Name:     name,
+			Dir:      m.Dir.Data(name),
+			Listen:   m.plan.Nodes[i],
+			Peers:    peers,
+			Token:    m.plan.Token,
+			Database: m.plan.DatabaseURL(),
+			Files:    blob.StandinURL("file", m.plan.StandinSecret, m.plan.Files),
+			Objects:  blob.StandinURL("s3", m.plan.StandinSecret, m.plan.Objects),
+		}))
+	}
+	return nodes
+}
+
+func (m members) node(config node.Config) process {
+	return process{
+		name: config.Name,
+		start: func(_ context.Context, log *os.File) (*child.Process, error) {
+			text, err := toml.Marshal(config)
+			if err != nil {
+				return nil, err
+			}
+			file := m.Dir.path(config.Name, "node.toml")
+			if err := publish(file, text); err != nil {
+				return nil, err
+			}
+			return tine(log, nil, append([]string{"node", "--config", file}, m.NodeFlags...)...)
+		},
+		ready: func(ctx context.Context) bool { return Healthy(ctx, config.Listen.Control) },
+		stop:  syscall.SIGTERM,
+	}
+}
+
+// tine starts another copy of this program.
+func tine(log *os.File, env []string, args ...string) (*child.Process, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(program, args...)
+	cmd.Env = append(withoutBranch(client.WithoutAdmin(os.Environ())), env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	return child.Start(cmd, syscall.SIGKILL)
+}
+
+// withoutBranch drops what `tine env` may have left in the caller's shell.
+func withoutBranch(environ []string) []string {
+	return slices.DeleteFunc(environ, func(entry string) bool {
+		return strings.HasPrefix(entry, "PG") || strings.HasPrefix(entry, "AWS_")
+	})
+}
+
+func accepts(address string) bool {
+	conn, err := net.DialTimeout("tcp", address, time.Second)
+	return err == nil && conn.Close() == nil
+}
+
+// Healthy reports whether the node with that control address can serve.
+func Healthy(ctx context.Context, control string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+control+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+}

@@ -1,0 +1,103 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/dev"
+)
+
+// Processes are named node1, node2, ..., postgres, files1 to files3 and objects1 to objects3.
+
+// PID returns a process's id, waiting for it to be restarted if need be.
+func (c *Cluster) PID(t testing.TB, process string) (pid int) {
+	t.Helper()
+	await(t, process+" to run", func() bool {
+		var err error
+		pid, err = c.Dir.PID(process)
+		return err == nil
+	})
+	return pid
+}
+
+// Kill ends a process with SIGKILL. `tine dev` then restarts it.
+func (c *Cluster) Kill(t testing.TB, process string) {
+	t.Helper()
+	pid := c.PID(t, process)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	await(t, process+" to die", func() bool {
+		now, _ := c.Dir.PID(process)
+		return now != pid
+	})
+}
+
+// Hold keeps a process from being restarted once it dies, until Up.
+func (c *Cluster) Hold(t testing.TB, process string) {
+	t.Helper()
+	require.NoError(t, os.WriteFile(c.Dir.Hold(process), nil, 0o600))
+}
+
+// Down kills a process, and keeps it dead until Up.
+func (c *Cluster) Down(t testing.TB, process string) {
+	t.Helper()
+	c.Hold(t, process)
+	c.Kill(t, process)
+}
+
+// Up lets a process be restarted, and waits until it runs. If it is a node, Up waits until it can serve.
+func (c *Cluster) Up(t testing.TB, process string) {
+	t.Helper()
+	require.NoError(t, os.RemoveAll(c.Dir.Hold(process)))
+	c.PID(t, process)
+	if i := slices.Index(c.Plan.NodeNames(), process); i >= 0 {
+		await(t, process+" to be healthy", func() bool { return dev.Healthy(t.Context(), c.Plan.Nodes[i].Control) })
+	}
+}
+
+// Wipe kills a process, and brings it back with an empty disk.
+func (c *Cluster) Wipe(t testing.TB, process string) {
+	t.Helper()
+	c.Down(t, process)
+	require.NoError(t, os.RemoveAll(c.Dir.Data(process)))
+	c.Up(t, process)
+}
+
+// Pause stops a process with SIGSTOP until resume is called or the test ends.
+// For postgres that is the postmaster alone: open sessions carry on.
+func (c *Cluster) Pause(t testing.TB, process string) (resume func()) {
+	t.Helper()
+	pid := c.PID(t, process)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	resume = func() { _ = syscall.Kill(pid, syscall.SIGCONT) }
+	t.Cleanup(resume)
+	return resume
+}
+
+// Arm makes the first process to reach a fault point obey action: "kill", or a
+// duration to stall for. It returns a function that tells whether one has.
+func (c *Cluster) Arm(t testing.TB, point, action string) (reached func() bool) {
+	t.Helper()
+	require.True(t, c.options.Faults, "Arm needs Options.Faults")
+	link := filepath.Join(c.faultDir(), point)
+	require.NoError(t, os.Symlink(action, link))
+	t.Cleanup(func() { _ = os.Remove(link) })
+	return func() bool {
+		_, err := os.Lstat(link)
+		return err != nil
+	}
+}
+
+func (c *Cluster) faultDir() string { return filepath.Join(c.scratch, "faults") }
+
+func await(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "gave up waiting for %s", what)
+	}
+}
