@@ -39,9 +39,11 @@ type Config struct {
 	LogBytes   int64         // by which the logs grow between cuts; default 48 MiB
 	DeadAfter  time.Duration // of silence, before a node's copies are rebuilt elsewhere; default 1 minute
 
-	// FS and Dial replace the disk and the network, for fault tests.
-	FS   vfs.FS
-	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+	// For fault tests: FS and Dial replace the disk and the network, and the
+	// node's time stands still while Frozen is set.
+	FS     vfs.FS
+	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
+	Frozen *atomic.Bool
 }
 
 // Host is one node's part in all groups.
@@ -225,6 +227,9 @@ func (h *Host) clock() {
 		case <-h.news:
 			h.sendBeacons()
 		case <-ticker.C:
+			if h.config.Frozen != nil && h.config.Frozen.Load() {
+				continue
+			}
 			h.log.tick()
 			if h.ticks.Add(1)%beaconTicks == 0 {
 				h.sendBeacons()

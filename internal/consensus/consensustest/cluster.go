@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,6 +50,7 @@ type node struct {
 	disk   *vfs.MemFS
 	server *rpc.Server
 	host   *consensus.Host
+	frozen atomic.Bool
 }
 
 // Start founds a cluster, and returns once every group has a leader.
@@ -228,7 +230,7 @@ func (c *Cluster) Restart(i int) *consensus.Host {
 	n := c.nodes[i]
 	config := consensus.Config{
 		Name: Name(i), Dir: "/node", Addr: c.addr(i), Peers: c.peers, Groups: c.options.Groups(i),
-		Security: rpc.Security{Token: "test"}, CacheBytes: 96 << 20, FS: n.disk, Dial: c.network.dialer(c.addr(i)),
+		Security: rpc.Security{Token: "test"}, CacheBytes: 96 << 20, FS: n.disk, Dial: c.network.dialer(c.addr(i)), Frozen: &n.frozen,
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(i, &config)
@@ -267,5 +269,17 @@ func (c *Cluster) Partition(side ...int) {
 // Block loses all that node from says to node to, bar its answers to calls.
 func (c *Cluster) Block(from, to int) { c.network.block(c.addr(from), c.addr(to)) }
 
-// Heal ends all partitions.
-func (c *Cluster) Heal() { c.network.heal() }
+// Pause cuts node i off and stops its time. Calls to it then find what a process
+// finds as it wakes from a long pause: it still believes all that it did before.
+func (c *Cluster) Pause(i int) {
+	c.nodes[i].frozen.Store(true)
+	c.Partition(i)
+}
+
+// Heal ends all partitions and pauses.
+func (c *Cluster) Heal() {
+	c.network.heal()
+	for _, n := range c.nodes {
+		n.frozen.Store(false)
+	}
+}
