@@ -31,9 +31,8 @@ type status struct {
 	Term    uint64
 	Lead    replicaID
 	Commit  uint64
-	// Only in beacons.
-	Applied uint64
-	Members *members // from the leader
+	Applied uint64   // only in beacons
+	Members *members // only in a leader's beacons and answers
 }
 
 func (s *status) leads() bool { return s.Replica != 0 && s.Lead == s.Replica }

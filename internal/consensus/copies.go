@@ -109,9 +109,11 @@ func (h *Host) dropRemovedCopies() {
 // compact cuts the logs once they have grown by their budget. The state is
 // flushed first, because nothing else could replay what is cut.
 func (h *Host) compact() {
-	for sleep(h.ctx, tickInterval) {
-		if h.logged.Load() < h.config.LogBytes {
-			continue
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-h.overgrown:
 		}
 		h.logged.Store(0)
 		flushed := map[*Group]uint64{}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -47,6 +48,7 @@ var errStopped = branch.ErrUnavailable.Withf("this node no longer holds a copy o
 func openGroup(h *Host, spec GroupSpec) (*Group, error) {
 	g := &Group{host: h, spec: spec, wake: newSignal(), done: make(chan struct{})}
 	g.proposals.init()
+	g.reads.number = rand.Uint64()
 	g.status.Store(&status{Group: spec.ID})
 	at := getRecord[position](h.state.db, spec.ID, tagPosition)
 	g.at.Store(&applied{at, make(chan struct{})})
@@ -97,14 +99,11 @@ func (g *Group) Barrier(ctx context.Context) (uint64, error) {
 	if fault.Planted("stale-read") {
 		return g.Applied(), nil
 	}
-	round, first := g.reads.join()
-	if first {
-		g.wake.raise()
-	}
+	round := g.joinRound()
 	if err := g.wait(ctx, round.done); err != nil {
 		return 0, err
 	}
-	if err := g.WaitApplied(ctx, round.index); err != nil {
+	if err := g.reach(ctx, round.index); err != nil {
 		return 0, err
 	}
 	return g.Applied(), nil
@@ -115,6 +114,13 @@ func (g *Group) Applied() uint64 { return g.at.Load().Index }
 
 // WaitApplied returns once a View shows index.
 func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
+	if g.Applied() < index && !g.status.Load().leads() {
+		g.joinRound() // so that the leader holds nothing back
+	}
+	return g.reach(ctx, index)
+}
+
+func (g *Group) reach(ctx context.Context, index uint64) error {
 	for at := g.at.Load(); at.Index < index; at = g.at.Load() {
 		if err := g.wait(ctx, at.passed); err != nil {
 			return err

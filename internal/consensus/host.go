@@ -75,12 +75,13 @@ type Host struct {
 	invitations  chan invitation
 	snapshotsOut *semaphore.Weighted
 
-	peers    *peers
-	nodes    atomic.Pointer[registry]
-	routes   map[GroupID]*atomic.Pointer[route]
-	handlers sync.Map // LeaderMethod → its direct form
-	news     signal   // worth a beacon now
-	changed  signal   // worth a look by the steward
+	peers     *peers
+	nodes     atomic.Pointer[registry]
+	routes    map[GroupID]*atomic.Pointer[route]
+	handlers  sync.Map // LeaderMethod → its direct form
+	news      signal   // worth a beacon now
+	overgrown signal   // the logs are due to be cut
+	changed   signal   // worth a look by the steward
 }
 
 // Start opens the node's stores and returns without waiting for other nodes.
@@ -95,6 +96,8 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		return nil, err
 	}
 	raftNotice.Handle(config.Server, h.peers.receive)
+	questionNotice.Handle(config.Server, h.polled((*Group).answer))
+	answerNotice.Handle(config.Server, h.polled((*Group).hear))
 	beaconNotice.Handle(config.Server, h.receiveBeacon)
 	snapshotMethod.Handle(config.Server, h.receiveSnapshot)
 	helloMethod.Handle(config.Server, h.greet)
@@ -120,7 +123,7 @@ func newHost(ctx context.Context, config Config) (*Host, error) {
 	h := &Host{
 		config: config, logger: slog.With("node", config.Name), boot: rand.Uint64(),
 		invitations: make(chan invitation, 64), snapshotsOut: semaphore.NewWeighted(maxSnapshotsOut),
-		routes: map[GroupID]*atomic.Pointer[route]{}, news: newSignal(), changed: newSignal(),
+		routes: map[GroupID]*atomic.Pointer[route]{}, news: newSignal(), changed: newSignal(), overgrown: newSignal(),
 	}
 	h.specs = map[GroupID]GroupSpec{registryGroup: {Everywhere: true, New: func(*Group) Machine { return registryMachine{h} }}}
 	for _, spec := range config.Groups {
@@ -231,6 +234,9 @@ func (h *Host) clock() {
 				continue
 			}
 			h.log.tick()
+			if h.logged.Load() >= h.config.LogBytes {
+				h.overgrown.raise()
+			}
 			if h.ticks.Add(1)%beaconTicks == 0 {
 				h.sendBeacons()
 				h.witness.save(h.log)

@@ -12,6 +12,9 @@ type mailbox[T any] struct {
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: newSignal()} }
 
 func (m *mailbox[T]) put(items ...T) {
+	if len(items) == 0 {
+		return
+	}
 	m.mu.Lock()
 	m.items = append(m.items, items...)
 	m.mu.Unlock()

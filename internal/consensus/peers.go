@@ -13,7 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/rpc"
 )
 
-// raftNotice is a stamp, a group id, and that group's messages to one node.
+// raftNotice is an envelope, and its group's messages to one node.
 const raftNotice rpc.Notice = "consensus.raft"
 
 const envelopeSize = 5*8 + 4
@@ -93,44 +93,52 @@ func (p *peers) close() {
 	}
 }
 
-// send packs r's messages into one notice for each node, or a few if they are large.
-func (p *peers) send(r *replica, messages []*pb.Message) {
-	if len(messages) == 0 || p.host.log.stalled() {
-		return
-	}
-	s := p.host.stamp()
+// envelope begins a notice about a group with the node's stamp.
+func (h *Host) envelope(group GroupID) []byte {
+	s := h.stamp()
 	body := make([]byte, 0, 512)
-	for _, field := range []uint64{s.Cluster, uint64(r.id.node()), s.Boot, s.Started, s.Writes} {
+	for _, field := range []uint64{s.Cluster, uint64(s.Node), s.Boot, s.Started, s.Writes} {
 		body = binary.BigEndian.AppendUint64(body, field)
 	}
-	body = binary.BigEndian.AppendUint32(body, uint32(r.group.ID()))
+	return binary.BigEndian.AppendUint32(body, uint32(group))
+}
 
-	slices.SortStableFunc(messages, func(a, b *pb.Message) int { return int(int64(a.GetTo() - b.GetTo())) })
+// unseal returns what follows an envelope, and whether its sender is to be heard.
+func (h *Host) unseal(body []byte) (group GroupID, rest []byte, ok bool) {
+	if len(body) < envelopeSize {
+		return 0, nil, false
+	}
+	field := func(i int) uint64 { return binary.BigEndian.Uint64(body[8*i:]) }
+	sender := stamp{field(0), nodeID(field(1)), field(2), field(3), field(4)}
+	return GroupID(binary.BigEndian.Uint32(body[envelopeSize-4:])), body[envelopeSize:], h.trusts(sender)
+}
+
+// send packs messages into one notice, or a few if they are large.
+func (r *replica) send(to replicaID, messages []*pb.Message) {
+	if r.host.log.stalled() {
+		return
+	}
+	body := r.host.envelope(r.group.ID())
 	for i, m := range messages {
 		body = binary.AppendUvarint(body, uint64(proto.Size(m)))
 		body = must(proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body, m))
-		to := m.GetTo()
-		if i+1 < len(messages) && messages[i+1].GetTo() == to && len(body) < maxBatchBytes {
+		if i+1 < len(messages) && len(body) < maxBatchBytes {
 			continue
 		}
-		if !raftNotice.Send(p.clientOf(replicaID(to).node()), body) && m.GetType() == pb.MsgApp {
-			r.chores.put(func() { r.raft.ReportUnreachable(to) })
+		if !raftNotice.Send(r.host.peers.clientOf(to.node()), body) && m.GetType() == pb.MsgApp {
+			r.chores.put(func() { r.raft.ReportUnreachable(uint64(to)) })
 		}
 		body = body[:envelopeSize]
 	}
 }
 
 func (p *peers) receive(body []byte) {
-	if len(body) < envelopeSize {
+	group, body, ok := p.host.unseal(body)
+	if !ok {
 		return
 	}
-	field := func(i int) uint64 { return binary.BigEndian.Uint64(body[8*i:]) }
-	if !p.host.trusts(stamp{field(0), nodeID(field(1)), field(2), field(3), field(4)}) {
-		return
-	}
-	group := GroupID(binary.BigEndian.Uint32(body[envelopeSize-4:]))
 	var messages []*pb.Message
-	for body = body[envelopeSize:]; len(body) > 0; {
+	for len(body) > 0 {
 		encoded, n := protowire.ConsumeBytes(body)
 		m := new(pb.Message)
 		if n < 0 || proto.Unmarshal(encoded, m) != nil || m.GetType() == pb.MsgSnap {

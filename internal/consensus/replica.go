@@ -1,14 +1,12 @@
 package consensus
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // Time is counted in ticks, and a node that is paused or starved misses them. So
@@ -16,7 +14,6 @@ import (
 const (
 	tickInterval  = 100 * time.Millisecond
 	electionTicks = 7  // a leader is given up after one to two times this
-	resendTicks   = 3  // before a read is asked for again
 	settleTicks   = 3  // for a proposal to be applied after its leader has gone
 	forwardTicks  = 50 // for a proposal that was sent to the leader
 	eagerTicks    = 10 // after its start, in which the preferred leader calls elections at once
@@ -42,13 +39,13 @@ type replica struct {
 	raft       *raft.RawNode
 	status     status
 	born, now  int64
-	ticked     bool   // Raft's clock moved in this turn of the loop
-	unvouched  bool   // and it has since the leader was last heard
+	unvouched  bool   // Raft's clock has moved since the leader was last heard
 	changes    uint64 // of members, that Raft has been told of
 	restored   uint64 // the index of the last snapshot
+	served     uint64 // the last term in which it was ready to lead
 	lastCommit uint64 // as of the last tick
 	staged     *stagedSnapshot
-	outbox     []*pb.Message
+	outbox     *outbox
 }
 
 // attach makes g take part in Raft as id, with the log and state that it has.
@@ -57,25 +54,27 @@ func (g *Group) attach(id replicaID) {
 	r := &replica{
 		id: id, group: g, host: g.host, stopping: make(chan struct{}),
 		inbox: &mailbox[*pb.Message]{ready: g.wake}, chores: &mailbox[func()]{ready: g.wake},
-		committed: newMailbox[*pb.Message](),
-		born:      g.host.now(), now: g.host.now(), changes: g.position().Members.Changes,
+		committed: newMailbox[*pb.Message](), outbox: newOutbox(),
+		born: g.host.now(), now: g.host.now(), changes: g.position().Members.Changes,
 	}
 	r.raft = must(raft.NewRawNode(&raft.Config{
-		ID:                       uint64(id),
-		ElectionTick:             electionTicks,
-		HeartbeatTick:            1,
-		Storage:                  g.log,
-		Applied:                  g.Applied(),
-		AsyncStorageWrites:       true,
-		MaxSizePerMsg:            1 << 20,
-		MaxCommittedSizePerReady: maxBatchBytes,
-		MaxInflightMsgs:          512,
-		MaxInflightBytes:         16 << 20,
-		CheckQuorum:              true,
-		PreVote:                  true,
-		StepDownOnRemoval:        true,
-		Logger:                   libraryLogger{g.host.logger.With("group", g.ID())},
+		ID:                        uint64(id),
+		ElectionTick:              electionTicks,
+		HeartbeatTick:             1,
+		Storage:                   g.log,
+		Applied:                   g.Applied(),
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             1 << 20,
+		MaxCommittedSizePerReady:  maxBatchBytes,
+		MaxUncommittedEntriesSize: 2 * maxProposedBytes,
+		MaxInflightMsgs:           512,
+		MaxInflightBytes:          16 << 20,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		Logger:                    libraryLogger{g.host.logger.With("group", g.ID())},
 	}))
+	r.publish()
 	r.campaignEarly()
 	g.replica.Store(r)
 	g.wake.raise()
@@ -108,6 +107,8 @@ func (r *replica) loop() {
 		case <-r.stopping:
 			return
 		case <-r.group.wake:
+		case <-r.outbox.alarm.C:
+			r.outbox.overdue = true
 		}
 		for _, m := range r.inbox.take() {
 			r.step(m)
@@ -122,15 +123,13 @@ func (r *replica) loop() {
 		for r.submit(); r.raft.HasReady(); r.submit() {
 			r.handle(r.raft.Ready())
 		}
-		r.host.peers.send(r, r.outbox)
-		clear(r.outbox)
-		r.outbox, r.ticked = r.outbox[:0], false
+		r.outbox.flush(r.group.log.last, r.status.Commit, r.send)
 	}
 }
 
 func (r *replica) step(m *pb.Message) {
-	switch m.GetType() {
-	case pb.MsgStorageApplyResp:
+	switch {
+	case m.GetType() == pb.MsgStorageApplyResp:
 		for _, e := range m.GetEntries() {
 			if change := confChange(e); change != nil && e.GetIndex() > r.restored {
 				r.raft.ApplyConfChange(change)
@@ -138,38 +137,23 @@ func (r *replica) step(m *pb.Message) {
 				r.host.changed.raise()
 			}
 		}
-	case pb.MsgReadIndex:
-		if !r.mayRead() {
-			return
+		if term, ok := r.group.Leading(); ok && term != r.served {
+			r.served = term
+			r.group.askAgain()
 		}
-	default:
+	case r.status.leads() && m.GetFrom() != uint64(r.id):
+		r.outbox.note(m, r.group.position().Members)
 	}
 	_ = r.raft.Step(m) // what Raft refuses counts as lost
 }
 
-// mayRead covers for a sole voter, which Raft lets answer reads before it has
-// learnt what was committed ahead of its restart.
-func (r *replica) mayRead() bool {
-	s := r.raft.BasicStatus()
-	if s.RaftState != raft.StateLeader {
-		return s.Lead != raft.None
-	}
-
-	return r.group.position().Term == s.GetTerm()
-}
-
-// submit hands Raft the waiting reads and proposals. A leader holds proposals
+// submit hands Raft the waiting proposals. A leader holds proposals
 // while its last batch is syncing: they could not be synced sooner, and so they
 // share their messages too.
 func (r *replica) submit() {
 	if r.status.Lead == 0 {
 		r.group.proposals.send(0, func([][]byte) bool { return false })
 		return
-	}
-	if _, leading := r.group.Leading(); leading || !r.status.leads() {
-		if round := r.group.reads.due(r.now); round != nil && r.mayRead() {
-			r.raft.ReadIndex(round.id[:])
-		}
 	}
 	deadline := r.now + forwardTicks
 	if r.status.leads() {
@@ -190,9 +174,11 @@ func (r *replica) propose(commands [][]byte) bool {
 	return r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}) == nil
 }
 
+// handle publishes first: reads rely on a status that is never behind what the
+// replica has told anyone.
 func (r *replica) handle(ready raft.Ready) {
-	for _, read := range ready.ReadStates {
-		r.group.reads.answer(read.RequestCtx, read.Index)
+	if ready.SoftState != nil || !raft.IsEmptyHardState(ready.HardState) {
+		r.publish()
 	}
 	for _, m := range ready.Messages {
 		switch m.GetType() {
@@ -202,16 +188,9 @@ func (r *replica) handle(ready raft.Ready) {
 			r.committed.put(m)
 		case pb.MsgSnap:
 			go r.sendSnapshot(m)
-		case pb.MsgHeartbeat: // those sent for a read are of no use to learners
-			if r.ticked || r.group.position().Members.votes(replicaID(m.GetTo())) {
-				r.outbox = append(r.outbox, m)
-			}
 		default:
-			r.outbox = append(r.outbox, m)
+			r.outbox.put(m, r.group.position().Members)
 		}
-	}
-	if ready.SoftState != nil || !raft.IsEmptyHardState(ready.HardState) || r.status.Replica == 0 {
-		r.publish()
 	}
 }
 
@@ -228,8 +207,20 @@ func (r *replica) persist(m *pb.Message) {
 	}
 	durable := func() {
 		r.appending.Add(-1)
-		r.inbox.put(r.local(m.GetResponses())...)
-		r.host.peers.send(r, r.remote(m.GetResponses()))
+		var own []*pb.Message
+		for responses := m.GetResponses(); len(responses) > 0; {
+			to, n := responses[0].GetTo(), 1
+			for n < len(responses) && responses[n].GetTo() == to {
+				n++
+			}
+			if to == uint64(r.id) {
+				own = append(own, responses[:n]...)
+			} else {
+				r.send(replicaID(to), responses[:n])
+			}
+			responses = responses[n:]
+		}
+		r.inbox.put(own...)
 	}
 	switch {
 	case len(m.GetEntries()) > 0 || log.hard.Term != before.Term || log.hard.Vote != before.Vote:
@@ -243,14 +234,6 @@ func (r *replica) persist(m *pb.Message) {
 	}
 }
 
-func (r *replica) local(messages []*pb.Message) []*pb.Message {
-	return slices.DeleteFunc(slices.Clone(messages), func(m *pb.Message) bool { return m.GetTo() != uint64(r.id) })
-}
-
-func (r *replica) remote(messages []*pb.Message) []*pb.Message {
-	return slices.DeleteFunc(slices.Clone(messages), func(m *pb.Message) bool { return m.GetTo() == uint64(r.id) })
-}
-
 func (r *replica) publish() {
 	s, before := r.raft.BasicStatus(), r.status
 	r.status = status{Group: r.group.ID(), Replica: r.id, Term: s.GetTerm(), Lead: replicaID(s.Lead), Commit: s.GetCommit()}
@@ -259,76 +242,11 @@ func (r *replica) publish() {
 		return
 	}
 	r.group.proposals.hurry(r.now + settleTicks)
-	r.group.reads.resend = r.now
+	r.group.askAgain()
+	r.outbox.partner, r.outbox.stored = 0, 0
 	r.host.observe(r.status)
 	if r.status.leads() || before.leads() {
 		r.host.logger.Info("leadership changed", "group", r.group.ID(), "term", r.status.Term, "leading", r.status.leads())
 		r.host.news.raise()
-	}
-}
-
-// tick moves Raft's clock, unless the nodes' beacons show that nothing is amiss.
-// So an idle group sends nothing, and a busy one keeps its leader even when its
-// own messages are slow.
-func (r *replica) tick() {
-	r.group.proposals.expire(r.now)
-	r.watchFollowers()
-	switch {
-	case r.status.leads() && r.inStep():
-	case !r.status.leads() && r.vouched():
-		if r.unvouched { // restart the election timer
-			r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.status.Lead)), To: new(uint64(r.id)), Term: new(r.status.Term)})
-		}
-		r.unvouched = false
-	default:
-		r.raft.Tick()
-		r.ticked, r.unvouched = true, true
-		r.campaignEarly()
-	}
-}
-
-func (r *replica) vouched() bool {
-	theirs := r.host.peers.statusOf(r.status.Lead.node(), r.group.ID())
-	return theirs.leads() && theirs.Replica == r.status.Lead && theirs.Term == r.status.Term
-}
-
-func (r *replica) inStep() bool {
-	ok := r.status.Commit == r.group.log.last && r.raft.BasicStatus().LeadTransferee == raft.None
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		node := replicaID(id).node()
-		if !ok || node == r.id.node() || p.IsLearner && !r.host.peers.up(node) {
-			return
-		}
-		theirs := r.host.peers.statusOf(node, r.group.ID())
-		ok = p.Match == r.status.Commit && theirs.Lead == r.id && theirs.Term == r.status.Term && theirs.Commit == r.status.Commit
-	})
-	return ok
-}
-
-// watchFollowers keeps the log that live followers lack from being cut.
-func (r *replica) watchFollowers() {
-	var needed uint64
-	if r.status.leads() {
-		needed = r.status.Commit + 1
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			if r.host.peers.up(replicaID(id).node()) {
-				needed = min(needed, max(p.Next-1, 1), max(p.Match, p.PendingSnapshot)+1)
-			}
-		})
-	}
-	r.group.log.needed.Store(needed)
-	r.lastCommit = r.status.Commit
-}
-
-// campaignEarly spares a group that has just started the wait for a timeout.
-// Where there is a leader already, the pre-vote fails and disturbs nobody.
-func (r *replica) campaignEarly() {
-	s := r.raft.BasicStatus()
-	if r.now-r.born > eagerTicks || s.Lead != raft.None || s.RaftState == raft.StateCandidate {
-		return
-	}
-	wanted := r.host.registry().Voters[r.group.ID()]
-	if len(wanted) > 0 && wanted[0] == r.id.node() && r.group.position().Members.votes(r.id) {
-		_ = r.raft.Campaign()
 	}
 }

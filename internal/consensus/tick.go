@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// tick moves Raft's clock, unless the nodes' beacons show that nothing is amiss.
+// So an idle group sends nothing, and a busy one keeps its leader even when its
+// own messages are slow.
+func (r *replica) tick() {
+	r.group.proposals.expire(r.now)
+	r.group.askAgain()
+	r.watchFollowers()
+	switch {
+	case r.status.leads() && r.inStep():
+	case !r.status.leads() && r.vouched():
+		if r.unvouched { // restart the election timer
+			r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.status.Lead)), To: new(uint64(r.id)), Term: new(r.status.Term)})
+		}
+		r.unvouched = false
+	default:
+		r.raft.Tick()
+		r.unvouched = true
+		r.campaignEarly()
+	}
+}
+
+func (r *replica) vouched() bool {
+	theirs := r.host.peers.statusOf(r.status.Lead.node(), r.group.ID())
+	return theirs.leads() && theirs.Replica == r.status.Lead && theirs.Term == r.status.Term
+}
+
+func (r *replica) inStep() bool {
+	ok := r.status.Commit == r.group.log.last && r.raft.BasicStatus().LeadTransferee == raft.None
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		node := replicaID(id).node()
+		if !ok || node == r.id.node() || p.IsLearner && !r.host.peers.up(node) {
+			return
+		}
+		theirs := r.host.peers.statusOf(node, r.group.ID())
+		ok = p.Match == r.status.Commit && theirs.Lead == r.id && theirs.Term == r.status.Term && theirs.Commit == r.status.Commit
+	})
+	return ok
+}
+
+// watchFollowers keeps the log that live followers lack from being cut.
+func (r *replica) watchFollowers() {
+	var needed uint64
+	if r.status.leads() {
+		needed = r.status.Commit + 1
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if r.host.peers.up(replicaID(id).node()) {
+				needed = min(needed, max(p.Next-1, 1), max(p.Match, p.PendingSnapshot)+1)
+			}
+		})
+	}
+	r.group.log.needed.Store(needed)
+	r.lastCommit = r.status.Commit
+}
+
+// campaignEarly spares a group that has just started the wait for a timeout.
+// Where there is a leader already, the pre-vote fails and disturbs nobody.
+func (r *replica) campaignEarly() {
+	s := r.raft.BasicStatus()
+	if r.now-r.born > eagerTicks || s.Lead != raft.None || s.RaftState == raft.StateCandidate {
+		return
+	}
+	wanted := r.host.registry().Voters[r.group.ID()]
+	if len(wanted) > 0 && wanted[0] == r.id.node() && r.group.position().Members.votes(r.id) {
+		_ = r.raft.Campaign()
+	}
+}
