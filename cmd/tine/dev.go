@@ -22,9 +22,6 @@ func init() {
 			if config.Dir == "" {
 				return errors.New("say where to keep the cluster, with --dir DIR")
 			}
-			if config.Nodes < 1 {
-				return errors.New("--nodes must be 1 or more")
-			}
 			if !cmd.Flags().Changed("nodes") {
 				config.Nodes = 0
 			}
@@ -36,7 +33,7 @@ func init() {
 		},
 	}
 	cmd.Flags().StringVar((*string)(&config.Dir), "dir", "", "where to keep the cluster")
-	cmd.Flags().IntVar(&config.Nodes, "nodes", 3, "how many nodes a new cluster has")
+	atLeast(cmd.Flags(), &config.Nodes, "nodes", 3, 1, "how many nodes a new cluster has")
 	cmd.Flags().StringArrayVar(&config.NodeFlags, "node-flag", nil, "a flag for every 'tine node', such as --node-flag=--shards=4; repeatable")
 	cmd.Flags().Var((*pairs)(&config.PostgresSettings), "postgres-set", "a PostgreSQL setting; repeatable")
 	_ = cmd.MarkFlagDirname("dir")

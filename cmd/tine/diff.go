@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -19,9 +18,6 @@ func init() {
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeBranches,
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			if request.Limit < 1 {
-				return errors.New("--limit must be 1 or more")
-			}
 			request.Branch = args[0]
 			reply, err := c.Diff(cmd.Context(), request)
 			if err != nil {
@@ -31,7 +27,7 @@ func init() {
 		}),
 	}
 	branchFlag(cmd, &request.Against, "against", "the ancestor to compare with (default the nearest live one)")
-	cmd.Flags().IntVar(&request.Limit, "limit", 1000, "the most changes to list for each store")
+	atLeast(cmd.Flags(), &request.Limit, "limit", 1000, 1, "the most changes to list for each store")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)
 }

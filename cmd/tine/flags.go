@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 const many = math.MaxInt
@@ -86,4 +88,34 @@ func (p *pairs) Set(text string) error {
 
 func requestIDFlag(cmd *cobra.Command, target *string) {
 	cmd.Flags().StringVar(target, "request-id", "", "running the command again with the same `id` returns the first outcome")
+}
+
+// bounded is a number or a duration that has a least value.
+type bounded struct {
+	pflag.Value
+	check func() error
+}
+
+func (b bounded) Set(text string) error { return cmp.Or(b.Value.Set(text), b.check()) }
+
+func atLeast[T int | float64 | time.Duration](flags *pflag.FlagSet, target *T, name string, value, least T, usage string) {
+	*target = value
+	switch target := any(target).(type) {
+	case *int:
+		flags.IntVar(target, name, *target, usage)
+	case *float64:
+		flags.Float64Var(target, name, *target, usage)
+	case *time.Duration:
+		flags.DurationVar(target, name, *target, usage)
+	}
+	flag := flags.Lookup(name)
+	if value == 0 {
+		flag.DefValue = "0" // which help leaves out
+	}
+	flag.Value = bounded{flag.Value, func() error {
+		if *target >= least {
+			return nil
+		}
+		return fmt.Errorf("use %v or more", least)
+	}}
 }

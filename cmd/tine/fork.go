@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -25,9 +24,6 @@ func forkCommand(use, short string, snapshot bool) *cobra.Command {
 		Short: short,
 		Args:  arguments(0, 1),
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			if request.Count < 1 {
-				return errors.New("--count must be 1 or more")
-			}
 			if len(args) == 1 {
 				request.Name = args[0]
 			}
@@ -44,7 +40,7 @@ func forkCommand(use, short string, snapshot bool) *cobra.Command {
 	}
 	branchFlag(cmd, &request.From, "from", "the parent")
 	if !snapshot {
-		cmd.Flags().IntVar(&request.Count, "count", 1, "how many forks to make of one cut; they are called NAME-1, NAME-2 and so on")
+		atLeast(cmd.Flags(), &request.Count, "count", 1, 1, "how many forks to make of one cut; they are called NAME-1, NAME-2 and so on")
 	}
 	cmd.Flags().Var((*ttl)(&request.TTLSeconds), "ttl", "discard the branch after this long, such as 15m (default never)")
 	cmd.Flags().Var((*pairs)(&request.Labels), "label", "a label to find the branch by; repeatable")

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/internal/bench"
+	"github.com/tinedb/tine/internal/dev"
+)
+
+// benchFlags are those that all of bench's workloads share.
+type benchFlags struct {
+	config bench.Config
+	part   string
+	cores  float64
+}
+
+func init() {
+	var (
+		shared   benchFlags
+		rollouts bench.Rollouts
+	)
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Run standard rollouts against a cluster, and check every answer",
+		Long: "Run standard rollouts while writers change main, and check every answer against a model.\n" +
+			"The data is generated once for each seed, and stays in main: in the schema, the directory\n" +
+			"and the key prefix bench_SEED. Exits 1 on any wrong answer or failed operation.",
+		Args: arguments(0, 0),
+		RunE: shared.run(func(cmd *cobra.Command, b *bench.Bench) error {
+			result, err := b.RunRollouts(cmd.Context(), rollouts)
+			return conclude(cmd, result, result.Outcome, err, func(w io.Writer) { printRollouts(w, result, shared) })
+		}),
+	}
+	flags := cmd.Flags()
+	atLeast(flags, &rollouts.Count, "rollouts", 256, 1, "how many to run, in whole groups of 16")
+	atLeast(flags, &rollouts.Duration, "duration", 0, 0, "start rollouts for this long, instead of counting them")
+	atLeast(flags, &rollouts.Live, "live", 256, 1, "the most rollouts at once")
+	atLeast(flags, &rollouts.Rate, "rate", 0, 0, "rollouts to start each hour (default whenever there is room)")
+	atLeast(flags, &rollouts.Burst, "burst", 256, 1, "with --rate, how many rollouts arrive together")
+	atLeast(flags, &rollouts.Think, "think", 500*time.Millisecond, 0, "the mean pause before each of a rollout's 20 turns")
+	atLeast(flags, &rollouts.MergeEvery, "merge-every", 70, 0, "merge one rollout in this many, and at most one of a group; 0 for none")
+	atLeast(flags, &rollouts.Connections, "connections", 2, 1, "SQL connections for each rollout")
+	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and read times this often")
+	cmd.MarkFlagsMutuallyExclusive("rollouts", "duration")
+	shared.declare(cmd)
+	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchPlain(&shared))
+	root.AddCommand(cmd)
+}
+
+func (f *benchFlags) declare(cmd *cobra.Command) {
+	flags, size := cmd.PersistentFlags(), &f.config.Size
+	flags.IntVar(&size.Seed, "seed", 1, "picks the data and the operations")
+	flags.IntVar(&size.Rows, "rows", 100_000, "rows to generate")
+	flags.IntVar(&size.Files, "files", 10_000, "files to generate")
+	flags.IntVar(&size.Objects, "objects", 10_000, "objects to generate")
+	flags.IntVar(&size.MedianBytes, "median-bytes", 8000, "the median size of a file or object")
+	atLeast(flags, &f.config.MainRate, "main-rate", 2000, 0, "rows a second that writers change in main, with a twentieth as many files and objects")
+	flags.StringVar(&f.part, "part", "1/1", "this process is one of several that share the data, as `N/OF`")
+	flags.IntSliceVar(&f.config.Servers, "pid", nil, "count the CPU time of these local processes and their descendants (default the 'tine dev' in $TINE_DEV_DIR)")
+	atLeast(flags, &f.cores, "cores", 0, 0, "the cores of a cluster on other machines, all counted as busy throughout")
+	flags.Bool("json", false, "print JSON")
+}
+
+func (f *benchFlags) complete(cmd *cobra.Command) error {
+	c := &f.config
+	if _, err := fmt.Sscanf(f.part+"\n", "%d/%d\n", &c.Part, &c.Parts); err != nil || c.Part < 1 || c.Part > c.Parts {
+		return fmt.Errorf("--part takes N/OF, such as 2/4, and not %q", f.part)
+	}
+	c.Part--
+	c.Progress = cmd.ErrOrStderr()
+	return nil
+}
+
+// run adapts a workload that needs the cluster, with the data loaded.
+func (f *benchFlags) run(workload func(*cobra.Command, *bench.Bench) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) (err error) {
+		if err := f.complete(cmd); err != nil {
+			return err
+		}
+		if f.config.Client, err = connect(); err != nil {
+			return err
+		}
+		if dir := os.Getenv("TINE_DEV_DIR"); dir != "" && len(f.config.Servers) == 0 && f.cores == 0 {
+			if pid, err := dev.Dir(dir).PID(dev.Supervisor); err == nil {
+				f.config.Servers = []int{pid}
+			}
+		}
+		b, err := bench.Open(cmd.Context(), f.config)
+		if err != nil {
+			return err
+		}
+		return workload(cmd, b)
+	}
+}
+
+// conclude prints a workload's result, unless it was cut short with nothing gone wrong.
+func conclude(cmd *cobra.Command, result any, outcome bench.Outcome, err error, text func(io.Writer)) error {
+	if err != nil && (outcome.Times == nil || outcome.Err() == nil) {
+		return err
+	}
+	return errors.Join(err, outcome.Err(), report(cmd, result, func(w io.Writer) {
+		text(w)
+		printTallies(w, outcome)
+	}))
+}

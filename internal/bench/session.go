@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/bench/model"
+)
+
+// patience bounds one read or write, with its retries.
+const patience = 2 * time.Minute
+
+// mismatch is a wrong answer, as opposed to no answer.
+type mismatch string
+
+func (m mismatch) Error() string { return string(m) }
+
+func mismatchf(format string, args ...any) error { return mismatch(fmt.Sprintf(format, args...)) }
+
+// route is one way into a database and a bucket.
+type route struct {
+	database string
+	s3       *s3.Client
+	bucket   string
+}
+
+var s3Transport = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute}}
+
+func s3Client(endpoint, region, key, secret string) *s3.Client {
+	return s3.New(s3.Options{
+		BaseEndpoint: aws.String(endpoint), Region: region, UsePathStyle: true,
+		Credentials: credentials.NewStaticCredentialsProvider(key, secret, ""),
+		HTTPClient:  s3Transport, Retryer: aws.NopRetryer{},
+	})
+}
+
+// session is one client of one branch, and what that branch must hold. It is for one goroutine.
+type session struct {
+	*Bench
+	name   string
+	branch client.Branch
+	state  *model.Branch
+	random *rand.Rand
+	times  *Times // nil if its operations are not timed
+	recent *Times
+	due    time.Time // if set, when the next operation should have started
+	lane   *lane     // set if the branch is to be merged
+
+	unprepared bool // send reads as plain text
+	unchecked  bool // others write the same stores, so no answer is wrong
+
+	routes  func(n int) route // the nth is tried after n failures
+	failed  int
+	route   route
+	conns   []*pgx.Conn // each opened on first use
+	turn    int         // picks among conns
+	files   tree
+	unmount func()
+}
+
+// open returns a session that has not yet connected.
+func (b *Bench) open(branch client.Branch, state *model.Branch) *session {
+	routes := func(n int) route {
+		via := branch.Via(n)
+		return route{via.DatabaseURL(), s3Client(via.S3Endpoint(), via.Doors.Region, via.Credentials.User, via.Credentials.Secret), via.Doors.Bucket}
+	}
+	s := b.newSession(branch.Name, routes, doorTree{client.OpenFiles(branch.Doors, branch.Credentials)}, state)
+	s.branch = branch
+	return s
+}
+
+func (b *Bench) newSession(name string, routes func(int) route, files tree, state *model.Branch) *session {
+	return &session{
+		Bench: b, name: name, state: state, random: b.newRandom(),
+		routes: routes, route: routes(0), conns: make([]*pgx.Conn, 1), files: files,
+	}
+}
+
+func (s *session) conn(ctx context.Context) (_ *pgx.Conn, err error) {
+	conn := &s.conns[s.turn%len(s.conns)]
+	if *conn == nil {
+		*conn, err = pgx.Connect(ctx, s.route.database)
+	}
+	return *conn, err
+}
+
+func (s *session) close() {
+	for i, conn := range s.conns {
+		if conn != nil {
+			_ = conn.Close(context.Background())
+			s.conns[i] = nil
+		}
+	}
+}
+
+// mount sends the session's files through a mount from here on, if the run uses mounts.
+func (s *session) mount(ctx context.Context) error {
+	if s.Mount == nil {
+		return nil
+	}
+	dir, unmount, err := s.Mount(ctx, s.branch)
+	if err != nil {
+		return fmt.Errorf("%s: mount: %w", s.name, err)
+	}
+	s.files, s.unmount = dirTree(dir), unmount
+	return nil
+}
+
+// end closes the connections, and the mount if there is one.
+func (s *session) end() {
+	s.close()
+	if s.unmount != nil {
+		s.unmount()
+	}
+}
+
+// do times an operation. After a passing failure it tries the next node, as an application
+// would. The operation is then told so, since the earlier attempt may have taken effect.
+func (s *session) do(ctx context.Context, name string, op func(ctx context.Context, again bool) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	start := s.due
+	if s.due = (time.Time{}); start.IsZero() {
+		start = time.Now()
+	}
+	for attempt := 0; ; attempt++ {
+		err := op(ctx, attempt > 0 || s.unchecked)
+		if err == nil || s.unchecked && errors.As(err, new(mismatch)) {
+			wait := time.Since(start)
+			s.times.add(name, wait)
+			s.recent.add(name, wait)
+			return nil
+		}
+		err = fmt.Errorf("%s: %s: %w", s.name, name, err)
+		if !passing(err) || !sleep(ctx, 10*time.Millisecond*time.Duration(min(attempt, 50))) {
+			return err
+		}
+		s.Retries.note(err)
+		s.close()
+		s.failed++
+		s.route = s.routes(s.failed)
+	}
+}
+
+func passing(err error) bool {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		// Connection, rollback, resources, operator and system errors, and a lock timeout.
+		return strings.Contains("08 40 53 57 58", refusal.Code[:2]) || refusal.Code == "55P03"
+	}
+	if status := httpStatus(err); status != 0 {
+		return status >= http.StatusInternalServerError
+	}
+	if refusal, ok := errors.AsType[*api.Error](err); ok {
+		return refusal.Is(client.ErrBusy) || refusal.Is(client.ErrUnavailable)
+	}
+	return !errors.As(err, new(mismatch))
+}
+
+func httpStatus(err error) int {
+	if response, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && response.Response != nil && response.Response.Response != nil {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	return ctx.Err() == nil
+}

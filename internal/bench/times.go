@@ -1,0 +1,58 @@
+package bench
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// Times holds a histogram of waits for each kind of operation. A nil Times keeps nothing.
+type Times struct{ kinds sync.Map }
+
+type histogram struct {
+	sync.Mutex
+	micros *hdrhistogram.Histogram
+}
+
+// Wait sums up one kind of operation. Times are in milliseconds, and right to within 1%.
+type Wait struct {
+	Name  string  `json:"name"`
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+func (t *Times) add(name string, wait time.Duration) {
+	if t == nil {
+		return
+	}
+	found, ok := t.kinds.Load(name)
+	if !ok {
+		found, _ = t.kinds.LoadOrStore(name, &histogram{micros: hdrhistogram.New(1, 24*time.Hour.Microseconds(), 2)})
+	}
+	h := found.(*histogram)
+	h.Lock()
+	defer h.Unlock()
+	_ = h.micros.RecordValue(wait.Microseconds())
+}
+
+// Waits returns a summary of each kind, by name.
+func (t *Times) Waits() (waits []Wait) {
+	for name, found := range t.kinds.Range {
+		h := found.(*histogram)
+		h.Lock()
+		at := func(percentile float64) float64 { return float64(h.micros.ValueAtPercentile(percentile)) / 1000 }
+		waits = append(waits, Wait{name.(string), h.micros.TotalCount(), at(50), at(99), at(100)})
+		h.Unlock()
+	}
+	slices.SortFunc(waits, func(a, b Wait) int { return strings.Compare(a.Name, b.Name) })
+	return waits
+}
+
+// MarshalJSON encodes Waits.
+func (t *Times) MarshalJSON() ([]byte, error) { return json.Marshal(t.Waits()) }
