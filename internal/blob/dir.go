@@ -64,7 +64,7 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 	if fault.Planted("skip-blob-fsync") {
 		return errors.Join(err, file.Close())
 	}
-	if err := errors.Join(err, file.Sync(), file.Close(), syncDir(parent)); err != nil {
+	if err := errors.Join(err, file.Sync(), file.Close(), SyncDir(parent)); err != nil {
 		return err
 	}
 	busy := time.Since(id.Created()) < dirBusyFor/2
@@ -72,7 +72,7 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 		return nil
 	}
 	for at := parent; at != d.root; at = filepath.Dir(at) {
-		if err := syncDir(filepath.Dir(at)); err != nil {
+		if err := SyncDir(filepath.Dir(at)); err != nil {
 			return err
 		}
 	}
@@ -96,7 +96,8 @@ func (d *dir) makeDirs(path string) error {
 	return nil
 }
 
-func syncDir(path string) error {
+// SyncDir makes the entries of a directory durable.
+func SyncDir(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -134,7 +135,7 @@ func (d *dir) Delete(ctx context.Context, ids []ID) error {
 		}
 	}
 	for parent, created := range parents {
-		if err := syncDir(parent); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := SyncDir(parent); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		if time.Since(created) > dirBusyFor && os.Remove(parent) == nil {
@@ -163,7 +164,7 @@ func listDir(ctx context.Context, path string, from, to ID, yield func(ID, error
 			if !listDir(ctx, filepath.Join(path, entry.Name()), from, to, yield) {
 				return false
 			}
-		case name.Valid() && !yield(name, nil):
+		case name >= from && name.Valid() && !yield(name, nil):
 			return false
 		}
 	}

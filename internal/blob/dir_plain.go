@@ -312,5 +312,5 @@ func (d *dir) Remove(_ context.Context, path, old string) error {
 }
 
 func (d *dir) Purge(context.Context) error {
-	return errors.Join(os.RemoveAll(filepath.Join(d.root, Reserved)), syncDir(d.root))
+	return errors.Join(os.RemoveAll(filepath.Join(d.root, Reserved)), SyncDir(d.root))
 }

@@ -58,7 +58,7 @@ func (s *server) pull(ctx context.Context, peer blob.Driver, from, to blob.ID) e
 		if err != nil {
 			return errors.Join(err, copies.Wait())
 		}
-		if _, err := s.disk.Get(ctx, id, 0, 1); errors.Is(err, blob.ErrMissing) && s.set.Belongs(id, s.self) && !s.deleted.has(id) {
+		if !s.disk.Has(id) && s.set.Belongs(id, s.self) && !s.deleted.has(id) {
 			copies.Go(func() error { return s.fetch(ctx, id) })
 		}
 	}
@@ -91,6 +91,14 @@ func (s *server) settle(ctx context.Context) {
 				slog.Debug("could not finish a delete", "error", err)
 				break
 			}
+		}
+	}
+}
+
+func (s *server) compact(ctx context.Context) {
+	for sleep(ctx, s.config.RepairEvery/5) {
+		if err := s.disk.Compact(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("could not give back the space of deleted blobs", "error", err)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/standin/pack"
 )
 
 // Config describes one stand-in.
@@ -34,7 +34,7 @@ type Config struct {
 type server struct {
 	config  Config
 	self    int
-	disk    blob.Driver
+	disk    *pack.Disk
 	set     *blob.Replicas
 	deleted recent
 }
@@ -52,10 +52,7 @@ func Serve(ctx context.Context, l net.Listener, config Config) error {
 		return err
 	}
 	defer s.set.Close()
-	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
-		return err
-	}
-	if s.disk, err = blob.OpenDir(config.Dir); err != nil {
+	if s.disk, err = pack.Open(config.Dir); err != nil {
 		return err
 	}
 	defer s.disk.Close()
@@ -71,6 +68,7 @@ func Serve(ctx context.Context, l net.Listener, config Config) error {
 	}
 	background.Go(func() { s.settle(ctx) })
 	background.Go(func() { s.scrub(ctx) })
+	background.Go(func() { s.compact(ctx) })
 
 	if config.Kind == "file" {
 		filer := rpc.NewServer(rpc.Security{Token: config.Secret})

@@ -1,0 +1,260 @@
+// Package pack is a stand-in's disk. It appends small blobs to shared segment
+// files, so that a put costs no inode and shares its fsync with others, and most
+// deletes end with the removal of a whole segment. Large blobs get a file each.
+//
+// Invariant: the index holds a record exactly when it is durable and not
+// deleted. A record that has left the index has a tombstone, which is durable
+// before any Delete returns; so a restart can bring back no deleted blob, not
+// even from an older copy of it.
+package pack
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/tidwall/btree"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/fault"
+)
+
+const (
+	maxPacked   = 256 << 10
+	segmentSize = 32 << 20
+	maxSpare    = 4 << 20
+)
+
+// Disk is a blob.Driver for a directory that one process owns.
+type Disk struct {
+	dir   *os.File
+	large blob.Driver
+
+	removing sync.Mutex // held by Delete and Compact; taken first
+	writing  sync.Mutex // held by whoever commits a batch; guards active
+	active   *segment
+
+	mu       sync.Mutex
+	index    btree.Map[blob.ID, place] // a place with no segment is a large blob
+	segments map[*segment]bool
+	next     *batch
+	spare    []byte
+}
+
+// batch is the puts that share one write and one fsync.
+type batch struct {
+	records []byte
+	ids     []blob.ID
+	done    chan struct{}
+	err     error
+}
+
+// Open creates or reopens a disk. It reads and checks every segment.
+func Open(path string) (_ *Disk, err error) {
+	d := &Disk{segments: map[*segment]bool{}}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	if d.dir, err = os.Open(path); err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(d.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another stand-in is using %s: %w", path, err), d.Close())
+	}
+	if err := d.load(path); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Disk) load(path string) error {
+	names, err := d.dir.Readdirnames(0)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name, ok := strings.CutSuffix(name, packSuffix); ok {
+			s, places, err := openSegment(filepath.Join(path, name))
+			if err != nil {
+				return err
+			}
+			d.segments[s] = true
+			for _, p := range places {
+				d.add(p)
+			}
+			// What a killed process left in the page cache may be the only copy once Compact has run.
+			if err := s.file.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	if d.large, err = blob.OpenDir(path); err != nil {
+		return err
+	}
+	for id, err := range d.large.List(context.Background(), "", blob.EndID) {
+		if err != nil {
+			return err
+		}
+		d.add(place{id: id})
+	}
+	return cmp.Or(d.dir.Sync(), blob.SyncDir(filepath.Join(path, "..")))
+}
+
+// add indexes a record in place of any other copy. The caller holds mu.
+func (d *Disk) add(p place) {
+	if s := p.segment; s != nil {
+		s.ids, s.live = append(s.ids, p.id), s.live+recordSize(p.id)
+	}
+	old, _ := d.index.Set(p.id, p)
+	old.kill()
+}
+
+func (p place) kill() {
+	if s := p.segment; s != nil {
+		s.live -= recordSize(p.id)
+		s.unburied = binary.LittleEndian.AppendUint64(s.unburied, tombstone(p.offset))
+	}
+}
+
+// Put implements blob.Driver.
+func (d *Disk) Put(ctx context.Context, id blob.ID, stored []byte) error {
+	if int64(len(stored)) != id.StoredSize() {
+		return blob.Verify(id, stored)
+	}
+	if len(stored) <= maxPacked {
+		return d.append([]blob.ID{id}, [][]byte{stored})
+	}
+	if err := d.large.Put(ctx, id, stored); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.add(place{id: id})
+	return nil
+}
+
+// append joins the next batch. Whoever opens a batch commits it, as soon as the
+// one before is done.
+func (d *Disk) append(ids []blob.ID, stored [][]byte) error {
+	d.mu.Lock()
+	opener := d.next == nil
+	if opener {
+		d.next = &batch{done: make(chan struct{})}
+		d.next.records, d.spare = d.spare[:0], nil
+	}
+	b := d.next
+	for i, id := range ids {
+		b.ids, b.records = append(b.ids, id), appendRecord(b.records, id, stored[i])
+	}
+	d.mu.Unlock()
+	if opener {
+		d.writing.Lock()
+		d.mu.Lock()
+		d.next = nil
+		d.mu.Unlock()
+		b.err = d.commit(b)
+		d.writing.Unlock()
+		close(b.done)
+	}
+	<-b.done
+	return b.err
+}
+
+func (d *Disk) commit(b *batch) error {
+	if d.active == nil || d.active.size >= segmentSize {
+		if err := d.startSegment(); err != nil {
+			return err
+		}
+	}
+	s := d.active
+	_, err := s.file.WriteAt(b.records, s.size)
+	if err == nil && !fault.Planted("skip-blob-fsync") {
+		err = unix.Fdatasync(int(s.file.Fd()))
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	offset := s.size
+	if s.size += int64(len(b.records)); err != nil {
+		d.active = nil // a later fsync of this file would prove nothing
+		return err
+	}
+	for _, id := range b.ids {
+		d.add(place{id, s, offset})
+		offset += recordSize(id)
+	}
+	if cap(b.records) <= maxSpare {
+		d.spare = b.records
+	}
+	return nil
+}
+
+func (d *Disk) startSegment() (err error) {
+	s := &segment{path: filepath.Join(d.dir.Name(), rand.Text())}
+	if s.file, err = os.OpenFile(s.path+packSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	d.segments[s] = true
+	d.mu.Unlock()
+	if err := d.dir.Sync(); err != nil {
+		return err
+	}
+	d.active = s
+	return nil
+}
+
+func (d *Disk) find(id blob.ID) (place, bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.index.Get(id)
+}
+
+// Has reports whether the disk holds a blob, without reading it.
+func (d *Disk) Has(id blob.ID) bool {
+	_, ok := d.find(id)
+	return ok
+}
+
+// Get implements blob.Driver.
+func (d *Disk) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
+	for last := (place{}); ; {
+		p, ok := d.find(id)
+		if !ok {
+			return nil, blob.ErrMissing
+		} else if p.segment == nil {
+			return d.large.Get(ctx, id, off, n)
+		}
+		stored := make([]byte, max(min(n, id.StoredSize()-off), 0))
+		got, err := p.segment.file.ReadAt(stored, p.offset+headerSize(id)+off)
+		if err == nil || err == io.EOF {
+			return stored[:got], nil
+		}
+		if p == last {
+			return nil, err
+		}
+		last = p // Compact may have moved it
+	}
+}
+
+// Close implements blob.Driver. Later calls fail.
+func (d *Disk) Close() error {
+	d.removing.Lock()
+	defer d.removing.Unlock()
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	d.active = nil
+	var err error
+	for s := range d.segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return errors.Join(err, d.dir.Close())
+}
