@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/primary"
 )
 
 // Config says which database a Store works on.
@@ -64,6 +65,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	maps.Copy(base.ConnConfig.RuntimeParams, settings)
 	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	base.ConnConfig.OnNotice = noteWarning
+	follower := primary.Follow(&base.ConnConfig.Config)
 	base.AfterConnect = requireDurableCommits
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -83,6 +85,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 			return nil, err
 		}
 	}
+	s.background.Go(func() { follower.Run(ctx) })
 	s.background.Go(func() { s.giveWay(ctx) })
 	return s, nil
 }

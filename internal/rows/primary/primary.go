@@ -1,0 +1,155 @@
+// Package primary follows a database's primary through failovers.
+package primary
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const (
+	checkEvery   = 500 * time.Millisecond
+	checkTimeout = 2 * time.Second
+)
+
+var errNotPrimary = errors.New("another server is the primary")
+
+// Follower dials for a process's connections. A primary whose machine has gone
+// silent closes none of them, and delays every new one by a timeout. So once
+// another server is found to be the primary, the Follower cuts the connections
+// to the rest, and refuses new ones at once. A primary that is only slow loses nothing.
+type Follower struct {
+	servers map[server]*pgconn.Config
+	dial    pgconn.DialFunc
+
+	mu      sync.Mutex
+	primary string // its address; empty while it does not answer
+	open    map[*conn]struct{}
+}
+
+type server struct {
+	host string
+	port uint16
+}
+
+// Follow makes config, and its later copies, dial through the returned Follower.
+// Its ValidateConnect must accept only a primary.
+func Follow(config *pgconn.Config) *Follower {
+	f := &Follower{servers: map[server]*pgconn.Config{}, dial: config.DialFunc, open: map[*conn]struct{}{}}
+	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
+	for _, way := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
+		if only := f.servers[server{way.Host, way.Port}]; only != nil {
+			only.Fallbacks = append(only.Fallbacks, way)
+			continue
+		}
+		only := config.Copy()
+		only.Host, only.Port, only.TLSConfig, only.Fallbacks = way.Host, way.Port, way.TLSConfig, nil
+		f.servers[server{way.Host, way.Port}] = only
+	}
+	config.DialFunc = f.connect
+	return f
+}
+
+// Run watches the primary until ctx ends.
+func (f *Follower) Run(ctx context.Context) {
+	var probe *pgconn.PgConn
+	var last string
+	for ctx.Err() == nil {
+		check, cancel := context.WithTimeout(ctx, checkTimeout)
+		if probe == nil {
+			if probe = f.find(check); probe != nil {
+				address := probe.Conn().RemoteAddr().String()
+				if last != "" && address != last {
+					slog.Warn("the database has a new primary", "address", address, "was", last)
+				}
+				last = address
+				f.settle(address)
+			}
+		} else if probe.Ping(check) != nil {
+			_ = probe.Close(check)
+			probe = nil
+			f.settle("")
+		}
+		cancel()
+		select {
+		case <-ctx.Done():
+		case <-time.After(checkEvery):
+		}
+	}
+	if probe != nil {
+		_ = probe.Close(ctx)
+	}
+}
+
+// find tries every server at once, and returns a connection to the primary or nil.
+func (f *Follower) find(ctx context.Context) (found *pgconn.PgConn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan *pgconn.PgConn)
+	for _, config := range f.servers {
+		go func() {
+			conn, _ := pgconn.ConnectConfig(ctx, config)
+			results <- conn
+		}()
+	}
+	for range f.servers {
+		if conn := <-results; conn != nil && found == nil {
+			found = conn
+			cancel()
+		} else if conn != nil {
+			_ = conn.Close(ctx)
+		}
+	}
+	return found
+}
+
+func (f *Follower) settle(primary string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.primary = primary
+	for c := range f.open {
+		if !f.allows(c.RemoteAddr().Network(), c.RemoteAddr().String()) {
+			_ = c.Conn.Close()
+			delete(f.open, c)
+		}
+	}
+}
+
+func (f *Follower) allows(network, address string) bool {
+	return f.primary == "" || f.primary == address || network != "tcp"
+}
+
+type conn struct {
+	net.Conn
+	follower *Follower
+}
+
+func (c *conn) Close() error {
+	c.follower.mu.Lock()
+	delete(c.follower.open, c)
+	c.follower.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func (f *Follower) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	f.mu.Lock()
+	hopeless := len(f.servers) > 1 && !f.allows(network, address)
+	f.mu.Unlock()
+	if hopeless {
+		return nil, errNotPrimary
+	}
+	raw, err := f.dial(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{raw, f}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.open[c] = struct{}{}
+	return c, nil
+}
