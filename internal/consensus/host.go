@@ -186,6 +186,10 @@ func (h *Host) openStores() (err error) {
 // Name returns this node's name.
 func (h *Host) Name() NodeName { return h.config.Name }
 
+// Life changes whenever the node turns out to have lost writes, or its whole
+// disk. It can be relied on after a Barrier.
+func (h *Host) Life() uint64 { return uint64(h.identity.Load().ID) }
+
 // Standing returns nil if the node takes part in the cluster, and otherwise why not.
 func (h *Host) Standing() error {
 	if h.admitted.Load() {

@@ -19,6 +19,7 @@ import (
 type Config struct {
 	Dir              Dir
 	Nodes            int      // zero: as many as Dir already has, or 3
+	Failover         bool     // give a new cluster three database servers
 	NodeFlags        []string // passed to every `tine node`
 	PostgresSettings map[string]string
 	Ready            func(Plan) // called once every process is ready
@@ -40,7 +41,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer lock.Close()
-	plan, err := dir.settlePlan(config.Nodes)
+	plan, err := dir.settlePlan(config.Nodes, config.Failover)
 	if err != nil {
 		return err
 	}

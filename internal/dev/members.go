@@ -29,7 +29,7 @@ type members struct {
 }
 
 func (m members) stores() []process {
-	stores := []process{m.postgres()}
+	stores := m.databases()
 	for i, name := range numbered("files", len(m.plan.Files)) {
 		stores = append(stores, m.blobServer(name, "file", m.plan.Files[i], m.plan.Files))
 	}
@@ -39,10 +39,32 @@ func (m members) stores() []process {
 	return stores
 }
 
-func (m members) postgres() process {
+func (m members) databases() (servers []process) {
 	// Every node has a pool of its own for branch SQL, and a few connections besides.
 	settings := map[string]string{"max_connections": strconv.Itoa(200 + 100*len(m.plan.Nodes))}
 	maps.Copy(settings, m.PostgresSettings)
+	if len(m.plan.Standbys) == 0 {
+		return []process{m.postgres(settings)}
+	}
+	for i, name := range m.plan.DatabaseNames() {
+		peers := m.plan.DatabasePeers()
+		args := []string{"standin", "postgres", "--dir", m.Dir.Data(name), "--listen", peers[i], "--peers", strings.Join(peers, ",")}
+		for name, value := range settings {
+			args = append(args, "--set", name+"="+value)
+		}
+		servers = append(servers, process{
+			name: name,
+			start: func(_ context.Context, log *os.File) (*child.Process, error) {
+				return tine(log, []string{"TINE_POSTGRES_PASSWORD=" + m.plan.PostgresPassword}, args...)
+			},
+			ready: func(context.Context) bool { return accepts(peers[i]) }, // the nodes wait for a primary
+			stop:  syscall.SIGTERM,
+		})
+	}
+	return servers
+}
+
+func (m members) postgres(settings map[string]string) process {
 	return process{
 		name: Postgres,
 		start: func(ctx context.Context, log *os.File) (*child.Process, error) {

@@ -29,6 +29,7 @@ type Plan struct {
 	Token            string           `json:"token"`
 	StandinSecret    string           `json:"standin_secret"`
 	Postgres         string           `json:"postgres"`
+	Standbys         []string         `json:"standbys,omitempty"` // with these, any of the three may be the primary
 	PostgresPassword string           `json:"postgres_password"`
 	Files            []string         `json:"files"`
 	Objects          []string         `json:"objects"`
@@ -53,15 +54,18 @@ func (d Dir) Plan() (plan Plan, err error) {
 }
 
 // settlePlan returns the stored plan, and makes one if there is none. Zero nodes means any number.
-func (d Dir) settlePlan(nodes int) (Plan, error) {
+func (d Dir) settlePlan(nodes int, failover bool) (Plan, error) {
 	plan, err := d.Plan()
+	if err == nil && failover && len(plan.Standbys) == 0 {
+		return plan, fmt.Errorf("the cluster in %s has one database server; leave out --failover, or choose another --dir", d)
+	}
 	if err == nil && nodes != 0 && nodes != len(plan.Nodes) {
 		return plan, fmt.Errorf("the cluster in %s has %d nodes; leave out --nodes, or choose another --dir", d, len(plan.Nodes))
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return plan, err
 	}
-	if plan, err = newPlan(cmp.Or(nodes, defaultNodes)); err != nil {
+	if plan, err = newPlan(cmp.Or(nodes, defaultNodes), failover); err != nil {
 		return plan, err
 	}
 	for _, name := range append(plan.Processes(), "env", "pid") {
@@ -76,13 +80,16 @@ func (d Dir) settlePlan(nodes int) (Plan, error) {
 	return plan, publish(d.planFile(), text)
 }
 
-func newPlan(nodes int) (plan Plan, err error) {
+func newPlan(nodes int, failover bool) (plan Plan, err error) {
 	free := func() string {
 		address, failure := freeport.Address()
 		err = errors.Join(err, failure)
 		return address
 	}
 	plan = Plan{Version: planVersion, Token: rand.Text(), StandinSecret: rand.Text(), Postgres: free(), PostgresPassword: rand.Text()}
+	if failover {
+		plan.Standbys = []string{free(), free()}
+	}
 	for range blobServers {
 		plan.Files = append(plan.Files, free())
 		plan.Objects = append(plan.Objects, free())
@@ -104,12 +111,28 @@ func (p Plan) URL() string {
 
 // DatabaseURL reaches PostgreSQL directly, as its superuser.
 func (p Plan) DatabaseURL() string {
-	return postgres.Config{Listen: p.Postgres, Password: p.PostgresPassword}.URL()
+	return postgres.Config{Listen: p.Postgres, Peers: p.DatabasePeers(), Password: p.PostgresPassword}.URL()
+}
+
+// DatabasePeers returns the three database servers' addresses, or nil if there is only one.
+func (p Plan) DatabasePeers() []string {
+	if len(p.Standbys) == 0 {
+		return nil
+	}
+	return append([]string{p.Postgres}, p.Standbys...)
+}
+
+// DatabaseNames names the database's processes, in the order of DatabasePeers.
+func (p Plan) DatabaseNames() []string {
+	if len(p.Standbys) == 0 {
+		return []string{Postgres}
+	}
+	return numbered(Postgres, len(p.DatabasePeers()))
 }
 
 // Processes names every process of the cluster.
 func (p Plan) Processes() []string {
-	return slices.Concat(p.NodeNames(), []string{Postgres}, numbered("files", len(p.Files)), numbered("objects", len(p.Objects)))
+	return slices.Concat(p.NodeNames(), p.DatabaseNames(), numbered("files", len(p.Files)), numbered("objects", len(p.Objects)))
 }
 
 // NodeNames names the nodes, in the order of Nodes.

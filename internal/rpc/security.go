@@ -13,8 +13,10 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
+// Protocol is the first bytes that each end sends, inside TLS if that is used.
+const Protocol = "tinerpc1"
+
 const (
-	protocol         = "tinerpc1"
 	nonceSize        = 24
 	handshakeTimeout = 5 * time.Second
 )
@@ -76,8 +78,8 @@ func (s Security) accept(conn net.Conn) (net.Conn, error) {
 // greet swaps protocol versions and nonces, and returns them with a value that
 // only the two ends of this TLS session know.
 func greet(conn net.Conn) (ours, theirs, binding []byte, err error) {
-	ours = append([]byte(protocol), make([]byte, nonceSize)...)
-	_, _ = rand.Read(ours[len(protocol):])
+	ours = append([]byte(Protocol), make([]byte, nonceSize)...)
+	_, _ = rand.Read(ours[len(Protocol):])
 	theirs = make([]byte, len(ours))
 	if err = conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, nil, nil, err
@@ -88,12 +90,12 @@ func greet(conn net.Conn) (ours, theirs, binding []byte, err error) {
 	if _, err = io.ReadFull(conn, theirs); err != nil {
 		return nil, nil, nil, err
 	}
-	if string(theirs[:len(protocol)]) != protocol {
-		return nil, nil, nil, branch.ErrUnsupported.Withf("the peer does not speak %s; check the port, and that both ends use TLS or neither", protocol)
+	if string(theirs[:len(Protocol)]) != Protocol {
+		return nil, nil, nil, branch.ErrUnsupported.Withf("the peer does not speak %s; check the port, and that both ends use TLS or neither", Protocol)
 	}
 	if secure, ok := conn.(*tls.Conn); ok {
 		state := secure.ConnectionState()
-		binding, err = state.ExportKeyingMaterial("EXPERIMENTAL "+protocol, nil, sha256.Size)
+		binding, err = state.ExportKeyingMaterial("EXPERIMENTAL "+Protocol, nil, sha256.Size)
 	}
 	return ours, theirs, binding, err
 }

@@ -46,7 +46,7 @@ func (s *Server) Serve(l net.Listener) error {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			go s.serve(conn)
+			go s.ServeConn(conn)
 		case s.ctx.Err() != nil:
 			_ = l.Close()
 			return nil
@@ -80,7 +80,8 @@ type request struct {
 	ctx context.Context
 }
 
-func (s *Server) serve(raw net.Conn) {
+// ServeConn answers one connection until it ends.
+func (s *Server) ServeConn(raw net.Conn) {
 	defer context.AfterFunc(s.ctx, func() { _ = raw.Close() })()
 	conn, err := s.security.accept(raw)
 	if err != nil {

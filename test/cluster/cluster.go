@@ -33,10 +33,11 @@ const patience = 90 * time.Second
 
 // Options vary a cluster.
 type Options struct {
-	Nodes  int      // default 3
-	Faults bool     // build with fault points, for Arm
-	Env    []string // added to every process's environment
-	Flags  []string // added to `tine dev`
+	Nodes    int      // default 3
+	Failover bool     // three database servers, postgres1 to postgres3
+	Faults   bool     // build with fault points, for Arm
+	Env      []string // added to every process's environment
+	Flags    []string // added to `tine dev`
 }
 
 // Cluster is a running `tine dev`.
@@ -102,6 +103,9 @@ func start(options Options) (*Cluster, error) {
 // launch runs `tine dev`, and waits until it says that it is ready.
 func (c *Cluster) launch() error {
 	args := []string{"dev", "--dir", string(c.Dir), "--nodes", strconv.Itoa(cmp.Or(c.options.Nodes, 3))}
+	if c.options.Failover {
+		args = append(args, "--failover")
+	}
 	cmd := exec.Command(c.Bin, append(args, c.options.Flags...)...)
 	cmd.Env = append(append(os.Environ(), "TINE_FAULT_DIR="+c.faultDir()), c.options.Env...)
 	var complaints strings.Builder

@@ -19,7 +19,11 @@ import (
 // PostgreSQL refuses to run as root, so root runs it as nobody.
 const nobody = 65534
 
-const hostRules = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n"
+const hostRules = `host all all all scram-sha-256
+host replication all all scram-sha-256
+local all all scram-sha-256
+local replication all scram-sha-256
+`
 
 func isRoot() bool { return os.Geteuid() == 0 }
 
@@ -91,10 +95,15 @@ func (h *home) create(ctx context.Context, config Config) error {
 	}
 	setup := h.command(ctx, "postgres", "--single", "-F", "-D", data, "-c", "exit_on_error=on", "postgres")
 	setup.Stdin = strings.NewReader(fmt.Sprintf("ALTER ROLE %s PASSWORD '%s'\nCREATE DATABASE %s\n",
-		Superuser, strings.ReplaceAll(config.Password, "'", "''"), pgx.Identifier{config.Database}.Sanitize()))
+		Superuser, strings.ReplaceAll(config.Password, "'", "''"), pgx.Identifier{config.database()}.Sanitize()))
 	if err := run(setup); err != nil {
 		return err
 	}
+	return h.adoptNew(config)
+}
+
+// adoptNew makes the directory "new" the data directory.
+func (h *home) adoptNew(config Config) error {
 	if config.Settings["fsync"] != "off" {
 		if err := syncTree(h.path("new")); err != nil {
 			return err

@@ -1,4 +1,5 @@
-// Package postgres runs a stock PostgreSQL server for test clusters.
+// Package postgres runs stock PostgreSQL for test clusters: one server, or three
+// with synchronous replication and automatic failover.
 package postgres
 
 import (
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/child"
@@ -21,6 +23,8 @@ import (
 
 // Superuser is the role that Config.Password opens.
 const Superuser = "postgres"
+
+const cannotConnectNow = "57P03"
 
 // Config describes one server. Password and Database take effect when Dir is first used.
 type Config struct {
@@ -30,6 +34,12 @@ type Config struct {
 	Database string            // default "app"
 	Settings map[string]string // server settings, over the defaults
 	Log      io.Writer
+
+	// For Keep, and for URL.
+	Peers     []string // the three servers' addresses
+	Advertise string   // this server's among them; default Listen
+	// Dial replaces the network between the servers, for fault tests.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 }
 
 var defaultSettings = map[string]string{
@@ -54,10 +64,21 @@ func (c Config) URL() string {
 		Path:     "/" + c.database(),
 		RawQuery: "sslmode=disable",
 	}
+	if len(c.Peers) > 0 {
+		u.Host = strings.Join(c.Peers, ",")
+		u.RawQuery += "&target_session_attrs=primary&connect_timeout=2"
+	}
 	return u.String()
 }
 
 func (c Config) database() string { return cmp.Or(c.Database, "app") }
+
+func (c Config) check() error {
+	if c.Password == "" || strings.ContainsAny(c.Password+c.Database, "\r\n") {
+		return errors.New("the database needs a password, and neither it nor the name may span lines")
+	}
+	return nil
+}
 
 // Server is a running PostgreSQL. It ends with the process that started it.
 type Server struct{ *child.Process }
@@ -68,9 +89,8 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the address to listen on must be host:port: %w", err)
 	}
-	config.Database = config.database()
-	if config.Password == "" || strings.ContainsAny(config.Password+config.Database, "\r\n") {
-		return nil, errors.New("the database needs a password, and neither it nor the name may span lines")
+	if err := config.check(); err != nil {
+		return nil, err
 	}
 	home, err := openHome(config.Dir)
 	if err != nil {
@@ -80,31 +100,36 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 	if err := home.create(ctx, config); err != nil {
 		return nil, err
 	}
+	connect := func(ctx context.Context) (*pgx.Conn, error) { return pgx.Connect(ctx, config.URL()) }
+	return home.launch(ctx, config, connect, "-h", cmp.Or(host, "*"), "-p", port)
+}
 
+// launch starts the server, and returns once connect succeeds.
+func (h *home) launch(ctx context.Context, config Config, connect func(context.Context) (*pgx.Conn, error), args ...string) (*Server, error) {
 	settings := maps.Clone(defaultSettings)
 	maps.Copy(settings, config.Settings)
-	args := []string{"-D", inherited + "/data", "-h", cmp.Or(host, "*"), "-p", port}
+	args = append(args, "-D", inherited+"/data")
 	for name, value := range settings {
 		args = append(args, "-c", name+"="+value)
 	}
-	cmd := home.command(context.WithoutCancel(ctx), "postgres", args...)
+	cmd := h.command(context.WithoutCancel(ctx), "postgres", args...)
+	cmd.Env = append(cmd.Env, "PGPASSWORD="+config.Password) // for replication
 	cmd.Stdout, cmd.Stderr = config.Log, config.Log
 	process, err := child.Start(cmd, syscall.SIGQUIT)
 	if err != nil {
 		return nil, err
 	}
 	server := &Server{process}
-	if err := server.awaitReady(ctx, config.URL()); err != nil {
+	if err := server.awaitReady(ctx, connect); err != nil {
 		server.Crash()
 		return nil, err
 	}
 	return server, nil
 }
 
-func (s *Server) awaitReady(ctx context.Context, url string) error {
-	const cannotConnectNow = "57P03"
+func (s *Server) awaitReady(ctx context.Context, connect func(context.Context) (*pgx.Conn, error)) error {
 	for {
-		conn, err := pgconn.Connect(ctx, url)
+		conn, err := connect(ctx)
 		if err == nil {
 			return conn.Close(ctx)
 		}

@@ -1,0 +1,207 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/standin/postgres"
+	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
+)
+
+// trio runs three keepers, on a network that can cut one off.
+type trio struct {
+	t       *testing.T
+	configs [3]postgres.Config
+	stops   [3]func()
+	cutOff  atomic.Value // an address
+}
+
+type cuttableConn struct {
+	net.Conn
+	cut func() bool
+}
+
+func (c cuttableConn) Write(p []byte) (int, error) {
+	if c.cut() {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(p)
+}
+
+func startTrio(t *testing.T) *trio {
+	c, dir := &trio{t: t}, t.TempDir()
+	log, err := os.Create(filepath.Join(dir, "log"))
+	require.NoError(t, err)
+	var peers []string
+	for i := range c.configs {
+		c.configs[i], err = postgrestest.Config(filepath.Join(dir, strconv.Itoa(i)))
+		require.NoError(t, err)
+		peers = append(peers, c.configs[i].Listen)
+	}
+	for i := range c.configs {
+		config := &c.configs[i]
+		config.Peers, config.Password, config.Log = peers, "it's secret", log
+		config.Dial = func(ctx context.Context, network, to string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, to)
+			return cuttableConn{conn, func() bool { return c.cutOff.Load() == to || c.cutOff.Load() == config.Listen }}, err
+		}
+		c.start(i)
+	}
+	t.Cleanup(func() {
+		for _, stop := range c.stops {
+			stop()
+		}
+		if said, _ := os.ReadFile(log.Name()); t.Failed() {
+			t.Logf("%s", said)
+		}
+	})
+	return c
+}
+
+func (c *trio) start(i int) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := postgres.Keep(ctx, c.configs[i]); err != nil {
+			c.t.Error(err)
+		}
+	})
+	c.stops[i] = func() { cancel(); running.Wait() }
+}
+
+// await returns the primary, once it has that many synchronous standbys.
+func (c *trio) await(standbys int) (primary int, conn *pgx.Conn) {
+	c.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		for i, config := range c.configs {
+			config.Peers = nil
+			conn, err := pgx.Connect(c.t.Context(), config.URL())
+			if err != nil {
+				continue
+			}
+			var n int
+			err = conn.QueryRow(c.t.Context(), "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'").Scan(&n)
+			if err == nil && n >= standbys && c.cutOff.Load() != config.Listen {
+				return i, conn
+			}
+			_ = conn.Close(c.t.Context())
+		}
+	}
+	c.t.Fatalf("no primary with %d standbys", standbys)
+	return 0, nil
+}
+
+// write inserts rising numbers through the three-host URL, and counts those acknowledged.
+func (c *trio) write(acknowledged *atomic.Int64) {
+	for ctx := c.t.Context(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		conn, err := pgx.Connect(ctx, c.configs[0].URL())
+		for err == nil {
+			// A retry may find its row, so it must write something to have a commit to wait for.
+			if _, err = conn.Exec(ctx, "INSERT INTO t VALUES ($1) ON CONFLICT (n) DO UPDATE SET n = t.n", acknowledged.Load()+1); err == nil {
+				acknowledged.Add(1)
+				time.Sleep(5 * time.Millisecond)
+			} else {
+				_ = conn.Close(ctx)
+			}
+		}
+	}
+}
+
+func TestFailoverKeepsEveryAcknowledgedCommit(t *testing.T) {
+	c := startTrio(t)
+	ctx := t.Context()
+	primary, conn := c.await(2)
+	_, err := conn.Exec(ctx, "CREATE TABLE t (n int8 PRIMARY KEY); COMMIT; BEGIN; CREATE TABLE staged (); PREPARE TRANSACTION 'x'")
+	require.NoError(t, err)
+	var acknowledged atomic.Int64
+	go c.write(&acknowledged)
+	progress := func() {
+		t.Helper()
+		goal := acknowledged.Load() + 20
+		require.Eventually(t, func() bool { return acknowledged.Load() >= goal }, 2*time.Minute, 10*time.Millisecond)
+	}
+	// after runs a fault, and checks the database once it takes writes again.
+	after := func(name string, standbys int, fault func()) {
+		t.Helper()
+		fault()
+		began := time.Now()
+		progress()
+		t.Logf("%s: writes go on after %.1f s", name, time.Since(began).Seconds())
+		primary, conn = c.await(standbys)
+		want := acknowledged.Load()
+		var found int64
+		require.NoError(t, conn.QueryRow(ctx, "SELECT count(*) FROM t WHERE n <= $1", want).Scan(&found))
+		require.Equal(t, want, found, name)
+	}
+	wipe := func(i int) {
+		c.stops[i]()
+		require.NoError(t, os.RemoveAll(c.configs[i].Dir))
+	}
+
+	after("the primary's server dies", 2, func() {
+		text, err := os.ReadFile(filepath.Join(c.configs[primary].Dir, "data", "postmaster.pid"))
+		require.NoError(t, err)
+		pid, err := strconv.Atoi(strings.Fields(string(text))[0])
+		require.NoError(t, err)
+		require.NoError(t, syscall.Kill(pid, syscall.SIGKILL))
+	})
+
+	deposed := conn
+	after("the primary is cut off", 1, func() { c.cutOff.Store(c.configs[primary].Listen) })
+	require.Error(t, deposed.Ping(ctx), "a deposed primary must not answer")
+	after("it returns with commits of its own", 2, func() { c.cutOff.Store("") })
+
+	lost, behind := primary, (primary+1)%3
+	after("the primary's disk is lost while a standby is behind", 1, func() {
+		c.stops[behind]()
+		progress()
+		wipe(lost)
+		c.start(behind)
+	})
+	require.NotEqual(t, behind, primary)
+	after("it returns empty", 2, func() { c.start(lost) })
+
+	old := filepath.Join(t.TempDir(), "old")
+	after("a standby returns with an old disk", 2, func() {
+		c.stops[lost]()
+		require.NoError(t, exec.Command("cp", "-a", c.configs[lost].Dir, old).Run())
+		c.start(lost)
+		c.await(2)
+		progress()
+		wipe(lost)
+		require.NoError(t, os.Rename(old, c.configs[lost].Dir))
+		c.start(lost)
+	})
+
+	after("everything restarts", 2, func() {
+		for _, stop := range c.stops {
+			stop()
+		}
+		for i := range c.stops {
+			c.start(i)
+		}
+	})
+	_, err = conn.Exec(ctx, "COMMIT PREPARED 'x'")
+	require.NoError(t, err)
+}
+
+func TestKeeperNeedsThreePeers(t *testing.T) {
+	config, err := postgrestest.Config(t.TempDir())
+	require.NoError(t, err)
+	config.Peers = []string{config.Listen, config.Listen, "127.0.0.1:1"}
+	require.ErrorContains(t, postgres.Keep(t.Context(), config), fmt.Sprintf("3 different addresses, one of them this server's own (%s)", config.Listen))
+}
