@@ -190,6 +190,9 @@ func (h *Host) Name() NodeName { return h.config.Name }
 // disk. It can be relied on after a Barrier.
 func (h *Host) Life() uint64 { return uint64(h.identity.Load().ID) }
 
+// Server returns the server on which the other nodes call this one.
+func (h *Host) Server() *rpc.Server { return h.config.Server }
+
 // Standing returns nil if the node takes part in the cluster, and otherwise why not.
 func (h *Host) Standing() error {
 	if h.admitted.Load() {

@@ -2,9 +2,10 @@
 // and serves each branch's view of them on any node.
 //
 // A transaction runs on the calling node, against a cached view. A read first
-// checks the view's head with the branch's shard. A write skips that check: it
-// sends what it read along with what it wrote, and the shard refuses it if the
-// view was out of date in a way that matters.
+// checks the view's head with the shard's leader, unless that has just promised
+// to tell the node of any change. A write skips the check: it sends what it read
+// along with what it wrote, and the shard refuses it if the view was out of date
+// in a way that matters.
 package index
 
 import (
@@ -39,6 +40,7 @@ type Index struct {
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
 	cache   *cache
+	watches watches
 	loading singleflight.Group // of cuts
 	// mainHead is the latest version of main that a commit from this node has
 	// met. The next transaction waits for it, so as not to conflict with it.
@@ -53,6 +55,7 @@ func New(config Config) *Index {
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
 	config.UploadLife = cmp.Or(config.UploadLife, time.Hour)
 	x := &Index{config: config, cache: newCache(config.CacheBytes)}
+	x.watches.byBranch = map[branch.ID]*watch{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	return x
 }
@@ -68,7 +71,7 @@ func (x *Index) Groups() []consensus.GroupSpec {
 		groups[i] = consensus.GroupSpec{
 			ID:         GroupOf(home.Shard),
 			Everywhere: home.Shard == branch.MainShard,
-			New:        func(g *consensus.Group) consensus.Machine { return newReplica(g, home, &x.config) },
+			New:        func(g *consensus.Group) consensus.Machine { return newReplica(x, g, home) },
 		}
 	}
 	return groups
@@ -77,6 +80,7 @@ func (x *Index) Groups() []consensus.GroupSpec {
 // Start serves the shards that host runs.
 func (x *Index) Start(host *consensus.Host) {
 	x.host = host
+	revokeWatches.Handle(host.Server(), x.revoked)
 	for _, m := range methods {
 		m.serve(host)
 	}

@@ -2,10 +2,18 @@ package index_test
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/index/indextest"
@@ -76,5 +84,114 @@ func TestForkWriteMergeDiscard(t *testing.T) {
 		requireShows(t, c.Index(node), grandchild, files{"a": "2", "c": "2"})
 		_, err := read(ctx, c.Index(node), child)
 		require.ErrorIs(t, err, branch.ErrDiscarded)
+	}
+}
+
+func TestRepeatedRequestIsAppliedOnce(t *testing.T) {
+	t.Parallel()
+	c := indextest.Start(t, 3, index.Config{})
+	for _, view := range []*branch.View{c.Fork(c.Main), c.Main} {
+		create := func(node int) error {
+			return c.Index(node).Update(t.Context(), view, index.WriteOptions{ID: [16]byte{1}}, func(txn index.Txn) error {
+				if txn.Get(index.Files, "k").Entry != nil {
+					return branch.ErrExists
+				}
+				putAll(txn, files{"k": "1"})
+				return nil
+			})
+		}
+		require.NoError(t, create(0))
+		for node := range 3 {
+			require.ErrorIs(t, create(node), index.ErrApplied)
+		}
+	}
+}
+
+func TestUploadsAreNotInherited(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 1, index.Config{}), t.Context()
+	view := c.Main
+	for depth := range 3 {
+		require.NoError(t, c.Index(0).Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+			require.Empty(t, slices.Collect(txn.Scan(index.Uploads, "", "")))
+			require.Nil(t, txn.Get(index.Uploads, "0").Entry)
+			txn.Put(index.Uploads, fmt.Sprint(depth), &index.Entry{})
+			return nil
+		}))
+		view = c.Fork(view)
+	}
+}
+
+// A view too large for one reply arrives in pages, here while it is being written.
+func TestLargeViewLoadsWhole(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 3, index.Config{}), t.Context()
+	view, want := c.Fork(c.Main), files{}
+	for i := range 10 {
+		want[fmt.Sprint("m", i)] = strings.Repeat("x", 1<<20)
+	}
+	require.NoError(t, write(ctx, c.Index(0), view, want))
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for n := range 100 {
+			assert.NoError(t, write(ctx, c.Index(0), view, files{"a": fmt.Sprint(n), "z": fmt.Sprint(n)}))
+		}
+	})
+	for _, node := range []int{1, 2} {
+		found, err := read(ctx, c.Index(node), view)
+		require.NoError(t, err)
+		require.Equal(t, found["a"], found["z"])
+		delete(found, "a")
+		delete(found, "z")
+		require.True(t, maps.Equal(want, found))
+	}
+	writer.Wait()
+}
+
+func TestLimits(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 1, index.Config{WriteLimit: 1000}), t.Context()
+	x, view := c.Index(0), c.Fork(c.Main)
+	require.ErrorIs(t, write(ctx, x, view, files{"k": strings.Repeat("x", 1000)}), branch.ErrLimit)
+	require.ErrorIs(t, write(ctx, x, c.Main, files{"k": strings.Repeat("x", index.MaxBytes)}), branch.ErrLimit)
+	require.ErrorIs(t, x.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+		txn.Put(index.Files, "k", &index.Entry{Extents: []blob.Extent{{Blob: blob.NewID(view.Branch+1, 1), Length: 1}}})
+		return nil
+	}), branch.ErrInvalid, "another branch's upload")
+	snapshot := *view
+	snapshot.ReadOnly = true
+	require.ErrorIs(t, write(ctx, x, &snapshot, files{"k": "1"}), branch.ErrReadOnly)
+	requireShows(t, x, view, files{})
+}
+
+func TestUncommittedUploadGoesOnceItCannotBeCommitted(t *testing.T) {
+	t.Parallel()
+	for name, life := range map[string]time.Duration{"expired": 100 * time.Millisecond, "discarded": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, ctx, driver := indextest.Start(t, 1, index.Config{UploadLife: life}), t.Context(), new(blobs)
+			x, view, store := c.Index(0), c.Fork(c.Main), blob.NewStore(driver)
+			// The blob is old enough to be listed at once.
+			id := blob.FirstID(time.Now().Add(-time.Minute)) + blob.NewID(view.Branch, 1)[12:]
+			require.NoError(t, driver.Put(ctx, id, nil))
+			collected := func() bool {
+				require.NoError(t, x.CollectBlobs(ctx, map[index.Space]*blob.Store{index.Files: store}))
+				return len(driver.ids()) == 0
+			}
+			require.False(t, collected())
+			if name == "discarded" {
+				pruneAll(t, x)
+				require.False(t, collected())
+				require.NoError(t, x.Fence(ctx, view.Shard, []branch.ID{view.Branch}))
+			}
+			c.Await("the upload to go", func() bool {
+				pruneAll(t, x)
+				return collected()
+			})
+			require.ErrorContains(t, x.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+				txn.Put(index.Files, "k", &index.Entry{Extents: []blob.Extent{{Blob: id, Length: 1}}})
+				return nil
+			}), name)
+		})
 	}
 }

@@ -23,6 +23,7 @@ type layer struct {
 	tree    btree.Map[string, *Record]
 	head    branch.Version // the tree has the branch's versions through this one
 	bytes   int64          // of memory, beyond the parent's
+	shared  int64          // bytes of the nodes that it may yet copy
 	checked time.Time      // when head was last known to be the branch's
 }
 
@@ -31,13 +32,17 @@ type layerID struct {
 	at     branch.Version // a cut, or shard.Latest
 }
 
+// treeDegree trades the depth of a search against the bytes that a write copies.
+const treeDegree = 8
+
 // Estimates of memory, in bytes.
 const (
 	layerBytes  = 512
 	recordBytes = 128 // a Record and its place in a node
 	entryBytes  = 192
 	itemBytes   = 96   // an extent, a link or a header
-	pathBytes   = 4096 // the nodes that a branch's first write copies
+	pathBytes   = 1536 // the nodes that one write copies
+	slotBytes   = 64   // a record's place in a copied node
 )
 
 // edit returns a copy of l that may be changed.
@@ -48,10 +53,8 @@ func (l *layer) edit() *layer {
 }
 
 func (l *layer) set(key string, record *Record) {
-	if l.bytes == layerBytes {
-		l.bytes += pathBytes
-	}
-	l.bytes += record.bytes()
+	copied := min(pathBytes, l.shared)
+	l.bytes, l.shared = l.bytes+copied+record.bytes(), l.shared-copied
 	if old, _ := l.tree.Set(key, record); old != nil && old.Stamp.Branch == l.id.branch {
 		l.bytes -= old.bytes()
 	}
@@ -91,20 +94,25 @@ func recordOf(id branch.ID, v shard.Version) (Record, error) {
 	return record, nil
 }
 
-var fetchDelta = onAnyCopy("delta", func(r *replica, ctx context.Context, q *shard.Query) (*shard.Delta, error) {
-	var err error
-	if q.At == shard.Latest {
-		_, err = r.group.Barrier(ctx)
-	} else {
-		err = r.group.WaitApplied(ctx, uint64(q.At))
-	}
+var fetchCut = onAnyCopy("cut", func(r *replica, ctx context.Context, q *shard.Query) (*shard.Delta, error) {
+	now, err := r.reach(ctx, q.At)
 	if err != nil {
 		return nil, err
 	}
-	now := r.applied()
 	defer now.Close()
 	return now.Delta(q)
 })
+
+func (x *Index) delta(ctx context.Context, home branch.ShardID, q shard.Query) (*shard.Delta, error) {
+	if q.At != shard.Latest {
+		return fetchCut.call(ctx, x, home, &q)
+	}
+	reply, err := x.askLeader(ctx, home, &q)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Delta, nil
+}
 
 // catchUp returns l as of the version in its id, and the keys that a closed
 // merge holds. For shard.Latest that is an instant during the call.
@@ -112,7 +120,7 @@ func (x *Index) catchUp(ctx context.Context, home branch.ShardID, l *layer, requ
 	q := shard.Query{Branch: l.id.branch, Since: l.head, At: l.id.at, Request: request}
 	next := l
 	for {
-		delta, err := fetchDelta.call(ctx, x, home, &q)
+		delta, err := x.delta(ctx, home, q)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -142,16 +150,24 @@ func (x *Index) catchUp(ctx context.Context, home branch.ShardID, l *layer, requ
 
 // blank returns the view of a branch that has written nothing.
 func (x *Index) blank(ctx context.Context, view *branch.View) (*layer, error) {
-	l := &layer{main: view.Cut.Index}
+	var parent *layer
 	if view.Parent.Branch != branch.Main {
-		parent, err := x.layerAt(ctx, view.Parent, view.Cut.Index)
-		if err != nil {
+		var err error
+		if parent, err = x.layerAt(ctx, view.Parent, view.Cut.Index); err != nil {
 			return nil, err
 		}
-		l = &layer{parent: parent, main: parent.main, tree: parent.tree}
 	}
-	l.id, l.bytes = layerID{view.Branch, shard.Latest}, layerBytes
-	return l, nil
+	return blankOver(parent, view.Cut.Index, layerID{view.Branch, shard.Latest}), nil
+}
+
+func blankOver(parent *layer, cut branch.Version, id layerID) *layer {
+	l := &layer{id: id, parent: parent, main: cut, bytes: layerBytes}
+	if parent == nil {
+		l.tree = *btree.NewMap[string, *Record](treeDegree)
+	} else {
+		l.main, l.tree, l.shared = parent.main, parent.tree, slotBytes*int64(parent.tree.Len())
+	}
+	return l
 }
 
 // layerAt returns the view of a branch other than main as of one of its cuts.

@@ -50,13 +50,13 @@ func (r *replica) tenant(term uint64, holder shard.Holder) (*tenant, error) {
 	if term > l.term {
 		l.term, l.since, l.holders = term, now, map[shard.Holder]*tenant{}
 	}
-	if now.Sub(l.pruned) > r.config.LeaseTerm {
+	if now.Sub(l.pruned) > r.index.config.LeaseTerm {
 		maps.DeleteFunc(l.holders, func(_ shard.Holder, t *tenant) bool { return now.Sub(t.until) > callTimeout })
 		l.pruned = now
 	}
 	t := l.holders[holder]
 	if t == nil {
-		t = &tenant{until: l.since.Add(r.config.LeaseTerm), seq: 1 + rand.Uint64N(1<<62), news: make(chan struct{})}
+		t = &tenant{until: l.since.Add(r.index.config.LeaseTerm), seq: 1 + rand.Uint64N(1<<62), news: make(chan struct{})}
 		l.holders[holder] = t
 	}
 	return t, nil
@@ -90,17 +90,17 @@ var renewTerm = onLeader("renew", func(r *replica, ctx context.Context, req *ren
 	}
 	mu := &r.lessor.mu
 	defer mu.Unlock()
-	t.until = time.Now().Add(r.config.LeaseTerm)
+	t.until = time.Now().Add(r.index.config.LeaseTerm)
 	if news := t.news; t.seq == req.After {
 		mu.Unlock()
 		select {
 		case <-news:
-		case <-time.After(r.config.LeaseTerm / 5):
+		case <-time.After(r.index.config.LeaseTerm / 5):
 		case <-ctx.Done():
 		}
 		mu.Lock()
 	}
-	renewal := &Renewal{Term: r.config.LeaseTerm, Seq: t.seq}
+	renewal := &Renewal{Term: r.index.config.LeaseTerm, Seq: t.seq}
 	now := r.applied()
 	defer now.Close()
 	for lease := range t.recalls {

@@ -24,7 +24,7 @@ var closeMerge = onLeader("close-merge", func(r *replica, ctx context.Context, s
 		return nil, err
 	}
 	defer leave()
-	result, err := r.propose(ctx, shard.Command{Close: step})
+	result, err := r.change(ctx, shard.Command{Close: step}, 0)
 	return &result.Version, err
 })
 

@@ -55,7 +55,7 @@ func (x *Index) Written(ctx context.Context, view *branch.View, cut *branch.Cut,
 	}
 	var records []Record
 	for q.From != "" && q.From < span.To {
-		delta, err := fetchDelta.call(ctx, x, view.Shard, &q)
+		delta, err := x.delta(ctx, view.Shard, q)
 		if err != nil {
 			return nil, err
 		}
@@ -93,7 +93,11 @@ func (x *Index) openLatest(ctx context.Context, view *branch.View, request strin
 		return x.openLatestMain(ctx, request)
 	}
 	id := layerID{view.Branch, shard.Latest}
+	w, promised := x.watches.current(view.Branch)
 	cached := x.cache.get(id)
+	if promised && request == "" && cached != nil && cached.head >= w.head {
+		return &reader{ctx: ctx, index: x, layer: cached}, nil
+	}
 	l := cached
 	var err error
 	if l == nil {
@@ -115,17 +119,20 @@ func (x *Index) openLatest(ctx context.Context, view *branch.View, request strin
 }
 
 func (x *Index) openLatestMain(ctx context.Context, request string) (*reader, error) {
-	wait, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	local, err := x.main(wait)
+	q := shard.Query{Branch: branch.Main, Since: shard.Latest, At: shard.Latest, Request: request}
+	w, promised := x.watches.current(branch.Main)
+	if !promised {
+		reply, err := x.askLeader(ctx, branch.MainShard, &q)
+		if err != nil {
+			return nil, err
+		}
+		w.at = reply.Promise.At
+	}
+	now, err := x.main(ctx, w.at)
 	if err != nil {
 		return nil, err
 	}
-	now, err := local.latest(wait)
-	if err != nil {
-		return nil, err
-	}
-	delta, err := now.Delta(&shard.Query{Branch: branch.Main, Since: shard.Latest, At: shard.Latest, Request: request})
+	delta, err := now.Delta(&q)
 	if err != nil {
 		now.Close()
 		return nil, err
@@ -142,13 +149,8 @@ func (x *Index) openCached(ctx context.Context, view *branch.View) *reader {
 		}
 		return &reader{ctx: ctx, index: x, layer: l}
 	}
-	local := x.replica(branch.MainShard)
-	if local == nil {
-		return nil
-	}
-	now := local.applied()
-	if uint64(now.version()) < x.mainHead.Load() {
-		now.Close()
+	now, err := x.main(ctx, max(1, branch.Version(x.mainHead.Load())))
+	if err != nil {
 		return nil
 	}
 	return &reader{ctx: ctx, index: x, layer: mainLayer(now.Branch(branch.Main).Head), main: now}

@@ -48,12 +48,7 @@ func (r *reader) openMain() bool {
 	if r.main.View != nil || r.err != nil {
 		return r.err == nil
 	}
-	local, err := r.index.main(r.ctx)
-	if err == nil {
-		err = local.group.WaitApplied(r.ctx, uint64(r.layer.main))
-	}
-	if r.err = err; err == nil {
-		r.main = local.applied()
+	if r.main, r.err = r.index.main(r.ctx, r.layer.main); r.err == nil {
 		b := r.main.Branch(branch.Main)
 		r.err = r.main.Intact(branch.Main, &b, r.layer.main)
 	}
@@ -80,7 +75,7 @@ func (r *reader) Get(space Space, key string) Record {
 		return *record
 	}
 	if r.inherits(space, branch.Main) && r.openMain() {
-		if v, ok := r.main.State.Get(branch.Main, full, r.layer.main); ok {
+		if v, ok := r.main.Get(branch.Main, full, r.layer.main); ok {
 			return r.decode(v)
 		}
 	}

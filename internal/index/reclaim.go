@@ -117,6 +117,7 @@ type pruneRequest struct {
 }
 
 var prune = onLeader("prune", func(r *replica, ctx context.Context, req *pruneRequest) (*struct{}, error) {
+	r.reigning() // so that a quiet shard's first write does not wait for it
 	now := r.applied()
 	var commands []shard.Command
 	if req.Horizon != 0 {
@@ -129,7 +130,7 @@ var prune = onLeader("prune", func(r *replica, ctx context.Context, req *pruneRe
 			commands = append(commands, shard.Command{Retire: &retire})
 		}
 	}
-	sweep := r.marks.sweep(now.version(), r.config.UploadLife)
+	sweep := r.marks.sweep(now.version(), r.index.config.UploadLife)
 	if len(commands) > 0 || now.NeedsSweep(sweep) {
 		commands = append(commands, shard.Command{Sweep: sweep})
 	}

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,14 +19,15 @@ type replica struct {
 	*shard.Machine
 	group  *consensus.Group
 	home   shard.Home
-	config *Config
+	index  *Index
+	reign  atomic.Pointer[reign]
 	gates  gates
 	lessor lessor
 	marks  marks
 }
 
-func newReplica(g *consensus.Group, home shard.Home, config *Config) *replica {
-	return &replica{Machine: shard.New(home), group: g, home: home, config: config}
+func newReplica(x *Index, g *consensus.Group, home shard.Home) *replica {
+	return &replica{Machine: shard.New(home), group: g, home: home, index: x}
 }
 
 // instant is one state of a replica. It must be closed.
@@ -44,10 +46,28 @@ func (r *replica) applied() instant {
 
 // latest returns a state that includes everything committed before the call.
 func (r *replica) latest(ctx context.Context) (instant, error) {
-	if _, err := r.group.Barrier(ctx); err != nil {
+	index, err := r.group.Barrier(ctx)
+	if err != nil {
 		return instant{}, err
 	}
-	return r.applied(), nil
+	return r.reach(ctx, branch.Version(index))
+}
+
+// reach returns a state that includes a version.
+func (r *replica) reach(ctx context.Context, version branch.Version) (instant, error) {
+	if uint64(version) > r.group.Applied() {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		if err := r.group.WaitApplied(ctx, uint64(version)); err != nil {
+			return instant{}, err
+		}
+	}
+	now := r.applied()
+	if now.version() < version {
+		now.Close()
+		return instant{}, branch.ErrUnavailable.Withf("this node is stopping; try another")
+	}
+	return now, nil
 }
 
 // await returns the branch's state, as applied here, once it is ready.
@@ -68,15 +88,16 @@ func (r *replica) await(ctx context.Context, id branch.ID, ready func(shard.Bran
 // propose returns the command's Result, and its refusal as the error. Every
 // command may be repeated, so one whose outcome is unknown is left to the next leader.
 func (r *replica) propose(ctx context.Context, command shard.Command) (shard.Result, error) {
-	out, err := r.group.Propose(ctx, command.Encode())
-	if err != nil {
-		if ctx.Err() == nil && !errors.Is(err, branch.ErrLimit) {
-			err = consensus.ErrNotLeader
+	for encoded := command.Encode(); ; time.Sleep(10 * time.Millisecond) {
+		switch out, err := r.group.Propose(ctx, encoded); {
+		case err == nil:
+			return out.(shard.Result), out.(shard.Result).Err
+		case errors.Is(err, branch.ErrLimit):
+			return shard.Result{}, err
+		case !errors.Is(err, branch.ErrBusy) || ctx.Err() != nil:
+			return shard.Result{}, consensus.ErrNotLeader
 		}
-		return shard.Result{}, err
 	}
-	result := out.(shard.Result)
-	return result, result.Err
 }
 
 // method is a call to a shard.
@@ -104,18 +125,26 @@ func onAnyCopy[Req, Resp any](name string, run func(*replica, context.Context, *
 
 func (m *method[Req, Resp]) serve(host *consensus.Host) {
 	m.remote.Handle(host, func(ctx context.Context, g *consensus.Group, req *Req) (*Resp, error) {
-		return m.run(g.Machine().(*replica), ctx, req)
+		return m.runOn(ctx, g.Machine().(*replica), req)
 	})
+}
+
+// runOn disowns what a copy found if it was removed meanwhile.
+func (m *method[Req, Resp]) runOn(ctx context.Context, r *replica, req *Req) (*Resp, error) {
+	resp, err := m.run(r, ctx, req)
+	select {
+	case <-r.group.Done():
+		return nil, consensus.ErrNotLeader
+	default:
+		return resp, err
+	}
 }
 
 func (m *method[Req, Resp]) call(ctx context.Context, x *Index, id branch.ShardID, req *Req) (*Resp, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if r := x.replica(id); r != nil && m.anyCopy {
-		resp, err := m.run(r, ctx, req)
-		select {
-		case <-r.group.Done(): // the copy has moved to another node
-		default:
+		if resp, err := m.runOn(ctx, r, req); !errors.Is(err, consensus.ErrNotLeader) {
 			return resp, err
 		}
 	}
@@ -130,18 +159,13 @@ func (x *Index) replica(id branch.ShardID) *replica {
 	return nil
 }
 
-// main returns this node's copy of main's shard. A node that has just joined waits for one.
-func (x *Index) main(ctx context.Context) (*replica, error) {
-	for {
-		if r := x.replica(branch.MainShard); r != nil {
-			return r, nil
-		}
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-ctx.Done():
-			return nil, branch.ErrUnavailable.Withf("this node has no copy of main yet; try another")
-		}
+// main returns this node's copy of main's shard, once it includes a version.
+func (x *Index) main(ctx context.Context, version branch.Version) (instant, error) {
+	r := x.replica(branch.MainShard)
+	if r == nil {
+		return instant{}, branch.ErrUnavailable.Withf("this node has no copy of main; try another")
 	}
+	return r.reach(ctx, version)
 }
 
 // eachShard calls fn for all shards at once, and returns their results in order.
@@ -159,7 +183,7 @@ func eachShard[T any](x *Index, fn func(branch.ShardID) (T, error)) ([]T, error)
 }
 
 var applyCommand = onLeader("apply", func(r *replica, ctx context.Context, command *shard.Command) (*branch.Version, error) {
-	result, err := r.propose(ctx, *command)
+	result, err := r.change(ctx, *command, 0)
 	return &result.Version, err
 })
 

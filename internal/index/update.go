@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -124,7 +123,16 @@ func (u *updater) commit(ctx context.Context, t *transaction, base *layer, c *sh
 		c.Limit = x.config.WriteLimit
 	}
 	fault.Point("index.commit")
-	reply, err := commit.call(ctx, x, u.view.Shard, c)
+	request := commitRequest{Commit: c}
+	note := func(promise) {}
+	if c.Merge == 0 {
+		request.GaveUp = x.watches.remove(c.Branch)
+	}
+	if c.Merge == 0 && c.Branch != branch.Main { // main's next writer is likely to be elsewhere
+		request.Watcher.Node = x.host.Name()
+		request.Watcher.ID, note = x.watches.open(c.Branch)
+	}
+	reply, err := commit.call(ctx, x, u.view.Shard, &request)
 	switch {
 	case err != nil:
 		return false, err
@@ -146,72 +154,6 @@ func (u *updater) commit(ctx context.Context, t *transaction, base *layer, c *sh
 			x.cache.put(next)
 		}
 	}
+	note(reply.Promise)
 	return false, nil
-}
-
-type commitReply struct {
-	Conflict bool           `cbor:"1,keyasint,omitempty"`
-	Version  branch.Version `cbor:"2,keyasint,omitempty"`
-	// Delta is set if the branch had other changes since the commit's base.
-	Delta *shard.Delta `cbor:"3,keyasint,omitempty"`
-}
-
-var commit = onLeader("commit", (*replica).commit)
-
-// commit proposes c until nothing but a conflict is in its way. It waits
-// outside the gate, so that no cut waits for a merge or a lease.
-func (r *replica) commit(ctx context.Context, c *shard.Commit) (*commitReply, error) {
-	recalling := false
-	for {
-		leave, err := r.gates.enter(ctx, c.Branch, c.Attempt)
-		if err != nil {
-			return nil, err
-		}
-		result, err := r.propose(ctx, shard.Command{Commit: c})
-		leave()
-		switch err {
-		case nil:
-			fault.Point("index.committed")
-			return r.committed(c, result), nil
-		case shard.ErrConflict:
-			return &commitReply{Conflict: true}, nil
-		case shard.ErrLocked:
-			err = r.awaitUnlocked(ctx, c.Branch)
-		case shard.ErrLeased:
-			if !recalling {
-				recalling = true
-				r.lessor.want(c.Branch, 1)
-				defer r.lessor.want(c.Branch, -1)
-			}
-			err = r.recall(ctx, c.Branch, c.Holder)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-}
-
-func (r *replica) committed(c *shard.Commit, result shard.Result) *commitReply {
-	reply := &commitReply{Version: result.Version}
-	if result.Prev == c.Base || c.Branch == branch.Main || c.Merge != 0 {
-		return reply
-	}
-	now := r.applied()
-	defer now.Close()
-	var err error
-	reply.Delta, err = now.Delta(&shard.Query{Branch: c.Branch, Since: c.Base, At: shard.Latest})
-	if errors.Is(err, branch.ErrDiscarded) {
-		reply.Delta = &shard.Delta{Head: c.Base}
-	}
-	return reply
-}
-
-func (r *replica) awaitUnlocked(ctx context.Context, id branch.ID) error {
-	var merge branch.MergeID
-	return r.await(ctx, id, func(b shard.Branch) bool {
-		if merge == 0 {
-			merge = b.Merge
-		}
-		return b.Merge == 0 || b.Merge != merge || b.Fenced
-	})
 }

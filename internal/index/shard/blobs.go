@@ -62,33 +62,32 @@ func (s State) Suspects(after blob.ID, limit int) []Suspect {
 func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
 	meta := s.Meta()
 	firstOpen := meta.firstOpen()
-	fenced := map[branch.ID]bool{}
-	open := func(id blob.ID) bool {
-		owner := id.Owner()
-		if !s.Home.holds(owner) {
-			return false
-		}
-		if _, known := fenced[owner]; !known {
-			fenced[owner] = s.Branch(owner).Fenced
-		}
-		return !fenced[owner] && !s.closed(id, firstOpen)
-	}
-	stirred := func(id blob.ID) bool {
-		suspect, _ := load[Suspect](s, suspects.text(string(id)))
-		return max(suspect.Since, meta.Acquitted) > since
-	}
+	// Most shards hold nothing of most owners, and that takes one look for all of an owner's blobs.
+	type ownership struct{ shared, open bool }
+	owners := map[branch.ID]ownership{}
 	uses := make([]Use, len(ids))
 	for i, id := range ids {
+		owner := id.Owner()
+		here, known := owners[owner]
+		if !known {
+			here = ownership{s.hasUnder(refs.of(owner)), s.Home.holds(owner) && !s.Branch(owner).Fenced}
+			owners[owner] = here
+		}
 		switch {
-		case s.references(id) > 0:
+		case here.shared && s.has(refKey(id)):
 			uses[i] = Referenced
-		case open(id):
+		case here.open && !s.closed(id, firstOpen):
 			uses[i] = Open
-		case since != Latest && stirred(id):
+		case meta.Acquitted > since || meta.Suspected > since && s.suspectedSince(id) > since:
 			uses[i] = Stirred
 		}
 	}
 	return uses
+}
+
+func (s State) suspectedSince(id blob.ID) branch.Version {
+	suspect, _ := load[Suspect](s, suspects.text(string(id)))
+	return suspect.Since
 }
 
 func (m *Meta) firstOpen() blob.ID { return blob.FirstID(time.UnixMilli(m.Sealed)) }
@@ -99,24 +98,25 @@ func (s State) closed(id, firstOpen blob.ID) bool {
 }
 
 func (s State) references(id blob.ID) uint64 {
-	stored, _ := s.KV.Get(refs.text(string(id)))
+	stored, _ := s.KV.Get(refKey(id))
 	n, _ := binary.Uvarint(stored)
 	return n
 }
 
 func (s *step) refer(ids []blob.ID) {
 	for _, id := range ids {
-		s.w.Set(refs.text(string(id)), binary.AppendUvarint(nil, s.references(id)+1))
+		s.w.Set(refKey(id), binary.AppendUvarint(nil, s.references(id)+1))
 	}
 }
 
 func (s *step) unrefer(space byte, id blob.ID) {
 	if n := s.references(id); n > 1 {
-		s.w.Set(refs.text(string(id)), binary.AppendUvarint(nil, n-1))
+		s.w.Set(refKey(id), binary.AppendUvarint(nil, n-1))
 		return
 	}
-	s.w.Delete(refs.text(string(id)))
+	s.w.Delete(refKey(id))
 	s.w.Set(suspects.text(string(id)), codec.Marshal(Suspect{Space: space, Since: s.now}))
+	s.meta.Suspected = s.now
 	if owner, ok := load[Branch](s.State, branches.of(id.Owner())); ok && !owner.Fenced && id >= s.meta.firstOpen() {
 		s.w.Set(spent.text(string(id)), nil)
 	}

@@ -17,6 +17,7 @@ type Branch struct {
 	Finished branch.MergeID `cbor:"7,keyasint,omitempty"` // the highest revealed or unstaged
 	Fenced   bool           `cbor:"8,keyasint,omitempty"`
 	Retired  bool           `cbor:"9,keyasint,omitempty"`
+	Retiring string         `cbor:"10,keyasint,omitempty"` // the key at which Retire stopped
 
 	dropped bool
 }

@@ -82,7 +82,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 func (s *step) admit(b *Branch, c *Commit) error {
 	firstOpen := s.meta.firstOpen()
 	for _, id := range c.Uploads {
-		if s.closed(id, firstOpen) && !s.has(refs.text(string(id))) {
+		if s.closed(id, firstOpen) && !s.has(refKey(id)) {
 			return branch.ErrInvalid.Withf("upload %s has expired; send the contents again", id)
 		}
 	}

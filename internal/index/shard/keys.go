@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
@@ -23,11 +24,11 @@ const (
 	locks    table = 'm' // branch → lock of its staged merge
 	staged   table = 'n' // branch → the writes of its staged merge
 	fences   table = 'f' // last slot of a range → first slot
-	dropping table = 'd' // branch → nothing, until its versions are gone
+	dropping table = 'd' // branch → where its sweep stopped, until its versions are gone
 	kept     table = 'k' // branch, cut → nothing
 	pins     table = 'p' // branch, cut, to, key → nothing
-	unpinned table = 'u' // branch, cut → nothing, until its pins are gone
-	refs     table = 'r' // blob → the number of versions that point into it
+	unpinned table = 'u' // branch, cut → where its sweep stopped, until its pins are gone
+	refs     table = 'r' // owner, blob → the number of versions that point into it
 	spent    table = 'x' // blob → nothing: committed once, and since released
 	suspects table = 'g' // blob → suspicion
 )
@@ -45,6 +46,8 @@ func (t table) key(numbers ...uint64) []byte {
 func (t table) of(id branch.ID) []byte { return t.key(uint64(id)) }
 
 func (t table) text(text string) []byte { return append(t.key(), text...) }
+
+func refKey(id blob.ID) []byte { return append(refs.of(id.Owner()), id...) }
 
 func currentKey(id branch.ID, key string) []byte { return append(current.of(id), key...) }
 
@@ -93,9 +96,23 @@ func (s State) between(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 
 func (s State) under(prefix []byte) iter.Seq2[[]byte, []byte] { return s.between(prefix, end(prefix)) }
 
+// resume is under, from the key at which an earlier pass stopped. Stepping over
+// what that pass deleted would make a long sweep quadratic.
+func (s State) resume(prefix, stopped []byte) iter.Seq2[[]byte, []byte] {
+	hi := string(end(prefix))
+	return s.between([]byte(min(max(string(prefix), string(stopped)), hi)), []byte(hi))
+}
+
 func (s State) has(key []byte) bool {
 	_, ok := s.KV.Get(key)
 	return ok
+}
+
+func (s State) hasUnder(prefix []byte) bool {
+	for range s.under(prefix) {
+		return true
+	}
+	return false
 }
 
 func load[T any](s State, key []byte) (value T, ok bool) {

@@ -18,7 +18,7 @@ import (
 // format is the version of the commands and of the key layout.
 const format = 1
 
-// Command is one entry of a shard's log. Exactly one field is set.
+// Command is one entry of a shard's log. Exactly one field is set, besides Reign.
 type Command struct {
 	Commit  *Commit     `cbor:"1,keyasint,omitempty"`
 	Close   *MergeStep  `cbor:"2,keyasint,omitempty"`
@@ -33,6 +33,23 @@ type Command struct {
 	Sweep   *Sweep      `cbor:"11,keyasint,omitempty"`
 	Acquit  *Acquit     `cbor:"12,keyasint,omitempty"`
 	Listed  *Listed     `cbor:"13,keyasint,omitempty"`
+	// Open begins a reign, which is named by the version at which it does.
+	Open bool `cbor:"14,keyasint,omitempty"`
+	// Reign must be the latest if the command Alters a branch.
+	Reign branch.Version `cbor:"15,keyasint,omitempty"`
+}
+
+// Alters returns the branches whose present c may change for a reader.
+func (c *Command) Alters() []branch.ID {
+	switch {
+	case c.Commit != nil && c.Commit.Merge == 0:
+		return []branch.ID{c.Commit.Branch}
+	case c.Close != nil:
+		return []branch.ID{c.Close.Target}
+	case c.Reveal != nil:
+		return []branch.ID{c.Reveal.Target}
+	}
+	return c.Fence
 }
 
 // Encode returns the command as Apply takes it.
@@ -51,6 +68,8 @@ var (
 	// ErrConflict means that something a commit read has changed. It is final:
 	// a second delivery of the same commit is refused too.
 	ErrConflict = errors.New("conflict")
+	// ErrDeposed means that another reign has begun since the command's.
+	ErrDeposed = errors.New("deposed")
 	// ErrLocked means that a staged merge is in the way.
 	ErrLocked = errors.New("locked by a merge")
 	// ErrLeased means that a lease must be recalled first.
@@ -76,6 +95,10 @@ type Meta struct {
 	Listed [Spaces]int64 `cbor:"8,keyasint"`
 	// Usage counts, by space, every version but main's current ones.
 	Usage [Spaces]branch.Usage `cbor:"9,keyasint"`
+	// Suspected is the latest version at which a blob lost its last reference.
+	Suspected branch.Version `cbor:"11,keyasint,omitempty"`
+	// Reign is the version of the latest Open.
+	Reign branch.Version `cbor:"10,keyasint,omitempty"`
 }
 
 // Machine is one copy of a shard. It implements consensus.Machine.
@@ -122,6 +145,10 @@ type step struct {
 func (s *step) run(c Command) Result {
 	result := Result{Version: s.now}
 	switch {
+	case c.Open:
+		s.meta.Reign = s.now
+	case c.Reign != s.meta.Reign && c.Alters() != nil:
+		result.Err = ErrDeposed
 	case c.Commit != nil:
 		return s.commit(c.Commit)
 	case c.Close != nil:

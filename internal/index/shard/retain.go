@@ -98,23 +98,21 @@ func (s State) NeedsRetiring(r *Retire) bool {
 	return b.Fenced && !b.Retired && b.Head > r.Oldest
 }
 
-// retireBatch is large because each batch scans the branch from its start.
-const retireBatch = 16 * sweepBatch
-
 func (s *step) retire(r *Retire) (more bool) {
 	if !s.NeedsRetiring(r) {
 		return false
 	}
+	b, left := s.Branch(r.Branch), budget(sweepBatch)
 	var deletions []Version
-	for v := range s.Scan(r.Branch, "", string(rune(Spaces)), Latest) {
-		if more = len(deletions) == retireBatch; more {
+	for v := range s.Scan(r.Branch, b.Retiring, string(rune(Spaces)), Latest) {
+		if more = !left.spend(1); more {
+			b.Retiring = v.Key
 			break
 		}
 		if v.From > r.Oldest && !v.Deleted() {
 			deletions = append(deletions, Version{Key: v.Key})
 		}
 	}
-	b := s.Branch(r.Branch)
 	s.change(&b, Change{Branch: r.Branch}, deletions)
 	b.Retired = !more
 	s.save(r.Branch, &b)

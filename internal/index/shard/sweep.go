@@ -19,12 +19,8 @@ const sweepBatch = 1024
 // NeedsSweep reports whether c has anything to do.
 func (s State) NeedsSweep(c *Sweep) bool {
 	meta := s.Meta()
-	for _, t := range []table{dropping, unpinned} {
-		for range s.under(t.key()) {
-			return true
-		}
-	}
-	return meta.Swept < meta.Horizon || meta.Forgotten < min(c.Forget, meta.Swept) || meta.Sealed < c.Seal
+	return meta.Swept < meta.Horizon || meta.Forgotten < min(c.Forget, meta.Swept) || meta.Sealed < c.Seal ||
+		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key())
 }
 
 // budget counts down the keys that a Sweep may still touch.
@@ -45,11 +41,12 @@ func (s *step) sweep(c *Sweep) (more bool) {
 }
 
 func (s *step) sweepDropped(left *budget) (done bool) {
-	for marker := range s.under(dropping.key()) {
+	for marker, stopped := range s.under(dropping.key()) {
 		id := branch.ID(number(marker, 0))
 		for numbers, t := range []table{current, history} {
-			for key, stored := range s.under(t.of(id)) {
+			for key, stored := range s.resume(t.of(id), stopped) {
 				if !left.spend(1) {
+					s.w.Set(marker, key)
 					return false
 				}
 				s.erase(tail(key, numbers+1)[0], key, stored)
@@ -82,10 +79,11 @@ func (s *step) sweepChanges(left *budget) (done bool) {
 }
 
 func (s *step) sweepPins(left *budget) (done bool) {
-	for marker := range s.under(unpinned.key()) {
+	for marker, stopped := range s.under(unpinned.key()) {
 		cut := cutOf(marker)
-		for pin := range s.under(cut.key(pins)) {
+		for pin := range s.resume(cut.key(pins), stopped) {
 			if !left.spend(1) {
+				s.w.Set(marker, pin)
 				return false
 			}
 			s.w.Delete(pin)
