@@ -2,7 +2,6 @@ package rows
 
 import (
 	"context"
-	"encoding/json"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/maypok86/otter/v2"
@@ -17,56 +16,66 @@ type querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
 }
 
-// catalogs caches what never changes: the schema of a cut, and of a generation.
+func collect[T any](ctx context.Context, db querier, sql string, args ...any) ([]T, error) {
+	result, _ := db.Query(ctx, sql, args...)
+	return pgx.CollectRows(result, pgx.RowTo[T])
+}
+
+func one[T any](ctx context.Context, db querier, sql string, args ...any) (value T, err error) {
+	err = db.QueryRow(ctx, sql, args...).Scan(&value)
+	return value, err
+}
+
+// catalogs caches what never changes: the generation of a cut, and the schema of a generation.
 type catalogs struct {
-	byMarker     *otter.Cache[uint64, *schema.Catalog]
+	generations  *otter.Cache[uint64, string] // by marker
 	byGeneration *otter.Cache[string, *schema.Catalog]
 }
 
 func newCatalogs() *catalogs {
 	return &catalogs{
-		byMarker:     otter.Must(&otter.Options[uint64, *schema.Catalog]{MaximumSize: 100_000}),
-		byGeneration: otter.Must(&otter.Options[string, *schema.Catalog]{MaximumSize: 256}),
+		generations:  otter.Must(&otter.Options[uint64, string]{MaximumSize: 100_000}),
+		byGeneration: otter.Must(&otter.Options[string, *schema.Catalog]{MaximumSize: 1024}),
 	}
 }
 
 // Catalog returns the schema that view inherits, or main's as it is now.
 func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog, error) {
-	if view.Parent == nil {
-		catalog, err := s.catalogs.of(ctx, s.admin, lineageOf(view, nil))
-		return catalog, classify("reading the schema", err)
+	layers := lineageOf(view, nil)
+	if view.Parent != nil {
+		layers = layers[1:]
 	}
-	marker := view.Cut.Rows.Marker
-	if catalog, ok := s.catalogs.byMarker.GetIfPresent(marker); ok {
+	catalog, err := s.catalogAt(ctx, layers)
+	return catalog, classify("reading the schema", err)
+}
+
+// catalogAt returns the schema of a whole lineage.
+func (s *Store) catalogAt(ctx context.Context, layers lineage) (_ *schema.Catalog, err error) {
+	var generation string
+	cut := layers[0].Cut
+	if cut != nil {
+		generation, _ = s.catalogs.generations.GetIfPresent(cut.Rows.Marker)
+	}
+	if generation == "" {
+		if generation, err = generationOf(ctx, s.admin, layers); err != nil {
+			return nil, err
+		}
+		if cut != nil {
+			s.catalogs.generations.Set(cut.Rows.Marker, generation)
+		}
+	}
+	if catalog, ok := s.catalogs.byGeneration.GetIfPresent(generation); ok {
 		return catalog, nil
 	}
-	catalog, err := s.catalogs.of(ctx, s.admin, lineageOf(view.Parent, view.Cut))
+	catalog, err := one[*schema.Catalog](ctx, s.admin, script("catalog"), generation, layers.Main().snapshot())
 	if err != nil {
-		return nil, classify("reading the schema", err)
+		return nil, err
 	}
-	s.catalogs.byMarker.Set(marker, catalog)
+	s.catalogs.byGeneration.Set(catalog.Generation, catalog)
 	return catalog, nil
 }
 
-// of returns the schema of a lineage.
-func (c *catalogs) of(ctx context.Context, db querier, layers lineage) (*schema.Catalog, error) {
+func generationOf(ctx context.Context, db querier, layers lineage) (string, error) {
 	branches, snapshots := layers.arrays()
-	var generation string
-	err := db.QueryRow(ctx, `SELECT tine.generation($1, $2::text[]::pg_snapshot[])`, branches, snapshots).Scan(&generation)
-	if err != nil {
-		return nil, err
-	}
-	if catalog, ok := c.byGeneration.GetIfPresent(generation); ok {
-		return catalog, nil
-	}
-	var document []byte
-	if err := db.QueryRow(ctx, script("catalog"), branches, snapshots).Scan(&document); err != nil {
-		return nil, err
-	}
-	catalog := new(schema.Catalog)
-	if err := json.Unmarshal(document, catalog); err != nil {
-		return nil, err
-	}
-	c.byGeneration.Set(catalog.Generation, catalog)
-	return catalog, nil
+	return one[string](ctx, db, `SELECT tine.generation($1, $2::text[]::pg_snapshot[])`, branches, snapshots)
 }

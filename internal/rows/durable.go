@@ -13,14 +13,17 @@ import (
 const warned = "warned"
 
 func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
-	if notice.SeverityUnlocalized == "WARNING" {
+	if notice.SeverityUnlocalized == "WARNING" && notice.Routine == "SyncRepWaitForLSN" {
 		conn.CustomData()[warned] = notice.Message
 	}
 }
 
-// requireDurableCommits overrides a default that would skip the disk or the standbys.
-func requireDurableCommits(ctx context.Context, conn *pgx.Conn) error {
+// prepareConnection overrides a default that would skip the disk or the standbys.
+func prepareConnection(ctx context.Context, conn *pgx.Conn) error {
 	_, err := conn.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply'`)
+	if err == nil {
+		conn.PgConn().CustomData()[databaseOID], err = one[uint32](ctx, conn, `SELECT oid FROM pg_database WHERE datname = current_database()`)
+	}
 	return err
 }
 

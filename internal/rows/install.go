@@ -22,8 +22,7 @@ const installLock = -1<<62 + 1
 
 // Check returns what must change before Tine can be installed, one sentence each.
 func (s *Store) Check(ctx context.Context) ([]string, error) {
-	result, _ := s.admin.Query(ctx, script("check"))
-	problems, err := pgx.CollectRows(result, pgx.RowTo[string])
+	problems, err := collect[string](ctx, s.admin, script("check"))
 	return problems, classify("checking the database", err)
 }
 
@@ -64,7 +63,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 
 func installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	var functions string
-	for _, name := range []string{"cuts", "describe", "side_tables", "history", "follow"} {
+	for _, name := range []string{"cuts", "describe", "side_tables", "history", "reclaim", "follow"} {
 		functions += script("install/" + name)
 	}
 	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(functions)))
@@ -92,12 +91,11 @@ func installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err erro
 // adoptObjects describes what existed before the event triggers did.
 func adoptObjects(ctx context.Context, conn *pgx.Conn) error {
 	for {
-		result, _ := conn.Query(ctx, `
+		statements, err := collect[string](ctx, conn, `
 			SELECT format('SELECT tine.refresh(%L, %s)', kind, object) FROM (
 				SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)
-				EXCEPT SELECT kind, object FROM tine.objects WHERE branch = 1) missing
+				EXCEPT SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807') missing
 			ORDER BY object`)
-		statements, err := pgx.CollectRows(result, pgx.RowTo[string])
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,9 @@ type Store struct {
 
 	catalogs *catalogs
 
+	pruning sync.Mutex
+	pruned  *branch.Retention // of the last Prune that finished
+
 	stop       context.CancelFunc
 	background sync.WaitGroup
 }
@@ -52,9 +55,23 @@ var settings = map[string]string{
 	"IntervalStyle":                       "postgres",
 	"TimeZone":                            "UTC",
 	"extra_float_digits":                  "3",
+	"lock_timeout":                        "0",
+	"bytea_output":                        "hex",
+	"client_encoding":                     "UTF8",
 	"jit":                                 "off",
 	"tine.installing":                     "on",
 }
+
+// The statistics of side tables are never current, and must not tempt the
+// planner away from indexes: merges and reclaim cost what was written.
+var (
+	reclaimSettings = map[string]string{"lock_timeout": "200ms", "enable_seqscan": "off", "enable_mergejoin": "off"}
+	mergeSettings   = map[string]string{
+		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
+		"session_replication_role": "replica",                   // the user's triggers ran in the branch
+		"search_path":              "pg_catalog,public,pg_temp", // for functions that constraints call
+	}
+)
 
 // Open prepares a Store. It connects when first used.
 func Open(ctx context.Context, config Config) (*Store, error) {
@@ -66,20 +83,27 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	base.ConnConfig.OnNotice = noteWarning
 	follower := primary.Follow(&base.ConnConfig.Config)
-	base.AfterConnect = requireDurableCommits
+	base.AfterConnect = prepareConnection
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, catalogs: newCatalogs(), stop: stop}
 	for _, p := range []struct {
-		pool        **pgxpool.Pool
-		size        int32
-		lockTimeout string
+		pool     **pgxpool.Pool
+		size     int32
+		settings map[string]string
 	}{
-		{&s.admin, 8, "0"}, {&s.cuts, 8, "1s"}, {&s.merges, 8, "500ms"}, {&s.decisions, 4, "0"}, {&s.reclaim, 2, "200ms"},
+		{&s.admin, 8, nil},
+		{&s.cuts, 8, map[string]string{"lock_timeout": "1s"}},
+		{&s.decisions, 4, nil},
+		{&s.merges, 8, mergeSettings},
+		{&s.reclaim, 2, reclaimSettings},
 	} {
 		config := base.Copy()
 		config.MaxConns = p.size
-		config.ConnConfig.RuntimeParams["lock_timeout"] = p.lockTimeout
+		maps.Copy(config.ConnConfig.RuntimeParams, p.settings)
+		if p.settings["enable_seqscan"] != "" {
+			config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec // its statements are made for one use
+		}
 		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
 			stop()
 			return nil, err
@@ -117,7 +141,6 @@ func (s *Store) Config() *pgx.ConnConfig {
 	for name := range settings {
 		delete(config.RuntimeParams, name)
 	}
-	delete(config.RuntimeParams, "lock_timeout")
 	config.OnNotice = nil
 	return config
 }

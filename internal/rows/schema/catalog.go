@@ -18,6 +18,24 @@ type Name struct {
 // SQL returns the name quoted for use in a statement.
 func (n Name) SQL() string { return Quote(n.Schema) + "." + Quote(n.Name) }
 
+// Display returns the name for a report: without its schema if that is public.
+func (n Name) Display() string {
+	if n.Schema == "public" {
+		return n.Name
+	}
+	return n.Schema + "." + n.Name
+}
+
+// Is reports whether text is one of the ways in which users write the name.
+func (n Name) Is(text string) bool {
+	for _, name := range []string{n.Name, Quote(n.Name)} {
+		if text == n.Schema+"."+name || text == Quote(n.Schema)+"."+name || n.Schema == "public" && text == name {
+			return true
+		}
+	}
+	return false
+}
+
 // Quote quotes an identifier.
 func Quote(identifier string) string {
 	return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"`
@@ -44,6 +62,16 @@ type Catalog struct {
 func (c *Catalog) Table(name Name) *Table {
 	for _, table := range c.Tables {
 		if table.Name == name || table.Partition(name) != nil {
+			return table
+		}
+	}
+	return nil
+}
+
+// TableByOID finds a table by the identity that it keeps through renames.
+func (c *Catalog) TableByOID(oid uint32) *Table {
+	for _, table := range c.Tables {
+		if table.OID == oid {
 			return table
 		}
 	}

@@ -17,6 +17,7 @@ type Table struct {
 	Name
 	ID      int64  `json:"id"`
 	OID     uint32 `json:"oid"`
+	Family  int64  `json:"family"`  // the same across IDs for as long as keys and values keep their meaning
 	Private bool   `json:"private"` // made in a branch: it has Versions, but no Live or History
 
 	Columns []Column `json:"columns"`
@@ -45,6 +46,9 @@ func (t *Table) History() string { return fmt.Sprintf("tine_rows.h%d", t.ID) }
 // Versions names the table of what branches have written.
 func (t *Table) Versions() string { return fmt.Sprintf("tine_rows.v%d", t.ID) }
 
+// Origins names the table that says which of main's rows a merge wrote.
+func (t *Table) Origins() string { return fmt.Sprintf("tine_rows.o%d", t.ID) }
+
 // Column finds a column by name.
 func (t *Table) Column(name string) *Column {
 	for i := range t.Columns {
@@ -62,6 +66,29 @@ func (t *Table) KeyColumns() []*Column {
 		columns[i] = t.Column(name)
 	}
 	return columns
+}
+
+// Equality returns the operator by which a unique index compares a column.
+func (t *Table) Equality(column string) string {
+	for _, part := range t.Parts() {
+		for _, index := range part.Indexes {
+			for _, key := range index.Keys {
+				if index.Unique && key.Column == column && key.Operator != "" {
+					return key.Operator
+				}
+			}
+		}
+	}
+	return "="
+}
+
+// Parts returns the table itself, as the partition that holds all its rows, and then its partitions.
+func (t *Table) Parts() []Partition {
+	whole := Partition{
+		Name: t.Name, OID: t.OID, PartitionBy: t.PartitionBy,
+		Indexes: t.Indexes, Checks: t.Checks, ForeignKeys: t.ForeignKeys, Triggers: t.Triggers,
+	}
+	return append([]Partition{whole}, t.Partitions...)
 }
 
 // Partition finds a partition by name.

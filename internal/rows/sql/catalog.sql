@@ -1,7 +1,12 @@
--- The schema of a lineage, as a schema.Catalog.
-SELECT jsonb_build_object('generation', tine.generation($1, $2::text[]::pg_snapshot[]))
-    || coalesce(jsonb_object_agg(kind || 's', descriptions), '{}')
+-- Main's schema in a snapshot, as a schema.Catalog.
+WITH main AS (
+    SELECT tine.digest(objects) AS generation, objects
+    FROM coalesce((SELECT objects FROM tine.generations WHERE generation = $1), tine.main_objects($2::text::pg_snapshot)) objects
+), registered AS (
+    INSERT INTO tine.generations (generation, branch, objects) SELECT generation, 1, objects FROM main ON CONFLICT DO NOTHING
+)
+SELECT jsonb_build_object('generation', (SELECT generation FROM main)) || coalesce(jsonb_object_agg(kind || 's', descriptions), '{}')
 FROM (
     SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions
-    FROM tine.objects_of($1, $2::text[]::pg_snapshot[]) WHERE description IS NOT NULL GROUP BY kind
+    FROM tine.objects WHERE id IN (SELECT unnest(objects) FROM main) GROUP BY kind
 ) kinds

@@ -4,31 +4,35 @@
 CREATE OR REPLACE FUNCTION tine.lock_key(branch int8) RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN -4611686018427387904 - branch;
 
-CREATE OR REPLACE FUNCTION tine.cut(OUT marker int8, OUT snapshot text)
+CREATE OR REPLACE FUNCTION tine.cut(read bool, OUT marker int8, OUT snapshot text)
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(tine.lock_key(0));
-    INSERT INTO tine.markers AS m (snapshot) SELECT pg_current_snapshot() FROM tine.state WHERE ready
+    PERFORM pg_advisory_xact_lock_shared(tine.lock_key(0)) WHERE read;
+    INSERT INTO tine.markers AS m (snapshot, read) SELECT pg_current_snapshot(), cut.read FROM tine.state WHERE ready
     RETURNING m.id, m.snapshot::text INTO marker, snapshot;
     IF NOT FOUND THEN
         RAISE 'Tine is still adopting the tables of this database' USING ERRCODE = 'lock_not_available';
     END IF;
+    PERFORM nextval('tine.cuts_taken') WHERE read;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.read_committed() RETURNS bool
 LANGUAGE sql STABLE RETURN current_setting('transaction_isolation') IN ('read committed', 'read uncommitted');
 
 -- Whether a cut exists. A snapshot of the whole transaction may hide a marker,
--- but not the sequence.
+-- but not the sequence that counts them.
 CREATE OR REPLACE FUNCTION tine.any_cut() RETURNS bool
-LANGUAGE sql RETURN EXISTS (SELECT FROM tine.markers) OR (NOT tine.read_committed()
-    AND coalesce(pg_sequence_last_value('tine.marker_ids'), 0) > (SELECT horizon FROM tine.state));
+LANGUAGE sql RETURN EXISTS (SELECT FROM tine.markers WHERE read) OR (NOT tine.read_committed()
+    AND coalesce(pg_sequence_last_value('tine.cuts_taken'), 0) > (SELECT cuts_gone FROM tine.state));
 
 -- Whether rows that main is about to lose must be copied first. When it says
 -- no, it holds off new cuts until this transaction ends, so that stays true.
 CREATE OR REPLACE FUNCTION tine.must_preserve(name text) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF current_setting('tine.dry_run', true) = 'on' THEN
+        RETURN false;
+    END IF;
     IF NOT tine.any_cut() THEN
         PERFORM pg_advisory_xact_lock(tine.lock_key(0));
         IF NOT tine.any_cut() THEN
@@ -102,22 +106,33 @@ BEGIN
     INSERT INTO tine.fences SELECT unnest(spans);
 END $$;
 
--- The objects of a lineage: each branch as of its snapshot (NULL: now), nearest first.
-CREATE OR REPLACE FUNCTION tine.objects_of(branches int8[], snapshots pg_snapshot[]) RETURNS SETOF tine.objects
-LANGUAGE sql STABLE AS $$
-    SELECT * FROM (
-        SELECT DISTINCT ON (o.kind, o.object) o.*
-        FROM unnest(branches, snapshots) WITH ORDINALITY l (branch, snapshot, depth)
-        JOIN tine.objects o ON o.branch = l.branch AND coalesce(
-            pg_visible_in_snapshot(o.from_xid, l.snapshot) AND NOT pg_visible_in_snapshot(o.to_xid, l.snapshot),
-            o.to_xid = '9223372036854775807')
-        ORDER BY o.kind, o.object, l.depth
-    ) nearest
-$$;
+-- The snapshot that sees every transaction, and so a branch as it is now.
+CREATE OR REPLACE FUNCTION tine.now() RETURNS pg_snapshot
+LANGUAGE sql IMMUTABLE RETURN '9223372036854775807:9223372036854775807:'::pg_snapshot;
 
+CREATE OR REPLACE FUNCTION tine.current_in(snapshot pg_snapshot, from_xid xid8, to_xid xid8) RETURNS bool
+LANGUAGE sql IMMUTABLE PARALLEL SAFE
+RETURN pg_visible_in_snapshot(from_xid, snapshot) AND NOT pg_visible_in_snapshot(to_xid, snapshot);
+
+CREATE OR REPLACE FUNCTION tine.main_objects(snapshot pg_snapshot) RETURNS int8[]
+LANGUAGE sql STABLE RETURN ARRAY(SELECT id FROM tine.objects WHERE tine.current_in(snapshot, from_xid, to_xid) ORDER BY id);
+
+CREATE OR REPLACE FUNCTION tine.digest(objects int8[]) RETURNS text
+LANGUAGE sql STABLE RETURN left(encode(sha256(array_send(objects)), 'hex'), 16);
+
+-- The generation of a lineage: each branch as of its snapshot (NULL: now), nearest first, and main last.
 CREATE OR REPLACE FUNCTION tine.generation(branches int8[], snapshots pg_snapshot[]) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN (SELECT left(encode(sha256(coalesce(string_agg(int8send(id), '' ORDER BY id), '')), 'hex'), 16)
-            FROM tine.objects_of(branches, snapshots));
+    RETURN coalesce(
+        (SELECT generation FROM unnest(branches, snapshots) l (branch, snapshot) JOIN tine.schemas USING (branch)
+         WHERE tine.current_in(coalesce(snapshot, tine.now()), from_xid, to_xid) ORDER BY branch DESC LIMIT 1),
+        tine.digest(tine.main_objects(coalesce(snapshots[cardinality(snapshots)], tine.now()))));
+END $$;
+
+-- NULL while the branch has the schema that it inherited.
+CREATE OR REPLACE FUNCTION tine.own_generation(branch int8) RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+    RETURN (SELECT generation FROM tine.schemas s WHERE s.branch = own_generation.branch AND to_xid = '9223372036854775807');
 END $$;

@@ -1,7 +1,7 @@
 -- Following main's DDL, in the DDL's own transaction.
 
--- Brings a table's side tables and triggers in step with it, and returns their id.
-CREATE OR REPLACE FUNCTION tine.adopt(target oid, description jsonb) RETURNS int8
+-- Brings a table's side tables and triggers in step with it, and returns what its description says of them.
+CREATE OR REPLACE FUNCTION tine.adopt(target oid, description jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
     t tine.tables;
@@ -20,6 +20,7 @@ BEGIN
         INSERT INTO tine.tables (relation, name, columns, key)
         VALUES (target, target::regclass, columns_now, tine.key_fields(description)) RETURNING * INTO t;
         PERFORM tine.create_versions(t), tine.create_history(t), tine.create_live(t), tine.create_recorder(t);
+        t.family := tine.succeed(t);
     ELSIF t.columns <> columns_now THEN
         added := tine.each((SELECT jsonb_agg(c) FROM jsonb_array_elements(columns_now) c
                             WHERE NOT t.columns @> jsonb_build_array(jsonb_build_object('field', c -> 'field'))),
@@ -53,18 +54,17 @@ BEGIN
     PERFORM tine.mirror_indexes(t);
     UPDATE tine.tables SET name = target::regclass, columns = columns_now, leaves = leaves_now
     WHERE id = t.id AND (name, columns, leaves) <> (target::regclass::text, columns_now, leaves_now);
-    RETURN t.id;
+    RETURN jsonb_build_object('id', t.id, 'family', coalesce(t.family, t.id));
 END $$;
 
--- Makes description the current version of one of a branch's objects.
-CREATE OR REPLACE FUNCTION tine.put_object(branch int8, kind text, object int8, description jsonb) RETURNS void
+-- Makes description the current version of an object. NULL drops it.
+CREATE OR REPLACE FUNCTION tine.put_object(kind text, object int8, description jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 #variable_conflict use_variable
 DECLARE
     current tine.objects;
 BEGIN
-    SELECT * INTO current FROM tine.objects o
-    WHERE (o.branch, o.kind, o.object, o.to_xid) = (branch, kind, object, '9223372036854775807');
+    SELECT * INTO current FROM tine.objects o WHERE (o.kind, o.object, o.to_xid) = (kind, object, '9223372036854775807');
     IF current.description = description THEN
         RETURN;
     ELSIF current.from_xid = pg_current_xact_id() THEN
@@ -72,8 +72,8 @@ BEGIN
     ELSE
         UPDATE tine.objects o SET to_xid = pg_current_xact_id() WHERE o.id = current.id;
     END IF;
-    IF description IS NOT NULL OR branch <> 1 THEN
-        INSERT INTO tine.objects (branch, kind, object, description) VALUES (branch, kind, object, description);
+    IF description IS NOT NULL THEN
+        INSERT INTO tine.objects (kind, object, description) VALUES (kind, object, description);
     END IF;
 END $$;
 
@@ -87,9 +87,9 @@ BEGIN
     PERFORM FROM tine.tables WHERE kind = 'table' AND relation = object FOR UPDATE;
     description := tine.describe(kind, object);
     IF kind = 'table' AND description IS NOT NULL THEN
-        description := description || jsonb_build_object('id', tine.adopt(object, description));
+        description := description || tine.adopt(object, description);
     END IF;
-    PERFORM tine.put_object(1, kind, object::int8, description);
+    PERFORM tine.put_object(kind, object::int8, description);
 END $$;
 
 -- Whether an event trigger has work to do. If so, it is kept from firing for its own DDL until it calls tine.leave.
@@ -124,7 +124,7 @@ DECLARE
     name CONSTANT text := format('%1$s(?:\s*\.\s*%1$s)*', part);
     pattern CONSTANT text := format(CASE tag
         WHEN 'ALTER TABLE' THEN '\malter\s+table\s+(?:if\s+exists\s+)?(?:only\s+)?(%1$s)[\s*](?:.*[\s,])?'
-            '(?:drop\s+(?!(?:not|default|constraint|identity|expression)\M)|alter\s+(?:column\s+)?%2$s\s+(?:set\s+data\s+)?type\M)'
+            '(?:drop\s+(?!(?:not|default|constraint|identity|expression)\M)|alter\s+(?:column\s+)?%2$s\s+(?:(?:set\s+data\s+)?type|set\s+expression)\M)'
         WHEN 'DROP TABLE' THEN '\mdrop\s+table\s+(?:if\s+exists\s+)?(%1$s(?:\s*,\s*%1$s)*)'
         WHEN 'DROP SCHEMA' THEN '\mdrop\s+schema\s+(?:if\s+exists\s+)?(%1$s(?:\s*,\s*%1$s)*)\s+cascade'
         END, name, part);
@@ -165,7 +165,7 @@ BEGIN
     END IF;
     -- What was kept for forks that are gone must not hold on to the user's types and functions.
     IF NOT tine.any_cut() THEN
-        PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN relation IS NULL THEN NOT tine.must_preserve(name) END;
+        PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN retired <> pg_current_xact_id() THEN NOT tine.must_preserve(name) END;
         FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP
             EXECUTE format('DROP SCHEMA %I CASCADE', schema);
         END LOOP;
@@ -187,6 +187,9 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM set_config('tine.rewrote', 'on', true), tine.note_rewrite()
     FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
+    UPDATE tine.tables SET former = NULL
+    WHERE pg_event_trigger_table_rewrite_reason() & 4 = 4 -- a column's values are converted
+      AND former IN (pg_event_trigger_table_rewrite_oid(), pg_partition_root(pg_event_trigger_table_rewrite_oid()));
 END $$;
 
 -- The objects whose descriptions the finished command may have changed.
@@ -223,11 +226,11 @@ BEGIN
 
     RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
     SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
-    WHERE tag = 'DROP INDEX' AND (branch, kind, to_xid) = (1, 'table', '9223372036854775807')
+    WHERE tag = 'DROP INDEX' AND (kind, to_xid) = ('table', '9223372036854775807')
       AND to_regclass(format('%I.%I', description ->> 'schema', name #>> '{}')) IS NULL;
     RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
     SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
-    WHERE (objects.branch, kind, to_xid) = (1, 'table', '9223372036854775807')
+    WHERE (kind, to_xid) = ('table', '9223372036854775807')
       AND (relation IS NULL OR (tag ^@ 'DROP' AND description ->> 'partition_by' IS NOT NULL));
 END $$;
 
@@ -249,8 +252,8 @@ BEGIN
         PERFORM tine.retire(t) FROM tine.tables t
         WHERE relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND NOT relispartition);
         PERFORM tine.refuse_loss(name) FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
-        PERFORM tine.put_object(1, kind, object, NULL) FROM (
-            SELECT kind, object FROM tine.objects WHERE branch = 1 AND to_xid = '9223372036854775807'
+        PERFORM tine.put_object(kind, object, NULL) FROM (
+            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807'
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
     -- Partitioned tables first: a partition must leave its parent before it is adopted by itself.

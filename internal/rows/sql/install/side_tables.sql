@@ -1,4 +1,5 @@
--- The side tables of one table: l (a view of main's rows), h (history) and v (versions).
+-- The side tables of one table: l (a view of main's rows), h (history), v (versions)
+-- and o (the origins of rows that merges brought to main).
 
 CREATE OR REPLACE FUNCTION tine.columns(columns jsonb)
 RETURNS TABLE (name text, field text, stored text, "collation" text, equal text, generated text, "default" text, ordinal int8)
@@ -50,14 +51,22 @@ BEGIN
             tine_from xid8,
             tine_to xid8 NOT NULL DEFAULT pg_current_xact_id(),
             tine_order int8 NOT NULL DEFAULT nextval('tine.history_order'),
-            tine_absent bool NOT NULL,
-            tine_origin_branch int8,
-            tine_origin_from xid8
+            tine_absent bool NOT NULL
             %2$s);
         CREATE INDEX h%1$s_to ON tine_rows.h%1$s (tine_to)
     $sql$, t.id, tine.each(t.columns, ', %1$s %3$s%4$s', ''));
     IF t.key <> '{}' THEN
-        EXECUTE format('CREATE INDEX h%1$s_key ON tine_rows.h%1$s (%2$s, tine_to)', t.id, array_to_string(t.key, ', '));
+        -- An origin holds until its key has history after tine_after.
+        EXECUTE format($sql$
+            CREATE INDEX h%1$s_key ON tine_rows.h%1$s (%2$s, tine_to);
+            CREATE TABLE tine_rows.o%1$s (
+                tine_xid xid8 NOT NULL DEFAULT pg_current_xact_id(),
+                tine_after int8 NOT NULL,
+                tine_origin_branch int8 NOT NULL,
+                tine_origin_from xid8 NOT NULL,
+                %3$s, PRIMARY KEY (%2$s));
+            CREATE INDEX o%1$s_xid ON tine_rows.o%1$s (tine_xid)
+        $sql$, t.id, array_to_string(t.key, ', '), tine.each(tine.key_columns(t), '%1$s %3$s%4$s'));
     END IF;
 END $$;
 
@@ -123,7 +132,7 @@ BEGIN
     EXECUTE format($sql$
         DROP FUNCTION IF EXISTS tine_rows.record%1$s() CASCADE;
         DROP VIEW IF EXISTS tine_rows.l%1$s CASCADE;
-        DROP TABLE IF EXISTS tine_rows.h%1$s, tine_rows.v%1$s CASCADE
+        DROP TABLE IF EXISTS tine_rows.h%1$s, tine_rows.v%1$s, tine_rows.o%1$s CASCADE
     $sql$, id);
     DELETE FROM tine.tables t WHERE t.id = drop_side_tables.id;
 END $$;
@@ -132,21 +141,54 @@ END $$;
 -- reading them, from a full copy in the history.
 CREATE OR REPLACE FUNCTION tine.retire(t tine.tables) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+    read bool := t.created <> pg_current_xact_id() AND tine.must_preserve(t.name);
 BEGIN
-    IF t.created = pg_current_xact_id() OR NOT tine.must_preserve(t.name) THEN
+    IF NOT read AND t.family IS NULL AND current_setting('tine.dry_run', true) IS DISTINCT FROM 'on' THEN
         PERFORM tine.drop_side_tables(t.id);
         RETURN;
     END IF;
-    IF to_regclass('tine_rows.l' || t.id) IS NULL THEN
-        PERFORM tine.refuse_loss(t.name);
+    IF read THEN
+        IF to_regclass('tine_rows.l' || t.id) IS NULL THEN
+            PERFORM tine.refuse_loss(t.name);
+        END IF;
+        EXECUTE format('LOCK TABLE %s', t.relation::regclass);
     END IF;
-    EXECUTE format('LOCK TABLE %s', t.relation::regclass);
-    PERFORM tine.record_removed(t, 'tine_rows.l' || t.id);
+    UPDATE tine.tables SET relation = NULL, former = relation, leaves = '{}',
+        retired = pg_current_xact_id(), copied = nextval('tine.history_order')
+    WHERE id = t.id;
+    IF read THEN
+        PERFORM tine.record_removed(t, 'tine_rows.l' || t.id);
+    END IF;
     EXECUTE format($sql$
         DROP FUNCTION tine_rows.record%1$s() CASCADE;
         CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT NULL::xid AS tine_xmin, NULL::tid AS tine_ctid %2$s WHERE false
     $sql$, t.id, tine.each(t.columns, ', NULL::%3$s%4$s AS %1$s', ''));
-    UPDATE tine.tables SET relation = NULL, leaves = '{}', retired = pg_current_xact_id() WHERE id = t.id;
+END $$;
+
+-- Hands new side tables the record of which keys changed when, if they replace
+-- a set with the same key and values, so that earlier forks can still merge.
+-- Every cut that reads the new set sees those transactions, so the rows hide nothing.
+CREATE OR REPLACE FUNCTION tine.succeed(t tine.tables) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    before tine.tables;
+BEGIN
+    SELECT * INTO before FROM tine.tables WHERE former = t.relation AND retired = pg_current_xact_id() ORDER BY id DESC LIMIT 1;
+    UPDATE tine.tables SET former = NULL WHERE former = t.relation;
+    IF before.key IS DISTINCT FROM t.key THEN
+        RETURN NULL;
+    END IF;
+    IF t.key <> '{}' THEN
+        EXECUTE format($sql$
+            INSERT INTO tine_rows.h%1$s (tine_to, tine_order, tine_absent, %3$s)
+            SELECT DISTINCT ON (%3$s) tine_to, tine_order, true, %3$s FROM tine_rows.h%2$s
+            WHERE tine_order < %4$s ORDER BY %3$s, tine_order DESC;
+            INSERT INTO tine_rows.o%1$s SELECT * FROM tine_rows.o%2$s
+        $sql$, t.id, before.id, array_to_string(t.key, ', '), before.copied);
+    END IF;
+    UPDATE tine.tables SET family = coalesce(before.family, before.id) WHERE id = t.id;
+    RETURN coalesce(before.family, before.id);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.refuse_loss(name text) RETURNS void

@@ -7,26 +7,47 @@ CREATE TABLE tine.state (
     format   int NOT NULL,
     revision text NOT NULL DEFAULT '',       -- a hash of the installed functions
     ready    bool NOT NULL DEFAULT false,    -- every table has been adopted
-    horizon  int8 NOT NULL DEFAULT 0         -- the marker of the latest pruned horizon
+    horizon  int8 NOT NULL DEFAULT 0,        -- the marker of the latest pruned horizon
+    cuts_gone int8 NOT NULL DEFAULT 0        -- tine.cuts_taken when no cut was left
 );
 
 -- A marker stays for as long as a branch may read through its cut.
 CREATE SEQUENCE tine.marker_ids;
+CREATE SEQUENCE tine.cuts_taken;
 CREATE TABLE tine.markers (
     id       int8 PRIMARY KEY DEFAULT nextval('tine.marker_ids'),
-    snapshot pg_snapshot NOT NULL
+    snapshot pg_snapshot NOT NULL,
+    read     bool NOT NULL                   -- false for a horizon, through which nobody reads
 );
 
--- Descriptions of tables, views, functions and so on, versioned like rows.
+-- Descriptions of main's tables, views, functions and so on, versioned like rows.
 CREATE TABLE tine.objects (
     id          int8 GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    branch      int8 NOT NULL,
     kind        text NOT NULL,
-    object      int8 NOT NULL,               -- its OID on main
+    object      int8 NOT NULL,               -- its OID
     from_xid    xid8 NOT NULL DEFAULT pg_current_xact_id(),
     to_xid      xid8 NOT NULL DEFAULT '9223372036854775807',
-    description jsonb,                       -- NULL: a branch dropped it
-    UNIQUE (branch, kind, object, to_xid)
+    description jsonb NOT NULL,
+    UNIQUE (to_xid, kind, object)
+);
+
+-- Whole schemas. One of main's lists its objects; one of a branch's says how it differs from its parent.
+CREATE TABLE tine.generations (
+    generation text PRIMARY KEY,
+    branch     int8 NOT NULL,
+    objects    int8[],
+    parent     text,
+    changes    jsonb
+);
+CREATE INDEX ON tine.generations (branch);
+
+-- The generation of each branch that has changed its schema, versioned like rows.
+CREATE TABLE tine.schemas (
+    branch     int8 NOT NULL,
+    from_xid   xid8 NOT NULL DEFAULT pg_current_xact_id(),
+    to_xid     xid8 NOT NULL DEFAULT '9223372036854775807',
+    generation text NOT NULL,
+    PRIMARY KEY (branch, to_xid)
 );
 
 -- One row for each set of side tables.
@@ -34,12 +55,15 @@ CREATE TABLE tine.tables (
     id       int8 GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
     branch   int8 NOT NULL DEFAULT 1,
     relation oid UNIQUE,                     -- main's table, until retired
+    former   oid,                            -- main's table after that, unless its values were converted
+    family   int8,                           -- the first set that this one continues, if any
     name     text NOT NULL,
     leaves   oid[] NOT NULL DEFAULT '{}',    -- the tables that carry its triggers
     columns  jsonb NOT NULL,                 -- as in a description
     key      text[] NOT NULL,                -- field names
     created  xid8 NOT NULL DEFAULT pg_current_xact_id(),
-    retired  xid8
+    retired  xid8,
+    copied   int8                            -- history after this tine_order is the copy made to retire it
 );
 
 -- Branches that are discarded, as disjoint ranges of ids.

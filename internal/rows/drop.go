@@ -1,0 +1,50 @@
+package rows
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Fence makes every later read or write of these branches fail.
+func (s *Store) Fence(ctx context.Context, ids []branch.ID) error {
+	return classify("fencing branches", durably(ctx, s.decisions, func(conn *pgxpool.Conn) error {
+		_, err := conn.Exec(ctx, `SELECT tine.fence($1)`, ids)
+		return err
+	}))
+}
+
+// Drop deletes the versions of fenced branches. Those of a branch in which a
+// transaction is still writing go in a later Drop or Prune.
+func (s *Store) Drop(ctx context.Context, ids []branch.ID) error {
+	return classify("deleting branches", s.drop(ctx, ids))
+}
+
+func (s *Store) drop(ctx context.Context, ids []branch.ID) error {
+	var quiet []int64
+	err := durably(ctx, s.reclaim, func(conn *pgxpool.Conn) error {
+		return conn.QueryRow(ctx, `SELECT tine.quiet($1)`, ids).Scan(&quiet)
+	})
+	if err != nil || len(quiet) == 0 {
+		return err
+	}
+	statements, err := collect[string](ctx, s.reclaim, script("drop"), quiet)
+	if err != nil {
+		return err
+	}
+	for _, statement := range statements {
+		if _, err := s.reclaim.Exec(ctx, statement); err != nil {
+			return fmt.Errorf("%.60s: %w", statement, err)
+		}
+	}
+	return nil
+}
+
+// Usage returns the number and size of the versions in the side tables.
+func (s *Store) Usage(ctx context.Context) (usage branch.Usage, err error) {
+	err = s.admin.QueryRow(ctx, `SELECT * FROM tine.usage()`).Scan(&usage.Versions, &usage.Bytes)
+	return usage, classify("measuring the side tables", err)
+}

@@ -1,0 +1,177 @@
+package rows
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// pruning is what one round of Prune has to examine.
+//
+// A version's fate changes only when the horizon passes its end, or when a cut
+// that it stayed for goes. So a round examines only what differs from the round
+// before, and only a Store's first round examines everything.
+type pruning struct {
+	horizon branch.Snapshot
+	epochs  epochs // of main's cuts
+	passed  []span // since the last round's horizon
+	history []span // those, and what stayed for a cut of main that has gone
+
+	cuts             map[branch.ID][]string // snapshots
+	changed, retired []branch.ID
+}
+
+// sideTables is a row of tine.tables.
+type sideTables struct{ schema.Table }
+
+// Fields lists the fields that identify a row.
+func (t sideTables) Fields() string {
+	columns := t.KeyColumns()
+	if len(columns) == 0 {
+		columns = columnsOf(&t.Table)
+	}
+	return join(columns, ", ", func(c *schema.Column) string { return c.Field })
+}
+
+func (t sideTables) SameKey() string { return sameKey(&t.Table, "other", &t.Table, "h") }
+
+// Prune deletes the versions that ended before the horizon and that no kept cut sees.
+func (s *Store) Prune(ctx context.Context, keep *branch.Retention) error {
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
+	if err := s.prune(ctx, keep); err != nil {
+		return classify("pruning versions", err)
+	}
+	s.pruned = keep
+	return classify("pruning versions", errors.Join(s.drop(ctx, nil), s.whenFree(ctx, script("tidy"))))
+}
+
+func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
+	before := s.pruned
+	if before == nil || !keep.Horizon.Rows.Snapshot.Covers(before.Horizon.Rows.Snapshot) {
+		oldest, err := one[uint64](ctx, s.reclaim, `SELECT tine.oldest()::text::int8`)
+		if err != nil {
+			return err
+		}
+		before = &branch.Retention{Horizon: branch.Horizon{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: oldest, Xmax: oldest}}}}
+	}
+	p := newPruning(before, keep)
+	tables, err := collect[sideTables](ctx, s.reclaim, script("occupied"))
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		if err := s.pruneTable(ctx, p, table); err != nil {
+			return fmt.Errorf("%s: %w", table.Name.Name, err)
+		}
+	}
+	var markers []uint64
+	for _, cuts := range keep.Cuts {
+		for _, cut := range cuts {
+			markers = append(markers, cut.Rows.Marker)
+		}
+	}
+	if _, err := s.reclaim.Exec(ctx, `SELECT tine.prune_markers($1, $2)`, keep.Horizon.Rows.Marker, markers); err != nil {
+		return err
+	}
+	return s.whenFree(ctx, script("obsolete"), p.epochs.starts, p.epochs.counts)
+}
+
+func newPruning(before, keep *branch.Retention) *pruning {
+	p := &pruning{horizon: keep.Horizon.Rows.Snapshot, cuts: map[branch.ID][]string{}}
+	p.passed = between(before.Horizon.Rows.Snapshot, p.horizon)
+	p.history = slices.Clone(p.passed)
+	kept := map[uint64]bool{}
+	var main []branch.Snapshot
+	for id, cuts := range keep.Cuts {
+		for _, cut := range cuts {
+			kept[cut.Rows.Marker] = true
+			if id == branch.Main {
+				main = append(main, cut.Rows.Snapshot)
+			} else {
+				p.cuts[id] = append(p.cuts[id], cut.Rows.Snapshot.String())
+			}
+		}
+	}
+	p.epochs = newEpochs(main, p.horizon)
+	gone := func(cut *branch.Cut) bool { return !kept[cut.Rows.Marker] }
+
+	for _, cut := range before.Cuts[branch.Main] {
+		if gone(cut) {
+			next := p.horizon
+			for _, other := range main {
+				if other.Covers(cut.Rows.Snapshot) && next.Covers(other) {
+					next = other
+				}
+			}
+			p.history = append(p.history, between(cut.Rows.Snapshot, next)...)
+		}
+	}
+	for id := range keep.Cuts {
+		if id != branch.Main && (slices.ContainsFunc(before.Cuts[id], gone) || keep.Retired[id] && !before.Retired[id]) {
+			p.changed = append(p.changed, id)
+			if keep.Retired[id] {
+				p.retired = append(p.retired, id)
+			}
+		}
+	}
+	for id := range before.Cuts {
+		if id != branch.Main && len(keep.Cuts[id]) == 0 && !keep.Retired[id] {
+			p.changed = append(p.changed, id)
+		}
+	}
+	return p
+}
+
+func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) error {
+	var batch pgx.Batch
+	if len(p.changed) > 0 {
+		batch.Queue(render("prune branches", &table), p.horizon.String(), p.cuts, p.changed, p.retired)
+	}
+	if len(table.Key) > 0 {
+		for _, run := range batches(p.passed) {
+			batch.Queue(render("prune closed versions", &table), p.horizon.String(), p.cuts, run[0].low, run[len(run)-1].high)
+		}
+	}
+	for _, run := range batches(p.history) {
+		var lows, highs []int64
+		for _, s := range run {
+			lows, highs = append(lows, s.low), append(highs, s.high)
+		}
+		steps := []string{"prune history", "prune origins"}
+		if table.Private {
+			break
+		} else if len(table.Key) == 0 {
+			steps = []string{"prune ledger"}
+		}
+		for _, step := range steps {
+			batch.Queue(render(step, &table), lows, highs, p.epochs.starts, p.epochs.counts)
+		}
+	}
+	for _, query := range batch.QueuedQueries {
+		if _, err := s.reclaim.Exec(ctx, query.SQL, query.Arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// whenFree runs the statements that a query lists, and leaves any that would wait for a lock to a later round.
+func (s *Store) whenFree(ctx context.Context, query string, args ...any) error {
+	statements, err := collect[string](ctx, s.reclaim, query, args...)
+	for _, statement := range statements {
+		_, err := s.reclaim.Exec(ctx, statement)
+		if errors.Is(classify("", err), branch.ErrBusy) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", statement, err)
+		}
+	}
+	return err
+}

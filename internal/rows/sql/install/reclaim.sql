@@ -1,0 +1,92 @@
+-- Work on every table's side tables in one call. The caller turns sequential scans off.
+
+-- Which of these tables the branches have written.
+CREATE OR REPLACE FUNCTION tine.written(tables int8[], branches int8[]) RETURNS SETOF int8
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    id int8;
+BEGIN
+    FOREACH id IN ARRAY tables LOOP
+        RETURN QUERY EXECUTE format('SELECT $1 FROM tine_rows.v%s WHERE tine_branch = ANY ($2) LIMIT 1', id) USING id, branches;
+    END LOOP;
+END $$;
+
+-- Sets fenced branches aside while a transaction that began before the fence can
+-- still write to them, and returns the others, with those set aside earlier.
+CREATE OR REPLACE FUNCTION tine.quiet(branches int8[]) RETURNS int8[]
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO tine.lingering SELECT unnest(branches) ON CONFLICT DO NOTHING;
+    RETURN ARRAY(SELECT branch FROM tine.lingering
+                 WHERE CASE WHEN pg_try_advisory_lock(tine.lock_key(branch)) THEN pg_advisory_unlock(tine.lock_key(branch)) END);
+END $$;
+
+-- The tables that hold anything at all.
+CREATE OR REPLACE FUNCTION tine.occupied() RETURNS SETOF tine.tables
+LANGUAGE sql STABLE AS $$
+    SELECT * FROM tine.tables t WHERE EXISTS (
+        SELECT FROM unnest('{h,v,o}'::text[]) side WHERE pg_relation_size(to_regclass('tine_rows.' || side || t.id)) > 0)
+$$;
+
+-- Counts exactly up to a bound, and takes the statistics' word beyond it.
+CREATE OR REPLACE FUNCTION tine.usage(OUT versions int8, OUT bytes int8)
+LANGUAGE plpgsql SET enable_seqscan = on AS $$
+DECLARE
+    bound CONSTANT int := 10000;
+    side regclass;
+    counted int8;
+    width float8;
+BEGIN
+    versions := 0;
+    bytes := 0;
+    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND pg_relation_size(oid) > 0 LOOP
+        EXECUTE format('SELECT count(*), coalesce(avg(%s), 0) FROM (SELECT * FROM %s LIMIT %s) r',
+            (SELECT string_agg(format('coalesce(pg_column_size(%I), 0)', attname), ' + ') || ' + 28'
+             FROM pg_attribute WHERE attrelid = side AND attnum > 0 AND NOT attisdropped), side, bound) INTO counted, width;
+        IF counted = bound THEN
+            counted := greatest(counted, pg_stat_get_live_tuples(side));
+        END IF;
+        versions := versions + counted;
+        bytes := bytes + counted * width;
+    END LOOP;
+END $$;
+
+-- Drops what was built for a generation, and its record.
+CREATE OR REPLACE FUNCTION tine.drop_generation(generation text) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+    schema name;
+BEGIN
+    FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_' || generation) LOOP
+        EXECUTE format('DROP SCHEMA %I CASCADE', schema);
+    END LOOP;
+    DELETE FROM tine.generations g WHERE g.generation = drop_generation.generation;
+END $$;
+
+-- A transaction id that no history, origin or closed version precedes.
+CREATE OR REPLACE FUNCTION tine.oldest() RETURNS xid8
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    oldest xid8 := pg_snapshot_xmin(pg_current_snapshot());
+    side regclass;
+BEGIN
+    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' LOOP
+        EXECUTE format($sql$SELECT least($1, (SELECT %1$s FROM %2$s WHERE %1$s <> '9223372036854775807' ORDER BY 1 LIMIT 1))$sql$,
+            CASE WHEN side::text ^@ 'tine_rows.o' THEN 'tine_xid' ELSE 'tine_to' END, side) INTO oldest USING oldest;
+    END LOOP;
+    RETURN oldest;
+END $$;
+
+-- Deletes the markers that precede the horizon and are not kept. The manifest refuses any fork from them.
+CREATE OR REPLACE FUNCTION tine.prune_markers(horizon int8, kept int8[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM tine.markers m USING tine.markers h
+    WHERE h.id = horizon AND m.id < horizon AND pg_snapshot_xmax(m.snapshot) < pg_snapshot_xmax(h.snapshot)
+      AND (m.id IN (SELECT unnest(kept))) IS NOT TRUE;
+    IF NOT EXISTS (SELECT FROM tine.markers WHERE read) AND pg_try_advisory_xact_lock(tine.lock_key(0)) THEN
+        UPDATE tine.state SET cuts_gone = taken FROM pg_sequence_last_value('tine.cuts_taken') taken
+        WHERE cuts_gone < taken AND NOT EXISTS (SELECT FROM tine.markers WHERE read);
+    END IF;
+    UPDATE tine.state s SET horizon = prune_markers.horizon WHERE s.horizon < prune_markers.horizon;
+END $$;

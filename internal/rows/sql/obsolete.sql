@@ -1,0 +1,14 @@
+-- Statements that drop the descriptions, generations and side tables of main's
+-- that no kept cut sees. $1 and $2 give the epoch of a transaction id.
+WITH epochs AS (
+    SELECT $1::int8[]::text[]::xid8[] AS starts, $2::int4[] AS epoch
+), gone AS (
+    SELECT id FROM tine.objects, epochs
+    WHERE to_xid < '9223372036854775807' AND epoch[width_bucket(from_xid, starts)] = epoch[width_bucket(to_xid, starts)]
+)
+SELECT format('SELECT tine.drop_generation(%L)', generation) FROM tine.generations WHERE branch = 1 AND objects && ARRAY(TABLE gone)
+UNION ALL
+SELECT format('DELETE FROM tine.objects WHERE id = ANY (%L)', array_agg(id)) FROM gone HAVING count(*) > 0
+UNION ALL
+SELECT format('SELECT tine.drop_side_tables(%s)', id) FROM tine.tables, epochs
+WHERE epoch[width_bucket(created, starts)] = epoch[width_bucket(retired, starts)]

@@ -1,0 +1,87 @@
+{{/* Writing a landing to its target. Each statement's row count is the number of rows that it changed. */}}
+
+{{define "real table"}}{{if not .Theirs.PartitionBy}}ONLY {{end}}{{.Theirs.SQL}}{{end}}
+
+{{define "real key"}}{{range $i, $c := .Theirs.KeyColumns}}{{if $i}} AND {{end}}tine_row.{{quote .Name}} {{.Equal}} n.{{.Field}}{{end}}{{end}}
+
+{{define "insert into main"}}
+INSERT INTO {{.Theirs.SQL}} {{with .Writable}}({{names .}}) OVERRIDING SYSTEM VALUE{{end}}
+SELECT {{range $i, $c := .Writable}}{{if $i}}, {{end}}n.{{.Field}}{{end}}
+{{end}}
+
+{{define "delete"}}
+DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}}) n WHERE n.tine_deleted AND {{template "real key" .}}
+{{end}}
+
+{{define "update"}}
+UPDATE {{template "real table" .}} tine_row SET {{range $i, $c := .Settable}}{{if $i}}, {{end}}{{quote .Name}} = n.{{.Field}}{{end}}
+FROM ({{template "ours" .}}) n WHERE NOT n.tine_deleted AND {{template "real key" .}}
+{{end}}
+
+{{define "insert"}}
+{{template "insert into main" .}} FROM ({{template "news" .}}) n WHERE NOT n.tine_deleted {{if .Theirs.Key}}AND NOT n.tine_existed{{end}}
+{{end}}
+
+{{/* Whether a column changes that no UPDATE may set. */}}
+{{define "changes identity"}}
+SELECT EXISTS (SELECT FROM ({{template "news" .}}) n WHERE tine_existed AND NOT tine_deleted
+    AND (false {{range .Theirs.Columns}}{{if eq .Identity "a"}} OR {{.Field}} <> old_{{.Field}}{{end}}{{end}}))
+{{end}}
+
+{{/* An update that takes every old row out before it puts any new one in. */}}
+{{define "replace"}}
+WITH n AS (SELECT * FROM ({{template "news" .}}) n WHERE tine_existed AND NOT tine_deleted),
+gone AS (DELETE FROM {{template "real table" .}} tine_row USING n WHERE {{template "real key" .}} RETURNING 1)
+{{template "insert into main" .}} FROM n WHERE (SELECT count(*) FROM gone) > 0
+{{end}}
+
+{{define "has removals"}}SELECT EXISTS (SELECT FROM ({{template "ours" .}}) o WHERE tine_deleted){{end}}
+
+{{define "remove copies"}}
+WITH {{template "removals" .}}, found AS (
+    SELECT tine_table, tine_ctid, digest, row_number() OVER (PARTITION BY digest) AS copy
+    FROM (SELECT tableoid AS tine_table, ctid AS tine_ctid {{range .Theirs.Columns}}, {{quote .Name}}::{{.Stored}} AS {{.Field}}{{end}}
+          FROM {{template "real table" .}}) t, LATERAL (SELECT {{digest (columns .Theirs.Table) "t"}}) d (digest)
+    WHERE {{template "is removed" .}}
+)
+DELETE FROM {{template "real table" .}} tine_row USING found
+WHERE found.copy <= ((SELECT copies FROM wanted) ->> found.digest)::int8 AND tine_row.ctid = found.tine_ctid AND tine_row.tableoid = found.tine_table
+{{end}}
+
+{{/* Records where main's new rows came from, and tells whether anyone else has
+     changed one of their keys since $1, the snapshot that preceded the checks. */}}
+{{define "record origins"}}
+WITH o AS ({{template "ours" .}}), recorded AS (
+    INSERT INTO {{.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}})
+    SELECT coalesce(
+        (SELECT max(tine_order) FROM {{.Theirs.History}} h WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND tine_to = pg_current_xact_id()),
+        (SELECT max(tine_order) FROM {{.Theirs.History}} h WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}}), 0),
+        tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}}
+    FROM o
+    ON CONFLICT ({{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}}) DO UPDATE
+    SET (tine_xid, tine_after, tine_origin_branch, tine_origin_from)
+      = (excluded.tine_xid, excluded.tine_after, excluded.tine_origin_branch, excluded.tine_origin_from)
+)
+SELECT EXISTS (SELECT FROM o WHERE EXISTS (
+    SELECT FROM {{.Theirs.History}} h
+    WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND tine_to >= pg_snapshot_xmin($1::text::pg_snapshot)
+      AND NOT pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND tine_to <> pg_current_xact_id() OFFSET 0))
+{{end}}
+
+{{/* Into a branch. A ledger takes every entry, so that each keeps its origin. */}}
+{{define "write versions"}}
+WITH o AS ({{template "versions" .}}), n AS ({{template "complete" .}}),
+{{- if .Theirs.Key}}
+closed AS (
+    UPDATE {{.Theirs.Versions}} t SET tine_to = pg_current_xact_id() FROM n
+    WHERE t.tine_branch = {{.Left.Branch}} AND {{same .Theirs.Table "t" .Theirs.Table "n"}} AND t.tine_to = '9223372036854775807' RETURNING 1),
+{{- end}}
+written AS (
+    INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_deleted, tine_extra
+        {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
+    SELECT {{.Left.Branch}}, tine_origin_branch, tine_origin_from, tine_deleted, {{extras .Theirs.Table "n"}}
+        {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}}
+    FROM n {{if .Theirs.Key}}WHERE (SELECT count(*) FROM closed) >= 0{{end}}
+)
+SELECT count(*) FROM {{if .Theirs.Key}}n WHERE tine_existed OR NOT tine_deleted{{else}}({{template "ours" .}}) net{{end}}
+{{end}}

@@ -1,0 +1,112 @@
+{{/* The three sides of one table's merge. The argument is a landing, and columns are named by the target's fields. */}}
+
+{{/* The source's versions that the target has not received. */}}
+{{define "versions"}}
+SELECT * FROM (
+    SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch,
+           coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from, v.tine_deleted
+           {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
+    FROM {{.Ours.Versions}} v
+    WHERE {{template "is nearest" .Ours}}
+      AND NOT {{.Received.Has "v.tine_branch" "v.tine_from"}} AND NOT {{.Received.Has "v.tine_origin_branch" "v.tine_origin_from"}}
+) o {{with .Skipped}}WHERE {{$.KeyOf "o"}} <> ALL ({{texts .}}){{end}}
+{{end}}
+
+{{/* What they come to. In a ledger, additions and removals of one row cancel. */}}
+{{define "ours"}}
+{{- if .Theirs.Key}}{{template "versions" .}}{{else}}
+SELECT tine_origin_branch, tine_origin_from, tine_net < 0 AS tine_deleted {{range .Shared}}, {{.Field}}{{end}}
+FROM (
+    SELECT *, sum(CASE WHEN tine_deleted THEN -1 ELSE 1 END) OVER same AS tine_net, row_number() OVER same AS tine_copy
+    FROM ({{template "versions" .}}) o WINDOW same AS (PARTITION BY {{digest .Shared "o"}})
+) o WHERE tine_copy <= abs(tine_net)
+{{- end}}{{end}}
+
+{{/* Rows o as they would land, beside the target's rows that they replace. */}}
+{{define "complete"}}
+SELECT o.tine_origin_branch, o.tine_origin_from, o.tine_deleted, {{.KeyOf "o"}} AS tine_key
+    {{- range .Shared}}, o.{{.Field}}{{end}}
+    {{- range .Added}}, {{$.Fill .}} AS {{.Field}}{{end}}
+{{- if .Theirs.Key}}, t.tine_weight IS NOT NULL AS tine_existed {{range .Theirs.Columns}}, t.{{.Field}} AS old_{{.Field}}{{end}}
+FROM o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
+{{- else}} FROM o{{end}}
+{{end}}
+
+{{define "news"}}WITH o AS NOT MATERIALIZED ({{template "ours" .}}) {{template "complete" .}}{{end}}
+
+{{define "their row"}}SELECT * FROM ({{template "rows" .Theirs}}) t WHERE {{same .Theirs.Table "t" .Theirs.Table "o"}} LIMIT 1{{end}}
+
+{{define "base row"}}
+{{- if .HasBase}}(
+    SELECT {{json (columns .Base.Table) "b"}} FROM ({{template "rows" .Base}}) b WHERE {{same .Base.Table "b" .Theirs.Table "o"}} LIMIT 1)
+{{- else if .Theirs.Key}}NULL::json
+{{- else}}CASE WHEN o.tine_deleted THEN {{json .Shared "o"}} END{{end}}
+{{- end}}
+
+{{define "our row"}}CASE WHEN NOT o.tine_deleted THEN {{json .Shared "o"}} END{{end}}
+
+{{/* The rows that the merge adds to the target and takes from it, weighted as in "rows". */}}
+{{define "delta"}}
+WITH n AS ({{template "news" .}})
+SELECT tine_key, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS tine_weight {{range .Theirs.Columns}}, {{.Field}}{{end}} FROM n
+{{- if .Theirs.Key}} WHERE NOT tine_deleted
+UNION ALL
+SELECT tine_key, -1 {{range .Theirs.Columns}}, old_{{.Field}}{{end}} FROM n WHERE tine_existed
+{{- end}}{{end}}
+
+{{define "diff"}}
+SELECT {{.KeyOf "o"}}, tine_before, {{template "our row" .}}, tine_count FROM (
+    SELECT *, count(*) OVER () AS tine_count
+    FROM (SELECT *, {{template "base row" .}} AS tine_before FROM ({{template "ours" .}}) o OFFSET 0) o
+    WHERE NOT tine_deleted OR tine_before IS NOT NULL
+    ORDER BY {{range .Theirs.KeyColumns}}{{.Field}}, {{end}} tine_deleted DESC LIMIT $1
+) o
+{{end}}
+
+{{/* Base, ours and theirs of the keys in $1. */}}
+{{define "sides"}}
+SELECT {{.KeyOf "o"}}, {{template "base row" .}}, {{template "our row" .}},
+    {{if .Theirs.Key}}(SELECT {{json (columns .Theirs.Table) "t"}} FROM ({{template "their row" .}}) t){{else}}NULL::json{{end}}
+FROM ({{template "ours" .}}) o WHERE {{.KeyOf "o"}} = ANY ($1::text[])
+{{end}}
+
+{{/* Keys whose version in the target is not in the source's history, and that version's identity. */}}
+{{define "contested"}}
+{{- if not .Theirs.Key}}
+WITH {{template "removals" .}}, held AS (
+    SELECT {{digest (columns .Theirs.Table) "t"}} AS digest, sum(tine_weight) AS copies FROM ({{template "rows" .Theirs}}) t
+    WHERE {{template "is removed" .}} GROUP BY 1
+)
+SELECT min(tine_key), '', NULL::json FROM (
+    SELECT digest, copies, NULL AS tine_key FROM held
+    UNION ALL SELECT {{digest (columns .Theirs.Table) "n"}}, -1, tine_key FROM removed n
+) both_sides WHERE EXISTS (SELECT FROM removed) GROUP BY digest HAVING sum(copies) < 0
+{{- else if .Theirs.Layers.IsMainNow}}
+SELECT {{.KeyOf "o"}}, coalesce(m.tine_xid, h.tine_to)::text, NULL::json FROM ({{template "ours" .}}) o
+LEFT JOIN LATERAL (
+    SELECT tine_to, tine_order FROM {{.Theirs.History}} h
+    WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND {{.Left.Misses "h.tine_to"}} AND h.tine_to IS DISTINCT FROM pg_current_xact_id_if_assigned()
+    ORDER BY tine_order DESC LIMIT 1) h ON true
+LEFT JOIN LATERAL (
+    SELECT * FROM {{.Theirs.Origins}} m
+    WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND NOT {{.Left.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0) LIMIT 1) m ON true
+WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}}
+{{- else}}
+SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL (
+    SELECT * FROM {{.Theirs.Versions}} t
+    WHERE tine_branch = {{.Left.Branch}} AND {{same .Theirs.Table "t" .Theirs.Table "o"}} AND tine_to = '9223372036854775807' LIMIT 1) t
+WHERE NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+{{- end}}{{end}}
+
+{{/* The rows that a ledger loses, and how many copies of each. */}}
+{{define "removals"}}
+removed AS (SELECT * FROM ({{template "news" .}}) n WHERE tine_deleted),
+wanted AS (
+    SELECT jsonb_object_agg(digest, copies) AS copies
+    FROM (SELECT {{digest (columns .Theirs.Table) "n"}} AS digest, count(*) AS copies FROM removed n GROUP BY 1) counted)
+{{- end}}
+
+{{define "is removed"}}
+{{- with .Indexed}}(t.{{.Field}} = ANY (ARRAY(SELECT {{.Field}} FROM removed)) OR t.{{.Field}} IS NULL) AND {{end -}}
+(SELECT copies FROM wanted) ? {{digest (columns .Theirs.Table) "t"}}
+{{- end}}

@@ -1,0 +1,69 @@
+{{/* Each statement examines what ended in the spans of transaction ids [$1[i], $2[i]).
+     $3 and $4 give the epoch of an id: the number of main's kept cuts that do not see it. */}}
+
+{{define "epoch"}}($4::int4[])[width_bucket({{.}}, $3::int8[]::text[]::xid8[])]{{end}}
+
+{{define "spans"}}unnest($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[]) span (low, high){{end}}
+
+{{/* A cut needs the first history row of a key that it does not see, and a merge
+     needs the last. The row before a span may have stayed only for being the last. */}}
+{{define "prune history"}}
+WITH ended AS (
+    SELECT low, h.* FROM {{template "spans"}}, LATERAL (
+        SELECT ctid AS tine_ctid, tine_to, {{.Fields}} FROM {{.History}} WHERE tine_to >= low AND tine_to < high OFFSET 0) h
+), examined AS (
+    SELECT tine_ctid FROM ended
+    UNION
+    SELECT earlier.ctid FROM (SELECT DISTINCT low, {{.Fields}} FROM ended WHERE {{template "epoch" "tine_to"}} > 0) h, LATERAL (
+        SELECT ctid FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < low ORDER BY other.tine_to DESC LIMIT 2) earlier
+)
+DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
+    WHEN {{template "epoch" "tine_to"}} = 0 THEN true
+    WHEN {{template "epoch" "tine_to"}} IS NULL THEN false
+    WHEN {{template "epoch" "tine_from"}} < {{template "epoch" "tine_to"}} THEN false
+    WHEN NOT EXISTS (SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to >= h.tine_to AND other.tine_order > h.tine_order)
+     AND NOT EXISTS (SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order > h.tine_order) THEN false
+    WHEN NOT tine_absent THEN true
+    ELSE EXISTS (
+        SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order < h.tine_order
+        AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) END
+{{end}}
+
+{{/* Within an epoch, an addition and a removal of the same row cancel. */}}
+{{define "prune ledger"}}
+WITH ended AS (
+    SELECT h.* FROM {{template "spans"}}, LATERAL (
+        SELECT ctid AS tine_ctid, tine_absent, {{template "epoch" "tine_to"}} AS epoch, sha256(textsend(ROW({{.Fields}})::text)) AS digest
+        FROM {{.History}} WHERE tine_to >= low AND tine_to < high OFFSET 0) h
+)
+DELETE FROM {{.History}} WHERE ctid = ANY (ARRAY(
+    SELECT tine_ctid FROM (
+        SELECT tine_ctid, epoch, row_number() OVER (PARTITION BY epoch, digest, tine_absent) AS copy,
+            least(count(*) FILTER (WHERE tine_absent) OVER same, count(*) FILTER (WHERE NOT tine_absent) OVER same) AS pairs
+        FROM ended WINDOW same AS (PARTITION BY epoch, digest)
+    ) counted WHERE epoch = 0 OR copy <= pairs))
+{{end}}
+
+{{define "prune origins"}}
+DELETE FROM {{.Origins}} o USING {{template "spans"}}
+WHERE tine_xid >= low AND tine_xid < high AND {{template "epoch" "tine_xid"}} = 0
+{{end}}
+
+{{/* $1 is the horizon, and $2 maps each branch to the snapshots of its kept cuts. */}}
+{{define "unseen version"}}NOT EXISTS (
+    SELECT FROM jsonb_array_elements_text($2::jsonb -> v.tine_branch::text) cut
+    WHERE tine.current_in(cut::pg_snapshot, v.tine_from, v.tine_to))
+{{- end}}
+
+{{define "prune closed versions"}}
+DELETE FROM {{.Versions}} v
+WHERE tine_to <> '9223372036854775807' AND tine_to >= $3::int8::text::xid8 AND tine_to < $4::int8::text::xid8
+  AND pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND {{template "unseen version"}}
+{{end}}
+
+{{/* $3 are branches that have lost a cut or been retired, and $4 the retired among them. */}}
+{{define "prune branches"}}
+DELETE FROM {{.Versions}} v
+WHERE tine_branch = ANY ($3::int8[])
+  AND (pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) OR tine_branch = ANY ($4::int8[])) AND {{template "unseen version"}}
+{{end}}

@@ -1,0 +1,37 @@
+{{/* The rows of a tableAt, named by field. Each counts tine_weight times: a
+     table without a key is a ledger, in which a removal weighs -1. */}}
+{{define "rows"}}
+{{- if .Layers.IsMainNow}}
+SELECT 1 AS tine_weight {{template "main values" .}} FROM {{.Live}} m
+{{- else}}
+SELECT {{if .Key}}1{{else}}CASE WHEN v.tine_deleted THEN -1 ELSE 1 END{{end}} AS tine_weight
+    {{- range .Columns}}, {{.FromVersion "v"}} AS {{.Field}}{{end}}
+FROM {{.Versions}} v WHERE {{template "is nearest" .}} {{if .Key}}AND NOT v.tine_deleted{{end}}
+{{- if not .Private}}
+UNION ALL
+SELECT 1 {{template "main values" .}} FROM {{.Live}} m
+{{- if .Key}}
+WHERE NOT EXISTS (SELECT FROM {{.History}} h WHERE {{same .Table "h" .Table "m"}} AND {{.Layers.Main.Misses "h.tine_to"}} OFFSET 0)
+  AND {{template "main shows" .}}
+UNION ALL
+SELECT 1 {{template "main values" .}} FROM {{.History}} m
+WHERE {{.Layers.Main.Misses "m.tine_to"}} AND {{.Layers.Main.Sees "m.tine_from"}} AND NOT m.tine_absent
+  AND {{template "main shows" .}}
+{{- else}}
+UNION ALL
+SELECT CASE WHEN m.tine_absent THEN -1 ELSE 1 END {{template "main values" .}} FROM {{.History}} m
+WHERE {{.Layers.Main.Misses "m.tine_to"}}
+{{- end}}{{end}}{{end}}{{end}}
+
+{{define "main values"}}{{range .Columns}}, {{.FromMain "m"}} AS {{.Field}}{{end}}{{end}}
+
+{{define "main shows"}}
+NOT EXISTS (SELECT FROM {{.Versions}} v WHERE {{same .Table "v" .Table "m"}} AND {{.Layers.Holds "v"}} OFFSET 0)
+{{- end}}
+
+{{/* Whether version v is the one that the layers show. A nearer branch has a greater id. */}}
+{{define "is nearest"}}{{.Layers.Holds "v"}}
+{{- if and .Key (gt (len .Layers.Branches) 1)}} AND NOT EXISTS (
+    SELECT FROM {{.Versions}} nearer
+    WHERE {{same .Table "nearer" .Table "v"}} AND nearer.tine_branch > v.tine_branch AND {{.Layers.Holds "nearer"}} OFFSET 0)
+{{- end}}{{end}}

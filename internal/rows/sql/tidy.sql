@@ -1,0 +1,10 @@
+-- Statements that give back the space of deleted versions. Autovacuum would come
+-- only once a minute, and never shrinks the indexes of a table that has emptied.
+SELECT format('VACUUM (SKIP_LOCKED, ANALYZE %s) %s', (pg_stat_get_mod_since_analyze(oid) > 10 * greatest(reltuples, 1000))::text, oid::regclass)
+FROM pg_class
+WHERE relnamespace IN ('tine'::regnamespace, 'tine_rows'::regnamespace) AND relkind = 'r'
+  AND pg_stat_get_dead_tuples(oid) > 1000 + pg_stat_get_live_tuples(oid) / 2
+UNION ALL
+SELECT format('REINDEX TABLE %s', oid::regclass) FROM pg_class
+WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND CASE WHEN relpages = 0 AND reltuples = 0
+    THEN pg_relation_size(oid) = 0 AND pg_indexes_size(oid) > 1 << 20 END
