@@ -28,7 +28,7 @@ const (
 
 // Rows is the database's part in reclaim.
 type Rows interface {
-	Cut(context.Context) (branch.RowCut, error)
+	Horizon(context.Context) (branch.RowCut, error)
 	Fence(context.Context, []branch.ID) error
 	Drop(context.Context, []branch.ID) error
 	Prune(context.Context, *branch.Retention) error
@@ -87,7 +87,7 @@ func (r *Reclaimer) prune(ctx context.Context) error {
 			return err
 		}
 	}
-	rows, rowsErr := r.Rows.Cut(ctx)
+	rows, rowsErr := r.Rows.Horizon(ctx)
 	versions, indexErr := r.Index.Versions(ctx)
 	if err := errors.Join(rowsErr, indexErr); err != nil {
 		return err
