@@ -1,6 +1,12 @@
 // Package node wires one Tine process: its Raft groups, stores, protocols and doors.
 package node
 
+import (
+	"cmp"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
 // Addresses holds one host:port for each of a node's listeners.
 type Addresses struct {
 	Peer    string `toml:"peer"` // other nodes
@@ -28,4 +34,41 @@ type Config struct {
 	Shards      int   `toml:"shards"` // fixed when the cluster is founded
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
+}
+
+// Defaults for the fields of Config that have one.
+const (
+	DefaultBucket      = "tine"
+	DefaultRegion      = "us-east-1"
+	DefaultShards      = 6
+	DefaultPoolSize    = 32
+	DefaultMemoryBytes = 2 << 30
+)
+
+// complete fills in the defaults, and checks what has none.
+func (c Config) complete() (Config, error) {
+	for _, required := range [][2]string{
+		{"name", c.Name}, {"dir", c.Dir}, {"token", c.Token}, {"database", c.Database}, {"files", c.Files}, {"objects", c.Objects},
+	} {
+		if required[1] == "" {
+			return c, branch.ErrInvalid.Withf("a node needs its %s; set it by flag or in the config file", required[0])
+		}
+	}
+	if c.Shards < 0 || c.PoolSize < 0 || c.MemoryBytes < 0 {
+		return c, branch.ErrInvalid.Withf("shards, pool_size and memory_bytes cannot be negative")
+	}
+	c.Listen = Addresses{
+		Peer:    cmp.Or(c.Listen.Peer, "127.0.0.1:7400"),
+		Control: cmp.Or(c.Listen.Control, "127.0.0.1:7401"),
+		SQL:     cmp.Or(c.Listen.SQL, "127.0.0.1:7402"),
+		S3:      cmp.Or(c.Listen.S3, "127.0.0.1:7403"),
+		File:    cmp.Or(c.Listen.File, "127.0.0.1:7404"),
+	}
+	if len(c.Peers) == 0 {
+		c.Peers = map[string]string{c.Name: c.Listen.Peer}
+	}
+	c.Bucket, c.Region = cmp.Or(c.Bucket, DefaultBucket), cmp.Or(c.Region, DefaultRegion)
+	c.Shards, c.PoolSize = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.PoolSize, DefaultPoolSize)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
+	return c, nil
 }

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/tinedb/tine/internal/node"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node of a cluster",
+		Long: "Run one node of a cluster. Flags outrank the config file.\n" +
+			"To keep secrets off the command line, put them in the file, or in\n" +
+			"$TINE_TOKEN, $TINE_DATABASE, $TINE_FILES and $TINE_OBJECTS, which fill what is left unset.",
+		Args: arguments(0, 0),
+	}
+	load := nodeFlags(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := load()
+		if err != nil {
+			return err
+		}
+		return node.Run(cmd.Context(), config)
+	}
+	root.AddCommand(cmd)
+}
+
+// nodeFlags declares a node's flags. Once they are parsed, load combines them with the file and the environment.
+func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
+	var c node.Config
+	file := flags.String("config", "", "a TOML `file` of settings")
+	flags.StringVar(&c.Name, "name", "", "this node's name, unique in the cluster")
+	flags.StringVar(&c.Dir, "dir", "", "where to keep this node's state")
+	flags.StringVar(&c.Listen.Peer, "listen-peer", "", "host:port for other nodes")
+	flags.StringVar(&c.Listen.Control, "listen-control", "", "host:port for the control API")
+	flags.StringVar(&c.Listen.SQL, "listen-sql", "", "host:port for the SQL door")
+	flags.StringVar(&c.Listen.S3, "listen-s3", "", "host:port for the S3 door")
+	flags.StringVar(&c.Listen.File, "listen-file", "", "host:port for the file door")
+	flags.StringVar(&c.Advertise, "advertise", "", "the `host` that others reach this node at (default each listener's own)")
+	peers := flags.StringToString("peers", nil, "the founding nodes, as NAME=HOST:PORT,...")
+	flags.StringVar(&c.Database, "database", "", "the PostgreSQL `URL`")
+	flags.StringVar(&c.Files, "files", "", "the file store's directory or `URL`")
+	flags.StringVar(&c.Objects, "objects", "", "the object store's `URL`")
+	flags.StringVar(&c.Bucket, "bucket", "", "the bucket's name, as S3 clients give it")
+	flags.StringVar(&c.Region, "region", "", "the bucket's region, as S3 clients give it")
+	flags.IntVar(&c.Shards, "shards", 0, "index shards; fixed when the cluster is founded")
+	flags.IntVar(&c.PoolSize, "pool-size", 0, "connections to PostgreSQL for branch SQL")
+	flags.Int64Var(&c.MemoryBytes, "memory-bytes", 0, "this node's memory budget")
+
+	return func() (node.Config, error) {
+		// The file and the flags fill the same fields, so the flags that were given are set again after it.
+		given := map[pflag.Value]string{}
+		flags.Visit(func(f *pflag.Flag) {
+			if f.Name != "peers" {
+				given[f.Value] = f.Value.String()
+			}
+		})
+		if *file != "" {
+			if err := readTOML(*file, &c); err != nil {
+				return c, err
+			}
+		}
+		for value, text := range given {
+			if err := value.Set(text); err != nil {
+				return c, err
+			}
+		}
+		if len(*peers) > 0 {
+			c.Peers = *peers
+		}
+		c.Token = cmp.Or(c.Token, os.Getenv("TINE_TOKEN"))
+		c.Database = cmp.Or(c.Database, os.Getenv("TINE_DATABASE"))
+		c.Files = cmp.Or(c.Files, os.Getenv("TINE_FILES"))
+		c.Objects = cmp.Or(c.Objects, os.Getenv("TINE_OBJECTS"))
+		return c, nil
+	}
+}

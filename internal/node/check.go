@@ -1,0 +1,83 @@
+package node
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Limits on one control call.
+const (
+	maxCount      = 10_000
+	maxNames      = 100_000
+	maxPage       = 10_000
+	defaultDiff   = 1000
+	maxDiff       = 100_000
+	maxLabels     = 32
+	maxLabelBytes = 256
+	maxTTLSeconds = 10 * 365 * 24 * 3600
+)
+
+var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN\pM_./:@+=-]{0,199}$`)
+
+func checkFork(r api.ForkRequest) error {
+	switch {
+	case r.Name != "" && !validName.MatchString(r.Name):
+		return branch.ErrInvalid.Withf("%.220q cannot name a branch: use up to 200 letters, digits and _ . / : @ + = -, starting with a letter, digit or _", r.Name)
+	case r.Count < 0:
+		return branch.ErrInvalid.Withf("the count must be at least 1, not %d", r.Count)
+	case r.Count > maxCount:
+		return branch.ErrLimit.Withf("one call makes at most %d forks; fork a snapshot several times for more of one cut", maxCount)
+	case len(r.Labels) > maxLabels:
+		return branch.ErrLimit.Withf("a branch takes at most %d labels", maxLabels)
+	}
+	for key, value := range r.Labels {
+		if key == "" {
+			return branch.ErrInvalid.Withf("a label needs a key")
+		}
+		if len(key)+len(value) > maxLabelBytes {
+			return branch.ErrLimit.Withf("label %.40q is longer than %d bytes, key and value together", key, maxLabelBytes)
+		}
+	}
+	return checkTTL(r.TTLSeconds)
+}
+
+func checkTTL(seconds float64) error {
+	if seconds != 0 && (seconds < 0.001 || seconds > maxTTLSeconds) {
+		return branch.ErrInvalid.Withf("a TTL must be between a millisecond and ten years, or zero for none")
+	}
+	return nil
+}
+
+func checkNames(names []string) error {
+	switch {
+	case len(names) == 0:
+		return branch.ErrInvalid.Withf("name at least one branch")
+	case len(names) > maxNames:
+		return branch.ErrLimit.Withf("one call names at most %d branches", maxNames)
+	}
+	return nil
+}
+
+func checkLimit(limit, most int) error {
+	if limit < 0 || limit > most {
+		return branch.ErrInvalid.Withf("the limit must be between 1 and %d", most)
+	}
+	return nil
+}
+
+func checkMerge(r api.MergeRequest) error {
+	for _, x := range r.Exclude {
+		if !slices.Contains([]branch.Store{branch.Rows, branch.Files, branch.Objects}, x.Store) || x.Name == "" {
+			return branch.ErrInvalid.Withf("an exclusion needs a store (rows, files or objects) and a table, path or key prefix, not %q and %q", x.Store, x.Name)
+		}
+	}
+	for _, choice := range r.Choices {
+		if choice.Take != branch.Ours && choice.Take != branch.Theirs {
+			return branch.ErrInvalid.Withf("conflict %q: take ours or theirs, not %q", choice.Conflict, choice.Take)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/fork"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/merge"
+	"github.com/tinedb/tine/internal/reclaim"
+	"github.com/tinedb/tine/internal/rows"
+	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/tree"
+)
+
+// node holds the parts of one running process. It implements api.Service.
+type node struct {
+	config     Config
+	advertised Addresses
+	fail       context.CancelCauseFunc // stops the node
+	closers    []func()                // run in reverse
+
+	peers    *rpc.Server
+	host     *consensus.Host
+	manifest *manifest.Manifest
+	index    *index.Index
+
+	rows   *rows.Store
+	blobs  map[index.Space]*blob.Store
+	tree   *tree.Tree
+	bucket *bucket.Bucket
+
+	cutter    *fork.Cutter
+	merger    *merge.Merger
+	reclaimer *reclaim.Reclaimer
+}
+
+// Run serves until ctx ends, or a part of the node fails for good.
+func Run(ctx context.Context, config Config) error {
+	config, err := config.complete()
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(config.MemoryBytes * 3 / 4) // the rest is for Pebble's and the SQL parser's own heaps
+	running, fail := context.WithCancelCause(ctx)
+	n := &node{config: config, fail: fail}
+	if err := n.start(running); err != nil {
+		fail(err)
+	}
+	<-running.Done()
+	for i := len(n.closers) - 1; i >= 0; i-- {
+		n.closers[i]()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (n *node) onStop(fn func()) { n.closers = append(n.closers, fn) }
+
+func (n *node) start(ctx context.Context) error {
+	sockets, err := n.listen()
+	if err != nil {
+		return err
+	}
+	if err := n.joinCluster(ctx, sockets); err != nil {
+		return err
+	}
+	if err := n.openStores(ctx); err != nil {
+		return err
+	}
+	n.startProtocols(ctx)
+	n.openDoors(sockets)
+	slog.Info("serving", "node", n.config.Name, "control", n.advertised.Control)
+	return nil
+}
+
+func (n *node) joinCluster(ctx context.Context, sockets listeners) (err error) {
+	security := rpc.Security{Token: n.config.Token}
+	n.peers, n.manifest = rpc.NewServer(security), manifest.New()
+	n.index = index.New(index.Config{Shards: n.config.Shards, CacheBytes: n.config.MemoryBytes / 4})
+	founders := map[consensus.NodeName]string{}
+	for name, address := range n.config.Peers {
+		founders[consensus.NodeName(name)] = address
+	}
+	n.host, err = consensus.Start(ctx, consensus.Config{
+		Name: consensus.NodeName(n.config.Name), Dir: n.config.Dir, Addr: n.advertised.Peer, Peers: founders,
+		Server: n.peers, Security: security, Info: codec.Marshal(n.advertised),
+		Groups: append(n.index.Groups(), n.manifest.Group()),
+	})
+	if err != nil {
+		return err
+	}
+	n.index.Start(n.host)
+	n.onStop(func() {
+		n.peers.Close()
+		n.index.Close()
+		n.host.Close()
+	})
+	n.serve("peer", func() error { return n.peers.Serve(sockets.peer) })
+	return nil
+}
+
+func (n *node) openStores(ctx context.Context) error {
+	secret, err := n.manifest.Found(ctx, n.config.Shards)
+	if err != nil {
+		return err
+	}
+	n.blobs = map[index.Space]*blob.Store{}
+	for space, url := range map[index.Space]string{index.Files: n.config.Files, index.Objects: n.config.Objects} {
+		driver, err := blob.Open(ctx, url)
+		if err != nil {
+			return err
+		}
+		store := blob.NewStore(driver)
+		store.SetCacheBytes(n.config.MemoryBytes / 16)
+		n.onStop(func() { _ = store.Close() })
+		n.blobs[space] = store
+	}
+	n.tree, n.bucket = tree.New(n.index, n.blobs[index.Files]), bucket.New(n.index, n.blobs[index.Objects])
+
+	if n.rows, err = rows.Open(ctx, rows.Config{URL: n.config.Database, Secret: secret}); err != nil {
+		return fmt.Errorf("database: %w", err)
+	}
+	n.onStop(n.rows.Close)
+	for { // the database may be starting, or failing over
+		if err = n.rows.Install(ctx); !errors.Is(err, branch.ErrUnavailable) && !errors.Is(err, branch.ErrBusy) {
+			return err
+		}
+		slog.Warn("waiting for the database", "error", err)
+		select {
+		case <-time.After(500 * time.Millisecond):
+		case <-ctx.Done():
+			return err
+		}
+	}
+}
+
+func (n *node) startProtocols(ctx context.Context) {
+	n.cutter = fork.NewCutter(n.host, n.manifest, n.index, n.rows)
+	n.merger = merge.New(merge.Config{
+		Node: consensus.NodeName(n.config.Name), Host: n.host, Server: n.peers,
+		Manifest: n.manifest, Cutter: n.cutter, Index: n.index, Rows: n.rows,
+		Spaces: []merge.Space{merge.Files(n.tree), merge.Objects(n.bucket)},
+	})
+	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.rows, Blobs: n.blobs}
+
+	var duties sync.WaitGroup
+	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run} {
+		duties.Go(func() { duty(ctx) })
+	}
+	n.onStop(duties.Wait)
+}

@@ -1,0 +1,162 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/merge"
+)
+
+// How long a control call waits for a cluster that cannot answer it. Merges and
+// diffs take as long as their size needs, and end when the caller gives up.
+const callTimeout = 10 * time.Second
+
+// Fork implements api.Service.
+func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, error) {
+	if err := checkFork(r); err != nil {
+		return api.ForkReply{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	from := cmp.Or(r.From, branch.MainName)
+	made, err := n.cutter.Fork(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
+		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Labels: r.Labels, Life: life(r.TTLSeconds),
+	})
+	if err != nil {
+		return api.ForkReply{}, err
+	}
+	reply := api.ForkReply{Doors: n.doors(), Branches: make([]api.Fork, len(made))}
+	n.manifest.Read(func(s *manifest.State) {
+		for i, b := range made {
+			reply.Branches[i] = api.Fork{Branch: describe(b, from), Credentials: credentials(s, b.ID)}
+		}
+	})
+	return reply, nil
+}
+
+// Open implements api.Service.
+func (n *node) Open(ctx context.Context, r api.OpenRequest) (api.OpenReply, error) {
+	reply := api.OpenReply{Doors: n.doors()}
+	err := n.readManifest(ctx, func(s *manifest.State) error {
+		b, err := s.Named(r.Branch)
+		reply.Fork = api.Fork{Branch: describe(b, s.Branch(b.Parent).Name), Credentials: credentials(s, b.ID)}
+		return err
+	})
+	return reply, err
+}
+
+// Renew implements api.Service.
+func (n *node) Renew(ctx context.Context, r api.RenewRequest) error {
+	if err := cmp.Or(checkNames(r.Branches), checkTTL(r.TTLSeconds)); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := n.manifest.Do(ctx, manifest.Command{
+		Request: manifest.NewRequest(r.RequestID, r),
+		Renew:   &manifest.Renew{Names: r.Branches, Life: life(r.TTLSeconds)},
+	})
+	return err
+}
+
+// Discard implements api.Service.
+func (n *node) Discard(ctx context.Context, r api.DiscardRequest) error {
+	if err := checkNames(r.Branches); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return n.reclaimer.Discard(ctx, manifest.NewRequest(r.RequestID, r), r.Branches)
+}
+
+// List implements api.Service.
+func (n *node) List(ctx context.Context, r api.ListRequest) (api.ListReply, error) {
+	if err := checkLimit(r.Limit, maxPage); err != nil {
+		return api.ListReply{}, err
+	}
+	reply := api.ListReply{Branches: []api.Branch{}}
+	err := n.readManifest(ctx, func(s *manifest.State) error {
+		for b := range s.Live(branch.ID(r.After)) {
+			if !carries(b.Labels, r.Labels) {
+				continue
+			}
+			if len(reply.Branches) == cmp.Or(r.Limit, maxPage) {
+				reply.Next = reply.Branches[len(reply.Branches)-1].ID
+				break
+			}
+			reply.Branches = append(reply.Branches, describe(b, s.Branch(b.Parent).Name))
+		}
+		return nil
+	})
+	return reply, err
+}
+
+// Diff implements api.Service.
+func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, error) {
+	if err := checkLimit(r.Limit, maxDiff); err != nil {
+		return api.DiffReply{}, err
+	}
+	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, cmp.Or(r.Limit, defaultDiff))
+	return api.DiffReply{Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts}, err
+}
+
+// Merge implements api.Service.
+func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, error) {
+	if err := checkMerge(r); err != nil {
+		return api.MergeReply{}, err
+	}
+	record, err := n.merger.Merge(ctx, merge.Request{
+		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, DryRun: r.DryRun,
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices},
+	})
+	if err != nil {
+		return api.MergeReply{}, err
+	}
+	return api.MergeReply{
+		Branch: record.SourceName, Into: record.TargetName, Landed: record.Verdict == manifest.Committed,
+		Counts: record.Report.Counts, Conflicts: append([]api.Conflict{}, record.Report.Conflicts...),
+	}, nil
+}
+
+// readManifest runs fn on a state that includes every call acknowledged so far.
+func (n *node) readManifest(ctx context.Context, fn func(*manifest.State) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := n.manifest.Sync(ctx)
+	if err == nil {
+		n.manifest.Read(func(s *manifest.State) { err = fn(s) })
+	}
+	return err
+}
+
+func life(seconds float64) manifest.Life {
+	return manifest.NewLife(time.Duration(seconds * float64(time.Second)))
+}
+
+func credentials(s *manifest.State, id branch.ID) api.Credentials {
+	return api.Credentials{User: id.User(), Secret: s.Credential(id)}
+}
+
+func describe(b manifest.Branch, parent string) api.Branch {
+	described := api.Branch{
+		Name: b.Name, ID: uint64(b.ID), Parent: parent, ParentID: uint64(b.Parent), Depth: int(b.Depth),
+		Snapshot: b.ReadOnly, Created: time.UnixMilli(b.Created).UTC(), Labels: b.Labels,
+	}
+	if b.Expires != 0 {
+		described.Expires = time.UnixMilli(b.Expires).UTC()
+	}
+	return described
+}
+
+func carries(labels, wanted map[string]string) bool {
+	for key, value := range wanted {
+		if have, ok := labels[key]; !ok || have != value {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// statusTimeout is short because status matters most when parts of the cluster do not answer.
+const statusTimeout = 3 * time.Second
+
+// Status implements api.Service. Without a quorum it shows this node's last copy of the manifest.
+func (n *node) Status(ctx context.Context) (api.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var (
+		asking            sync.WaitGroup
+		rows              branch.Usage
+		spaces            map[index.Space]branch.Usage
+		rowsErr, indexErr error
+	)
+	asking.Go(func() { rows, rowsErr = n.rows.Usage(ctx) })
+	asking.Go(func() { spaces, indexErr = n.index.Usage(ctx) })
+	asking.Go(func() { _ = n.manifest.Sync(ctx) })
+	asking.Wait()
+
+	status := api.Status{Stores: []api.StoreStatus{
+		storeStatus(branch.Rows, rows, rowsErr),
+		storeStatus(branch.Files, spaces[index.Files], indexErr),
+		storeStatus(branch.Objects, spaces[index.Objects], indexErr),
+	}}
+	for _, peer := range n.host.Nodes() {
+		status.Nodes = append(status.Nodes, api.NodeStatus{
+			Name: string(peer.Name), Address: peer.Addr, Up: peer.Up, Draining: peer.Draining, Groups: len(peer.Groups), Leads: len(peer.Leads),
+		})
+	}
+	n.manifest.Read(func(s *manifest.State) {
+		live, discarded := s.Census()
+		status.Branches, status.Discarded = live, len(s.Unfenced())+len(s.Unneeded())
+		status.Retired, status.Horizon = discarded-status.Discarded, s.Horizon.Rows.Marker
+		status.Merges, status.Recent = mergeStatuses(s, s.Merges()), mergeStatuses(s, s.Recent())
+	})
+	return status, nil
+}
+
+func storeStatus(store branch.Store, held branch.Usage, err error) api.StoreStatus {
+	if err != nil {
+		return api.StoreStatus{Store: store, Error: err.Error()}
+	}
+	return api.StoreStatus{Store: store, Held: held}
+}
+
+func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus {
+	statuses := []api.MergeStatus{}
+	for _, m := range merges {
+		if m.DryRun {
+			continue
+		}
+		waiting := "queued"
+		if s.HasTurn(&m) {
+			waiting = "staging"
+		}
+		statuses = append(statuses, api.MergeStatus{
+			ID: uint64(m.ID), Branch: m.SourceName, Into: m.TargetName, State: cmp.Or(string(m.Verdict), waiting),
+			Coordinator: m.Coordinator, Started: time.UnixMilli(m.Started).UTC(), Conflicts: m.Report.Conflicts,
+		})
+	}
+	return statuses
+}
+
+// doors lists this node's doors, then those of a few others for a client to move to.
+func (n *node) doors() api.Doors {
+	const most = 3
+	doors := api.Doors{Database: n.rows.Database(), Bucket: n.config.Bucket, Region: n.config.Region}
+	add := func(a Addresses) {
+		doors.SQL, doors.S3, doors.File = append(doors.SQL, a.SQL), append(doors.S3, a.S3), append(doors.File, a.File)
+	}
+	add(n.advertised)
+	peers := n.host.Nodes()
+	self := slices.IndexFunc(peers, func(peer consensus.NodeInfo) bool { return string(peer.Name) == n.config.Name })
+	for _, peer := range slices.Concat(peers[self+1:], peers[:max(self, 0)]) {
+		var addresses Addresses
+		if len(doors.SQL) < most && !peer.Draining && codec.Unmarshal(peer.Info, &addresses) == nil {
+			add(addresses)
+		}
+	}
+	return doors
+}
