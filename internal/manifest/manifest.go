@@ -156,7 +156,7 @@ func (m *Manifest) Do(ctx context.Context, command Command) (Outcome, error) {
 
 // Found creates main and the cluster's secret, unless another node already has.
 func (m *Manifest) Found(ctx context.Context, shards int) (secret string, err error) {
-	if _, err := m.Do(ctx, Command{Found: &Found{Secret: rand.Text() + rand.Text(), Shards: shards, Created: time.Now()}}); err != nil {
+	if _, err := m.Do(ctx, Command{Found: &Found{Secret: rand.Text() + rand.Text(), Shards: shards, Created: time.Now().UnixMilli()}}); err != nil {
 		return "", err
 	}
 	m.Read(func(s *State) {

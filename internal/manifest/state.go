@@ -85,9 +85,9 @@ type Outcome struct {
 
 // Found creates main. Only the first has any effect.
 type Found struct {
-	Secret  string    `cbor:"1,keyasint"`
-	Shards  int       `cbor:"2,keyasint"`
-	Created time.Time `cbor:"3,keyasint"`
+	Secret  string `cbor:"1,keyasint"`
+	Shards  int    `cbor:"2,keyasint"`
+	Created int64  `cbor:"3,keyasint"` // Unix milliseconds
 }
 
 // Apply runs one command.
@@ -138,5 +138,5 @@ func (s *State) found(w consensus.Writer, f *Found) {
 		return
 	}
 	s.root = root{Format: format, Secret: f.Secret, Shards: f.Shards, NextBranch: branch.Main + 1, NextMerge: 1}
-	s.link(Branch{ID: branch.Main, Name: branch.MainName, Shard: branch.MainShard, Created: f.Created.UnixMilli()}).save(w)
+	s.link(Branch{ID: branch.Main, Name: branch.MainName, Shard: branch.MainShard, Created: f.Created}).save(w)
 }
