@@ -48,6 +48,7 @@ type greeting struct {
 	Node     nodeRecord
 	Verdict  verdict
 	Cluster  uint64
+	Backup   string    // that it would found a cluster from
 	Founding *registry // for a caller that is in no cluster yet
 }
 
@@ -148,7 +149,7 @@ func (h *Host) vouchedFor(asked []NodeName, answers map[NodeName]*greeting, impa
 // the Peers, and only once all the others have said that they are in none.
 func (h *Host) findCluster(asked []NodeName, answers map[NodeName]*greeting) error {
 	me := h.identity.Load()
-	founders := map[NodeName]nodeRecord{me.Name: h.record(me.ID)}
+	founders, agreed := map[NodeName]nodeRecord{me.Name: h.record(me.ID)}, true
 	for name, answer := range answers {
 		switch first := answer.Founding; {
 		case first != nil && first.Nodes[me.Name].ID == me.ID:
@@ -156,8 +157,11 @@ func (h *Host) findCluster(asked []NodeName, answers map[NodeName]*greeting) err
 		case first != nil:
 			return h.join(me.ID, first, answers)
 		case h.config.Peers[name] != "":
-			founders[name] = answer.Node
+			founders[name], agreed = answer.Node, agreed && answer.Backup == h.backup.ID
 		}
+	}
+	if !agreed {
+		return errOtherBackup
 	}
 	names := slices.Sorted(maps.Keys(h.config.Peers))
 	if len(answers) < len(asked) || names[0] != me.Name {
@@ -253,7 +257,7 @@ func (h *Host) greet(_ context.Context, req *hello) (*greeting, error) {
 		return nil, err
 	}
 	me := h.identity.Load()
-	answer := &greeting{Name: me.Name, Node: h.record(me.ID), Cluster: me.cluster()}
+	answer := &greeting{Name: me.Name, Node: h.record(me.ID), Cluster: me.cluster(), Backup: h.backup.ID}
 	switch retired := h.registry().Retired[req.Sender.Node]; {
 	case req.Sender.Cluster == 0:
 		answer.Founding = me.Founding

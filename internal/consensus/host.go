@@ -34,6 +34,9 @@ type Config struct {
 	Security rpc.Security
 	Groups   []GroupSpec
 	Info     []byte // published to all nodes
+	// Restore, if set, is called at a start on an empty disk. A cluster that is
+	// then founded begins with that state.
+	Restore func() (Backup, error)
 
 	CacheBytes int64         // for the state's blocks and write buffers; default 256 MiB
 	LogBytes   int64         // by which the logs grow between cuts; default 48 MiB
@@ -67,6 +70,8 @@ type Host struct {
 	startWrites uint64
 	witness     witness
 	admitted    atomic.Bool
+	stopping    atomic.Bool
+	backup      Backup
 	obstacle    atomic.Pointer[error]
 	complaints  sync.Map
 
@@ -101,6 +106,10 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	beaconNotice.Handle(config.Server, h.receiveBeacon)
 	snapshotMethod.Handle(config.Server, h.receiveSnapshot)
 	helloMethod.Handle(config.Server, h.greet)
+	freezeMethod.Handle(h, func(ctx context.Context, g *Group, req *freezeRequest) (*struct{}, error) {
+		return g.stepFreeze(ctx, req)
+	})
+	pageMethod.Handle(h, func(ctx context.Context, g *Group, req *pageRequest) (*Page, error) { return g.page(ctx, req) })
 	joinMethod.Handle(config.Server, h.letIn)
 	for _, task := range []func(){h.clock, h.membership, h.steward, h.acceptInvitations, h.compact} {
 		h.tasks.Go(task)
@@ -153,6 +162,12 @@ func (h *Host) open() error {
 	h.witness.load(h.log)
 	if err := h.loadIdentity(); err != nil {
 		return err
+	}
+	if h.identity.Load().Founding == nil && h.config.Restore != nil {
+		var err error
+		if h.backup, err = h.config.Restore(); err != nil {
+			return err
+		}
 	}
 	for id, spec := range h.specs {
 		if spec.Everywhere || h.copyRecord(id).present() {

@@ -89,7 +89,7 @@ func (h *Host) checkGroups(theirs []GroupID) error {
 }
 
 func (h *Host) newRegistry(founders map[NodeName]nodeRecord) *registry {
-	r := &registry{Cluster: 1 + rand.N[uint64](1<<63), Nodes: founders, Voters: map[GroupID][]nodeID{}, Retired: map[nodeID]verdict{}}
+	r := &registry{Cluster: 1 + rand.N[uint64](1<<63), Nodes: founders, Backup: h.backup.ID, Voters: map[GroupID][]nodeID{}, Retired: map[nodeID]verdict{}}
 	for id := range h.specs {
 		r.Voters[id] = nil
 	}
@@ -99,10 +99,15 @@ func (h *Host) newRegistry(founders map[NodeName]nodeRecord) *registry {
 	return r
 }
 
+var errOtherBackup = branch.ErrInvalid.Withf("the founding nodes are not all restoring the same backup; give each the same file, or none")
+
 // found gives this node its share of a new cluster. Every founder derives the
 // same first state from the registry. The identity is written last, so a crash
 // on the way starts over.
 func (h *Host) found(first *registry) error {
+	if first.Backup != h.backup.ID {
+		return errOtherBackup
+	}
 	h.copying.Lock()
 	defer h.copying.Unlock()
 	me := *h.identity.Load()
@@ -118,6 +123,11 @@ func (h *Host) found(first *registry) error {
 		}
 		if at.Members.on(me.ID) != 0 {
 			start[id] = at
+		}
+	}
+	if first.Backup != "" {
+		if err := h.restore(start); err != nil {
+			return err
 		}
 	}
 	h.state.reset(nil, func(b *pebble.Batch) {

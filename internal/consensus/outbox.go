@@ -26,8 +26,9 @@ type outbox struct {
 type queue struct {
 	messages []*pb.Message
 	urgent   bool
-	proposed bool   // it has sent a proposal in this turn of the loop
-	awaits   uint64 // the index that it needs to see committed for that
+	proposed bool      // it has sent a proposal in this turn of the loop
+	awaits   uint64    // the index that it needs to see committed for that
+	keen     time.Time // until then its caller may be waiting for what its proposal sets off
 }
 
 func newOutbox() *outbox {
@@ -87,12 +88,13 @@ func continues(last, m *pb.Message) bool {
 
 // flush passes on the messages that are due, given the log's last and committed indexes.
 func (o *outbox) flush(last, commit uint64, send func(replicaID, []*pb.Message)) {
-	holding := false
+	holding, now := false, time.Now()
 	for to, q := range o.queues {
 		if q.proposed {
-			q.awaits = last
+			q.awaits, q.keen = last, now.Add(holdFor)
 		}
-		if len(q.messages) > 0 && (q.urgent || q.awaits != 0 || o.overdue) {
+		waiting := q.awaits != 0 || now.Before(q.keen)
+		if len(q.messages) > 0 && (q.urgent || waiting || o.overdue) {
 			send(to, q.messages)
 			q.messages = nil
 		}
@@ -101,7 +103,7 @@ func (o *outbox) flush(last, commit uint64, send func(replicaID, []*pb.Message))
 		}
 		if q.urgent, q.proposed = false, false; len(q.messages) > 0 {
 			holding = true
-		} else if q.awaits == 0 {
+		} else if !waiting {
 			delete(o.queues, to)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -97,7 +98,7 @@ func (r *replica) nextStep() func() {
 	state, at := r.raft.Status(), r.group.position()
 	reg, now := r.host.registry(), at.Members
 	voters, wanted := reg.Voters[r.group.ID()], reg.wanted(r.group.spec)
-	if state.Lead != uint64(r.id) || r.changes != now.Changes || len(voters) == 0 {
+	if state.Lead != uint64(r.id) || r.changes != now.Changes || len(voters) == 0 || r.frozen() {
 		return nil
 	}
 	caughtUp := func(id replicaID) bool {
@@ -144,6 +145,9 @@ func (r *replica) nextStep() func() {
 // emptied, to any that will do.
 func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) bool) func() {
 	voters := reg.Voters[r.group.ID()]
+	if r.freeze != nil { // its image is still being read
+		return nil
+	}
 	if slices.Contains(voters, r.id.node()) && !reg.Nodes[r.host.config.Name].Draining {
 		voters = voters[:1]
 	}
@@ -158,6 +162,41 @@ func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) 
 		}
 	}
 	return nil
+}
+
+// StepDown hands this node's groups to other leaders, so that they need not wait
+// out its silence when it stops. It returns when that is done or ctx ends.
+func (h *Host) StepDown(ctx context.Context) {
+	h.stopping.Store(true)
+	for {
+		handing := false
+		for _, g := range h.groups() {
+			var heir replicaID
+			if g.status.Load().leads() && g.inLoop(func(r *replica) { heir = r.abdicate() }) && heir != 0 {
+				handing = true
+			}
+		}
+		if !handing || !sleep(ctx, lastRetryPause/5) {
+			return
+		}
+	}
+}
+
+// abdicate starts a transfer to the live voter with the most log, if there is one.
+func (r *replica) abdicate() (heir replicaID) {
+	state := r.raft.Status()
+	if state.LeadTransferee != raft.None {
+		return replicaID(state.LeadTransferee)
+	}
+	for _, id := range r.group.position().Members.Voters {
+		if id != r.id && r.host.peers.statusOf(id.node(), r.group.ID()).Lead == r.id && state.Progress[uint64(id)].Match > state.Progress[uint64(heir)].Match {
+			heir = id
+		}
+	}
+	if heir != 0 {
+		r.raft.TransferLeader(uint64(heir))
+	}
+	return heir
 }
 
 func count[T any](items []T, match func(T) bool) (n int) {

@@ -23,6 +23,7 @@ type registry struct {
 	Nodes   map[NodeName]nodeRecord `cbor:"3,keyasint"`
 	Voters  map[GroupID][]nodeID    `cbor:"4,keyasint"` // the first should lead
 	Retired map[nodeID]verdict      `cbor:"5,keyasint"`
+	Backup  string                  `cbor:"6,keyasint"` // that the cluster was founded from
 }
 
 type nodeRecord struct {

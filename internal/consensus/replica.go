@@ -46,6 +46,10 @@ type replica struct {
 	lastCommit uint64 // as of the last tick
 	staged     *stagedSnapshot
 	outbox     *outbox
+
+	freeze      *freeze
+	parked      []*pb.Message // proposals that wait for its end
+	parkedBytes int64
 }
 
 // attach makes g take part in Raft as id, with the log and state that it has.
@@ -101,7 +105,21 @@ func (r *replica) do(fn func()) bool {
 	}
 }
 
+// inLoop is do, on whichever replica g has.
+func (g *Group) inLoop(fn func(*replica)) bool {
+	r := g.replica.Load()
+	return r != nil && r.do(func() { fn(r) })
+}
+
+// drain acts on all that Raft has ready.
+func (r *replica) drain() {
+	for r.raft.HasReady() {
+		r.handle(r.raft.Ready())
+	}
+}
+
 func (r *replica) loop() {
+	defer r.dropFreeze()
 	for {
 		select {
 		case <-r.stopping:
@@ -129,6 +147,8 @@ func (r *replica) loop() {
 
 func (r *replica) step(m *pb.Message) {
 	switch {
+	case r.park(m), m.GetType() == pb.MsgTimeoutNow && r.host.stopping.Load():
+		return
 	case m.GetType() == pb.MsgStorageApplyResp:
 		for _, e := range m.GetEntries() {
 			if change := confChange(e); change != nil && e.GetIndex() > r.restored {
@@ -151,10 +171,14 @@ func (r *replica) step(m *pb.Message) {
 // while its last batch is syncing: they could not be synced sooner, and so they
 // share their messages too.
 func (r *replica) submit() {
-	if r.status.Lead == 0 {
+	if r.status.Lead == 0 || r.frozen() {
 		r.group.proposals.send(0, func([][]byte) bool { return false })
 		return
 	}
+	for _, m := range r.parked {
+		r.step(m)
+	}
+	r.parked, r.parkedBytes = nil, 0
 	deadline := r.now + forwardTicks
 	if r.status.leads() {
 		if deadline = 0; r.appending.Load() > 0 {

@@ -43,9 +43,9 @@ type snapshotChunk struct {
 	Last     bool
 }
 
-// chunks passes all of r to fn in bounded runs. The last may be empty.
-func chunks(r Reader, fn func(pairs []pair, last bool) error) error {
-	c := r.Cursor(nil, nil)
+// chunks passes r, from a key on, to fn in bounded runs. The last may be empty.
+func chunks(r Reader, from []byte, fn func(pairs []pair, last bool) error) error {
+	c := r.Cursor(from, nil)
 	defer c.Close()
 	var pairs []pair
 	size := 0
@@ -80,7 +80,7 @@ func (r *replica) streamSnapshot(to replicaID, term uint64) error {
 	view := r.group.View()
 	defer view.Close()
 	chunk := snapshotChunk{Group: r.group.ID(), From: r.id, To: to, Term: term, Transfer: rand.Uint64(), At: view.at}
-	return chunks(view, func(pairs []pair, last bool) error {
+	return chunks(view, nil, func(pairs []pair, last bool) error {
 		if s := r.group.status.Load(); !s.leads() || s.Term != term {
 			return ErrNotLeader
 		}
@@ -190,9 +190,7 @@ func (h *Host) receiveSnapshot(_ context.Context, c *snapshotChunk) (*struct{}, 
 func (r *replica) offer(c *snapshotChunk, staged *stagedSnapshot) {
 	r.staged = staged
 	r.step(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(uint64(c.From)), To: new(uint64(c.To)), Term: &c.Term, Snapshot: c.At.snapshot()})
-	for r.raft.HasReady() {
-		r.handle(r.raft.Ready())
-	}
+	r.drain()
 	r.staged = nil
 }
 

@@ -12,6 +12,9 @@ import (
 func (r *replica) tick() {
 	r.group.proposals.expire(r.now)
 	r.group.askAgain()
+	if r.freeze != nil && r.now-r.freeze.used > imageTicks {
+		r.dropFreeze()
+	}
 	r.watchFollowers()
 	switch {
 	case r.status.leads() && r.inStep():
