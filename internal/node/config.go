@@ -34,6 +34,8 @@ type Config struct {
 	Shards      int   `toml:"shards"` // fixed when the cluster is founded
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
+
+	SQLLimits SQLLimits `toml:"sql_limits"`
 }
 
 // Defaults for the fields of Config that have one.

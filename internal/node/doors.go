@@ -56,7 +56,7 @@ func (n *node) serveHTTP(name string, listener net.Listener, handler http.Handle
 }
 
 func (n *node) openDoors(sockets listeners) {
-	sql := sqldoor.New(sqldoor.Config{Directory: n.manifest, Rows: n.rows, PoolSize: n.config.PoolSize})
+	sql := sqldoor.New(sqldoor.Config{Directory: n.manifest, Rows: n.rows, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door()})
 	n.onStop(sql.Close)
 	n.serve("SQL", func() error { return sql.Serve(sockets.sql) })
 

@@ -126,13 +126,17 @@ func (s *session) refreshScope() {
 }
 
 // claimSequences makes currval and lastval answer only from this session's own draws.
-func (s *session) claimSequences() {
+func (s *session) claimSequences(st *statement) {
 	b := s.backend
 	if s.status == aborted || b.drawnBy == s && s.drawnOn == b {
 		return
 	}
 	if b.drawnBy != nil {
+		first := s.status == idle && b.synced
 		s.own("DISCARD SEQUENCES")
+		if first && st.Kind == sqltext.Other { // VACUUM and its like must be alone in their transaction
+			s.finish()
+		}
 	}
 	b.drawnBy, s.drawnOn = s, b
 }

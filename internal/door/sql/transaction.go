@@ -62,7 +62,7 @@ func (s *session) beforeExecute(c *call) {
 		s.beforeCommit()
 	}
 	if c.plan.Writes || st.Has(sqltext.ReadsDrawn) {
-		s.claimSequences()
+		s.claimSequences(st)
 	}
 }
 

@@ -1,7 +1,6 @@
 package sqldoor
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -17,25 +16,6 @@ const (
 	// cancelGrace is how long a statement over its limit has to obey the cancel.
 	cancelGrace = 5 * time.Second
 )
-
-// Limits bound what one branch can take of a node. Main has none. A zero field takes its default.
-type Limits struct {
-	Connections     int           `toml:"connections"`      // default 1,000
-	Statement       time.Duration `toml:"statement"`        // default 10 minutes
-	IdleTransaction time.Duration `toml:"idle_transaction"` // default 10 minutes
-	Transaction     time.Duration `toml:"transaction"`      // default 1 hour
-	Wait            time.Duration `toml:"wait"`             // for a backend, main's clients too; default 30 seconds
-}
-
-func (l Limits) withDefaults() Limits {
-	return Limits{
-		Connections:     cmp.Or(l.Connections, 1000),
-		Statement:       cmp.Or(l.Statement, 10*time.Minute),
-		IdleTransaction: cmp.Or(l.IdleTransaction, 10*time.Minute),
-		Transaction:     cmp.Or(l.Transaction, time.Hour),
-		Wait:            cmp.Or(l.Wait, 30*time.Second),
-	}
-}
 
 // An instant is a reading of the monotonic clock. Zero is never.
 type instant int64

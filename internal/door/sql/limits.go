@@ -1,0 +1,27 @@
+package sqldoor
+
+import (
+	"cmp"
+	"time"
+)
+
+// Limits bound what one branch can take of a node. Main has none. A zero field takes its default.
+type Limits struct {
+	Connections     int
+	Bytes           int64 // of rows written, over the branch's life
+	Statement       time.Duration
+	IdleTransaction time.Duration
+	Transaction     time.Duration
+	Wait            time.Duration // for a backend; it binds main's clients too
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		Connections:     cmp.Or(l.Connections, 1000),
+		Bytes:           cmp.Or(l.Bytes, 10<<30),
+		Statement:       cmp.Or(l.Statement, 10*time.Minute),
+		IdleTransaction: cmp.Or(l.IdleTransaction, 10*time.Minute),
+		Transaction:     cmp.Or(l.Transaction, time.Hour),
+		Wait:            cmp.Or(l.Wait, 30*time.Second),
+	}
+}

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"time"
+
+	sqldoor "github.com/tinedb/tine/internal/door/sql"
+)
+
+// SQLLimits bound what one branch can take of a node's SQL door. A zero field takes its default.
+type SQLLimits struct {
+	Connections            uint32 `toml:"connections"`
+	Megabytes              uint32 `toml:"megabytes"`
+	StatementSeconds       uint32 `toml:"statement_seconds"`
+	IdleTransactionSeconds uint32 `toml:"idle_transaction_seconds"`
+	TransactionSeconds     uint32 `toml:"transaction_seconds"`
+	WaitSeconds            uint32 `toml:"wait_seconds"`
+}
+
+func (l SQLLimits) door() sqldoor.Limits {
+	seconds := func(n uint32) time.Duration { return time.Duration(n) * time.Second }
+	return sqldoor.Limits{
+		Connections: int(l.Connections), Bytes: int64(l.Megabytes) << 20, Wait: seconds(l.WaitSeconds),
+		Statement: seconds(l.StatementSeconds), IdleTransaction: seconds(l.IdleTransactionSeconds), Transaction: seconds(l.TransactionSeconds),
+	}
+}
