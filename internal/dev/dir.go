@@ -44,11 +44,17 @@ func (d Dir) PID(process string) (int, error) {
 	return strconv.Atoi(strings.TrimSpace(string(text)))
 }
 
-// LogTail returns the end of a process's log.
+// LogTail returns the end of a process's log. If the process has crashed, it returns the start of the last crash instead.
 func (d Dir) LogTail(process string, lines int) string {
 	text, _ := os.ReadFile(d.Log(process))
 	all := strings.Split(strings.TrimSpace(string(text)), "\n")
-	return strings.Join(all[max(0, len(all)-lines):], "\n")
+	start := max(0, len(all)-lines)
+	for i, line := range all {
+		if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+			start = i
+		}
+	}
+	return strings.Join(all[start:min(start+lines, len(all))], "\n")
 }
 
 // publish writes a file that only its owner can read, and that nobody sees half written.
