@@ -13,7 +13,6 @@ var (
 	encoder = must(cbor.EncOptions{String: cbor.StringToByteString, Time: cbor.TimeUnixMicro}.EncMode())
 	decoder = must(cbor.DecOptions{
 		ByteStringToString:  cbor.ByteStringToStringAllowed,
-		ByteStringToTime:    cbor.ByteStringToTimeAllowed,
 		FieldNameByteString: cbor.FieldNameByteStringAllowed,
 		MaxArrayElements:    math.MaxInt32,
 		MaxMapPairs:         math.MaxInt32,
