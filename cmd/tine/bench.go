@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,7 @@ func init() {
 	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and read times this often")
 	cmd.MarkFlagsMutuallyExclusive("rollouts", "duration")
 	shared.declare(cmd)
-	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchPlain(&shared))
+	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchPlain(&shared), benchSum(&shared))
 	root.AddCommand(cmd)
 }
 
@@ -73,6 +74,7 @@ func (f *benchFlags) complete(cmd *cobra.Command) error {
 		return fmt.Errorf("--part takes N/OF, such as 2/4, and not %q", f.part)
 	}
 	c.Part--
+	debug.SetGCPercent(400) // the heap is small, and collections would show in the waits
 	c.Progress = cmd.ErrOrStderr()
 	return nil
 }

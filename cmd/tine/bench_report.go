@@ -23,7 +23,7 @@ func printRollouts(w io.Writer, r bench.Result, flags benchFlags) {
 		formatHeld(r.Held[0]), formatHeld(r.Held[1]), formatHeld(r.Held[2]), r.ReclaimSeconds)
 	switch {
 	case flags.config.Parts > 1:
-		fmt.Fprintln(w, "rollouts per hour per core: add up the parts' hourly rates, and divide by the cluster's cores")
+		fmt.Fprintln(w, "rollouts per hour per core: run each part with --json, and give the outputs to 'tine bench sum'")
 	case flags.cores > 0:
 		fmt.Fprintf(w, "%.0f rollouts per hour per core, counting %g cores as busy throughout\n", float64(r.Rollouts)/r.Seconds*3600/flags.cores, flags.cores)
 	case r.Servers.Total() > 0:

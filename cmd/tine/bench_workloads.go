@@ -21,6 +21,18 @@ func benchLoad(shared *benchFlags) *cobra.Command {
 	}
 }
 
+func benchSum(shared *benchFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "sum FILE...",
+		Short: "Add up what the parts of a run printed with --json",
+		Args:  arguments(1, many),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			result, err := bench.Sum(files)
+			return conclude(cmd, result, result.Outcome, err, func(w io.Writer) { printRollouts(w, result, *shared) })
+		},
+	}
+}
+
 func paceFlags(cmd *cobra.Command, pace *bench.Pace, defaults bench.Pace) {
 	atLeast(cmd.Flags(), &pace.Count, "count", defaults.Count, 1, "how many calls to make")
 	atLeast(cmd.Flags(), &pace.Over, "over", defaults.Over, 0, "spread the calls evenly over this long; 0 for as fast as --clients can")

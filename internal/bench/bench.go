@@ -54,9 +54,11 @@ type Outcome struct {
 	Retries    *Tally `json:"retries"`
 }
 
+func newOutcome() Outcome { return Outcome{new(Times), new(Tally), new(Tally), new(Tally)} }
+
 // Err returns an error if anything went wrong.
 func (o Outcome) Err() error {
-	if o.Mismatches.Count+o.Failures.Count > 0 {
+	if o.Mismatches.count()+o.Failures.count() > 0 {
 		return fmt.Errorf("mismatches: %d, failures: %d", o.Mismatches.Count, o.Failures.Count)
 	}
 	return nil
@@ -88,7 +90,7 @@ func prepare(config Config) (*Bench, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Bench{Config: config, Outcome: Outcome{new(Times), new(Tally), new(Tally), new(Tally)}, data: data, sql: statementsFor(data.Name())}, nil
+	return &Bench{Config: config, Outcome: newOutcome(), data: data, sql: statementsFor(data.Name())}, nil
 }
 
 // Open loads the dataset into main unless it is there, and returns a bench for one workload.

@@ -27,15 +27,19 @@ type Wait struct {
 	Max   float64 `json:"max_ms"`
 }
 
-func (t *Times) add(name string, wait time.Duration) {
-	if t == nil {
-		return
-	}
+func (t *Times) of(name string) *histogram {
 	found, ok := t.kinds.Load(name)
 	if !ok {
 		found, _ = t.kinds.LoadOrStore(name, &histogram{micros: hdrhistogram.New(1, 24*time.Hour.Microseconds(), 2)})
 	}
-	h := found.(*histogram)
+	return found.(*histogram)
+}
+
+func (t *Times) add(name string, wait time.Duration) {
+	if t == nil {
+		return
+	}
+	h := t.of(name)
 	h.Lock()
 	defer h.Unlock()
 	_ = h.micros.RecordValue(wait.Microseconds())
@@ -54,5 +58,37 @@ func (t *Times) Waits() (waits []Wait) {
 	return waits
 }
 
+// saved is a Wait with its whole histogram, so that the times of several processes can be added up.
+type saved struct {
+	Wait
+	Histogram string `json:"histogram"`
+}
+
 // MarshalJSON encodes Waits.
-func (t *Times) MarshalJSON() ([]byte, error) { return json.Marshal(t.Waits()) }
+func (t *Times) MarshalJSON() ([]byte, error) {
+	all := []saved{}
+	for _, wait := range t.Waits() {
+		encoded, err := t.of(wait.Name).micros.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, saved{wait, string(encoded)})
+	}
+	return json.Marshal(all)
+}
+
+// UnmarshalJSON adds to the times that t has.
+func (t *Times) UnmarshalJSON(data []byte) error {
+	var all []saved
+	if err := json.Unmarshal(data, &all); err != nil {
+		return err
+	}
+	for _, kind := range all {
+		more, err := hdrhistogram.Decode([]byte(kind.Histogram))
+		if err != nil {
+			return err
+		}
+		t.of(kind.Name).micros.Merge(more)
+	}
+	return nil
+}
