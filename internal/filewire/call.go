@@ -44,6 +44,7 @@ type OpenReply struct {
 type Base struct {
 	Parent  branch.ID      `cbor:"1,keyasint"`
 	Version branch.Version `cbor:"2,keyasint"`
+	Cluster [SealSize]byte `cbor:"3,keyasint"` // another may come to have the same addresses
 }
 
 // StatRequest asks for one file, and its contents if they are at most Inline bytes.

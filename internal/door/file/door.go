@@ -55,11 +55,12 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 	})
 }
 
-func (*Door) open(_ context.Context, access branch.Access, _ *filewire.None) (*filewire.OpenReply, error) {
+func (d *Door) open(_ context.Context, access branch.Access, _ *filewire.None) (*filewire.OpenReply, error) {
 	view := access.View
 	reply := &filewire.OpenReply{Branch: view.Branch, Shard: view.Shard, ReadOnly: view.ReadOnly}
 	if view.Cut != nil {
 		reply.Base = filewire.Base{Parent: view.Cut.Branch, Version: view.Cut.Index}
+		d.sealer.appendSeal(reply.Base.Cluster[:0], blob.Extent{})
 	}
 	return reply, nil
 }

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/mount"
+)
+
+func init() {
+	var foreground, allowOther bool
+	cmd := &cobra.Command{
+		Use:   "mount BRANCH DIR",
+		Short: "Mount a branch's tree",
+		Long: "Mount a branch's tree on an empty or new directory, and return once it can be used.\n" +
+			"One background process serves all your mounts of a cluster, and ends after the last.",
+		Args: arguments(2, 2),
+		ValidArgsFunction: func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
+			if len(args) > 0 {
+				return nil, cobra.ShellCompDirectiveFilterDirs
+			}
+			return completeBranches(cmd, args, prefix)
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			b, err := openBranch(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			request := mountRequest(b, args[1])
+			request.AllowOther = allowOther
+			quiet := func(io.Writer) {}
+			if foreground {
+				return mount.NewHost().Serve(cmd.Context(), request, func() {
+					_ = report(cmd, mount.Mounted{Dir: request.Dir, PID: os.Getpid()}, quiet)
+				})
+			}
+			mounted, err := mountShared(cmd, request)
+			if err != nil {
+				return err
+			}
+			return report(cmd, mounted, quiet)
+		},
+	}
+	cmd.Flags().BoolVar(&foreground, "foreground", false, "serve the mount from this process, until it is unmounted or interrupted")
+	cmd.Flags().BoolVar(&allowOther, "allow-other", false, "let other users in, as far as the files' modes do")
+	jsonFlag(cmd)
+
+	root.AddCommand(cmd, &cobra.Command{
+		Use:     "unmount DIR...",
+		Aliases: []string{"umount"},
+		Short:   "Unmount trees",
+		Args:    arguments(1, many),
+		RunE: func(_ *cobra.Command, dirs []string) (err error) {
+			for _, dir := range dirs {
+				err = errors.Join(err, mount.Unmount(dir))
+			}
+			return err
+		},
+	}, &cobra.Command{
+		Use:    mount.ServerCommand,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			logToCache()
+			return mount.NewHost().ServeShared(cmd.Context())
+		},
+	})
+}
+
+func mountRequest(b client.Branch, dir string) mount.Request {
+	return mount.Request{Branch: b.Name, Credentials: b.Credentials, Doors: b.Doors, Dir: dir}
+}
+
+func mountShared(cmd *cobra.Command, request mount.Request) (*mount.Mounted, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	return mount.Mount(cmd.Context(), program, client.WithoutAdmin(os.Environ()), request)
+}
+
+// logToCache gives the background process somewhere to explain an errno, if the user has a cache directory.
+func logToCache() {
+	cache, err := os.UserCacheDir()
+	if err != nil || os.MkdirAll(filepath.Join(cache, "tine"), 0o700) != nil {
+		return
+	}
+	if log, err := os.OpenFile(filepath.Join(cache, "tine", "mount.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		slog.SetDefault(slog.New(slog.NewTextHandler(log, nil)))
+		_ = debug.SetCrashOutput(log, debug.CrashOptions{})
+	}
+}

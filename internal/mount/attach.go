@@ -1,0 +1,132 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// attach mounts a new FUSE file system on dir, and returns its device. Root does
+// so itself, which saves starting a program.
+func attach(name, dir string, allowOther bool) (int, error) {
+	if err := checkEmpty(dir); err != nil {
+		return 0, err
+	}
+	options := "default_permissions"
+	if allowOther {
+		options += ",allow_other"
+	}
+	if os.Geteuid() != 0 {
+		return attachAsUser(dir, options+",subtype=tine,fsname="+strings.NewReplacer(`\`, `\\`, ",", `\,`).Replace(name))
+	}
+	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("opening /dev/fuse: %w; a mount needs FUSE, and a container needs --device /dev/fuse", err)
+	}
+	options += fmt.Sprintf(",fd=%d,rootmode=40000,user_id=0,group_id=%d", fd, os.Getegid())
+	if err := unix.Mount(name, dir, "fuse.tine", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
+		_ = unix.Close(fd)
+		return 0, fmt.Errorf("mounting %s: %w; a container needs --cap-add SYS_ADMIN", dir, err)
+	}
+	return fd, nil
+}
+
+// checkEmpty refuses to hide files, or another mount.
+func checkEmpty(dir string) error {
+	opened, err := os.Open(dir)
+	if err == nil {
+		defer opened.Close()
+		_, err = opened.Readdirnames(1)
+	}
+	switch {
+	case errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ESTALE) || isMountRoot(dir):
+		return fmt.Errorf("%s is already mounted; run 'tine unmount' on it first", dir)
+	case err == nil:
+		return fmt.Errorf("%s is not empty; mount on an empty or new directory", dir)
+	case errors.Is(err, io.EOF):
+		return nil
+	}
+	return err
+}
+
+// isMountRoot reports whether a FUSE file system, alive or not, is mounted on dir.
+func isMountRoot(dir string) bool {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil || stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
+		return false
+	}
+	var statfs unix.Statfs_t
+	err := unix.Statfs(dir, &statfs)
+	return errors.Is(err, unix.ENOTCONN) || err == nil && statfs.Type == unix.FUSE_SUPER_MAGIC
+}
+
+func attachAsUser(dir, options string) (int, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	ours, theirs := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
+	defer ours.Close()
+	defer theirs.Close()
+	if err := fusermount(theirs, "-o", options+",noatime", "--", dir); err != nil {
+		return 0, err
+	}
+	conn, err := net.FileConn(ours)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	_, fd, err := receiveDevice(conn.(*net.UnixConn), make([]byte, 1))
+	return fd, err
+}
+
+func fusermount(socket *os.File, args ...string) error {
+	cmd := exec.Command("fusermount3", args...)
+	if socket != nil {
+		cmd.Env, cmd.ExtraFiles = append(os.Environ(), "_FUSE_COMMFD=3"), []*os.File{socket}
+	}
+	output, err := cmd.CombinedOutput()
+	switch {
+	case errors.Is(err, exec.ErrNotFound):
+		return errors.New("fusermount3 is not installed; install the fuse3 package")
+	case err != nil:
+		return fmt.Errorf("%s (%w)", strings.TrimSpace(string(output)), err)
+	}
+	return nil
+}
+
+// receiveDevice reads a message that comes with one file descriptor.
+func receiveDevice(conn *net.UnixConn, buf []byte) (n, fd int, err error) {
+	control := make([]byte, unix.CmsgSpace(4))
+	n, controlSize, _, _, err := conn.ReadMsgUnix(buf, control)
+	if err != nil {
+		return 0, 0, err
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:controlSize]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			return n, fds[0], nil
+		}
+	}
+	return 0, 0, errors.New("no FUSE device came with the message; check the limit on open files")
+}
+
+// Unmount takes a mount off dir at once. Files that are open stay usable until they are closed.
+func Unmount(dir string) error {
+	if !isMountRoot(dir) {
+		return fmt.Errorf("nothing is mounted on %s", dir)
+	}
+	return detach(dir)
+}
+
+func detach(dir string) error {
+	if os.Geteuid() != 0 {
+		return fusermount(nil, "-uz", "--", dir)
+	}
+	return os.NewSyscallError("unmounting "+dir, unix.Unmount(dir, unix.MNT_DETACH))
+}

@@ -1,0 +1,170 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+// change is one request's part in a commit. A mount has one commit under way at
+// most, and changes that arrive meanwhile share the next.
+type change struct {
+	// prepare runs when no commit is under way, so its paths are right. It runs
+	// again if the commit fails for what may be another change's fault.
+	prepare func() ([]filewire.Op, error)
+	// done runs with the outcome, before the mount takes in the reply.
+	done func(reply *filewire.ApplyReply, err error)
+	// alone gives the change a commit of its own, as one that takes a name away needs.
+	alone bool
+
+	finished bool
+	err      error
+	reply    *filewire.ApplyReply
+	asked    ticket
+}
+
+func (m *fileSystem) commit(c *change) error {
+	m.queue = append(m.queue, c)
+	for !c.finished {
+		if m.committing {
+			m.wait()
+			continue
+		}
+		m.committing = true
+		if !m.wire.TryLock() {
+			m.unlocked(m.wire.Lock)
+		}
+		m.commitBatch()
+		m.wire.Unlock()
+		m.committing = false
+		m.changed.Broadcast()
+	}
+	return c.err
+}
+
+func (c *change) finish(reply *filewire.ApplyReply, asked ticket, err error) {
+	c.finished, c.reply, c.asked, c.err = true, reply, asked, err
+	if c.done != nil {
+		c.done(reply, err)
+	}
+}
+
+func (m *fileSystem) nextBatch() (batch []*change, ops []filewire.Op) {
+	for size := 0; len(m.queue) > 0 && size < filewire.MaxWrite; {
+		c := m.queue[0]
+		if len(batch) > 0 && c.alone {
+			break
+		}
+		m.queue = m.queue[1:]
+		more, err := c.prepare()
+		if err != nil {
+			c.finish(nil, 0, err)
+			continue
+		}
+		batch, ops = append(batch, c), append(ops, more...)
+		for i := range more {
+			size += more[i].Edit.Bytes()
+		}
+		if c.alone {
+			break
+		}
+	}
+	return batch, ops
+}
+
+func (m *fileSystem) commitBatch() {
+	batch, ops := m.nextBatch()
+	reply, asked, holder := &filewire.ApplyReply{}, m.tick(), m.tenancy.holder
+	var err error
+	if len(ops) > 0 {
+		m.unlocked(func() { reply, err = m.session.Apply(m.ctx, holder, ops) })
+	}
+	unknown := errors.Is(err, branch.ErrUnavailable)
+	if err != nil && !unknown && len(batch) > 1 {
+		for _, c := range batch {
+			c.alone = true
+		}
+		m.queue = slices.Concat(batch, m.queue)
+		return
+	}
+	if err == nil && reply.Repeated {
+		err = m.reconstruct(reply, ops)
+	}
+	if unknown {
+		m.touched = nil
+		m.dropLease()
+		m.changeHolder()
+	}
+	for _, c := range batch {
+		c.finish(reply, asked, err)
+	}
+	if err == nil {
+		m.takeIn(reply, asked)
+	}
+}
+
+// reconstruct stands in for a reply that was lost, as far as the nodes need it.
+func (m *fileSystem) reconstruct(reply *filewire.ApplyReply, ops []filewire.Op) error {
+	m.touched = nil
+	m.dropLease()
+	for _, op := range ops {
+		path := op.Path
+		if op.Verb == filewire.Link {
+			path = op.To
+		} else if op.Verb != filewire.Create && op.Verb != filewire.Update {
+			continue
+		}
+		now, err := ask(m, filewire.StatCall, filewire.StatRequest{Path: path})
+		if err != nil {
+			return err
+		}
+		reply.Changes = append(reply.Changes, filewire.Change{Path: path, File: now.File})
+	}
+	return nil
+}
+
+// takeIn brings listings and nodes up to date with the mount's own commit.
+func (m *fileSystem) takeIn(reply *filewire.ApplyReply, asked ticket) {
+	for _, moved := range reply.Moved {
+		m.touched = nil
+		maps.DeleteFunc(m.listings, func(dir string, _ *listing) bool { return filewire.Within(dir, moved) })
+	}
+	for _, c := range reply.Changes {
+		if dir, name := filewire.Split(c.Path); c.Path != "" {
+			if l := m.listings[dir]; l != nil {
+				l.set(name, c.File)
+			}
+			if m.touched != nil {
+				m.touched[dir] = true
+			}
+		}
+		if c.File == nil || !c.File.Mode.IsDir() {
+			delete(m.listings, c.Path)
+		}
+		if n := m.paths[c.Path]; n != nil && c.Path != "" && !m.unborn[n] && !sameFile(n.file, c.File) {
+			m.displace(n)
+		}
+	}
+	for _, c := range reply.Changes {
+		if c.File == nil {
+			continue
+		}
+		if n := m.known(c.Path, c.File); n != nil {
+			m.place(n, c.Path)
+			m.update(n, c.File, asked)
+		}
+	}
+}
+
+// fileAt returns what a commit left at a path, or nil if the reply does not say.
+func fileAt(reply *filewire.ApplyReply, path string) *filewire.File {
+	for _, c := range reply.Changes {
+		if c.Path == path {
+			return c.File
+		}
+	}
+	return nil
+}

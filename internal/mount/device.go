@@ -1,0 +1,162 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	maxTransfer = 1 << 20 // of one READ or WRITE
+	headroom    = 4096
+	smallSize   = 4096 + headroom
+
+	opRead, opReadDir = 15, 28
+)
+
+var (
+	largeBuffers = sync.Pool{New: func() any { return new([maxTransfer + headroom]byte) }}
+	smallBuffers = sync.Pool{New: func() any { return new([smallSize]byte) }}
+)
+
+// device is one mount's connection to the kernel.
+//
+// One goroutine answers requests in turn, and waits for the next in Go's poller,
+// so an idle mount holds no thread and no buffer. A request that has to wait
+// does so inside away, which starts another goroutine to take its place.
+type device struct {
+	file        *os.File
+	conn        syscall.RawConn
+	protocol    *fuse.ProtocolServer
+	beforeReply func()
+
+	present atomic.Int32 // goroutines that are not away
+	workers sync.WaitGroup
+}
+
+func newDevice(fd int, fs fuse.RawFileSystem, beforeReply func()) (*device, error) {
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, err
+	}
+	d := &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), beforeReply: beforeReply}
+	d.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
+		MaxWrite:             maxTransfer,
+		MaxBackground:        64,
+		DisableXAttrs:        true,
+		DisableReadDirPlus:   true,
+		EnableSymlinkCaching: true,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	})
+	var err error
+	d.conn, err = d.file.SyscallConn()
+	return d, err
+}
+
+// serve answers requests until the file system is unmounted or the device closed.
+func (d *device) serve() {
+	d.present.Add(1)
+	d.workers.Go(d.work)
+	d.workers.Wait()
+}
+
+func (d *device) work() {
+	for d.answer() {
+		if n := d.present.Load(); n > 1 && d.present.CompareAndSwap(n, n-1) {
+			return
+		}
+	}
+}
+
+// away runs something slow on behalf of a request.
+func (d *device) away(wait func()) {
+	d.leave()
+	wait()
+	d.present.Add(1)
+}
+
+func (d *device) leave() {
+	if d.present.Add(-1) == 0 {
+		d.present.Add(1)
+		d.workers.Go(d.work)
+	}
+}
+
+// inBackground runs work that no request asked for, and that may go away.
+func (d *device) inBackground(work func()) {
+	d.present.Add(1)
+	work()
+	d.leave()
+}
+
+// answer serves one request, and reports whether there may be more.
+func (d *device) answer() bool {
+	var large *[maxTransfer + headroom]byte
+	var n int
+	var readErr error
+	err := d.conn.Read(func(fd uintptr) bool {
+		large = largeBuffers.Get().(*[maxTransfer + headroom]byte)
+		if n, readErr = unix.Read(int(fd), large[:]); readErr != nil {
+			largeBuffers.Put(large)
+		}
+		return !errors.Is(readErr, unix.EAGAIN)
+	})
+	if err != nil || readErr != nil {
+		return err == nil && (errors.Is(readErr, unix.EINTR) || errors.Is(readErr, unix.ENOENT))
+	}
+
+	// A request may wait long, so it keeps the large buffer only if it needs it.
+	small := smallBuffers.Get().(*[smallSize]byte)
+	defer smallBuffers.Put(small)
+	request, reply := large[:n], small[:]
+	switch op := binary.NativeEndian.Uint32(request[4:]); {
+	case op == opRead || op == opReadDir:
+		request, reply = small[:copy(small[:], request)], large[:]
+		defer largeBuffers.Put(large)
+	case n <= headroom/2:
+		request, reply = small[:copy(small[:], request)], small[headroom/2:]
+		largeBuffers.Put(large)
+	default:
+		defer largeBuffers.Put(large)
+	}
+	if n, _ = d.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); n > 0 {
+		d.beforeReply()
+		_ = d.write(reply[:n]) // fails if the caller has gone
+	}
+	return true
+}
+
+func (d *device) write(message []byte) (err error) {
+	if closed := d.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }); closed != nil {
+		return closed
+	}
+	return err
+}
+
+func (d *device) notify(code int32, words ...uint64) error {
+	message := binary.NativeEndian.AppendUint32(make([]byte, 0, 40), uint32(16+8*len(words)))
+	message = binary.NativeEndian.AppendUint32(message, uint32(-code))
+	message = binary.NativeEndian.AppendUint64(message, 0)
+	for _, word := range words {
+		message = binary.NativeEndian.AppendUint64(message, word)
+	}
+	return d.write(message)
+}
+
+// forgetNames makes the kernel look every name up again. It takes no lock, and
+// fails before Linux 6.16.
+func (d *device) forgetNames() error { return d.notify(fuse.NOTIFY_INC_EPOCH) }
+
+// forgetAttributes takes no lock either, and voids any reply that is on its way.
+func (d *device) forgetAttributes(id uint64) error {
+	return d.notify(fuse.NOTIFY_INVAL_INODE, id, ^uint64(0), 0)
+}
+
+// forgetPages is forgetAttributes for contents too. It waits for their reads and writes.
+func (d *device) forgetPages(id uint64) error { return d.notify(fuse.NOTIFY_INVAL_INODE, id, 0, 0) }

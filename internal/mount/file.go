@@ -1,0 +1,182 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+// A file handle says only whether closing it must commit.
+const (
+	readHandle = iota
+	writeHandle
+)
+
+func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.status(m.open(m.nodes[in.NodeId], in.Flags, out))
+}
+
+func (m *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) (err error) {
+	for n.busy {
+		m.wait()
+	}
+	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY && !m.unborn[n] {
+		out.Fh, out.OpenFlags = readHandle, fuse.FOPEN_NOFLUSH
+	} else {
+		if err := m.writable(); err != nil {
+			return err
+		}
+		if n.nameless && !n.removed {
+			return filewire.ErrStale // the kernel looks the name up again
+		}
+		out.Fh = writeHandle
+		n.writers++
+	}
+	n.opens++
+	if n.removed {
+		err = m.preserve(n)
+	}
+	if flags&syscall.O_TRUNC != 0 && err == nil {
+		var d *draft
+		if d, err = m.edit(n, func(d *draft) bool { return !d.edit.Append }); err == nil {
+			d.truncate(0)
+		}
+	}
+	if err != nil {
+		m.close(n, out.Fh)
+		return err
+	}
+	m.guard(n)
+	if n.paged == n.version {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	} else if n.opens == 1 {
+		n.paged = n.version
+	}
+	return nil
+}
+
+func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	for {
+		file := n.file
+		err := m.readBase(n, buf, off)
+		if errors.Is(err, filewire.ErrStale) && n.file == file {
+			// The version may have been replaced, and then reclaimed.
+			if n.asked = 0; m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
+				return nil, m.status(err)
+			}
+		}
+		if n.file != file {
+			continue
+		}
+		if err != nil {
+			return nil, m.status(err)
+		}
+		buf = buf[:min(max(n.draft.over(file).Size-off, 0), int64(len(buf)))]
+		if n.draft != nil {
+			n.draft.overlay(file, buf, off)
+		}
+		return fuse.ReadResultData(buf), fuse.OK
+	}
+}
+
+// readBase reads what lies beneath n's draft.
+func (m *fileSystem) readBase(n *node, buf []byte, off int64) error {
+	if n.removed && n.scratch != nil {
+		if _, err := n.scratch.ReadAt(buf, off); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	}
+	if n.draft != nil {
+		kept, _ := n.draft.kept(n.file)
+		buf = buf[:min(max(kept-off, 0), int64(len(buf)))]
+	}
+	return m.readCommitted(n.file, buf, off, m.unlocked)
+}
+
+func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	if off+int64(in.Size) > filewire.MaxSize {
+		return 0, m.status(filewire.ErrTooLarge)
+	}
+	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
+	if err != nil {
+		return 0, m.status(err)
+	}
+	if appending && off != d.over(n.file).Size {
+		n.version++ // the kernel has put the bytes in the wrong place
+	}
+	d.author = in.Pid
+	for _, part := range data {
+		d.write(off, part, appending)
+		off += int64(len(part))
+	}
+	return in.Size, fuse.OK
+}
+
+func (m *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const keepSize = 1
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, end := m.nodes[in.NodeId], int64(in.Offset+in.Length)
+	switch {
+	case in.Mode == keepSize:
+		return fuse.OK
+	case in.Mode != 0:
+		return fuse.ENOTSUP
+	case end > filewire.MaxSize:
+		return m.status(filewire.ErrTooLarge)
+	}
+	d, err := m.edit(n, func(d *draft) bool { return !d.edit.Append })
+	if err == nil && end > d.over(n.file).Size {
+		d.edit.Extend, d.edit.Modified = end, new(d.changed)
+	}
+	return m.status(err)
+}
+
+// Flush is close. Release comes too late to commit in: close has returned by then.
+func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh == readHandle {
+		return fuse.OK
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.status(m.flush(m.nodes[in.NodeId]))
+}
+
+func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.status(m.flush(m.nodes[in.NodeId]))
+}
+
+func (m *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.close(m.nodes[in.NodeId], in.Fh)
+}
+
+func (m *fileSystem) close(n *node, handle uint64) {
+	if handle == writeHandle {
+		// A mapping may have been written after close. All that is left is to log a failure.
+		if n.draft != nil && n.writers == 1 {
+			m.status(m.flush(n))
+		}
+		if n.writers--; n.writers == 0 {
+			n.failed = nil
+		}
+	}
+	n.opens--
+}

@@ -1,0 +1,115 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+// draftLife is how long edits wait for a close or fsync before they are committed anyway.
+const draftLife = 5 * time.Second
+
+// edit returns n's draft, first committing any that does not suit.
+func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
+	if err := m.writable(); err != nil {
+		return nil, err
+	}
+	for {
+		switch {
+		case n.busy:
+			m.wait()
+		case n.failed != nil:
+			return nil, n.failed
+		case n.draft == nil:
+			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.flushOld(n) })}
+		case !suits(n.draft):
+			_ = m.flush(n) // n.failed tells
+		default:
+			n.draft.changed = time.Now().UnixNano()
+			return n.draft, nil
+		}
+	}
+}
+
+func anyDraft(*draft) bool { return true }
+
+func (m *fileSystem) flushOld(n *node) {
+	m.device.inBackground(func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		_ = m.flush(n) // its writer hears of a failure
+	})
+}
+
+// flush commits n's draft.
+func (m *fileSystem) flush(n *node) error {
+	if n.draft == nil {
+		return n.failed
+	}
+	c := &change{}
+	var d *draft
+	c.prepare = func() ([]filewire.Op, error) {
+		if d = n.draft; d == nil || d.owner != nil && d.owner != c {
+			d = nil // an earlier change has it
+			return nil, nil
+		}
+		d.owner, n.busy = c, true
+		switch {
+		case n.removed:
+			return nil, nil
+		case n.nameless:
+			return nil, filewire.ErrStale
+		case m.unborn[n]:
+			return []filewire.Op{{
+				Verb: filewire.Create, Path: n.path, Time: d.changed, Edit: d.edit,
+				Inode: n.file.Inode, Mode: n.file.Mode, UID: n.file.UID, GID: n.file.GID,
+			}}, nil
+		}
+		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: d.changed, Edit: d.edit, Inode: n.file.Inode}}, nil
+	}
+	c.done = func(reply *filewire.ApplyReply, err error) {
+		if d != nil {
+			m.flushed(n, reply, err)
+		}
+	}
+	if err := m.commit(c); err != nil {
+		return err
+	}
+	return n.failed
+}
+
+func (m *fileSystem) flushed(n *node, reply *filewire.ApplyReply, err error) {
+	d, born := n.draft, m.unborn[n]
+	if n.removed {
+		err = n.editScratch()
+	}
+	d.timer.Stop()
+	n.draft, n.busy = nil, false
+	delete(m.unborn, n)
+	if err != nil {
+		if n.writers > 0 {
+			n.failed = err
+		}
+		n.version++
+		m.dropLease() // the kernel has seen what never came to be
+		return
+	}
+	if n.removed {
+		return
+	}
+	file := fileAt(reply, n.path)
+	if file == nil {
+		return
+	}
+	m.host.keepWritten(file, &d.edit)
+	if born {
+		if n.file.Inode != file.Inode { // another client made it first
+			delete(m.inodes, n.file.Inode)
+			m.inodes[file.Inode], n.file, n.asked = n, file, 0
+			n.version++
+		}
+		if dir, _ := filewire.Split(n.path); m.paths[dir] != nil {
+			_ = m.device.forgetAttributes(m.paths[dir].id)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package mount
+
+import (
+	"os"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const (
+	chunkCacheBytes   = 256 << 20
+	sharedListEntries = 500_000
+)
+
+// Host is what one process's mounts of one cluster share. A mount finds in the
+// caches only what a door has shown to its own credentials: chunks by the
+// extents of its files, and listings by the tree that its branch inherits.
+type Host struct {
+	// NoEpochs makes mounts work as they must before Linux 6.16.
+	NoEpochs bool
+
+	owner    *fuse.Owner // of every file, unless the process is root's
+	chunks   *otter.Cache[chunk, []byte]
+	listings *otter.Cache[inherited, []entry]
+
+	mu        sync.Mutex
+	tenancies map[branch.ShardID][]*tenancy
+}
+
+// NewHost returns a Host with empty caches.
+func NewHost() *Host {
+	h := &Host{
+		chunks: otter.Must(&otter.Options[chunk, []byte]{
+			MaximumWeight: chunkCacheBytes,
+			Weigher:       func(_ chunk, data []byte) uint32 { return uint32(cap(data) + 256) },
+		}),
+		listings: otter.Must(&otter.Options[inherited, []entry]{
+			MaximumWeight: sharedListEntries,
+			Weigher:       func(_ inherited, entries []entry) uint32 { return uint32(1 + len(entries)) },
+		}),
+		tenancies: map[branch.ShardID][]*tenancy{},
+	}
+	if os.Geteuid() != 0 {
+		h.owner = fuse.CurrentOwner()
+	}
+	return h
+}

@@ -1,0 +1,148 @@
+package mount
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+// newFile is the Op that makes a file in dir for a caller, but for its path.
+func newFile(dir *node, caller *fuse.InHeader, mode fs.FileMode) filewire.Op {
+	op := filewire.Op{Verb: filewire.Create, Exclusive: true, Inode: filewire.NewInode(), Mode: mode, UID: caller.Uid, GID: caller.Gid}
+	if dir.file.Mode&fs.ModeSetgid != 0 {
+		if op.GID = dir.file.GID; mode.IsDir() {
+			op.Mode |= fs.ModeSetgid
+		}
+	}
+	return op
+}
+
+// name commits the op that gives dir a new name, and returns its node, referenced.
+func (m *fileSystem) name(dir *node, name string, opFor func(path string) (filewire.Op, error)) (n *node, err error) {
+	var path string
+	c := &change{prepare: func() ([]filewire.Op, error) {
+		if path, err = dir.child(name); err != nil {
+			return nil, err
+		}
+		op, err := opFor(path)
+		op.Time = time.Now().UnixNano()
+		return []filewire.Op{op}, err
+	}}
+	c.done = func(reply *filewire.ApplyReply, err error) {
+		if err != nil || fileAt(reply, path) == nil {
+			return
+		}
+		n = m.learn(path, fileAt(reply, path), c.asked)
+		n.lookups++
+		if n.file.Mode.IsDir() && m.current(c.asked) {
+			m.keepListing(path, &listing{})
+		}
+	}
+	if err := m.commit(c); err != nil {
+		return nil, err
+	}
+	if n == nil {
+		return nil, filewire.ErrStale
+	}
+	return n, nil
+}
+
+func (m *fileSystem) make(in *fuse.InHeader, name string, mode fs.FileMode, target string) (*node, error) {
+	dir := m.nodes[in.NodeId]
+	op := newFile(dir, in, mode)
+	return m.name(dir, name, func(path string) (filewire.Op, error) {
+		op.Path, op.To = path, target
+		return op, nil
+	})
+}
+
+func (m *fileSystem) makeEntry(in *fuse.InHeader, name string, mode fs.FileMode, target string, out *fuse.EntryOut) fuse.Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, err := m.make(in, name, mode, target)
+	if err == nil {
+		m.introduce(n, n.asked, out)
+	}
+	return m.status(err)
+}
+
+func (m *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return m.makeEntry(&in.InHeader, name, fs.ModeDir|fileMode(in.Mode), "", out)
+}
+
+func (m *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return m.makeEntry(&in.InHeader, name, fileMode(in.Mode), "", out)
+}
+
+func (m *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return m.makeEntry(in, name, fs.ModeSymlink|fs.ModePerm, target, out)
+}
+
+func (m *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	old := m.nodes[in.Oldnodeid]
+	if err := m.flush(old); err != nil {
+		return m.status(err)
+	}
+	n, err := m.name(m.nodes[in.NodeId], name, func(path string) (filewire.Op, error) {
+		if old.nameless {
+			return filewire.Op{}, filewire.ErrStale
+		}
+		return filewire.Op{Verb: filewire.Link, Path: old.path, Inode: old.file.Inode, To: path}, nil
+	})
+	if err == nil {
+		m.introduce(n, n.asked, out)
+	}
+	return m.status(err)
+}
+
+// Create leaves the new file unborn, to be committed with its contents, unless
+// the caller has to know that nobody else made it.
+func (m *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var n *node
+	var err error
+	if in.Flags&syscall.O_EXCL != 0 || name == blob.Reserved {
+		n, err = m.make(&in.InHeader, name, fileMode(in.Mode), "")
+	} else {
+		n, err = m.conceive(in, name)
+	}
+	if err != nil {
+		return m.status(err)
+	}
+	n.opens++
+	n.writers++
+	out.Fh, out.OpenFlags = writeHandle, fuse.FOPEN_KEEP_CACHE
+	m.introduce(n, n.asked, &out.EntryOut)
+	return fuse.OK
+}
+
+func (m *fileSystem) conceive(in *fuse.CreateIn, name string) (*node, error) {
+	dir := m.nodes[in.NodeId]
+	path, err := dir.child(name)
+	if err == nil {
+		err = m.writable()
+	}
+	if err != nil {
+		return nil, err
+	}
+	op, now := newFile(dir, &in.InHeader, fileMode(in.Mode)), time.Now().UnixNano()
+	n := m.learn(path, &filewire.File{Name: name, Mode: op.Mode, Inode: op.Inode, UID: op.UID, GID: op.GID, Modified: now, Changed: now}, m.tick())
+	n.lookups++
+	m.unborn[n] = true
+	d, err := m.edit(n, anyDraft)
+	if err == nil {
+		d.author, d.changed = in.Pid, now
+		if in.Flags&syscall.O_TRUNC != 0 {
+			d.truncate(0)
+		}
+	}
+	return n, err
+}

@@ -1,0 +1,215 @@
+package mount
+
+import (
+	"os"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+// node is a file that the kernel knows. Unless it is nameless, paths has it
+// under path, which for a file with hard links is any one of them.
+type node struct {
+	id       uint64
+	lookups  uint64
+	path     string
+	nameless bool
+	file     *filewire.File // as committed
+	asked    ticket         // when file was learned
+
+	opens, writers int
+	draft          *draft
+	busy           bool  // in a commit, so it may not be edited or opened
+	failed         error // why a draft was lost; stands until the last writer closes
+	// A file that this mount removed lives on in scratch while it is open.
+	removed bool
+	scratch *os.File
+
+	listing *listing // that the kernel is part of the way through
+	large   bool     // has too many entries to list for the sake of one
+
+	// What the kernel has. Its pages are of version paged, or older.
+	version, paged uint64
+	told           [3]uint64
+	unguarded      bool
+}
+
+// known returns the node of a file that is at path, if it has one. A merge of
+// two renames can leave unlinked files with one inode number, which stay apart.
+func (m *fileSystem) known(path string, file *filewire.File) *node {
+	if n := m.paths[path]; n != nil && (path == "" || sameFile(n.file, file)) {
+		return n
+	}
+	if n := m.inodes[file.Inode]; n != nil && !n.removed && (file.Links != nil || n.file.Links != nil) {
+		return n
+	}
+	return nil
+}
+
+func sameFile(a, b *filewire.File) bool {
+	return b != nil && a.Inode == b.Inode && a.Mode.Type() == b.Mode.Type() && a.Target == b.Target
+}
+
+// learn takes in what a door said is at path, and returns its node.
+func (m *fileSystem) learn(path string, file *filewire.File, asked ticket) *node {
+	n := m.known(path, file)
+	if n == nil {
+		m.lastID++
+		n = &node{id: m.lastID, file: file, nameless: true}
+		m.nodes[n.id], m.inodes[file.Inode] = n, n
+	}
+	if asked >= n.asked || n.nameless {
+		m.place(n, path)
+		m.update(n, file, asked)
+	}
+	return n
+}
+
+func (m *fileSystem) update(n *node, file *filewire.File, asked ticket) {
+	// Under one lease, the only changes are those that went through the kernel.
+	if !m.current(n.asked) && (n.file.Changed != file.Changed || !slices.Equal(n.file.Seals, file.Seals)) {
+		n.version++
+	}
+	n.file, n.asked = file, asked
+}
+
+func (m *fileSystem) place(n *node, path string) {
+	m.displace(n)
+	if other := m.paths[path]; other != nil {
+		m.displace(other)
+	}
+	n.path, n.nameless, m.paths[path] = path, false, n
+}
+
+func (m *fileSystem) displace(n *node) {
+	if !n.nameless {
+		n.nameless = true
+		delete(m.paths, n.path)
+	}
+}
+
+// look passes use what is at a path, or nil. The path may change until then.
+func (m *fileSystem) look(where func() (string, error), use func(string, *filewire.File, ticket)) error {
+	path, err := where()
+	if err != nil {
+		return err
+	}
+	dir, name := filewire.Split(path)
+	if l := m.cachedListing(dir); l != nil && path != "" {
+		use(path, l.get(name), m.tick())
+		return nil
+	}
+
+	m.beginAsking()
+	defer m.wire.RUnlock()
+	if path, err = where(); err != nil {
+		return err
+	}
+	asked := m.tick()
+	dir, name = filewire.Split(path)
+	if parent := m.paths[dir]; path != "" && parent != nil && !parent.large && m.leased() {
+		if l, err := m.list(parent, false); l != nil && err == nil {
+			use(path, l.get(name), asked)
+			return nil
+		}
+	}
+	reply, err := ask(m, filewire.StatCall, filewire.StatRequest{Path: path})
+	if err == nil {
+		use(path, reply.File, asked)
+	}
+	return err
+}
+
+// refresh brings a node up to date. One that another client has removed, renamed
+// or replaced becomes nameless, and stays as it was last seen.
+func (m *fileSystem) refresh(n *node) error {
+	if n.nameless || m.unborn[n] || m.current(n.asked) {
+		return nil
+	}
+	use := func(path string, file *filewire.File, asked ticket) {
+		switch {
+		case n.removed || n.lookups == 0 || asked < n.asked:
+		case path == "" || sameFile(n.file, file):
+			m.place(n, path)
+			m.update(n, file, asked)
+		default:
+			m.displace(n)
+		}
+	}
+	err := m.look(func() (string, error) { return n.path, nil }, use)
+	for _, link := range n.file.Links {
+		if err == nil && n.nameless {
+			err = m.look(func() (string, error) { return link, nil }, use)
+		}
+	}
+	return err
+}
+
+// child returns the path of a name in n.
+func (n *node) child(name string) (string, error) {
+	if n.nameless {
+		return "", branch.ErrNotFound
+	}
+	path := filewire.Join(n.path, name)
+	return path, filewire.CheckPath(path)
+}
+
+func (m *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, asked, err := m.lookup(m.nodes[in.NodeId], name)
+	switch {
+	case err != nil:
+		return m.status(err)
+	case n == nil:
+		out.SetEntryTimeout(m.nameTimeout(asked))
+	default:
+		m.introduce(n, asked, out)
+	}
+	return fuse.OK
+}
+
+// lookup returns the node of a name, or nil, and counts the kernel's reference to it.
+func (m *fileSystem) lookup(dir *node, name string) (n *node, asked ticket, err error) {
+	err = m.look(func() (string, error) { return dir.child(name) }, func(path string, file *filewire.File, at ticket) {
+		asked = at
+		if unborn := m.paths[path]; m.unborn[unborn] {
+			n = unborn
+		} else if file != nil {
+			n = m.learn(path, file, at)
+		}
+		if n != nil {
+			n.lookups++
+		}
+	})
+	return n, asked, err
+}
+
+func (m *fileSystem) introduce(n *node, asked ticket, out *fuse.EntryOut) {
+	out.NodeId = n.id
+	if n.lookups == 1 {
+		n.paged = n.version // the kernel has nothing of it yet
+	}
+	m.tell(n, &out.Attr)
+	out.SetEntryTimeout(m.nameTimeout(asked))
+	out.SetAttrTimeout(m.attrTimeout(n))
+}
+
+func (m *fileSystem) Forget(id, lookups uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.nodes[id]
+	if n.lookups -= lookups; n.lookups > 0 {
+		return
+	}
+	m.displace(n)
+	n.dropScratch()
+	delete(m.nodes, id)
+	delete(m.kernel.guards, n)
+	if m.inodes[n.file.Inode] == n {
+		delete(m.inodes, n.file.Inode)
+	}
+}
