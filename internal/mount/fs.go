@@ -90,7 +90,7 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 		return nil, errors.Join(err, m.device.file.Close())
 	}
 	m.branch = *opened
-	m.kernel = kernelCache{guards: map[*node]time.Time{}, epochs: !h.NoEpochs && m.device.forgetNames() == nil}
+	m.kernel = kernelCache{guards: map[*node]time.Time{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.tenancy = h.join(m)
 	m.acquire(ctx)
@@ -100,6 +100,11 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 // serve returns once the branch has been unmounted.
 func (m *fileSystem) serve() {
 	go m.watch()
+	if m.device.answer() { // INIT, before which the kernel takes no notice
+		m.mu.Lock()
+		m.kernel.epochs = !m.host.noEpochs && m.device.forgetNames() == nil
+		m.mu.Unlock()
+	}
 	m.device.serve()
 	m.cancel()
 	m.mu.Lock()

@@ -19,9 +19,7 @@ const (
 // caches only what a door has shown to its own credentials: chunks by the
 // extents of its files, and listings by the tree that its branch inherits.
 type Host struct {
-	// NoEpochs makes mounts work as they must before Linux 6.16.
-	NoEpochs bool
-
+	noEpochs bool        // for tests of what must be done before Linux 6.16
 	owner    *fuse.Owner // of every file, unless the process is root's
 	chunks   *otter.Cache[chunk, []byte]
 	listings *otter.Cache[inherited, []entry]
@@ -33,6 +31,7 @@ type Host struct {
 // NewHost returns a Host with empty caches.
 func NewHost() *Host {
 	h := &Host{
+		noEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "",
 		chunks: otter.Must(&otter.Options[chunk, []byte]{
 			MaximumWeight: chunkCacheBytes,
 			Weigher:       func(_ chunk, data []byte) uint32 { return uint32(cap(data) + 256) },
