@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +29,9 @@ const (
 // mounts. A blob is written in place: nothing points to it until Put returns,
 // and a second Put writes the same bytes over it.
 type dir struct {
-	root    string
-	settled atomic.Value // the busy directory whose own path is known to be durable
+	root     string
+	creating sync.Mutex
+	settled  atomic.Value // the busy directory whose own path is known to be durable
 }
 
 // OpenDir returns the driver for the tree at path, which must exist.
@@ -51,12 +53,7 @@ func (d *dir) path(id ID) string {
 func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 	path := d.path(id)
 	parent := filepath.Dir(path)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	for tries := 0; errors.Is(err, fs.ErrNotExist) && tries < 5; tries++ {
-		if err = d.makeDirs(parent); err == nil {
-			file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-		}
-	}
+	file, err := d.create(path)
 	if err != nil {
 		return err
 	}
@@ -80,6 +77,22 @@ func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
 		d.settled.Store(parent)
 	}
 	return nil
+}
+
+// create lets one goroutine at a time into the kernel, where the others would
+// spin on the directory's lock. Delete may remove a directory under it.
+func (d *dir) create(path string) (*os.File, error) {
+	d.creating.Lock()
+	defer d.creating.Unlock()
+	for tries := 0; ; tries++ {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+		if !errors.Is(err, fs.ErrNotExist) || tries == 5 {
+			return file, err
+		}
+		if err := d.makeDirs(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
 }
 
 // makeDirs is os.MkdirAll, except that it never makes the root.
