@@ -13,9 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/credentials"
-
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rpc"
 )
@@ -82,10 +79,7 @@ func OpenStandins(kind, secret string, addrs []string) (*Replicas, error) {
 		if kind == "file" {
 			m.Driver = filer{rpc.NewClient(addr, rpc.Security{Token: secret})}
 		} else {
-			m.Driver = newS3Bucket(aws.Config{
-				Region: StandinRegion, BaseEndpoint: aws.String("http://" + addr), HTTPClient: newHTTPClient(), RetryMaxAttempts: 1,
-				Credentials: credentials.NewStaticCredentialsProvider(StandinUser, secret, ""),
-			}, StandinBucket)
+			m.Driver = newS3Standin(addr, secret)
 		}
 		set.members = append(set.members, m)
 	}

@@ -44,7 +44,8 @@ type s3Bucket struct {
 // OpenS3 returns the driver for a bucket on any S3 endpoint.
 func OpenS3(ctx context.Context, c S3Config) (Driver, error) {
 	options := []func(*config.LoadOptions) error{
-		config.WithRegion(c.Region), config.WithBaseEndpoint(c.Endpoint), config.WithHTTPClient(newHTTPClient()),
+		config.WithRegion(c.Region), config.WithBaseEndpoint(c.Endpoint),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tuneTransport)),
 	}
 	if c.AccessKey != "" {
 		options = append(options, config.WithCredentialsProvider(credentials.NewStaticCredentialsProvider(c.AccessKey, c.Secret, "")))
@@ -57,13 +58,11 @@ func OpenS3(ctx context.Context, c S3Config) (Driver, error) {
 	return newS3Bucket(settings, c.Bucket), nil
 }
 
-func newHTTPClient() *awshttp.BuildableClient {
-	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-		t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 256
-		t.ResponseHeaderTimeout = time.Minute
-		t.WriteBufferSize, t.ReadBufferSize = 32<<10, 32<<10
-		t.DisableCompression = true
-	})
+func tuneTransport(t *http.Transport) {
+	t.MaxIdleConns, t.MaxIdleConnsPerHost = 256, 256
+	t.ResponseHeaderTimeout = time.Minute
+	t.WriteBufferSize, t.ReadBufferSize = 32<<10, 32<<10
+	t.DisableCompression = true
 }
 
 func newS3Bucket(settings aws.Config, name string) *s3Bucket {

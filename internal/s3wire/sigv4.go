@@ -172,12 +172,27 @@ func (r *Request) checkSignature(signature, signedHeaders, payload string) error
 			return AccessDenied.Withf("the header %s is not signed", name)
 		}
 	}
+	return r.signer.check(signature, r.stringToSign(signed, payload))
+}
+
+func (r *Request) stringToSign(signed []string, payload string) string {
 	text := append(make([]byte, 0, 1024), r.Method+"\n"+Escape(r.URL.Path)+"\n"+canonicalQuery(r.Query)+"\n"...)
 	for _, name := range signed {
 		text = append(text, name+":"+r.canonicalHeader(name)+"\n"...)
 	}
-	text = append(text, "\n"+signedHeaders+"\n"+payload...)
-	return r.signer.check(signature, r.signer.stringToSign("", hashHex(text)))
+	text = append(text, "\n"+strings.Join(signed, ";")+"\n"+payload...)
+	return r.signer.stringToSign("", hashHex(text))
+}
+
+// Sign signs a request that has no x-amz headers, but not its body.
+func Sign(r *http.Request, accessKey, secret, region string) {
+	at := time.Now().UTC().Format(timeFormat)
+	credential := accessKey + "/" + at[:8] + "/" + region + "/s3/aws4_request"
+	r.Header["X-Amz-Date"], r.Header[payloadHeader] = []string{at}, []string{unsignedPayload}
+	request, signed := Request{Request: r, Query: r.URL.Query()}, []string{"host", "x-amz-content-sha256", "x-amz-date"}
+	request.signer, _ = newSigner(credential, at, func(string) (string, error) { return secret, nil })
+	signature := hex.EncodeToString(mac(request.signer.key, request.stringToSign(signed, unsignedPayload)))
+	r.Header.Set("Authorization", algorithm+" Credential="+credential+",SignedHeaders="+strings.Join(signed, ";")+",Signature="+signature)
 }
 
 func (r *Request) canonicalHeader(name string) string {

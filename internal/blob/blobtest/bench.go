@@ -18,7 +18,8 @@ import (
 
 // BenchmarkLife writes blobs the size of a rollout's, log-normal around 8 KB,
 // then deletes 69 in 70 and has their space given back. Its figures are for one blob.
-func BenchmarkLife(b *testing.B, driver blob.Driver, writers int) {
+// Each writer waits for think, on average, before each write.
+func BenchmarkLife(b *testing.B, driver blob.Driver, writers int, think time.Duration) {
 	ctx, store, contents := b.Context(), blob.NewStore(driver), Contents(1, 1<<20)
 	ids := make([]blob.ID, b.N)
 	phase := func(name string, work func()) {
@@ -33,6 +34,7 @@ func BenchmarkLife(b *testing.B, driver blob.Driver, writers int) {
 			group.Go(func() error {
 				random := rand.New(rand.NewPCG(1, uint64(writer)))
 				for i := writer; i < b.N; i += writers {
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(think)))
 					size := min(1+int(8000*math.Exp(random.NormFloat64()/2)), len(contents))
 					extents, err := store.Write(ctx, 2, bytes.NewReader(contents[:size]))
 					if err != nil {

@@ -230,9 +230,9 @@ func TestTheWrongSecretOpensNothing(t *testing.T) {
 // BenchmarkLife counts the CPU of the client and of all three servers.
 func BenchmarkLife(b *testing.B) {
 	for _, kind := range []string{"file", "s3"} {
-		for _, writers := range []int{1, 4, 64} {
-			b.Run(fmt.Sprintf("%s/writers=%d", kind, writers), func(b *testing.B) {
-				blobtest.BenchmarkLife(b, startSet(b, kind, 3, 0), writers)
+		for writers, think := range map[int]time.Duration{1: 0, 64: 0, 200: 100 * time.Millisecond} {
+			b.Run(fmt.Sprintf("%s/writers=%d/think=%v", kind, writers, think), func(b *testing.B) {
+				blobtest.BenchmarkLife(b, startSet(b, kind, 3, 0), writers, think)
 			})
 		}
 	}

@@ -30,7 +30,7 @@ func BenchmarkLife(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/writers=%d", name, writers), func(b *testing.B) {
 				driver := open(b, b.TempDir())
 				defer driver.Close()
-				blobtest.BenchmarkLife(b, driver, writers)
+				blobtest.BenchmarkLife(b, driver, writers, 0)
 			})
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 	"golang.org/x/sys/unix"
@@ -32,6 +33,10 @@ const (
 	maxPacked   = 256 << 10
 	segmentSize = 32 << 20
 	maxSpare    = 4 << 20
+
+	// An fsync costs more CPU than all else that a put does. So while puts
+	// overlap, commits start at least this far apart. A lone writer never waits.
+	crowdedPace = 2 * time.Millisecond
 )
 
 // Disk is a blob.Driver for a directory that one process owns.
@@ -40,8 +45,10 @@ type Disk struct {
 	large blob.Driver
 
 	removing sync.Mutex // held by Delete and Compact; taken first
-	writing  sync.Mutex // held by whoever commits a batch; guards active
+	writing  sync.Mutex // held by whoever commits a batch; guards the next three
 	active   *segment
+	began    time.Time // the last commit
+	shared   bool      // it served more than one caller
 
 	mu       sync.Mutex
 	index    btree.Map[blob.ID, place] // a place with no segment is a large blob
@@ -157,10 +164,17 @@ func (d *Disk) append(ids []blob.ID, stored [][]byte) error {
 	}
 	d.mu.Unlock()
 	if opener {
-		d.writing.Lock()
+		waited := !d.writing.TryLock()
+		if waited {
+			d.writing.Lock()
+		}
+		if waited || d.shared {
+			time.Sleep(crowdedPace - time.Since(d.began))
+		}
 		d.mu.Lock()
 		d.next = nil
 		d.mu.Unlock()
+		d.began, d.shared = time.Now(), len(b.ids) > len(ids)
 		b.err = d.commit(b)
 		d.writing.Unlock()
 		close(b.done)

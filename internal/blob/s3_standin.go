@@ -1,0 +1,78 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+
+	"github.com/tinedb/tine/internal/s3wire"
+)
+
+// s3Standin is the S3 driver for one stand-in. It makes its own PutObject and
+// GetObject requests: there are three for each blob, and the SDK would spend
+// more on each than the server does.
+type s3Standin struct {
+	*s3Bucket
+	transport   *http.Transport
+	url, secret string
+}
+
+func newS3Standin(addr, secret string) s3Standin {
+	transport := &http.Transport{}
+	tuneTransport(transport)
+	bucket := newS3Bucket(aws.Config{
+		Region: StandinRegion, BaseEndpoint: aws.String("http://" + addr), HTTPClient: &http.Client{Transport: transport}, RetryMaxAttempts: 1,
+		Credentials: credentials.NewStaticCredentialsProvider(StandinUser, secret, ""),
+	}, StandinBucket)
+	return s3Standin{bucket, transport, "http://" + addr + "/" + StandinBucket + "/" + KeyPrefix, secret}
+}
+
+// call returns the response's status, and at most limit bytes of its body.
+func (s s3Standin) call(ctx context.Context, method string, id ID, header http.Header, body []byte, limit int64) (int, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, s.url+string(id), bytes.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	request.Header = header
+	s3wire.Sign(request, StandinUser, s.secret, StandinRegion)
+	request.Header["Idempotency-Key"] = nil // not sent; lets net/http resend when a kept connection has died
+	response, err := s.transport.RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	answer := make([]byte, min(max(response.ContentLength, 0), max(limit, 1<<10)))
+	_, err = io.ReadFull(response.Body, answer)
+	return response.StatusCode, answer, err
+}
+
+func (s s3Standin) Put(ctx context.Context, id ID, stored []byte) error {
+	status, answer, err := s.call(ctx, http.MethodPut, id, http.Header{}, stored, 0)
+	if err == nil && status != http.StatusOK {
+		return fmt.Errorf("status %d: %s", status, answer)
+	}
+	return err
+}
+
+func (s s3Standin) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+	status, answer, err := s.call(ctx, http.MethodGet, id, http.Header{"Range": {*byteRange(off, n)}}, nil, n)
+	switch {
+	case err != nil || status == http.StatusPartialContent:
+		return answer, err
+	case status == http.StatusNotFound:
+		return nil, ErrMissing
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		return nil, nil
+	}
+	return nil, fmt.Errorf("status %d: %s", status, answer)
+}
+
+func (s s3Standin) Close() error {
+	s.transport.CloseIdleConnections()
+	return nil
+}
