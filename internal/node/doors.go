@@ -65,7 +65,7 @@ func (n *node) openDoors(sockets listeners) {
 	n.onStop(files.Close)
 	n.serve("file", func() error { return files.Serve(sockets.file) })
 
-	n.serveHTTP("S3", sockets.s3, s3door.New(n.manifest, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region}))
+	n.serveHTTP("S3", sockets.s3, s3door.New(n.manifest, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise}))
 
 	mux := http.NewServeMux()
 	mux.Handle("/", control.New(n, n.config.Token))

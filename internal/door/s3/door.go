@@ -66,6 +66,9 @@ func (c *call) serve(r *http.Request) (err error) {
 		c.w.WriteHeader(http.StatusContinue) // net/http would not, and botocore then misreads the next reply
 	}
 	name, key := c.locate(r)
+	if name == c.config.Name && key == "" && isForm(r) {
+		return c.postObject(r)
+	}
 	if c.Request, err = s3wire.Authenticate(r, c.open); err != nil {
 		return err
 	}

@@ -72,14 +72,19 @@ func (c *call) putObject() error {
 	if c.Header.Get(copySourceHeader) != "" {
 		return c.copyObject(meta, condition)
 	}
+	_, err = c.put(meta, condition)
+	return err
+}
+
+func (c *call) put(meta map[string]string, condition bucket.Condition) (*index.Entry, error) {
 	entry, err := c.store(meta, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := c.bucket.Put(c.ctx, c.view, c.key, entry, condition); err != nil {
-		return err
+		return nil, err
 	}
-	return c.stored(entry)
+	return entry, c.stored(entry)
 }
 
 // store makes the request's body durable. If required is not nil, the entry gets that kind of checksum.
