@@ -9,6 +9,7 @@ import (
 // SQLLimits bound what one branch can take of a node's SQL door. A zero field takes its default.
 type SQLLimits struct {
 	Connections            uint32 `toml:"connections"`
+	Running                uint32 `toml:"running"`
 	Megabytes              uint32 `toml:"megabytes"`
 	StatementSeconds       uint32 `toml:"statement_seconds"`
 	IdleTransactionSeconds uint32 `toml:"idle_transaction_seconds"`
@@ -19,7 +20,7 @@ type SQLLimits struct {
 func (l SQLLimits) door() sqldoor.Limits {
 	seconds := func(n uint32) time.Duration { return time.Duration(n) * time.Second }
 	return sqldoor.Limits{
-		Connections: int(l.Connections), Bytes: int64(l.Megabytes) << 20, Wait: seconds(l.WaitSeconds),
+		Connections: int(l.Connections), Running: int(l.Running), Bytes: int64(l.Megabytes) << 20, Wait: seconds(l.WaitSeconds),
 		Statement: seconds(l.StatementSeconds), IdleTransaction: seconds(l.IdleTransactionSeconds), Transaction: seconds(l.TransactionSeconds),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -147,8 +148,9 @@ func (d *Door) admit(s *session, access branch.Access) error {
 		return errShutdown
 	case t == nil:
 		t = &tenant{access: access, pool: d.branches}
+		t.share.maxBusy = d.config.Limits.Running
 		if t.isMain() {
-			t.pool = d.main
+			t.pool, t.share.maxBusy = d.main, math.MaxInt
 		}
 		d.tenants[access.View.Branch] = t
 	case !t.isMain() && t.sessions >= d.config.Limits.Connections:

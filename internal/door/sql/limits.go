@@ -8,6 +8,7 @@ import (
 // Limits bound what one branch can take of a node. Main has none. A zero field takes its default.
 type Limits struct {
 	Connections     int
+	Running         int   // statements at once, not counting those that wait for a lock or sleep
 	Bytes           int64 // of rows written, over the branch's life
 	Statement       time.Duration
 	IdleTransaction time.Duration
@@ -18,6 +19,7 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	return Limits{
 		Connections:     cmp.Or(l.Connections, 1000),
+		Running:         cmp.Or(l.Running, 4),
 		Bytes:           cmp.Or(l.Bytes, 10<<30),
 		Statement:       cmp.Or(l.Statement, 10*time.Minute),
 		IdleTransaction: cmp.Or(l.IdleTransaction, 10*time.Minute),

@@ -29,6 +29,9 @@ const (
 // Under both bounds, a share gets another lease only while it has fewer than
 // twice as many as are free. No share can thus take the last third of what the
 // others leave, and one that holds nothing is admitted whenever anything is free.
+//
+// A share also has a limit on its busy leases: those that are running, or are
+// stalled and still use the server's processors.
 type pool struct {
 	config *pgconn.Config
 	size   int
@@ -45,6 +48,7 @@ type pool struct {
 // share is one branch's account with a pool, guarded by the pool's lock.
 type share struct {
 	held, running int
+	busy, maxBusy int
 	waiters       list.List // of *lease
 	turn          *list.Element
 }
@@ -56,6 +60,7 @@ type lease struct {
 	since   instant
 	index   int // in pool.leases
 	stalled bool
+	busy    bool
 	place   *list.Element // in share.waiters
 	granted chan struct{}
 }
@@ -131,6 +136,7 @@ func (p *pool) put(l *lease, b *backend) {
 	p.leases = p.leases[:len(p.leases)-1]
 	l.share.held--
 	p.stall(l)
+	l.setBusy(false)
 	if b != nil && p.closed {
 		b.close()
 	} else if b != nil {
@@ -141,7 +147,7 @@ func (p *pool) put(l *lease, b *backend) {
 }
 
 func (p *pool) admits(s *share) bool {
-	return s.running < 2*(p.size-p.running) && s.held < 2*(overflow*p.size-len(p.leases))
+	return s.busy < s.maxBusy && s.running < 2*(p.size-p.running) && s.held < 2*(overflow*p.size-len(p.leases))
 }
 
 func (p *pool) grant(l *lease) {
@@ -150,6 +156,16 @@ func (p *pool) grant(l *lease) {
 	p.running++
 	l.share.running++
 	l.share.held++
+	l.setBusy(true)
+}
+
+func (l *lease) setBusy(busy bool) {
+	if busy && !l.busy {
+		l.share.busy++
+	} else if l.busy && !busy {
+		l.share.busy--
+	}
+	l.busy = busy
 }
 
 func (p *pool) stall(l *lease) {
@@ -200,7 +216,7 @@ func (p *pool) dequeue(l *lease) {
 }
 
 func (p *pool) dispatch() {
-	for turn := p.waiting.Front(); turn != nil && p.admits(&share{}); {
+	for turn := p.waiting.Front(); turn != nil && p.admits(&share{maxBusy: 1}); {
 		s := turn.Value.(*share)
 		if !p.admits(s) {
 			turn = turn.Next()
@@ -221,6 +237,7 @@ func (p *pool) findStalls() {
 	for _, l := range p.leases {
 		if l.since.age() >= stallAfter {
 			p.stall(l)
+			l.setBusy(l.session.computing())
 		}
 	}
 	p.dispatch()
@@ -238,6 +255,18 @@ func (p *pool) holders() []*session {
 	sessions := make([]*session, len(p.leases))
 	for i, l := range p.leases {
 		sessions[i] = l.session
+	}
+	return sessions
+}
+
+// holdingUp lists the sessions whose long statements keep others of their branch waiting.
+func (p *pool) holdingUp() (sessions []*session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.leases {
+		if l.stalled && l.share.turn != nil {
+			sessions = append(sessions, l.session)
+		}
 	}
 	return sessions
 }

@@ -6,6 +6,8 @@ import _ "embed"
 var (
 	//go:embed sql/apply_settings.sql
 	applySettingsSQL string
+	//go:embed sql/blocked.sql
+	blockedSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
 	//go:embed sql/force_durability.sql

@@ -56,6 +56,8 @@ type session struct {
 	// The instants at which the statement, the wait for the client inside a
 	// transaction, and the transaction began.
 	runningSince, idleSince, openSince atomic.Int64
+	// The last runningSince at which the server was seen to be waiting, not computing.
+	blockedIn atomic.Int64
 }
 
 func newSession(d *Door, conn net.Conn) *session {

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 )
 
@@ -42,6 +45,7 @@ func (d *Door) watch() {
 		case <-ticker.C:
 		}
 		d.evictDiscarded()
+		d.findBlocked()
 		for _, p := range []*pool{d.main, d.branches} {
 			for _, s := range p.holders() {
 				d.police(s)
@@ -68,6 +72,40 @@ func (d *Door) evictDiscarded() {
 			s.interrupt(errDiscarded)
 		}
 	}
+}
+
+// findBlocked asks the server which long statements only wait. They must not
+// count against their branch, whose next statement may be what they wait for.
+func (d *Door) findBlocked() {
+	sessions := map[uint32]*session{}
+	for _, s := range d.branches.holdingUp() {
+		s.mu.Lock()
+		if s.backend != nil && s.runningSince.Load() != 0 {
+			sessions[s.backend.pid] = s
+		}
+		s.mu.Unlock()
+	}
+	if len(sessions) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(d.ctx, time.Second)
+	defer cancel()
+	var pid uint32
+	var blocked bool
+	result, _ := d.config.Rows.Pool().Query(ctx, blockedSQL, slices.Collect(maps.Keys(sessions)))
+	_, _ = pgx.ForEachRow(result, []any{&pid, &blocked}, func() error {
+		if s := sessions[pid]; blocked {
+			s.blockedIn.Store(s.runningSince.Load())
+		} else {
+			s.blockedIn.Store(0)
+		}
+		return nil
+	})
+}
+
+func (s *session) computing() bool {
+	since := s.runningSince.Load()
+	return since != 0 && since != s.blockedIn.Load()
 }
 
 func (d *Door) police(s *session) {

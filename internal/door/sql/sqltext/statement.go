@@ -79,8 +79,10 @@ func Split(list []Statement, text string, backslashes bool) []Statement {
 func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 	var previous token
 	parens, blocks := 0, 0
+	creates := false
 	for {
 		t := l.next()
+		creates = creates || previous.kind == end && t.is("create")
 		switch {
 		case t.kind == end:
 			return l.at, previous.kind == end
@@ -95,7 +97,7 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 			if namesTheClock(t.text) {
 				s.Effect |= ReadsClock
 			}
-		case t.is("atomic") && previous.is("begin"), t.is("case") && blocks > 0:
+		case creates && t.is("atomic") && previous.is("begin"), t.is("case") && blocks > 0:
 			blocks++
 		case t.is("end") && blocks > 0:
 			blocks--

@@ -3,7 +3,10 @@
 // never fails: text that is not SQL is left for PostgreSQL to refuse.
 package sqltext
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 type tokenKind uint8
 
@@ -124,12 +127,17 @@ func commentLength(text string) int {
 	return -1
 }
 
+// continuation joins two parts of a string, and the second keeps the first's escapes.
+var continuation = regexp.MustCompile(`^[ \t\f]*(--[^\n\r]*)?[\n\r](\s|--[^\n\r]*[\n\r])*'`)
+
 func (l *lexer) quoted(quote byte, backslashes bool) string {
 	start := l.at
 	for ; l.at < len(l.text); l.at++ {
 		switch c := l.text[l.at]; {
 		case c == '\\' && backslashes, c == quote && l.at+1 < len(l.text) && l.text[l.at+1] == quote:
 			l.at++
+		case c == quote && backslashes && continuation.MatchString(l.text[l.at+1:]):
+			l.at += len(continuation.FindString(l.text[l.at+1:]))
 		case c == quote:
 			l.at++
 			return l.text[start : l.at-1]

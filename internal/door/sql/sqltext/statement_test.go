@@ -1,0 +1,27 @@
+package sqltext
+
+import (
+	"strings"
+	"testing"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/stretchr/testify/require"
+)
+
+// FuzzSplit checks that any text that PostgreSQL's parser accepts has as many statements here.
+func FuzzSplit(f *testing.F) {
+	for _, text := range []string{
+		"", ";;", "SELECT 1; -- a;\nSELECT 2 /* ; /* ; */ ; */", `SELECT 'a'';', E'\';', "a;""", $x$ $$; $x$; END`,
+		"SELECT a$b$; SELECT $1", "SELECT e'a'\n'\\';'", "SELECT begin atomic; SELECT 1",
+		"CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; SELECT 2; END; SELECT 3",
+		"CREATE RULE r AS ON INSERT TO t DO (SELECT 1; SELECT 2); SELECT 3",
+	} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		got := Split(nil, text, false)
+		if tree, err := pg.Parse(text); err == nil && !strings.Contains(text, "\x00") {
+			require.Len(t, got, len(tree.Stmts))
+		}
+	})
+}
