@@ -10,8 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/bench"
 	"github.com/tinedb/tine/internal/dev"
+	"github.com/tinedb/tine/internal/mount"
 )
 
 // benchFlags are those that all of bench's workloads share.
@@ -19,6 +21,7 @@ type benchFlags struct {
 	config bench.Config
 	part   string
 	cores  float64
+	mount  bool
 }
 
 func init() {
@@ -65,6 +68,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.part, "part", "1/1", "this process is one of several that share the data, as `N/OF`")
 	flags.IntSliceVar(&f.config.Servers, "pid", nil, "count the CPU time of these local processes and their descendants (default the 'tine dev' in $TINE_DEV_DIR)")
 	atLeast(flags, &f.cores, "cores", 0, 0, "the cores of a cluster on other machines, all counted as busy throughout")
+	flags.BoolVar(&f.mount, "mount", false, "reach files through FUSE mounts, and not the Go client")
 	flags.Bool("json", false, "print JSON")
 }
 
@@ -93,12 +97,55 @@ func (f *benchFlags) run(workload func(*cobra.Command, *bench.Bench) error) func
 				f.config.Servers = []int{pid}
 			}
 		}
+		if f.mount {
+			end, err := f.useMounts(cmd)
+			if err != nil {
+				return err
+			}
+			defer end()
+		}
 		b, err := bench.Open(cmd.Context(), f.config)
 		if err != nil {
 			return err
 		}
 		return workload(cmd, b)
 	}
+}
+
+// useMounts keeps one idle mount for the whole run, so that the mount process stays, and its CPU time can be counted.
+func (f *benchFlags) useMounts(cmd *cobra.Command) (end func(), err error) {
+	trunk, err := f.config.Client.Branch(cmd.Context(), "main")
+	if err != nil {
+		return nil, err
+	}
+	mountAt := func(b client.Branch) (*mount.Mounted, func(), error) {
+		dir, err := os.MkdirTemp("", "tine-bench-")
+		if err != nil {
+			return nil, nil, err
+		}
+		request := mountRequest(b, dir)
+		request.Temporary, request.Doors = true, trunk.Doors
+		mounted, err := mountShared(cmd, request)
+		if err != nil {
+			return nil, nil, errors.Join(err, os.Remove(dir))
+		}
+		return mounted, func() { _, _ = mounted.Close(), os.Remove(dir) }, nil
+	}
+	idle, end, err := mountAt(trunk)
+	if err != nil {
+		return nil, err
+	}
+	if len(f.config.Servers) > 0 {
+		f.config.Servers = append(f.config.Servers, idle.PID)
+	}
+	f.config.Mount = func(b client.Branch) (string, func(), error) {
+		mounted, unmount, err := mountAt(b)
+		if err != nil {
+			return "", nil, err
+		}
+		return mounted.Dir, unmount, nil
+	}
+	return end, nil
 }
 
 // conclude prints a workload's result, unless it was cut short with nothing gone wrong.

@@ -30,7 +30,7 @@ type Config struct {
 	Servers     []int     // local processes whose CPU time counts, with their descendants'
 	Progress    io.Writer // gets a line every few seconds
 	// Mount, if set, puts a branch's tree in a directory. Otherwise files go through the Go client.
-	Mount func(context.Context, client.Branch) (dir string, unmount func(), err error)
+	Mount func(client.Branch) (dir string, unmount func(), err error)
 }
 
 // Bench is one run.

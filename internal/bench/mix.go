@@ -64,7 +64,7 @@ func (s *session) deal() []byte {
 
 // getReady mounts, connects, and makes a rollout's opening. It returns the operations that are left.
 func (s *session) getReady(ctx context.Context, due time.Time) ([]byte, error) {
-	if err := s.mount(ctx); err != nil {
+	if err := s.mount(); err != nil {
 		return nil, err
 	}
 	cards := s.deal()

@@ -97,7 +97,7 @@ func (b *Bench) RunReads(ctx context.Context, reads Reads) (Comparison, error) {
 	for _, p := range append(places, grown...) {
 		defer p.end()
 		if p.branch.Name != "" {
-			if err := p.mount(ctx); err != nil {
+			if err := p.mount(); err != nil {
 				return result, err
 			}
 		}

@@ -108,11 +108,11 @@ func (s *session) close() {
 }
 
 // mount sends the session's files through a mount from here on, if the run uses mounts.
-func (s *session) mount(ctx context.Context) error {
+func (s *session) mount() error {
 	if s.Mount == nil {
 		return nil
 	}
-	dir, unmount, err := s.Mount(ctx, s.branch)
+	dir, unmount, err := s.Mount(s.branch)
 	if err != nil {
 		return fmt.Errorf("%s: mount: %w", s.name, err)
 	}
