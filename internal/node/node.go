@@ -131,7 +131,11 @@ func (n *node) openStores(ctx context.Context) error {
 	}
 	n.tree, n.bucket = tree.New(n.index, n.blobs[index.Files]), bucket.New(n.index, n.blobs[index.Objects])
 
-	if n.rows, err = rows.Open(ctx, rows.Config{URL: n.config.Database, Secret: secret}); err != nil {
+	latest := func() (cut branch.RowCut) {
+		n.manifest.Read(func(s *manifest.State) { cut = s.Latest })
+		return cut
+	}
+	if n.rows, err = rows.Open(ctx, rows.Config{URL: n.config.Database, Secret: secret, Latest: latest}); err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
 	n.onStop(n.rows.Close)

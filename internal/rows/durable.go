@@ -19,10 +19,32 @@ func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 }
 
 // prepareConnection overrides a default that would skip the disk or the standbys.
-func prepareConnection(ctx context.Context, conn *pgx.Conn) error {
+func (s *Store) prepareConnection(ctx context.Context, conn *pgx.Conn) error {
+	if err := s.checkMemory(ctx, conn); err != nil {
+		return err
+	}
 	_, err := conn.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply'`)
 	if err == nil {
 		conn.PgConn().CustomData()[databaseOID], err = one[uint32](ctx, conn, `SELECT oid FROM pg_database WHERE datname = current_database()`)
+	}
+	return err
+}
+
+// checkMemory refuses a database that has lost commits. It would hand out their
+// transaction ids again, and so change what every cut shows. No such loss
+// leaves a connection open, so it is enough to check new ones.
+func (s *Store) checkMemory(ctx context.Context, db querier) error {
+	if s.latest == nil {
+		return nil
+	}
+	cut := s.latest()
+	if cut.Marker == 0 {
+		return nil
+	}
+	remembers, err := one[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
+	if state := sqlState(err); state == "3F000" || state == "42883" || err == nil && !remembers {
+		return branch.ErrUnavailable.Withf("the database lacks cut marker %d, so it has been restored, rolled back or replaced, and branches would read wrong rows; "+
+			"bring back the server that has every commit, or detach and attach afresh, which loses the branches", cut.Marker)
 	}
 	return err
 }

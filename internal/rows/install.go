@@ -26,6 +26,12 @@ func (s *Store) Check(ctx context.Context) ([]string, error) {
 	return problems, classify("checking the database", err)
 }
 
+// Additions returns what Install would add to the database, one sentence each.
+func (s *Store) Additions(ctx context.Context) ([]string, error) {
+	additions, err := collect[string](ctx, s.admin, script("additions"))
+	return additions, classify("checking the database", err)
+}
+
 // Install adds Tine's schemas and triggers, or brings them up to date. It
 // copies no rows, locks one table at a time and only briefly, and resumes where
 // an earlier call stopped.
@@ -43,6 +49,27 @@ func (s *Store) Install(ctx context.Context) error {
 			return err
 		}
 		return adoptObjects(ctx, conn)
+	}))
+}
+
+// Uninstall removes everything that Tine has added, and with it the rows of
+// every branch. Like Install, it locks one table at a time and can be resumed.
+func (s *Store) Uninstall(ctx context.Context) error {
+	staged, err := s.Staged(ctx)
+	if err != nil {
+		return err
+	}
+	if len(staged) > 0 {
+		return branch.ErrBusy.Withf("merge %d has not finished; let a node finish it first", staged[0])
+	}
+	return classify("removing Tine from the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
+		statements, err := collect[string](ctx, conn, script("uninstall"))
+		for _, statement := range statements {
+			if err := patiently(ctx, conn, statement); err != nil {
+				return err
+			}
+		}
+		return err
 	}))
 }
 
@@ -74,9 +101,14 @@ func installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err erro
 	}
 	if exists {
 		var found int
-		var current bool
-		err := conn.QueryRow(ctx, `SELECT format, revision = $1, ready FROM tine.state`, revision).Scan(&found, &current, &ready)
-		if err == nil && found != format {
+		var current, copied bool
+		err := conn.QueryRow(ctx, `SELECT format, revision = $1, ready, home <> tableoid::int8 FROM tine.state`, revision).Scan(&found, &current, &ready, &copied)
+		if copied {
+			err = branch.ErrInvalid.Withf("the database was loaded from a dump that holds Tine's tables, which mean nothing outside their own database; detach it, then attach it again")
+		}
+		if err == nil && found == 0 {
+			err = branch.ErrInvalid.Withf("Tine is partly removed from this database; finish with tine detach")
+		} else if err == nil && found != format {
 			err = branch.ErrUnsupported.Withf("the database holds Tine's tables in format %d and this release reads format %d; run the release that wrote them", found, format)
 		}
 		if err != nil || current {

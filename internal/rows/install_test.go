@@ -35,3 +35,49 @@ func TestInstallAdoptsWhatExistsAndWhatFollows(t *testing.T) {
 		require.Len(t, catalog.Table(schema.Name{Schema: "public", Name: "events_late"}).Partitions, 2)
 	}
 }
+
+// inventory lists everything in a database that a dump would.
+const inventory = `
+	SELECT pg_describe_object(classid, objid, 0) FROM pg_depend WHERE objid >= 16384
+	UNION SELECT nspname FROM pg_namespace WHERE nspname !~ '^pg_' ORDER BY 1`
+
+func TestUninstallLeavesNothing(t *testing.T) {
+	t.Parallel()
+	address := newDatabase(t)
+	w := &world{TB: t, Store: open(t, address), conn: connect(t, address)}
+	w.sql(awkwardSchema(t))
+	before := w.query(inventory)
+	additions, err := w.Additions(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, additions, "Triggers tine_history and tine_truncate on public.events_late.")
+	require.Equal(t, before, w.query(inventory))
+
+	w = worldAt(t, address, "")
+	additions, err = w.Additions(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, additions)
+	a := w.fork(main)
+	w.put(a, "log", "1, '{}'")
+	plan := w.plan(a, main)
+	_, err = w.Stage(t.Context(), plan)
+	require.NoError(t, err)
+	require.ErrorIs(t, w.Uninstall(t.Context()), branch.ErrBusy)
+	require.NoError(t, w.Commit(t.Context(), plan.ID))
+
+	for range 2 {
+		require.NoError(t, w.Uninstall(t.Context()))
+	}
+	require.Equal(t, before, w.query(inventory))
+	require.Equal(t, []string{"1"}, w.query(`SELECT at::text FROM log`))
+}
+
+func TestCheckSaysWhatToChange(t *testing.T) {
+	t.Parallel()
+	address := newDatabase(t)
+	_, err := connect(t, address).Exec(t.Context(), `CREATE ROLE plain LOGIN PASSWORD 'plain'; CREATE SCHEMA tine_mine`)
+	require.NoError(t, err)
+	err = open(t, address+"&user=plain&password=plain").Install(t.Context())
+	require.ErrorIs(t, err, branch.ErrInvalid)
+	require.ErrorContains(t, err, "connect as a superuser")
+	require.ErrorContains(t, err, "are reserved")
+}

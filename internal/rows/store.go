@@ -24,11 +24,15 @@ import (
 type Config struct {
 	URL    string // of a role that may create event triggers
 	Secret string // the cluster's
+	// Latest, if set, returns the latest cut or horizon that the manifest has
+	// recorded. The Store connects only to a database that has it.
+	Latest func() branch.RowCut
 }
 
 // Store is one node's handle on the database. It holds no durable state of its own.
 type Store struct {
 	secret string
+	latest func() branch.RowCut
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim *pgxpool.Pool
@@ -83,10 +87,10 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	base.ConnConfig.OnNotice = noteWarning
 	follower := primary.Follow(&base.ConnConfig.Config)
-	base.AfterConnect = prepareConnection
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s := &Store{secret: config.Secret, catalogs: newCatalogs(), stop: stop}
+	s := &Store{secret: config.Secret, latest: config.Latest, catalogs: newCatalogs(), stop: stop}
+	base.AfterConnect = s.prepareConnection
 	for _, p := range []struct {
 		pool     **pgxpool.Pool
 		size     int32
@@ -142,6 +146,12 @@ func (s *Store) Config() *pgx.ConnConfig {
 		delete(config.RuntimeParams, name)
 	}
 	config.OnNotice = nil
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
+			return err
+		}
+		return s.checkMemory(ctx, s.cuts) // conn's own role may not read Tine's tables
+	}
 	return config
 }
 

@@ -11,3 +11,6 @@ SELECT problem FROM (VALUES
 UNION ALL
 SELECT format('Tine cannot version a partition that is a foreign table: detach %s.', oid::regclass)
 FROM pg_class WHERE relkind = 'f' AND relispartition
+UNION ALL
+SELECT format('Side tables add up to seven columns to a table''s own, and PostgreSQL allows 1,600: drop some from %s.', oid::regclass)
+FROM pg_class WHERE relkind IN ('r', 'p') AND relnatts > 1593 AND relnamespace::regnamespace::text !~ '^tine(_|$)'

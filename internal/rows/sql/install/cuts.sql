@@ -16,6 +16,13 @@ BEGIN
     PERFORM nextval('tine.cuts_taken') WHERE read;
 END $$;
 
+-- Whether this is still the database in which a cut was taken. A marker that the horizon has passed may be gone.
+CREATE OR REPLACE FUNCTION tine.remembers(marker int8, snapshot text) RETURNS bool
+LANGUAGE sql STABLE RETURN (
+    SELECT home = tableoid::int8 AND pg_snapshot_xmax(remembers.snapshot::pg_snapshot) <= pg_snapshot_xmax(pg_current_snapshot())
+       AND coalesce((SELECT m.snapshot::text = remembers.snapshot FROM tine.markers m WHERE id = marker), horizon > marker)
+    FROM tine.state);
+
 CREATE OR REPLACE FUNCTION tine.read_committed() RETURNS bool
 LANGUAGE sql STABLE RETURN current_setting('transaction_isolation') IN ('read committed', 'read uncommitted');
 

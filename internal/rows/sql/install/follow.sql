@@ -77,6 +77,26 @@ BEGIN
     END IF;
 END $$;
 
+-- Earlier forks use main's own enums and composite types, by name. So those may only grow.
+CREATE OR REPLACE FUNCTION tine.check_type_change(type oid, now jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    was tine.objects;
+BEGIN
+    SELECT * INTO was FROM tine.objects WHERE (kind, object, to_xid) = ('type', type::int8, '9223372036854775807');
+    IF NOT FOUND OR now ->> 'kind' = 'd' OR NOT EXISTS (
+        SELECT FROM pg_depend JOIN pg_class c ON c.oid = objid JOIN tine.tables t ON relname = 'v' || t.id
+        WHERE refclassid = 'pg_type'::regclass AND refobjid IN (type, (SELECT typarray FROM pg_type WHERE oid = type))
+          AND relnamespace = 'tine_rows'::regnamespace AND t.created <> pg_current_xact_id()) THEN
+        RETURN;
+    END IF;
+    IF (now -> 'schema', now -> 'name') <> (was.description -> 'schema', was.description -> 'name')
+       OR NOT now -> 'labels' @> (was.description -> 'labels')
+       OR now ->> 'kind' = 'c' AND now -> 'definition' <> was.description -> 'definition' THEN
+        PERFORM tine.refuse_loss('type ' || type::regtype) WHERE tine.must_preserve(type::regtype::text);
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.refresh(kind text, object oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC
 SET extra_float_digits = 3 SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
@@ -86,7 +106,9 @@ BEGIN
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
     PERFORM FROM tine.tables WHERE kind = 'table' AND relation = object FOR UPDATE;
     description := tine.describe(kind, object);
-    IF kind = 'table' AND description IS NOT NULL THEN
+    IF kind = 'type' THEN
+        PERFORM tine.check_type_change(object, description);
+    ELSIF kind = 'table' AND description IS NOT NULL THEN
         description := description || tine.adopt(object, description);
     END IF;
     PERFORM tine.put_object(kind, object::int8, description);

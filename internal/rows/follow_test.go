@@ -1,0 +1,75 @@
+package rows
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestForksOutliveMainsDDL(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "")
+	const setup = `
+		DROP SCHEMA IF EXISTS s, r CASCADE;
+		CREATE SCHEMA s;
+		CREATE TABLE s.t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (n * 2) STORED, note text) PARTITION BY RANGE (id);
+		CREATE TABLE s.low PARTITION OF s.t FOR VALUES FROM (0) TO (10);
+		CREATE TABLE s.high PARTITION OF s.t FOR VALUES FROM (10) TO (20);
+		CREATE TABLE s.spare (LIKE s.t INCLUDING GENERATED);
+		INSERT INTO s.t VALUES (1, 1, DEFAULT, 'a'), (11, 2, DEFAULT, 'b');
+		INSERT INTO s.spare VALUES (21, 3, DEFAULT, 'c')`
+	for _, ddl := range []string{
+		`TRUNCATE s.t, s.spare`,
+		`TRUNCATE s.low; INSERT INTO s.t VALUES (1, 5)`,
+		`DROP TABLE s.t, s.spare`,
+		`DROP TABLE s.high`,
+		`DROP SCHEMA s CASCADE`,
+		`DO $$ BEGIN EXECUTE 'DROP TABLE s.' || 't'; END $$`,
+		`UPDATE s.t SET note = 'z'; ALTER TABLE s.t DROP note; UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t ALTER note TYPE int USING length(note); ALTER TABLE s.spare DROP n CASCADE`,
+		`ALTER TABLE s.t ADD noise float DEFAULT random(); UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t DROP CONSTRAINT t_pkey; INSERT INTO s.t VALUES (1, 5); ALTER TABLE s.spare ADD PRIMARY KEY (id)`,
+		`ALTER TABLE s.t DETACH PARTITION s.high; UPDATE s.high SET n = 9`,
+		`ALTER TABLE s.t ATTACH PARTITION s.spare FOR VALUES FROM (20) TO (30); UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t RENAME n TO m; ALTER SCHEMA s RENAME TO r; UPDATE r.t SET m = 9`,
+		`ALTER TABLE s.low DISABLE TRIGGER ALL; UPDATE s.t SET n = 9`,
+		`DROP TRIGGER tine_history ON s.spare; DELETE FROM s.spare`,
+		`SET LOCAL session_replication_role = replica; DELETE FROM s.t`,
+		`CLUSTER s.low USING low_pkey; UPDATE s.t SET n = 9`,
+	} {
+		w.sql(setup)
+		before := w.fork(main)
+		w.sql(ddl)
+		w.reclaim()
+		require.Equal(t, "(1,1,2,a) (11,2,4,b)", w.rows(before, "s.t"), ddl)
+		require.Equal(t, "(21,3,6,c)", w.rows(before, "s.spare"), ddl)
+		w.discard(before)
+		w.reclaim()
+		require.Zero(t, w.versions(), ddl)
+	}
+}
+
+func TestWhatCannotBePreservedIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, awkwardSchema(t))
+	fork := w.fork(main)
+	statements := []string{
+		`ALTER TYPE mood RENAME VALUE 'low' TO 'down'`,
+		`ALTER TYPE mood RENAME TO temper`,
+		`ALTER TYPE pair DROP ATTRIBUTE b`,
+		`DROP TYPE pair CASCADE`,
+		`DROP DOMAIN positive CASCADE`,
+		`BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE log; COMMIT`,
+		`ALTER TABLE events DETACH PARTITION events_late CONCURRENTLY`,
+	}
+	for _, ddl := range statements {
+		_, err := w.conn.Exec(t.Context(), ddl)
+		require.ErrorContains(t, err, "forks", ddl)
+		w.sql(`ROLLBACK`)
+	}
+	w.discard(fork)
+	w.reclaim()
+	for _, ddl := range statements {
+		w.sql(ddl)
+	}
+}

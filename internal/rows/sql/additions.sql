@@ -1,0 +1,18 @@
+WITH adopted AS (
+    SELECT c.oid, c.relispartition, c.relkind FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE relkind IN ('r', 'p') AND nspname !~ '^(pg_|tine_|tine$|information_schema$)'
+      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'tine_history' AND (tgrelid = c.oid OR tgrelid IN (SELECT relid FROM pg_partition_tree(c.oid))))
+)
+SELECT unnest(ARRAY[
+    'Schemas named tine and tine_*, for Tine''s functions, side tables and generated views.',
+    'Event triggers tine_before_ddl, tine_before_rewrite and tine_after_ddl, which follow schema changes.',
+    'Login roles named tine_branch_*, with no rights on your tables, once a branch first runs SQL.',
+    'Up to 8 empty databases named tine_scratch_*, once a branch first changes its schema.'])
+WHERE to_regclass('tine.state') IS NULL
+UNION ALL
+(SELECT CASE
+    WHEN relispartition THEN format('Triggers tine_history and tine_truncate on %s.', oid::regclass)
+    WHEN relkind = 'p' THEN format('Empty side tables for %s.', oid::regclass)
+    ELSE format('Triggers tine_history and tine_truncate on %s, and empty side tables for it.', oid::regclass) END
+ FROM adopted WHERE relkind = 'r' OR NOT relispartition ORDER BY oid::regclass::text)
