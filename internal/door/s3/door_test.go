@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
@@ -88,12 +87,16 @@ type client struct {
 func (w *world) client(view *branch.View) client {
 	user := view.Branch.User()
 	w.views.Store(user, view)
-	return client{s3.New(s3.Options{
+	return client{w.connect(user, secretOf(user)), w.t, view}
+}
+
+func (w *world) connect(user, secret string) *s3.Client {
+	return s3.New(s3.Options{
 		Region: "us-east-1", BaseEndpoint: &w.server.URL, HTTPClient: w.server.Client(), RetryMaxAttempts: 1,
-		Credentials:                credentials.NewStaticCredentialsProvider(user, secretOf(user), ""),
+		Credentials:                credentials.NewStaticCredentialsProvider(user, secret, ""),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported, DisableLogOutputChecksumValidationSkipped: true,
-	}), w.t, view}
+	})
 }
 
 func (w *world) fork() client { return w.client(w.Fork(w.Main)) }
@@ -146,13 +149,10 @@ func TestCredentialsOpenOnlyTheirBranch(t *testing.T) {
 	require.Equal(t, "!NoSuchKey", w.client(w.Main).get("k"))
 
 	as := func(user, secret string) string {
-		return code(a.GetObject(ctx, &s3.GetObjectInput{Bucket: name, Key: new("k")}, func(o *s3.Options) {
-			o.Credentials = credentials.NewStaticCredentialsProvider(user, secret, "")
-			o.HTTPSignerV4 = v4.NewSigner() // a signer caches its key by the user's name alone
-		}))
+		return client{w.connect(user, secret), t, nil}.get("k")
 	}
-	require.Equal(t, "SignatureDoesNotMatch", as(a.view.Branch.User(), secretOf(b.view.Branch.User())))
-	require.Equal(t, "InvalidAccessKeyId", as("tine999", "x"))
+	require.Equal(t, "!SignatureDoesNotMatch", as(a.view.Branch.User(), secretOf(b.view.Branch.User())))
+	require.Equal(t, "!InvalidAccessKeyId", as("tine999", "x"))
 	require.Equal(t, "AccessDenied", code(a.GetObject(ctx, &s3.GetObjectInput{Bucket: name, Key: new("k")}, func(o *s3.Options) {
 		o.Credentials = aws.AnonymousCredentials{}
 	})))
