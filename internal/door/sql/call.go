@@ -1,8 +1,8 @@
 package sqldoor
 
 import (
-	"github.com/tinedb/tine/internal/door/sql/rewrite"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
 // A call is a run of client messages about one statement. The door handles it
@@ -64,7 +64,7 @@ func (s *session) run(c *call) {
 		if s.failure == nil || s.ended != nil {
 			break
 		}
-		if s.door.rewriter.Stale(s.failure) {
+		if s.branch.Stale(s.door.ctx, s.failure) {
 			stale++
 		} else if s.failure.Code != rewrite.CodeRetry {
 			break

@@ -17,8 +17,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/door/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows"
+	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
 // DefaultPoolSize is the PoolSize of a Config that gives none.
@@ -79,7 +79,7 @@ func New(config Config) *Door {
 	config.Limits = config.Limits.withDefaults()
 	d := &Door{
 		config:   config,
-		rewriter: rewrite.New(config.Rows),
+		rewriter: rewrite.New(config.Rows, rewrite.Options{}),
 		tenants:  map[branch.ID]*tenant{},
 		sessions: map[uint32]*session{},
 	}

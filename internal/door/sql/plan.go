@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tinedb/tine/internal/door/sql/rewrite"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
 // plan decides what the backend runs in place of the client's statement. It

@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/tinedb/tine/internal/door/sql/rewrite"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
 // maxMessage bounds one message from a client.

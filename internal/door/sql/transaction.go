@@ -3,9 +3,9 @@ package sqldoor
 import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/tinedb/tine/internal/door/sql/rewrite"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
 // The states of a transaction, as ReadyForQuery spells them.

@@ -1,0 +1,149 @@
+package rewrite
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+var (
+	// refusedFunctions run SQL that the rewriter cannot see, or reach other sessions or what no branch versions.
+	refusedFunctions = regexp.MustCompile(`^(` + strings.Join([]string{
+		`(query|cursor|table|schema|database)_to_xml\w*`, `ts_stat`, `ts_rewrite`, `dblink\w*`, `crosstab\d*`, `connectby`, `xpath_table`,
+		`lo_\w+`, `loread`, `lowrite`, `pg_(cancel|terminate)_backend`, `pg_stat_get_(activity|backend_\w+|progress_info)`,
+		`pg_stat_statements\w*`, `pg_lock_status`, `pg_prepared_statement`, `pg_logical_emit_message`, `pg_export_snapshot`, `currtid2`,
+	}, "|") + `)$`)
+	// replacedFunctions have stand-ins of the same name in tine_run.
+	replacedFunctions = regexp.MustCompile(`^(set_config|pg_notify|lastval|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
+	sequenceFunctions = []string{"nextval", "currval", "setval"}
+)
+
+// functions returns the user's functions that a name may mean.
+func (t *Translation) functions(name schema.Name) (found []*schema.Function) {
+	for _, in := range t.schemasFor(name) {
+		found = append(found, t.space.names.functions[schema.Name{Schema: in, Name: name.Name}]...)
+	}
+	return found
+}
+
+func (t *Translation) traits(name schema.Name) views.Traits {
+	traits := t.space.environment.Functions[name.Name]
+	for _, f := range t.functions(name) {
+		traits.Aggregate = traits.Aggregate || f.Kind == "a" || f.Kind == "w"
+		traits.Set = traits.Set || strings.HasPrefix(f.Result, "SETOF ") || strings.HasPrefix(f.Result, "TABLE(")
+	}
+	return traits
+}
+
+// checkFields refuses a call that is written as a field, as in (x).f, if it would need translating.
+func (t *Translation) checkFields(fields []string) {
+	for _, name := range fields {
+		_, builtin := t.space.environment.Functions[name]
+		if t.space.names.privileged[name] || builtin && (refusedFunctions.MatchString(name) || replacedFunctions.MatchString(name) && name != "lastval") {
+			panic(hinted(unsupported("a field with the name of function %s", name), "Write the call with brackets, or rename the field."))
+		}
+	}
+}
+
+// call translates a call whose arguments have been translated.
+func (t *Translation) call(n *pg.Node) {
+	f := n.GetFuncCall()
+	name := qualified(f.Funcname)
+	traits, builtin := t.space.environment.Functions[name.Name]
+	own := t.functions(name)
+	switch {
+	case reserved(name.Schema):
+		panic(sqlError(codeUndefinedSchema, `schema "%s" does not exist`, name.Schema))
+	case len(own) > 0 && (!builtin || name.Schema != ""):
+		t.callOwn(f, own)
+	case !builtin:
+		if !t.isType(name) {
+			err := sqlError(codeUndefinedFunction, "function %s does not exist", strings.Join(nameParts(f.Funcname), "."))
+			err.Position = t.position(f.Location)
+			panic(hinted(err, "No function matches the given name and argument types. You might need to add explicit type casts."))
+		}
+	case refusedFunctions.MatchString(name.Name), traits.Definer, t.space.names.privileged[name.Name]:
+		panic(unsupported("function %s", name.Name))
+	case replacedFunctions.MatchString(name.Name):
+		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
+			t.checkSetting(setting)
+		}
+		f.Funcname = nameNodes("tine_run", name.Name)
+		t.result.Writes = t.result.Writes || name.Name == "pg_notify"
+		t.noteState()
+	case name.Name == "setseed":
+		t.noteState()
+	}
+}
+
+// isType reports whether a call may be a cast.
+func (t *Translation) isType(name schema.Name) bool {
+	return t.space.environment.Types[name.Name] || slices.ContainsFunc(t.schemasFor(name), func(in string) bool {
+		return t.space.names.types[schema.Name{Schema: in, Name: name.Name}] != nil
+	})
+}
+
+func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function) {
+	t.runsCode = true
+	if slices.ContainsFunc(candidates, func(f *schema.Function) bool { return f.Volatility == "v" && f.Kind != "a" }) {
+		t.result.Writes, t.result.Retryable = true, true
+	}
+	name := candidates[0].Name
+	if slices.ContainsFunc(candidates, copyable) {
+		name = t.routines(candidates)
+	} else if t.space.names.privileged[name.Name] {
+		panic(unsupported("function %s, which is written in %s,", name.Name, candidates[0].Language))
+	}
+	call.Funcname = nameNodes(name.Schema, name.Name)
+}
+
+// callSequence draws from main's sequence, through a function that can do nothing else to it.
+func (t *Translation) callSequence(n *pg.Node, function string) {
+	call := n.GetFuncCall()
+	if len(call.Args) == 0 {
+		panic(sqlError(codeUndefinedFunction, "function %s() does not exist", function))
+	}
+	relation := t.sequence(call.Args[0])
+	switch sequence := relation.Sequence; {
+	case relation.Temp:
+		call.Args[0] = expression(schema.Literal(relation.Name.SQL()))
+		eachChild(call, t.walk)
+	case sequence == nil:
+		panic(sqlError(codeWrongObject, `"%s" is not a sequence`, relation.Name.Name))
+	case function == "setval":
+		panic(hinted(unsupported("setval"), "Branches draw from main's sequences, which are already past every value drawn from them."))
+	case function == "currval":
+		n.Node = expression(fmt.Sprintf("tine_run.currval(%d::oid)", sequence.OID)).Node
+	default:
+		ceiling := "NULL"
+		if value := must(t.branch.rewriter.runtime.Ceiling(t.Context, sequence.OID)); value != nil {
+			ceiling = fmt.Sprintf("'%d'", *value)
+		}
+		t.noteWrite("nextval()")
+		n.Node = expression(fmt.Sprintf("tine_run.nextval(%d::oid, %s, %t)", sequence.OID, ceiling, strings.Contains(sequence.Options, "INCREMENT -"))).Node
+	}
+}
+
+// sequence resolves the first argument of nextval and its kin.
+func (t *Translation) sequence(argument *pg.Node) Relation {
+	if text, ok := stringConstant(argument); ok {
+		name := qualified(nameNodes(identifiers(text)...))
+		return t.existing(&pg.RangeVar{Schemaname: name.Schema, Relname: name.Name, Location: -1})
+	}
+	for argument.GetTypeCast() != nil {
+		argument = argument.GetTypeCast().Arg
+	}
+	if call := argument.GetFuncCall(); qualified(call.GetFuncname()).Name == "pg_get_serial_sequence" && len(call.Args) == 2 {
+		name, ok := stringConstant(call.Args[1])
+		if table := t.sequence(call.Args[0]).Table; ok && table != nil && table.Column(name) != nil && table.Column(name).Sequence != nil {
+			return t.resolve(*table.Column(name).Sequence)
+		}
+	}
+	panic(hinted(unsupported("a sequence whose name is computed"), "Name it with a constant."))
+}

@@ -1,0 +1,231 @@
+package rewrite
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// The few rewrites that must know a query's columns find them here, before the
+// query is translated. Each function reports false if it cannot tell.
+
+// nameOf returns the name by which a query knows an item of its FROM clause.
+func nameOf(item *pg.Node) string {
+	switch v := item.Node.(type) {
+	case *pg.Node_RangeVar:
+		return aliasOf(v.RangeVar)
+	case *pg.Node_RangeSubselect:
+		return v.RangeSubselect.Alias.GetAliasname()
+	case *pg.Node_RangeFunction:
+		return cmp.Or(v.RangeFunction.Alias.GetAliasname(), columnName(v.RangeFunction.Functions[0].GetList().Items[0]))
+	}
+	return item.GetJoinExpr().GetAlias().GetAliasname()
+}
+
+func (t *Translation) itemColumns(item *pg.Node) (names []string, ok bool) {
+	var alias *pg.Alias
+	switch v := item.Node.(type) {
+	case *pg.Node_RangeVar:
+		alias = v.RangeVar.Alias
+		switch relation := t.Resolve(v.RangeVar); {
+		case relation.Table != nil:
+			names, ok = columnNames(relation.Table), true
+		case relation.View != nil:
+			names, ok = slices.Clone(relation.View.Columns), true
+		case relation.CTE != nil && relation.CTE.Ctequery.GetSelectStmt() != nil:
+			names, ok = t.nested(t.Path).resultColumns(relation.CTE.Ctequery.GetSelectStmt())
+			copy(names, nameParts(relation.CTE.Aliascolnames))
+		}
+	case *pg.Node_RangeSubselect:
+		alias = v.RangeSubselect.Alias
+		names, ok = t.resultColumns(v.RangeSubselect.Subquery.GetSelectStmt())
+	case *pg.Node_JoinExpr:
+		alias = v.JoinExpr.Alias
+		left, leftOK := t.itemColumns(v.JoinExpr.Larg)
+		right, rightOK := t.itemColumns(v.JoinExpr.Rarg)
+		common := nameParts(v.JoinExpr.UsingClause)
+		if v.JoinExpr.IsNatural {
+			common = slices.DeleteFunc(slices.Clone(left), func(name string) bool { return !slices.Contains(right, name) })
+		}
+		rest := slices.DeleteFunc(append(left, right...), func(name string) bool { return slices.Contains(common, name) })
+		names, ok = append(common, rest...), leftOK && rightOK
+	}
+	copy(names, nameParts(alias.GetColnames()))
+	return names, ok
+}
+
+func (t *Translation) resultColumns(s *pg.SelectStmt) (names []string, ok bool) {
+	for s.Larg != nil && s.WithClause == nil {
+		s = s.Larg
+	}
+	if s.WithClause != nil || len(s.ValuesLists) > 0 {
+		return nil, false
+	}
+	for _, n := range s.TargetList {
+		value := n.GetResTarget().Val
+		if !isStar(value) {
+			names = append(names, cmp.Or(n.GetResTarget().Name, columnName(value)))
+			continue
+		}
+		if value.GetColumnRef() == nil {
+			return nil, false
+		}
+		items := s.FromClause
+		if relation := qualified(value.GetColumnRef().Fields).Schema; relation != "" {
+			items = slices.DeleteFunc(append(leaves(items...), joins(items...)...), func(item *pg.Node) bool { return nameOf(item) != relation })
+		}
+		for _, item := range items {
+			columns, known := t.itemColumns(item)
+			if !known {
+				return nil, false
+			}
+			names = append(names, columns...)
+		}
+		if len(items) == 0 {
+			return nil, false
+		}
+	}
+	return names, true
+}
+
+// joins returns the joins of a FROM clause, inner ones first.
+func joins(from ...*pg.Node) []*pg.Node {
+	var found []*pg.Node
+	for _, item := range from {
+		if join := item.GetJoinExpr(); join != nil {
+			found = append(append(found, joins(join.Larg, join.Rarg)...), item)
+		}
+	}
+	return found
+}
+
+// columnName is the name that PostgreSQL gives a result column with no AS.
+func columnName(e *pg.Node) string {
+	name, _ := figureName(e)
+	return cmp.Or(name, "?column?")
+}
+
+func figureName(e *pg.Node) (name string, firm bool) {
+	lastField := func(fields []*pg.Node) string {
+		parts := nameParts(fields)
+		slices.Reverse(parts)
+		return cmp.Or(parts...)
+	}
+	switch v := e.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		return lastField(v.ColumnRef.Fields), true
+	case *pg.Node_AIndirection:
+		if name := lastField(v.AIndirection.Indirection); name != "" {
+			return name, true
+		}
+		return figureName(v.AIndirection.Arg)
+	case *pg.Node_FuncCall:
+		return lastField(v.FuncCall.Funcname), true
+	case *pg.Node_TypeCast:
+		if name, firm := figureName(v.TypeCast.Arg); firm {
+			return name, true
+		}
+		return lastField(v.TypeCast.TypeName.Names), false
+	case *pg.Node_CollateClause:
+		return figureName(v.CollateClause.Arg)
+	case *pg.Node_CaseExpr:
+		if name, firm := figureName(v.CaseExpr.Defresult); firm {
+			return name, true
+		}
+		return "case", false
+	case *pg.Node_SubLink:
+		s := v.SubLink.Subselect.GetSelectStmt()
+		for s.Larg != nil {
+			s = s.Larg
+		}
+		if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.TargetList) > 0 {
+			return cmp.Or(s.TargetList[0].GetResTarget().Name, columnName(s.TargetList[0].GetResTarget().Val)), true
+		}
+		name = map[pg.SubLinkType]string{pg.SubLinkType_EXISTS_SUBLINK: "exists", pg.SubLinkType_ARRAY_SUBLINK: "array"}[v.SubLink.SubLinkType]
+	case *pg.Node_AExpr:
+		if v.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
+			name = "nullif"
+		}
+	case *pg.Node_AArrayExpr:
+		name = "array"
+	case *pg.Node_RowExpr:
+		name = "row"
+	case *pg.Node_CoalesceExpr:
+		name = "coalesce"
+	case *pg.Node_GroupingFunc:
+		name = "grouping"
+	case *pg.Node_MinMaxExpr:
+		name = keyword(v.MinMaxExpr.Op.String(), "IS_")
+	case *pg.Node_XmlExpr:
+		name = keyword(v.XmlExpr.Op.String(), "IS_")
+	case *pg.Node_SqlvalueFunction:
+		name = keyword(strings.TrimSuffix(v.SqlvalueFunction.Op.String(), "_N"), "SVFOP_")
+	}
+	return name, name != ""
+}
+
+func keyword(constant, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(constant, prefix))
+}
+
+// selfContained reports whether a subquery surely names no column of an enclosing query.
+func (t *Translation) selfContained(s *pg.SelectStmt, relations, columns []string) bool {
+	if s.WithClause != nil {
+		return false
+	}
+	if s.Larg != nil && (!t.selfContained(s.Larg, relations, columns) || !t.selfContained(s.Rarg, relations, columns)) {
+		return false
+	}
+	relations, columns = slices.Clip(relations), slices.Clip(columns)
+	for _, item := range s.FromClause {
+		// What is inside a FROM item may not see its neighbours.
+		for _, leaf := range leaves(item) {
+			if leaf.GetRangeVar() == nil && !t.confined(leaf, relations, columns) {
+				return false
+			}
+		}
+		for _, n := range joins(item) {
+			inRelations, inColumns := t.visibleIn(n)
+			if n.GetJoinExpr().Alias != nil || !t.confined(n.GetJoinExpr().Quals, append(inRelations, relations...), append(inColumns, columns...)) {
+				return false
+			}
+		}
+	}
+	ownRelations, ownColumns := t.visibleIn(s.FromClause...)
+	relations, columns = append(relations, ownRelations...), append(columns, ownColumns...)
+	parts := slices.Concat(s.TargetList, s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
+		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitCount, s.LimitOffset})
+	return !slices.ContainsFunc(parts, func(part *pg.Node) bool { return !t.confined(part, relations, columns) })
+}
+
+func (t *Translation) visibleIn(from ...*pg.Node) (relations, columns []string) {
+	for _, item := range leaves(from...) {
+		relations = append(relations, nameOf(item))
+		if names, ok := t.itemColumns(item); ok {
+			columns = append(columns, names...)
+		}
+	}
+	return relations, columns
+}
+
+// confined reports whether a part of a query names only these relations and columns.
+func (t *Translation) confined(part *pg.Node, relations, columns []string) bool {
+	confined := true
+	inspect(part, func(n *pg.Node) bool {
+		if s := n.GetSelectStmt(); s != nil {
+			confined = confined && t.selfContained(s, relations, columns)
+			return false
+		}
+		switch parts := nameParts(n.GetColumnRef().GetFields()); len(parts) {
+		case 0:
+		case 1:
+			confined = confined && (parts[0] == "" || slices.Contains(columns, parts[0]))
+		default:
+			confined = confined && len(parts) == 2 && slices.Contains(relations, parts[0])
+		}
+		return confined
+	})
+	return confined
+}

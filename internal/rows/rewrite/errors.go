@@ -1,0 +1,159 @@
+package rewrite
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tinedb/tine/internal/rows"
+)
+
+// Tine's own SQLSTATEs. No exception handler in a branch can catch their class.
+const (
+	// CodeRetry means that a statement lost a race for a row: undo it and run it again.
+	CodeRetry     = "TN001"
+	CodeDiscarded = rows.CodeDiscarded
+	codeRefused   = "TN004" // the client sees codeUnsupported
+	codeOwnClass  = "TN000"
+)
+
+const (
+	codeUnsupported       = "0A000"
+	codeReadOnly          = "25006"
+	codeUndefinedSchema   = "3F000"
+	codeSerialization     = "40001"
+	codeDenied            = "42501"
+	codeSyntax            = "42601"
+	codeUndefinedColumn   = "42703"
+	codeUndefinedObject   = "42704"
+	codeWrongObject       = "42809"
+	codeUndefinedFunction = "42883"
+	codeGeneratedAlways   = "428C9"
+	codeUndefinedTable    = "42P01"
+	codeInvalidReference  = "42P10"
+	codeTooComplex        = "54001"
+	codePrerequisite      = "55000"
+)
+
+func sqlError(code, format string, args ...any) *pgconn.PgError {
+	return &pgconn.PgError{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+func hinted(err *pgconn.PgError, hint string) *pgconn.PgError {
+	err.Hint = hint
+	return err
+}
+
+func unsupported(format string, args ...any) *pgconn.PgError {
+	return sqlError(codeUnsupported, format+" is not supported in a branch", args...)
+}
+
+// A translation gives up by panicking with an error, as go/parser does.
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// attempt runs fn, and returns the error with which it gave up.
+func attempt(fn func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case error:
+			if known, ok := errors.AsType[*pgconn.PgError](cause); ok {
+				cause = known
+			}
+			err = cause
+		default:
+			panic(cause)
+		}
+	}()
+	fn()
+	return nil
+}
+
+var (
+	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
+	writerName    = regexp.MustCompile(`"(writer|rows|echo)\d+(_[0-9a-f]{12})?"`)
+	word          = regexp.MustCompile(`^("[^"]+"|'[^']*'|[\pL\d_$.]+|[^\s\pL\d]+)`)
+)
+
+// Translate makes an error or notice speak of the client's statement, which may be nil.
+func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
+	switch e.Code {
+	case CodeRetry:
+		e.Code = codeSerialization
+	case codeRefused:
+		e.Code = codeUnsupported
+	}
+	if e.Routine != "exec_stmt_raise" {
+		e.Message = generatedName.ReplaceAllString(e.Message, "")
+		if s != nil && s.target != "" {
+			e.Message = writerName.ReplaceAllLiteralString(e.Message, `"`+s.target+`"`)
+		}
+	}
+	e.Where = clientFrames(e.Where)
+	e.InternalQuery, e.InternalPosition = "", 0
+	if e.Position > 0 && s != nil && s.original != "" && s.original != s.SQL {
+		e.Position = s.position(int(e.Position))
+	}
+}
+
+// clientFrames keeps the lines of a context that are about the user's own functions.
+func clientFrames(where string) string {
+	var kept []string
+	for line := range strings.SplitSeq(where, "\n") {
+		if name, ok := strings.CutPrefix(line, "PL/pgSQL function "); ok && !generatedFunction.MatchString(name) {
+			kept = append(kept, generatedName.ReplaceAllString(line, ""))
+		} else if strings.HasPrefix(line, "COPY ") || strings.HasPrefix(line, "unnamed portal") {
+			kept = append(kept, line)
+		}
+	}
+	return strings.Join(kept, "\n")
+}
+
+var generatedFunction = regexp.MustCompile(`^(tine_run|tine|tine_rows|tine_g_[0-9a-f]+_[0-9a-f]+)\.`)
+
+// position finds the word at a position of SQL in the original. It returns zero if it is not there.
+func (s *Statement) position(position int) int32 {
+	runes := []rune(s.SQL)
+	if position > len(runes) {
+		return 0
+	}
+	found := word.FindString(string(runes[position-1:]))
+	pattern := regexp.QuoteMeta(found)
+	if found != "" && regexp.MustCompile(`^\w.*\w$|^\w$`).MatchString(found) {
+		pattern = `\b` + pattern + `\b`
+	}
+	occurrence, err := regexp.Compile("(?i)" + pattern)
+	if err != nil || found == "" {
+		return 0
+	}
+	matches := occurrence.FindAllStringIndex(s.original, -1)
+	if len(matches) == 0 {
+		return 0
+	}
+	n := min(len(occurrence.FindAllStringIndex(string(runes[:position-1]), -1)), len(matches)-1)
+	return int32(utf8.RuneCountInString(s.original[:matches[n][0]]) + 1)
+}
+
+// errorParts returns the SQLSTATE and message with which generated code raises
+// err. It gives up on an error that is not about the SQL, which may not recur.
+func errorParts(err error) (code, message string) {
+	known, ok := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case !ok || known.Severity != "":
+		panic(err)
+	case known.Code == codeUnsupported:
+		return codeRefused, known.Message
+	}
+	return known.Code, known.Message
+}

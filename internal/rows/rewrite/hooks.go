@@ -1,0 +1,45 @@
+package rewrite
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Hooks extend the rewriter. What they return is trusted, and any may be nil.
+type Hooks struct {
+	// Utility handles a statement that the rewriter does not know, or returns nil.
+	Utility func(t *Translation, statement *pg.Node) (*Statement, error)
+	// Relation returns a query to read in place of a system relation, or "".
+	Relation func(t *Translation, name schema.Name) (string, error)
+	// Expression sees each call and cast once its arguments are translated. It
+	// may overwrite the node, and then reports true.
+	Expression func(t *Translation, node *pg.Node) (bool, error)
+}
+
+// Branch returns the branch that asked, and keeps the result from being shared with others.
+func (t *Translation) Branch() *branch.View {
+	t.private = true
+	return t.branch.view
+}
+
+// Ask runs a query in the session's own transaction. It returns nil on failure.
+func (t *Translation) Ask(sql string, args ...string) [][]string {
+	t.private = true
+	return t.ask(sql, args...)
+}
+
+// Query translates a statement on a hook's behalf.
+func (t *Translation) Query(sql string) (translated string, err error) {
+	err = attempt(func() { translated = t.nested(t.Path).statementText(sql) })
+	return translated, err
+}
+
+// Require creates a relation or function among the catalog's generated objects,
+// once, and returns its name. define gets that name and the branch role.
+func (t *Translation) Require(name string, define func(self schema.Name, role string) string) schema.Name {
+	self := schema.Name{Schema: t.builder.Name, Name: name}
+	t.builder.Require(self, func() string { return define(self, t.builder.Role()) })
+	return self
+}

@@ -1,0 +1,192 @@
+package rewrite
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A Relation is what a name in a statement stands for. At most one of Table,
+// View, Sequence, Temp, System and CTE is set; none is if there is no such relation.
+type Relation struct {
+	Name      schema.Name
+	Table     *schema.Table
+	Partition *schema.Partition // of Table, if that is what was named
+	View      *schema.View
+	Sequence  *schema.Sequence
+	Temp      bool
+	System    bool
+	CTE       *pg.CommonTableExpr
+}
+
+// names indexes a catalog.
+type names struct {
+	relations map[schema.Name]Relation
+	functions map[schema.Name][]*schema.Function
+	types     map[schema.Name]*schema.Type
+	// privileged are the names of functions that must never run as main has them.
+	privileged map[string]bool
+	json       map[string]bool // the names of columns of type json
+}
+
+var runsText = regexp.MustCompile(`(?i)\b(execute|set_config|query_to_xml)\b`)
+
+func indexNames(catalog *schema.Catalog) *names {
+	n := &names{map[schema.Name]Relation{}, map[schema.Name][]*schema.Function{}, map[schema.Name]*schema.Type{}, map[string]bool{}, map[string]bool{}}
+	for _, table := range catalog.Tables {
+		n.relations[table.Name] = Relation{Name: table.Name, Table: table}
+		for i, partition := range table.Partitions {
+			n.relations[partition.Name] = Relation{Name: partition.Name, Table: table, Partition: &table.Partitions[i]}
+		}
+		for _, c := range table.Columns {
+			if c.Stored == "json" {
+				n.json[c.Name] = true
+			}
+		}
+	}
+	for _, view := range catalog.Views {
+		n.relations[view.Name] = Relation{Name: view.Name, View: view}
+	}
+	for _, sequence := range catalog.Sequences {
+		n.relations[sequence.Name] = Relation{Name: sequence.Name, Sequence: sequence}
+	}
+	for _, f := range catalog.Functions {
+		n.functions[f.Name] = append(n.functions[f.Name], f)
+		if f.Result != "trigger" && (f.SecurityDefiner || runsText.MatchString(f.Definition)) {
+			n.privileged[f.Name.Name] = true
+		}
+	}
+	for _, t := range catalog.Types {
+		n.types[t.Name] = t
+	}
+	return n
+}
+
+var identifier = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,."]+`)
+
+// identifiers reads a list of names from the text of a setting or a regclass.
+func identifiers(text string) []string {
+	list := identifier.FindAllString(text, -1)
+	for i, name := range list {
+		if name[0] == '"' {
+			list[i] = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
+		} else {
+			list[i] = strings.ToLower(name)
+		}
+	}
+	return list
+}
+
+func parsePath(setting, user string) []string {
+	path := identifiers(setting)
+	if i := slices.Index(path, "$user"); i >= 0 {
+		path[i] = user
+	}
+	return path
+}
+
+func reserved(schemaName string) bool {
+	return schemaName == "tine" || strings.HasPrefix(schemaName, "tine_")
+}
+
+// schemasFor returns the schemas in which to look for a name.
+func (t *Translation) schemasFor(name schema.Name) []string {
+	if name.Schema != "" {
+		return []string{name.Schema}
+	}
+	return t.Path
+}
+
+// Resolve finds a relation as PostgreSQL would, in the branch's schema.
+func (t *Translation) Resolve(r *pg.RangeVar) Relation {
+	name := schema.Name{Schema: r.Schemaname, Name: r.Relname}
+	if name.Schema == "" {
+		for _, cte := range slices.Backward(t.ctes) {
+			if cte.Ctename == name.Name {
+				return Relation{Name: name, CTE: cte}
+			}
+		}
+	}
+	return t.resolve(name)
+}
+
+func (t *Translation) resolve(name schema.Name) Relation {
+	schemas := t.schemasFor(name)
+	for _, implicit := range []string{"pg_catalog", "pg_temp"} {
+		if name.Schema == "" && !slices.Contains(schemas, implicit) {
+			schemas = append([]string{implicit}, schemas...)
+		}
+	}
+	for _, in := range schemas {
+		full := schema.Name{Schema: in, Name: name.Name}
+		if relation, ok := t.space.names.relations[full]; ok {
+			return relation
+		}
+		switch {
+		case in == "pg_temp" && (name.Schema != "" || slices.Contains(t.temp, name.Name)):
+			return Relation{Name: full, Temp: true}
+		case t.space.environment.Relations[name.Name] == in:
+			return Relation{Name: full, System: true}
+		}
+	}
+	if t.inRoutine && name.Schema == "" { // it may exist by the time that the routine runs
+		return Relation{Name: schema.Name{Schema: "pg_temp", Name: name.Name}, Temp: true}
+	}
+	return Relation{}
+}
+
+// existing is Resolve for a relation that must exist.
+func (t *Translation) existing(r *pg.RangeVar) Relation {
+	relation := t.Resolve(r)
+	if relation.Name.Name == "" {
+		err := sqlError(codeUndefinedTable, `relation "%s"`+" does not exist", strings.TrimPrefix(r.Schemaname+"."+r.Relname, "."))
+		err.Position = t.position(r.Location)
+		panic(err)
+	}
+	return relation
+}
+
+func (t *Translation) position(location int32) int32 {
+	if location < 0 || int(location) >= len(t.text) {
+		return 0
+	}
+	return int32(utf8.RuneCountInString(t.text[:location]) + 1)
+}
+
+// point makes r name another relation, under the name that it had.
+func point(r *pg.RangeVar, to schema.Name) {
+	if r.Alias == nil && r.Relname != to.Name {
+		r.Alias = &pg.Alias{Aliasname: r.Relname}
+	}
+	r.Catalogname, r.Schemaname, r.Relname = "", to.Schema, to.Name
+}
+
+// aliasOf returns the name by which the rest of a query knows r.
+func aliasOf(r *pg.RangeVar) string { return cmp.Or(r.Alias.GetAliasname(), r.Relname) }
+
+// typeName points a table's row type at the branch's.
+func (t *Translation) typeName(n *pg.TypeName) {
+	name := qualified(n.Names)
+	if reserved(name.Schema) {
+		panic(sqlError(codeUndefinedSchema, `schema "%s" does not exist`, name.Schema))
+	}
+	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.space.environment.Types[name.Name] {
+		return
+	}
+	var real schema.Name
+	switch relation := t.resolve(name); {
+	case relation.Table != nil:
+		real = t.builder.Rows(relation.Table)
+	case relation.View != nil && relation.View.Kind == "v":
+		real = t.view(relation.View)
+	default:
+		return
+	}
+	n.Names = nameNodes(real.Schema, real.Name)
+}

@@ -1,0 +1,218 @@
+package rewrite
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// A branch calls copies of the user's functions. A copy has its body translated,
+// and runs with the caller's rights whatever the original says.
+
+func copyable(f *schema.Function) bool {
+	return (f.Language == "sql" || f.Language == "plpgsql") && f.Result != "trigger" && f.Result != "event_trigger"
+}
+
+// copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
+func (t *Translation) copyName(name string, kind ...any) schema.Name {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q", kind))
+	return schema.Name{Schema: fmt.Sprintf("%s_%x", t.builder.Name, sum[:5]), Name: name}
+}
+
+// routines copies all the functions that one name may mean, for PostgreSQL to choose among.
+func (t *Translation) routines(candidates []*schema.Function) schema.Name {
+	var schemas []string
+	for _, f := range candidates {
+		schemas = append(schemas, f.Schema)
+	}
+	self := t.copyName(candidates[0].Name.Name, slices.Compact(schemas))
+	t.builder.Require(self, func() string {
+		var definitions, signatures []string
+		for _, f := range candidates {
+			if copyable(f) && !slices.Contains(signatures, f.Arguments) {
+				definition := t.routine(f, self)
+				t.nested(nil).walkAll(definition.GetCreateFunctionStmt().Parameters)
+				if result := definition.GetCreateFunctionStmt().ReturnType; result != nil {
+					t.nested(nil).typeName(result)
+				}
+				definitions, signatures = append(definitions, deparse(definition)), append(signatures, f.Arguments)
+			}
+		}
+		return strings.Join(definitions, ";\n")
+	})
+	return self
+}
+
+// routine returns a function's definition, with its body translated.
+func (t *Translation) routine(f *schema.Function, self schema.Name) *pg.Node {
+	definition := parse(f.Definition)
+	s := definition.GetCreateFunctionStmt()
+	s.Funcname = nameNodes(self.Schema, self.Name)
+	for _, parameter := range s.Parameters {
+		checkVariable(parameter.GetFunctionParameter().Name)
+	}
+	path, body := t.space.path, ""
+	s.Options = slices.DeleteFunc(s.Options, func(n *pg.Node) bool {
+		switch option := n.GetDefElem(); option.Defname {
+		case "as":
+			body = nameParts(option.Arg.GetList().Items)[0]
+		case "volatility":
+			// An IMMUTABLE call would be folded into a plan that other branches share.
+			if f.Volatility == "i" {
+				option.Arg = pg.MakeStrNode("stable")
+			}
+			return false
+		case "set":
+			set := option.Arg.GetVariableSetStmt()
+			t.nested(nil).checkSet(set)
+			if strings.EqualFold(set.Name, "search_path") {
+				path = settingValues(set)
+				if i := slices.Index(path, "$user"); i >= 0 {
+					path[i] = t.space.environment.User
+				}
+			}
+			return false
+		case "language", "strict", "cost", "rows":
+			return false
+		}
+		return true
+	})
+
+	inner := t.nested(path)
+	inner.inRoutine = true
+	if f.Language == "plpgsql" {
+		body = inner.plpgsql(body)
+	} else {
+		var texts []string
+		for _, statement := range sqlBody(s.SqlBody, body) {
+			inner.inner(statement)
+			texts = append(texts, deparse(statement))
+		}
+		body = strings.Join(texts, ";\n")
+	}
+	s.SqlBody = nil
+	s.Options = append(s.Options, pg.MakeSimpleDefElemNode("as", pg.MakeListNode(nameNodes(body)), -1))
+	return definition
+}
+
+// checkVariable keeps a variable from standing in for a name that a translation adds.
+func checkVariable(name string) {
+	if strings.HasPrefix(name, "tine_") {
+		panic(unsupported("the name %s in a function", name))
+	}
+}
+
+// sqlBody returns the statements of an SQL function, whether they are parsed already or quoted.
+func sqlBody(parsed *pg.Node, quoted string) []*pg.Node {
+	if parsed == nil {
+		return parseAll(quoted)
+	}
+	statements := []*pg.Node{parsed}
+	if list := parsed.GetList(); list != nil {
+		statements = list.Items[0].GetList().GetItems()
+	}
+	for i, statement := range statements {
+		if r := statement.GetReturnStmt(); r != nil {
+			statements[i] = selectNode(&pg.SelectStmt{TargetList: []*pg.Node{target("", r.Returnval)}})
+		}
+	}
+	return statements
+}
+
+// translator serves package views.
+type translator struct{ t *Translation }
+
+func (x translator) Statement(sql string) string { return x.t.nested(nil).statementText(sql) }
+
+func (x translator) Expression(sql, row string) string {
+	e := expression(sql)
+	x.t.nested(nil).walk(e)
+	inspect(e, func(n *pg.Node) bool {
+		c := n.GetColumnRef()
+		if c != nil && len(c.Fields) == 1 {
+			n.Node = expression(row + "." + schema.Quote(qualified(c.Fields).Name)).Node
+		} else if c != nil { // the whole row
+			n.Node = expression(row).Node
+		}
+		return c == nil
+	})
+	return deparseExpression(e)
+}
+
+// The bits of pg_trigger.tgtype.
+const (
+	triggerBefore  = 1 << 1
+	triggerInstead = 1 << 6
+)
+
+var triggerOperations = []string{2: "INSERT", 3: "DELETE", 4: "UPDATE", 5: "TRUNCATE"}
+
+func (x translator) Trigger(trigger schema.Trigger) views.Trigger {
+	s := parse(trigger.Definition).GetCreateTrigStmt()
+	g := views.Trigger{
+		Timing: "AFTER", Row: s.Row, Columns: nameParts(s.Columns), Arguments: nameParts(s.Args),
+		Deferrable: s.Deferrable, Deferred: s.Initdeferred,
+	}
+	if s.Timing&triggerBefore != 0 {
+		g.Timing = "BEFORE"
+	} else if s.Timing&triggerInstead != 0 {
+		g.Timing = "INSTEAD OF"
+	}
+	for bit, operation := range triggerOperations {
+		if operation != "" && s.Events&(1<<bit) != 0 {
+			g.Operations = append(g.Operations, operation)
+		}
+	}
+	if s.WhenClause != nil {
+		x.t.nested(nil).walk(s.WhenClause)
+		inspect(s.WhenClause, func(n *pg.Node) bool {
+			if c := n.GetColumnRef(); c != nil {
+				c.Fields[0] = pg.MakeStrNode("tine_" + nameParts(c.Fields)[0])
+			}
+			return true
+		})
+		g.When = deparseExpression(s.WhenClause)
+	}
+	if len(s.TransitionRels) > 0 {
+		g.When = refusal(unsupported("trigger %s, which has transition tables,", trigger.Name))
+	}
+	return g
+}
+
+// refusal is an expression that raises err.
+func refusal(err error) string {
+	code, message := errorParts(err)
+	return fmt.Sprintf("tine_run.refuse('%s', %s)", code, schema.Literal(message))
+}
+
+// TriggerFunction copies a trigger function as an ordinary one. A view's own
+// triggers would tell it the wrong table and timing, and cannot follow the statement.
+func (x translator) TriggerFunction(name schema.Name, row string) string {
+	t := x.t
+	self := t.copyName(name.Name, name.Schema, row)
+	t.builder.Require(self, func() string {
+		header := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS ", self.SQL(), fmt.Sprintf(views.TriggerParameters, row), row)
+		var definition *pg.Node
+		err := attempt(func() {
+			i := slices.IndexFunc(t.functions(name), func(f *schema.Function) bool { return f.Result == "trigger" && f.Language == "plpgsql" })
+			if i < 0 {
+				panic(unsupported("trigger function %s, which is not written in PL/pgSQL,", name.Name))
+			}
+			definition = t.routine(t.functions(name)[i], self)
+		})
+		if err != nil {
+			return header + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")
+		}
+		signature, s := parse(header+"''").GetCreateFunctionStmt(), definition.GetCreateFunctionStmt()
+		s.Parameters, s.ReturnType = signature.Parameters, signature.ReturnType
+		s.Options = slices.DeleteFunc(s.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "strict" })
+		return deparse(definition)
+	})
+	return self.SQL()
+}

@@ -1,0 +1,243 @@
+package rewrite
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// selection translates a SELECT. exposed says that an enclosing query may put
+// conditions on its columns.
+func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
+	defer t.with(s.WithClause)()
+	if s.Larg != nil {
+		t.selection(s.Larg, exposed)
+		t.selection(s.Rarg, exposed)
+	}
+	t.separateNamesakes(s.FromClause)
+	t.groupByKey(s)
+	locks := t.planLocks(s)
+	t.guardSelect(s, exposed && locks == nil)
+	t.walkAll(s.FromClause, s.DistinctClause, s.TargetList, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
+		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})
+	if locks != nil {
+		locks.wrap(s)
+	}
+}
+
+// with translates a WITH clause, and keeps its names in scope until the result is called.
+func (t *Translation) with(w *pg.WithClause) (end func()) {
+	outer := len(t.ctes)
+	var ctes []*pg.Node
+	for _, n := range w.GetCtes() {
+		if w.Recursive {
+			t.ctes = append(t.ctes, n.GetCommonTableExpr())
+		}
+	}
+	for _, n := range w.GetCtes() {
+		cte := n.GetCommonTableExpr()
+		if s := cte.Ctequery.GetSelectStmt(); s != nil {
+			t.selection(s, cte.Ctematerialized != pg.CTEMaterialize_CTEMaterializeAlways)
+		} else {
+			tag := t.result.Tag
+			helpers := t.write(cte.Ctequery)
+			ctes, w.Recursive, t.result.Tag = append(ctes, helpers.GetCtes()...), w.Recursive || helpers.GetRecursive(), tag
+		}
+		if cycle := cte.CycleClause; cycle != nil {
+			eachChild(cycle, t.walk)
+		}
+		ctes, t.ctes = append(ctes, n), append(t.ctes, cte)
+	}
+	if w != nil {
+		w.Ctes = ctes
+	}
+	return func() { t.ctes = t.ctes[:outer] }
+}
+
+// leaves returns the items of a FROM clause that are not joins.
+func leaves(from ...*pg.Node) []*pg.Node {
+	var items []*pg.Node
+	for _, item := range from {
+		if join := item.GetJoinExpr(); join != nil {
+			items = append(items, leaves(join.Larg, join.Rarg)...)
+		} else {
+			items = append(items, item)
+		}
+	}
+	return items
+}
+
+// separateNamesakes gives aliases to tables of two schemas that share a name.
+func (t *Translation) separateNamesakes(from []*pg.Node) {
+	seen := map[string]*pg.RangeVar{}
+	for _, item := range leaves(from...) {
+		r := item.GetRangeVar()
+		if r == nil || r.Alias != nil {
+			continue
+		}
+		if other := seen[r.Relname]; other != nil && t.Resolve(other).Name != t.Resolve(r).Name {
+			if t.aliases == nil {
+				t.aliases = map[schema.Name]string{}
+			}
+			for _, namesake := range []*pg.RangeVar{r, other} {
+				name := t.Resolve(namesake).Name
+				if t.aliases[name] == "" {
+					t.aliases[name] = t.fresh("table")
+				}
+				namesake.Alias = &pg.Alias{Aliasname: t.aliases[name]}
+			}
+		}
+		seen[r.Relname] = r
+	}
+}
+
+var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
+
+func (t *Translation) columnRef(c *pg.ColumnRef) {
+	parts := nameParts(c.Fields)
+	t.checkFields(parts[1:])
+	if last := parts[len(parts)-1]; t.readsTable && !t.inRoutine && (slices.Contains(systemColumns, last) || last == "tableoid") {
+		panic(unsupported("the system column %s", last))
+	}
+	if len(parts) < 3 {
+		return
+	}
+	name := schema.Name{Schema: parts[len(parts)-3], Name: parts[len(parts)-2]}
+	if t.resolve(name).Name == name {
+		c.Fields = c.Fields[len(parts)-2:]
+		if alias := t.aliases[name]; alias != "" {
+			c.Fields[0] = pg.MakeStrNode(alias)
+		}
+	}
+}
+
+// relation translates a relation that is read.
+func (t *Translation) relation(n *pg.Node) {
+	r := n.GetRangeVar()
+	switch relation := t.existing(r); {
+	case relation.CTE != nil:
+	case relation.Table != nil:
+		t.readsTable = true
+		if query := t.partOf(relation, r.Inh); query != "" {
+			replace(n, parse(query))
+		} else {
+			point(r, t.builder.Rows(relation.Table))
+		}
+	case relation.View != nil:
+		point(r, t.view(relation.View))
+	case relation.Sequence != nil:
+		panic(unsupported("reading sequence %s as a table", r.Relname))
+	case relation.System:
+		if query := t.systemRelation(relation.Name); query != "" {
+			replace(n, parse(query))
+			return
+		}
+		fallthrough
+	default:
+		point(r, relation.Name)
+	}
+}
+
+// replace puts a query in place of a relation, under the same name.
+func replace(n *pg.Node, query *pg.Node) {
+	r := n.GetRangeVar()
+	n.Node = subquery(query, &pg.Alias{Aliasname: aliasOf(r), Colnames: r.Alias.GetColnames()}).Node
+}
+
+// partOf returns a query for a relation's rows, unless they are just its table's.
+func (t *Translation) partOf(relation Relation, descendants bool) string {
+	table := relation.Table
+	partitioned, constraint := table.PartitionBy != "", ""
+	if p := relation.Partition; p != nil {
+		partitioned, constraint = p.PartitionBy != "", p.Constraint
+	}
+	switch {
+	case partitioned && !descendants:
+		constraint = "false"
+	case table.Inherited && descendants:
+		var arms []string
+		for _, member := range t.family(table) {
+			arms = append(arms, fmt.Sprintf("SELECT %s FROM %s", quoteAll(columnNames(table)), t.builder.Rows(member).SQL()))
+		}
+		return strings.Join(arms, " UNION ALL ")
+	case constraint == "":
+		return ""
+	}
+	return fmt.Sprintf("SELECT * FROM %s tine_t WHERE %s", t.builder.Rows(table).SQL(), translator{t}.Expression(constraint, "tine_t"))
+}
+
+// family returns a table and all that inherit from it.
+func (t *Translation) family(table *schema.Table) []*schema.Table {
+	members := []*schema.Table{table}
+	for i := 0; i < len(members); i++ {
+		for _, other := range t.Catalog.Tables {
+			if slices.Contains(other.Inherits, members[i].Name) && !slices.Contains(members, other) {
+				members = append(members, other)
+			}
+		}
+	}
+	return members
+}
+
+// view names a copy of one of the user's views.
+func (t *Translation) view(view *schema.View) schema.Name {
+	if view.Kind != "v" {
+		panic(hinted(unsupported("reading %s", view.Name.Name), "Tine does not version materialized views, foreign tables or extensions' tables."))
+	}
+	t.runsCode = true
+	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
+		inner, query := t.nested(nil), parse(view.Definition)
+		inner.guarding = true
+		inner.selection(query.GetSelectStmt(), true)
+		columns := ""
+		if len(view.Columns) > 0 {
+			columns = "(" + quoteAll(view.Columns) + ")"
+		}
+		return fmt.Sprintf("CREATE VIEW %[1]s %[2]s AS %[3]s; GRANT SELECT ON %[1]s TO %[4]s", self.SQL(), columns, deparse(query), role)
+	})
+}
+
+// ownSession narrows the system views that would show other sessions, which share the role.
+var ownSession = map[string]string{
+	"pg_stat_activity":        "pid = pg_catalog.pg_backend_pid()",
+	"pg_stat_ssl":             "pid = pg_catalog.pg_backend_pid()",
+	"pg_stat_gssapi":          "pid = pg_catalog.pg_backend_pid()",
+	"pg_stat_progress_copy":   "pid = pg_catalog.pg_backend_pid()",
+	"pg_locks":                "pid = pg_catalog.pg_backend_pid()",
+	"pg_prepared_statements":  "from_sql",
+	"pg_prepared_xacts":       "false",
+	"pg_largeobject_metadata": "false",
+	"pg_stats":                "false",
+}
+
+func (t *Translation) systemRelation(name schema.Name) string {
+	if t.hooks.Relation != nil {
+		if query := must(t.hooks.Relation(t, name)); query != "" {
+			return query
+		}
+	}
+	if condition := ownSession[name.Name]; condition != "" {
+		return fmt.Sprintf("SELECT * FROM %s WHERE %s OFFSET 0", name.SQL(), condition)
+	}
+	return ""
+}
+
+func columnNames(table *schema.Table) []string {
+	names := make([]string, len(table.Columns))
+	for i, c := range table.Columns {
+		names[i] = c.Name
+	}
+	return names
+}
+
+func quoteAll(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = schema.Quote(name)
+	}
+	return strings.Join(quoted, ", ")
+}

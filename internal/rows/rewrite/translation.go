@@ -1,0 +1,245 @@
+package rewrite
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// A Translation rewrites the parse tree of one statement in place.
+type Translation struct {
+	Context context.Context
+	Catalog *schema.Catalog
+	Path    []string // the schemas of the search path
+
+	*shared
+	result    Statement
+	text      string // what the locations in the tree refer to
+	temp      []string
+	inRoutine bool
+	outermost bool // the routine is never inlined
+
+	ctes       []*pg.CommonTableExpr // in scope
+	aliases    map[schema.Name]string
+	guarding   bool // the statement may read versioned rows
+	several    bool // it may write a table in more than one place
+	readsTable bool
+	serial     int
+	runsCode   bool // of the user's
+}
+
+// shared is common to a statement and the views and functions that it brings in.
+type shared struct {
+	branch  *Branch
+	space   *space
+	builder *views.Builder
+	hooks   Hooks
+	ask     func(sql string, args ...string) [][]string
+	private bool // the result holds only for this session, now
+}
+
+func (b *Branch) translation(ctx context.Context, scope Scope) *Translation {
+	t := &Translation{
+		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp,
+		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask},
+	}
+	t.builder = b.space.Builder(translator{t})
+	return t
+}
+
+// nested starts on a definition, which sees nothing of the statement or the session.
+func (t *Translation) nested(path []string) *Translation {
+	return &Translation{Context: t.Context, Catalog: t.Catalog, Path: path, shared: t.shared}
+}
+
+func (t *Translation) run(sql string) (*Statement, error) {
+	t.text = sql
+	err := attempt(func() {
+		statements := parseAll(sql)
+		if len(statements) > 0 && !t.passes(statements[0]) || len(statements) > 1 {
+			t.translate(parseOne(statements))
+		} else {
+			t.result.SQL = sql
+		}
+	})
+	if err == nil {
+		err = t.builder.Build(t.Context)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := t.result
+	result.original = sql
+	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
+	return &result, nil
+}
+
+func (t *Translation) translate(statement *pg.Node) {
+	if slices.ContainsFunc(t.Path, reserved) {
+		panic(sqlError(codeDenied, "permission denied for a schema in search_path"))
+	}
+	if t.statement(statement) {
+		t.result.SQL, t.result.NeedsContext = deparse(statement), true
+		return
+	}
+	if t.hooks.Utility != nil {
+		if result := must(t.hooks.Utility(t, statement)); result != nil {
+			t.result, t.private = *result, true
+			return
+		}
+	}
+	panic(unsupported("%s", commandOf(statement)))
+}
+
+// statementText translates a statement that is part of a definition.
+func (t *Translation) statementText(sql string) string {
+	statement := parse(sql)
+	t.inner(statement)
+	return deparse(statement)
+}
+
+// inner translates a statement that is not the client's own.
+func (t *Translation) inner(statement *pg.Node) {
+	if !t.passes(statement) && !t.statement(statement) {
+		panic(unsupported("%s inside a function", commandOf(statement)))
+	}
+}
+
+// statement translates a statement, or reports that it is not one that the rewriter knows.
+func (t *Translation) statement(n *pg.Node) bool {
+	t.survey(n)
+	switch n.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+		if into := n.GetSelectStmt().GetIntoClause(); into != nil && !t.createsTemp(into.Rel) {
+			return false
+		}
+		t.query(n)
+		return true
+	}
+	return t.utility(n)
+}
+
+// survey notes what must be known of the whole statement before any part is translated.
+func (t *Translation) survey(statement *pg.Node) {
+	writes := 0
+	inspect(statement, func(n *pg.Node) bool {
+		switch v := n.Node.(type) {
+		case *pg.Node_RangeVar:
+			t.guarding = t.guarding || !t.resolve(schema.Name{Schema: v.RangeVar.Schemaname, Name: v.RangeVar.Relname}).System
+		case *pg.Node_FuncCall:
+			t.guarding = t.guarding || len(t.functions(qualified(v.FuncCall.Funcname))) > 0
+		case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+			writes++
+		}
+		return true
+	})
+	t.guarding, t.several = t.guarding || writes > 0, writes > 1
+}
+
+// query translates a SELECT, or a statement that writes rows, at the top level.
+func (t *Translation) query(n *pg.Node) {
+	if s := n.GetSelectStmt(); s != nil {
+		// PostgreSQL may inline a function's query, as it would a view's.
+		t.selection(s, t.inRoutine && !t.outermost)
+		return
+	}
+	if helpers := t.write(n); len(helpers.GetCtes()) > 0 {
+		n.GetInsertStmt().WithClause = helpers
+	}
+}
+
+// walk translates all that is inside a part of a tree.
+func (t *Translation) walk(m proto.Message) {
+	switch v := m.(type) {
+	case *pg.Node:
+		if v == nil || t.node(v) {
+			return
+		}
+	case *pg.TypeName:
+		t.typeName(v)
+	case *pg.RangeVar, *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.FuncCall:
+		if r, ok := v.(*pg.RangeVar); ok && t.Resolve(r).Temp {
+			r.Schemaname = "pg_temp"
+			return
+		}
+		panic(unsupported("a reference to a table in this place"))
+	}
+	eachChild(m, t.walk)
+}
+
+func (t *Translation) walkAll(lists ...[]*pg.Node) {
+	for _, list := range lists {
+		for _, n := range list {
+			t.walk(n)
+		}
+	}
+}
+
+// node translates the nodes that need more than a walk of their children, and reports whether n is one.
+func (t *Translation) node(n *pg.Node) bool {
+	switch v := n.Node.(type) {
+	case *pg.Node_AConst, *pg.Node_ParamRef, *pg.Node_String_:
+	case *pg.Node_RangeVar:
+		t.relation(n)
+	case *pg.Node_SelectStmt:
+		t.selection(v.SelectStmt, true)
+	case *pg.Node_SubLink:
+		t.walk(v.SubLink.Testexpr)
+		t.selection(v.SubLink.Subselect.GetSelectStmt(), v.SubLink.SubLinkType == pg.SubLinkType_ANY_SUBLINK)
+	case *pg.Node_ColumnRef:
+		t.columnRef(v.ColumnRef)
+	case *pg.Node_AIndirection:
+		t.checkFields(nameParts(v.AIndirection.Indirection))
+		return false
+	case *pg.Node_FuncCall:
+		if name := qualified(v.FuncCall.Funcname); t.builtin(v.FuncCall.Funcname, sequenceFunctions...) && len(t.functions(name)) == 0 {
+			t.callSequence(n, name.Name)
+			break
+		}
+		eachChild(v.FuncCall, t.walk)
+		if !t.hooked(n) {
+			t.call(n)
+		}
+	case *pg.Node_TypeCast:
+		eachChild(v.TypeCast, t.walk)
+		t.hooked(n)
+	case *pg.Node_RangeTableSample:
+		panic(unsupported("TABLESAMPLE"))
+	case *pg.Node_CurrentOfExpr:
+		panic(unsupported("WHERE CURRENT OF"))
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Translation) hooked(n *pg.Node) bool {
+	return t.hooks.Expression != nil && must(t.hooks.Expression(t, n))
+}
+
+// fresh returns a name that nothing else in the statement has.
+func (t *Translation) fresh(stem string) string {
+	t.serial++
+	return fmt.Sprint("tine_", stem, t.serial)
+}
+
+// noteWrite records that the statement changes or locks rows.
+func (t *Translation) noteWrite(command string) {
+	t.result.Writes = true
+	if t.result.modifies == "" {
+		t.result.modifies = command
+	}
+}
+
+// noteState records that the statement may leave state in its session.
+func (t *Translation) noteState() {
+	if t.inRoutine {
+		t.space.keepsState.Store(true)
+	}
+}

@@ -1,0 +1,143 @@
+package rewrite
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// upsert turns ON CONFLICT DO UPDATE, which a view does not take, into
+//
+//	WITH proposed AS (INSERT ... RETURNING each row, and the rival that kept it out),
+//	     updated AS (UPDATE ... FROM the proposed rows that have a rival RETURNING *)
+//	INSERT INTO echo SELECT the rows of both, in order RETURNING ...
+//
+// All of s but the conflict clause has been translated.
+func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, relation Relation, variant views.Variant) *pg.WithClause {
+	table, alias := relation.Table, aliasOf(s.Relation)
+	if len(table.Columns) == 0 || table.Inherited {
+		panic(unsupported("ON CONFLICT DO UPDATE on this table"))
+	}
+	proposed, numbered, updated := t.fresh("proposed"), t.fresh("numbered"), t.fresh("updated")
+	self, rowType := schema.Quote(alias), t.builder.Rows(table).SQL()
+	row := fmt.Sprintf("ROW(%s)::%s", quoteAll(columnNames(table)), rowType)
+
+	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
+	t.update(update, views.RepeatUpsert)
+	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
+	match := fmt.Sprintf("ROW(%s.*)::text = tine_p.tine_rival::text", self)
+	if len(table.Key) > 0 {
+		var terms []string
+		for _, c := range table.KeyColumns() {
+			terms = append(terms, fmt.Sprintf("%s.%s %s (tine_p.tine_rival).%[2]s", self, schema.Quote(c.Name), c.Equal))
+		}
+		match = strings.Join(terms, " AND ")
+	}
+	update.WhereClause = and(expression(match), update.WhereClause)
+	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s", self, rowType)
+
+	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}
+	variant.Upsert = true
+	t.pointAtWriter(insert.Relation, relation, variant)
+	// A rival that the statement's snapshot lacks would escape the UPDATE. Claiming it finds that out.
+	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN %s(tine_existing, 3, 'w') IS NULL
+		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.Claim(table).SQL())
+
+	helpers := addCTE(s.WithClause, proposed, &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}})
+	helpers = addCTE(helpers, numbered, parse(fmt.Sprintf("SELECT pg_catalog.row_number() OVER () AS tine_number, tine_row, tine_rival FROM %s", proposed)))
+	helpers = addCTE(helpers, updated, &pg.Node{Node: &pg.Node_UpdateStmt{UpdateStmt: update}})
+
+	echo := t.builder.Echo(table)
+	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
+	s.Cols, s.WithClause = nil, nil
+	s.SelectStmt = parse(fmt.Sprintf(`SELECT (tine_row).* FROM (SELECT tine_number, tine_row FROM %s WHERE tine_rival IS NOT DISTINCT FROM NULL
+		UNION ALL SELECT * FROM %s) tine_written ORDER BY tine_number`, numbered, updated))
+	return helpers
+}
+
+// arbiters returns the names of the indexes that ON CONFLICT means.
+func (t *Translation) arbiters(conflict *pg.OnConflictClause, relation Relation) (names []string) {
+	infer, updates := conflict.Infer, conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE
+	if infer == nil && updates {
+		panic(sqlError(codeSyntax, "ON CONFLICT DO UPDATE requires inference specification or constraint name"))
+	}
+	indexes := slices.Clone(relation.Table.Indexes)
+	for _, p := range relation.Table.Partitions {
+		if infer == nil || p.Name == relation.Name {
+			indexes = append(indexes, p.Indexes...)
+		}
+	}
+	for _, element := range infer.GetIndexElems() {
+		if name := element.GetIndexElem().Name; name != "" && relation.Table.Column(name) == nil {
+			panic(sqlError(codeUndefinedColumn, `column "%s" does not exist`, name))
+		}
+	}
+	for _, index := range indexes {
+		switch {
+		case !index.Unique && index.Constraint != "x":
+		case infer.GetConname() != "" && (index.Constraint == "" || index.Name != infer.Conname):
+		case len(infer.GetIndexElems()) > 0 && !infers(infer, index):
+		case index.Deferrable:
+			panic(sqlError(codePrerequisite, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"))
+		case updates && index.Constraint == "x":
+			panic(sqlError(codeWrongObject, "ON CONFLICT DO UPDATE not supported with exclusion constraints"))
+		default:
+			names = append(names, index.Name)
+		}
+	}
+	switch {
+	case len(names) > 0 || infer == nil:
+		return names
+	case infer.Conname != "":
+		panic(sqlError(codeUndefinedObject, `constraint "%s" for table "%s" does not exist`, infer.Conname, relation.Name.Name))
+	}
+	panic(sqlError(codeInvalidReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification"))
+}
+
+func infers(infer *pg.InferClause, index schema.Index) bool {
+	var wanted, keys, given []string
+	for _, n := range infer.IndexElems {
+		if element := n.GetIndexElem(); element.Expr != nil {
+			wanted = append(wanted, outline(element.Expr))
+		} else {
+			wanted = append(wanted, outline(column(element.Name)))
+		}
+	}
+	for _, key := range index.Keys {
+		keys = append(keys, outline(expression(key.Expression)))
+	}
+	slices.Sort(wanted)
+	slices.Sort(keys)
+	if !index.Unique || !slices.Equal(slices.Compact(wanted), slices.Compact(keys)) {
+		return false
+	}
+	for _, term := range conjuncts(infer.WhereClause) {
+		given = append(given, outline(term))
+	}
+	return index.Predicate == "" ||
+		!slices.ContainsFunc(conjuncts(expression(index.Predicate)), func(term *pg.Node) bool { return !slices.Contains(given, outline(term)) })
+}
+
+// outline spells an expression without the casts and qualifiers that PostgreSQL adds or drops when it stores one.
+func outline(e *pg.Node) string {
+	e = clone(e)
+	inspect(e, func(n *pg.Node) bool {
+		for n.GetTypeCast() != nil {
+			n.Node = n.GetTypeCast().Arg.Node
+		}
+		switch v := n.Node.(type) {
+		case *pg.Node_ColumnRef:
+			v.ColumnRef.Fields = v.ColumnRef.Fields[len(v.ColumnRef.Fields)-1:]
+		case *pg.Node_FuncCall:
+			v.FuncCall.Funcname = v.FuncCall.Funcname[len(v.FuncCall.Funcname)-1:]
+			v.FuncCall.Funcformat = pg.CoercionForm_COERCE_EXPLICIT_CALL
+		}
+		return true
+	})
+	return strings.TrimSuffix(deparseExpression(e), " = true")
+}

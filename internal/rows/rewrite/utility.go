@@ -1,0 +1,308 @@
+package rewrite
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// passes reports whether a statement can go to the server as it is, and needs no context.
+func (t *Translation) passes(n *pg.Node) bool {
+	switch v := n.Node.(type) {
+	case *pg.Node_TransactionStmt:
+		if v.TransactionStmt.Gid != "" || v.TransactionStmt.Kind == pg.TransactionStmtKind_TRANS_STMT_PREPARE {
+			panic(unsupported("a prepared transaction"))
+		}
+		return !t.inRoutine
+	case *pg.Node_VariableSetStmt:
+		t.checkSet(v.VariableSetStmt)
+		t.noteState()
+		return true
+	case *pg.Node_VariableShowStmt:
+		return true
+	case *pg.Node_DiscardStmt, *pg.Node_DeallocateStmt, *pg.Node_ClosePortalStmt:
+		return !t.inRoutine
+	}
+	return false
+}
+
+var (
+	fixedSettings = regexp.MustCompile(`(?i)^(tine\.|role$|session_authorization$)`)
+	// A routine is translated once, for one search path and one way of reading text.
+	routineSettings = regexp.MustCompile(`(?i)^(search_path|standard_conforming_strings|client_encoding)$`)
+)
+
+func (t *Translation) checkSetting(name string) {
+	if fixedSettings.MatchString(name) {
+		panic(sqlError(codeDenied, `permission denied to set parameter "%s" in a branch`, name))
+	}
+	if t.inRoutine && routineSettings.MatchString(name) {
+		panic(unsupported("setting %s inside a function", name))
+	}
+}
+
+func (t *Translation) checkSet(s *pg.VariableSetStmt) {
+	values := settingValues(s)
+	switch name := strings.ToLower(s.Name); {
+	case name == "transaction snapshot":
+		panic(unsupported("SET TRANSACTION SNAPSHOT"))
+	case name == "search_path" && slices.ContainsFunc(values, reserved):
+		panic(sqlError(codeDenied, "permission denied for a schema in search_path"))
+	case name == "standard_conforming_strings" && len(values) > 0 && values[0] != "on":
+		panic(unsupported("turning standard_conforming_strings off"))
+	case s.Kind == pg.VariableSetKind_VAR_RESET_ALL && t.inRoutine:
+		panic(unsupported("RESET ALL inside a function"))
+	case len(s.Args) > 0 || t.inRoutine || strings.HasPrefix(name, "tine."):
+		t.checkSetting(name)
+	}
+}
+
+func settingValues(s *pg.VariableSetStmt) []string {
+	values := make([]string, len(s.Args))
+	for i, arg := range s.Args {
+		values[i], _ = stringConstant(arg)
+	}
+	return values
+}
+
+// utility translates a statement that is not a query, or reports that the rewriter does not know it.
+func (t *Translation) utility(n *pg.Node) bool {
+	switch v := n.Node.(type) {
+	case *pg.Node_FetchStmt:
+		t.result.Writes = true // the cursor may lock rows
+	case *pg.Node_DeclareCursorStmt:
+		t.query(v.DeclareCursorStmt.Query)
+		t.result.Retryable = false
+		t.noteState()
+	case *pg.Node_PrepareStmt:
+		t.walkAll(v.PrepareStmt.Argtypes)
+		t.query(v.PrepareStmt.Query)
+		t.result = Statement{}
+		return !t.inRoutine
+	case *pg.Node_ExecuteStmt:
+		t.walkAll(v.ExecuteStmt.Params)
+		return !t.inRoutine
+	case *pg.Node_ExplainStmt:
+		return t.explain(v.ExplainStmt)
+	case *pg.Node_CopyStmt:
+		t.copy(v.CopyStmt)
+	case *pg.Node_CallStmt:
+		call := &pg.Node{Node: &pg.Node_FuncCall{FuncCall: v.CallStmt.Funccall}}
+		t.walk(call)
+		v.CallStmt.Funccall = call.GetFuncCall()
+	case *pg.Node_DoStmt:
+		t.do(v.DoStmt)
+	case *pg.Node_NotifyStmt:
+		t.perform(n, "NOTIFY", fmt.Sprintf("tine_run.pg_notify(%s, %s)", schema.Literal(v.NotifyStmt.Conditionname), schema.Literal(v.NotifyStmt.Payload)))
+	case *pg.Node_TruncateStmt:
+		t.truncate(n)
+	case *pg.Node_LockStmt:
+		t.lockTables(n)
+	case *pg.Node_ConstraintsSetStmt:
+		t.setConstraints(n)
+	case *pg.Node_VacuumStmt: // versions have no statistics or storage of their own
+		for _, item := range v.VacuumStmt.Rels {
+			t.existing(item.GetVacuumRelation().Relation)
+		}
+		t.perform(n, map[bool]string{true: "VACUUM", false: "ANALYZE"}[v.VacuumStmt.IsVacuumcmd])
+	default:
+		return t.temporary(n)
+	}
+	return true
+}
+
+// perform replaces a statement by one that evaluates expressions and returns nothing.
+func (t *Translation) perform(n *pg.Node, tag string, expressions ...string) {
+	body := "BEGIN "
+	for _, e := range expressions {
+		body += "PERFORM " + e + "; "
+	}
+	n.Node, t.result.Tag = parse("DO "+schema.Literal(body+"END")).Node, tag
+}
+
+func (t *Translation) explain(s *pg.ExplainStmt) bool {
+	for _, n := range s.Options {
+		if option := n.GetDefElem(); option.Defname == "analyze" && !slices.Contains([]string{"false", "off"}, option.Arg.GetString_().GetSval()) {
+			panic(hinted(unsupported("EXPLAIN ANALYZE"), "Its counts would include rows that the branch cannot see."))
+		}
+	}
+	known := t.statement(s.Query)
+	t.result = Statement{}
+	return known
+}
+
+func (t *Translation) copy(s *pg.CopyStmt) {
+	if s.Filename != "" {
+		panic(hinted(sqlError(codeDenied, "permission denied to COPY to or from a file or program"), `Use STDIN or STDOUT, or psql's \copy.`))
+	}
+	if s.Relation == nil {
+		t.query(s.Query)
+		t.result.Tag = ""
+		return
+	}
+	relation := t.existing(s.Relation)
+	if table := relation.Table; table != nil {
+		listed := nameParts(s.Attlist)
+		for _, c := range table.Columns {
+			if c.Generated != "" && slices.Contains(listed, c.Name) {
+				panic(sqlError(codeInvalidReference, `column "%s" is a generated column`, c.Name))
+			} else if c.Generated == "" && len(listed) == 0 {
+				s.Attlist = append(s.Attlist, pg.MakeStrNode(c.Name))
+			}
+		}
+	}
+	switch {
+	case s.IsFrom:
+		t.walk(s.WhereClause)
+		t.pointAtWriter(s.Relation, t.target(s.Relation, "COPY FROM"), views.Variant{})
+		s.Relation.Alias = nil
+	case relation.View != nil, relation.Table != nil && relation.Table.PartitionBy != "" && relation.Partition == nil:
+		panic(hinted(sqlError(codeWrongObject, `cannot copy from "%s"`, s.Relation.Relname), "Try the COPY (SELECT ...) TO variant."))
+	default:
+		columns := "*"
+		if len(s.Attlist) > 0 {
+			columns = quoteAll(nameParts(s.Attlist))
+		}
+		s.Query, s.Relation, s.Attlist = parse(fmt.Sprintf("SELECT %s FROM ONLY %s", columns, relation.Name.SQL())), nil, nil
+		t.query(s.Query)
+	}
+}
+
+func (t *Translation) do(s *pg.DoStmt) {
+	for _, n := range s.Args {
+		option := n.GetDefElem()
+		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
+			body := t.nested(t.Path)
+			body.temp = t.temp
+			option.Arg = pg.MakeStrNode(body.plpgsql(text))
+		} else if text != "plpgsql" {
+			panic(unsupported("DO in language %s", text))
+		}
+	}
+	t.result.Writes, t.result.Retryable, t.runsCode = true, true, true
+}
+
+func (t *Translation) truncate(n *pg.Node) {
+	s := n.GetTruncateStmt()
+	var relations []Relation
+	for _, item := range s.Relations {
+		r := item.GetRangeVar()
+		if relation := t.existing(r); relation.Table != nil && relation.Table.Inherited && r.Inh {
+			for _, member := range t.family(relation.Table) {
+				relations = append(relations, Relation{Name: member.Name, Table: member})
+			}
+		} else if relation = t.target(r, "TRUNCATE"); relation.Table != nil {
+			relations = append(relations, relation)
+		}
+	}
+	switch {
+	case len(relations) == 0:
+		return
+	case len(relations) < len(s.Relations):
+		panic(unsupported("TRUNCATE of temporary and other tables together"))
+	}
+	var steps []string
+	for i := 0; i < len(relations); i++ {
+		relation := relations[i]
+		if s.RestartSeqs && slices.ContainsFunc(relation.Table.Columns, func(c schema.Column) bool { return c.Sequence != nil }) {
+			panic(hinted(unsupported("RESTART IDENTITY"), "Branches draw from main's sequences."))
+		}
+		for _, child := range t.Catalog.Tables {
+			if !refersTo(child, relation.Table) || slices.ContainsFunc(relations, func(r Relation) bool { return r.Table == child && r.Partition == nil }) {
+				continue
+			}
+			if s.Behavior != pg.DropBehavior_DROP_CASCADE {
+				err := sqlError(codeUnsupported, "cannot truncate a table referenced in a foreign key constraint")
+				err.Detail = fmt.Sprintf(`Table "%s" references "%s".`, child.Name.Name, relation.Name.Name)
+				panic(hinted(err, fmt.Sprintf(`Truncate table "%s" at the same time, or use TRUNCATE ... CASCADE.`, child.Name.Name)))
+			}
+			relations = append(relations, Relation{Name: child.Name, Table: child})
+		}
+		steps = append(steps, t.builder.Truncate(relation.Table, relation.Partition).SQL()+"()")
+	}
+	t.noteWrite("TRUNCATE TABLE")
+	t.perform(n, "TRUNCATE TABLE", steps...)
+}
+
+func refersTo(child, parent *schema.Table) bool {
+	keys := slices.Clone(child.ForeignKeys)
+	for _, p := range child.Partitions {
+		keys = append(keys, p.ForeignKeys...)
+	}
+	return slices.ContainsFunc(keys, func(key schema.ForeignKey) bool {
+		return key.Parent == parent.Name || parent.Partition(key.Parent) != nil
+	})
+}
+
+// shareLock is the weakest mode of LOCK TABLE that keeps writers out.
+const shareLock = 5
+
+// lockTables keeps the branch's other transactions from writing the tables. Nothing keeps them from reading.
+func (t *Translation) lockTables(n *pg.Node) {
+	s := n.GetLockStmt()
+	wait := map[bool]string{true: "n", false: "w"}[s.Nowait]
+	var steps []string
+	for _, item := range s.Relations {
+		if relation := t.existing(item.GetRangeVar()); relation.Table != nil && s.Mode >= shareLock {
+			busy := sqlError("55P03", `could not obtain lock on relation "%s"`, relation.Name.Name)
+			steps = append(steps, fmt.Sprintf("tine_run.lock(%d, NULL, true, '%s') OR %s", relation.Table.ID, wait, refusal(busy)))
+		}
+	}
+	t.perform(n, "LOCK TABLE", steps...)
+}
+
+func (t *Translation) setConstraints(n *pg.Node) {
+	s := n.GetConstraintsSetStmt()
+	var names []string
+	for _, item := range s.Constraints {
+		name := item.GetRangeVar().Relname
+		switch deferrable, found := t.deferrable(name); {
+		case !found:
+			panic(sqlError(codeUndefinedObject, `constraint "%s" does not exist`, name))
+		case !deferrable && s.Deferred:
+			panic(sqlError(codeWrongObject, `constraint "%s" is not deferrable`, name))
+		}
+		names = append(names, schema.Literal(name))
+	}
+	rules := "NULL"
+	if len(names) > 0 {
+		rules = "ARRAY[" + strings.Join(names, ", ") + "]"
+	}
+	n.Node = parse(fmt.Sprintf("CALL tine_run.set_constraints(%s, %t)", rules, s.Deferred)).Node
+	t.result.Tag, t.runsCode = "SET CONSTRAINTS", true
+}
+
+func (t *Translation) deferrable(constraint string) (deferrable, found bool) {
+	note := func(name string, can bool) {
+		if name == constraint {
+			deferrable, found = deferrable || can, true
+		}
+	}
+	for _, table := range t.Catalog.Tables {
+		for _, key := range table.ForeignKeys {
+			note(key.Name, key.Deferrable)
+		}
+		for _, index := range table.Indexes {
+			note(index.Name, index.Deferrable)
+		}
+		for _, check := range table.Checks {
+			note(check.Name, false)
+		}
+		for _, trigger := range table.Triggers {
+			note(trigger.Name, strings.Contains(trigger.Definition, " DEFERRABLE INITIALLY") && !strings.Contains(trigger.Definition, " NOT DEFERRABLE"))
+		}
+	}
+	return deferrable, found
+}
+
+// commandOf names a statement by its first words.
+func commandOf(statement *pg.Node) string {
+	words := strings.Fields(deparse(statement))
+	return strings.Join(words[:min(len(words), 2)], " ")
+}

@@ -1,0 +1,201 @@
+package rewrite
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// write translates a statement that writes rows. Some become an INSERT that
+// reads from other writes, which PostgreSQL allows only in the top WITH clause.
+// It returns those, for the caller to place.
+func (t *Translation) write(n *pg.Node) (helpers *pg.WithClause) {
+	switch v := n.Node.(type) {
+	case *pg.Node_InsertStmt:
+		defer t.with(v.InsertStmt.WithClause)()
+		return t.insert(n, views.Variant{})
+	case *pg.Node_UpdateStmt:
+		defer t.with(v.UpdateStmt.WithClause)()
+		t.update(v.UpdateStmt, t.repeat(v.UpdateStmt.FromClause))
+	case *pg.Node_DeleteStmt:
+		defer t.with(v.DeleteStmt.WithClause)()
+		t.delete(v.DeleteStmt, t.repeat(v.DeleteStmt.UsingClause))
+	case *pg.Node_MergeStmt:
+		defer t.with(v.MergeStmt.WithClause)()
+		return t.merge(n)
+	}
+	return nil
+}
+
+// repeat lets a join, or another part of the statement, come to a row twice.
+func (t *Translation) repeat(from []*pg.Node) views.Repeat {
+	if len(from) > 0 || t.several {
+		return views.RepeatSkip
+	}
+	return ""
+}
+
+// target resolves the relation that a command writes. Its Table is nil if PostgreSQL can write it as it is.
+func (t *Translation) target(r *pg.RangeVar, command string) Relation {
+	ctes := t.ctes
+	t.ctes = nil // a WITH query is never the target
+	relation := t.existing(r)
+	t.ctes = ctes
+	switch table := relation.Table; {
+	case relation.Temp:
+		t.result.Writes = true
+		point(r, relation.Name)
+		return relation
+	case relation.System:
+		panic(sqlError(codeDenied, "permission denied for table %s", r.Relname))
+	case relation.Sequence != nil:
+		panic(sqlError(codeWrongObject, `cannot change sequence "%s"`, r.Relname))
+	case relation.View != nil:
+		panic(hinted(unsupported("%s on a view", command), "Write to its tables."))
+	case table.HasRules:
+		panic(unsupported("%s on a table with rules", command))
+	case command != "INSERT" && command != "COPY FROM" && (table.Inherited && r.Inh || table.PartitionBy != "" && relation.Partition == nil && !r.Inh):
+		panic(unsupported("%s on a whole inheritance tree, or on ONLY a partitioned table,", command))
+	}
+	t.noteWrite(command)
+	t.result.target, t.readsTable, t.runsCode = r.Relname, true, true
+	if command != "INSERT" || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
+		t.result.Retryable = true
+	}
+	return relation
+}
+
+func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, variant views.Variant) {
+	if relation.Table != nil {
+		variant.Partition = relation.Partition
+		point(r, t.builder.Writer(relation.Table, variant))
+	}
+}
+
+func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.WithClause) {
+	s := n.GetInsertStmt()
+	relation := t.target(s.Relation, "INSERT")
+	if relation.Table != nil {
+		t.checkInserted(s, relation.Table)
+	}
+	if source := s.SelectStmt.GetSelectStmt(); source != nil {
+		t.selection(source, false)
+	}
+	t.walkAll(s.Cols, s.ReturningList)
+	switch conflict := s.OnConflictClause; {
+	case conflict == nil:
+	case relation.Table == nil:
+		t.walk(conflict)
+	default:
+		variant.Arbiters, s.OnConflictClause = t.arbiters(conflict, relation), nil
+		if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
+			return t.upsert(s, conflict, relation, variant)
+		}
+	}
+	t.pointAtWriter(s.Relation, relation, variant)
+	return nil
+}
+
+// checkInserted keeps the rules of identity and generated columns, which a view does not know.
+func (t *Translation) checkInserted(s *pg.InsertStmt, table *schema.Table) {
+	source, override := s.SelectStmt.GetSelectStmt(), s.Override
+	s.Override = pg.OverridingKind_OVERRIDING_NOT_SET
+	if source == nil {
+		return
+	}
+	names := targetNames(s.Cols)
+	if len(names) == 0 {
+		names = columnNames(table)
+		if results, ok := t.resultColumns(source); ok {
+			names = names[:min(len(names), len(results))]
+		}
+	}
+	for i, name := range names {
+		c := table.Column(name)
+		if c == nil || c.Generated == "" && c.Identity == "" {
+			continue
+		}
+		given := len(source.ValuesLists) == 0
+		for _, row := range source.ValuesLists {
+			if items := row.GetList().Items; i < len(items) && items[i].GetSetToDefault() == nil {
+				given = true
+				if c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE && constant(items[i]) && items[i].GetParamRef() == nil {
+					items[i], given = defaultNode(), false
+				}
+			}
+		}
+		switch {
+		case !given:
+		case c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE:
+			panic(unsupported("OVERRIDING USER VALUE with computed values"))
+		case c.Generated != "" || c.Identity == "a" && override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE:
+			panic(generatedError(c, `cannot insert a non-DEFAULT value into column "%s"`))
+		}
+	}
+}
+
+func defaultNode() *pg.Node {
+	return &pg.Node{Node: &pg.Node_SetToDefault{SetToDefault: &pg.SetToDefault{}}}
+}
+
+func generatedError(c *schema.Column, message string) error {
+	err := sqlError(codeGeneratedAlways, message, c.Name)
+	err.Detail = fmt.Sprintf(`Column "%s" is a generated column.`, c.Name)
+	if c.Identity != "" {
+		err.Detail = fmt.Sprintf(`Column "%s" is an identity column defined as GENERATED ALWAYS.`, c.Name)
+	}
+	return err
+}
+
+func targetNames(targets []*pg.Node) []string {
+	names := make([]string, len(targets))
+	for i, n := range targets {
+		names[i] = n.GetResTarget().Name
+	}
+	return names
+}
+
+func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
+	relation := t.target(s.Relation, "UPDATE")
+	for _, n := range s.TargetList {
+		assignment := n.GetResTarget()
+		value := assignment.Val
+		if multiple := value.GetMultiAssignRef(); int(multiple.GetColno()) > 0 && int(multiple.Colno) <= len(multiple.Source.GetRowExpr().GetArgs()) {
+			value = multiple.Source.GetRowExpr().Args[multiple.Colno-1]
+		}
+		if relation.Table == nil || value.GetSetToDefault() != nil {
+			continue
+		}
+		if c := relation.Table.Column(assignment.Name); c != nil && (c.Generated != "" || c.Identity == "a") {
+			panic(generatedError(c, `column "%s" can only be updated to DEFAULT`))
+		}
+	}
+	s.FromClause = t.guardFrom(s.FromClause, s.WhereClause)
+	t.walkAll(s.FromClause, s.TargetList, s.ReturningList, []*pg.Node{s.WhereClause})
+	t.pointAtWriter(s.Relation, relation, views.Variant{Set: targetNames(s.TargetList), Repeat: repeat})
+}
+
+func (t *Translation) delete(s *pg.DeleteStmt, repeat views.Repeat) {
+	relation := t.target(s.Relation, "DELETE")
+	s.UsingClause = t.guardFrom(s.UsingClause, s.WhereClause)
+	t.walkAll(s.UsingClause, s.ReturningList, []*pg.Node{s.WhereClause})
+	t.pointAtWriter(s.Relation, relation, views.Variant{Repeat: repeat})
+}
+
+// addCTE appends a query to a WITH clause, which may be nil.
+func addCTE(w *pg.WithClause, name string, query *pg.Node) *pg.WithClause {
+	cte := &pg.CommonTableExpr{Ctename: name, Ctequery: query, Ctematerialized: pg.CTEMaterialize_CTEMaterializeAlways}
+	return &pg.WithClause{
+		Recursive: w.GetRecursive(),
+		Ctes:      append(slices.Clip(w.GetCtes()), &pg.Node{Node: &pg.Node_CommonTableExpr{CommonTableExpr: cte}}),
+	}
+}
+
+// results parses a list of result columns.
+func results(format string, args ...any) []*pg.Node {
+	return parse("SELECT " + fmt.Sprintf(format, args...)).GetSelectStmt().TargetList
+}

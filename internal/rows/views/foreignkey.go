@@ -1,0 +1,152 @@
+package views
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// foreignKey is a foreign key with both of its ends resolved.
+type foreignKey struct {
+	schema.ForeignKey
+	Child, Parent          table
+	ChildName, ParentName  schema.Name // either may be a partition's
+	Columns, ParentColumns []*schema.Column
+	constraint             string // of the child's partition
+}
+
+// References are the foreign keys that the table holds.
+func (t table) References() []foreignKey {
+	var keys []foreignKey
+	for _, part := range t.parts() {
+		for _, key := range part.ForeignKeys {
+			parent := t.b.table(t.b.Catalog.Table(key.Parent))
+			if parent.Table != nil {
+				keys = append(keys, foreignKey{key, t, parent, part.Name, key.Parent, t.named(key.Columns), parent.named(key.ParentColumns), part.Constraint})
+			}
+		}
+	}
+	return keys
+}
+
+// Referrers are the foreign keys that point at the table.
+func (t table) Referrers() []foreignKey {
+	var keys []foreignKey
+	for _, child := range t.b.Catalog.Tables {
+		keys = append(keys, slices.DeleteFunc(t.b.table(child).References(), func(f foreignKey) bool { return f.Parent.Table != t.Table })...)
+	}
+	return keys
+}
+
+func (f foreignKey) identity() string    { return f.ChildName.SQL() + f.Name }
+func (f foreignKey) ChildEvent() string  { return "child " + f.identity() }
+func (f foreignKey) ParentEvent() string { return "parent " + f.identity() }
+func (f foreignKey) Rule() rule          { return rule{f.Name, f.Deferrable, f.Deferred} }
+
+// ParentRule is Rule for a change to the parent. Only NO ACTION can wait.
+func (f foreignKey) ParentRule(deleted bool) rule {
+	return rule{f.Name, f.Deferrable && f.kind(deleted) == "a", f.Deferred}
+}
+
+func (f foreignKey) kind(deleted bool) string {
+	if deleted {
+		return f.OnDelete
+	}
+	return f.OnUpdate
+}
+
+// Pairs fills in pattern for each pair of columns.
+func (f foreignKey) Pairs(pattern, separator string) string {
+	parts := make([]string, len(f.Columns))
+	for i := range parts {
+		parts[i] = strings.NewReplacer("@child", schema.Quote(f.Columns[i].Name), "@parent", schema.Quote(f.ParentColumns[i].Name),
+			"@equal", f.Operators[i]).Replace(pattern)
+	}
+	return strings.Join(parts, separator)
+}
+
+// ByKey reports whether a child's values, as they are, make its parent's key.
+func (f foreignKey) ByKey() bool {
+	for i, c := range f.Columns {
+		p := f.ParentColumns[i]
+		if !slices.Contains(f.Parent.Key, p.Name) || c.Stored != p.Stored && (c.Stored != "integer" || p.Stored != "bigint") {
+			return false
+		}
+	}
+	return len(f.Columns) == len(f.Parent.Key) && f.ParentName == f.Parent.Name
+}
+
+func (f foreignKey) Applies() string {
+	if f.constraint == "" {
+		return ""
+	}
+	return "AND (" + f.Child.Expression(f.constraint, "tine_new") + ")"
+}
+
+// ChildUnchanged is false for a row that may have come from another partition.
+func (f foreignKey) ChildUnchanged() string {
+	if f.constraint != "" {
+		return "false"
+	}
+	return unchanged(f.Columns)
+}
+
+func (f foreignKey) ParentUnchanged() string { return unchanged(f.ParentColumns) }
+
+func unchanged(columns []*schema.Column) string {
+	return identical(each(columns, "tine_new.@name", ", "), each(columns, "tine_old.@name", ", "))
+}
+
+// These four name functions that find a row at one end, given a row at either.
+
+func (f foreignKey) ParentOfChild() string {
+	return f.Parent.probe(f.Child, f.ParentName, f.Pairs("t.@parent @equal ($1).@child", " AND "))
+}
+
+func (f foreignKey) ChildOfParent() string {
+	return f.Child.probe(f.Parent, f.ChildName, f.Pairs("($1).@parent @equal t.@child", " AND "))
+}
+
+func (f foreignKey) Successor() string {
+	return f.Parent.probe(f.Parent, f.ParentName, f.Pairs("t.@parent = ($1).@parent", " AND "))
+}
+
+func (f foreignKey) Sibling() string {
+	if f.MatchFull && len(f.Columns) > 1 {
+		return f.Child.probe(f.Child, f.ChildName, f.Pairs("t.@child IS NOT DISTINCT FROM ($1).@child", " AND "))
+	}
+	return f.Child.probe(f.Child, f.ChildName, f.Pairs("t.@child = ($1).@child", " AND "))
+}
+
+// action is what a foreign key does to the children of tine_old.
+type action struct {
+	Key       foreignKey
+	Kind, SQL string
+}
+
+func (f foreignKey) Action(deleted bool) action {
+	a := action{Key: f, Kind: f.kind(deleted)}
+	if a.Kind == "a" || a.Kind == "r" {
+		return a
+	}
+	set := f.ForeignKey.Columns
+	if deleted && len(f.SetColumns) > 0 {
+		set = f.SetColumns
+	}
+	writer := f.Child.b.Writer(f.Child.Table, Variant{Partition: f.Child.Partition(f.ChildName), Set: set, Repeat: RepeatSkip, Cascade: true}).SQL()
+	children := f.Pairs("tine_old.@parent @equal tine_t.@child", " AND ")
+	assignments := f.Pairs("@child = tine_new.@parent", ", ")
+	switch {
+	case a.Kind == "n":
+		assignments = each(f.Child.named(set), "@name = NULL", ", ")
+	case a.Kind == "d":
+		assignments = each(f.Child.named(set), "@name = DEFAULT", ", ")
+	case deleted:
+		a.SQL = fmt.Sprintf("DELETE FROM %s tine_t WHERE %s", writer, children)
+		return a
+	}
+	a.SQL = fmt.Sprintf("UPDATE %s tine_t SET %s WHERE %s", writer, assignments, children)
+	return a
+}

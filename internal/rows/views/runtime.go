@@ -1,0 +1,135 @@
+// Package views generates the SQL objects through which branches read and write
+// rows: a view of each table, and the triggers that keep its constraints.
+//
+// The objects depend on the schema alone, so all branches share them and their
+// plans. A transaction names its branch with a signed token.
+package views
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/rows"
+)
+
+// Runtime is one node's handle on the branch role and the functions that generated objects call.
+type Runtime struct {
+	store     *rows.Store
+	key       []byte
+	installed atomic.Bool
+}
+
+// NewRuntime does no I/O.
+func NewRuntime(store *rows.Store) *Runtime {
+	return &Runtime{store: store, key: derive(store, "token")}
+}
+
+func derive(store *rows.Store, purpose string) []byte {
+	mac := hmac.New(sha256.New, []byte(store.Secret()))
+	fmt.Fprintf(mac, "rows %s\x00%s", purpose, store.Database())
+	return mac.Sum(nil)
+}
+
+// Role names the role that branches' statements run as. Roles belong to the
+// whole server, so each cluster and database has its own.
+func Role(store *rows.Store) string {
+	return "tine_branch_" + hex.EncodeToString(derive(store, "role")[:6])
+}
+
+func (r *Runtime) password() string { return hex.EncodeToString(derive(r.store, "password")) }
+
+// ConnConfig returns the settings with which to log in as the branch role.
+func (r *Runtime) ConnConfig() *pgconn.Config {
+	config := r.store.Config().Config.Copy()
+	config.Database, config.User, config.Password = r.store.Database(), Role(r.store), r.password()
+	config.RuntimeParams["client_encoding"] = "UTF8"
+	config.RuntimeParams["standard_conforming_strings"] = "on"
+	// A plan is made once and serves every branch, however the side tables grow after it.
+	config.RuntimeParams["plan_cache_mode"] = "force_generic_plan"
+	config.RuntimeParams["enable_seqscan"] = "off"
+	config.RuntimeParams["jit"] = "off"
+	return config
+}
+
+// Install adds the role and the schema tine_run, or brings them up to date.
+func (r *Runtime) Install(ctx context.Context) error {
+	if r.installed.Load() {
+		return nil
+	}
+	var script strings.Builder
+	for _, part := range []string{"context", "locks", "events", "builtins"} {
+		script.WriteString(file("runtime_" + part))
+	}
+	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))
+	revision := digest(script.String())
+
+	err := r.exclusively(ctx, "tine_run", func(tx pgx.Tx) error {
+		var exists, current bool
+		if err := tx.QueryRow(ctx, `SELECT to_regnamespace('tine_run') IS NOT NULL`).Scan(&exists); err != nil {
+			return err
+		}
+		if !exists {
+			if _, err := tx.Exec(ctx, file("runtime_tables")); err != nil {
+				return err
+			}
+		}
+		if err := tx.QueryRow(ctx, `SELECT revision = $1 FROM tine_run.installed`, revision).Scan(&current); err != nil || current {
+			return err
+		}
+		if _, err := tx.Exec(ctx, `UPDATE tine_run.installed SET revision = $1, key = $2`, revision, r.key); err != nil {
+			return err
+		}
+		_, err := tx.Exec(ctx, script.String())
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("installing the branch role: %w", err)
+	}
+	r.installed.Store(true)
+	return nil
+}
+
+// exclusively runs fn in a transaction with Tine's own rights, on one node at a time.
+func (r *Runtime) exclusively(ctx context.Context, name string, fn func(pgx.Tx) error) error {
+	return pgx.BeginFunc(ctx, r.store.Pool(), func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '30s', true), set_config('check_function_bodies', 'off', true),
+			pg_advisory_xact_lock(hashtextextended($1, 0))`, name)
+		if err != nil {
+			return err
+		}
+		return fn(tx)
+	})
+}
+
+// Environment is what the server has besides the user's own objects.
+type Environment struct {
+	User       string            // whom "$user" stands for
+	SearchPath string            // main's default
+	Functions  map[string]Traits // those of PostgreSQL and its extensions
+	Types      map[string]bool   // PostgreSQL's
+	Relations  map[string]string // the system's, each with its schema
+}
+
+// Traits hold for at least one function of a name.
+type Traits struct{ Aggregate, Set, Volatile, Definer bool }
+
+// Environment reads the server's environment.
+func (r *Runtime) Environment(ctx context.Context) (*Environment, error) {
+	environment := new(Environment)
+	return environment, r.store.Pool().QueryRow(ctx, file("environment")).Scan(environment)
+}
+
+// Ceiling returns the last value that branches may draw from one of main's
+// sequences, or nil if it has no end.
+func (r *Runtime) Ceiling(ctx context.Context, sequence uint32) (ceiling *int64, err error) {
+	err = r.store.Pool().QueryRow(ctx, `SELECT tine_run.ceiling($1)`, sequence).Scan(&ceiling)
+	return ceiling, err
+}

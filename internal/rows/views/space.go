@@ -1,0 +1,125 @@
+package views
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Prefix starts the name of every schema of generated objects.
+const Prefix = "tine_g_"
+
+// A Space holds the objects generated for one catalog under one search path.
+//
+// An object is made when a statement first needs it, in one transaction with all
+// that it calls, and never changes. A space's schemas may be dropped at any
+// time: a statement that then misses an object starts again with a new Space.
+type Space struct {
+	Name    string // of its schema. Copies of the user's functions go in schemas whose names extend it.
+	Catalog *schema.Catalog
+
+	runtime *Runtime
+	built   sync.Map // of qualified names
+}
+
+// Space returns a space in which nothing is known to exist yet.
+func (r *Runtime) Space(catalog *schema.Catalog, path []string) *Space {
+	return &Space{Name: Prefix + catalog.Generation + "_" + digest(templatesRevision, path), Catalog: catalog, runtime: r}
+}
+
+// A Translator points the user's SQL at a branch's objects. It panics with an
+// error for what a branch cannot run.
+type Translator interface {
+	// Statement translates a query.
+	Statement(sql string) string
+	// Expression translates an expression, whose columns are fields of row.
+	Expression(sql, row string) string
+	// Trigger reads the definition of one of a table's triggers.
+	Trigger(trigger schema.Trigger) Trigger
+	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.
+	TriggerFunction(function schema.Name, row string) string
+}
+
+// A Builder collects the objects that one statement needs. Its methods panic
+// with the errors of its Translator.
+type Builder struct {
+	*Space
+	translator Translator
+	started    map[string]bool
+	objects    []object // each after those that it names outside a function body
+}
+
+type object struct {
+	schema.Name
+	definition string
+}
+
+// Builder starts on a statement.
+func (s *Space) Builder(translator Translator) *Builder {
+	return &Builder{Space: s, translator: translator, started: map[string]bool{}}
+}
+
+// Role names the role that must be granted what a statement uses.
+func (b *Builder) Role() string { return Role(b.runtime.store) }
+
+// Require makes sure that a relation or function will exist, calling define for
+// its DDL unless it is known to.
+func (b *Builder) Require(name schema.Name, define func() string) {
+	key := name.Schema + "." + name.Name
+	if _, built := b.built.Load(key); built || b.started[key] {
+		return
+	}
+	b.started[key] = true
+	done, before := false, len(b.objects)
+	defer func() {
+		if !done { // what was defined meanwhile may call this object
+			for _, o := range b.objects[before:] {
+				delete(b.started, o.Schema+"."+o.Name.Name)
+			}
+			b.objects = b.objects[:before]
+			delete(b.started, key)
+		}
+	}()
+	definition := define()
+	b.objects, done = append(b.objects, object{name, definition}), true
+}
+
+// Build creates the required objects that no node has created yet.
+func (b *Builder) Build(ctx context.Context) error {
+	if len(b.objects) == 0 {
+		return nil
+	}
+	err := b.runtime.exclusively(ctx, b.Name, func(tx pgx.Tx) error {
+		result, _ := tx.Query(ctx, file("existing"), b.Name)
+		existing, err := pgx.CollectRows(result, pgx.RowTo[string])
+		if err != nil {
+			return err
+		}
+		var script strings.Builder
+		for _, o := range b.objects {
+			if !slices.Contains(existing, o.Schema) {
+				existing = append(existing, o.Schema)
+				script.WriteString(render("schema", map[string]any{"Name": o.Schema, "Role": b.Role(), "Users": b.Catalog.Schemas}))
+			}
+			if !slices.Contains(existing, o.Schema+"."+o.Name.Name) {
+				script.WriteString(o.definition + ";\n")
+			}
+		}
+		_, err = tx.Exec(ctx, script.String())
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("generating a branch's views: %w", err)
+	}
+	for _, o := range b.objects {
+		b.built.Store(o.Schema+"."+o.Name.Name, true)
+	}
+	b.objects = nil
+	return nil
+}

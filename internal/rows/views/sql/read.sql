@@ -1,0 +1,105 @@
+{{/* Every version of every row. Each arm is a bare table, so that PostgreSQL
+flattens the union and can use an index in each, in joins too. */}}
+{{define "layers"}}
+CREATE VIEW {{.Self}} AS
+{{- if not .Private}}
+SELECT 0 AS tine_layer, 1::int8 AS tine_branch, NULL::xid8 AS tine_from, NULL::xid8 AS tine_to,
+       false AS tine_deleted, tine_xmin {{each .All ", @main AS @field"}}
+FROM {{.Live}} r
+UNION ALL
+SELECT 1, 1::int8, tine_from, tine_to, tine_absent, NULL::xid {{each .All ", @main"}} FROM {{.History}} r
+UNION ALL
+{{- end}}
+SELECT 2 AS tine_layer, tine_branch, tine_from, tine_to, tine_deleted, NULL::xid AS tine_xmin {{each .All ", @version AS @field"}}
+FROM {{.Versions}} r
+{{end}}
+
+{{/* The table as the branch sees it, and its row type. */}}
+{{define "rows"}}
+CREATE VIEW {{.Self}} AS
+{{if .Key}}{{template "keyed rows" .}}{{else}}{{template "ledger rows" .}}{{end}};
+GRANT SELECT ON {{.Self}} TO {{.Role}}
+{{end}}
+
+{{/* The CASE folds away in each arm. Under it, an EXISTS is not made a join: the
+planner chooses between probing for each row and hashing once. Branch ids rise,
+so the nearer of two layers has the greater id. */}}
+{{define "keyed rows"}}{{$c := .Context}}
+SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
+WHERE {{$c.Gate}} AND NOT u.tine_deleted
+  AND CASE u.tine_layer
+{{- if not .Private}}
+    WHEN 0 THEN age(u.tine_xmin) > {{$c.Age}} OR NOT EXISTS (
+        SELECT FROM {{.History}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}})
+    WHEN 1 THEN {{$c.After "u"}} AND pg_visible_in_snapshot(u.tine_from, {{$c.Cut}})
+{{- end}}
+    WHEN 2 THEN {{$c.Sees "u"}} END
+  AND CASE u.tine_layer
+    WHEN 2 THEN u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
+        SELECT FROM {{.Versions}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch)
+    ELSE NOT EXISTS (
+        SELECT FROM {{.Versions}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}}) END
+{{end}}
+
+{{/* Without a key, each entry adds or removes one copy of a whole row. Rows that
+nothing removes need no counting. */}}
+{{define "ledger rows"}}{{$c := .Context}}
+WITH entries AS NOT MATERIALIZED (
+    SELECT u.*, ROW({{list .All "u.@field"}})::text COLLATE "C" AS tine_row FROM {{.Need "layers"}} u
+    WHERE {{$c.Gate}} AND CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c.After "u"}} ELSE {{$c.Sees "u"}} END
+), removed AS MATERIALIZED (
+    SELECT tine_row, count(*) AS tine_copies FROM entries WHERE tine_deleted GROUP BY tine_row
+)
+SELECT {{list .All "e.@field AS @name"}} FROM entries e
+WHERE NOT tine_deleted AND (NOT EXISTS (SELECT FROM removed) OR NOT EXISTS (SELECT FROM removed r WHERE r.tine_row = e.tine_row))
+UNION ALL
+SELECT {{list .All "@field"}} FROM (
+    SELECT *, row_number() OVER (PARTITION BY tine_row) AS tine_copy FROM entries JOIN removed USING (tine_row)
+    WHERE NOT tine_deleted AND EXISTS (SELECT FROM removed)
+) numbered WHERE tine_copy > tine_copies
+{{end}}
+
+{{/* The row with the key of tine_row, or NULL. */}}
+{{define "find"}}{{$c := .Variables}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}) RETURNS {{.Row}} {{template "definer"}} STABLE AS $$
+DECLARE
+    tine_own int8 := tine_run.verified_branch();
+    tine_branches int8[] := tine_run.field(3);
+    tine_snapshots pg_snapshot[] := tine_run.field(4);
+    tine_cut pg_snapshot := tine_run.field(5);
+    tine_found {{.Row}};
+BEGIN
+    SELECT {{list .All "@field"}} INTO tine_found FROM (
+        (SELECT r.tine_deleted {{each .All ", @version AS @field"}} FROM {{.Versions}} r
+         WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
+    {{- if not .Private}}
+        UNION ALL
+        SELECT false {{each .All ", @main"}} FROM {{.Live}} r
+        WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND (age(r.tine_xmin) > {{$c.Age}} OR NOT EXISTS (
+            SELECT FROM {{.History}} h WHERE {{all .Keys "h.@field @equal tine_row.@name"}} AND {{$c.After "h"}}))
+        UNION ALL
+        SELECT false {{each .All ", @main"}} FROM {{.History}} r
+        WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND {{$c.After "r"}}
+          AND NOT r.tine_absent AND pg_visible_in_snapshot(r.tine_from, tine_cut)
+        LIMIT 1
+    {{- end}}
+    ) nearest WHERE NOT tine_deleted;
+    RETURN CASE WHEN FOUND THEN tine_found END;
+END $$
+{{end}}
+
+{{/* A row for which a query of the user's tables holds, or NULL. */}}
+{{define "probe"}}
+CREATE FUNCTION {{.Self}}({{.Arg.Parameter}}, {{.Row}}) RETURNS {{.Row}} LANGUAGE plpgsql STABLE AS $$
+#variable_conflict use_column
+DECLARE
+    tine_found {{.Row}};
+BEGIN
+    FOR tine_found IN {{.Statement .Arg.Query}} LOOP
+        RETURN tine_found;
+    END LOOP;
+    RETURN NULL;
+END $$
+{{end}}
+
+{{define "definer"}}LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp{{end}}

@@ -1,0 +1,74 @@
+-- Stand-ins for the built-in functions that would reach beyond the branch.
+
+-- Branches draw from main's sequences, so that their keys differ from main's
+-- and from each other's. Together they get half of what a sequence had left
+-- when the first of them came to it.
+CREATE OR REPLACE FUNCTION tine_run.ceiling(sequence oid) RETURNS int8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+#variable_conflict use_variable
+DECLARE
+    s pg_sequence;
+    last numeric := pg_sequence_last_value(sequence);
+BEGIN
+    SELECT * INTO s FROM pg_sequence WHERE seqrelid = sequence;
+    IF NOT FOUND OR s.seqcycle THEN
+        RETURN NULL;
+    ELSIF s.seqincrement < 0 THEN
+        s.seqmax := s.seqmin;
+    END IF;
+    INSERT INTO tine_run.ceilings VALUES (sequence, s.seqmax, (coalesce(last, s.seqstart) + s.seqmax) / 2) ON CONFLICT DO NOTHING;
+    RETURN (SELECT ceiling FROM tine_run.ceilings c WHERE c.sequence = sequence AND maximum = s.seqmax);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.nextval(sequence oid, ceiling int8, descending bool) RETURNS int8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    last int8 := pg_sequence_last_value(sequence);
+BEGIN
+    IF tine_run.field(7) = '0' THEN
+        RETURN tine_run.begin_write();
+    ELSIF (CASE WHEN descending THEN last <= ceiling ELSE last >= ceiling END) THEN
+        RAISE 'nextval: branches have used their share of sequence "%"', (SELECT relname FROM pg_class WHERE oid = sequence)
+        USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
+    END IF;
+    RETURN nextval(sequence);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.currval(sequence oid) RETURNS int8
+LANGUAGE sql SECURITY DEFINER RETURN currval(sequence);
+
+CREATE OR REPLACE FUNCTION tine_run.lastval() RETURNS int8
+LANGUAGE sql SECURITY DEFINER RETURN lastval();
+
+CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF lower(name) ~ '^(tine\.|role$|session_authorization$|standard_conforming_strings$|client_encoding$)' THEN
+        RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    RETURN pg_catalog.set_config(name, value, is_local);
+END $$;
+
+-- Agrees with rewrite.Channel.
+CREATE OR REPLACE FUNCTION tine_run.pg_notify(channel text, payload text) RETURNS void
+LANGUAGE sql RETURN pg_notify(CASE WHEN octet_length(channel) BETWEEN 1 AND 63
+    THEN tine_run.field(2) || '_' || left(encode(sha256(convert_to(channel, 'UTF8')), 'hex'), 32) ELSE channel END, payload);
+
+CREATE OR REPLACE FUNCTION tine_run.advisory_key(key int8, space int8) RETURNS int8
+LANGUAGE sql STABLE RETURN key # hashint8extended(tine_run.branch(), space);
+
+DO $$
+DECLARE
+    builtin record;
+BEGIN
+    FOR builtin IN SELECT proname, prorettype::regtype FROM pg_proc
+        WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_(try_)?advisory_' AND pronargs = 1
+    LOOP
+        EXECUTE format($sql$
+            CREATE OR REPLACE FUNCTION tine_run.%1$I(key int8) RETURNS %2$s
+            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key(key, -1));
+            CREATE OR REPLACE FUNCTION tine_run.%1$I(high int4, low int4) RETURNS %2$s
+            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key((high::int8 << 32) | (low::int8 & 4294967295), -2))
+        $sql$, builtin.proname, builtin.prorettype);
+    END LOOP;
+END $$;

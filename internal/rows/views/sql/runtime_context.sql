@@ -1,0 +1,89 @@
+-- The context says which branch a transaction serves. It is the setting
+-- tine.context, whose fields are listed in token.go.
+
+-- IMMUTABLE, so that a caller's plan holds the key and checking a token reads no table.
+CREATE OR REPLACE FUNCTION tine_run.key() RETURNS bytea
+LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN (SELECT key FROM tine_run.installed); END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.field(n int) RETURNS text
+LANGUAGE sql STABLE RETURN split_part(current_setting('tine.context'), '|', n);
+
+CREATE OR REPLACE FUNCTION tine_run.branch() RETURNS int8
+LANGUAGE sql STABLE RETURN tine_run.field(2)::int8;
+
+-- The branch, once the signature on the whole context has been checked.
+CREATE OR REPLACE FUNCTION tine_run.verified_branch() RETURNS int8
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    token text := current_setting('tine.context', true);
+BEGIN
+    IF left(token, 64) = encode(sha256(textsend(substr(token, 65)) || tine_run.key()), 'hex') THEN
+        RETURN split_part(token, '|', 2)::int8;
+    END IF;
+    RAISE 'this transaction belongs to no branch' USING ERRCODE = 'insufficient_privilege';
+END $$;
+
+-- Every read passes this, in the snapshot of its data.
+CREATE OR REPLACE FUNCTION tine_run.gate() RETURNS bool
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN tine.check_open(tine_run.verified_branch());
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.begin_write() RETURNS int8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    branch int8 := tine_run.verified_branch();
+BEGIN
+    IF tine_run.field(7) = '0' THEN
+        RAISE 'a snapshot cannot be written' USING ERRCODE = 'read_only_sql_transaction', HINT = 'Fork it first.';
+    ELSIF current_setting('transaction_read_only') = 'on' THEN
+        RAISE 'cannot write or lock rows in a read-only transaction' USING ERRCODE = 'read_only_sql_transaction';
+    END IF;
+    RETURN CASE WHEN tine.begin_write(branch) THEN branch END;
+END $$;
+
+-- Counts a row against the branch's limit. A row stands for 256 kB with a
+-- chance in proportion to its size, so nearly all rows cost no write.
+CREATE OR REPLACE FUNCTION tine_run.charge(bytes int) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF timestamp_hash(clock_timestamp()::timestamp) & 262143 < bytes THEN
+        INSERT INTO tine_run.written VALUES (tine_run.branch(), greatest(bytes, 262144));
+        IF (SELECT sum(w.bytes) FROM tine_run.written w WHERE branch = tine_run.branch()) > tine_run.field(7)::int8 THEN
+            RAISE 'this branch is at its limit of % of rows written', pg_size_pretty(tine_run.field(7)::int8)
+            USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Fork it and go on in the fork, or raise the node''s limit.';
+        END IF;
+    END IF;
+    RETURN true;
+END $$;
+
+-- A setting of Tine's that lasts for the transaction, and rolls back with savepoints.
+CREATE OR REPLACE FUNCTION tine_run.recall(name text) RETURNS text
+LANGUAGE sql STABLE RETURN coalesce(current_setting(name, true), '');
+
+CREATE OR REPLACE FUNCTION tine_run.read_committed() RETURNS bool
+LANGUAGE sql STABLE RETURN current_setting('transaction_isolation') ^@ 'read ';
+
+-- Evaluates a query on all that is committed, whatever the isolation level.
+-- PostgreSQL lends that snapshot to a foreign key's cascade, and so to its triggers.
+CREATE OR REPLACE FUNCTION tine_run.latest(query text) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('tine.latest', query, true);
+    INSERT INTO tine_run.latch VALUES (pg_backend_pid());
+    DELETE FROM tine_run.latch WHERE id = pg_backend_pid();
+    RETURN nullif(current_setting('tine.latest'), '');
+END $$;
+
+-- A cascade runs as the table's owner, so this function belongs to the branch role.
+CREATE OR REPLACE FUNCTION tine_run.answer_latest() RETURNS trigger
+LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+DECLARE
+    answer text;
+BEGIN
+    EXECUTE current_setting('tine.latest') INTO answer;
+    PERFORM set_config('tine.latest', coalesce(answer, ''), true);
+    RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER answer BEFORE DELETE ON tine_run.spring EXECUTE FUNCTION tine_run.answer_latest();

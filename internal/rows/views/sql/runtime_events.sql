@@ -1,0 +1,96 @@
+-- AFTER triggers, cascades, and constraints that do not hold yet.
+
+-- SET CONSTRAINTS keeps its choices in a JSON object, with ALL under "".
+CREATE OR REPLACE FUNCTION tine_run.deferred(rule text, by_default bool) RETURNS bool
+LANGUAGE sql STABLE RETURN coalesce(
+    (nullif(tine_run.recall('tine.constraints'), '')::jsonb -> rule)::bool,
+    (nullif(tine_run.recall('tine.constraints'), '')::jsonb -> '')::bool, by_default);
+
+-- by_default is NULL for what cannot be deferred.
+CREATE OR REPLACE FUNCTION tine_run.put_off(handler text, name text, rule text, by_default bool, old_row text, new_row text) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO tine_run.events (depth, position, handler, name, rule, old_row, new_row) VALUES (
+        CASE WHEN by_default IS NOT NULL AND tine_run.deferred(rule, by_default) THEN 0 ELSE pg_trigger_depth() END,
+        set_config('tine.events', (('0' || tine_run.recall('tine.events'))::int8 + 1)::text, true)::int8,
+        handler, name, rule, old_row, new_row);
+    RETURN true;
+END $$;
+
+-- Handles the events from one depth to another, and those that they cause.
+CREATE OR REPLACE FUNCTION tine_run.drain(shallowest int, deepest int, rules text[]) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    event tine_run.events;
+BEGIN
+    LOOP
+        FOR event IN
+            WITH due AS (
+                DELETE FROM tine_run.events
+                WHERE xact = pg_current_xact_id() AND depth BETWEEN shallowest AND deepest
+                  AND (rules IS NULL OR depth > 0 OR rule = ANY (rules))
+                RETURNING *)
+            SELECT * FROM due ORDER BY position
+        LOOP
+            EXECUTE 'SELECT ' || event.handler || '($1, $2, $3)' USING event.name, event.old_row, event.new_row;
+        END LOOP;
+        EXIT WHEN NOT FOUND;
+    END LOOP;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.end_statement() RETURNS trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF tine_run.recall('tine.events') <> '' THEN
+        PERFORM tine_run.drain(pg_trigger_depth(), 1000000, NULL);
+    END IF;
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.end_transaction() RETURNS trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF tine_run.recall('tine.drained') <> tine_run.recall('tine.events') THEN
+        PERFORM tine_run.drain(0, 1000000, NULL);
+        PERFORM set_config('tine.drained', tine_run.recall('tine.events'), true);
+    END IF;
+    RETURN NULL;
+END $$;
+
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'tine_run.events'::regclass) THEN
+        CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON tine_run.events DEFERRABLE INITIALLY DEFERRED
+        FOR EACH ROW WHEN (NEW.depth = 0) EXECUTE FUNCTION tine_run.end_transaction();
+    END IF;
+END $$;
+
+-- NULL rules means ALL.
+CREATE OR REPLACE PROCEDURE tine_run.set_constraints(rules text[], deferred bool)
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('tine.constraints', (jsonb_object_agg(rule, deferred) || coalesce(
+        CASE WHEN rules IS NOT NULL THEN nullif(tine_run.recall('tine.constraints'), '')::jsonb - rules END, '{}'))::text, true)
+    FROM unnest(coalesce(rules, '{""}')) rule;
+    IF NOT deferred AND tine_run.recall('tine.events') <> '' THEN
+        PERFORM tine_run.drain(0, CASE pg_trigger_depth() WHEN 0 THEN 1000000 ELSE 0 END, rules);
+    END IF;
+END $$;
+
+-- Accepts a row and keeps nothing, to give a rewritten statement its count and its RETURNING.
+CREATE OR REPLACE FUNCTION tine_run.echo() RETURNS trigger
+LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$;
+
+CREATE OR REPLACE VIEW tine_run.tally AS SELECT 1 AS one WHERE false;
+CREATE OR REPLACE TRIGGER echo INSTEAD OF INSERT ON tine_run.tally FOR EACH ROW EXECUTE FUNCTION tine_run.echo();
+
+-- A value as PostgreSQL shows it in the detail of a broken constraint.
+CREATE OR REPLACE FUNCTION tine_run.shown(value anyelement, room int DEFAULT 2147483647) RETURNS text
+LANGUAGE sql STABLE AS $$
+    SELECT CASE WHEN num_nulls(value) = 1 THEN 'null' WHEN length(shown) > room THEN left(shown, room) || '...' ELSE shown END
+    FROM format('%s', value) shown
+$$;
+
+-- Stands for a part of a function that a branch cannot run.
+CREATE OR REPLACE FUNCTION tine_run.refuse(code text, message text) RETURNS bool
+LANGUAGE plpgsql AS $$ BEGIN RAISE USING ERRCODE = code, MESSAGE = message; END $$;

@@ -1,0 +1,15 @@
+-- The role that branches log in as, and all that it may touch outside their generated views.
+DO $$ BEGIN
+    IF to_regrole('{{.Role}}') IS NULL THEN
+        CREATE ROLE {{.Role}};
+    END IF;
+    EXECUTE format('GRANT CONNECT, TEMPORARY ON DATABASE %I TO {{.Role}}', current_database());
+END $$;
+ALTER ROLE {{.Role}} LOGIN PASSWORD '{{.Password}}';
+
+REVOKE ALL ON ALL ROUTINES IN SCHEMA tine_run FROM PUBLIC;
+GRANT USAGE ON SCHEMA tine_run TO {{.Role}};
+GRANT EXECUTE ON ALL ROUTINES IN SCHEMA tine_run TO {{.Role}};
+REVOKE EXECUTE ON FUNCTION tine_run.key, tine_run.ceiling FROM {{.Role}};
+GRANT SELECT, INSERT, DELETE ON tine_run.events, tine_run.latch, tine_run.tally TO {{.Role}};
+ALTER FUNCTION tine_run.answer_latest OWNER TO {{.Role}};

@@ -1,0 +1,17 @@
+{{/* The role uses the user's schemas for their types, operators and extensions. */}}
+{{define "schema"}}
+CREATE SCHEMA {{.Name}};
+GRANT USAGE ON SCHEMA {{.Name}} TO {{.Role}};
+ALTER DEFAULT PRIVILEGES IN SCHEMA {{.Name}} GRANT EXECUTE ON ROUTINES TO {{.Role}};
+DO $$
+DECLARE
+    closed name;
+BEGIN
+    FOR closed IN SELECT nspname FROM pg_namespace
+        WHERE nspname = ANY (ARRAY[''{{range .Users}}, {{literal .Name}}{{end}}]) AND NOT has_schema_privilege('{{.Role}}', oid, 'USAGE')
+    LOOP
+        PERFORM pg_advisory_xact_lock(hashtextextended('tine_run', 0));
+        EXECUTE format('GRANT USAGE ON SCHEMA %I TO {{.Role}}', closed);
+    END LOOP;
+END $$;
+{{end}}

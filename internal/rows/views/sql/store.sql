@@ -1,0 +1,86 @@
+{{/* Writes one version, or one entry of a ledger. The caller holds the row's lock. */}}
+{{define "store"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool) RETURNS bool {{template "definer"}}
+{{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3{{end}} AS $$
+DECLARE
+    tine_own int8 := tine_run.verified_branch();
+    tine_kept {{.Row}};
+BEGIN
+{{- if .Key}}
+    IF tine_gone THEN
+        {{each .Keys "tine_kept.@name := tine_row.@name; "}}
+        tine_row := tine_kept;
+    END IF;
+    UPDATE {{.Versions}} r SET tine_to = pg_current_xact_id()
+    WHERE {{template "own version" .}} AND r.tine_from <> pg_current_xact_id();
+{{- end}}
+    INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
+    VALUES (tine_own, tine_gone,
+        {{if .Extras}}jsonb_object(ARRAY[{{list .Extras "'@field', tine_row.@name::text"}}]){{else}}NULL{{end}}
+        {{each .Fields ", tine_row.@name"}})
+{{- if .Key}}
+    ON CONFLICT (tine_branch, {{list .Keys "@field"}}, tine_to) DO UPDATE
+    SET tine_deleted = excluded.tine_deleted, tine_extra = excluded.tine_extra {{each .Fields ", @field = excluded.@field"}}
+{{- end}};
+    RETURN tine_run.charge(128 + pg_column_size(tine_row));
+END $$
+{{end}}
+
+{{define "own version" -}}
+r.tine_branch = tine_own AND {{all .Keys "r.@field @equal tine_row.@name"}} AND r.tine_to = '{{open}}'
+{{- end}}
+
+{{/* Identifies what the branch itself has made of a row, in the caller's snapshot.
+Nothing else in its view can change. A ledger has no rows to tell apart, so
+there it is the number of removals by other transactions. */}}
+{{define "own"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}) RETURNS text {{template "definer"}} STABLE AS $$
+DECLARE
+    tine_own int8 := tine_run.branch();
+BEGIN
+{{- if .Key}}
+    RETURN (SELECT r.tine_from::text || ' ' || r.ctid::text FROM {{.Versions}} r WHERE {{template "own version" .}});
+{{- else}}
+    RETURN (SELECT count(*) FROM {{.Versions}} r
+            WHERE r.tine_branch = tine_own AND r.tine_deleted AND r.tine_from IS DISTINCT FROM pg_current_xact_id_if_assigned());
+{{- end}}
+END $$
+{{end}}
+
+{{/* Locks a row that the calling statement has read. It is false if the lock is
+taken, and NULL if this statement has changed the row already. Being STABLE, it
+runs in that statement's snapshot. */}}
+{{define "claim"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_strength int, tine_wait "char") RETURNS bool LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF tine_row IS NOT DISTINCT FROM NULL {{if not .Key}}OR tine_run.recall('tine.ledger{{.ID}}') <> ''{{end}} THEN
+        RETURN true;
+    ELSIF tine_run.lock_row({{.ID}}, {{.Hash "tine_row"}}, tine_strength, tine_wait) THEN
+        RETURN {{.Need "unchanged"}}(tine_row, {{.Need "own"}}(tine_row))
+            {{if not .Key}}AND (tine_strength < 3 OR set_config('tine.ledger{{.ID}}', 'held', true) <> ''){{end}};
+    ELSIF tine_wait = 'n' THEN
+        RAISE 'could not obtain lock on row in relation "%"', {{literal .Name.Name}} USING ERRCODE = 'lock_not_available';
+    END IF;
+    RETURN false;
+END $$
+{{end}}
+
+{{define "unchanged"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_seen text) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+    tine_now text := {{fresh "text" (.Need "own") "tine_row"}};
+BEGIN
+    RETURN CASE
+        WHEN tine_now IS NOT DISTINCT FROM tine_seen THEN true
+        WHEN tine_now ^@ (pg_current_xact_id_if_assigned()::text || ' ') THEN NULL
+        ELSE tine_run.lost_race() END;
+END $$
+{{end}}
+
+{{/* How many copies of a row a table without a key has now. */}}
+{{define "copies now"}}
+CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS int8 LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (SELECT count(*) FROM {{.Row}} tine_t WHERE tine_t::text = $1::text);
+END $$
+{{end}}

@@ -1,0 +1,55 @@
+{{/* The row, other than tine_old, that a unique or exclusion constraint will not
+have beside tine_new. Until the transaction ends, nobody else can add one.
+With tine_glance, a row that is there already is returned without a lock. */}}
+{{define "rival"}}{{$u := .Arg}}
+CREATE FUNCTION {{.Self}}(tine_new {{.Row}}, tine_old {{.Row}}, tine_glance bool) RETURNS {{.Row}} LANGUAGE plpgsql AS $$
+DECLARE
+    tine_found {{.Row}};
+BEGIN
+    IF ({{$u.Applies}}) IS NOT TRUE THEN
+        RETURN NULL;
+    ELSIF tine_glance THEN
+        tine_found := {{$u.Probe}};
+    END IF;
+    IF tine_found IS NOT DISTINCT FROM NULL AND tine_run.lock({{.ID}}, {{$u.Hash}}, true, 'w') THEN
+        tine_found := {{$u.Probe}};
+    {{- if not $u.IsKey}}
+        -- Whoever holds that row may be about to give the value up.
+        IF tine_found IS DISTINCT FROM NULL AND tine_run.lock_row({{.ID}}, {{.Hash "tine_found"}}, 2, 'w') THEN
+            tine_found := {{$u.Probe}};
+        END IF;
+    {{- end}}
+    END IF;
+    RETURN tine_found;
+END $$
+{{end}}
+
+{{/* A key has one version in a branch, so it cannot be held twice even for a moment. */}}
+{{define "unique collision"}}{{$u := .Arg}}
+{{- if not $u.Deferrable}}{{template "unique violation" .}}
+{{- else if and .Key (not $u.IsKey) (ne $u.Constraint "x")}}tine_done := {{.PutOff $u.Event $u.Rule}};
+{{- else}}
+    RAISE 'in a branch, constraint "%" must hold after every row', {{literal $u.Name}}
+    USING ERRCODE = 'TN004', HINT = 'Change the rows in an order that keeps them apart.';
+{{- end}}
+{{- end}}
+
+{{define "unique recheck"}}{{$u := .Arg}}
+{{- if $u.IsKey}}NULL;{{else}}
+    tine_found := {{fresh .Row $u.Search "tine_new" "NULL"}};
+    IF tine_found IS DISTINCT FROM NULL AND {{fresh .Row $u.Search "tine_new" "tine_found"}} IS DISTINCT FROM NULL THEN
+        {{template "unique violation" .}}
+    END IF;
+{{- end}}
+{{end}}
+
+{{define "unique violation"}}{{$u := .Arg}}
+{{- if eq $u.Constraint "x"}}
+    RAISE 'conflicting key value violates exclusion constraint "%"', {{literal $u.Name}} USING ERRCODE = 'exclusion_violation',
+        DETAIL = 'Key ' || {{$u.Shown}} || ' conflicts with an existing key.',
+{{- else}}
+    RAISE 'duplicate key value violates unique constraint "%"', {{literal $u.Name}} USING ERRCODE = 'unique_violation',
+        DETAIL = 'Key ' || {{$u.Shown}} || ' already exists.',
+{{- end}}
+        SCHEMA = {{literal .Schema}}, TABLE = {{.Holder "tine_new"}}, CONSTRAINT = {{literal $u.Name}};
+{{end}}

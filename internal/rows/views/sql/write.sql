@@ -1,0 +1,230 @@
+{{/* What INSERT, UPDATE and DELETE are pointed at. Its triggers fire in the order of their names. */}}
+{{define "writer"}}{{$v := .Arg}}
+CREATE VIEW {{.Self}} AS
+SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{.Row}} tine_t
+{{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}};
+{{range .Columns}}{{$default := $.Default .}}{{if $default}}
+ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
+{{end}}{{end}}
+GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
+
+CREATE FUNCTION {{.Self}}_claim() RETURNS trigger LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    tine_old {{.Row}} := ROW({{list .All "OLD.@name"}});
+BEGIN
+    IF {{.Need "claim"}}(tine_old, CASE TG_OP WHEN 'DELETE' THEN 4 ELSE 3 END, 'w')
+    {{- if and (not .Key) $v.Repeat}} AND {{.Need "copies now"}}(tine_old) > 0{{end}} THEN
+        RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
+    END IF;
+{{- if eq $v.Repeat "skip"}}
+    RETURN NULL;
+{{- else if $v.Repeat}}
+    RAISE '{{$v.Repeat}} command cannot affect row a second time' USING ERRCODE = 'cardinality_violation';
+{{- else}}
+    RAISE 'tuple to be %d was already modified by an operation triggered by the current command', lower(TG_OP)
+    USING ERRCODE = 'triggered_data_change_violation';
+{{- end}}
+END $$;
+CREATE TRIGGER "1 claim" INSTEAD OF UPDATE OR DELETE ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_claim();
+
+CREATE FUNCTION {{.Self}}_write() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    tine_old {{.Row}} := CASE WHEN TG_OP <> 'INSERT' THEN ROW({{list .All "OLD.@name"}})::{{.Row}} END;
+    tine_new {{.Row}} := CASE WHEN TG_OP <> 'DELETE' THEN ROW({{list .All "NEW.@name"}})::{{.Row}} END;
+    tine_found {{.Row}};
+    tine_op text := TG_OP;
+    tine_done bool;
+BEGIN
+{{- range .Triggers $v "BEFORE" true}}
+    IF {{.Fires}} THEN
+        tine_found := {{.Call}};
+        IF tine_found IS NOT DISTINCT FROM NULL THEN
+            RETURN NULL;
+        ELSIF tine_op <> 'DELETE' THEN
+            tine_new := tine_found;
+        END IF;
+    END IF;
+{{- end}}
+    IF tine_op <> 'DELETE' THEN
+    {{- template "check row" .}}
+    END IF;
+{{- range .Arbiters $v}}
+    tine_found := {{$.Need "rival" .}}(tine_new, NULL, {{not $v.Upsert}});
+    IF tine_found IS DISTINCT FROM NULL THEN
+    {{- if $v.Upsert}}
+        NEW := ROW({{list $.All "tine_new.@name"}}, tine_found);
+        RETURN NEW;
+    {{- else}}
+        RETURN NULL;
+    {{- end}}
+    END IF;
+{{- end}}
+    tine_done := {{.Need "put"}}(tine_old, tine_new);
+{{- range .Triggers $v "AFTER" true}}
+    IF {{.Fires}} THEN
+        tine_done := {{$.PutOff .Event .Rule}};
+    END IF;
+{{- end}}
+    IF tine_op = 'DELETE' THEN
+        RETURN OLD;
+    END IF;
+    NEW := ROW({{list .All "tine_new.@name"}} {{if $v.Upsert}}, NULL::{{.Row}}{{end}});
+    RETURN NEW;
+END $$;
+CREATE TRIGGER "2 write" INSTEAD OF INSERT OR UPDATE OR DELETE ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_write();
+
+{{if and .HasEvents (not $v.Cascade)}}
+CREATE TRIGGER "3 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION tine_run.end_statement();
+{{end}}
+
+{{if or (.Triggers $v "BEFORE" false) (.Triggers $v "AFTER" false)}}
+CREATE FUNCTION {{.Self}}_statement() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    tine_old {{.Row}};
+    tine_new {{.Row}};
+    tine_op text := TG_OP;
+BEGIN
+{{- range .Triggers $v "BEFORE" false}}
+    PERFORM {{.Call}} WHERE TG_WHEN = 'BEFORE' AND {{.Fires}};
+{{- end}}
+{{- range .Triggers $v "AFTER" false}}
+    PERFORM {{.Call}} WHERE TG_WHEN = 'AFTER' AND {{.Fires}};
+{{- end}}
+    RETURN NULL;
+END $$;
+CREATE TRIGGER "0 before" BEFORE INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION {{.Self}}_statement();
+CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION {{.Self}}_statement();
+{{end}}
+{{end}}
+
+{{/* The constraints that a row meets or breaks by itself, in PostgreSQL's order. */}}
+{{define "check row"}}
+{{- range .Columns}}{{if .Generated}}
+        tine_new.{{quote .Name}} := {{$.Expression .Default "tine_new"}};
+{{- end}}{{if ne .Type .Stored}}
+        tine_done := {{$.Expression (printf "%s::%s IS NULL" (quote .Name) .Type) "tine_new"}};
+{{- end}}{{end}}
+{{- with .Arg.Constraint}}
+        IF ({{$.Expression . "tine_new"}}) IS FALSE THEN
+            RAISE 'new row for relation "%" violates partition constraint', {{literal $.Arg.Partition.Name}}
+            USING ERRCODE = 'check_violation', {{template "failing row" $}};
+        END IF;
+{{- end}}
+{{- if .PartitionBy}}
+        IF {{.Holder "tine_new"}} IS NULL THEN
+            RAISE 'no partition of relation "%" found for row', {{literal .Name.Name}} USING ERRCODE = 'check_violation';
+        END IF;
+{{- end}}
+{{- range .Columns}}{{if .NotNull}}
+        IF tine_new.{{quote .Name}} IS NOT DISTINCT FROM NULL THEN
+            RAISE 'null value in column "%" of relation "%" violates not-null constraint', {{literal .Name}}, {{$.Holder "tine_new"}}
+            USING ERRCODE = 'not_null_violation', COLUMN = {{literal .Name}}, {{template "failing row" $}};
+        END IF;
+{{- end}}{{end}}
+{{- range .Conditions}}
+        IF ({{$.Expression .Expression "tine_new"}}) IS FALSE THEN
+            RAISE 'new row for relation "%" violates check constraint "%"', {{$.Holder "tine_new"}}, {{literal .Name}}
+            USING ERRCODE = 'check_violation', CONSTRAINT = {{literal .Name}}, {{template "failing row" $}};
+        END IF;
+{{- end}}
+{{- end}}
+
+{{define "failing row" -}}
+SCHEMA = {{literal .Schema}}, TABLE = coalesce({{.Holder "tine_new"}}, {{literal .Name.Name}}),
+DETAIL = 'Failing row contains (' || array_to_string(ARRAY[{{list .All "tine_run.shown(tine_new.@name, 64)"}}], ', ') || ').'
+{{- end}}
+
+{{/* Replaces one row by another, either of which may be NULL, and sees to the
+constraints between rows. What holds at once needs no event. */}}
+{{define "put"}}
+CREATE FUNCTION {{.Self}}(tine_old {{.Row}}, tine_new {{.Row}}) RETURNS bool LANGUAGE plpgsql AS $$
+DECLARE
+    tine_had bool := tine_old IS DISTINCT FROM NULL;
+    tine_has bool := tine_new IS DISTINCT FROM NULL;
+    tine_done bool;
+BEGIN
+    IF tine_has THEN
+    {{- if not .Key}}
+        tine_done := tine_run.lock({{.ID}}, 1, false, 'w');
+    {{- end}}
+    {{- range .Uniques}}
+        IF (NOT tine_had OR {{.Changed}}) AND {{$.Need "rival" .}}(tine_new, tine_old, false) IS DISTINCT FROM NULL THEN
+            {{template "unique collision" $.With .}}
+        END IF;
+    {{- end}}
+    END IF;
+
+    IF tine_had {{if .Key}}AND NOT (tine_has AND {{all .Keys "tine_new.@name @equal tine_old.@name"}}){{end}} THEN
+        tine_done := {{if .Key}}tine_run.lock_row({{.ID}}, {{.Hash "tine_old"}}, 4, 'w') AND {{end}}{{.Need "store"}}(tine_old, true);
+    END IF;
+    IF tine_has THEN
+        tine_done := {{.Need "store"}}(tine_new, false);
+    END IF;
+{{range .Referrers}}
+    IF tine_had AND (NOT tine_has OR NOT {{.ParentUnchanged}}) AND tine_run.lock_row({{$.ID}}, {{$.Hash "tine_old"}}, 4, 'w') THEN
+        IF {{fresh .Child.Row .ChildOfParent "tine_old" "NULL"}} IS DISTINCT FROM NULL THEN
+            tine_done := CASE WHEN tine_has THEN {{$.PutOff .ParentEvent (.ParentRule false)}}
+                ELSE {{$.PutOff .ParentEvent (.ParentRule true)}} END;
+        END IF;
+    END IF;
+{{- end}}
+{{- range .References}}
+    IF tine_has AND (NOT tine_had OR NOT {{.ChildUnchanged}}) {{.Applies}} AND NOT {{$.Need "has parent" .}}(tine_new) THEN
+        tine_done := {{$.PutOff .ChildEvent .Rule}};
+    END IF;
+{{- end}}
+    RETURN true;
+END $$
+{{end}}
+
+{{/* Handles what was put off. See tine_run.drain. */}}
+{{define "handler"}}
+CREATE FUNCTION {{.Self}}(tine_event text, text, text) RETURNS void LANGUAGE plpgsql AS $$
+#variable_conflict use_column
+DECLARE
+    tine_old {{.Row}} := $2;
+    tine_new {{.Row}} := $3;
+    tine_found {{.Row}};
+    tine_op text := CASE WHEN $2 IS NULL THEN 'INSERT' WHEN $3 IS NULL THEN 'DELETE' ELSE 'UPDATE' END;
+BEGIN
+{{- range .Uniques}}{{if .Deferrable}}
+    IF tine_event = {{literal .Event}} THEN {{template "unique recheck" $.With .}} END IF;
+{{- end}}{{end}}
+{{- range .References}}
+    IF tine_event = {{literal .ChildEvent}} THEN {{template "child recheck" $.With .}} END IF;
+{{- end}}
+{{- range .Referrers}}
+    IF tine_event = {{literal .ParentEvent}} THEN {{template "parent changed" $.With .}} END IF;
+{{- end}}
+{{- range .AfterRowTriggers}}
+    IF tine_event = {{literal .Event}} THEN PERFORM {{.Call}}; END IF;
+{{- end}}
+END $$
+{{end}}
+
+{{/* Takes the rows that a rewritten statement has written, for its RETURNING. */}}
+{{define "echo"}}
+CREATE VIEW {{.Self}} AS SELECT {{list .All "NULL::@type AS @name"}} WHERE false;
+CREATE TRIGGER echo INSTEAD OF INSERT ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION tine_run.echo();
+GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
+{{end}}
+
+{{define "truncate"}}
+CREATE FUNCTION {{.Self}}() RETURNS void LANGUAGE plpgsql AS $$
+#variable_conflict use_column
+DECLARE
+    tine_old {{.Row}};
+    tine_new {{.Row}};
+    tine_op text := 'TRUNCATE';
+BEGIN
+    PERFORM tine_run.lock({{.ID}}, NULL, true, 'w');
+{{- range .Triggers .Arg "BEFORE" false}}
+    PERFORM {{.Call}} WHERE {{.Fires}};
+{{- end}}
+    PERFORM {{.Need "claim"}}(tine_t, 4, 'w') FROM {{.Row}} tine_t WHERE NOT tine_run.read_committed();
+    PERFORM {{.Need "store"}}(tine_t, true) FROM {{.Row}} tine_t {{with .Arg.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}};
+{{- range .Triggers .Arg "AFTER" false}}
+    PERFORM {{.Call}} WHERE {{.Fires}};
+{{- end}}
+END $$
+{{end}}

@@ -1,0 +1,109 @@
+package views
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"embed"
+	"encoding/hex"
+	"fmt"
+	"io/fs"
+	"strings"
+	"text/template"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+//go:embed sql
+var files embed.FS
+
+// format numbers what this package and package rewrite generate, beyond the
+// text of the templates. Nodes that differ in either share no objects.
+const format = 1
+
+var templates, templatesRevision = parseTemplates()
+
+func file(name string) string {
+	text, err := files.ReadFile("sql/" + name + ".sql")
+	if err != nil {
+		panic(err)
+	}
+	return string(text)
+}
+
+func parseTemplates() (*template.Template, string) {
+	set := template.New("").Funcs(template.FuncMap{
+		"literal": schema.Literal,
+		"quote":   schema.Quote,
+		"open":    func() string { return schema.Open },
+		"each":    func(columns []*schema.Column, pattern string) string { return each(columns, pattern, "") },
+		"list":    func(columns []*schema.Column, pattern string) string { return each(columns, pattern, ", ") },
+		"all":     func(columns []*schema.Column, pattern string) string { return each(columns, pattern, " AND ") },
+		"fresh":   fresh,
+		"shown":   shownColumns,
+	})
+	// No name or expression of the user's can end a body that is quoted with this.
+	bodyQuote := "$" + "tine_" + rand.Text() + "$"
+	names, _ := fs.Glob(files, "sql/*.sql")
+	sources := []any{format}
+	for _, name := range names {
+		name = strings.TrimPrefix(name, "sql/")
+		text := file(strings.TrimSuffix(name, ".sql"))
+		sources = append(sources, text)
+		if strings.Contains(text, "{{define") {
+			text = strings.ReplaceAll(text, "$$", bodyQuote)
+		}
+		template.Must(set.New(name).Parse(text))
+	}
+	return set, digest(sources...)
+}
+
+// render panics with the error of any method that the template calls.
+func render(name string, data any) string {
+	var text strings.Builder
+	if err := templates.ExecuteTemplate(&text, name, data); err != nil {
+		panic(err)
+	}
+	return text.String()
+}
+
+func digest(parts ...any) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", parts))
+	return hex.EncodeToString(sum[:6])
+}
+
+// each fills in pattern for every column. In it, @main and @version are the
+// column's value in a row r of main or of the versions.
+func each(columns []*schema.Column, pattern, separator string) string {
+	parts := make([]string, len(columns))
+	for i, c := range columns {
+		collate := ""
+		if c.Extra && c.Collation != "" {
+			collate = " COLLATE " + c.Collation
+		}
+		parts[i] = strings.NewReplacer("@name", schema.Quote(c.Name), "@field", c.Field, "@type", c.Stored, "@equal", c.Equal,
+			"@main", c.FromMain("r")+collate, "@version", c.FromVersion("r")+collate).Replace(pattern)
+	}
+	return strings.Join(parts, separator)
+}
+
+// fresh calls a STABLE function on everything committed so far. It is for the
+// body of a VOLATILE function, where READ COMMITTED does that by itself.
+func fresh(result, function string, args ...string) string {
+	arguments := strings.Join(args, ", ")
+	return fmt.Sprintf("(CASE WHEN tine_run.read_committed() THEN %[1]s(%[2]s) ELSE tine_run.latest(format('SELECT %[1]s(%[3]s)', %[2]s))::%[4]s END)",
+		function, arguments, strings.Repeat(",%L", len(args))[1:], result)
+}
+
+// shown spells "(a, b)=(1, 2)", for the detail of an error.
+func shown(names, values []string) string {
+	return fmt.Sprintf("%s || concat_ws(', ', tine_run.shown(%s)) || ')'",
+		schema.Literal("("+strings.Join(names, ", ")+")=("), strings.Join(values, "), tine_run.shown("))
+}
+
+func shownColumns(columns []*schema.Column, row string) string {
+	var names, values []string
+	for _, c := range columns {
+		names, values = append(names, c.Name), append(values, row+"."+schema.Quote(c.Name))
+	}
+	return shown(names, values)
+}

@@ -1,0 +1,87 @@
+package views
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// BindSQL gives the current transaction the branch of the token in $1.
+const BindSQL = `SELECT pg_catalog.set_config('tine.context', $1, true) IS NULL`
+
+// present is the snapshot in which a branch sees its own versions: all but the open end.
+const present = schema.Open + ":" + schema.Open + ":"
+
+// Lineage is a view, as the text of the values that its queries take.
+type Lineage struct {
+	Branch    string
+	Branches  string // itself and its ancestors short of main, nearest first
+	Snapshots string // the cut of each of those
+	Cut       string // of main
+}
+
+// LineageOf flattens the view of a branch other than main.
+func LineageOf(view *branch.View) Lineage {
+	l := Lineage{Branch: strconv.FormatUint(uint64(view.Branch), 10)}
+	branches, snapshots := []string{l.Branch}, []string{present}
+	for ancestor, cut := range view.Ancestors() {
+		if ancestor.Parent == nil {
+			l.Cut = cut.Rows.Snapshot.String()
+			break
+		}
+		branches = append(branches, strconv.FormatUint(uint64(ancestor.Branch), 10))
+		snapshots = append(snapshots, cut.Rows.Snapshot.String())
+	}
+	l.Branches, l.Snapshots = "{"+strings.Join(branches, ",")+"}", `{"`+strings.Join(snapshots, `","`)+`"}`
+	return l
+}
+
+// Token signs a branch's context. Its fields, as tine_run.field numbers them, are
+// the signature, the four of the lineage, the branch's own schema generation if
+// it has one, and the bytes that it may write, which are zero for a snapshot.
+func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
+	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes)
+	signature := sha256.Sum256(append([]byte(body), r.key...))
+	return hex.EncodeToString(signature[:]) + body
+}
+
+// source says where a generated query finds the lineage, as SQL expressions.
+type source struct {
+	Gate                             string // must pass before any row is returned
+	Branch, Branches, Snapshots, Cut string
+	Horizon                          string // the oldest transaction that Cut may not see
+	Age                              string // of Horizon
+}
+
+// fromToken reads each value once for the statement.
+var fromToken = source{
+	Gate:      "(SELECT tine_run.gate())",
+	Branch:    "(SELECT tine_run.branch())",
+	Branches:  "(SELECT tine_run.field(3)::int8[])::int8[]",
+	Snapshots: "(SELECT tine_run.field(4)::pg_snapshot[])",
+	Cut:       "(SELECT tine_run.field(5)::pg_snapshot)",
+	Horizon:   "(SELECT pg_snapshot_xmin(tine_run.field(5)::pg_snapshot))",
+	Age:       "(SELECT age(pg_snapshot_xmin(tine_run.field(5)::pg_snapshot)::xid))",
+}
+
+var fromVariables = source{
+	Branch: "tine_own", Branches: "tine_branches", Snapshots: "tine_snapshots", Cut: "tine_cut",
+	Horizon: "pg_snapshot_xmin(tine_cut)", Age: "age(pg_snapshot_xmin(tine_cut)::xid)",
+}
+
+// Sees is true of a branch's version that is current in one of the lineage's layers.
+func (s source) Sees(row string) string {
+	snapshot := fmt.Sprintf("(%s)[array_position(%s, %s.tine_branch)]", s.Snapshots, s.Branches, row)
+	return fmt.Sprintf("%[1]s.tine_branch = ANY (%[2]s) AND pg_visible_in_snapshot(%[1]s.tine_from, %[3]s) AND NOT pg_visible_in_snapshot(%[1]s.tine_to, %[3]s)",
+		row, s.Branches, snapshot)
+}
+
+// After is true of a change to main that the cut does not see.
+func (s source) After(row string) string {
+	return fmt.Sprintf("%[1]s.tine_to >= %[2]s AND NOT pg_visible_in_snapshot(%[1]s.tine_to, %[3]s)", row, s.Horizon, s.Cut)
+}

@@ -1,0 +1,132 @@
+package views
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// unique is a unique index or an exclusion constraint.
+type unique struct {
+	schema.Index
+	t    table
+	part schema.Partition
+}
+
+func (t table) Uniques() []unique {
+	var uniques []unique
+	for _, part := range t.parts() {
+		for _, index := range part.Indexes {
+			if index.Unique || index.Constraint == "x" {
+				uniques = append(uniques, unique{index, t, part})
+			}
+		}
+	}
+	return uniques
+}
+
+func (t table) Arbiters(v Variant) []unique {
+	return slices.DeleteFunc(t.Uniques(), func(u unique) bool { return !slices.Contains(v.Arbiters, u.Name) })
+}
+
+func (u unique) identity() string { return u.part.SQL() + u.Name }
+func (u unique) Event() string    { return "unique " + u.identity() }
+func (u unique) Rule() rule       { return rule{u.Name, u.Deferrable, u.Deferred} }
+
+// IsKey reports whether this is the index that the side tables are keyed by.
+func (u unique) IsKey() bool {
+	return u.Unique && u.Predicate == "" && u.part.Name == u.t.Name && slices.EqualFunc(u.Keys, u.t.Keys(),
+		func(k schema.IndexKey, c *schema.Column) bool {
+			return k.Column == c.Name && k.Collation == c.Collation && k.Operator == c.Equal
+		})
+}
+
+func (u unique) values(row string) []string {
+	values := make([]string, len(u.Keys))
+	for i, key := range u.Keys {
+		values[i] = u.t.Expression(collated(key), row)
+	}
+	return values
+}
+
+func collated(key schema.IndexKey) string {
+	if key.Collation == "" || key.Collation == `"default"` {
+		return "(" + key.Expression + ")"
+	}
+	return fmt.Sprintf("((%s) COLLATE %s)", key.Expression, key.Collation)
+}
+
+func (u unique) covers(row string) string {
+	return u.t.Expression(fmt.Sprintf("(%s) AND (%s)", cmp.Or(u.part.Constraint, "true"), cmp.Or(u.Predicate, "true")), row)
+}
+
+// Applies is true if tine_new can collide with anything.
+func (u unique) Applies() string {
+	if u.NullsNotDistinct {
+		return u.covers("tine_new")
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN num_nulls(%s) = 0 END", u.covers("tine_new"), strings.Join(u.values("tine_new"), ", "))
+}
+
+// Changed is true unless tine_new has the entry that tine_old had.
+func (u unique) Changed() string {
+	if u.IsKey() {
+		return "NOT (" + u.t.same("tine_new", "tine_old") + ")"
+	}
+	return fmt.Sprintf("(CASE WHEN (%s) AND (%s) THEN NOT %s ELSE true END)", u.covers("tine_new"), u.covers("tine_old"),
+		identical(strings.Join(u.values("tine_new"), ", "), strings.Join(u.values("tine_old"), ", ")))
+}
+
+// identical compares two lists of values byte for byte.
+func identical(a, b string) string { return fmt.Sprintf("record_image_eq(ROW(%s), ROW(%s))", a, b) }
+
+// Hash is the same for rows that may collide.
+func (u unique) Hash() string {
+	if u.IsKey() {
+		return u.t.Hash("tine_new")
+	}
+	values := []string{schema.Literal(u.Name) + "::text"}
+	for i, value := range u.values("tine_new") {
+		if strings.HasSuffix(u.Keys[i].Operator, ".=)") && hashable(u.t.Column(u.Keys[i].Column)) {
+			values = append(values, value)
+		}
+	}
+	return "hash_record_extended(ROW(" + strings.Join(values, ", ") + "), 0)"
+}
+
+// Probe finds the row, other than tine_old, with which tine_new collides.
+func (u unique) Probe() string {
+	if u.IsKey() {
+		return fresh(u.t.Row(), u.t.Need("find"), "tine_new")
+	}
+	return fresh(u.t.Row(), u.Search(), "tine_new", "tine_old")
+}
+
+// Search names a function that finds a row like its first argument, other than its second.
+func (u unique) Search() string {
+	conditions := []string{"(" + cmp.Or(u.Predicate, "true") + ")"}
+	for _, key := range u.Keys {
+		given := "($1)." + schema.Quote(key.Column)
+		if key.Column == "" {
+			given = fmt.Sprintf("(SELECT %s FROM (SELECT ($1).*) given)", key.Expression)
+		}
+		match := fmt.Sprintf("%s %s %s", collated(key), key.Operator, given)
+		if u.NullsNotDistinct {
+			match = fmt.Sprintf("(%s OR (%s) IS NULL AND %s IS NULL)", match, key.Expression, given)
+		}
+		conditions = append(conditions, match)
+	}
+	conditions = append(conditions, "("+u.t.same("t", "($2)")+") IS NOT TRUE")
+	return u.t.probe(u.t, u.part.Name, strings.Join(conditions, " AND "))
+}
+
+func (u unique) Shown() string {
+	names := make([]string, len(u.Keys))
+	for i, key := range u.Keys {
+		names[i] = key.Expression
+	}
+	return shown(names, u.values("tine_new"))
+}
