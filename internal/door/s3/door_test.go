@@ -153,9 +153,9 @@ func TestCredentialsOpenOnlyTheirBranch(t *testing.T) {
 	}
 	require.Equal(t, "!SignatureDoesNotMatch", as(a.view.Branch.User(), secretOf(b.view.Branch.User())))
 	require.Equal(t, "!InvalidAccessKeyId", as("tine999", "x"))
-	require.Equal(t, "AccessDenied", code(a.GetObject(ctx, &s3.GetObjectInput{Bucket: name, Key: new("k")}, func(o *s3.Options) {
-		o.Credentials = aws.AnonymousCredentials{}
-	})))
+	unsigned := must(w.server.Client().Get(w.server.URL + "/tine/k"))
+	require.NoError(t, unsigned.Body.Close())
+	require.Equal(t, 403, unsigned.StatusCode)
 
 	upload := must(a.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: name, Key: new("k")}))
 	for _, other := range []client{b, w.client(w.Fork(a.view))} {
