@@ -182,8 +182,8 @@ END $$
 CREATE FUNCTION {{.Self}}(tine_event text, text, text) RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_column
 DECLARE
-    tine_old {{.Row}} := $2;
-    tine_new {{.Row}} := $3;
+    tine_old {{.Row}} := $2::{{.Row}};
+    tine_new {{.Row}} := $3::{{.Row}};
     tine_found {{.Row}};
     tine_op text := CASE WHEN $2 IS NULL THEN 'INSERT' WHEN $3 IS NULL THEN 'DELETE' ELSE 'UPDATE' END;
 BEGIN
