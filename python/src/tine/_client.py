@@ -6,7 +6,6 @@ import os
 import ssl
 import subprocess
 import tempfile
-import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import asdict
@@ -61,6 +60,11 @@ class Client:
 
     def _change(self, call: str, **request: Any) -> Json:
         return self._transport.call(call, request | {"request_id": uuid.uuid4().hex})
+
+    def _tine(self, *arguments: str) -> None:
+        done = subprocess.run([self._program, *arguments], env=os.environ | self._admin, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise TineError(done.stderr.strip())
 
     def fork(
         self,
@@ -173,16 +177,8 @@ class Branch:
                 directory = tempfile.mkdtemp(prefix="tine-")
                 stack.callback(os.rmdir, directory)
             path = Path(directory).absolute()
-            errors = stack.enter_context(tempfile.TemporaryFile("w+"))
-            command = [self._client._program, "mount", self.name, str(path)]
-            environment = os.environ | self._client._admin
-            process = stack.enter_context(subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL, stderr=errors))
-            stack.callback(process.terminate)
-            while not path.is_mount():
-                if process.poll() is not None:
-                    errors.seek(0)
-                    raise TineError(errors.read().strip())
-                time.sleep(0.002)
+            self._client._tine("mount", "--", self.name, str(path))
+            stack.callback(self._client._tine, "unmount", str(path))
             yield path
 
 

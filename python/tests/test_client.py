@@ -1,0 +1,131 @@
+"""Runs against the cluster in TINE_URL. test/python starts one, and installs the package from its wheel."""
+
+import asyncio
+import contextlib
+import http.server
+import os
+import socket
+import subprocess
+import threading
+import unittest
+import urllib.request
+import uuid
+from datetime import timedelta
+
+import boto3
+import psycopg2
+
+import tine
+
+
+def sql(branch, statement):
+    with contextlib.closing(psycopg2.connect(branch.access.database_url)) as connection, connection, connection.cursor() as cursor:
+        cursor.execute(statement)
+        return cursor.fetchall() if cursor.description else None
+
+
+def unique():
+    return "t" + uuid.uuid4().hex
+
+
+class LosesReplies(http.server.BaseHTTPRequestHandler):
+    """Passes each call to the cluster, and hangs up instead of giving the first reply."""
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        node = os.environ["TINE_URL"].split(",")[0]
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with direct.open(urllib.request.Request(node + self.path, body, dict(self.headers))) as reply:
+            answer = reply.read()
+        self.server.calls += 1
+        if self.server.calls > 1:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(answer)
+
+    def log_message(self, *_):
+        pass
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.client = self.enterContext(tine.Client())
+        self.main = self.client.branch("main")
+
+    def test_a_group_is_isolated_and_discarded(self):
+        table, labels = unique(), {"run": unique()}
+        sql(self.main, f"CREATE TABLE {table} (n int PRIMARY KEY)")
+        with self.client.fork(count=3, ttl=timedelta(minutes=5), labels=labels) as group:
+            for n, branch in enumerate(group):
+                sql(branch, f"INSERT INTO {table} VALUES ({n})")
+            self.assertEqual([sql(branch, f"SELECT n FROM {table}") for branch in group], [[(0,)], [(1,)], [(2,)]])
+            self.assertEqual(self.client.list(labels), [branch.info for branch in group])
+            group.renew(None)
+            self.assertEqual({info.expires for info in self.client.list(labels)}, {None})
+        self.assertEqual(self.client.list(labels), [])
+        self.assertEqual(sql(self.main, f"SELECT n FROM {table}"), [])
+
+    def test_mount_run_and_objects(self):
+        name = unique()
+        with self.client.fork() as (branch,):
+            with branch.mount() as tree:
+                (tree / name).write_text("from the mount")
+            self.assertFalse(tree.exists())
+            ran = branch.run(["sh", "-c", f'cat {name}; echo ", token [$TINE_TOKEN]"; exit 7'], stdout=subprocess.PIPE, text=True)
+            self.assertEqual((ran.returncode, ran.stdout), (7, "from the mount, token []\n"))
+            boto3.client("s3", **branch.access.s3_options).put_object(Bucket=branch.access.bucket, Key=name, Body=b"abc")
+            changes = [(c.store, c.op, c.key, c.after["size"]) for c in branch.diff().changes]
+            self.assertEqual(changes, [("files", "added", name, 14), ("objects", "added", name, 3)])
+
+    def test_a_refused_merge_is_settled(self):
+        table, scratch = unique(), unique()
+        sql(self.main, f"CREATE TABLE {table} (k int PRIMARY KEY, v text); INSERT INTO {table} VALUES (1, 'base')")
+        sql(self.main, f"CREATE TABLE {scratch} (k int PRIMARY KEY)")
+        with self.client.fork() as (branch,):
+            sql(branch, f"UPDATE {table} SET v = 'ours'; INSERT INTO {scratch} VALUES (1)")
+            sql(self.main, f"UPDATE {table} SET v = 'theirs'")
+            refused = branch.merge()
+            (conflict,) = refused.conflicts
+            self.assertFalse(refused.landed)
+            self.assertEqual([side["v"] for side in (conflict.base, conflict.ours, conflict.theirs)], ["base", "ours", "theirs"])
+            self.assertTrue(branch.merge(choices=[conflict.take("ours")], exclude=[tine.Exclusion("rows", scratch)]).landed)
+        self.assertEqual(sql(self.main, f"SELECT v, (SELECT count(*) FROM {scratch}) FROM {table}"), [("ours", 0)])
+
+    def test_errors(self):
+        with self.client.fork(name=unique()) as (branch,):
+            self.assertRaises(tine.Exists, self.client.fork, name=branch.name)
+            self.assertNotIn(branch.access.secret, repr(branch.access))
+        self.assertRaises(tine.NotFound, self.client.branch, branch.name)
+        self.assertRaises(tine.Invalid, self.main.discard)
+        with tine.Client(token="wrong") as stranger:
+            self.assertRaises(tine.Denied, stranger.list)
+
+    def test_a_lost_reply_forks_once(self):
+        proxy = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), LosesReplies))
+        proxy.calls, labels = 0, {"run": unique()}
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        self.addCleanup(proxy.shutdown)
+        with tine.Client(f"http://127.0.0.1:{proxy.server_port}") as client, client.fork(count=2, labels=labels) as group:
+            self.assertEqual(proxy.calls, 2)
+            self.assertEqual(self.client.list(labels), [branch.info for branch in group])
+
+    def test_a_dead_node_is_passed_over(self):
+        dead = self.enterContext(socket.socket())
+        dead.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{dead.getsockname()[1]}"
+        with tine.Client(f"{url},{os.environ['TINE_URL']}") as client:
+            self.assertEqual({client.branch("main").name for _ in range(20)}, {"main"})
+        self.assertRaises(tine.Unavailable, tine.Client(url, retry_for=0).list)
+
+
+class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
+    async def test_a_snapshot_stands_still(self):
+        labels = {"run": unique()}
+        async with tine.AsyncClient() as client:
+            async with client.fork(count=2, labels=labels) as group:
+                await asyncio.gather(*(b.run(["sh", "-c", 'echo "$TINE_BRANCH" > who'], check=True) for b in group))
+                async with group[1].snapshot() as frozen, frozen.mount() as tree:
+                    await group[1].run(["rm", "who"], check=True)
+                    self.assertEqual((tree / "who").read_text().strip(), group[1].name)
+                    self.assertRaises(OSError, (tree / "who").write_text, "changed")
+            self.assertEqual(await client.list(labels), [])
