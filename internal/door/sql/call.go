@@ -1,7 +1,10 @@
 package sqldoor
 
 import (
+	"bytes"
+
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
@@ -10,7 +13,8 @@ import (
 type call struct {
 	statement *statement
 	plan      *rewrite.Statement
-	preamble  string // what precedes the statement in a simple query
+	args      []string // the plan's parameters, which follow the client's
+	preamble  string   // what precedes the statement in a simple query
 	simple    bool
 
 	parse    func() // set if the client sent Parse: forgets the statement
@@ -21,47 +25,74 @@ type call struct {
 	limit    int
 	last     bool // a Sync follows
 
+	opens bool  // nothing precedes it in its transaction
 	start int64 // where its output starts in the client's stream
 }
 
 // maxStale bounds the attempts at a statement whose generated views keep vanishing.
 const maxStale = 3
 
-// run queues a call. One that may have to be repeated is also waited for:
-// alone in its transaction it is simply sent again, and otherwise it runs under
-// a savepoint.
+// A guard is the way in which a failed attempt at a call can be undone.
+type guard int
+
+const (
+	unguarded guard = iota
+	opens           // nothing precedes it in its transaction
+	follows         // only BEGIN does
+	savepoint
+)
+
+func (s *session) guardFor(c *call) guard {
+	switch {
+	case s.branch == nil, s.status == aborted, c.statement.Kind == sqltext.Copy, !c.looks():
+		return unguarded
+	case c.opens:
+		return opens
+	case s.opening != "":
+		return follows
+	case c.execute && c.values != nil && (c.plan.Retryable || !s.looked):
+		return savepoint
+	default:
+		return unguarded
+	}
+}
+
+// looks reports whether the statement depends on the branch's schema.
+func (c *call) looks() bool { return c.plan.NeedsContext || len(c.args) > 0 }
+
+// run queues a call. One that may have to be repeated, because it lost a race
+// for a row or was rewritten for an outdated schema, is also waited for.
 func (s *session) run(c *call) {
 	if c.statement.Kind == sqltext.Copy {
 		c.last = c.last && c.simple // the backend would ignore a Sync sent ahead of the data
 	}
 	for stale := 0; ; {
 		if c.values != nil || !c.execute {
-			c.plan = s.plan(c)
+			s.plan(c)
 		}
 		if !s.makeRoom(len(c.statement.Text) + len(c.values)) {
 			break
 		}
-		whole := c.execute && c.values != nil
-		alone := s.status == idle && s.backend.synced && (whole && c.last || !c.execute && c.values == nil)
-		guarded := whole && !alone && c.plan.Retryable && s.status != aborted && c.statement.Kind != sqltext.Copy
-		if guarded {
+		c.opens = s.status == idle && s.backend.synced
+		g := s.guardFor(c)
+		opening := s.opening
+		if g == savepoint {
 			s.openImplicit()
 			s.own("SAVEPOINT tine")
 		}
 		c.start = -1
 		s.expect(reply{call: c, mark: true})
 		s.queue(c)
-		if guarded {
+		if g == savepoint {
 			s.own("RELEASE tine")
 		}
-		if s.branch == nil || !alone && !guarded || c.statement.Kind == sqltext.Copy {
+		if g == unguarded {
 			break
 		}
 		if c.last && !s.implicit {
 			s.queueSync()
 		}
-		s.drain()
-		if s.failure == nil || s.ended != nil {
+		if s.drain(); s.failure == nil || s.ended != nil || s.culprit != nil && s.culprit != c {
 			break
 		}
 		if s.branch.Stale(s.door.ctx, s.failure) {
@@ -72,7 +103,7 @@ func (s *session) run(c *call) {
 		if stale > maxStale || !s.client.Retract(c.start) {
 			break
 		}
-		s.rewind(guarded)
+		s.rewind(g, opening)
 	}
 	if c.parse != nil && s.failed && !c.statement.parsed {
 		c.parse()
@@ -80,14 +111,19 @@ func (s *session) run(c *call) {
 }
 
 // rewind undoes a failed attempt at a call.
-func (s *session) rewind(guarded bool) {
+func (s *session) rewind(g guard, opening string) {
 	s.finish()
-	s.failed, s.failure, s.bound = s.ended != nil, nil, false
-	if guarded {
+	s.failed, s.failure, s.bound, s.looked = s.ended != nil, nil, "", false
+	switch g {
+	case savepoint:
 		s.own("ROLLBACK TO tine")
 		s.own("RELEASE tine")
 		s.status = open
-	} else {
+	case follows:
+		s.own("ROLLBACK")
+		s.own(opening)
+		s.status, s.opening, s.wrote = open, opening, false
+	default:
 		s.wrote = false
 	}
 }
@@ -97,8 +133,11 @@ func (s *session) queue(c *call) {
 	if c.execute {
 		s.beforeExecute(c)
 	}
-	if c.plan.NeedsContext && (c.values != nil || c.execute) {
-		s.bindContext()
+	if c.values != nil || c.execute {
+		s.opening, s.looked = "", s.looked || c.looks()
+		if c.plan.NeedsContext {
+			s.bindContext()
+		}
 	}
 	b := s.backend
 	if c.values != nil || !c.execute {
@@ -106,7 +145,7 @@ func (s *session) queue(c *call) {
 		switch {
 		case s.failed:
 		case c.values != nil:
-			b.Begin('B').String(c.portal).String(name).Bytes(c.values).End()
+			appendValues(b.Begin('B').String(c.portal).String(name), c.values, c.args).End()
 			s.expect(reply{to: 'B', hidden: c.simple, call: c})
 			s.notePortal(c)
 			if c.describe {
@@ -123,6 +162,43 @@ func (s *session) queue(c *call) {
 		s.expect(reply{to: 'E', call: c})
 		s.afterExecute(c)
 	}
+}
+
+// parameterCount reads the number of values in the tail of a Bind.
+func parameterCount(values []byte) int {
+	fields := wire.Fields{Rest: values}
+	fields.Bytes(2 * fields.Int16())
+	return fields.Int16()
+}
+
+// appendValues appends the tail of a client's Bind, with args as further parameters in text.
+func appendValues(bind wire.Builder, values []byte, args []string) wire.Builder {
+	if len(args) == 0 {
+		return bind.Bytes(values)
+	}
+	fields := wire.Fields{Rest: values}
+	formats := fields.Bytes(2 * fields.Int16())
+	count := fields.Int16()
+	given := fields.Rest
+	for range count {
+		fields.Value()
+	}
+	if len(formats) == 2 {
+		formats = bytes.Repeat(formats, count)
+	}
+	if len(formats) == 0 {
+		bind.Int16(0)
+	} else {
+		bind.Int16(len(formats)/2 + len(args)).Bytes(formats)
+		for range args {
+			bind.Int16(0)
+		}
+	}
+	bind.Int16(count + len(args)).Bytes(given[:len(given)-len(fields.Rest)])
+	for _, arg := range args {
+		bind.Value(arg)
+	}
+	return bind.Bytes(fields.Rest)
 }
 
 func (s *session) notePortal(c *call) {
@@ -146,7 +222,7 @@ func (s *session) ownInto(rows *[][]string, sql string, args ...string) {
 	if !s.acquire() {
 		return
 	}
-	b, key := s.backend, statementKey{sql: sql}
+	b, key := s.backend, statementKey{sql: sql, settings: ownPortal}
 	p := b.find(key)
 	if p == nil {
 		p = s.parseNamed(key, nil)

@@ -34,6 +34,7 @@ type Config struct {
 	PoolSize int
 	TLS      *tls.Config // if set, clients must use it
 	Limits   Limits
+	Hooks    rewrite.Hooks
 }
 
 // Door is one node's SQL door.
@@ -79,7 +80,7 @@ func New(config Config) *Door {
 	config.Limits = config.Limits.withDefaults()
 	d := &Door{
 		config:   config,
-		rewriter: rewrite.New(config.Rows, rewrite.Options{}),
+		rewriter: rewrite.New(config.Rows, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: config.Hooks}),
 		tenants:  map[branch.ID]*tenant{},
 		sessions: map[uint32]*session{},
 	}

@@ -20,7 +20,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		Connections:     cmp.Or(l.Connections, 1000),
 		Running:         cmp.Or(l.Running, 4),
-		Bytes:           cmp.Or(l.Bytes, 10<<30),
+		Bytes:           l.Bytes,
 		Statement:       cmp.Or(l.Statement, 10*time.Minute),
 		IdleTransaction: cmp.Or(l.IdleTransaction, 10*time.Minute),
 		Transaction:     cmp.Or(l.Transaction, time.Hour),

@@ -44,7 +44,7 @@ func (s *session) onQuery(fields *wire.Fields) {
 	s.sync()
 }
 
-// checkSyntax fails a query of several statements before any has run, as PostgreSQL does.
+// checkSyntax fails a text before any of it has run, as PostgreSQL does.
 func (s *session) checkSyntax(text string) {
 	_, err := pg_query.SplitWithParser(text, false)
 	syntax, ok := errors.AsType[*parser.Error](err)

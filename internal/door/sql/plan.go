@@ -13,9 +13,25 @@ import (
 )
 
 // plan decides what the backend runs in place of the client's statement. It
-// returns nil only if the session has failed.
-func (s *session) plan(c *call) *rewrite.Statement {
+// leaves no plan only if the session has failed.
+func (s *session) plan(c *call) {
 	st := c.statement
+	if c.plan, c.args = s.choose(st), nil; c.plan == nil && s.culprit == nil {
+		s.culprit = c
+	}
+	if s.branch == nil || c.plan == nil {
+		return
+	}
+	c.args = s.branch.Args(c.plan)
+	// Leave it to PostgreSQL to say what is wrong with the client's parameters.
+	if len(c.args) > 0 && (len(st.types) > 4*c.plan.Params || c.values != nil && parameterCount(c.values) != c.plan.Params) {
+		s.scope.NoArgs = true
+		c.plan, c.args = s.choose(st), nil
+		s.scope.NoArgs = false
+	}
+}
+
+func (s *session) choose(st *statement) *rewrite.Statement {
 	switch {
 	case st.Kind == sqltext.Deallocate && s.statements[st.Name] != nil && st.Name != "":
 		return &rewrite.Statement{Tag: "DEALLOCATE"}
@@ -27,8 +43,11 @@ func (s *session) plan(c *call) *rewrite.Statement {
 	case s.branch == nil:
 		opaque := st.Kind == sqltext.Execute || s.door.functions.mayKeepState(s.door, st.Text)
 		return &rewrite.Statement{SQL: st.Text, Opaque: opaque, Writes: opaque || st.Has(sqltext.Writes)}
-	case st.Text == "", s.status == aborted && !st.Kind.Controls():
-		return &rewrite.Statement{SQL: s.harmless(st)}
+	case st.Text == "":
+		return &rewrite.Statement{}
+	case s.status == aborted && !st.Kind.Controls():
+		s.checkSyntax(st.Text)
+		return &rewrite.Statement{SQL: "SELECT"} // which the server refuses in its place
 	case st.Kind == sqltext.Channel:
 		return s.planChannel(st)
 	case st.Kind == sqltext.Execute && s.sqlPrepared[st.Name] != nil:
@@ -38,17 +57,12 @@ func (s *session) plan(c *call) *rewrite.Statement {
 	}
 }
 
-// harmless stands for an empty statement, or one that an aborted transaction will refuse.
-func (s *session) harmless(st *statement) string {
-	if st.Text == "" {
-		return ""
-	}
-	return "SELECT"
-}
-
 func (s *session) rewrite(sql string) *rewrite.Statement {
 	if s.refreshScope(); s.failed {
 		return nil
+	}
+	if s.scope.Ask == nil {
+		s.scope.Ask = s.query
 	}
 	plan, err := s.branch.Rewrite(s.door.ctx, sql, s.scope)
 	if err != nil {

@@ -155,7 +155,7 @@ func (s *session) parseNamed(key statementKey, c *call) *prepared {
 	s.parse(p.name, key, reply{call: c, undo: forget})
 	if c != nil {
 		b.Begin('D').Byte('S').String(p.name).End()
-		s.expect(reply{to: 'D', hidden: true, describe: p, undo: forget})
+		s.expect(reply{to: 'D', hidden: true, call: c, describe: p, undo: forget})
 	}
 	return p
 }

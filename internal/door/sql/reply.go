@@ -142,6 +142,10 @@ func (s *session) relayMessage(r *reply, kind byte, body []byte) bool {
 		return false
 	case 't':
 		last = false
+		if c := r.call; c != nil && len(c.args) > 0 {
+			body = body[:2+4*c.plan.Params]
+			binary.BigEndian.PutUint16(body, uint16(c.plan.Params))
+		}
 		if r.describe != nil {
 			r.describe.setParameters(body)
 		}
@@ -255,6 +259,9 @@ func (s *session) fail(err error) {
 // report passes the failure, if there is one, to the client.
 func (s *session) report() {
 	if s.failure != nil && s.ended == nil {
+		if s.branch != nil {
+			s.branch.Stale(s.door.ctx, s.failure) // so that the client's next attempt succeeds
+		}
 		s.translate(s.culprit, s.failure)
 		s.client.Send(s.failure)
 	}

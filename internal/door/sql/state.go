@@ -59,7 +59,7 @@ func (s *session) noteState(c *call) {
 		s.unsettled, s.scopeStale = true, true
 	}
 	if c.plan.Opaque || st.Has(sqltext.SetsLocal) {
-		s.bound = false
+		s.bound = ""
 	}
 	for _, name := range st.Settings {
 		if !slices.Contains(s.custom, name) {

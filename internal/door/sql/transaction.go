@@ -24,7 +24,9 @@ type transaction struct {
 	// transaction of a multi-statement query or a pipeline.
 	implicit bool
 	wrote    bool
-	bound    bool // the backend knows the branch
+	bound    string // the branch's token, once the backend has it
+	opening  string // the BEGIN, until another statement follows it
+	looked   bool   // a statement has checked the branch's schema
 
 	culprit  *call  // whose failure is unreported
 	withheld []byte // a simple query's last CommandComplete, which must follow the commit
@@ -33,16 +35,20 @@ type transaction struct {
 
 func (s *session) openImplicit() {
 	if s.status == idle {
+		fresh := s.backend == nil || s.backend.synced
 		s.own("BEGIN")
 		s.expect(reply{undo: func() { s.implicit = false }})
 		s.status, s.implicit = open, true
+		if fresh {
+			s.opening = "BEGIN"
+		}
 	}
 }
 
 func (s *session) bindContext() {
-	if s.branch != nil && !s.bound && s.status != aborted {
+	if s.branch != nil && s.bound != s.branch.Token && s.status != aborted {
 		s.own(rewrite.BindSQL, s.branch.Token)
-		s.bound = true
+		s.bound = s.branch.Token
 	}
 }
 
@@ -92,11 +98,14 @@ func (s *session) afterExecute(c *call) {
 	}
 	switch st.Kind {
 	case sqltext.Begin:
+		if c.opens {
+			s.opening = st.Text
+		}
 		s.status = open
 	case sqltext.RollbackTo:
-		s.status, s.bound = open, false
+		s.status, s.bound = open, ""
 	case sqltext.Commit, sqltext.Rollback:
-		s.status, s.wrote, s.bound = idle, false, false
+		s.status, s.wrote, s.bound, s.looked = idle, false, "", false
 		if st.Has(sqltext.Chains) {
 			s.status = open
 		}
@@ -190,7 +199,7 @@ func (s *session) sync() {
 
 // settle runs between transactions.
 func (s *session) settle() {
-	s.wrote, s.bound, s.portals = false, false, nil
+	s.wrote, s.bound, s.opening, s.looked, s.portals = false, "", "", false, nil
 	s.openSince.Store(0)
 	if s.backend == nil {
 		return

@@ -2,7 +2,6 @@ package sqldoor
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"maps"
 	"net"
@@ -138,8 +137,8 @@ func (d *Door) terminate(b *backend) {
 
 // hungUp reports whether the peer has closed the connection, without reading from it.
 func hungUp(conn net.Conn) bool {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok {
+		return hungUp(wrapper.NetConn())
 	}
 	socket, ok := conn.(syscall.Conn)
 	if !ok {

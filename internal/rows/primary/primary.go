@@ -129,6 +129,9 @@ type conn struct {
 	follower *Follower
 }
 
+// NetConn returns the socket, as tls.Conn does.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) Close() error {
 	c.follower.mu.Lock()
 	delete(c.follower.open, c)

@@ -1,0 +1,85 @@
+package sqldoor
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows"
+	"github.com/tinedb/tine/internal/standin/postgres"
+	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
+)
+
+// startServer runs a server of the test's own, which it reaches by the second host of a URL.
+func startServer(t *testing.T) (postgres.Config, *postgres.Server, *rows.Store) {
+	config := must(postgrestest.Config(filepath.Join(t.TempDir(), "postgres")))
+	process, err := postgres.Start(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(process.Crash)
+	exec(t, connect(t, config.URL()), tables)
+
+	unused := must(postgrestest.Config("")).Listen
+	store, err := rows.Open(t.Context(), rows.Config{URL: strings.Replace(config.URL(), "@", "@"+unused+",", 1), Secret: "secret"})
+	require.NoError(t, err)
+	t.Cleanup(store.Close)
+	require.NoError(t, store.Install(t.Context()))
+	return config, process, store
+}
+
+func TestUnconfirmedCommitIsNotAcknowledged(t *testing.T) {
+	config, _, store := startServer(t)
+	door, admin := startDoor(t, Config{Rows: store}), connect(t, config.URL())
+	ids := []branch.ID{branch.Main, forkIn(t, store)}
+	exec(t, door.connect(t, ids[1]), "DELETE FROM t WHERE id = 3")
+	exec(t, admin, "ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+	exec(t, admin, "SELECT pg_reload_conf()")
+	awaitStandbyRule(t, config)
+
+	for _, id := range ids {
+		for _, sql := range []string{
+			"UPDATE t SET note = 'x'",
+			"BEGIN; UPDATE t SET note = 'y'; COMMIT",
+			"SET synchronous_commit = off; SET client_min_messages = error; UPDATE t SET note = 'z'",
+			"BEGIN; UPDATE t SET note = 'w'; SET LOCAL synchronous_commit = local; COMMIT",
+		} {
+			result := door.connect(t, id).PgConn().Exec(t.Context(), sql)
+			require.Eventually(t, func() bool {
+				return value[bool](t, admin, "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'")
+			}, time.Minute, 5*time.Millisecond, sql)
+			requireCode(t, codeOutcomeUnknown, result.Close())
+		}
+	}
+}
+
+// awaitStandbyRule returns once commits wait for a standby.
+func awaitStandbyRule(t *testing.T, config postgres.Config) {
+	writer, admin := connect(t, config.URL()), connect(t, config.URL())
+	result := writer.PgConn().Exec(t.Context(),
+		"DO $$ BEGIN LOOP INSERT INTO serials DEFAULT VALUES; COMMIT; END LOOP; END $$")
+	require.Eventually(t, func() bool {
+		return value[bool](t, admin, "SELECT count(pg_terminate_backend(pid, 60000)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND pid = $1", writer.PgConn().PID())
+	}, time.Minute, 5*time.Millisecond)
+	require.Error(t, result.Close())
+}
+
+func TestSessionsOutliveTheDatabase(t *testing.T) {
+	config, process, store := startServer(t)
+	door, id := startDoor(t, Config{Rows: store}), forkIn(t, store)
+	resting, writing := door.connect(t, id), door.connect(t, id)
+	exec(t, resting, "SET work_mem = '7MB'; UPDATE t SET note = 'kept' WHERE id = 1")
+	exec(t, writing, "BEGIN; DELETE FROM t")
+	require.Equal(t, "kept", value[string](t, resting, "SELECT note FROM t WHERE id = $1", 1))
+
+	process.Crash()
+	process, err := postgres.Start(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(process.Crash)
+
+	refused(t, writing, codeConnectionFailure, "COMMIT")
+	require.Equal(t, "kept", value[string](t, resting, "SELECT note FROM t WHERE id = $1", 1))
+	require.Equal(t, "7MB", value[string](t, resting, "SHOW work_mem"))
+}
