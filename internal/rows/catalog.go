@@ -2,11 +2,13 @@ package rows
 
 import (
 	"context"
+	"errors"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -64,15 +66,55 @@ func (s *Store) catalogAt(ctx context.Context, layers lineage) (_ *schema.Catalo
 			s.catalogs.generations.Set(cut.Rows.Marker, generation)
 		}
 	}
-	if catalog, ok := s.catalogs.byGeneration.GetIfPresent(generation); ok {
+	return s.load(ctx, generation, layers.Main().snapshot())
+}
+
+// CatalogOf returns a generation that a branch has made, even in a transaction that is still open.
+func (s *Store) CatalogOf(ctx context.Context, generation string) (*schema.Catalog, error) {
+	catalog, err := s.load(ctx, generation, "")
+	return catalog, classify("reading the schema", err)
+}
+
+// load returns a generation. If it is one of main's that nobody has read yet, that is the one in snapshot.
+func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.Catalog, error) {
+	catalog, ok := s.catalogs.byGeneration.GetIfPresent(generation)
+	if ok {
 		return catalog, nil
 	}
-	catalog, err := one[*schema.Catalog](ctx, s.admin, script("catalog"), generation, layers.Main().snapshot())
-	if err != nil {
+	var parent *string
+	var delta *ddl.Delta
+	err := s.admin.QueryRow(ctx, `SELECT parent, changes FROM tine.generations WHERE generation = $1`, generation).Scan(&parent, &delta)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows) && snapshot == "":
+		return nil, branch.ErrDiscarded
+	case err != nil && !errors.Is(err, pgx.ErrNoRows):
 		return nil, err
+	case parent != nil:
+		if catalog, err = s.load(ctx, *parent, ""); err != nil {
+			return nil, err
+		}
+		catalog = delta.Apply(catalog)
+	default:
+		if catalog, err = one[*schema.Catalog](ctx, s.admin, script("catalog"), generation, snapshot); err != nil {
+			return nil, err
+		}
 	}
 	s.catalogs.byGeneration.Set(catalog.Generation, catalog)
 	return catalog, nil
+}
+
+// Alter prepares a schema change in a branch. A *pgconn.PgError is the statement's own fault.
+func (s *Store) Alter(ctx context.Context, request ddl.Request) (*ddl.Change, error) {
+	change, err := s.planner.Plan(ctx, request)
+	if err == nil {
+		s.catalogs.byGeneration.Set(change.Catalog.Generation, change.Catalog)
+	}
+	return change, err
+}
+
+// Inspect lends fn an empty copy of a catalog under the user's own names, in a transaction that is then rolled back.
+func (s *Store) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
+	return s.planner.Inspect(ctx, catalog, fn)
 }
 
 func generationOf(ctx context.Context, db querier, layers lineage) (string, error) {

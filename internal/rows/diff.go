@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // Diff lists at most limit of the rows that the plan's source changed since it left the target, and counts them all.
@@ -29,7 +30,7 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 		return nil, err
 	}
 	for _, table := range tables {
-		l := newLanding(plan, table, base.TableByOID(table.OID), tableAt{Table: table})
+		l := newLanding(plan, table, schema.Counterpart(base.Tables, table), tableAt{Table: table})
 		l.Received = nil
 		var (
 			key           string

@@ -142,9 +142,9 @@ func (st *staging) run(ctx context.Context) error {
 // pair finds the target's table for each one that the source wrote.
 func (st *staging) pair(ctx context.Context) error {
 	for _, ours := range st.written {
-		theirs := st.theirs.TableByOID(ours.OID)
+		theirs := schema.Counterpart(st.theirs.Tables, ours)
 		if theirs != nil && theirs.Family == ours.Family {
-			st.landings = append(st.landings, newLanding(st.plan, ours, st.base.TableByOID(ours.OID), tableAt{theirs, st.target}))
+			st.landings = append(st.landings, newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target}))
 			continue
 		}
 		news, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, tableAt{Table: ours}))+")")

@@ -7,6 +7,8 @@ package rows
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/primary"
 )
 
@@ -38,6 +41,7 @@ type Store struct {
 	admin, cuts, merges, decisions, reclaim *pgxpool.Pool
 
 	catalogs *catalogs
+	planner  *ddl.Planner
 
 	pruning sync.Mutex
 	pruned  *branch.Retention // of the last Prune that finished
@@ -114,6 +118,8 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		}
 	}
 	s.background.Go(func() { follower.Run(ctx) })
+	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
+	s.planner = ddl.New(ddl.Config{Admin: s.admin, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
 	s.background.Go(func() { s.giveWay(ctx) })
 	return s, nil
 }
@@ -122,6 +128,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 func (s *Store) Close() {
 	s.stop()
 	s.background.Wait()
+	s.planner.Close()
 	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim} {
 		pool.Close()
 	}

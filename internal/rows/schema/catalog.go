@@ -48,7 +48,7 @@ func Literal(text string) string {
 
 // Catalog is one generation of the user's schema. It never changes.
 type Catalog struct {
-	// Generation is a hash of the contents, in 16 hex digits.
+	// Generation names the contents, in 16 hex digits.
 	Generation string
 	Schemas    []*Namespace
 	Tables     []*Table
@@ -68,14 +68,48 @@ func (c *Catalog) Table(name Name) *Table {
 	return nil
 }
 
-// TableByOID finds a table by the identity that it keeps through renames.
-func (c *Catalog) TableByOID(oid uint32) *Table {
-	for _, table := range c.Tables {
-		if table.OID == oid {
-			return table
+// Object is what every described object has.
+type Object struct {
+	Name
+	OID     uint32  `json:"oid"` // unique, also for an object made in a branch
+	Comment string  `json:"comment"`
+	Origin  *Origin `json:"origin"`
+}
+
+// Origin ties an object that a merge made or changed on main to the branch's, so that the branch can merge again.
+type Origin struct {
+	OID     uint32            `json:"oid"`
+	Columns map[string]string `json:"columns"` // each ColumnID, by Field
+	// The branch's rows of family Family are those of main's family As.
+	Family int64 `json:"family"`
+	As     int64 `json:"as"`
+}
+
+// Head returns the object itself, for code that handles every kind.
+func (o *Object) Head() *Object { return o }
+
+// Serial returns the number that the object keeps through renames and merges.
+func (o *Object) Serial() uint32 {
+	if o.Origin != nil {
+		return o.Origin.OID
+	}
+	return o.OID
+}
+
+// Described is a pointer to any kind of Object.
+type Described interface {
+	comparable
+	Head() *Object
+}
+
+// Counterpart finds an object in another generation's list, or returns nil.
+func Counterpart[T Described](objects []T, of T) (none T) {
+	for _, object := range objects {
+		if object.Head().Serial() == of.Head().Serial() {
+			return object
 		}
 	}
-	return nil
+	return none
 }
 
 // Namespace is a schema, in PostgreSQL's sense.
@@ -86,8 +120,7 @@ type Namespace struct {
 
 // View is a view, or a relation whose rows Tine does not version.
 type View struct {
-	Name
-	OID        uint32    `json:"oid"`
+	Object
 	Kind       string    `json:"kind"` // pg_class.relkind: v, m (materialized), f (foreign) or r (an extension's table)
 	Columns    []string  `json:"columns"`
 	Definition string    `json:"definition"` // the SELECT
@@ -97,8 +130,7 @@ type View struct {
 
 // Function is a function, procedure or aggregate that belongs to no extension.
 type Function struct {
-	Name
-	OID             uint32 `json:"oid"`
+	Object
 	Kind            string `json:"kind"`      // pg_proc.prokind: f, p, a or w
 	Arguments       string `json:"arguments"` // as DROP FUNCTION takes them
 	Result          string `json:"result"`
@@ -110,21 +142,24 @@ type Function struct {
 
 // Sequence is a sequence. Its value is not versioned.
 type Sequence struct {
-	Name
-	OID     uint32 `json:"oid"`
+	Object
 	Type    string `json:"type"`
 	Options string `json:"options"` // as CREATE SEQUENCE takes them
 	// OwnerTable and OwnerColumn name the serial or identity column that it feeds, if any.
 	OwnerTable  *Name  `json:"owner_table"`
 	OwnerColumn string `json:"owner_column"`
 	Identity    bool   `json:"identity"`
+
+	// Real is where a sequence made in a branch lives, and Branch is the one that may set it.
+	Real   *Name  `json:"real"`
+	Branch uint64 `json:"branch"`
 }
 
 // Type is an enum, domain or composite type that belongs to no extension.
 type Type struct {
-	Name
-	OID        uint32   `json:"oid"`
+	Object
 	Kind       string   `json:"kind"`   // pg_type.typtype: e, d or c
 	Labels     []string `json:"labels"` // of an enum, in order
 	Definition string   `json:"definition"`
+	Real       *Name    `json:"real"` // where it lives, if a branch made or changed it
 }

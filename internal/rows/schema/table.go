@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"fmt"
+	"strings"
 )
 
 // Open is the tine_to of a version that is still current. No snapshot sees it.
@@ -14,11 +15,10 @@ const Open = "9223372036854775807"
 // that they cannot follow (of the key, or a column dropped or retyped on main)
 // gives the table a new ID, and earlier cuts keep the old side tables.
 type Table struct {
-	Name
-	ID      int64  `json:"id"`
-	OID     uint32 `json:"oid"`
-	Family  int64  `json:"family"`  // the same across IDs for as long as keys and values keep their meaning
-	Private bool   `json:"private"` // made in a branch: it has Versions, but no Live or History
+	Object
+	ID      int64 `json:"id"`
+	Family  int64 `json:"family"`  // the same across IDs for as long as keys and values keep their meaning
+	Private bool  `json:"private"` // made in a branch: it has Versions, but no Live or History
 
 	Columns []Column `json:"columns"`
 	// Key names the columns that identify a row. Without one, the side tables
@@ -35,6 +35,8 @@ type Table struct {
 	Inherited   bool        `json:"inherited"`    // it has children by INHERITS
 	RowSecurity bool        `json:"row_security"`
 	HasRules    bool        `json:"has_rules"`
+	Unlogged    bool        `json:"unlogged"`
+	Options     []string    `json:"options"` // such as fillfactor=70
 }
 
 // Live names the view of main's current rows.
@@ -114,17 +116,47 @@ type Column struct {
 	Generated string `json:"generated"` // s (stored), v (virtual) or empty
 	Identity  string `json:"identity"`  // a (always), d (by default) or empty
 	Sequence  *Name  `json:"sequence"`  // of a serial or identity column
+	Comment   string `json:"comment"`
 
-	// Extra marks a column added in a branch. Versions hold its text in
-	// tine_extra under Field, and rows that lack it read as Missing.
-	Extra   bool   `json:"extra"`
-	Missing string `json:"missing"`
+	// The rest is set only by a branch's schema changes.
+	ID       string `json:"id,omitempty"`       // see Table.ColumnID
+	Declared string `json:"declared,omitempty"` // Type as the user wrote it, where Type names a Real one
+	// Extra marks a column that the side tables lack. Versions hold its text in
+	// tine_extra under Field. Rows without it read as Was, with Convert's parts
+	// around each use of that value, or else as the literal Missing.
+	Extra   bool     `json:"extra,omitempty"`
+	Missing string   `json:"missing,omitempty"`
+	Was     *Column  `json:"was,omitempty"`
+	Convert []string `json:"convert,omitempty"`
+}
+
+// ColumnID returns what identifies a column through renames, changes of type and merges.
+func (t *Table) ColumnID(c *Column) string {
+	if t.Origin != nil {
+		return cmp.Or(c.ID, t.Origin.Columns[c.Field], c.Field)
+	}
+	return cmp.Or(c.ID, c.Field)
+}
+
+// ColumnByID finds a column by its ColumnID.
+func (t *Table) ColumnByID(id string) *Column {
+	for i := range t.Columns {
+		if t.ColumnID(&t.Columns[i]) == id {
+			return &t.Columns[i]
+		}
+	}
+	return nil
+}
+
+// Continues reports whether the keys and values of an earlier generation of the table mean the same in this one.
+func (t *Table) Continues(earlier *Table) bool {
+	return t.Family == earlier.Family || t.Origin != nil && t.Origin.As == t.Family && t.Origin.Family == earlier.Family
 }
 
 // FromMain returns the column's value, as its Stored type, in a row of Live or History.
 func (c *Column) FromMain(row string) string {
 	if c.Extra {
-		return fmt.Sprintf("(%s)::%s", cmp.Or(c.Missing, "NULL"), c.Stored)
+		return c.otherwise(row, (*Column).FromMain)
 	}
 	return row + "." + c.Field
 }
@@ -132,10 +164,24 @@ func (c *Column) FromMain(row string) string {
 // FromVersion returns the column's value, as its Stored type, in a row of Versions.
 func (c *Column) FromVersion(row string) string {
 	if c.Extra {
-		return fmt.Sprintf("CASE WHEN %[1]s.tine_extra ? '%[2]s' THEN (%[1]s.tine_extra ->> '%[2]s')::%[3]s ELSE %[4]s END",
-			row, c.Field, c.Stored, c.FromMain(row))
+		return c.cast(fmt.Sprintf("CASE WHEN %[1]s.tine_extra ? '%[2]s' THEN (%[1]s.tine_extra ->> '%[2]s')::%[3]s ELSE %[4]s END",
+			row, c.Field, c.Stored, c.otherwise(row, (*Column).FromVersion)))
 	}
 	return row + "." + c.Field
+}
+
+func (c *Column) otherwise(row string, read func(*Column, string) string) string {
+	if c.Was != nil {
+		return c.cast(strings.Join(c.Convert, read(c.Was, row)))
+	}
+	return c.cast(cmp.Or(c.Missing, "NULL"))
+}
+
+func (c *Column) cast(value string) string {
+	if c.Collation != "" {
+		return fmt.Sprintf("((%s)::%s COLLATE %s)", value, c.Stored, c.Collation)
+	}
+	return fmt.Sprintf("(%s)::%s", value, c.Stored)
 }
 
 // Index is an index, and the constraint that it backs, if any.

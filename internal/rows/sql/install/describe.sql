@@ -1,5 +1,5 @@
 -- Descriptions of the user's objects, in the JSON that package schema reads.
--- Callers set search_path to pg_catalog, so that deparsed names are qualified.
+-- They are made with search_path set to pg_catalog, so that deparsed names are qualified.
 
 CREATE OR REPLACE FUNCTION tine.is_users(schema name) RETURNS bool
 LANGUAGE sql IMMUTABLE RETURN schema !~ '^(pg_|tine_|tine$|information_schema$)';
@@ -130,7 +130,7 @@ BEGIN
 
     RETURN (SELECT tine.describe_parts(relation) || jsonb_build_object(
         'key', tine.column_names(relation, key_columns),
-        'row_security', relrowsecurity,
+        'row_security', relrowsecurity, 'unlogged', relpersistence = 'u', 'options', reloptions,
         'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation),
         'inherits', (SELECT jsonb_agg(tine.relation_name(inhparent) ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = relation),
         'inherited', relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE inhparent = relation),
@@ -141,7 +141,7 @@ BEGIN
                 'collation', nullif(attcollation, 0)::regcollation,
                 'equal', tine.operator(tine.equality(key_classes[array_position(key_columns, attnum)])),
                 'not_null', attnotnull, 'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0)),
-                'generated', attgenerated, 'identity', attidentity,
+                'generated', attgenerated, 'identity', attidentity, 'comment', col_description(relation, attnum),
                 'sequence', tine.relation_name(pg_get_serial_sequence(relation::regclass::text, attname)::regclass)
             ) ORDER BY attnum), '[]')
             FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = relation AND adnum = attnum
@@ -154,7 +154,7 @@ BEGIN
     FROM pg_class WHERE oid = relation);
 END $$;
 
-CREATE OR REPLACE FUNCTION tine.describe(kind text, object oid) RETURNS jsonb
+CREATE OR REPLACE FUNCTION tine.describe_kind(kind text, object oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     CASE kind
@@ -202,4 +202,12 @@ BEGIN
         FROM pg_type, LATERAL (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = object) e (labels)
         WHERE oid = object);
     END CASE;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.describe(kind text, object oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC
+SET extra_float_digits = 3 SET standard_conforming_strings = on SET quote_all_identifiers = off SET bytea_output = hex AS $$
+BEGIN
+    RETURN tine.describe_kind(kind, object) || jsonb_build_object('comment',
+        obj_description(object, CASE kind WHEN 'function' THEN 'pg_proc' WHEN 'type' THEN 'pg_type' ELSE 'pg_class' END::name));
 END $$;

@@ -65,6 +65,9 @@ DECLARE
     current tine.objects;
 BEGIN
     SELECT * INTO current FROM tine.objects o WHERE (o.kind, o.object, o.to_xid) = (kind, object, '9223372036854775807');
+    IF current.description ? 'origin' THEN
+        description := jsonb_build_object('origin', current.description -> 'origin') || description;
+    END IF;
     IF current.description = description THEN
         RETURN;
     ELSIF current.from_xid = pg_current_xact_id() THEN
@@ -98,8 +101,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.refresh(kind text, object oid) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC
-SET extra_float_digits = 3 SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
 DECLARE
     description jsonb;
 BEGIN
@@ -211,6 +213,7 @@ BEGIN
     FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
     UPDATE tine.tables SET former = NULL
     WHERE pg_event_trigger_table_rewrite_reason() & 4 = 4 -- a column's values are converted
+      AND current_setting('tine.widening', true) IS DISTINCT FROM 'on'
       AND former IN (pg_event_trigger_table_rewrite_oid(), pg_partition_root(pg_event_trigger_table_rewrite_oid()));
 END $$;
 
@@ -261,7 +264,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 DECLARE
     touched oid[];
 BEGIN
-    IF TG_TAG IN ('GRANT', 'REVOKE', 'COMMENT', 'REFRESH MATERIALIZED VIEW')
+    IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;
     END IF;

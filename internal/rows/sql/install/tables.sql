@@ -67,6 +67,9 @@ CREATE TABLE tine.tables (
     copied   int8                            -- history after this tine_order is the copy made to retire it
 );
 
+-- Schemas that each hold one type or sequence that a branch made.
+CREATE TABLE tine.annexes (name name PRIMARY KEY, branch int8 NOT NULL);
+
 -- Branches that are discarded, as disjoint ranges of ids.
 CREATE TABLE tine.fences (span int8range NOT NULL, EXCLUDE USING gist (span WITH &&));
 

@@ -1,0 +1,242 @@
+package ddl
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// evolution derives a branch's next generation from a trial, and makes what it needs in the user's database.
+type evolution struct {
+	Request
+	*statement
+	*trial
+	tx     pgx.Tx
+	change *Change
+
+	next     *schema.Catalog
+	first    []Step // under the old generation
+	trusted  []Step
+	rebuilds []rebuild
+	last     []Step // under the new one
+}
+
+func (e *evolution) run(ctx context.Context) (err error) {
+	if reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 {
+		return nil
+	}
+	next := *e.Catalog
+	e.next = &next
+	if err := e.schemas(ctx); err != nil {
+		return err
+	}
+	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.Type { return &c.Types }, e.evolveType); err != nil {
+		return err
+	}
+	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.Sequence { return &c.Sequences }, e.evolveSequence); err != nil {
+		return err
+	}
+	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.Function { return &c.Functions }, evolveFunction); err != nil {
+		return err
+	}
+	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.View { return &c.Views }, evolveView); err != nil {
+		return err
+	}
+	if err := evolve(ctx, e, func(c *schema.Catalog) *[]*schema.Table { return &c.Tables }, e.evolveTable); err != nil {
+		return err
+	}
+	if err := e.followTypes(); err != nil {
+		return err
+	}
+	return e.assemble(ctx)
+}
+
+// evolve carries one kind of object into the next generation. It calls adapt on
+// a copy of each that is new or changed, with the trial's two and the branch's own.
+func evolve[S any, T interface {
+	*S
+	schema.Described
+}](ctx context.Context, e *evolution, list func(*schema.Catalog) *[]T, adapt func(ctx context.Context, next, original, before, after T) error) error {
+	objects := slices.Clone(*list(e.Catalog))
+	originals := map[T]T{}
+	for _, before := range *list(e.before) {
+		if i := slices.IndexFunc(objects, func(o T) bool { return signature(o) == signature(before) }); i >= 0 {
+			originals[before] = objects[i]
+			if schema.Counterpart(*list(e.after), before) == nil {
+				objects = slices.Delete(objects, i, i+1)
+			}
+		}
+	}
+	for _, after := range *list(e.after) {
+		before := schema.Counterpart(*list(e.before), after)
+		if _, restarted := e.restarted[after.Head().OID]; reflect.DeepEqual(before, after) && !restarted {
+			continue
+		}
+		next, original := T(new(S)), originals[before]
+		*next = *after
+		if original != nil {
+			next.Head().OID, next.Head().Origin = original.Head().OID, original.Head().Origin
+			objects[slices.Index(objects, original)] = next
+		} else {
+			if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&next.Head().OID); err != nil {
+				return err
+			}
+			objects = append(objects, next)
+		}
+		if slices.ContainsFunc(e.Catalog.Views, func(v *schema.View) bool { return v.Kind == "f" && v.Name == next.Head().Name }) {
+			return failure("42P07", "relation %q already exists", next.Head().Name.Name)
+		}
+		*list(e.next) = objects
+		if err := adapt(ctx, next, original, before, after); err != nil {
+			return err
+		}
+	}
+	*list(e.next) = objects
+	return nil
+}
+
+func (e *evolution) schemas(ctx context.Context) error {
+	e.next.Schemas = slices.DeleteFunc(slices.Clone(e.Catalog.Schemas), func(n *schema.Namespace) bool {
+		return hasSchema(e.before, n.Name) && !hasSchema(e.after, n.Name)
+	})
+	for _, namespace := range e.after.Schemas {
+		if !hasSchema(e.before, namespace.Name) {
+			created := &schema.Namespace{Name: namespace.Name}
+			if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&created.OID); err != nil {
+				return err
+			}
+			e.next.Schemas = append(e.next.Schemas, created)
+		}
+	}
+	return nil
+}
+
+func evolveFunction(_ context.Context, next, original, _, _ *schema.Function) error {
+	if next.Language != "sql" && next.Language != "plpgsql" || original != nil && original.Language != next.Language && original.Language != "sql" && original.Language != "plpgsql" {
+		return refuse("changing a function in a language other than SQL and PL/pgSQL is not supported")
+	}
+	return nil
+}
+
+func evolveView(_ context.Context, next, original, _, _ *schema.View) error {
+	if next.Kind != "v" && (original == nil || original.Name != next.Name || !slices.Equal(original.Columns, next.Columns)) {
+		return refuse("changing a materialized view is not supported")
+	}
+	return nil
+}
+
+// annex creates a schema for one type or sequence, in which it can have its own name.
+func (e *evolution) annex(ctx context.Context, name string) (*schema.Name, error) {
+	real := &schema.Name{Name: name}
+	return real, e.tx.QueryRow(ctx, `SELECT tine.create_annex($1)`, e.Branch).Scan(&real.Schema)
+}
+
+func (e *evolution) evolveSequence(ctx context.Context, next, original, before, after *schema.Sequence) (err error) {
+	if original == nil {
+		next.Branch = uint64(e.Branch)
+		if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
+			return err
+		}
+		if _, err := e.tx.Exec(ctx, "CREATE SEQUENCE "+next.Real.SQL()+sequenceOptions(next)); err != nil {
+			return err
+		}
+		return e.tx.QueryRow(ctx, `SELECT $1::text::regclass::oid`, next.Real.SQL()).Scan(&next.OID)
+	}
+	next.Real, next.Branch = original.Real, original.Branch
+	value, restarted := e.restarted[after.OID]
+	switch {
+	case !restarted && sequenceOptions(before) == sequenceOptions(after):
+	case original.Branch == uint64(e.Branch):
+		alter := "ALTER SEQUENCE " + next.Real.SQL() + sequenceOptions(next)
+		if restarted {
+			alter += fmt.Sprint(" RESTART ", value)
+		}
+		e.trusted = append(e.trusted, Step{SQL: alter})
+	case restarted || !widens(before.Type, after.Type) || maxValue.ReplaceAllString(before.Options, "") != maxValue.ReplaceAllString(after.Options, ""):
+		refusal := refuse("changing the values of inherited sequence %q is not supported", next.Name.Name)
+		refusal.Detail = "Branches share the sequences that they inherit, so that their keys differ."
+		return refusal
+	}
+	return nil
+}
+
+// evolveType gives a new or changed type a real one. Main's own cannot change for one branch.
+func (e *evolution) evolveType(ctx context.Context, next, original, before, after *schema.Type) (err error) {
+	if original != nil {
+		next.Real = original.Real
+		if before.Definition == after.Definition {
+			return nil
+		} else if slices.Equal(before.Labels, after.Labels) {
+			if next.Real == nil && next.Name != original.Name {
+				next.Real = &original.Name
+			}
+			return nil
+		}
+		for _, other := range e.Catalog.Types {
+			if other != original && slices.Contains(linksOf(other).needs, original.Name) {
+				return refuse("changing enum %q, which type %q contains, is not supported", next.Name.Name, other.Name.Name)
+			}
+		}
+	}
+	if next.Kind == "d" {
+		if err := e.checkDomain(ctx, next); err != nil {
+			return err
+		}
+	}
+	if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
+		return err
+	}
+	create := Realize(e.next, next.Definition)
+	if next.Kind == "e" {
+		create = "CREATE TYPE " + next.Real.SQL() + " AS ENUM (" + literals(next.Labels) + ")"
+	}
+	_, err = e.tx.Exec(ctx, create)
+	return err
+}
+
+// checkDomain refuses a domain that could do more than compute, since its checks run as written.
+func (e *evolution) checkDomain(ctx context.Context, domain *schema.Type) error {
+	var called []string
+	for _, match := range functionCall.FindAllStringSubmatch(domain.Definition, -1) {
+		called = append(called, unquote(match[1]))
+	}
+	var unsafe bool
+	err := e.tx.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_proc WHERE proname = ANY ($1) GROUP BY proname
+			HAVING NOT bool_or(provolatile = 'i') OR bool_or(provolatile = 'v' OR pronamespace <> 'pg_catalog'::regnamespace))`, called).Scan(&unsafe)
+	if err == nil && (unsafe || slices.ContainsFunc(e.next.Functions, func(f *schema.Function) bool { return slices.Contains(called, f.Name.Name) })) {
+		return refuse("a domain that calls anything but immutable built-in functions is not supported")
+	}
+	return err
+}
+
+// assemble registers the generations, and lists the steps that lead through them.
+func (e *evolution) assemble(ctx context.Context) error {
+	own, at := e.Own, e.Catalog
+	enter := func(catalog *schema.Catalog, steps []Step) error {
+		if err := Register(ctx, e.tx, e.Branch, at, catalog); err != nil {
+			return err
+		}
+		e.change.Steps = append(e.change.Steps, Step{SQL: fmt.Sprintf("SELECT tine.set_generation(%d, '%s', '%s')", e.Branch, own, catalog.Generation)})
+		for _, step := range steps {
+			step.Catalog = catalog
+			e.change.Steps = append(e.change.Steps, step)
+		}
+		own, at = catalog.Generation, catalog
+		return nil
+	}
+	if len(e.first)+len(e.rebuilds) > 0 {
+		if err := enter(e.transition()); err != nil {
+			return err
+		}
+	}
+	e.change.Catalog = e.next
+	err := enter(e.next, e.last)
+	e.change.Steps = append(e.change.Steps, e.trusted...)
+	return err
+}

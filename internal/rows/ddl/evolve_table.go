@@ -1,0 +1,289 @@
+package ddl
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// rebuild copies a table's rows to new side tables, for a change that the old ones cannot follow.
+type rebuild struct {
+	from, to *schema.Table
+	values   map[string]string // by column of to, over the columns of from; the rest take their defaults
+}
+
+func newField() string { return "x" + strings.ToLower(rand.Text()[:12]) }
+
+func (e *evolution) evolveTable(ctx context.Context, next, original, before, after *schema.Table) error {
+	next.Columns = slices.Clone(after.Columns)
+	if err := e.identifyPartitions(ctx, next, original, before); err != nil {
+		return err
+	}
+	if original == nil {
+		for i := range next.Columns {
+			e.bindType(&next.Columns[i])
+		}
+		if e.fill != "" {
+			e.last = append(e.last, Step{SQL: "INSERT INTO " + next.SQL() + " " + e.fill, Counts: true})
+		}
+		return e.createSideTable(ctx, next)
+	}
+	if original.RowSecurity || original.HasRules || original.Inherited || len(original.Inherits) > 0 {
+		return refuse("changing table %q, which has row security, rules or inheritance, is not supported", original.Name.Name)
+	}
+	next.ID, next.Family, next.Private = original.ID, original.Family, original.Private
+	next.Indexes = stable(after.Indexes, before.Indexes, original.Indexes, func(i schema.Index) string { return i.Name })
+	next.Checks = stable(after.Checks, before.Checks, original.Checks, func(c schema.Check) string { return c.Name })
+
+	r := rebuild{from: original, to: next, values: map[string]string{}}
+	copies := false
+	var added []*schema.Column
+	for i := range next.Columns {
+		c := &next.Columns[i]
+		e.bindType(c)
+		j := slices.IndexFunc(before.Columns, func(was schema.Column) bool { return was.Field == c.Field })
+		if j < 0 {
+			c.Field, c.Extra, c.Missing, c.Equal = newField(), true, e.missing[&after.Columns[i]], ""
+			if added = append(added, c); c.Missing != "" {
+				r.values[c.Name] = "CAST(" + c.Missing + " AS " + declared(c) + ")"
+			}
+			copies = copies || c.Missing == "" && (c.Identity != "" || c.Default != "" && !strings.HasPrefix(c.Default, "NULL::"))
+			continue
+		}
+		copies = !e.carryColumn(r, c, &original.Columns[j], &before.Columns[j]) || copies
+	}
+	if !carryKey(next, original) || copies {
+		next.Key = after.Key
+		for i := range next.Columns {
+			next.Columns[i].Equal = after.Columns[i].Equal
+		}
+		e.validate(next, before, nil, true)
+		return e.rebuild(ctx, r)
+	}
+	if !e.renames {
+		e.validate(next, before, added, false)
+	}
+	return e.fitSideTable(ctx, next, original, added)
+}
+
+// stable keeps the original text of what the statement left alone. Deparsing what was deparsed may change it.
+func stable[T any](after, before, original []T, name func(T) string) []T {
+	kept := slices.Clone(after)
+	for i, item := range after {
+		j := slices.IndexFunc(original, func(o T) bool { return name(o) == name(item) })
+		if j >= 0 && slices.ContainsFunc(before, func(was T) bool { return reflect.DeepEqual(was, item) }) {
+			kept[i] = original[j]
+		}
+	}
+	return kept
+}
+
+func (e *evolution) identifyPartitions(ctx context.Context, next, original, before *schema.Table) error {
+	next.Partitions = slices.Clone(next.Partitions)
+	for i := range next.Partitions {
+		p := &next.Partitions[i]
+		j := -1
+		if before != nil {
+			j = slices.IndexFunc(before.Partitions, func(was schema.Partition) bool { return was.OID == p.OID })
+		}
+		if j < 0 {
+			if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&p.OID); err != nil {
+				return err
+			}
+		} else if before.Partitions[j].Name != p.Name {
+			return refuse("renaming a partition is not supported")
+		} else {
+			p.OID = original.Partition(p.Name).OID
+		}
+	}
+	if original != nil {
+		for _, p := range original.Partitions {
+			if next.Partition(p.Name) == nil && p.PartitionBy == "" {
+				e.first = append(e.first, Step{SQL: "DELETE FROM " + p.SQL()})
+			}
+		}
+	}
+	return nil
+}
+
+// bindType points a column at the real types of a branch's own.
+func (e *evolution) bindType(c *schema.Column) {
+	if real := Realize(e.next, c.Type); real != c.Type {
+		c.Declared, c.Type = c.Type, real
+	}
+	c.Stored = Realize(e.next, c.Stored)
+}
+
+// carryColumn gives c the place in the side tables that it had, and reports whether its values can stay there.
+func (e *evolution) carryColumn(r rebuild, c, original, before *schema.Column) bool {
+	recomputed := c.Generated != "" && c.Default != before.Default && !e.renames
+	if c.Default == before.Default {
+		c.Default = original.Default
+	}
+	c.ID, c.Missing, c.Equal = r.from.ColumnID(original), original.Missing, original.Equal
+	using, converts := e.using[before.Name]
+	r.values[c.Name] = schema.Quote(before.Name)
+	if converts {
+		r.values[c.Name] = using
+	}
+	retyped := !e.renames && (declared(c) != before.Type || c.Collation != before.Collation)
+	if recomputed || converts && !e.casts[before.Name] || retyped && !widens(before.Type, declared(c)) {
+		return false
+	}
+	if retyped {
+		c.Field, c.Extra, c.Was, c.Convert = newField(), true, original, []string{"", ""}
+	} else {
+		c.Field, c.Extra, c.Was, c.Convert, c.Stored = original.Field, original.Extra, original.Was, original.Convert, original.Stored
+	}
+	return true
+}
+
+// carryKey keeps the columns by which the side tables know a row, and reports whether they still can.
+func carryKey(next, original *schema.Table) bool {
+	if len(original.Key) == 0 && original.Private {
+		return len(next.Key) == 0
+	}
+	next.Key = nil
+	for _, was := range original.KeyColumns() {
+		c := next.ColumnByID(original.ColumnID(was))
+		if c == nil || c.Extra {
+			return false
+		}
+		next.Key = append(next.Key, c.Name)
+	}
+	return next.Key == nil || slices.ContainsFunc(next.Indexes, func(index schema.Index) bool { return isKey(next, &index, next.Key) })
+}
+
+func (e *evolution) rebuild(ctx context.Context, r rebuild) error {
+	for i := range r.to.Columns {
+		c := &r.to.Columns[i]
+		c.ID, c.Extra, c.Missing, c.Was, c.Convert = r.to.ColumnID(c), false, "", nil, nil
+	}
+	e.rebuilds = append(e.rebuilds, r)
+	return e.createSideTable(ctx, r.to)
+}
+
+func (e *evolution) createSideTable(ctx context.Context, t *schema.Table) error {
+	for i := range t.Columns {
+		t.Columns[i].Field = newField()
+	}
+	if err := e.tx.QueryRow(ctx, `SELECT tine.create_private($1, $2)`, e.Branch, t).Scan(&t.ID); err != nil {
+		return err
+	}
+	t.Family, t.Private = t.ID, true
+	return e.fitSideTable(ctx, t, &schema.Table{}, nil)
+}
+
+// fitSideTable gives a table that this branch made real columns and indexes, where that holds nobody up.
+func (e *evolution) fitSideTable(ctx context.Context, t, original *schema.Table, added []*schema.Column) error {
+	if !t.Private {
+		return nil
+	}
+	alter := func(statement string) (done bool, err error) {
+		err = e.tx.QueryRow(ctx, `SELECT tine.alter_if_idle($1, $2, $3)`, e.Branch, t.ID, statement).Scan(&done)
+		return done, err
+	}
+	for _, c := range added {
+		done, err := alter(fmt.Sprintf("ALTER TABLE %s ADD %s %s%s%s", t.Versions(), c.Field, c.Stored, clause(" COLLATE ", c.Collation), clause(" DEFAULT ", c.Missing)))
+		if err != nil {
+			return err
+		}
+		c.Extra = !done
+	}
+	had, wants := mirrors(original), mirrors(t)
+	var statements []string
+	for name := range had {
+		if wants[name] == "" {
+			statements = append(statements, "DROP INDEX IF EXISTS tine_rows."+name)
+		}
+	}
+	for name, fields := range wants {
+		if had[name] == "" {
+			statements = append(statements, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s ON %s (tine_branch%s)", name, t.Versions(), fields))
+		}
+	}
+	if statements == nil {
+		return nil
+	}
+	_, err := alter(strings.Join(statements, ";"))
+	return err
+}
+
+// mirrors returns the fields of each index that a table's versions should have, by its name.
+func mirrors(t *schema.Table) map[string]string {
+	const mostKeys = 31
+	indexes := map[string]string{}
+	for _, index := range t.Indexes {
+		var fields string
+		for _, key := range index.Keys[:min(len(index.Keys), mostKeys)] {
+			c := t.Column(key.Column)
+			if c == nil || c.Extra {
+				break
+			}
+			fields += ", " + c.Field
+		}
+		if fields != "" && index.Method == "btree" && (index.Predicate == "" || index.Unique) && !isKey(t, &index, t.Key) {
+			indexes[fmt.Sprintf("v%d_%.6x", t.ID, sha256.Sum256([]byte(fields)))] = fields
+		}
+	}
+	return indexes
+}
+
+// transition returns a generation in which rows can be moved without any
+// trigger or constraint of the user's firing, and the steps that move them.
+func (e *evolution) transition() (*schema.Catalog, []Step) {
+	catalog := *e.Catalog
+	catalog.Tables = nil
+	catalog.Sequences = slices.Clone(catalog.Sequences)
+	for _, sequence := range e.next.Sequences {
+		if schema.Counterpart(e.Catalog.Sequences, sequence) == nil {
+			catalog.Sequences = append(catalog.Sequences, sequence)
+		}
+	}
+	for _, table := range e.Catalog.Tables {
+		if len(e.first) > 0 && slices.Contains(e.loaded.Tables, table) {
+			table = inert(table)
+		}
+		catalog.Tables = append(catalog.Tables, table)
+	}
+	steps := e.first
+	for i, r := range e.rebuilds {
+		copied := inert(r.to)
+		copied.Object = schema.Object{Name: schema.Name{Schema: r.from.Schema, Name: fmt.Sprint("rebuilt ", r.to.ID)}, OID: uint32(i + 1)}
+		copied.PartitionBy, copied.Partitions = "", nil
+		var columns, values []string
+		for j := range copied.Columns {
+			c := &copied.Columns[j]
+			c.NotNull = slices.Contains(copied.Key, c.Name)
+			if value := r.values[c.Name]; value != "" && c.Generated == "" {
+				columns, values = append(columns, schema.Quote(c.Name)), append(values, value)
+			}
+		}
+		list := ""
+		if columns != nil {
+			list = "(" + strings.Join(columns, ", ") + ") OVERRIDING SYSTEM VALUE"
+		}
+		catalog.Tables = append(catalog.Tables, copied)
+		steps = append(steps, Step{SQL: fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s", copied.SQL(), list, strings.Join(values, ", "), r.from.SQL())})
+	}
+	return &catalog, steps
+}
+
+// inert returns a copy of a table that keeps only its key.
+func inert(t *schema.Table) *schema.Table {
+	bare := *t
+	bare.Columns, bare.Partitions = slices.Clone(t.Columns), slices.Clone(t.Partitions)
+	bare.Checks, bare.ForeignKeys, bare.Triggers = nil, nil, nil
+	bare.Indexes = slices.DeleteFunc(slices.Clone(t.Indexes), func(index schema.Index) bool { return !isKey(t, &index, t.Key) })
+	for i := range bare.Partitions {
+		p := &bare.Partitions[i]
+		p.Indexes, p.Checks, p.ForeignKeys, p.Triggers = nil, nil, nil, nil
+	}
+	return &bare
+}

@@ -1,0 +1,76 @@
+package ddl
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// MaxGenerations bounds the schema changes of one branch.
+const MaxGenerations = 10_000
+
+// Delta is how a branch's generation differs from its parent, as tine.generations stores it.
+type Delta struct {
+	Changed schema.Catalog `json:"changed"` // with every schema, and the objects that are new or differ
+	Dropped []uint32       `json:"dropped"`
+}
+
+// Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
+func Register(ctx context.Context, tx pgx.Tx, owner branch.ID, parent, catalog *schema.Catalog) error {
+	var name [8]byte
+	_, _ = rand.Read(name[:])
+	catalog.Generation = hex.EncodeToString(name[:])
+
+	fresh, kept := map[object]bool{}, map[uint32]bool{}
+	for _, o := range objectsOf(catalog) {
+		fresh[o], kept[o.Head().OID] = true, true
+	}
+	var delta Delta
+	for _, o := range objectsOf(parent) {
+		if delete(fresh, o); !kept[o.Head().OID] {
+			delta.Dropped = append(delta.Dropped, o.Head().OID)
+		}
+	}
+	delta.Changed = schema.Catalog{
+		Generation: catalog.Generation, Schemas: catalog.Schemas,
+		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
+		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh),
+	}
+	done, err := tx.Exec(ctx, `
+		INSERT INTO tine.generations (generation, branch, parent, changes)
+		SELECT $1, $2::int8, $3, $4 WHERE (SELECT count(*) FROM tine.generations WHERE branch = $2) < $5`,
+		catalog.Generation, owner, parent.Generation, delta, MaxGenerations)
+	if err == nil && done.RowsAffected() == 0 {
+		limit := failure("53400", "this branch is at its limit of %d schema changes", MaxGenerations)
+		limit.Hint = "Fork it and go on in the fork."
+		return limit
+	}
+	return err
+}
+
+// Apply returns the generation that the delta makes of parent.
+func (d *Delta) Apply(parent *schema.Catalog) *schema.Catalog {
+	c := d.Changed
+	c.Tables, c.Views = patch(parent.Tables, c.Tables, d.Dropped), patch(parent.Views, c.Views, d.Dropped)
+	c.Functions, c.Sequences = patch(parent.Functions, c.Functions, d.Dropped), patch(parent.Sequences, c.Sequences, d.Dropped)
+	c.Types = patch(parent.Types, c.Types, d.Dropped)
+	return &c
+}
+
+func patch[T object](objects, changed []T, dropped []uint32) []T {
+	objects = slices.DeleteFunc(slices.Clone(objects), func(o T) bool { return slices.Contains(dropped, o.Head().OID) })
+	for _, next := range changed {
+		if i := slices.IndexFunc(objects, func(o T) bool { return o.Head().OID == next.Head().OID }); i >= 0 {
+			objects[i] = next
+		} else {
+			objects = append(objects, next)
+		}
+	}
+	return objects
+}

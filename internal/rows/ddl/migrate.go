@@ -1,0 +1,349 @@
+package ddl
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Clear returns the statements that drop from a database with schema from what
+// to lacks, and give the rest its names. They change more than they name, so
+// the caller describes the database again before it calls Build.
+func Clear(from, to *schema.Catalog) (statements []string) {
+	kept := bySerial(to)
+	for _, namespace := range to.Schemas {
+		if !hasSchema(from, namespace.Name) {
+			statements = append(statements, "CREATE SCHEMA "+schema.Quote(namespace.Name))
+		}
+	}
+	var moves []move
+	for _, o := range slices.Backward(objectsOf(from)) {
+		next, stays := kept[o.Head().Serial()]
+		if stays {
+			if table, ok := o.(*schema.Table); ok {
+				statements = append(statements, clearColumns(table, next.(*schema.Table))...)
+			}
+			moves = append(moves, move{o.Head().Name, next.Head().Name, func(from, to schema.Name) []string { return renameObject(o, from, to) }})
+			continue
+		}
+		sequence, _ := o.(*schema.Sequence)
+		if _, isType := o.(*schema.Type); isType {
+			if slices.ContainsFunc(objectsOf(to), func(other object) bool { return other.Head().Name == o.Head().Name }) {
+				statements = append(statements, "DROP "+signature(o))
+			}
+		} else if sequence == nil || !sequence.Identity {
+			statements = append(statements, "DROP "+ifExists(signature(o))+" CASCADE")
+		}
+	}
+	return append(statements, rename(moves)...)
+}
+
+func ifExists(target string) string { return strings.Replace(target, ` "`, ` IF EXISTS "`, 1) }
+
+func hasSchema(c *schema.Catalog, name string) bool {
+	return slices.ContainsFunc(c.Schemas, func(n *schema.Namespace) bool { return n.Name == name })
+}
+
+func clearColumns(from, to *schema.Table) (statements []string) {
+	alter := "ALTER TABLE " + from.SQL()
+	var moves []move
+	for _, partition := range from.Partitions {
+		if next := to.Partition(partition.Name); next == nil || next.Bound != partition.Bound {
+			statements = append(statements, "DROP TABLE IF EXISTS "+partition.SQL()+" CASCADE")
+		}
+	}
+	for i := range from.Columns {
+		c := &from.Columns[i]
+		next := to.ColumnByID(from.ColumnID(c))
+		if next == nil {
+			statements = append(statements, alter+" DROP COLUMN IF EXISTS "+schema.Quote(c.Name)+" CASCADE")
+			continue
+		}
+		if c.Identity != "" && next.Identity == "" {
+			statements = append(statements, alter+" ALTER "+schema.Quote(c.Name)+" DROP IDENTITY")
+		}
+		moves = append(moves, move{schema.Name{Name: c.Name}, schema.Name{Name: next.Name}, func(from, to schema.Name) []string {
+			return []string{alter + " RENAME " + schema.Quote(from.Name) + " TO " + schema.Quote(to.Name)}
+		}})
+	}
+	return append(statements, rename(moves)...)
+}
+
+type move struct {
+	from, to schema.Name
+	sql      func(from, to schema.Name) []string
+}
+
+// rename first takes aside whatever has a name that another will get.
+func rename(moves []move) (statements []string) {
+	moves = slices.DeleteFunc(moves, func(m move) bool { return m.from == m.to })
+	for i, m := range moves {
+		if slices.ContainsFunc(moves, func(other move) bool { return other.to == m.from }) {
+			moves[i].from.Name = fmt.Sprint("tine_renaming_", i)
+			statements = append(statements, m.sql(m.from, moves[i].from)...)
+		}
+	}
+	for _, m := range moves {
+		statements = append(statements, m.sql(m.from, m.to)...)
+	}
+	return statements
+}
+
+func renameObject(o object, from, to schema.Name) (statements []string) {
+	if from.Schema != to.Schema {
+		moved := target(o, from)
+		if _, ok := o.(*schema.Sequence); ok {
+			moved = ifExists(moved) // it may have moved with its table
+		}
+		statements, from.Schema = append(statements, "ALTER "+moved+" SET SCHEMA "+schema.Quote(to.Schema)), to.Schema
+	}
+	if from != to {
+		statements = append(statements, "ALTER "+target(o, from)+" RENAME TO "+schema.Quote(to.Name))
+	}
+	return statements
+}
+
+// Migration takes a database from one schema to another. Rows that keep to the
+// new schema can be written between Before and After, whatever either requires.
+type Migration struct{ Before, After []string }
+
+type builder struct {
+	Migration
+	from, to *schema.Catalog
+	was      map[uint32]object
+	emptied  []*schema.Table
+}
+
+// Build returns the Migration for a database whose objects already have the names that to gives them.
+// It empties the tables of from that are listed.
+func Build(from, to *schema.Catalog, emptied []*schema.Table) Migration {
+	b := &builder{from: from, to: to, was: bySerial(from), emptied: emptied}
+	for _, namespace := range to.Schemas {
+		if !hasSchema(from, namespace.Name) {
+			b.before("CREATE SCHEMA IF NOT EXISTS %s", schema.Quote(namespace.Name))
+		}
+	}
+	created := b.dropParts()
+	for _, table := range emptied {
+		b.before("TRUNCATE %s", table.SQL())
+	}
+	for _, o := range inOrder(objectsOf(to)) {
+		created = b.object(o, created)
+	}
+	for _, sequence := range to.Sequences {
+		b.finishSequence(sequence)
+	}
+	for _, isKey := range []bool{false, true} {
+		for _, p := range created {
+			if (p.key != nil) == isKey {
+				b.after("%s", p.create)
+			}
+		}
+	}
+	b.finish()
+	return b.Migration
+}
+
+func (b *builder) before(format string, args ...any) {
+	b.Before = append(b.Before, fmt.Sprintf(format, args...))
+}
+
+func (b *builder) after(format string, args ...any) {
+	b.After = append(b.After, fmt.Sprintf(format, args...))
+}
+
+// inOrder puts each object after those that its creation needs.
+func inOrder(all []object) (ordered []object) {
+	owners := map[schema.Name][]object{}
+	for _, o := range all {
+		owners[o.Head().Name] = append(owners[o.Head().Name], o)
+		if table, ok := o.(*schema.Table); ok {
+			for _, partition := range table.Partitions {
+				owners[partition.Name] = append(owners[partition.Name], o)
+			}
+		}
+	}
+	seen := map[object]bool{}
+	var visit func(object)
+	visit = func(o object) {
+		if seen[o] {
+			return
+		}
+		seen[o] = true
+		var needs []schema.Name
+		switch o := o.(type) {
+		case *schema.Table:
+			needs = mentions(createTable(o))
+		case *schema.View:
+			needs = mentions(o.Definition)
+		case *schema.Function, *schema.Type:
+			needs = linksOf(o).needs
+		}
+		for _, name := range needs {
+			for _, needed := range owners[name] {
+				visit(needed)
+			}
+		}
+		ordered = append(ordered, o)
+	}
+	for _, o := range all {
+		visit(o)
+	}
+	return ordered
+}
+
+// dropParts drops or renames the parts that do not stay as they are, and returns those to create.
+func (b *builder) dropParts() (created []part) {
+	var old, dropped []part
+	shaken := map[schema.Name]bool{} // tables to which no foreign key may point for a while
+	for _, table := range b.emptied {
+		for _, p := range table.Parts() {
+			shaken[p.Name] = true
+		}
+	}
+	for _, o := range objectsOf(b.to) {
+		created = append(created, partsOf(o)...)
+		if was := b.was[o.Head().Serial()]; was != nil {
+			old = append(old, partsOf(was)...)
+		}
+	}
+	named := map[string]part{}
+	for _, p := range created {
+		named[p.id()] = p
+	}
+	stays := map[string]bool{}
+	taken := func(p part) bool { return slices.ContainsFunc(old, func(o part) bool { return o.id() == p.id() }) }
+	var renames []string
+	for _, isKey := range []bool{false, true} {
+		for _, p := range old {
+			if (p.key != nil) != isKey {
+				continue
+			}
+			next, found := named[p.id()]
+			if i := slices.IndexFunc(created, func(c part) bool {
+				return !found && c.on == p.on && c.kind == p.kind && c.body == p.body && !stays[c.id()] && !taken(c)
+			}); i >= 0 {
+				next = created[i]
+			}
+			if next.body != p.body || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.retypes(p.on) {
+				dropped = append(dropped, p)
+				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
+			} else if stays[next.id()] = true; next.name != p.name {
+				renames = append(renames, p.rename(next.name))
+			}
+		}
+	}
+	for _, p := range slices.Backward(dropped) {
+		b.before("%s", p.drop())
+	}
+	b.Before = append(b.Before, renames...)
+	return slices.DeleteFunc(created, func(p part) bool { return stays[p.id()] })
+}
+
+func (b *builder) retypes(name schema.Name) bool {
+	from, to := b.from.Table(name), b.to.Table(name)
+	return from != nil && to != nil && slices.ContainsFunc(to.Columns, func(c schema.Column) bool {
+		was := from.ColumnByID(to.ColumnID(&c))
+		return was != nil && columnType(was) != columnType(&c)
+	})
+}
+
+// object creates or alters one object, and returns the parts that are still to create.
+func (b *builder) object(o object, created []part) []part {
+	was := b.was[o.Head().Serial()]
+	switch o := o.(type) {
+	case *schema.Table:
+		old, _ := was.(*schema.Table)
+		return b.table(old, o, created)
+	case *schema.View:
+		if old, _ := was.(*schema.View); createView(o) != "" && (old == nil || o.Kind == "v" && createView(old) != createView(o)) {
+			b.before("%s", createView(o))
+		}
+	case *schema.Function:
+		if old, _ := was.(*schema.Function); o.Definition != "" && (old == nil || old.Definition != o.Definition) {
+			b.before("%s", strings.TrimSpace(o.Definition))
+		}
+	case *schema.Sequence:
+		if was == nil && !o.Identity {
+			b.before("CREATE %s%s", signature(o), sequenceOptions(o))
+		}
+	case *schema.Type:
+		if was == nil {
+			b.before("%s", o.Definition)
+		} else {
+			b.Before = append(b.Before, NewLabels(was.(*schema.Type), o)...)
+		}
+	}
+	return created
+}
+
+// NewLabels returns the statements that give an enum the labels that it lacks.
+func NewLabels(from, to *schema.Type) (statements []string) {
+	for i, label := range slices.Backward(to.Labels) {
+		if !slices.Contains(from.Labels, label) {
+			statement := fmt.Sprintf("ALTER TYPE %s ADD VALUE IF NOT EXISTS %s", from.SQL(), schema.Literal(label))
+			if i+1 < len(to.Labels) {
+				statement += " BEFORE " + schema.Literal(to.Labels[i+1])
+			}
+			statements = append(statements, statement)
+		}
+	}
+	return statements
+}
+
+func (b *builder) finishSequence(s *schema.Sequence) {
+	was, existed := b.was[s.Serial()].(*schema.Sequence)
+	if existed && sequenceOptions(was) != sequenceOptions(s) {
+		b.after("ALTER %s%s", signature(s), sequenceOptions(s))
+	}
+	if !s.Identity && (existed && sequenceOwner(was) != sequenceOwner(s) || !existed && s.OwnerTable != nil) {
+		b.after("ALTER %s OWNED BY %s", signature(s), sequenceOwner(s))
+	}
+}
+
+func (b *builder) comment(target, was, now string) {
+	if was != now {
+		b.after("COMMENT ON %s IS %s", target, schema.Literal(now))
+	}
+}
+
+func (b *builder) finish() {
+	kept := bySerial(b.to)
+	for _, o := range objectsOf(b.to) {
+		was, existed := b.was[o.Head().Serial()]
+		if existed {
+			b.comment(signature(o), was.Head().Comment, o.Head().Comment)
+		} else if Describable(o) {
+			b.comment(signature(o), "", o.Head().Comment)
+		}
+		if table, ok := o.(*schema.Table); ok && !existed {
+			for _, parent := range table.Inherits {
+				b.after("ALTER TABLE %s INHERIT %s", table.SQL(), parent.SQL())
+			}
+		}
+	}
+	for _, o := range slices.Backward(inOrder(appendAll(nil, b.from.Types))) {
+		if kept[o.Head().Serial()] == nil {
+			b.after("DROP %s", signature(o))
+		}
+	}
+	for _, namespace := range b.from.Schemas {
+		if !hasSchema(b.to, namespace.Name) {
+			b.after("DROP SCHEMA %s", schema.Quote(namespace.Name))
+		}
+	}
+}
+
+// Describable reports whether Build can create an object. It cannot create
+// aggregates, foreign tables or the tables of extensions.
+func Describable(o any) bool {
+	switch o := o.(type) {
+	case *schema.View:
+		return createView(o) != ""
+	case *schema.Function:
+		return o.Definition != ""
+	}
+	return true
+}

@@ -1,0 +1,106 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// table creates or alters a table, and returns the parts that are still to create.
+func (b *builder) table(was, t *schema.Table, created []part) []part {
+	emptied := slices.Contains(b.emptied, was)
+	if was == nil {
+		b.before("%s", createTable(t))
+	}
+	for i := range t.Columns {
+		c := &t.Columns[i]
+		old := &schema.Column{NotNull: c.NotNull}
+		if was != nil {
+			old = b.column(t, was.ColumnByID(t.ColumnID(c)), c, emptied)
+		}
+		b.finishColumn(t, old, c)
+	}
+	for i, partition := range t.Partitions {
+		if was == nil || was.Partition(partition.Name) == nil {
+			b.before("%s", createPartition(&t.Partitions[i]))
+		}
+	}
+	if was != nil && !emptied {
+		return created
+	}
+	// Main knows rows by their key, so it comes before them.
+	i := slices.IndexFunc(created, func(p part) bool { return p.on == t.Name && p.index != nil && isKey(t, p.index, t.Key) })
+	if i < 0 {
+		return created
+	}
+	for _, name := range t.Key {
+		if was != nil {
+			b.before("ALTER TABLE %s ALTER %s SET NOT NULL", t.SQL(), schema.Quote(name))
+		}
+	}
+	b.before("%s", created[i].create)
+	return slices.Delete(created, i, i+1)
+}
+
+// isKey reports whether an index keeps these columns of a table unique.
+func isKey(t *schema.Table, index *schema.Index, columns []string) bool {
+	return index.Unique && index.Predicate == "" && slices.EqualFunc(index.Keys, columns, func(key schema.IndexKey, name string) bool {
+		return key.Column == name && t.Column(name).NotNull
+	})
+}
+
+// column makes a column ready for rows, and returns it as it then is.
+func (b *builder) column(t *schema.Table, was, c *schema.Column, emptied bool) *schema.Column {
+	if was == nil {
+		b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(c), clause(" DEFAULT ", c.Missing))
+		return &schema.Column{Default: c.Missing}
+	}
+	now := *was
+	alter := "ALTER TABLE " + t.SQL() + " ALTER COLUMN " + schema.Quote(c.Name)
+	if was.Generated != "" && c.Generated == "" {
+		b.before("%s DROP EXPRESSION", alter)
+		now.Default, now.Generated = "", ""
+	}
+	if columnType(was) != columnType(c) {
+		if plainDefault(&now) != "" {
+			b.before("%s DROP DEFAULT", alter)
+			now.Default = ""
+		}
+		using := ""
+		if emptied && c.Generated == "" {
+			using = " USING NULL"
+		}
+		b.before("%s TYPE %s%s", alter, columnType(c), using)
+	}
+	if c.Generated != "" && was.Default != c.Default {
+		b.before("%s SET EXPRESSION AS (%s)", alter, c.Default)
+	}
+	if was.NotNull && !c.NotNull {
+		b.before("%s DROP NOT NULL", alter)
+	}
+	return &now
+}
+
+func (b *builder) finishColumn(t *schema.Table, was, c *schema.Column) {
+	alter := "ALTER TABLE " + t.SQL() + " ALTER COLUMN " + schema.Quote(c.Name)
+	if plainDefault(c) != plainDefault(was) {
+		if plainDefault(c) == "" {
+			b.after("%s DROP DEFAULT", alter)
+		} else {
+			b.after("%s SET DEFAULT %s", alter, c.Default)
+		}
+	}
+	if c.NotNull && !was.NotNull {
+		b.after("%s SET NOT NULL", alter)
+	}
+	if c.Identity != "" && was.Identity == "" {
+		options := ""
+		if i := slices.IndexFunc(b.to.Sequences, func(s *schema.Sequence) bool { return s.Name == *c.Sequence }); i >= 0 {
+			options = b.to.Sequences[i].Options
+		}
+		b.after("%s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", alter, identityKinds[c.Identity], c.Sequence.SQL(), options)
+	} else if c.Identity != "" && c.Identity != was.Identity {
+		b.after("%s SET GENERATED %s", alter, identityKinds[c.Identity])
+	}
+	b.comment("COLUMN "+t.SQL()+"."+schema.Quote(c.Name), was.Comment, c.Comment)
+}

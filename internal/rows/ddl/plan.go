@@ -1,0 +1,162 @@
+// Package ddl changes a branch's schema, and carries such changes through merges.
+//
+// A branch's schema is only a description. To change it, the statement runs on
+// an empty copy in a scratch database, so PostgreSQL itself judges it, names what
+// it creates and follows its cascades. The difference between the copy's
+// descriptions before and after gives the next generation, and the queries that
+// the branch's rows must pass. Main's tables are never altered, nor their rows copied,
+// except where PostgreSQL would rewrite the table too.
+package ddl
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Config holds what a Planner works with.
+type Config struct {
+	Admin    *pgxpool.Pool // of the user's database
+	Describe string        // the script that installs tine.describe
+	Password string        // for the role that owns the scratch databases
+}
+
+// Planner turns statements into Changes.
+type Planner struct {
+	Config
+	scratches *scratches
+}
+
+// New returns a Planner. It connects when first used.
+func New(config Config) *Planner { return &Planner{config, newScratches()} }
+
+// Request is one statement of a branch's session.
+type Request struct {
+	Branch   branch.ID
+	Catalog  *schema.Catalog
+	Own      string // the branch's own generation; empty if Catalog is inherited
+	SQL      string
+	Path     []string          // the schemas of search_path
+	Settings map[string]string // others that affect the statement, such as TimeZone
+}
+
+// Change is what the session must do, in its own transaction, for a statement to take effect.
+type Change struct {
+	Tag     string
+	Notices []*pgconn.Notice
+	Catalog *schema.Catalog
+	Steps   []Step
+}
+
+// Step is one statement of a Change.
+type Step struct {
+	// SQL is the user's kind if Catalog is set, and then runs as the branch, which
+	// is at that generation by then. Otherwise it is Tine's, and needs its rights.
+	SQL     string
+	Catalog *schema.Catalog
+	Fail    *pgconn.PgError // if set, the outcome should the query return a row
+	Counts  bool            // the Change's tag is SELECT and the number of rows that this inserts
+}
+
+// trial is a statement's effect on a scratch database. Its objects have that database's OIDs and fields.
+type trial struct {
+	loaded        *schema.Catalog // the originals of before
+	before, after *schema.Catalog
+	missing       map[*schema.Column]string // of after's new columns
+	restarted     map[uint32]int64          // the next value of each sequence that it set
+}
+
+// Plan prepares a schema change. A *pgconn.PgError is the statement's own fault.
+func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
+	s, err := parse(r.SQL, r.Path)
+	if err != nil {
+		return nil, err
+	}
+	change := &Change{Catalog: r.Catalog}
+	t := &trial{loaded: relevant(r.Catalog, s), missing: map[*schema.Column]string{}, restarted: map[uint32]int64{}}
+	if err := p.Inspect(ctx, t.loaded, func(conn *pgx.Conn) error { return t.run(ctx, conn, r, s, change) }); err != nil {
+		return nil, err
+	}
+	err = pgx.BeginFunc(ctx, p.Admin, func(tx pgx.Tx) error {
+		return (&evolution{Request: r, statement: s, trial: t, tx: tx, change: change}).run(ctx)
+	})
+	return change, err
+}
+
+func (t *trial) run(ctx context.Context, conn *pgx.Conn, r Request, s *statement, change *Change) error {
+	if err := conn.QueryRow(ctx, describeAllSQL).Scan(&t.before); err != nil {
+		return err
+	}
+	path := make([]string, len(r.Path))
+	for i, name := range r.Path {
+		path[i] = schema.Quote(name)
+	}
+	names, values := []string{"search_path", "check_function_bodies"}, []string{strings.Join(path, ","), "on"}
+	for name, value := range r.Settings {
+		names, values = append(names, name), append(values, value)
+	}
+	if _, err := conn.Exec(ctx, `SELECT set_config(name, value, true) FROM unnest($1::text[], $2::text[]) s (name, value)`, names, values); err != nil {
+		return err
+	}
+	conn.PgConn().CustomData()[noticesKey] = &change.Notices
+	tag, err := conn.PgConn().ExecParams(ctx, s.sql, nil, nil, nil, nil).Close()
+	delete(conn.PgConn().CustomData(), noticesKey)
+	if err != nil {
+		return err
+	}
+	change.Tag = tag.String()
+	if change.Tag == "CREATE EXTENSION" && len(change.Notices) == 0 {
+		return refuse("CREATE EXTENSION is not supported")
+	}
+	if _, err := conn.Exec(ctx, `SET LOCAL search_path = pg_catalog`); err != nil {
+		return err
+	}
+	if err := conn.QueryRow(ctx, describeAllSQL).Scan(&t.after); err != nil {
+		return err
+	}
+	return t.readValues(ctx, conn, s)
+}
+
+// readValues reads what descriptions leave out.
+func (t *trial) readValues(ctx context.Context, conn *pgx.Conn, s *statement) error {
+	for _, table := range t.after.Tables {
+		was := schema.Counterpart(t.before.Tables, table)
+		for i := range table.Columns {
+			c := &table.Columns[i]
+			if was == nil || was.ColumnByID(c.Field) != nil {
+				continue
+			}
+			var value *string
+			if err := conn.QueryRow(ctx, `SELECT tine.missing($1, $2)`, table.OID, c.Field).Scan(&value); err != nil {
+				return err
+			}
+			// One of the user's functions would have read empty tables.
+			if value != nil && !slices.ContainsFunc(t.after.Functions, func(f *schema.Function) bool { return slices.Contains(mentions(c.Default), f.Name) }) {
+				t.missing[c] = schema.Literal(*value)
+			}
+		}
+	}
+	for _, sequence := range t.after.Sequences {
+		if !s.restarts {
+			break
+		}
+		var next int64
+		var touched bool
+		query := fmt.Sprintf(`SELECT last_value, pg_relation_filenode(tableoid) <> tableoid FROM %s`, sequence.SQL())
+		if err := conn.QueryRow(ctx, query).Scan(&next, &touched); err != nil {
+			return err
+		}
+		if touched {
+			t.restarted[sequence.OID] = next
+		}
+	}
+	return nil
+}

@@ -1,0 +1,28 @@
+-- Sets up a scratch database. Statements run there as its owner, who has no other right.
+SELECT pg_advisory_xact_lock(0);
+CREATE SCHEMA IF NOT EXISTS tine;
+CREATE TABLE IF NOT EXISTS tine.turn ();
+GRANT USAGE ON SCHEMA tine TO pg_database_owner;
+GRANT UPDATE ON tine.turn TO pg_database_owner;
+
+DO $$
+DECLARE
+    routine regprocedure;
+BEGIN
+    EXECUTE format('REVOKE ALL ON DATABASE %I FROM PUBLIC', current_database());
+    -- A default is evaluated when its column is added, and must not see or stop another branch's statement.
+    FOR routine IN SELECT oid FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND has_function_privilege('public', oid, 'EXECUTE')
+        AND proname ~ '^pg_(stat_get_|terminate_backend|cancel_backend|(try_)?advisory_|logical_emit|lock_status|sleep)'
+    LOOP
+        EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', routine);
+    END LOOP;
+END $$;
+
+-- The value that a new column has in the rows that were there before it, if they all have the same.
+CREATE OR REPLACE FUNCTION tine.missing(relation oid, field text) RETURNS text
+LANGUAGE plpgsql STABLE SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex AS $$
+BEGIN
+    RETURN (SELECT array_to_string(attmissingval, '') FROM pg_attribute
+            WHERE attrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf) AND atthasmissing
+              AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = relation AND 'c' || attnum = field) LIMIT 1);
+END $$;

@@ -1,0 +1,205 @@
+package ddl
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// statement is one schema change, and what its text says beyond its outcome.
+type statement struct {
+	sql  string // as the scratch database runs it
+	path []string
+
+	reachesDependants, cascades, dropsSchemas bool
+	renames                                   bool              // it changes names, and nothing else
+	using                                     map[string]string // how it converts columns, by name
+	casts                                     map[string]bool   // where that is only a cast to the new type
+	fill                                      string            // the query whose rows go in the table that it creates
+	restarts                                  bool              // it sets a sequence
+}
+
+func refuse(format string, args ...any) *pgconn.PgError {
+	return failure("0A000", format+" in a branch", args...)
+}
+
+func failure(code, format string, args ...any) *pgconn.PgError {
+	return &pgconn.PgError{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+var (
+	// described are the kinds of object of which a schema.Catalog holds everything that a statement can change.
+	described = []pg.ObjectType{
+		pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_TYPE,
+		pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE, pg.ObjectType_OBJECT_DOMAIN,
+	}
+	describedParts = []pg.ObjectType{pg.ObjectType_OBJECT_INDEX, pg.ObjectType_OBJECT_TABCONSTRAINT, pg.ObjectType_OBJECT_TRIGGER}
+
+	alterations = []pg.AlterTableType{
+		pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_AlterColumnType,
+		pg.AlterTableType_AT_DropNotNull, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_SetExpression, pg.AlterTableType_AT_DropExpression,
+		pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity,
+		pg.AlterTableType_AT_AddConstraint, pg.AlterTableType_AT_AlterConstraint, pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_DropConstraint,
+		pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_DisableTrig,
+		pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_DisableTrigUser,
+	}
+	reserved = regexp.MustCompile(`^tine(_|$)`)
+)
+
+// Handles reports whether a statement is a schema change that Plan knows. It may still refuse one.
+func Handles(node *pg.Node) bool {
+	switch n := node.Node.(type) {
+	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_CreateSchemaStmt, *pg.Node_IndexStmt, *pg.Node_ViewStmt, *pg.Node_CreateFunctionStmt,
+		*pg.Node_CreateTrigStmt, *pg.Node_CreateSeqStmt, *pg.Node_CreateEnumStmt, *pg.Node_CompositeTypeStmt, *pg.Node_CreateDomainStmt, *pg.Node_CreateExtensionStmt,
+		*pg.Node_AlterTableStmt, *pg.Node_AlterSeqStmt, *pg.Node_AlterEnumStmt, *pg.Node_AlterFunctionStmt, *pg.Node_AlterObjectSchemaStmt,
+		*pg.Node_RenameStmt, *pg.Node_DropStmt, *pg.Node_CommentStmt:
+		return true
+	case *pg.Node_SelectStmt:
+		return n.SelectStmt.IntoClause != nil
+	}
+	return false
+}
+
+func parse(sql string, path []string) (*statement, error) {
+	tree, err := pg.Parse(sql)
+	if err != nil || len(tree.Stmts) != 1 || !Handles(tree.Stmts[0].Stmt) {
+		return nil, refuse("this statement is not supported")
+	}
+	s := &statement{sql: sql, path: path, using: map[string]string{}, casts: map[string]bool{}}
+	before := tree.String()
+	if err := s.admit(tree.Stmts[0].Stmt); err != nil {
+		return nil, err
+	}
+	if tree.String() != before {
+		s.sql, err = pg.Deparse(tree)
+	}
+	return s, err
+}
+
+// admit refuses what a description would not record, and makes the statement fit to run on empty tables in a transaction.
+func (s *statement) admit(node *pg.Node) (err error) {
+	switch n := node.Node.(type) {
+	case *pg.Node_CreateStmt:
+		if len(n.CreateStmt.InhRelations) > 0 && n.CreateStmt.Partbound == nil || n.CreateStmt.OfTypename != nil {
+			return refuse("tables that inherit from a table or a type are not supported")
+		}
+		return permanent(n.CreateStmt.Relation)
+	case *pg.Node_SelectStmt:
+		into := n.SelectStmt.IntoClause
+		n.SelectStmt.IntoClause = nil
+		node.Node = &pg.Node_CreateTableAsStmt{CreateTableAsStmt: &pg.CreateTableAsStmt{Query: &pg.Node{Node: n}, Into: into, Objtype: pg.ObjectType_OBJECT_TABLE}}
+		return s.admit(node)
+	case *pg.Node_CreateTableAsStmt:
+		create := n.CreateTableAsStmt
+		if create.Objtype != pg.ObjectType_OBJECT_TABLE || create.Query.GetSelectStmt() == nil {
+			return refuse("materialized views and CREATE TABLE AS EXECUTE are not supported")
+		}
+		if !create.Into.SkipData {
+			if s.fill, err = deparse(create.Query); err != nil {
+				return err
+			}
+		}
+		create.Into.SkipData = true
+		return permanent(create.Into.Rel)
+	case *pg.Node_CreateSchemaStmt:
+		if create := n.CreateSchemaStmt; reserved.MatchString(create.Schemaname) || create.Authrole != nil || len(create.SchemaElts) > 0 {
+			return refuse("schemas named tine or tine_*, or created with an owner or contents, are not supported")
+		}
+	case *pg.Node_IndexStmt:
+		n.IndexStmt.Concurrent = false
+	case *pg.Node_ViewStmt:
+		return permanent(n.ViewStmt.View)
+	case *pg.Node_CreateSeqStmt:
+		return permanent(n.CreateSeqStmt.Sequence)
+	case *pg.Node_CreateExtensionStmt:
+		if !n.CreateExtensionStmt.IfNotExists {
+			return refuse("CREATE EXTENSION is not supported")
+		}
+	case *pg.Node_AlterSeqStmt:
+		s.restarts = restarts(n.AlterSeqStmt.Options)
+	case *pg.Node_AlterEnumStmt:
+		s.reachesDependants, s.renames = true, true
+	case *pg.Node_AlterTableStmt:
+		s.reachesDependants = true
+		return s.admitAlterations(n.AlterTableStmt)
+	case *pg.Node_AlterObjectSchemaStmt:
+		s.reachesDependants, s.renames = true, true
+		return oneOf("SET SCHEMA", n.AlterObjectSchemaStmt.ObjectType, described)
+	case *pg.Node_RenameStmt:
+		s.reachesDependants, s.renames = true, true
+		return oneOf("RENAME", n.RenameStmt.RenameType, described, describedParts)
+	case *pg.Node_CommentStmt:
+		return oneOf("COMMENT", n.CommentStmt.Objtype, described)
+	case *pg.Node_DropStmt:
+		drop := n.DropStmt
+		drop.Concurrent = false
+		s.reachesDependants, s.dropsSchemas = true, drop.RemoveType == pg.ObjectType_OBJECT_SCHEMA
+		s.cascades = drop.Behavior == pg.DropBehavior_DROP_CASCADE
+		return oneOf("DROP", drop.RemoveType, described, describedParts, []pg.ObjectType{pg.ObjectType_OBJECT_SCHEMA, pg.ObjectType_OBJECT_MATVIEW})
+	}
+	return nil
+}
+
+func oneOf(verb string, kind pg.ObjectType, allowed ...[]pg.ObjectType) error {
+	if slices.Contains(slices.Concat(allowed...), kind) {
+		return nil
+	}
+	return refuse("%s of this kind of object (%s) is not supported", verb, strings.ToLower(strings.TrimPrefix(kind.String(), "OBJECT_")))
+}
+
+func permanent(relation *pg.RangeVar) error {
+	if relation.Relpersistence == "t" || strings.HasPrefix(relation.Schemaname, "pg_temp") {
+		return refuse("this kind of temporary object is not supported")
+	}
+	return nil
+}
+
+func restarts(options []*pg.Node) bool {
+	return slices.ContainsFunc(options, func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "restart" })
+}
+
+func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
+	if alter.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return oneOf("ALTER", alter.Objtype)
+	}
+	for _, node := range alter.Cmds {
+		command := node.GetAlterTableCmd()
+		if !slices.Contains(alterations, command.Subtype) {
+			return refuse("this form of ALTER TABLE (%s) is not supported", strings.TrimPrefix(command.Subtype.String(), "AT_"))
+		}
+		s.cascades = s.cascades || command.Behavior == pg.DropBehavior_DROP_CASCADE
+		s.restarts = s.restarts || restarts(command.Def.GetList().GetItems())
+		if column := command.Def.GetColumnDef(); command.Subtype == pg.AlterTableType_AT_AlterColumnType && column.RawDefault != nil {
+			s.casts[command.Name] = isCast(column, command.Name)
+			if s.using[command.Name], err = deparseExpression(column.RawDefault); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isCast reports whether a change of type only casts the column to that type.
+func isCast(column *pg.ColumnDef, name string) bool {
+	using := column.RawDefault
+	fields := using.GetTypeCast().GetArg().GetColumnRef().GetFields()
+	if len(fields) != 1 || fields[0].GetString_().GetSval() != name {
+		return false
+	}
+	written, _ := deparseExpression(using)
+	plain, _ := deparseExpression(&pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: using.GetTypeCast().Arg, TypeName: column.TypeName}}})
+	return written == plain
+}
+
+func deparse(node *pg.Node) (string, error) {
+	return pg.Deparse(&pg.ParseResult{Stmts: []*pg.RawStmt{{Stmt: node}}})
+}
+
+func deparseExpression(node *pg.Node) (string, error) {
+	query, err := deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(node, 0)}}}})
+	return strings.TrimPrefix(query, "SELECT "), err
+}

@@ -1,0 +1,62 @@
+-- Schema changes in branches. What they need is made and committed beforehand,
+-- and goes with the branch. Only the move to a new generation is transactional.
+
+CREATE OR REPLACE FUNCTION tine.new_oid() RETURNS oid
+LANGUAGE sql RETURN pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
+
+CREATE OR REPLACE FUNCTION tine.create_private(owner int8, description jsonb) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    t tine.tables;
+BEGIN
+    INSERT INTO tine.tables (branch, name, columns, key)
+    VALUES (owner, description ->> 'name', description -> 'columns', tine.key_fields(description)) RETURNING * INTO t;
+    PERFORM tine.create_versions(t);
+    RETURN t.id;
+END $$;
+
+-- Alters the versions of a table that a branch made, unless that would hold up any
+-- transaction, or the table has grown large. The caller must be able to do without.
+CREATE OR REPLACE FUNCTION tine.alter_if_idle(owner int8, id int8, statement text) RETURNS bool
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+BEGIN
+    PERFORM FROM tine.tables t WHERE t.id = alter_if_idle.id AND branch = owner AND pg_relation_size('tine_rows.v' || t.id) < 1 << 26;
+    IF NOT FOUND THEN
+        RETURN false;
+    END IF;
+    EXECUTE format('LOCK TABLE tine_rows.v%s NOWAIT', id);
+    EXECUTE statement;
+    RETURN true;
+EXCEPTION WHEN lock_not_available OR program_limit_exceeded OR too_many_columns OR undefined_object THEN
+    RETURN false;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.create_annex(owner int8) RETURNS name
+LANGUAGE plpgsql AS $$
+DECLARE
+    annex name := 'tine_a_' || tine.new_oid();
+BEGIN
+    INSERT INTO tine.annexes VALUES (annex, owner);
+    EXECUTE format('CREATE SCHEMA %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', annex);
+    RETURN annex;
+END $$;
+
+-- Moves a branch from the generation that the caller knows (empty: the inherited one) to another.
+CREATE OR REPLACE FUNCTION tine.set_generation(owner int8, expected text, next text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(tine.lock_key(owner));
+    IF coalesce(tine.own_generation(owner), '') <> expected THEN
+        RAISE 'the schema of this branch has changed' USING ERRCODE = 'TN001';
+    END IF;
+    PERFORM tine.put_generation(owner, next);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.put_generation(owner int8, next text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE tine.schemas SET to_xid = pg_current_xact_id()
+    WHERE branch = owner AND to_xid = '9223372036854775807' AND from_xid <> pg_current_xact_id();
+    INSERT INTO tine.schemas (branch, generation) VALUES (owner, next)
+    ON CONFLICT (branch, to_xid) DO UPDATE SET generation = next;
+END $$;
