@@ -84,7 +84,7 @@ func TestMovesOnFromNodesThatDropOrHang(t *testing.T) {
 func TestMalformedRequestsNeverReachTheService(t *testing.T) {
 	cluster := new(script)
 	for body, want := range map[string]int{
-		`{"nmae": "a"}`:        http.StatusBadRequest,
+		`{"nane": "a"}`:        http.StatusBadRequest,
 		`{"count": 1.5}`:       http.StatusBadRequest,
 		`{"name": "a"}{}`:      http.StatusBadRequest,
 		`null`:                 http.StatusBadRequest,

@@ -42,7 +42,8 @@ func init() {
 		}),
 	}
 	flags := cmd.Flags()
-	atLeast(flags, &rollouts.Count, "rollouts", 256, 1, "how many to run, in whole groups of 16")
+	atLeast(flags, &rollouts.Count, "rollouts", 256, 1, "how many to run, in whole groups")
+	atLeast(flags, &rollouts.Group, "group", 16, 1, "rollouts for each prepared branch")
 	atLeast(flags, &rollouts.Duration, "duration", 0, 0, "start rollouts for this long, instead of counting them")
 	atLeast(flags, &rollouts.Live, "live", 256, 1, "the most rollouts at once")
 	atLeast(flags, &rollouts.Rate, "rate", 0, 0, "rollouts to start each hour (default whenever there is room)")

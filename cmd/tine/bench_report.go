@@ -50,7 +50,9 @@ func printCPU(w io.Writer, r bench.Result) {
 func formatCPU(usage bench.Usage, scale float64) string {
 	var parts []string
 	for _, program := range slices.Sorted(maps.Keys(usage.CPU)) {
-		parts = append(parts, fmt.Sprintf("%s %.3g", program, usage.CPU[program]*scale))
+		if used := usage.CPU[program]; used > usage.Total()/1000 {
+			parts = append(parts, fmt.Sprintf("%s %.4g", program, used*scale))
+		}
 	}
 	return strings.Join(parts, ", ")
 }
@@ -61,7 +63,7 @@ func formatHeld(stores []api.StoreStatus) string {
 		held.Versions += store.Held.Versions
 		held.Bytes += store.Held.Bytes
 	}
-	return fmt.Sprintf("%d versions in %s", held.Versions, formatBytes(held.Bytes))
+	return fmt.Sprintf("%s in %s", plural(int(held.Versions), "version"), formatBytes(held.Bytes))
 }
 
 func sampleCells(s bench.Sample) []any {

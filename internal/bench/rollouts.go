@@ -15,16 +15,15 @@ import (
 )
 
 const (
-	// GroupSize is how many rollouts come from one prepared branch.
-	GroupSize = 16
-	turns     = 20
-	// burstGap spaces the groups of a burst: 8,192 rollouts take five seconds.
-	burstGap = 5 * time.Second * GroupSize / 8192
+	turns = 20
+	// burstGap spaces the rollouts of a burst: 8,192 take five seconds.
+	burstGap = 5 * time.Second / 8192
 )
 
 // Rollouts describes a run of standard rollouts. Counts are rounded up to whole groups.
 type Rollouts struct {
 	Count       int
+	Group       int           // how many come from one prepared branch
 	Duration    time.Duration // if set, replaces Count: groups start for this long
 	Live        int           // the most at once
 	Rate        float64       // an hour; zero starts a group whenever there is room
@@ -59,7 +58,7 @@ type rolloutRun struct {
 	recent atomic.Pointer[Times]
 }
 
-func groups(rollouts int) int { return (rollouts + GroupSize - 1) / GroupSize }
+func (r Rollouts) groups(rollouts int) int { return (rollouts + r.Group - 1) / r.Group }
 
 // RunRollouts runs standard rollouts while writers change main.
 func (b *Bench) RunRollouts(ctx context.Context, rollouts Rollouts) (Result, error) {
@@ -133,25 +132,26 @@ func (b *Bench) awaitReclaim(ctx context.Context) (api.Status, error) {
 func (r *rolloutRun) schedule(ctx context.Context, start time.Time) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	room, burst, winners := make(chan struct{}, groups(r.Live)), groups(r.Burst), 0
-	due := start.Add(-burstGap)
-	for n := 0; r.Duration > 0 || n < groups(r.Count); n++ {
+	room, burst, winners := make(chan struct{}, r.groups(r.Live)), r.groups(r.Burst), 0
+	gap := burstGap * time.Duration(r.Group)
+	due := start.Add(-gap)
+	for n := 0; r.Duration > 0 || n < r.groups(r.Count); n++ {
 		select {
 		case room <- struct{}{}:
 		case <-ctx.Done():
 			return
 		}
 		if r.Rate > 0 {
-			due = start.Add(time.Duration(float64(n/burst*burst*GroupSize)/r.Rate*float64(time.Hour)) + time.Duration(n%burst)*burstGap)
+			due = start.Add(time.Duration(float64(n/burst*burst*r.Group)/r.Rate*float64(time.Hour)) + time.Duration(n%burst)*gap)
 		} else {
-			due = later(due.Add(burstGap), time.Now())
+			due = later(due.Add(gap), time.Now())
 		}
 		if r.Duration > 0 && due.Sub(start) > r.Duration || !sleep(ctx, time.Until(due)) {
 			return
 		}
 		// If every lane is taken, the win passes to a later group.
 		var winner *lane
-		if r.MergeEvery > 0 && winners < (n+1)*GroupSize/r.MergeEvery && len(r.lanes) > 0 {
+		if r.MergeEvery > 0 && winners < (n+1)*r.Group/r.MergeEvery && len(r.lanes) > 0 {
 			winner = &lane{track: <-r.lanes}
 			winners++
 		}
@@ -176,7 +176,7 @@ func (r *rolloutRun) group(ctx context.Context, due time.Time, winner *lane) err
 		return err
 	}
 	due = time.Now()
-	forks, err := r.fork(ctx, due, api.ForkRequest{From: parent.name, Count: GroupSize})
+	forks, err := r.fork(ctx, due, api.ForkRequest{From: parent.name, Count: r.Group})
 	if err != nil {
 		return err
 	}

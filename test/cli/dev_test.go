@@ -1,0 +1,75 @@
+package cli_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+func TestDevRestartsProcessesAndKeepsItsData(t *testing.T) {
+	c := cluster.Start(t, cluster.Options{})
+	kept := c.Fork(t, "main")
+	files := client.OpenFiles(kept.Doors, kept.Credentials)
+	require.NoError(t, files.WriteFile(t.Context(), "note", []byte("kept"), 0o644))
+
+	c.Down(t, "node1")
+	require.Contains(t, c.Tine(t, "list"), kept.Name, "the command moves on to another node")
+	c.Up(t, "node1")
+
+	var pids []int
+	for _, name := range c.Plan.Processes() {
+		pids = append(pids, c.PID(t, name))
+	}
+	require.Len(t, pids, 10)
+	c.RestartAll(t, syscall.SIGTERM)
+	for _, pid := range pids {
+		require.ErrorIs(t, syscall.Kill(pid, 0), syscall.ESRCH)
+	}
+	c.RestartAll(t, syscall.SIGKILL)
+
+	cmd := exec.Command("sh", "-c", `. "$1" && "$0" list`, c.Bin, c.Dir.EnvFile())
+	require.Contains(t, cluster.Run(t, cmd).Stdout, kept.Name)
+	note, err := files.ReadFile(t.Context(), "note")
+	require.NoError(t, err)
+	require.Equal(t, "kept", string(note))
+}
+
+func TestDevLeavesOtherFilesAlone(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "env"), []byte("mine"), 0o600))
+	require.Contains(t, tine(t, "dev", "--dir", dir).Stderr, "choose an empty --dir")
+	env, err := os.ReadFile(filepath.Join(dir, "env"))
+	require.NoError(t, err)
+	require.Equal(t, "mine", string(env))
+}
+
+// The demo runs from a directory that is laid out as a release archive is.
+func TestDemo(t *testing.T) {
+	dir := t.TempDir()
+	script, err := os.ReadFile("../../scripts/demo")
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "scripts"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "scripts", "demo"), script, 0o644))
+	require.NoError(t, os.Symlink(filepath.Dir(shared.Bin), filepath.Join(dir, "bin")))
+
+	result := cluster.Run(t, exec.CommandContext(t.Context(), "bash", filepath.Join(dir, "scripts", "demo")))
+	require.Zero(t, result.Status, "%s%s", result.Stdout, result.Stderr)
+	var seen []string
+	for line := range strings.Lines(result.Stdout) {
+		if row, ok := strings.CutPrefix(line, "  row: fork|"); ok {
+			cents := row[:3]
+			require.Equal(t, cents+"    file: FORK_CENTS = "+cents+"    object: Forks for "+cents+" cents\n", row)
+			seen = append(seen, cents)
+		}
+	}
+	require.Equal(t, []string{"400", "150", "250", "400", "250", "250"}, seen)
+	require.Contains(t, result.Stdout, "8 rollouts verified")
+}
