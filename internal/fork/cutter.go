@@ -3,6 +3,7 @@ package fork
 
 import (
 	"context"
+	"os"
 	"sync"
 	"time"
 
@@ -68,6 +69,9 @@ func (c *Cutter) join(ctx context.Context, _ *consensus.Group, id *branch.ID) (*
 	if err != nil {
 		return nil, err
 	}
+	if os.Getenv("TINE_CUT") == "each" {
+		return c.cut(view) //nolint:contextcheck // as below
+	}
 	c.mu.Lock()
 	b, cutting := c.next[*id]
 	if b == nil {
@@ -92,7 +96,9 @@ func (c *Cutter) cutWhileWanted(view *branch.View) {
 		b.cut, b.err = c.cut(view)
 		close(b.done)
 		// Writes are held during a cut, so give them as long again before the next.
-		time.Sleep(min(time.Since(began), longestRest))
+		if os.Getenv("TINE_CUT") != "no-rest" {
+			time.Sleep(min(time.Since(began), longestRest))
+		}
 	}
 }
 
