@@ -3,7 +3,6 @@ package fork
 
 import (
 	"context"
-	"os"
 	"sync"
 	"time"
 
@@ -69,9 +68,6 @@ func (c *Cutter) join(ctx context.Context, _ *consensus.Group, id *branch.ID) (*
 	if err != nil {
 		return nil, err
 	}
-	if os.Getenv("TINE_CUT") == "each" {
-		return c.cut(view) //nolint:contextcheck // as below
-	}
 	c.mu.Lock()
 	b, cutting := c.next[*id]
 	if b == nil {
@@ -96,9 +92,7 @@ func (c *Cutter) cutWhileWanted(view *branch.View) {
 		b.cut, b.err = c.cut(view)
 		close(b.done)
 		// Writes are held during a cut, so give them as long again before the next.
-		if os.Getenv("TINE_CUT") != "no-rest" {
-			time.Sleep(min(time.Since(began), longestRest))
-		}
+		time.Sleep(min(time.Since(began), longestRest))
 	}
 }
 

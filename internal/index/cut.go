@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"os"
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -41,7 +40,7 @@ func (x *Index) Cut(ctx context.Context, view *branch.View, during func(context.
 // cut compares the branch before and after during. Only the second reading has
 // to be linearizable: if the first was stale, the two differ.
 func (r *replica) cut(ctx context.Context, id branch.ID, during func(context.Context) error) (_ branch.Version, closed bool, _ error) {
-	if !fault.Planted("skip-hold") && os.Getenv("TINE_CUT") != "optimistic" {
+	if !fault.Planted("skip-hold") {
 		release, err := r.gates.hold(ctx, id, cutHold, func() {})
 		if err != nil {
 			return 0, false, err
