@@ -41,10 +41,10 @@ func (s *Store) checkMemory(ctx context.Context, db querier) error {
 	if cut.Marker == 0 {
 		return nil
 	}
-	remembers, err := one[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
-	if state := sqlState(err); state == "3F000" || state == "42883" || err == nil && !remembers {
+	remembers, err := remembers(ctx, db, cut)
+	if err == nil && !remembers {
 		return branch.ErrUnavailable.Withf("the database lacks cut marker %d, so it has been restored, rolled back or replaced, and branches would read wrong rows; "+
-			"bring back the server that has every commit, or detach and attach afresh, which loses the branches", cut.Marker)
+			"bring back the server that has every commit, or give the branches up with 'tine abandon'", cut.Marker)
 	}
 	return err
 }

@@ -44,7 +44,7 @@ func (s *Store) Install(ctx context.Context) error {
 		return branch.ErrInvalid.Withf("the database is not ready for Tine: %s", strings.Join(problems, " "))
 	}
 	return classify("installing Tine in the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
-		ready, err := installFunctions(ctx, conn)
+		ready, err := installFunctions(ctx, conn, s.owner())
 		if err != nil || ready {
 			return err
 		}
@@ -88,7 +88,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 	return fn(conn)
 }
 
-func installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
+func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready bool, err error) {
 	var functions string
 	for _, name := range []string{"cuts", "describe", "side_tables", "history", "branches", "reclaim", "follow"} {
 		functions += script("install/" + name)
@@ -101,8 +101,9 @@ func installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err erro
 	}
 	if exists {
 		var found int
-		var current, copied bool
-		err := conn.QueryRow(ctx, `SELECT format, revision = $1, ready, home <> tableoid::int8 FROM tine.state`, revision).Scan(&found, &current, &ready, &copied)
+		var current, copied, ours bool
+		err := conn.QueryRow(ctx, `SELECT format, revision = $1, ready, home <> tableoid::int8, owner = $2 FROM tine.state`, revision, owner).
+			Scan(&found, &current, &ready, &copied, &ours)
 		if copied {
 			err = branch.ErrInvalid.Withf("the database was loaded from a dump that holds Tine's tables, which mean nothing outside their own database; detach it, then attach it again")
 		}
@@ -110,12 +111,14 @@ func installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err erro
 			err = branch.ErrInvalid.Withf("Tine is partly removed from this database; finish with tine detach")
 		} else if err == nil && found != format {
 			err = branch.ErrUnsupported.Withf("the database holds Tine's tables in format %d and this release reads format %d; run the release that wrote them", found, format)
+		} else if err == nil && !ours {
+			err = errOtherOwner
 		}
 		if err != nil || current {
 			return ready, err
 		}
 	} else {
-		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format) VALUES (%d);", format) + functions
+		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions
 	}
 	return ready, patiently(ctx, conn, functions+fmt.Sprintf("UPDATE tine.state SET revision = '%s'", revision))
 }

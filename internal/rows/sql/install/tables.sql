@@ -5,6 +5,7 @@ CREATE SCHEMA tine_rows;
 
 CREATE TABLE tine.state (
     format   int NOT NULL,
+    owner    text NOT NULL,                  -- the cluster
     home     int8 NOT NULL DEFAULT 'tine.state'::text::regclass::oid, -- differs in a copy made from a dump
     revision text NOT NULL DEFAULT '',       -- a hash of the installed functions
     ready    bool NOT NULL DEFAULT false,    -- every table has been adopted

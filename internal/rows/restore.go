@@ -1,0 +1,62 @@
+package rows
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Another cluster would give its branches the same ids, and so read their rows.
+var errOtherOwner = branch.ErrInvalid.Withf("the database holds the branches of another Tine cluster, or of this one before it lost its state; " +
+	"restore that state, or give the branches up with 'tine abandon'")
+
+// owner names the cluster in the database, without giving its secret away.
+func (s *Store) owner() string { return fmt.Sprintf("%x", sha256.Sum256([]byte("owner "+s.secret))) }
+
+// Remembers reports whether the database has been through a cut.
+func (s *Store) Remembers(ctx context.Context, cut branch.RowCut) (bool, error) {
+	remembers, err := remembers(ctx, s.admin, cut)
+	return remembers, classify("checking the database's history", err)
+}
+
+func remembers(ctx context.Context, db querier, cut branch.RowCut) (bool, error) {
+	remembers, err := one[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
+	if state := sqlState(err); state == "3F000" || state == "42883" {
+		return false, nil
+	}
+	return remembers, err
+}
+
+// Abandon removes Tine from a database whose cluster is gone, and undoes its unfinished merges.
+func Abandon(ctx context.Context, url string) error {
+	conn, err := pgx.Connect(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if busy, err := one[bool](ctx, conn, `SELECT count(*) > 0 FROM pg_stat_activity
+		WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`, settings["application_name"]); err != nil {
+		return err
+	} else if busy {
+		return branch.ErrBusy.Withf("a node is connected to the database; stop every node first, or leave a working cluster with 'tine detach'")
+	}
+	s, err := Open(ctx, Config{URL: url})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	staged, err := s.Staged(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range staged {
+		if err := s.Abort(ctx, id); err != nil {
+			return err
+		}
+	}
+	return s.Uninstall(ctx)
+}
