@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"net"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -62,7 +64,7 @@ func (b Branch) S3Endpoint() string {
 // Env returns NAME=value for each variable that points stock clients, and a mount, at the branch.
 func (b Branch) Env() []string {
 	host, port, _ := net.SplitHostPort(first(b.Doors.SQL))
-	return []string{
+	return append([]string{
 		"PGHOST=" + host,
 		"PGPORT=" + port,
 		"PGUSER=" + b.Credentials.User,
@@ -81,7 +83,25 @@ func (b Branch) Env() []string {
 		"TINE_USER=" + b.Credentials.User,
 		"TINE_SECRET=" + b.Credentials.Secret,
 		"TINE_FILE_DOORS=" + strings.Join(b.Doors.File, ","),
+	}, b.trust()...)
+}
+
+// trust hands on the authority that this process trusts, under each name that stock clients know.
+func (b Branch) trust() (env []string) {
+	if !b.Doors.TLS {
+		return nil
 	}
+	authority := os.Getenv("SSL_CERT_FILE")
+	if authority == "" {
+		return []string{"PGSSLROOTCERT=" + cmp.Or(os.Getenv("PGSSLROOTCERT"), "system")}
+	}
+	if absolute, err := filepath.Abs(authority); err == nil {
+		authority = absolute
+	}
+	for _, name := range []string{"SSL_CERT_FILE", "PGSSLROOTCERT", "AWS_CA_BUNDLE", "NODE_EXTRA_CA_CERTS"} {
+		env = append(env, name+"="+authority)
+	}
+	return env
 }
 
 // BranchFromEnv returns the branch whose Env this process has, if there is one.

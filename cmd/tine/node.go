@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/node"
 )
 
@@ -25,7 +28,11 @@ func init() {
 		if err != nil {
 			return err
 		}
-		return node.Run(cmd.Context(), config)
+		if err = node.Run(cmd.Context(), config); errors.Is(err, consensus.ErrRemoved) {
+			slog.Warn("stopping", "cause", err)
+			return nil // so that a service manager does not start it again
+		}
+		return err
 	}
 	root.AddCommand(cmd)
 }
@@ -43,6 +50,13 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	flags.StringVar(&c.Listen.File, "listen-file", "", "host:port for the file door")
 	flags.StringVar(&c.Advertise, "advertise", "", "the `host` that others reach this node at (default each listener's own)")
 	peers := flags.StringToString("peers", nil, "the founding nodes, as NAME=HOST:PORT,...")
+	flags.StringVar(&c.TLS.Cert, "tls-cert", "", "a PEM certificate `file`, for every listener")
+	flags.StringVar(&c.TLS.Key, "tls-key", "", "its key `file`")
+	flags.StringVar(&c.TLS.CA, "tls-ca", "", "the `file` of the authority that signed the other nodes' certificates (default the system's)")
+	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without TLS")
+	flags.StringVar(&c.Restore, "restore", "", "found the cluster from this `file` of 'tine backup', if the directory is empty")
+	flags.StringVar(&c.LogFormat, "log-format", "", "text or json (default text)")
+	flags.StringVar(&c.LogLevel, "log-level", "", "debug, info, warn or error (default info)")
 	flags.StringVar(&c.Database, "database", "", "the PostgreSQL `URL`")
 	flags.StringVar(&c.Files, "files", "", "the file store's directory or `URL`")
 	flags.StringVar(&c.Objects, "objects", "", "the object store's `URL`")

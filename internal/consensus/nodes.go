@@ -18,24 +18,34 @@ type NodeInfo struct {
 	Draining bool
 	Groups   []GroupID // in which it votes
 	Leads    []GroupID
+	id       nodeID
 }
 
-// Nodes returns the cluster's nodes in order of name; none until this one has joined.
-func (h *Host) Nodes() []NodeInfo {
+// Roster returns the cluster's nodes in order of name, without their groups;
+// none until this one has joined.
+func (h *Host) Roster() []NodeInfo {
 	reg := h.registry()
-	var nodes []NodeInfo
+	nodes := make([]NodeInfo, 0, len(reg.Nodes))
 	for _, name := range slices.Sorted(maps.Keys(reg.Nodes)) {
 		node := reg.Nodes[name]
-		info := NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: h.peers.up(node.ID), Draining: node.Draining}
-		for _, id := range reg.groups() {
-			if now := h.membersOf(id); now != nil && now.votes(now.on(node.ID)) {
-				info.Groups = append(info.Groups, id)
+		nodes = append(nodes, NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: h.peers.up(node.ID), Draining: node.Draining, id: node.ID})
+	}
+	return nodes
+}
+
+// Nodes is Roster, with the groups.
+func (h *Host) Nodes() []NodeInfo {
+	nodes := h.Roster()
+	for _, id := range h.GroupIDs() {
+		now := h.membersOf(id)
+		for i, node := range nodes {
+			if now != nil && now.votes(now.on(node.id)) {
+				nodes[i].Groups = append(node.Groups, id)
 			}
-			if h.routes[id].Load().leader == node.ID && h.peers.statusOf(node.ID, id).leads() {
-				info.Leads = append(info.Leads, id)
+			if h.routes[id].Load().leader == node.id && h.peers.statusOf(node.id, id).leads() {
+				nodes[i].Leads = append(node.Leads, id)
 			}
 		}
-		nodes = append(nodes, info)
 	}
 	return nodes
 }

@@ -3,6 +3,8 @@ package node
 
 import (
 	"cmp"
+	"log/slog"
+	"os"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -21,9 +23,13 @@ type Config struct {
 	Name      string            `toml:"name"`
 	Dir       string            `toml:"dir"`
 	Listen    Addresses         `toml:"listen"`
-	Advertise string            `toml:"advertise"` // the host that others reach; default: each listener's own
-	Peers     map[string]string `toml:"peers"`     // the founding nodes' peer addresses, by name
-	Token     string            `toml:"token"`     // the admin token, which nodes also prove to each other
+	Advertise string            `toml:"advertise"`  // the host that others reach; default: each listener's own
+	Peers     map[string]string `toml:"peers"`      // the founding nodes' peer addresses, by name
+	Token     string            `toml:"token"`      // the admin token, which nodes also prove to each other
+	Insecure  bool              `toml:"insecure"`   // listen beyond loopback without TLS
+	Restore   string            `toml:"restore"`    // a backup to found the cluster from, if Dir is empty
+	LogFormat string            `toml:"log_format"` // text or json
+	LogLevel  string            `toml:"log_level"`
 
 	Database string `toml:"database"` // a PostgreSQL URL
 	Files    string `toml:"files"`    // a blob.Open URL
@@ -35,6 +41,7 @@ type Config struct {
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
 
+	TLS       TLS       `toml:"tls"`
 	SQLLimits SQLLimits `toml:"sql_limits"`
 }
 
@@ -72,5 +79,19 @@ func (c Config) complete() (Config, error) {
 	c.Bucket, c.Region = cmp.Or(c.Bucket, DefaultBucket), cmp.Or(c.Region, DefaultRegion)
 	c.Shards, c.PoolSize = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.PoolSize, DefaultPoolSize)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
-	return c, nil
+	return c, c.checkExposure()
+}
+
+func (c Config) logger() (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(cmp.Or(c.LogLevel, "info"))) != nil {
+		return nil, branch.ErrInvalid.Withf("the log level is debug, info, warn or error, not %q", c.LogLevel)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); c.LogFormat {
+	case "", "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return nil, branch.ErrInvalid.Withf("the log format is text or json, not %q", c.LogFormat)
 }

@@ -2,46 +2,67 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
+	"path"
+	"strings"
 	"time"
 
-	"github.com/tinedb/tine/internal/door/control"
 	filedoor "github.com/tinedb/tine/internal/door/file"
 	s3door "github.com/tinedb/tine/internal/door/s3"
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
+	"github.com/tinedb/tine/internal/metric"
 	"github.com/tinedb/tine/internal/rpc"
 )
 
-type listeners struct{ peer, control, sql, s3, file net.Listener }
+// sockets are the listeners that answer from the start. The doors' ports stay
+// closed until the node can serve, so that clients move on to another at once.
+type sockets struct {
+	peer, control net.Listener
+	sql, s3, file string
+}
 
-// listen binds every port before anything else starts, so that a clash shows at once.
-func (n *node) listen() (listeners, error) {
-	var (
-		l   listeners
-		err error
-	)
-	bind := func(name, address string, advertised *string) net.Listener {
-		if err != nil {
+// listen tries every port before anything else starts, so that a clash shows at once.
+func (n *node) listen() (err error) {
+	try := func(name, address string, advertised *string) net.Listener {
+		listener, failure := n.bind(name, address)
+		if err = cmp.Or(err, failure); failure != nil {
 			return nil
 		}
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", address); err != nil {
-			err = fmt.Errorf("%s address: %w", name, err)
-			return nil
-		}
-		n.onStop(func() { _ = listener.Close() })
-		host, port, _ := net.SplitHostPort(listener.Addr().String())
+		host, _, _ := net.SplitHostPort(address)
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
 		*advertised = net.JoinHostPort(cmp.Or(n.config.Advertise, host), port)
 		return listener
 	}
-	l.peer = bind("peer", n.config.Listen.Peer, &n.advertised.Peer)
-	l.control = bind("control", n.config.Listen.Control, &n.advertised.Control)
-	l.sql = bind("SQL", n.config.Listen.SQL, &n.advertised.SQL)
-	l.s3 = bind("S3", n.config.Listen.S3, &n.advertised.S3)
-	l.file = bind("file", n.config.Listen.File, &n.advertised.File)
-	return l, err
+	n.sockets.peer = try("peer", n.config.Listen.Peer, &n.advertised.Peer)
+	n.sockets.control = try("control", n.config.Listen.Control, &n.advertised.Control)
+	doors := map[*string]net.Listener{
+		&n.sockets.sql:  try("SQL", n.config.Listen.SQL, &n.advertised.SQL),
+		&n.sockets.s3:   try("S3", n.config.Listen.S3, &n.advertised.S3),
+		&n.sockets.file: try("file", n.config.Listen.File, &n.advertised.File),
+	}
+	if err != nil {
+		return err
+	}
+	for address, listener := range doors {
+		*address = listener.Addr().String()
+		_ = listener.Close()
+	}
+	host, _, _ := net.SplitHostPort(n.advertised.Peer)
+	n.tls, err = n.config.TLS.load(host)
+	return err
+}
+
+func (n *node) bind(name, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s address: %w", name, err)
+	}
+	n.onStop(func() { _ = listener.Close() })
+	return listener, nil
 }
 
 // serve runs one listener's loop. If it ends before the node does, the node stops.
@@ -49,26 +70,57 @@ func (n *node) serve(name string, loop func() error) {
 	go func() { n.fail(fmt.Errorf("the %s listener stopped: %w", name, loop())) }()
 }
 
-func (n *node) serveHTTP(name string, listener net.Listener, handler http.Handler) {
+func (n *node) serveHTTP(name string, listener net.Listener, handler http.Handler) (stop func()) {
+	if n.tls != nil {
+		listener = tls.NewListener(listener, n.tls)
+	}
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute, IdleTimeout: 5 * time.Minute}
-	n.onStop(func() { _ = server.Close() })
 	n.serve(name, func() error { return server.Serve(listener) })
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), requestGrace)
+		defer cancel()
+		_, _ = server.Shutdown(ctx), server.Close()
+	}
 }
 
-func (n *node) openDoors(sockets listeners) {
-	sql := sqldoor.New(sqldoor.Config{Directory: n.manifest, Rows: n.rows, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door()})
-	n.onStop(sql.Close)
-	n.serve("SQL", func() error { return sql.Serve(sockets.sql) })
+func (n *node) openDoors() error {
+	sqlSocket, sqlErr := n.bind("SQL", n.sockets.sql)
+	s3Socket, s3Err := n.bind("S3", n.sockets.s3)
+	fileSocket, fileErr := n.bind("file", n.sockets.file)
+	if err := cmp.Or(sqlErr, s3Err, fileErr); err != nil {
+		return err
+	}
 
-	files := rpc.NewServer(rpc.Security{})
+	sql := sqldoor.New(sqldoor.Config{Directory: n.manifest, Rows: n.rows, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door()})
+	n.onStop(sql.Close)
+	n.serve("SQL", func() error { return sql.Serve(sqlSocket) })
+
+	files := rpc.NewServer(rpc.Security{TLS: n.tls})
+	files.Observe = observeFileCall
 	filedoor.New(n.manifest, n.tree, n.index, n.config.Token).Register(files)
 	n.onStop(files.Close)
-	n.serve("file", func() error { return files.Serve(sockets.file) })
+	n.serve("file", func() error { return files.Serve(fileSocket) })
 
-	n.serveHTTP("S3", sockets.s3, s3door.New(n.manifest, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise}))
+	objects := s3door.New(n.manifest, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise})
+	n.onStop(n.serveHTTP("S3", s3Socket, metric.HTTP("s3", s3Op, objects)))
+	return nil
+}
 
-	mux := http.NewServeMux()
-	mux.Handle("/", control.New(n, n.config.Token))
-	mux.HandleFunc("GET /healthz", n.health)
-	n.serveHTTP("control", sockets.control, mux)
+func observeFileCall(method string, began time.Time, err error) {
+	if op := path.Base(method); op != "watch" && op != "renew" { // those two wait on purpose
+		metric.For("file", op).Ended(began, err)
+	}
+}
+
+func s3Op(r *http.Request) string {
+	switch r.Method {
+	case http.MethodGet:
+		if strings.Contains(r.URL.RawQuery, "list-type=") || strings.Contains(r.URL.RawQuery, "prefix=") {
+			return "list"
+		}
+	case http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete:
+	default:
+		return ""
+	}
+	return strings.ToLower(r.Method)
 }

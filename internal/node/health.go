@@ -1,18 +1,89 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tinedb/tine/internal/door/control"
+	"github.com/tinedb/tine/internal/door/page"
+	"github.com/tinedb/tine/internal/metric"
 )
 
-// health answers 200 if this node is caught up with a quorum of the manifest.
-func (n *node) health(w http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
-	defer cancel()
-	if err := n.manifest.Sync(ctx); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
+// serveControl answers from the start, so that a node can say what it is waiting for.
+func (n *node) serveControl() (stop func()) {
+	calls := http.NewServeMux()
+	calls.Handle("/", control.New(n, n.config.Token))
+	control.Operate(calls, n, n.config.Token)
+	calls.HandleFunc("GET /healthz", probe(n.healthy))
+	calls.HandleFunc("GET /readyz", probe(n.ready))
+	own := prometheus.NewRegistry()
+	own.MustRegister(gauges{n})
+	calls.Handle("GET /metrics", control.Guard(n.config.Token, promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})))
+	serving := metric.HTTP("control", controlOp, control.Admit(n.config.MemoryBytes/4, calls))
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if err := n.obstacle(); err != nil {
+			control.Unavailable(w, err)
+		} else {
+			serving.ServeHTTP(w, r)
+		}
+	})
+	mux.HandleFunc("GET /livez", probe(func(context.Context) error { return nil }))
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace, "symbol": pprof.Symbol} {
+		mux.Handle("/debug/pprof/"+path, control.Guard(n.config.Token, handler))
 	}
-	_, _ = io.WriteString(w, "ok\n")
+	page.Serve(mux)
+	return n.serveHTTP("control", n.sockets.control, mux)
+}
+
+func controlOp(r *http.Request) string {
+	switch op := strings.TrimPrefix(r.URL.Path, "/v1/"); op {
+	case "fork", "open", "renew", "discard", "list", "diff", "merge":
+		return op
+	}
+	return ""
+}
+
+var errClosed = errors.New("the node is stopping, or waiting for the manifest or a store; its log says which")
+
+// obstacle says why the node's doors are not open, if they are not.
+func (n *node) obstacle() error {
+	if n.open.Load() {
+		return nil
+	}
+	return cmp.Or(n.host.Standing(), errClosed)
+}
+
+// healthy means that this node is caught up with a quorum of the manifest.
+func (n *node) healthy(ctx context.Context) error { return n.manifest.Sync(ctx) }
+
+// ready means that it should also be given new clients.
+func (n *node) ready(ctx context.Context) error {
+	for _, peer := range n.host.Roster() {
+		if peer.Name == n.host.Name() && peer.Draining {
+			return errors.New("the node is drained")
+		}
+	}
+	return n.healthy(ctx)
+}
+
+func probe(check func(context.Context) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), statusTimeout)
+		defer cancel()
+		if err := check(ctx); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(w, "ok\n")
+	}
 }

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -24,10 +26,13 @@ import (
 	"github.com/tinedb/tine/internal/tree"
 )
 
-// node holds the parts of one running process. It implements api.Service.
+// node holds the parts of one running process. It implements api.Service and api.Operator.
 type node struct {
 	config     Config
 	advertised Addresses
+	sockets    sockets
+	tls        *tls.Config             // nil without TLS
+	open       atomic.Bool             // its doors are
 	fail       context.CancelCauseFunc // stops the node
 	closers    []func()                // run in reverse
 
@@ -46,12 +51,20 @@ type node struct {
 	reclaimer *reclaim.Reclaimer
 }
 
+// What a stopping node gives its groups to find other leaders, and each HTTP door to finish its requests.
+const stepDownGrace, requestGrace = 500 * time.Millisecond, 1500 * time.Millisecond
+
 // Run serves until ctx ends, or a part of the node fails for good.
 func Run(ctx context.Context, config Config) error {
 	config, err := config.complete()
 	if err != nil {
 		return err
 	}
+	logger, err := config.logger()
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(logger)
 	debug.SetMemoryLimit(config.MemoryBytes * 3 / 4) // the rest is for Pebble's and the SQL parser's own heaps
 	running, fail := context.WithCancelCause(ctx)
 	n := &node{config: config, fail: fail}
@@ -59,6 +72,11 @@ func Run(ctx context.Context, config Config) error {
 		fail(err)
 	}
 	<-running.Done()
+	if n.open.Swap(false) {
+		leaving, cancel := context.WithTimeout(context.Background(), stepDownGrace)
+		n.host.StepDown(leaving)
+		cancel()
+	}
 	for i := len(n.closers) - 1; i >= 0; i-- {
 		n.closers[i]()
 	}
@@ -71,34 +89,39 @@ func Run(ctx context.Context, config Config) error {
 func (n *node) onStop(fn func()) { n.closers = append(n.closers, fn) }
 
 func (n *node) start(ctx context.Context) error {
-	sockets, err := n.listen()
-	if err != nil {
+	if err := n.listen(); err != nil {
 		return err
 	}
-	if err := n.joinCluster(ctx, sockets); err != nil {
+	if err := n.joinCluster(ctx); err != nil {
 		return err
 	}
+	stopControl := n.serveControl()
+	defer n.onStop(stopControl)
 	if err := n.openStores(ctx); err != nil {
 		return err
 	}
 	n.startProtocols(ctx)
-	n.openDoors(sockets)
+	if err := n.openDoors(); err != nil {
+		return err
+	}
+	n.open.Store(true)
 	slog.Info("serving", "node", n.config.Name, "control", n.advertised.Control)
 	return nil
 }
 
-func (n *node) joinCluster(ctx context.Context, sockets listeners) (err error) {
-	security := rpc.Security{Token: n.config.Token}
+func (n *node) joinCluster(ctx context.Context) (err error) {
+	security := rpc.Security{Token: n.config.Token, TLS: n.tls}
 	n.peers, n.manifest = rpc.NewServer(security), manifest.New()
 	n.index = index.New(index.Config{Shards: n.config.Shards, CacheBytes: n.config.MemoryBytes / 4})
 	founders := map[consensus.NodeName]string{}
 	for name, address := range n.config.Peers {
 		founders[consensus.NodeName(name)] = address
 	}
+	groups := append(n.index.Groups(), n.manifest.Group())
 	n.host, err = consensus.Start(ctx, consensus.Config{
 		Name: consensus.NodeName(n.config.Name), Dir: n.config.Dir, Addr: n.advertised.Peer, Peers: founders,
 		Server: n.peers, Security: security, Info: codec.Marshal(n.advertised),
-		Groups: append(n.index.Groups(), n.manifest.Group()),
+		Groups: groups, Restore: n.restorer(ctx, groups), CacheBytes: n.config.MemoryBytes / 8,
 	})
 	if err != nil {
 		return err
@@ -109,7 +132,8 @@ func (n *node) joinCluster(ctx context.Context, sockets listeners) (err error) {
 		n.index.Close()
 		n.host.Close()
 	})
-	n.serve("peer", func() error { return n.peers.Serve(sockets.peer) })
+	n.answerPeers(ctx)
+	n.serve("peer", func() error { return n.peers.Serve(n.sockets.peer) })
 	return nil
 }
 

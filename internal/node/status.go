@@ -77,20 +77,20 @@ func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus
 	return statuses
 }
 
-// doors lists this node's doors, then those of a few others for a client to move to.
+// doors lists this node's doors, then those of a few others for a client to move
+// to. Nodes that are drained or down come last.
 func (n *node) doors() api.Doors {
 	const most = 3
-	doors := api.Doors{Database: n.rows.Database(), Bucket: n.config.Bucket, Region: n.config.Region}
-	add := func(a Addresses) {
-		doors.SQL, doors.S3, doors.File = append(doors.SQL, a.SQL), append(doors.S3, a.S3), append(doors.File, a.File)
-	}
-	add(n.advertised)
-	peers := n.host.Nodes()
-	self := slices.IndexFunc(peers, func(peer consensus.NodeInfo) bool { return string(peer.Name) == n.config.Name })
-	for _, peer := range slices.Concat(peers[self+1:], peers[:max(self, 0)]) {
-		var addresses Addresses
-		if len(doors.SQL) < most && !peer.Draining && codec.Unmarshal(peer.Info, &addresses) == nil {
-			add(addresses)
+	doors := api.Doors{Database: n.rows.Database(), Bucket: n.config.Bucket, Region: n.config.Region, TLS: n.tls != nil}
+	peers := n.host.Roster()
+	self := max(0, slices.IndexFunc(peers, func(peer consensus.NodeInfo) bool { return peer.Name == n.host.Name() }))
+	peers = slices.Concat(peers[self:], peers[:self])
+	for _, fit := range []bool{true, false} {
+		for _, peer := range peers {
+			a := n.advertised
+			if len(doors.SQL) < most && fit == (peer.Up && !peer.Draining) && (peer.Name == n.host.Name() || codec.Unmarshal(peer.Info, &a) == nil) {
+				doors.SQL, doors.S3, doors.File = append(doors.SQL, a.SQL), append(doors.S3, a.S3), append(doors.File, a.File)
+			}
 		}
 	}
 	return doors

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -111,6 +112,9 @@ func (c *Client) connect() (*wire, error) {
 		_ = conn.Close()
 	}
 	kind := branch.ErrUnavailable
+	if errors.As(err, new(*tls.CertificateVerificationError)) {
+		kind = branch.ErrDenied
+	}
 	errors.As(err, &kind)
 	return nil, kind.Withf("cannot connect to %s: %v", c.addr, err)
 }

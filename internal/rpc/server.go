@@ -25,6 +25,9 @@ type callHandler func(ctx context.Context, body []byte) ([]byte, error)
 // Server answers calls. Handlers may be added while it is serving; until then,
 // their callers get branch.ErrUnavailable.
 type Server struct {
+	// Observe, if set before Serve, is told of each call that a handler has answered.
+	Observe func(method string, began time.Time, err error)
+
 	security Security
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -180,7 +183,13 @@ func (c *caller) invoke(req request) ([]byte, error) {
 	if !ok {
 		return nil, branch.ErrUnavailable.Withf("%s is not served here; the server may be starting", req.name)
 	}
-	return fn.(callHandler)(req.ctx, req.body)
+	if c.Observe == nil {
+		return fn.(callHandler)(req.ctx, req.body)
+	}
+	began := time.Now()
+	body, err := fn.(callHandler)(req.ctx, req.body)
+	c.Observe(req.name, began, err)
+	return body, err
 }
 
 func (c *caller) refuse(id uint64, err error) {

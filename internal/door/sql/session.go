@@ -41,6 +41,7 @@ type session struct {
 	transaction
 	state
 
+	asked   time.Time // when the first message since the last ReadyForQuery came
 	failed  bool
 	failure *pgproto3.ErrorResponse // not yet reported
 	ended   error
@@ -81,6 +82,9 @@ func (s *session) serve() {
 
 func (s *session) handle(kind byte, body []byte) {
 	fields := wire.Fields{Rest: body}
+	if s.asked.IsZero() {
+		s.asked = time.Now()
+	}
 	switch {
 	case kind == 'X':
 		s.end(errClientGone)

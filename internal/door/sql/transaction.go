@@ -1,10 +1,13 @@
 package sqldoor
 
 import (
+	"time"
+
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/metric"
 	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
@@ -193,6 +196,8 @@ func (s *session) sync() {
 		s.allowCancel(true)
 	}
 	s.client.Put('Z', []byte{s.status})
+	metric.SQLQuery.Since(s.asked)
+	s.asked = time.Time{}
 	s.answered = s.client.Position()
 	s.flush()
 }

@@ -1,6 +1,7 @@
 """What the control API's replies hold."""
 
 import dataclasses
+import os
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from datetime import datetime
@@ -55,7 +56,7 @@ class Access:
     @property
     def database_url(self) -> str:
         """For psycopg, SQLAlchemy or any other PostgreSQL client."""
-        return f"postgresql://{self.user}:{self.secret}@{self.sql[0]}/{quote(self.database, safe='')}?sslmode={self._sslmode}"
+        return f"postgresql://{self.user}:{self.secret}@{self.sql[0]}/{quote(self.database, safe='')}?{self._ssl}"
 
     @property
     def s3_options(self) -> dict[str, str]:
@@ -65,11 +66,19 @@ class Access:
             "region_name": self.region,
             "aws_access_key_id": self.user,
             "aws_secret_access_key": self.secret,
+            **({"verify": self._authority} if self._authority else {}),
         }
 
     @property
-    def _sslmode(self) -> str:
-        return "verify-full" if self.tls else "disable"
+    def _authority(self) -> str | None:
+        path = os.environ.get("SSL_CERT_FILE")
+        return os.path.abspath(path) if self.tls and path else None
+
+    @property
+    def _ssl(self) -> str:
+        if self._authority:
+            return f"sslmode=verify-full&sslrootcert={quote(self._authority, safe='')}"
+        return "sslmode=verify-full" if self.tls else "sslmode=disable"
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,107 @@
+// Package metric counts and times the requests that a node's doors answer.
+package metric
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Bounds are the upper bounds of the histograms' buckets, in seconds: 25 µs to 52 s.
+var Bounds = prometheus.ExponentialBuckets(25e-6, 2, 22)
+
+var (
+	seconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "tine_request_seconds", Help: "Time to answer a request.", Buckets: Bounds,
+	}, []string{"door", "op"})
+	failures = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tine_request_failures_total", Help: "Requests that were refused for overload, or failed through no fault of the caller's.",
+	}, []string{"door", "op"})
+
+	ops sync.Map // [2]string → *Op
+)
+
+// SQLQuery times the SQL door from a client's first message to ReadyForQuery.
+var SQLQuery = For("sql", "query")
+
+// Op is one kind of request.
+type Op struct {
+	door, name string
+	seconds    prometheus.Histogram
+	failures   prometheus.Counter
+}
+
+// For returns the Op with that name, which must be one of a fixed few.
+func For(door, name string) *Op {
+	op, ok := ops.Load([2]string{door, name})
+	if !ok {
+		histogram := seconds.WithLabelValues(door, name).(prometheus.Histogram)
+		op, _ = ops.LoadOrStore([2]string{door, name}, &Op{door, name, histogram, failures.WithLabelValues(door, name)})
+	}
+	return op.(*Op)
+}
+
+// Since counts a request that has just been answered.
+func (o *Op) Since(began time.Time) { o.seconds.Observe(time.Since(began).Seconds()) }
+
+// Ended is Since, for a request that may have failed.
+func (o *Op) Ended(began time.Time, err error) {
+	o.Since(began)
+	if err != nil && slices.ContainsFunc([]error{branch.ErrBusy, branch.ErrUnavailable, branch.ErrInternal}, func(kind error) bool {
+		return errors.Is(branch.AsError(err), kind)
+	}) {
+		o.failures.Inc()
+	}
+}
+
+// HTTP counts the requests to next for which name gives a name.
+func HTTP(door string, name func(*http.Request) string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		op, began, noted := name(r), time.Now(), &statusWriter{ResponseWriter: w}
+		if op == "" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		next.ServeHTTP(noted, r)
+		For(door, op).Since(began)
+		if noted.status == http.StatusTooManyRequests || noted.status >= http.StatusInternalServerError && noted.status != http.StatusNotImplemented {
+			For(door, op).failures.Inc()
+		}
+	})
+}
+
+type statusWriter struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *statusWriter) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *statusWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// Totals returns the counts since this process started.
+func Totals() (totals []api.RequestTotals) {
+	for _, value := range ops.Range {
+		op := value.(*Op)
+		var timed, failed dto.Metric
+		_, _ = op.seconds.Write(&timed), op.failures.Write(&failed)
+		total := api.RequestTotals{Door: op.door, Op: op.name, Count: timed.GetHistogram().GetSampleCount(), Failed: uint64(failed.GetCounter().GetValue())}
+		for _, bucket := range timed.GetHistogram().GetBucket() {
+			total.Within = append(total.Within, bucket.GetCumulativeCount())
+		}
+		totals = append(totals, total)
+	}
+	return totals
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/backup"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/rows"
+	"github.com/tinedb/tine/internal/rpc"
+)
+
+const removeMethod rpc.Method[api.NodeRequest, struct{}] = "node.remove"
+
+// Drain implements api.Operator.
+func (n *node) Drain(ctx context.Context, r api.NodeRequest) error {
+	return n.host.Drain(ctx, consensus.NodeName(r.Node))
+}
+
+// Resume implements api.Operator.
+func (n *node) Resume(ctx context.Context, r api.NodeRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return n.host.Resume(ctx, consensus.NodeName(r.Node))
+}
+
+// Remove implements api.Operator. A node could not see its own removal through, so it asks another.
+func (n *node) Remove(ctx context.Context, r api.NodeRequest) error {
+	if r.Node != n.config.Name {
+		return n.host.Remove(ctx, consensus.NodeName(r.Node))
+	}
+	for _, peer := range n.host.Nodes() {
+		if peer.Up && peer.Name != n.host.Name() {
+			_, err := removeMethod.Call(ctx, n.host.Client(peer.Name), &r)
+			return err
+		}
+	}
+	return branch.ErrInvalid.Withf("no other node is up to take over from %s; add one first", r.Node)
+}
+
+// Backup implements api.Operator.
+func (n *node) Backup(ctx context.Context, r api.BackupRequest) (api.BackupReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return backup.Step(ctx, n.host, n.rows, r)
+}
+
+// restorer returns what a new cluster starts from, or nil.
+func (n *node) restorer(ctx context.Context, specs []consensus.GroupSpec) func() (consensus.Backup, error) {
+	if n.config.Restore == "" {
+		return nil
+	}
+	return func() (consensus.Backup, error) {
+		database, err := rows.Open(ctx, rows.Config{URL: n.config.Database})
+		if err != nil {
+			return consensus.Backup{}, err
+		}
+		defer database.Close()
+		var groups []consensus.GroupID
+		for _, spec := range specs {
+			groups = append(groups, spec.ID)
+		}
+		return backup.Open(ctx, n.config.Restore, groups, database)
+	}
+}
+
+// answerPeers serves the operator's calls between nodes, and stops the node once it has been removed.
+func (n *node) answerPeers(ctx context.Context) {
+	removeMethod.Handle(n.peers, func(ctx context.Context, r *api.NodeRequest) (*struct{}, error) { return nil, n.Remove(ctx, *r) })
+	activityMethod.Handle(n.peers, func(context.Context, *struct{}) (*api.NodeActivity, error) { return new(n.ownActivity()), nil })
+	go func() {
+		for !errors.Is(n.host.Standing(), consensus.ErrRemoved) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Second):
+			}
+		}
+		n.fail(consensus.ErrRemoved)
+	}()
+}
