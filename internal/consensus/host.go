@@ -210,6 +210,9 @@ func (h *Host) Server() *rpc.Server { return h.config.Server }
 
 // Standing returns nil if the node takes part in the cluster, and otherwise why not.
 func (h *Host) Standing() error {
+	if h.registry().Retired[h.identity.Load().ID] == verdictRemoved {
+		return ErrRemoved
+	}
 	if h.admitted.Load() {
 		return nil
 	}

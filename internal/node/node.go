@@ -96,7 +96,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	stopControl := n.serveControl()
-	defer n.onStop(stopControl)
+	defer n.onStop(stopControl) // last, so that it is the first to stop
 	if err := n.openStores(ctx); err != nil {
 		return err
 	}

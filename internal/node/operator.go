@@ -76,7 +76,7 @@ func (n *node) answerPeers(ctx context.Context) {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(time.Second):
+			case <-time.After(250 * time.Millisecond):
 			}
 		}
 		n.fail(consensus.ErrRemoved)

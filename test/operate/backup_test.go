@@ -1,0 +1,93 @@
+package operate_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+)
+
+// saveStores copies the stores in $1 to $2, as their own backup tools would.
+const saveStores = `set -e; mkdir -p "$2/database"; cp -a "$1/files" "$1/objects" "$2"
+"$(dirname "$(readlink -f "$(command -v initdb)")")/pg_basebackup" --dbname "$3" --pgdata "$2/database/data" --checkpoint=fast --no-sync
+chown -R --reference "$1/database" "$2/database"`
+
+func (s *site) saveStores(to string) []string {
+	return []string{"sh", "-c", saveStores, "-", s.path("stores"), s.path(to), s.database.URL()}
+}
+
+func (s *site) restoreStores(from string) {
+	s.server.Crash()
+	require.NoError(s.t, os.RemoveAll(s.path("stores")))
+	require.NoError(s.t, exec.Command("cp", "-a", s.path(from), s.path("stores")).Run())
+	s.startDatabase()
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	s, ctx := startSite(t), t.Context()
+	l := startLoad(t, s.Client)
+	l.progress("the start")
+	early := s.saveStores("early")
+	require.NoError(t, exec.Command(early[0], early[1:]...).Run())
+	s.tine("fork", "prepared")
+	require.NoError(t, write(ctx, s.branch("prepared"), "task", "prepared"))
+	s.tine("fork", "child", "--from", "prepared")
+	require.NoError(t, write(ctx, s.branch("child"), "task", "saved"))
+	child, saved := s.branch("child"), l.merged.Load()
+
+	file := s.path("tine.backup")
+	s.refuses("no backup was saved", "backup", file, "--", "false")
+	require.NoFileExists(t, file)
+	s.tine(append([]string{"backup", file, "--"}, s.saveStores("saved")...)...)
+	s.refuses("exists", "backup", file, "--", "true")
+	require.NoError(t, write(ctx, child, "task", "too late"))
+	s.tine("discard", "prepared")
+	l.progress("a backup")
+	l.stop()
+	s.refuses("stop every node", "abandon", "--config", s.configFile(0), "--discard-branches")
+
+	// The database alone goes back in time: nothing may be read from it.
+	s.restoreStores("saved")
+	_, err := read(ctx, child, "task")
+	require.Error(t, err)
+	await(t, "status to say why", func() bool { return strings.Contains(s.tine("status"), "has been restored") })
+
+	s.destroy(0, 1, 2)
+	restore := []string{"node", "--config", s.configFile(0), "--restore", file}
+	whole, err := os.ReadFile(file)
+	require.NoError(t, err)
+	cut := filepath.Join(t.TempDir(), "cut")
+	require.NoError(t, os.WriteFile(cut, whole[:len(whole)-4], 0o600))
+	s.refuses("not a whole backup", append(restore, "--restore", cut)...)
+	s.refuses("number of shards", append(restore, "--shards", "4", "--dir", t.TempDir())...)
+	s.restoreStores("early")
+	s.refuses("the database is older", restore...)
+
+	s.restoreStores("saved")
+	s.startFounders("--restore", file)
+	requireNote(t, child, "task", "saved")
+	requireNote(t, s.branch("prepared"), "task", "prepared")
+	l.merged.Store(saved)
+	l.finish()
+	merge, err := s.Merge(ctx, api.MergeRequest{Branch: "child", Into: "main"})
+	require.NoError(t, err)
+	require.True(t, merge.Landed)
+	requireNote(t, s.branch("main"), "task", "saved")
+
+	// Tine's state alone is lost: only starting over works.
+	s.destroy(0, 1, 2)
+	s.refuses("the database is newer", restore...)
+	alone := []string{"--dir", t.TempDir(), "--peers", name(0) + "=" + s.addresses[0].Peer}
+	s.refuses("another Tine cluster", append([]string{"node", "--config", s.configFile(0)}, alone...)...)
+	s.refuses("--discard-branches", "abandon", "--config", s.configFile(0))
+	s.tine("abandon", "--config", s.configFile(0), "--discard-branches")
+	s.startFounders()
+	s.tine("fork", "afresh")
+	require.Equal(t, "saved\n", s.tine("run", "afresh", "--", "psql", "-Atc", "SELECT note FROM notes WHERE key = 'task'"))
+}
