@@ -16,6 +16,7 @@ import (
 // leaves no plan only if the session has failed.
 func (s *session) plan(c *call) {
 	st := c.statement
+	s.scope.Describing = c.values == nil
 	if c.plan, c.args = s.choose(st), nil; c.plan == nil && s.culprit == nil {
 		s.culprit = c
 	}

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -12,6 +13,10 @@ import (
 )
 
 // Branch is one session's hold on a branch. It is not safe for concurrent use.
+//
+// Any session on any node may change the branch's schema, so catalog is a
+// guess. A statement checks it in its own snapshot, and is run again if it was
+// wrong. Where that is not possible, the session asks first.
 type Branch struct {
 	// Token is the argument of BindSQL. It changes with the branch's schema.
 	Token string
@@ -19,7 +24,10 @@ type Branch struct {
 	rewriter *Rewriter
 	view     *branch.View
 	lineage  views.Lineage
-	catalog  *schema.Catalog
+
+	catalog    *schema.Catalog
+	generation string // of catalog; empty if it is the inherited one
+	altering   bool   // the open transaction may have changed the schema
 
 	space      *space // of catalog and searchPath
 	searchPath string
@@ -30,30 +38,98 @@ type Scope struct {
 	SearchPath string   // the setting's text; empty for the server's default
 	Temp       []string // the session's temporary relations
 	NoArgs     bool     // the statement must take no parameters but the client's
+	Describing bool     // the statement is to be described, and not run
 	// Ask runs a query in the session's own transaction. It returns nil on failure.
 	Ask func(sql string, args ...string) [][]string
 }
+
+// doubt says how far a Branch's catalog can be trusted.
+type doubt int
+
+const (
+	guessed doubt = iota
+	unsure
+	confirmed
+)
+
+var errUnsure = errors.New("the branch's schema must be confirmed")
 
 // Open starts a session on a branch other than main.
 func (r *Rewriter) Open(ctx context.Context, view *branch.View) (*Branch, error) {
 	if err := r.runtime.Install(ctx); err != nil {
 		return nil, err
 	}
-	catalog, err := r.store.Catalog(ctx, view)
-	if err != nil {
-		return nil, err
+	b := &Branch{rewriter: r, view: view, lineage: views.LineageOf(view)}
+	return b, b.adopt(ctx, "")
+}
+
+func (b *Branch) adopt(ctx context.Context, generation string) (err error) {
+	r := b.rewriter
+	var catalog *schema.Catalog
+	if generation == "" {
+		catalog, err = r.store.Catalog(ctx, b.view)
+	} else {
+		catalog, err = r.store.CatalogOf(ctx, generation)
 	}
-	b := &Branch{rewriter: r, view: view, lineage: views.LineageOf(view), catalog: catalog}
-	maxBytes := r.options.MaxBytes
-	if view.ReadOnly {
+	if err == nil {
+		b.catalog, b.generation, b.space = catalog, generation, nil
+		b.sign()
+	}
+	return err
+}
+
+func (b *Branch) sign() {
+	maxBytes := b.rewriter.options.MaxBytes
+	if b.view.ReadOnly {
 		maxBytes = 0
 	}
-	b.Token = r.runtime.Token(b.lineage, "", maxBytes)
-	return b, nil
+	b.Token = b.rewriter.runtime.Token(b.lineage, b.generation, maxBytes)
+}
+
+// confirm adopts the schema that the session's transaction sees.
+func (b *Branch) confirm(ctx context.Context, scope Scope) error {
+	answer := scope.Ask(views.GenerationSQL, b.lineage.Branch)
+	if len(answer) == 0 {
+		return branch.ErrUnavailable.Withf("the branch's schema could not be read")
+	}
+	b.altering = b.altering && answer[0][1] == "t"
+	if answer[0][0] == b.generation {
+		return nil
+	}
+	return b.adopt(ctx, answer[0][0])
 }
 
 // Rewrite returns what to run for one statement, having created all that it needs.
 func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Statement, error) {
+	doubt := guessed
+	if b.altering || scope.Describing {
+		doubt = unsure
+	}
+	statement, err := b.rewrite(ctx, sql, scope, doubt)
+	if err != nil {
+		before := b.catalog
+		if err := b.confirm(ctx, scope); err != nil {
+			return nil, err
+		}
+		if err == errUnsure || b.catalog != before {
+			statement, err = b.rewrite(ctx, sql, scope, confirmed)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case b.view.ReadOnly && statement.modifies != "":
+		return nil, hinted(sqlError(codeReadOnly, "cannot execute %s in a snapshot", statement.modifies), "Fork it first.")
+	case b.generation != "" && !b.altering && statement.readsTable && !statement.Retryable:
+		// A branch that has changed its schema is likely to again, even in the middle of this transaction.
+		retryable := *statement
+		retryable.Retryable = true
+		return &retryable, nil
+	}
+	return statement, nil
+}
+
+func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt doubt) (*Statement, error) {
 	r := b.rewriter
 	if b.space == nil || b.searchPath != scope.SearchPath || b.space.dropped.Load() {
 		space, err := r.space(ctx, b.catalog, scope.SearchPath)
@@ -65,7 +141,7 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs}
 	statement, ok := r.statements.GetIfPresent(key)
 	if !ok {
-		t := b.translation(ctx, scope)
+		t := b.translation(ctx, scope, doubt)
 		var err error
 		if statement, err = t.run(sql); err != nil {
 			return nil, err
@@ -74,8 +150,8 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 			r.statements.Set(key, statement)
 		}
 	}
-	if b.view.ReadOnly && statement.modifies != "" {
-		return nil, hinted(sqlError(codeReadOnly, "cannot execute %s in a snapshot", statement.modifies), "Fork it first.")
+	if doubt == unsure && !statement.schemaless || doubt == guessed && statement.final {
+		return nil, errUnsure
 	}
 	return statement, nil
 }
@@ -83,15 +159,21 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 // Args returns the parameters that follow the client's, as text.
 func (b *Branch) Args(*Statement) []string { return nil }
 
-// Stale reports whether a statement failed because it was rewritten for objects
-// that are gone. If so, it should be rewritten and run again.
-func (b *Branch) Stale(_ context.Context, e *pgproto3.ErrorResponse) bool {
-	switch e.Code {
-	case codeUndefinedTable, codeUndefinedFunction, codeUndefinedSchema, codeUndefinedObject:
-		if b.space != nil && strings.Contains(e.Message, b.space.Name) && e.Hint == "" {
-			b.rewriter.forget(b.space, b.searchPath)
-			return true
-		}
+// Stale reports whether a statement failed because it was rewritten for another
+// schema, or for objects that are gone. If so, it should be rewritten and run again.
+func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
+	switch {
+	case e.Code == codeOutdated:
+		return e.Detail != b.generation && b.adopt(ctx, e.Detail) == nil
+	case !strings.HasPrefix(e.Code, "42") && e.Code != codeUndefinedSchema && !strings.HasPrefix(e.Code, "22") || b.space == nil:
+		return false
+	case strings.Contains(e.Message, b.space.Name) && (e.Code == codeUndefinedTable || e.Code == codeUndefinedSchema || e.Code == codeUndefinedObject):
+		b.rewriter.forget(b.space, b.searchPath)
+		return true
+	case b.altering:
+		return false
 	}
-	return false
+	// The statement may have failed in analysis, before it could check.
+	generation, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
+	return err == nil && generation != b.generation && b.adopt(ctx, generation) == nil
 }

@@ -18,6 +18,7 @@ const (
 	// CodeRetry means that a statement lost a race for a row: undo it and run it again.
 	CodeRetry     = "TN001"
 	CodeDiscarded = rows.CodeDiscarded
+	codeOutdated  = "TN003" // its detail is the branch's schema generation
 	codeRefused   = "TN004" // the client sees codeUnsupported
 	codeOwnClass  = "TN000"
 )
@@ -89,8 +90,8 @@ var (
 // Translate makes an error or notice speak of the client's statement, which may be nil.
 func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	switch e.Code {
-	case CodeRetry:
-		e.Code = codeSerialization
+	case CodeRetry, codeOutdated:
+		e.Code, e.Detail = codeSerialization, ""
 	case codeRefused:
 		e.Code = codeUnsupported
 	}

@@ -131,10 +131,13 @@ type Statement struct {
 	Opaque       bool // it may leave state in the session
 	CreatesTemp  []string
 
-	original string
-	modifies string // the command that a snapshot refuses
-	target   string // the table that it writes
-	inline   bool
+	original   string
+	modifies   string // the command that a snapshot refuses
+	target     string // the table that it writes
+	inline     bool
+	readsTable bool
+	schemaless bool // it is the same under any schema
+	final      bool // it cannot be run again, so the schema must be confirmed first
 }
 
 // CommandTag returns the tag that the client is told, given the server's.

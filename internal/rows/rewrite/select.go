@@ -100,7 +100,7 @@ var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
 func (t *Translation) columnRef(c *pg.ColumnRef) {
 	parts := nameParts(c.Fields)
 	t.checkFields(parts[1:])
-	if last := parts[len(parts)-1]; t.readsTable && !t.inRoutine && (slices.Contains(systemColumns, last) || last == "tableoid") {
+	if last := parts[len(parts)-1]; t.result.readsTable && !t.inRoutine && (slices.Contains(systemColumns, last) || last == "tableoid") {
 		panic(unsupported("the system column %s", last))
 	}
 	if len(parts) < 3 {
@@ -121,7 +121,7 @@ func (t *Translation) relation(n *pg.Node) {
 	switch relation := t.existing(r); {
 	case relation.CTE != nil:
 	case relation.Table != nil:
-		t.readsTable = true
+		t.result.readsTable = true
 		if query := t.partOf(relation, r.Inh); query != "" {
 			replace(n, parse(query))
 		} else {

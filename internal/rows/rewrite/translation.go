@@ -25,13 +25,12 @@ type Translation struct {
 	inRoutine bool
 	outermost bool // the routine is never inlined
 
-	ctes       []*pg.CommonTableExpr // in scope
-	aliases    map[schema.Name]string
-	guarding   bool // the statement may read versioned rows
-	several    bool // it may write a table in more than one place
-	readsTable bool
-	serial     int
-	runsCode   bool // of the user's
+	ctes     []*pg.CommonTableExpr // in scope
+	aliases  map[schema.Name]string
+	guarding bool // the statement may read versioned rows
+	several  bool // it may write a table in more than one place
+	serial   int
+	runsCode bool // of the user's
 }
 
 // shared is common to a statement and the views and functions that it brings in.
@@ -41,13 +40,14 @@ type shared struct {
 	builder *views.Builder
 	hooks   Hooks
 	ask     func(sql string, args ...string) [][]string
+	doubt   doubt
 	private bool // the result holds only for this session, now
 }
 
-func (b *Branch) translation(ctx context.Context, scope Scope) *Translation {
+func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	t := &Translation{
 		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp,
-		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask},
+		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, doubt: doubt},
 	}
 	t.builder = b.space.Builder(translator{t})
 	return t
@@ -65,7 +65,7 @@ func (t *Translation) run(sql string) (*Statement, error) {
 		if len(statements) > 0 && !t.passes(statements[0]) || len(statements) > 1 {
 			t.translate(parseOne(statements))
 		} else {
-			t.result.SQL = sql
+			t.result.SQL, t.result.schemaless = sql, true
 		}
 	})
 	if err == nil {
@@ -84,10 +84,17 @@ func (t *Translation) translate(statement *pg.Node) {
 	if slices.ContainsFunc(t.Path, reserved) {
 		panic(sqlError(codeDenied, "permission denied for a schema in search_path"))
 	}
+	if t.doubt == unsure {
+		panic(errUnsure)
+	}
 	if t.statement(statement) {
 		t.result.SQL, t.result.NeedsContext = deparse(statement), true
 		return
 	}
+	if t.doubt != confirmed {
+		panic(errUnsure)
+	}
+	t.branch.altering = true
 	if t.hooks.Utility != nil {
 		if result := must(t.hooks.Utility(t, statement)); result != nil {
 			t.result, t.private = *result, true

@@ -141,6 +141,7 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 	if s.Filename != "" {
 		panic(hinted(sqlError(codeDenied, "permission denied to COPY to or from a file or program"), `Use STDIN or STDOUT, or psql's \copy.`))
 	}
+	t.result.final = true
 	if s.Relation == nil {
 		t.query(s.Query)
 		t.result.Tag = ""

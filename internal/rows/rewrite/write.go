@@ -62,7 +62,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 		panic(unsupported("%s on a whole inheritance tree, or on ONLY a partitioned table,", command))
 	}
 	t.noteWrite(command)
-	t.result.target, t.readsTable, t.runsCode = r.Relname, true, true
+	t.result.target, t.result.readsTable, t.runsCode = r.Relname, true, true
 	if command != "INSERT" || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
 		t.result.Retryable = true
 	}

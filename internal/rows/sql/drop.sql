@@ -9,3 +9,5 @@ UNION ALL
 SELECT format('DROP SCHEMA IF EXISTS %1$I CASCADE; DELETE FROM tine.annexes WHERE name = %1$L', name) FROM tine.annexes WHERE branch = ANY ($1)
 UNION ALL
 SELECT format('DELETE FROM tine.schemas WHERE branch = ANY (%1$L); DELETE FROM tine.lingering WHERE branch = ANY (%1$L)', $1)
+UNION ALL
+SELECT format('DELETE FROM tine_run.written WHERE branch = ANY (%L)', $1) WHERE to_regnamespace('tine_run') IS NOT NULL

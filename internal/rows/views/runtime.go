@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows"
 )
 
@@ -125,6 +126,16 @@ type Traits struct{ Aggregate, Set, Volatile, Definer bool }
 func (r *Runtime) Environment(ctx context.Context) (*Environment, error) {
 	environment := new(Environment)
 	return environment, r.store.Pool().QueryRow(ctx, file("environment")).Scan(environment)
+}
+
+// GenerationSQL returns the schema generation of branch $1, empty if it is the
+// inherited one, and whether the transaction has written anything.
+const GenerationSQL = `SELECT tine_run.generation($1), pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL`
+
+// Generation returns what GenerationSQL would outside a transaction.
+func (r *Runtime) Generation(ctx context.Context, id branch.ID) (generation string, err error) {
+	err = r.store.Pool().QueryRow(ctx, GenerationSQL, int64(id)).Scan(&generation, nil)
+	return generation, err
 }
 
 // Ceiling returns the last value that branches may draw from one of main's

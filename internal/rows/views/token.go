@@ -12,7 +12,7 @@ import (
 )
 
 // BindSQL gives the current transaction the branch of the token in $1.
-const BindSQL = `SELECT pg_catalog.set_config('tine.context', $1, true) IS NULL`
+const BindSQL = `SELECT tine_run.bind($1)`
 
 // present is the snapshot in which a branch sees its own versions: all but the open end.
 const present = schema.Open + ":" + schema.Open + ":"

@@ -23,24 +23,60 @@ BEGIN
     RAISE 'this transaction belongs to no branch' USING ERRCODE = 'insufficient_privilege';
 END $$;
 
--- Every read passes this, in the snapshot of its data.
+-- Empty while a branch has the schema that it inherited.
+CREATE OR REPLACE FUNCTION tine_run.generation(branch int8) RETURNS text
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce(tine.own_generation(branch), '');
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.outdated(generation text) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE 'could not serialize access due to a concurrent change of the schema' USING ERRCODE = 'TN003', DETAIL = generation;
+END $$;
+
+-- Every read passes this, in the snapshot of its data: the branch is not
+-- discarded, and has the schema for which the statement was rewritten.
+CREATE OR REPLACE FUNCTION tine_run.admit(branch int8, generation text) RETURNS bool
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    actual text := coalesce(tine.own_generation(branch), '');
+BEGIN
+    RETURN tine.check_open(branch) AND (actual = generation OR tine_run.outdated(actual));
+END $$;
+
 CREATE OR REPLACE FUNCTION tine_run.gate() RETURNS bool
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN tine.check_open(tine_run.verified_branch());
+    RETURN tine_run.admit(tine_run.verified_branch(), tine_run.field(6));
+END $$;
+
+-- A statement may depend on the schema and read no row.
+CREATE OR REPLACE FUNCTION tine_run.bind(token text) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    actual text := tine_run.generation(split_part(set_config('tine.context', token, true), '|', 2)::int8);
+BEGIN
+    RETURN actual = tine_run.field(6) OR tine_run.outdated(actual);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.begin_write() RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     branch int8 := tine_run.verified_branch();
+    actual text;
 BEGIN
     IF tine_run.field(7) = '0' THEN
         RAISE 'a snapshot cannot be written' USING ERRCODE = 'read_only_sql_transaction', HINT = 'Fork it first.';
     ELSIF current_setting('transaction_read_only') = 'on' THEN
         RAISE 'cannot write or lock rows in a read-only transaction' USING ERRCODE = 'read_only_sql_transaction';
     END IF;
-    RETURN CASE WHEN tine.begin_write(branch) THEN branch END;
+    IF tine.begin_write(branch) THEN -- which keeps others from changing the schema
+        actual := CASE WHEN tine_run.read_committed() THEN tine.own_generation(branch)
+                       ELSE tine_run.latest(format('SELECT tine_run.generation(%s)', branch)) END;
+    END IF;
+    RETURN CASE WHEN coalesce(actual, '') = tine_run.field(6) OR tine_run.outdated(coalesce(actual, '')) THEN branch END;
 END $$;
 
 -- Counts a row against the branch's limit. A row stands for 256 kB with a

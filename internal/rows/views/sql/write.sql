@@ -106,7 +106,7 @@ CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE F
 {{- end}}{{end}}
 {{- with .Arg.Constraint}}
         IF ({{$.Expression . "tine_new"}}) IS FALSE THEN
-            RAISE 'new row for relation "%" violates partition constraint', {{literal $.Arg.Partition.Name}}
+            RAISE 'new row for relation "%" violates partition constraint', {{literal $.Arg.Partition.Name.Name}}
             USING ERRCODE = 'check_violation', {{template "failing row" $}};
         END IF;
 {{- end}}
