@@ -18,6 +18,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows"
+	"github.com/tinedb/tine/internal/rows/catalog"
 	"github.com/tinedb/tine/internal/rows/rewrite"
 )
 
@@ -34,7 +35,6 @@ type Config struct {
 	PoolSize int
 	TLS      *tls.Config // if set, clients must use it
 	Limits   Limits
-	Hooks    rewrite.Hooks
 }
 
 // Door is one node's SQL door.
@@ -80,7 +80,7 @@ func New(config Config) *Door {
 	config.Limits = config.Limits.withDefaults()
 	d := &Door{
 		config:   config,
-		rewriter: rewrite.New(config.Rows, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: config.Hooks}),
+		rewriter: rewrite.New(config.Rows, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks(config.Rows)}),
 		tenants:  map[branch.ID]*tenant{},
 		sessions: map[uint32]*session{},
 	}
@@ -89,6 +89,11 @@ func New(config Config) *Door {
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.running.Go(d.watch)
 	return d
+}
+
+func hooks(store *rows.Store) rewrite.Hooks {
+	catalogs := catalog.New(store)
+	return rewrite.Hooks{Relation: catalogs.Relation, Expression: catalogs.Expression, Result: catalog.Result}
 }
 
 func newPool(config *pgconn.Config, size int) *pool {

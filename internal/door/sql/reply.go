@@ -24,6 +24,7 @@ type reply struct {
 	instead  byte  // an empty message that the door gives the client itself
 	call     *call // the client's statement that it belongs to
 	mark     bool  // the call's output starts here
+	closing  bool  // it is part of a COMMIT, so its failure ends the transaction
 	parsed   *statement
 	describe *prepared
 	rows     *[][]string
@@ -38,6 +39,7 @@ func (s *session) expect(r reply) {
 		s.relay(&r)
 		return
 	}
+	r.closing = s.closing
 	b.replies = append(b.replies, r)
 	if r.to != 0 {
 		b.synced = r.to == 'S'
@@ -238,6 +240,7 @@ func (s *session) onError(r *reply, body []byte) {
 		e = response("ERROR", sqlError(codeUnknownParameter, "there is no parameter $1"))
 	}
 	s.failed, s.failure, s.culprit = true, e, r.call
+	s.implicit = s.implicit || r.closing
 }
 
 // fail raises an error of the door's own. It goes by way of the backend, if

@@ -1,6 +1,7 @@
 package sqldoor
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"maps"
@@ -28,6 +29,14 @@ func newSettings(values map[string]string) *settings {
 	})
 	_, hides := values["client_min_messages"]
 	return &settings{values, encodeJSON(values), encodeJSON(parsing), hides}
+}
+
+// searchPath is for rewrite.Scope, where empty text means the default.
+func (s *settings) searchPath() string {
+	if path, set := s.values["search_path"]; set {
+		return cmp.Or(path, " ")
+	}
+	return ""
 }
 
 // encodeJSON gives hexadecimal UTF-8, which means the same in every client encoding.
@@ -59,7 +68,7 @@ func (s *session) startSettings(parameters map[string]string) error {
 		}
 	}
 	s.startup = newSettings(values)
-	s.settings, s.scope.SearchPath = s.startup, values["search_path"]
+	s.settings, s.scope.SearchPath = s.startup, s.startup.searchPath()
 	return nil
 }
 

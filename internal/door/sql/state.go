@@ -1,6 +1,7 @@
 package sqldoor
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"maps"
@@ -115,7 +116,7 @@ func (s *session) refreshScope() {
 	s.scopeStale = false
 	// SHOW takes no snapshot, so SET TRANSACTION may still follow.
 	if rows := s.query("SHOW search_path"); rows != nil {
-		s.scope.SearchPath = rows[0][0]
+		s.scope.SearchPath = cmp.Or(rows[0][0], " ")
 	}
 	if s.scopeHasTemp {
 		s.scope.Temp = nil
@@ -203,7 +204,7 @@ func (s *session) capture() bool {
 	maps.Copy(values, found.Settings)
 	b.settings, b.soiledBy = encodeJSON(found.Settings), s
 	s.settings = newSettings(values)
-	s.scope = rewrite.Scope{SearchPath: values["search_path"], Temp: found.Temporary}
+	s.scope = rewrite.Scope{SearchPath: s.settings.searchPath(), Temp: found.Temporary}
 	s.scopeHasTemp, s.listening = len(found.Temporary) > 0, found.Listening
 	s.pinned = s.stuck || found.Holding || found.Listening
 	s.touched, s.opaque, s.unsettled, s.scopeStale, s.custom = false, false, false, false, nil

@@ -26,6 +26,7 @@ type transaction struct {
 	// implicit says that the door opened the block, to stand for the implicit
 	// transaction of a multi-statement query or a pipeline.
 	implicit bool
+	closing  bool // what is being queued is part of a COMMIT
 	wrote    bool
 	bound    string // the branch's token, once the backend has it
 	opening  string // the BEGIN, until another statement follows it
@@ -81,6 +82,7 @@ func (s *session) beforeCommit() {
 	if !s.wrote || s.status == aborted || s.failed {
 		return
 	}
+	s.closing = s.status == open
 	if s.branch != nil && s.status == open {
 		s.bindContext()
 		s.own(rewrite.CommitSQL)
@@ -88,6 +90,7 @@ func (s *session) beforeCommit() {
 	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
 		s.own(forceDurabilitySQL)
 	}
+	s.closing = false
 	if s.status == open {
 		s.holdCancels()
 	}
@@ -214,7 +217,7 @@ func (s *session) settle() {
 		s.allowCancel(false)
 		fit = s.capture()
 	} else if s.unsettled {
-		s.unsettled, s.scopeStale, s.scope.SearchPath = false, false, s.settings.values["search_path"]
+		s.unsettled, s.scopeStale, s.scope.SearchPath = false, false, s.settings.searchPath()
 	}
 	if !s.pinned && s.ended == nil {
 		s.release(fit)

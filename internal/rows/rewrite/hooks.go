@@ -1,6 +1,8 @@
 package rewrite
 
 import (
+	"sync"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -16,6 +18,8 @@ type Hooks struct {
 	// Expression sees each call and cast once its arguments are translated. It
 	// may overwrite the node, and then reports true.
 	Expression func(t *Translation, node *pg.Node) (bool, error)
+	// Result sees each value that a client's SELECT returns, once translated, and may overwrite it.
+	Result func(value *pg.Node)
 }
 
 // Branch returns the branch that asked, and keeps the result from being shared with others.
@@ -23,6 +27,15 @@ func (t *Translation) Branch() *branch.View {
 	t.private = true
 	return t.branch.view
 }
+
+// Space returns the prefix of the schemas that last as long as this translation's generated objects.
+func (t *Translation) Space() string { return t.builder.Name }
+
+// Notes is for hooks to record what they have made in Space. It is emptied if that may be gone.
+func (t *Translation) Notes() *sync.Map { return &t.space.notes }
+
+// Text returns the client's statement, or "" within a definition.
+func (t *Translation) Text() string { return t.text }
 
 // Ask runs a query in the session's own transaction. It returns nil on failure.
 func (t *Translation) Ask(sql string, args ...string) [][]string {
@@ -42,4 +55,24 @@ func (t *Translation) Require(name string, define func(self schema.Name, role st
 	self := schema.Name{Schema: t.builder.Name, Name: name}
 	t.builder.Require(self, func() string { return define(self, t.builder.Role()) })
 	return self
+}
+
+// results shows the Result hook what a SELECT returns.
+func (t *Translation) results(s *pg.SelectStmt) {
+	if s == nil || t.hooks.Result == nil {
+		return
+	}
+	t.results(s.Larg)
+	t.results(s.Rarg)
+	for _, n := range s.TargetList {
+		keepName(n.GetResTarget(), func() { t.hooks.Result(n.GetResTarget().Val) })
+	}
+}
+
+// keepName runs change, and gives the result the name that it had before.
+func keepName(result *pg.ResTarget, change func()) {
+	before := columnName(result.Val)
+	if change(); result.Name == "" && columnName(result.Val) != before {
+		result.Name = before
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -63,6 +64,7 @@ type space struct {
 	// keepsState is set once any function copied here may leave state in its session.
 	keepsState atomic.Bool
 	dropped    atomic.Bool
+	notes      sync.Map
 }
 
 type statementKey struct {

@@ -22,7 +22,11 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	t.groupByKey(s)
 	locks := t.planLocks(s)
 	t.guardSelect(s, exposed && locks == nil)
-	t.walkAll(s.FromClause, s.DistinctClause, s.TargetList, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
+	t.walkAll(s.FromClause)
+	for _, n := range s.TargetList {
+		keepName(n.GetResTarget(), func() { t.walk(n) })
+	}
+	t.walkAll(s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
 		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})
 	if locks != nil {
 		locks.wrap(s)

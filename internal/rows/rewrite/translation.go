@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -88,6 +89,7 @@ func (t *Translation) translate(statement *pg.Node) {
 		panic(errUnsure)
 	}
 	if t.statement(statement) {
+		t.results(cmp.Or(statement.GetPrepareStmt().GetQuery(), statement).GetSelectStmt())
 		t.result.SQL, t.result.NeedsContext = deparse(statement), true
 		return
 	}
@@ -215,6 +217,8 @@ func (t *Translation) node(n *pg.Node) bool {
 		}
 	case *pg.Node_TypeCast:
 		eachChild(v.TypeCast, t.walk)
+		t.hooked(n)
+	case *pg.Node_SqlvalueFunction:
 		t.hooked(n)
 	case *pg.Node_RangeTableSample:
 		panic(unsupported("TABLESAMPLE"))

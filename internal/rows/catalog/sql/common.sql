@@ -1,0 +1,31 @@
+-- What every branch reads from the real catalogs: PostgreSQL's own objects, and
+-- the session's temporary ones.
+CREATE SCHEMA {{.Schema}};
+
+CREATE FUNCTION {{.Schema}}.temporary() RETURNS oid[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()) THEN
+        RETURN '{}';
+    END IF;
+    RETURN ARRAY(SELECT oid FROM ({{template "objects.sql" "oid = pg_my_temp_schema()"}}) objects);
+END $$;
+
+-- The schema public is the user's, though initdb made it.
+CREATE FUNCTION {{.Schema}}.common(object oid) RETURNS bool LANGUAGE sql STABLE
+RETURN object < 16384 AND object <> 2200 OR object = ANY ({{.Schema}}.temporary());
+
+{{range .Tables}}
+CREATE VIEW {{$.Schema}}.{{.Name}} WITH (security_barrier) AS
+SELECT {{.Shown}} FROM pg_catalog.{{.Name}}
+WHERE {{.Key}} < 16384 AND {{.Key}} <> 2200 OR {{.Key}} = ANY ((SELECT {{$.Schema}}.temporary())::oid[]);
+{{end}}
+
+-- These take rows of the catalogs, whose copies are of other types.
+CREATE FUNCTION {{.Schema}}._pg_truetypid(a record, t record) RETURNS oid LANGUAGE plpgsql IMMUTABLE STRICT AS
+$$ BEGIN RETURN CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE a.atttypid END; END $$;
+CREATE FUNCTION {{.Schema}}._pg_truetypmod(a record, t record) RETURNS int LANGUAGE plpgsql IMMUTABLE STRICT AS
+$$ BEGIN RETURN CASE WHEN t.typtype = 'd' THEN t.typtypmod ELSE a.atttypmod END; END $$;
+
+GRANT USAGE ON SCHEMA {{.Schema}} TO {{.Role}};
+GRANT SELECT ON ALL TABLES IN SCHEMA {{.Schema}} TO {{.Role}};
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA {{.Schema}} TO {{.Role}};

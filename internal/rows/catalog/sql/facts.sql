@@ -1,0 +1,63 @@
+-- What PostgreSQL's functions answer about the objects in $1, under the search path of the moment.
+WITH known (oid) AS (SELECT unnest($1::oid[])),
+styles (pretty) AS (VALUES (false), (true)),
+relations AS (SELECT pg_class.* FROM pg_class JOIN known USING (oid)),
+functions AS (SELECT pg_proc.* FROM pg_proc JOIN known USING (oid)),
+expressions (tree, relation) AS (
+    SELECT adbin, adrelid FROM pg_attrdef JOIN known USING (oid)
+    UNION ALL SELECT conbin, conrelid FROM pg_constraint JOIN known USING (oid)
+    UNION ALL SELECT indexprs, indrelid FROM pg_index JOIN known ON oid = indexrelid
+    UNION ALL SELECT indpred, indrelid FROM pg_index JOIN known ON oid = indexrelid
+),
+facts (object, question, answer) AS (
+    SELECT oid, question, answer FROM relations, LATERAL (VALUES
+        ('name', oid::regclass::text),
+        ('visible', pg_table_is_visible(oid)::text),
+        ('partition key', pg_get_partkeydef(oid)),
+        ('partition constraint', CASE WHEN relispartition AND relkind IN ('r', 'p') THEN pg_get_partition_constraintdef(oid) END),
+        ('updatable false', CASE WHEN relkind NOT IN ('i', 'I') THEN pg_relation_is_updatable(oid, false)::text END),
+        ('updatable true', CASE WHEN relkind NOT IN ('i', 'I') THEN pg_relation_is_updatable(oid, true)::text END)) f (question, answer)
+    UNION ALL
+    SELECT oid, 'definition ' || pretty, pg_get_viewdef(oid, pretty) FROM relations, styles WHERE relkind IN ('v', 'm')
+    UNION ALL
+    SELECT oid, 'updatable ' || attnum || ' ' || pretty, pg_column_is_updatable(oid, attnum, pretty)::text
+    FROM relations JOIN pg_attribute ON attrelid = oid, styles WHERE relkind = 'v'
+    UNION ALL
+    SELECT oid, 'definition ' || n || ' ' || pretty, pg_get_indexdef(oid, n, pretty)
+    FROM relations, generate_series(0, relnatts) n, styles WHERE relkind IN ('i', 'I')
+    UNION ALL
+    SELECT oid, 'sequence ' || attname, pg_get_serial_sequence(format('%s.%I', relnamespace::regnamespace, relname), attname)
+    FROM relations JOIN pg_attribute ON attrelid = oid WHERE relkind IN ('r', 'p') AND (atthasdef OR attidentity <> '')
+    UNION ALL
+    SELECT oid, 'definition ' || pretty, pg_get_constraintdef(oid, pretty) FROM pg_constraint JOIN known USING (oid), styles
+    UNION ALL
+    SELECT oid, 'definition ' || pretty, pg_get_triggerdef(oid, pretty) FROM pg_trigger JOIN known USING (oid), styles
+    UNION ALL
+    SELECT oid, 'definition ' || pretty, pg_get_ruledef(oid, pretty) FROM pg_rewrite JOIN known USING (oid), styles
+    UNION ALL
+    SELECT oid, question, answer FROM pg_statistic_ext JOIN known USING (oid), LATERAL (VALUES
+        ('definition', pg_get_statisticsobjdef(oid)), ('columns', pg_get_statisticsobjdef_columns(oid))) f (question, answer)
+    UNION ALL
+    SELECT oid, question, answer FROM functions, LATERAL (VALUES
+        ('name', oid::regproc::text),
+        ('signature', oid::regprocedure::text),
+        ('visible', pg_function_is_visible(oid)::text),
+        ('definition', CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) END),
+        ('arguments', pg_get_function_arguments(oid)),
+        ('identity', pg_get_function_identity_arguments(oid)),
+        ('result', pg_get_function_result(oid)),
+        ('body', pg_get_function_sqlbody(oid))) f (question, answer)
+    UNION ALL
+    SELECT oid, 'default ' || n, pg_get_function_arg_default(oid, n)
+    FROM functions, generate_series(1, coalesce(cardinality(proallargtypes), pronargs)) n WHERE pronargdefaults > 0
+    UNION ALL
+    SELECT oid, question, answer FROM pg_type JOIN known USING (oid), LATERAL (VALUES
+        ('name', oid::regtype::text), ('visible', pg_type_is_visible(oid)::text)) f (question, answer)
+    UNION ALL
+    SELECT oid, 'name', oid::regnamespace::text FROM pg_namespace JOIN known USING (oid)
+    UNION ALL
+    SELECT 0, 'schemas', current_schemas(false)::text
+    UNION ALL
+    SELECT relation, 'pretty ' || md5(pg_get_expr(tree, relation)), pg_get_expr(tree, relation, true) FROM expressions
+)
+SELECT DISTINCT object, question COLLATE "C", answer COLLATE "C" FROM facts WHERE answer IS NOT NULL

@@ -1,0 +1,15 @@
+{{- /* The objects in the schemas that the condition picks. */ -}}
+WITH spaces AS (SELECT tableoid, oid FROM pg_namespace WHERE {{.}}),
+relations AS (SELECT tableoid, oid FROM pg_class WHERE relnamespace IN (SELECT oid FROM spaces)),
+types AS (SELECT tableoid, oid FROM pg_type WHERE typnamespace IN (SELECT oid FROM spaces))
+TABLE spaces
+UNION ALL TABLE relations
+UNION ALL TABLE types
+UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace IN (SELECT oid FROM spaces)
+UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE connamespace IN (SELECT oid FROM spaces)
+UNION ALL SELECT tableoid, oid FROM pg_extension WHERE extnamespace IN (SELECT oid FROM spaces)
+UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxnamespace IN (SELECT oid FROM spaces)
+UNION ALL SELECT tableoid, oid FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM relations)
+UNION ALL SELECT tableoid, oid FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM relations)
+UNION ALL SELECT tableoid, oid FROM pg_policy WHERE polrelid IN (SELECT oid FROM relations)
+UNION ALL SELECT tableoid, oid FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM relations) AND tgname NOT IN ('tine_history', 'tine_truncate')

@@ -1,0 +1,6 @@
+SET LOCAL check_function_bodies = off;
+CREATE SCHEMA {{.Schema}};
+CREATE TABLE {{.Schema}}.facts (object oid, question text COLLATE "C", answer text);
+{{range .Tables}}
+CREATE TABLE {{$.Schema}}.{{.Name}} (LIKE {{$.Common}}.{{.Name}});
+{{- end}}

@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/rewrite"
+)
+
+// replaced lists the functions of sql/functions.sql that are not lookups.
+var replaced = strings.Fields(`pg_get_expr format_type current_schemas current_schema obj_description col_description
+	pg_get_serial_sequence to_regclass to_regtype to_regproc to_regprocedure to_regnamespace`)
+
+// takeRelations lists the functions whose first argument, a regclass, may be written as a string.
+var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size
+	pg_partition_tree pg_partition_root pg_partition_ancestors pg_relation_is_publishable`)
+
+// privileges gives the number of arguments with which each function asks about the current role.
+var privileges = map[string]int{
+	"has_table_privilege": 2, "has_any_column_privilege": 2, "has_column_privilege": 3, "has_sequence_privilege": 2,
+	"has_schema_privilege": 2, "has_function_privilege": 2, "has_type_privilege": 2,
+}
+
+// Expression is the hook for calls and casts.
+func (c *Catalogs) Expression(t *rewrite.Translation, node *pg.Node) (bool, error) {
+	replacement, err := statement{c, t}.expression(node)
+	if replacement != nil {
+		node.Node = replacement.Node
+	}
+	return replacement != nil, err
+}
+
+// statement is one statement that is being pointed at a copy.
+type statement struct {
+	*Catalogs
+	*rewrite.Translation
+}
+
+// expression returns what stands for a call or a cast, or nil if it needs no change.
+func (s statement) expression(node *pg.Node) (*pg.Node, error) {
+	if cast := node.GetTypeCast(); cast != nil {
+		return s.cast(cast)
+	}
+	if node.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
+		return s.call("current_schema")
+	}
+	call := node.GetFuncCall()
+	switch name := builtin(call.GetFuncname()); {
+	case name == "_pg_truetypid", name == "_pg_truetypmod":
+		return function(commonSchema, name, call.Args...), s.install(s.Context)
+	case slices.Contains(replaced, name), slices.ContainsFunc(standIns.Lookups, func(l lookup) bool { return l.Name == name }):
+		return s.call(name, call.Args...)
+	case len(call.GetArgs()) == 0:
+	case name == "pg_typeof":
+		return s.call("regtype", &pg.Node{Node: node.Node})
+	case privileges[name] == len(call.Args):
+		return function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1)), nil // the branch owns all that it sees
+	case slices.Contains(takeRelations, name):
+		relation, err := s.call("regclass", call.Args[0])
+		return function("pg_catalog", name, append([]*pg.Node{relation}, call.Args[1:]...)...), err
+	case name == "format", name == "concat", name == "concat_ws", name == "quote_ident", name == "quote_literal":
+		for i, argument := range call.Args {
+			call.Args[i] = spelled(argument)
+		}
+	}
+	return nil, nil
+}
+
+func (s statement) cast(cast *pg.TypeCast) (*pg.Node, error) {
+	switch name := builtin(cast.TypeName.Names); {
+	case len(cast.TypeName.ArrayBounds) > 0:
+	case name == "text", name == "varchar", name == "name":
+		cast.Arg = spelled(cast.Arg)
+	case isAlias(name) && !s.namesTheSystem(cast.Arg):
+		return s.call(name, cast.Arg)
+	}
+	return nil, nil
+}
+
+// namesTheSystem reports whether node is the name of a relation in pg_catalog.
+func (s statement) namesTheSystem(node *pg.Node) bool {
+	name := strings.TrimPrefix(node.GetAConst().GetSval().GetSval(), "pg_catalog.")
+	return strings.HasPrefix(name, "pg_") && s.Resolve(&pg.RangeVar{Schemaname: "pg_catalog", Relname: name}).System
+}
+
+func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
+	own, err := s.copyFor(s.Translation)
+	return function(own, name, arguments...), err
+}
+
+// spelled makes a cast to an alias of oid yield the branch's name for the
+// object. PostgreSQL would look it up in the real catalogs.
+func spelled(node *pg.Node) *pg.Node {
+	names := node.GetFuncCall().GetFuncname()
+	if len(names) != 2 || !strings.HasPrefix(names[0].GetString_().GetSval(), "tine_g_") ||
+		!isAlias(strings.TrimPrefix(names[1].GetString_().GetSval(), "to_")) {
+		return node
+	}
+	return function(names[0].GetString_().GetSval(), "spell", node)
+}
+
+func isAlias(name string) bool {
+	return slices.ContainsFunc(standIns.Aliases, func(a alias) bool { return a.Type == name })
+}
+
+// builtin returns the last part of a name that may be PostgreSQL's own.
+func builtin(names []*pg.Node) string {
+	if len(names) == 0 {
+		return ""
+	}
+	if space := names[0].GetString_().GetSval(); len(names) > 1 && space != "pg_catalog" && space != "information_schema" {
+		return ""
+	}
+	return names[len(names)-1].GetString_().GetSval()
+}
+
+func function(space, name string, arguments ...*pg.Node) *pg.Node {
+	return pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(space), pg.MakeStrNode(name)}, arguments, -1)
+}
+
+// Result is the hook for the values that a client gets.
+func Result(value *pg.Node) { value.Node = spelled(&pg.Node{Node: value.Node}).Node }
