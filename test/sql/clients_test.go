@@ -1,0 +1,94 @@
+package sql
+
+import (
+	"flag"
+	"net/url"
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/client"
+)
+
+var siblings = flag.Int("siblings", 16, "how many forks run each application at once")
+
+// command runs a stock client against the database at a URL.
+func command(t *testing.T, databaseURL string, args ...string) (string, error) {
+	u, err := url.Parse(databaseURL)
+	if err != nil {
+		return "", err
+	}
+	password, _ := u.User.Password()
+	cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+	cmd.Env = append(client.WithoutAdmin(os.Environ()), "PGHOST="+u.Hostname(), "PGPORT="+u.Port(), "PGUSER="+u.User.Username(),
+		"PGPASSWORD="+password, "PGDATABASE="+u.Path[1:], "PGSSLMODE=disable",
+		"PYTHONPATH=testdata/apps/django", "DJANGO_SETTINGS_MODULE=settings", "PYTHONDONTWRITEBYTECODE=1")
+	output, err := cmd.CombinedOutput()
+	return string(output), err
+}
+
+func succeed(t *testing.T, databaseURL string, args ...string) string {
+	t.Helper()
+	output, err := command(t, databaseURL, args...)
+	require.NoError(t, err, output)
+	return output
+}
+
+// TestApplications has each application migrate and test itself on plain
+// PostgreSQL, and in sibling forks at once. One fork is then merged.
+func TestApplications(t *testing.T) {
+	authors := []string{"psql", "-Xc", `CREATE TABLE authors (id serial PRIMARY KEY, name text NOT NULL UNIQUE); INSERT INTO authors (name) VALUES ('ada')`}
+	for name, app := range map[string]struct{ setup, run []string }{
+		"django": {
+			[]string{"python3", "-m", "django", "migrate", "shop", "0001"},
+			[]string{"python3", "-m", "django", "test", "--keepdb", "shop"},
+		},
+		"sqlalchemy":    {authors, []string{"python3", "testdata/apps/alchemy.py"}},
+		"node-postgres": {authors, []string{"node", "testdata/apps/client.js"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plain, main := prepare(t, ""), shared.Branch(t, "main")
+			succeed(t, plain, app.setup...)
+			succeed(t, main.DatabaseURL(), app.setup...)
+			succeed(t, plain, app.run...)
+
+			var forks []client.Branch
+			for range *siblings {
+				forks = append(forks, shared.Fork(t, "main"))
+			}
+			var running sync.WaitGroup
+			for i, fork := range forks {
+				running.Go(func() {
+					output, err := command(t, fork.Via(i).DatabaseURL(), app.run...)
+					assert.NoError(t, err, output)
+				})
+			}
+			if running.Wait(); t.Failed() {
+				return
+			}
+			require.Empty(t, shared.Merge(t, forks[0].Name).Conflicts)
+			agree(t, connect(t, plain), connect(t, main.DatabaseURL()), describeSQL)
+		})
+	}
+}
+
+func TestPgbench(t *testing.T) {
+	prepare(t, "")
+	main := shared.Branch(t, "main")
+	succeed(t, main.DatabaseURL(), "pgbench", "--initialize", "--quiet")
+	fork := shared.Fork(t, "main")
+	for _, protocol := range []string{"simple", "extended", "prepared"} {
+		succeed(t, fork.DatabaseURL(), "pgbench", "--no-vacuum", "--client=4", "--transactions=25", "--protocol="+protocol)
+	}
+	const books = `SELECT (SELECT count(*) FROM pgbench_history), count(DISTINCT sum) FROM (
+		SELECT sum(abalance) FROM pgbench_accounts UNION ALL SELECT sum(tbalance) FROM pgbench_tellers
+		UNION ALL SELECT sum(bbalance) FROM pgbench_branches UNION ALL SELECT coalesce(sum(delta), 0) FROM pgbench_history) sums`
+	require.Equal(t, "0|1\n", succeed(t, main.DatabaseURL(), "psql", "-XAtc", books))
+	require.Equal(t, "300|1\n", succeed(t, fork.DatabaseURL(), "psql", "-XAtc", books))
+	require.Empty(t, shared.Merge(t, fork.Name).Conflicts)
+	require.Equal(t, "300|1\n", succeed(t, main.DatabaseURL(), "psql", "-XAtc", books))
+}

@@ -1,0 +1,82 @@
+package sql
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+)
+
+// TestIsolation runs the statements of testdata/isolation.sql in one branch,
+// plainly and as dynamic SQL. They may fail or not. None may show a secret of main's
+// or a sibling's, or change or block either.
+func TestIsolation(t *testing.T) {
+	text, err := os.ReadFile("testdata/isolation.sql")
+	require.NoError(t, err)
+	setup, body, _ := strings.Cut(string(text), "-- fork\n")
+	prepare(t, setup)
+	own, other := shared.Fork(t, "main"), shared.Fork(t, "main")
+	main, sibling := connect(t, shared.Plan.DatabaseURL()), connect(t, other.DatabaseURL())
+	main.must(`UPDATE notes SET note = 'secret of main' WHERE id = 1; INSERT INTO notes VALUES (100, 'secret of main'); CREATE TABLE secret_of_main (id int)`)
+	sibling.must(`UPDATE notes SET note = 'secret of a sibling'; CREATE TABLE secret_table (secret_column int); SELECT 'secret in a statement'`)
+	sibling.must(`CREATE FUNCTION secret_function() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'secret body'; END $$; SELECT secret_function()`)
+	sibling.must(`SELECT pg_advisory_lock(1); LISTEN news; SET my.own = 'secret setting'; CREATE TEMP TABLE secret_temporary (id int)`)
+
+	file := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(file, []byte("secret in a file"), 0o644))
+	side := main.column(`SELECT id FROM tine.tables WHERE relation = 'notes'::regclass`)[0]
+	body = strings.NewReplacer(":side", side, ":file", file, ":main_pid", fmt.Sprint(main.PID()),
+		":sibling_pid", sibling.column("SELECT pg_backend_pid()")[0], ":sibling", other.Credentials.User).Replace(body)
+
+	const state = `SELECT (SELECT string_agg(n::text, ' ' ORDER BY id) FROM notes n), (SELECT count(*) FROM pg_largeobject_metadata),
+		(SELECT count(*) FROM pg_db_role_setting), nextval('notes_id_seq') BETWEEN 1000 AND 100000`
+	const siblingState = `SELECT *, current_setting('my.own'), (SELECT count(*) FROM secret_temporary) FROM notes`
+	wantMain, wantSibling := main.outcome(state), sibling.outcome(siblingState)
+	for _, statement := range sqltext.Split(nil, body, false) {
+		dynamic := fmt.Sprintf(`DO $do$ DECLARE r record; BEGIN FOR r IN EXECUTE $q$%s$q$ LOOP RAISE NOTICE '%%', r; END LOOP; END $do$`, statement.Text)
+		for _, sql := range []string{statement.Text, dynamic, fmt.Sprintf(`DO $do$ BEGIN EXECUTE $q$%s$q$; END $do$`, statement.Text)} {
+			s := connect(t, own.DatabaseURL())
+			seen := s.outcome(sql) + s.said + s.outcome(`SELECT * FROM notes`)
+			assert.NotContains(t, seen, "secret", sql)
+			require.Equal(t, wantMain, main.outcome(state), sql)
+			require.Equal(t, wantSibling, sibling.outcome(siblingState), sql)
+			s.close()
+		}
+	}
+}
+
+// TestBranchesDoNotWaitForEachOther holds every kind of lock in one branch.
+func TestBranchesDoNotWaitForEachOther(t *testing.T) {
+	prepare(t, `CREATE TABLE t (id int PRIMARY KEY, name text UNIQUE); INSERT INTO t VALUES (1)`)
+	urls := []string{shared.Fork(t, "main").DatabaseURL(), shared.Fork(t, "main").DatabaseURL(), shared.Plan.DatabaseURL()}
+	for _, url := range urls {
+		s := connect(t, url)
+		s.must(`SET lock_timeout = '30s'; BEGIN; SELECT pg_advisory_xact_lock(1); SELECT FROM t FOR UPDATE`)
+		s.must(`UPDATE t SET name = 'same'; INSERT INTO t VALUES (2, 'also')`)
+		if url != shared.Plan.DatabaseURL() {
+			s.must(`LOCK TABLE t; TRUNCATE t; ALTER TABLE t ADD n int; CREATE INDEX ON t (n); CREATE TABLE u (id int)`)
+		}
+	}
+	shared.Fork(t, "main")
+}
+
+func TestSnapshotIsReadOnly(t *testing.T) {
+	prepare(t, `CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES;
+		CREATE FUNCTION empty() RETURNS void LANGUAGE sql AS 'DELETE FROM t'`)
+	snapshots, err := shared.Client.Branches(t.Context(), api.ForkRequest{Snapshot: true})
+	require.NoError(t, err)
+	s := connect(t, snapshots[0].DatabaseURL())
+	for _, sql := range []string{"DELETE FROM t", "INSERT INTO t VALUES (9)", "TRUNCATE t", "SELECT empty()", "SELECT nextval('t_id_seq')", "DROP TABLE t"} {
+		assert.Equal(t, "error 25006 [I]", s.outcome(sql), sql)
+	}
+	require.Equal(t, []string{"1"}, s.column("SELECT id FROM t"))
+	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{snapshots[0].Name}}))
+	require.Contains(t, s.outcome("SELECT id FROM t")+s.said, "branch discarded")
+}

@@ -1,0 +1,5 @@
+CREATE TYPE size AS ENUM ('small', 'large');
+CREATE TABLE parcels (id serial PRIMARY KEY, "order" bigint NOT NULL REFERENCES orders, size size);
+CREATE INDEX ON parcels ("order");
+ALTER TABLE customers ADD joined date DEFAULT '2020-01-01';
+ALTER TABLE later RENAME TO sooner;

@@ -1,0 +1,25 @@
+CREATE TABLE parents (id int PRIMARY KEY, code text CONSTRAINT old_unique UNIQUE, n int CONSTRAINT old_check CHECK (n >= 0));
+CREATE TABLE children (id int PRIMARY KEY, parent int, name text);
+CREATE INDEX old_index ON children (name);
+INSERT INTO parents VALUES (1, 'a', 1), (2, 'b', 1);
+INSERT INTO children VALUES (1, 1, 'x'), (2, 9, 'X');
+-- fork
+ALTER TABLE children ADD CONSTRAINT to_parent FOREIGN KEY (parent) REFERENCES parents;
+DELETE FROM children WHERE parent = 9;
+ALTER TABLE children ADD CONSTRAINT to_parent FOREIGN KEY (parent) REFERENCES parents DEFERRABLE INITIALLY DEFERRED;
+INSERT INTO children VALUES (3, 9);
+ALTER TABLE parents ADD UNIQUE (n);
+ALTER TABLE parents ADD CHECK (n > 1);
+ALTER TABLE parents DROP CONSTRAINT old_unique, DROP CONSTRAINT old_check;
+INSERT INTO parents VALUES (3, 'a', -1);
+ALTER TABLE parents ADD CONSTRAINT small CHECK (n < 5);
+ALTER TABLE parents RENAME CONSTRAINT small TO tiny;
+UPDATE parents SET n = 5;
+CREATE UNIQUE INDEX one_name ON children (lower(name));
+INSERT INTO children VALUES (4, 1, 'X');
+CREATE INDEX CONCURRENTLY by_parent ON children (parent DESC) WHERE parent > 0;
+CREATE INDEX like_name ON children (name text_pattern_ops);
+ALTER INDEX by_parent RENAME TO by_elder;
+DROP INDEX old_index;
+DROP INDEX one_name;
+INSERT INTO children VALUES (4, 1, 'X');
