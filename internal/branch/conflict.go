@@ -67,5 +67,6 @@ type Change struct {
 // change, or the conflicts that refuse it.
 type Staging struct {
 	Changes   int
+	Schema    int // changes to the database's schema, which rows carry along
 	Conflicts []Conflict
 }

@@ -84,6 +84,9 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge) (manifest.Report
 	staging, err := m.Rows.Stage(ctx, &rowPlan)
 	fault.Point("merge.rows-staged")
 	report.Counts[branch.Rows] = staging.Changes
+	if staging.Schema > 0 {
+		report.Counts[branch.Schema] = staging.Schema
+	}
 	report.Conflicts = append(staging.Conflicts, report.Conflicts...)
 	return report, err
 }

@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,11 +14,10 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// lock keeps writers out of what row locks and history cannot protect.
-func (st *staging) lock(ctx context.Context) error {
+// lockTables keeps main's writers out of what row locks and history cannot protect.
+func (st *staging) lockTables(ctx context.Context) error {
 	if !st.target.IsMainNow() {
-		_, err := st.conn.Exec(ctx, `SELECT pg_advisory_xact_lock(tine.lock_key($1))`, int64(st.plan.Target.Branch))
-		return err
+		return nil
 	}
 	for _, l := range st.landings {
 		whole, err := st.needsWholeTable(ctx, l)
@@ -116,15 +116,20 @@ func silenceTriggers(table *schema.Table) (silence, restore []string) {
 
 const codeUnique, codeForeignKey, codeExclusion = "23505", "23503", "23P01"
 
-// violation turns the database's own refusal of a table's rows into a conflict.
-func violation(table *schema.Table, err error) (branch.Conflict, bool) {
+// violation turns the database's own refusal of a row or a schema change into a conflict.
+func violation(store branch.Store, err error) (branch.Conflict, bool) {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || (refusal.Code[:2] != "22" && refusal.Code[:2] != "23") {
+	classes := []string{"22", "23"}
+	if store == branch.Schema {
+		classes = append(classes, "0A", "2B", "3F", "42", "54", "P0")
+	}
+	if !ok || !slices.Contains(classes, refusal.Code[:2]) {
 		return branch.Conflict{}, false
 	}
-	conflict := branch.Conflict{
-		Store: branch.Rows, Kind: branch.Constraint, Table: table.Display(), Key: "{}", Detail: refusal.Message,
-		Base: orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
+	conflict := branch.Conflict{Store: store, Kind: branch.Constraint, Key: cmp.Or(refusal.ConstraintName, refusal.ColumnName), Detail: refusal.Message}
+	conflict.Base, conflict.Ours, conflict.Theirs = orNull(nil), orNull(nil), orNull(nil)
+	if refusal.TableName != "" {
+		conflict.Table = schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}.Display()
 	}
 	if refusal.Detail != "" {
 		conflict.Detail += ": " + refusal.Detail
@@ -135,6 +140,6 @@ func violation(table *schema.Table, err error) (branch.Conflict, bool) {
 	case codeForeignKey:
 		conflict.Kind = branch.ForeignKey
 	}
-	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, conflict.Detail)
+	conflict.ID = branch.ConflictID(store, conflict.Table, conflict.Key, conflict.Detail)
 	return conflict, true
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/rows/ddl"
 )
 
 // finding is a row of a rule's query.
@@ -18,12 +19,11 @@ type finding struct {
 	Holder   []byte // the target's row that is in the way
 }
 
-// check reports the conflicts that the plan's choices do not settle. Taking
-// theirs leaves our row out, which may break a constraint that had held.
-func (st *staging) check(ctx context.Context) error {
+// checkKeys reports the keys that both sides changed, unless the plan's choices settle them.
+func (st *staging) checkKeys(ctx context.Context) error {
 	for _, l := range st.landings {
-		if fault.Planted("skip-conflict-check") {
-			break
+		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
+			continue
 		}
 		r := rule{kind: branch.BothChanged, query: render("contested", l), landing: l}
 		if len(l.Theirs.Key) == 0 {
@@ -33,17 +33,33 @@ func (st *staging) check(ctx context.Context) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// checkConstraints reports the rows that would break one. Taking theirs leaves
+// our row out, which may break another that had held.
+func (st *staging) checkConstraints(ctx context.Context) error {
 	contested := len(st.Conflicts)
-	for rules := st.rules(); len(rules) > 0; {
-		skipped, err := st.enforce(ctx, rules[0])
+	for rules := st.rules(); len(rules) > 0; rules = rules[1:] {
+		r := rules[0]
+		if r.expression != "" && !st.target.IsMainNow() {
+			needed, err := st.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
+			if err != nil {
+				return err
+			} else if !needed {
+				continue
+			}
+			r.query = ddl.Realize(st.theirs, r.query)
+		}
+		skipped, err := st.enforce(ctx, r)
 		if err != nil {
 			return err
-		}
-		if rules = rules[1:]; skipped {
-			rules, st.Conflicts = st.rules(), st.Conflicts[:contested]
+		} else if skipped {
+			st.Conflicts = st.Conflicts[:contested]
+			return st.checkConstraints(ctx)
 		}
 	}
-	return st.describeConflicts(ctx)
+	return nil
 }
 
 // enforce adds the conflicts with one rule, and reports whether a choice has left a row out.

@@ -11,12 +11,13 @@ import (
 
 // rule is something that the merged rows must keep to. Its query lists the keys that do not.
 type rule struct {
-	kind    branch.ConflictKind
-	detail  string
-	lock    string // runs first, if set
-	query   string
-	landing *landing // whose keys the query lists
-	parent  *landing // or, for a foreign key, those that it marks as a parent's
+	kind       branch.ConflictKind
+	detail     string
+	lock       string // runs first, if set
+	query      string
+	expression string   // the user's, if the query evaluates any
+	landing    *landing // whose keys the query lists
+	parent     *landing // or, for a foreign key, those that it marks as a parent's
 }
 
 type checkQuery struct {
@@ -96,7 +97,7 @@ func checkRules(l *landing) (rules []rule) {
 	for i, condition := range conditions {
 		if len(l.Added) > 0 || !slices.Contains(enforced, condition) {
 			condition.Landing = l
-			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), landing: l})
+			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, landing: l})
 		}
 	}
 	return rules
@@ -108,14 +109,15 @@ func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal
 	})
 	detail := fmt.Sprintf("collides with another row in %q", index.Name)
+	expression := index.Predicate + join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
 	switch {
 	case index.Constraint == "x" || index.Unique && index.Method != "btree":
 		if l.Theirs.Layers.IsMainNow() && !index.Deferrable {
 			return nil // main's own index checks it, and faster
 		}
-		return []rule{{kind: branch.Constraint, detail: detail, query: render("exclusion", query), landing: l}}
+		return []rule{{kind: branch.Constraint, detail: detail, query: render("exclusion", query), expression: expression, landing: l}}
 	case index.Unique && !isKey:
-		return []rule{{kind: branch.Unique, detail: detail, query: render("unique", query), landing: l}}
+		return []rule{{kind: branch.Unique, detail: detail, query: render("unique", query), expression: expression, landing: l}}
 	}
 	return nil
 }

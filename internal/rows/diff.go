@@ -2,14 +2,17 @@ package rows
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// Diff lists at most limit of the rows that the plan's source changed since it left the target, and counts them all.
+// Diff lists at most limit each of the rows and parts of the schema that the
+// plan's source changed since it left the target, and counts them all.
 func (s *Store) Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error) {
 	counts := map[branch.Store]int{branch.Rows: 0}
 	changes, err := s.diff(ctx, plan, limit, counts)
@@ -24,6 +27,10 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 	base, err := s.catalogAt(ctx, lineageOf(plan.Target, plan.Base))
 	if err != nil {
 		return nil, err
+	}
+	if altered := ddl.Diff(base, ours); len(altered) > 0 {
+		counts[branch.Schema] = len(altered)
+		defer func() { changes = slices.Concat(altered[:min(len(altered), limit)], changes) }()
 	}
 	tables, err := s.written(ctx, plan, ours)
 	if err != nil {

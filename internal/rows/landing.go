@@ -22,6 +22,9 @@ type landing struct {
 	Shared []*schema.Column // the target's columns that the source has too
 	Added  []*schema.Column // and the others
 	source map[*schema.Column]*schema.Column
+
+	whole  bool // our rows are all that the target's table is to hold
+	uncast bool // the target does not have our types yet
 }
 
 func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *landing {
@@ -35,11 +38,10 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *l
 		source:   map[*schema.Column]*schema.Column{},
 	}
 	for _, column := range columnsOf(theirs.Table) {
-		i := slices.IndexFunc(ours.Columns, func(c schema.Column) bool { return c.Field == column.Field })
-		if i < 0 {
+		if l.source[column] = ours.ColumnByID(theirs.ColumnID(column)); l.source[column] == nil {
 			l.Added = append(l.Added, column)
 		} else {
-			l.Shared, l.source[column] = append(l.Shared, column), &ours.Columns[i]
+			l.Shared = append(l.Shared, column)
 		}
 	}
 	return l
@@ -47,13 +49,22 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *l
 
 // Value is SQL for a shared column's value in the source's version v.
 func (l *landing) Value(c *schema.Column) string {
-	return fmt.Sprintf("(%s)::%s%s", l.source[c].FromVersion("v"), c.Stored, collate(c.Collation))
+	value := "(" + l.source[c].FromVersion("v") + ")"
+	switch {
+	case l.uncast && c.Equal == "":
+		return value
+	case l.source[c].Stored != c.Stored: // not every pair of types has a cast
+		value += "::text"
+	}
+	return value + "::" + c.Stored + collate(c.Collation)
 }
 
 // Fill is SQL for an added column's value in our row o: what the target's row t has, or else its default.
 func (l *landing) Fill(c *schema.Column) string {
 	value := cmp.Or(c.Default, "NULL")
 	switch {
+	case !l.Theirs.Layers.IsMainNow(): // a branch's defaults can run only in the branch
+		value = cmp.Or(c.Missing, "NULL")
 	case c.Generated != "":
 		inputs := aliased(l.Shared, "o")
 		for _, other := range l.Added {
@@ -81,7 +92,7 @@ func (l *landing) KeyOf(row string) string {
 
 // HasBase reports whether the rows that the source inherited can be found by key.
 func (l *landing) HasBase() bool {
-	return l.Base.Table != nil && len(l.Base.Key) > 0 && l.Base.Family == l.Ours.Family
+	return l.Base.Table != nil && len(l.Base.Key) > 0 && l.Base.Family == l.Ours.Family && len(l.Theirs.Key) > 0
 }
 
 // Writable returns the columns that an INSERT into main names.

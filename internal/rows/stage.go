@@ -15,37 +15,44 @@ import (
 // errAgain ends a try at staging that has learned something for the next.
 var errAgain = errors.New("staging must start again")
 
-// staging is the rows' part in one merge.
+// staging is the database's part in one merge.
 //
 // It checks without locking the rows that it will write, writes them, and then
 // looks in main's history for anyone who wrote the same keys in between. That
 // covers keys that do not exist yet, which cannot be locked. A branch has no
 // such history, and is locked as a whole instead.
 type staging struct {
+	store      *Store
 	plan       *branch.Merge
+	target     lineage
 	base, ours *schema.Catalog
+	agreed     *schema.Catalog // the latest of the source's that the target has taken in
 	written    []*schema.Table
+	excluded   map[uint32]bool // tables, by serial
 	choices    map[string]branch.Side
-	// replace holds main's tables, by OID, whose rows cannot be updated in place.
-	replace map[uint32]bool
-	raced   bool // an insert has met a row that the checks did not see
+
+	// What earlier tries have learned.
+	replace map[uint32]bool // main's tables, by OID, whose rows cannot be updated in place
+	raced   bool            // an insert has met a row that the checks did not see
 
 	// The rest belongs to one try.
 	conn     *pgxpool.Conn
-	target   lineage
-	theirs   *schema.Catalog
+	xid      uint64
+	found    *schema.Catalog  // the target's, at the start
+	theirs   *schema.Catalog  // and now
+	whole    map[uint32]int64 // by serial, the family of each of our tables that replaces the target's rows
 	landings []*landing
 	branch.Staging
 }
 
-// Stage writes the plan's rows to its target in a prepared transaction, or reports its conflicts.
+// Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
 func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	st, err := s.newStaging(ctx, plan)
-	if err != nil || len(st.written) == 0 {
+	if err != nil || len(st.written) == 0 && !st.altering() {
 		return branch.Staging{}, classify("merging rows", err)
 	}
 	for err = errAgain; errors.Is(err, errAgain); {
-		if st.theirs, err = s.catalogAt(ctx, st.target); err == nil {
+		if st.found, err = s.catalogAt(ctx, st.target); err == nil {
 			err = durably(ctx, s.merges, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 		}
 	}
@@ -53,7 +60,7 @@ func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, 
 }
 
 func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging, err error) {
-	st := &staging{plan: plan, target: lineageOf(plan.Target, nil), choices: map[string]branch.Side{}, replace: map[uint32]bool{}}
+	st := &staging{store: s, plan: plan, target: lineageOf(plan.Target, nil), choices: map[string]branch.Side{}, excluded: map[uint32]bool{}, replace: map[uint32]bool{}}
 	for _, choice := range plan.Options.Choices {
 		st.choices[choice.Conflict] = choice.Take
 	}
@@ -63,24 +70,25 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 	if st.ours, err = s.catalogAt(ctx, lineageOf(plan.Source, plan.Layers[0])); err != nil {
 		return nil, err
 	}
-	if st.written, err = s.written(ctx, plan, st.ours); err != nil {
-		return nil, err
+	if st.agreed = st.base; st.altering() {
+		if st.agreed, err = s.catalogAt(ctx, agreed(plan)); err != nil {
+			return nil, err
+		}
 	}
 	for _, exclusion := range plan.Options.Exclude {
-		if exclusion.Store != branch.Rows {
-			continue
+		if exclusion.Store == branch.Rows || exclusion.Store == branch.Schema {
+			if err := st.exclude(exclusion.Name); err != nil {
+				return nil, err
+			}
 		}
-		excluded := func(t *schema.Table) bool { return t.Is(exclusion.Name) }
-		if !slices.ContainsFunc(st.ours.Tables, excluded) {
-			return nil, branch.ErrInvalid.Withf("cannot leave out %q: the branch has no such table", exclusion.Name)
-		}
-		st.written = slices.DeleteFunc(st.written, excluded)
 	}
-	return st, nil
+	st.written, err = s.written(ctx, plan, st.ours)
+	st.written = slices.DeleteFunc(st.written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
+	return st, err
 }
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
-	st.conn, st.landings, st.Staging = conn, nil, branch.Staging{}
+	st.conn, st.theirs, st.whole, st.Staging = conn, st.found, map[uint32]int64{}, branch.Staging{}
 	if _, err := conn.Exec(ctx, "BEGIN"); err != nil {
 		return err
 	}
@@ -95,57 +103,92 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	if _, failed := conn.Exec(ctx, "ROLLBACK"); failed != nil {
 		return errors.Join(err, failed)
 	}
-	if sqlState(err) != "" && errors.Is(st.checkSchema(ctx), errAgain) {
+	switch {
+	case sqlState(err) == codeUnsafeLabel:
+		return st.addLabels(ctx)
+	case (sqlState(err) != "" || len(st.Conflicts) > 0) && errors.Is(st.checkSchema(ctx), errAgain):
 		return errAgain
 	}
 	return err
 }
 
+// checkSchema returns errAgain if anyone else has changed the target's schema.
 func (st *staging) checkSchema(ctx context.Context) error {
-	generation, err := generationOf(ctx, st.conn, st.target)
-	if err == nil && generation != st.theirs.Generation {
+	layers := slices.Clone(st.target)
+	others := branch.Snapshot{Xmin: st.xid, Xmax: 1<<63 - 1, Running: []uint64{st.xid}}
+	layers[0].Cut = &branch.Cut{Rows: branch.RowCut{Snapshot: others}}
+	generation, err := generationOf(ctx, st.conn, layers)
+	if err == nil && generation != st.found.Generation {
 		return errAgain
 	}
 	return err
 }
 
 func (st *staging) run(ctx context.Context) error {
-	if err := st.pair(ctx); err != nil {
-		return err
+	var began string
+	err := st.conn.QueryRow(ctx, `SELECT pg_current_xact_id()::text::int8, pg_current_snapshot()::text`).Scan(&st.xid, &began)
+	if err == nil && !st.target.IsMainNow() {
+		_, err = st.conn.Exec(ctx, `SELECT pg_advisory_xact_lock(tine.lock_key($1))`, st.plan.Target.Branch)
 	}
-	if err := st.lock(ctx); err != nil {
-		return err
-	}
-	began, err := one[string](ctx, st.conn, `SELECT pg_current_snapshot()::text`)
 	if err != nil {
 		return err
 	}
-	if err := st.check(ctx); err != nil || len(st.Conflicts) > 0 {
-		return err
+	if st.altering() {
+		return st.alter(ctx, func() error { return st.land(ctx, began) })
 	}
-	for _, l := range st.landings {
-		if st.target.IsMainNow() {
-			err = st.applyToMain(ctx, l, began)
-		} else {
-			err = st.applyToBranch(ctx, l)
-		}
-		if conflict, ok := violation(l.Theirs.Table, err); ok {
-			st.Conflicts = append(st.Conflicts, conflict)
-			return nil
-		} else if err != nil {
+	return st.land(ctx, began)
+}
+
+// land checks the source's rows and writes them.
+func (st *staging) land(ctx context.Context, began string) error {
+	for _, step := range []func(context.Context) error{st.pair, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts} {
+		if err := step(ctx); err != nil {
 			return err
 		}
 	}
-	return nil
+	for _, l := range st.landings {
+		var err error
+		switch {
+		case len(st.Conflicts) > 0:
+			return nil
+		case st.target.IsMainNow():
+			err = st.applyToMain(ctx, l, began)
+		default:
+			err = st.applyToBranch(ctx, l)
+		}
+		if err = st.report(branch.Rows, err); err != nil {
+			return err
+		}
+	}
+	if len(st.Conflicts) > 0 || st.altering() {
+		return nil
+	}
+	return st.advanceSequences(ctx)
+}
+
+// report adds err to the conflicts if it is the database's refusal of the merge, and returns it otherwise.
+func (st *staging) report(store branch.Store, err error) error {
+	if conflict, ok := violation(store, err); ok {
+		st.Conflicts = append(st.Conflicts, conflict)
+		return nil
+	}
+	return err
 }
 
 // pair finds the target's table for each one that the source wrote.
 func (st *staging) pair(ctx context.Context) error {
+	st.landings = nil
 	for _, ours := range st.written {
 		theirs := schema.Counterpart(st.theirs.Tables, ours)
-		if theirs != nil && theirs.Family == ours.Family {
-			st.landings = append(st.landings, newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target}))
+		_, whole := st.whole[ours.Serial()]
+		switch {
+		case theirs != nil && theirs.Continues(ours):
+			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target})
+			l.whole = whole
+			st.landings = append(st.landings, l)
 			continue
+		case whole, schema.Counterpart(st.agreed.Tables, ours) == nil:
+			continue // it is yet to be made, or a choice has left it out
 		}
 		news, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, tableAt{Table: ours}))+")")
 		if err != nil {
@@ -155,14 +198,21 @@ func (st *staging) pair(ctx context.Context) error {
 		if theirs != nil {
 			detail, identity = "the target has changed this table's key or converted a column's values", fmt.Sprint(theirs.Family)
 		}
-		id := branch.ConflictID(branch.Schema, ours.Display(), "rows", identity)
-		if news && st.choices[id] != branch.Theirs {
-			st.Conflicts = append(st.Conflicts, branch.Conflict{
-				ID: id, Store: branch.Schema, Kind: branch.BothChanged, Table: ours.Display(), Key: "table " + ours.Display(),
-				Detail: detail + ", so the rows written to it cannot land; leave the table out",
-				Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
-			})
+		if news {
+			st.tableConflict(ours, detail+", so the rows written to it cannot land", identity, branch.Theirs)
 		}
 	}
 	return nil
+}
+
+// tableConflict reports a conflict over a whole table, unless the plan chooses the one side that can be taken.
+func (st *staging) tableConflict(table *schema.Table, detail, identity string, possible branch.Side) {
+	id := branch.ConflictID(branch.Schema, table.Display(), detail, identity)
+	if st.choices[id] != possible {
+		st.Conflicts = append(st.Conflicts, branch.Conflict{
+			ID: id, Store: branch.Schema, Kind: branch.BothChanged, Table: table.Display(), Key: "table " + table.Display(),
+			Detail: fmt.Sprintf("%s; take %s, or leave the table out", detail, possible),
+			Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
+		})
+	}
 }

@@ -183,9 +183,11 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 			}
 		}
 	}
-	if next.Kind == "d" {
-		if err := e.checkDomain(ctx, next); err != nil {
+	if next.Kind == "d" { // its checks run as they are written
+		if pure, err := Pure(ctx, e.tx, e.next, next.Definition); err != nil {
 			return err
+		} else if !pure {
+			return refuse("a domain that calls anything but immutable built-in functions is not supported")
 		}
 	}
 	if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
@@ -196,22 +198,6 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 		create = "CREATE TYPE " + next.Real.SQL() + " AS ENUM (" + literals(next.Labels) + ")"
 	}
 	_, err = e.tx.Exec(ctx, create)
-	return err
-}
-
-// checkDomain refuses a domain that could do more than compute, since its checks run as written.
-func (e *evolution) checkDomain(ctx context.Context, domain *schema.Type) error {
-	var called []string
-	for _, match := range functionCall.FindAllStringSubmatch(domain.Definition, -1) {
-		called = append(called, unquote(match[1]))
-	}
-	var unsafe bool
-	err := e.tx.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM pg_proc WHERE proname = ANY ($1) GROUP BY proname
-			HAVING NOT bool_or(provolatile = 'i') OR bool_or(provolatile = 'v' OR pronamespace <> 'pg_catalog'::regnamespace))`, called).Scan(&unsafe)
-	if err == nil && (unsafe || slices.ContainsFunc(e.next.Functions, func(f *schema.Function) bool { return slices.Contains(called, f.Name.Name) })) {
-		return refuse("a domain that calls anything but immutable built-in functions is not supported")
-	}
 	return err
 }
 

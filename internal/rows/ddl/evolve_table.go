@@ -63,11 +63,11 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 		for i := range next.Columns {
 			next.Columns[i].Equal = after.Columns[i].Equal
 		}
-		e.validate(next, before, nil, true)
+		e.validate(before, after, true)
 		return e.rebuild(ctx, r)
 	}
 	if !e.renames {
-		e.validate(next, before, added, false)
+		e.validate(before, after, false)
 	}
 	return e.fitSideTable(ctx, next, original, added)
 }

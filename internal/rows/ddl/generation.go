@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -15,6 +16,12 @@ import (
 // MaxGenerations bounds the schema changes of one branch.
 const MaxGenerations = 10_000
 
+// Database is a connection to the user's database, or a transaction there.
+type Database interface {
+	Exec(ctx context.Context, sql string, args ...any) (pgconn.CommandTag, error)
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+}
+
 // Delta is how a branch's generation differs from its parent, as tine.generations stores it.
 type Delta struct {
 	Changed schema.Catalog `json:"changed"` // with every schema, and the objects that are new or differ
@@ -22,7 +29,7 @@ type Delta struct {
 }
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
-func Register(ctx context.Context, tx pgx.Tx, owner branch.ID, parent, catalog *schema.Catalog) error {
+func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog) error {
 	var name [8]byte
 	_, _ = rand.Read(name[:])
 	catalog.Generation = hex.EncodeToString(name[:])
@@ -42,7 +49,7 @@ func Register(ctx context.Context, tx pgx.Tx, owner branch.ID, parent, catalog *
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh),
 	}
-	done, err := tx.Exec(ctx, `
+	done, err := db.Exec(ctx, `
 		INSERT INTO tine.generations (generation, branch, parent, changes)
 		SELECT $1, $2::int8, $3, $4 WHERE (SELECT count(*) FROM tine.generations WHERE branch = $2) < $5`,
 		catalog.Generation, owner, parent.Generation, delta, MaxGenerations)

@@ -315,7 +315,7 @@ func (b *builder) finish() {
 		was, existed := b.was[o.Head().Serial()]
 		if existed {
 			b.comment(signature(o), was.Head().Comment, o.Head().Comment)
-		} else if Describable(o) {
+		} else if creatable(o) {
 			b.comment(signature(o), "", o.Head().Comment)
 		}
 		if table, ok := o.(*schema.Table); ok && !existed {
@@ -336,9 +336,17 @@ func (b *builder) finish() {
 	}
 }
 
-// Describable reports whether Build can create an object. It cannot create
-// aggregates, foreign tables or the tables of extensions.
-func Describable(o any) bool {
+// Omitted lists what Build cannot create: aggregates, foreign tables and the tables of extensions.
+func Omitted(c *schema.Catalog) (names []string) {
+	for _, o := range objectsOf(c) {
+		if !creatable(o) {
+			names = append(names, signature(o))
+		}
+	}
+	return names
+}
+
+func creatable(o object) bool {
 	switch o := o.(type) {
 	case *schema.View:
 		return createView(o) != ""

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -32,6 +33,21 @@ func widens(from, to string) bool {
 	isText := func(name string) bool { return name == "text" || name == "character varying" }
 	rank := slices.Index(integers, from)
 	return from == to || isText(from) && isText(to) || rank >= 0 && rank < slices.Index(integers, to)
+}
+
+// Pure reports whether deparsed SQL calls only built-in functions that just compute, and so may run as it is with any rights.
+func Pure(ctx context.Context, db Database, c *schema.Catalog, sql string) (pure bool, err error) {
+	var called []string
+	for _, match := range functionCall.FindAllStringSubmatch(sql, -1) {
+		called = append(called, unquote(match[1]))
+	}
+	if slices.ContainsFunc(c.Functions, func(f *schema.Function) bool { return slices.Contains(called, f.Name.Name) }) {
+		return false, nil
+	}
+	err = db.QueryRow(ctx, `
+		SELECT NOT EXISTS (SELECT FROM pg_proc WHERE proname = ANY ($1) GROUP BY proname
+			HAVING NOT bool_or(provolatile = 'i') OR bool_or(provolatile = 'v' OR prosecdef))`, called).Scan(&pure)
+	return pure, err
 }
 
 func literals(values []string) string {

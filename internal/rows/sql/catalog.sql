@@ -5,8 +5,4 @@ WITH main AS (
 ), registered AS (
     INSERT INTO tine.generations (generation, branch, objects) SELECT generation, 1, objects FROM main ON CONFLICT DO NOTHING
 )
-SELECT jsonb_build_object('generation', (SELECT generation FROM main)) || coalesce(jsonb_object_agg(kind || 's', descriptions), '{}')
-FROM (
-    SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions
-    FROM tine.objects WHERE id IN (SELECT unnest(objects) FROM main) GROUP BY kind
-) kinds
+SELECT jsonb_build_object('generation', generation) || tine.catalog(objects) FROM main

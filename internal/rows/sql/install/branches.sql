@@ -60,3 +60,19 @@ BEGIN
     INSERT INTO tine.schemas (branch, generation) VALUES (owner, next)
     ON CONFLICT (branch, to_xid) DO UPDATE SET generation = next;
 END $$;
+
+-- Ties one of main's objects to the branch's object that a merge made it from.
+CREATE OR REPLACE FUNCTION tine.set_origin(object int8, origin jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.put_object(kind, o.object, description || jsonb_build_object('origin', origin))
+    FROM tine.objects o WHERE o.object = set_origin.object AND to_xid = '9223372036854775807';
+END $$;
+
+-- The role in whose name a merge changes main's schema: the owner of the first
+-- of these relations, or else whoever owns most tables, or else the database.
+CREATE OR REPLACE FUNCTION tine.schema_owner(relations oid[]) RETURNS name
+LANGUAGE sql STABLE RETURN pg_get_userbyid(coalesce(
+    (SELECT relowner FROM pg_class WHERE oid = relations[1]),
+    (SELECT mode() WITHIN GROUP (ORDER BY relowner) FROM tine.tables JOIN pg_class c ON c.oid = relation),
+    (SELECT datdba FROM pg_database WHERE datname = current_database())));

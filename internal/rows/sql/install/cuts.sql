@@ -37,9 +37,6 @@ LANGUAGE sql RETURN EXISTS (SELECT FROM tine.markers WHERE read) OR (NOT tine.re
 CREATE OR REPLACE FUNCTION tine.must_preserve(name text) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF current_setting('tine.dry_run', true) = 'on' THEN
-        RETURN false;
-    END IF;
     IF NOT tine.any_cut() THEN
         PERFORM pg_advisory_xact_lock(tine.lock_key(0));
         IF NOT tine.any_cut() THEN
@@ -123,6 +120,12 @@ RETURN pg_visible_in_snapshot(from_xid, snapshot) AND NOT pg_visible_in_snapshot
 
 CREATE OR REPLACE FUNCTION tine.main_objects(snapshot pg_snapshot) RETURNS int8[]
 LANGUAGE sql STABLE RETURN ARRAY(SELECT id FROM tine.objects WHERE tine.current_in(snapshot, from_xid, to_xid) ORDER BY id);
+
+-- Some of main's objects, as a schema.Catalog.
+CREATE OR REPLACE FUNCTION tine.catalog(objects int8[]) RETURNS jsonb
+LANGUAGE sql STABLE RETURN (
+    SELECT coalesce(jsonb_object_agg(kind || 's', descriptions), '{}') FROM (
+        SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions FROM tine.objects o WHERE id = ANY ($1) GROUP BY kind) kinds);
 
 CREATE OR REPLACE FUNCTION tine.digest(objects int8[]) RETURNS text
 LANGUAGE sql STABLE RETURN left(encode(sha256(array_send(objects)), 'hex'), 16);

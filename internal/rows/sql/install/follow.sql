@@ -213,7 +213,7 @@ BEGIN
     FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
     UPDATE tine.tables SET former = NULL
     WHERE pg_event_trigger_table_rewrite_reason() & 4 = 4 -- a column's values are converted
-      AND current_setting('tine.widening', true) IS DISTINCT FROM 'on'
+      AND former <> ALL (coalesce(nullif(current_setting('tine.widened', true), ''), '{}')::oid[])
       AND former IN (pg_event_trigger_table_rewrite_oid(), pg_partition_root(pg_event_trigger_table_rewrite_oid()));
 END $$;
 

@@ -144,7 +144,7 @@ LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
     read bool := t.created <> pg_current_xact_id() AND tine.must_preserve(t.name);
 BEGIN
-    IF NOT read AND t.family IS NULL AND current_setting('tine.dry_run', true) IS DISTINCT FROM 'on' THEN
+    IF NOT read AND t.family IS NULL THEN
         PERFORM tine.drop_side_tables(t.id);
         RETURN;
     END IF;

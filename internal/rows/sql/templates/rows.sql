@@ -35,3 +35,12 @@ NOT EXISTS (SELECT FROM {{.Versions}} v WHERE {{same .Table "v" .Table "m"}} AND
     SELECT FROM {{.Versions}} nearer
     WHERE {{same .Table "nearer" .Table "v"}} AND nearer.tine_branch > v.tine_branch AND {{.Layers.Holds "nearer"}} OFFSET 0)
 {{- end}}{{end}}
+
+{{/* The rows of a tableAt, once each and under the user's names. */}}
+{{define "plain rows"}}
+SELECT {{aliased (columns .Table) "r"}} FROM (
+{{- if .Key}}{{template "rows" .}}) r{{else}}
+    SELECT *, sum(tine_weight) OVER same AS tine_copies, row_number() OVER same AS tine_copy
+    FROM ({{template "rows" .}}) r WINDOW same AS (PARTITION BY {{digest (columns .Table) "r"}})
+) r WHERE tine_copy <= tine_copies
+{{- end}}{{end}}

@@ -1,0 +1,7 @@
+-- Gives branch $1 generation $2, and the side tables, types and sequences that the branches $3 made.
+WITH tables AS (
+    UPDATE tine.tables SET branch = $1 WHERE branch = ANY ($3)
+), annexes AS (
+    UPDATE tine.annexes SET branch = $1 WHERE branch = ANY ($3)
+)
+SELECT tine.put_generation($1, $2)
