@@ -13,4 +13,6 @@ type Service interface {
 	Diff(context.Context, DiffRequest) (DiffReply, error)
 	Merge(context.Context, MergeRequest) (MergeReply, error)
 	Status(context.Context) (Status, error)
+	Rescan(context.Context, RescanRequest) (RescanReply, error)
+	Detach(context.Context, DetachRequest) (DetachReply, error)
 }

@@ -12,6 +12,9 @@ type Status struct {
 	Horizon   uint64        `json:"horizon"`   // rises with each round of reclaim
 	Merges    []MergeStatus `json:"merges"`    // in progress
 	Recent    []MergeStatus `json:"recent"`    // ended, newest first
+
+	Attachment string        `json:"attachment,omitempty"` // attaching, attached or detached; empty if unknown
+	Plain      []PlainStatus `json:"plain,omitempty"`      // the stores that have real paths
 }
 
 // NodeStatus is one node, as the answering node sees it.

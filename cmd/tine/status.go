@@ -30,6 +30,10 @@ func init() {
 }
 
 func printStatus(w io.Writer, status api.Status) {
+	if status.Attachment == api.Detached {
+		fmt.Fprintln(w, "Detached. Stop the nodes and delete their directories.")
+		return
+	}
 	printTable(w, "NODE\tADDRESS\tSTATE\tGROUPS\tLEADS", status.Nodes, func(n api.NodeStatus) []any {
 		state := "down"
 		if n.Up {
@@ -44,6 +48,7 @@ func printStatus(w io.Writer, status api.Status) {
 	printTable(w, "STORE\tVERSIONS HELD\tSIZE\tSTATE", status.Stores, func(s api.StoreStatus) []any {
 		return []any{s.Store, s.Held.Versions, formatBytes(s.Held.Bytes), cmp.Or(s.Error, "up")}
 	})
+	printRealPaths(w, status)
 	fmt.Fprintf(w, "\nbranches: %d live, %d kept for descendants, %d awaiting reclaim\n", status.Branches, status.Retired, status.Discarded)
 	fmt.Fprintf(w, "merges in progress: %d\n", len(status.Merges))
 	if len(status.Merges) > 0 {

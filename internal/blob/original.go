@@ -71,6 +71,9 @@ func (s *Store) readOriginal(ctx context.Context, w io.Writer, e Extent) error {
 	}
 	err = s.readBlob(ctx, w, e.Blob, e.Offset%MaxSize, e.Length)
 	if errors.Is(err, ErrMissing) {
+		if s.OnChanged != nil {
+			s.OnChanged(e.Original.Path)
+		}
 		return fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", e.Original.Path, ErrChanged)
 	}
 	return err

@@ -35,6 +35,9 @@ const (
 
 // Store reads and writes contents of any length as extents over a Driver.
 type Store struct {
+	// OnChanged, if set before use, is told of each original that a read finds changed. It must not wait.
+	OnChanged func(path string)
+
 	driver  Driver
 	cache   *otter.Cache[ID, []byte] // small blobs, whole and verified
 	buffers *semaphore.Weighted

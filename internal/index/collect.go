@@ -77,7 +77,7 @@ func (x *Index) collectReleased(ctx context.Context, id branch.ShardID, stores m
 		var settled []shard.Suspect
 		garbage := map[*blob.Store][]blob.ID{}
 		for i, suspect := range *suspects {
-			store := stores[min(Space(suspect.Space), Objects)]
+			store := stores[Space(suspect.Space).store()]
 			if uses[i] == shard.Unused && store != nil {
 				garbage[store] = append(garbage[store], suspect.Blob)
 			} else if uses[i] != shard.Referenced {

@@ -53,6 +53,9 @@ func (r *replica) cut(ctx context.Context, id branch.ID, during func(context.Con
 	if before.Fenced {
 		return 0, false, branch.ErrDiscarded
 	}
+	if before.Frozen != 0 {
+		return 0, false, shard.ErrFrozen
+	}
 	if before.Closed {
 		return 0, true, nil
 	}

@@ -10,13 +10,27 @@ import (
 // Space is one of a branch's sorted maps.
 type Space byte
 
-// The spaces. Uploads holds multipart uploads in progress: forks do not
-// inherit it, and merges and diffs ignore it.
+// The spaces. Uploads holds multipart uploads in progress, and the ledgers
+// what is at the stores' real paths. Forks do not inherit those three, and
+// merges and diffs ignore them.
 const (
 	Files Space = iota + 1
 	Objects
 	Uploads
+	FileLedger
+	ObjectLedger
 )
+
+// Ledger returns the ledger of Files or of Objects.
+func (s Space) Ledger() Space { return s - Files + FileLedger }
+
+// store returns Files or Objects: the space whose store holds s's blobs.
+func (s Space) store() Space {
+	if s == Files || s == FileLedger {
+		return Files
+	}
+	return Objects
+}
 
 // Entry is what a version of a file or object holds. Entries are shared between
 // views and must not be changed once they have been put or read.

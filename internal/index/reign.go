@@ -189,6 +189,9 @@ func (r *replica) change(ctx context.Context, command shard.Command, gaveUp uint
 	if command.Reign = g.id; g.id == 0 {
 		return shard.Result{}, consensus.ErrNotLeader
 	}
+	if r.home.Shard == branch.MainShard {
+		command.Time = time.Now().UnixMilli()
+	}
 	// The change has to be seen through even if its caller gives up.
 	var result shard.Result
 	settled := make(chan error, 1)

@@ -4,6 +4,7 @@ package node
 import (
 	"cmp"
 	"log/slog"
+	"net/url"
 	"os"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -75,6 +76,9 @@ func (c Config) complete() (Config, error) {
 	}
 	if len(c.Peers) == 0 {
 		c.Peers = map[string]string{c.Name: c.Listen.Peer}
+	}
+	if u, err := url.Parse(c.Objects); err == nil && u.Scheme == "s3" { // a real bucket keeps its name
+		c.Bucket, c.Region = cmp.Or(c.Bucket, u.Host), cmp.Or(c.Region, u.Query().Get("region"))
 	}
 	c.Bucket, c.Region = cmp.Or(c.Bucket, DefaultBucket), cmp.Or(c.Region, DefaultRegion)
 	c.Shards, c.PoolSize = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.PoolSize, DefaultPoolSize)

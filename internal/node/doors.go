@@ -91,17 +91,17 @@ func (n *node) openDoors() error {
 		return err
 	}
 
-	sql := sqldoor.New(sqldoor.Config{Directory: n.manifest, Rows: n.rows, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door()})
+	sql := sqldoor.New(sqldoor.Config{Directory: directory{n}, Rows: n.rows, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door()})
 	n.onStop(sql.Close)
 	n.serve("SQL", func() error { return sql.Serve(sqlSocket) })
 
 	files := rpc.NewServer(rpc.Security{TLS: n.tls})
 	files.Observe = observeFileCall
-	filedoor.New(n.manifest, n.tree, n.index, n.config.Token).Register(files)
+	filedoor.New(directory{n}, n.tree, n.index, n.config.Token).Register(files)
 	n.onStop(files.Close)
 	n.serve("file", func() error { return files.Serve(fileSocket) })
 
-	objects := s3door.New(n.manifest, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise})
+	objects := s3door.New(directory{n}, n.bucket, s3door.Config{Name: n.config.Bucket, Region: n.config.Region, Host: n.config.Advertise})
 	n.onStop(n.serveHTTP("S3", s3Socket, metric.HTTP("s3", s3Op, objects)))
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/attach"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/bucket"
@@ -45,6 +47,7 @@ type node struct {
 	blobs  map[index.Space]*blob.Store
 	tree   *tree.Tree
 	bucket *bucket.Bucket
+	plain  *attach.Stores
 
 	cutter    *fork.Cutter
 	merger    *merge.Merger
@@ -56,6 +59,14 @@ const stepDownGrace, requestGrace = 500 * time.Millisecond, 1500 * time.Millisec
 
 // Run serves until ctx ends, or a part of the node fails for good.
 func Run(ctx context.Context, config Config) error {
+	return RunWhile(ctx, config, func(ctx context.Context, _ api.Service) error {
+		<-ctx.Done()
+		return nil
+	})
+}
+
+// RunWhile is Run that also ends when task does, and then returns its error.
+func RunWhile(ctx context.Context, config Config, task func(context.Context, api.Service) error) error {
 	config, err := config.complete()
 	if err != nil {
 		return err
@@ -70,8 +81,9 @@ func Run(ctx context.Context, config Config) error {
 	n := &node{config: config, fail: fail}
 	if err := n.start(running); err != nil {
 		fail(err)
+	} else {
+		fail(task(running, n))
 	}
-	<-running.Done()
 	if n.open.Swap(false) {
 		leaving, cancel := context.WithTimeout(context.Background(), stepDownGrace)
 		n.host.StepDown(leaving)
@@ -80,10 +92,10 @@ func Run(ctx context.Context, config Config) error {
 	for i := len(n.closers) - 1; i >= 0; i-- {
 		n.closers[i]()
 	}
-	if ctx.Err() != nil {
-		return nil
+	if err := context.Cause(running); ctx.Err() == nil && err != context.Canceled {
+		return err
 	}
-	return context.Cause(running)
+	return nil
 }
 
 func (n *node) onStop(fn func()) { n.closers = append(n.closers, fn) }
@@ -163,6 +175,14 @@ func (n *node) openStores(ctx context.Context) error {
 		return fmt.Errorf("database: %w", err)
 	}
 	n.onStop(n.rows.Close)
+	n.plain = attach.New(n.index, n.blobs)
+	detached, err := n.plain.Detached(ctx)
+	for err != nil && ctx.Err() == nil { // main's shard may have no quorum yet
+		detached, err = n.plain.Detached(ctx)
+	}
+	if detached || err != nil {
+		return err
+	}
 	for { // the database may be starting, or failing over
 		if err = n.rows.Install(ctx); !errors.Is(err, branch.ErrUnavailable) && !errors.Is(err, branch.ErrBusy) {
 			return err
@@ -186,6 +206,8 @@ func (n *node) startProtocols(ctx context.Context) {
 	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.rows, Blobs: n.blobs}
 
 	var duties sync.WaitGroup
+	ctx, endDuties := context.WithCancel(ctx)
+	duties.Go(func() { n.keepPlain(ctx, endDuties) })
 	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run} {
 		duties.Go(func() { duty(ctx) })
 	}

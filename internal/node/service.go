@@ -17,7 +17,7 @@ const callTimeout = 10 * time.Second
 
 // Fork implements api.Service.
 func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, error) {
-	if err := checkFork(r); err != nil {
+	if err := cmp.Or(checkFork(r), n.plain.Ready(ctx)); err != nil {
 		return api.ForkReply{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

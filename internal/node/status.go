@@ -27,13 +27,16 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		rows              branch.Usage
 		spaces            map[index.Space]branch.Usage
 		rowsErr, indexErr error
+		attachment        string
+		plain             []api.PlainStatus
 	)
 	asking.Go(func() { rows, rowsErr = n.rows.Usage(ctx) })
 	asking.Go(func() { spaces, indexErr = n.index.Usage(ctx) })
 	asking.Go(func() { _ = n.manifest.Sync(ctx) })
+	asking.Go(func() { attachment, plain = n.plain.Status(ctx) })
 	asking.Wait()
 
-	status := api.Status{Stores: []api.StoreStatus{
+	status := api.Status{Attachment: attachment, Plain: plain, Stores: []api.StoreStatus{
 		storeStatus(branch.Rows, rows, rowsErr),
 		storeStatus(branch.Files, spaces[index.Files], indexErr),
 		storeStatus(branch.Objects, spaces[index.Objects], indexErr),

@@ -24,6 +24,8 @@ func New(service api.Service, token string) http.Handler {
 		"/v1/list":    call(service.List),
 		"/v1/diff":    call(service.Diff),
 		"/v1/merge":   call(service.Merge),
+		"/v1/rescan":  call(service.Rescan),
+		"/v1/detach":  call(service.Detach),
 		"/v1/status":  call(func(ctx context.Context, _ none) (api.Status, error) { return service.Status(ctx) }),
 	}
 	return Guard(token, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -18,6 +18,8 @@ type Branch struct {
 	Fenced   bool           `cbor:"8,keyasint,omitempty"`
 	Retired  bool           `cbor:"9,keyasint,omitempty"`
 	Retiring string         `cbor:"10,keyasint,omitempty"` // the key at which Retire stopped
+	Frozen   branch.Version `cbor:"11,keyasint,omitempty"` // of the Freeze that stands
+	Detached bool           `cbor:"12,keyasint,omitempty"`
 
 	dropped bool
 }

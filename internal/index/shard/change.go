@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -18,13 +19,17 @@ type Change struct {
 	Keys    []string       `cbor:"3,keyasint"`
 	Attempt uint64         `cbor:"4,keyasint,omitempty"`
 	Request string         `cbor:"5,keyasint,omitempty"`
+	Time    int64          `cbor:"6,keyasint,omitempty"` // Unix milliseconds; main's only
+	Fresh   bool           `cbor:"7,keyasint,omitempty"` // it only added keys, and left nothing to sweep
 }
 
 // change writes versions as the branch's new head. The caller saves b.
 func (s *step) change(b *Branch, change Change, versions []Version) {
-	change.Prev, change.Keys = b.Head, keysOf(versions)
+	change.Prev, change.Keys, change.Time, change.Fresh = b.Head, keysOf(versions), s.time, true
 	for _, v := range versions {
-		s.put(change.Branch, v)
+		if s.put(change.Branch, v) || v.Deleted() {
+			change.Fresh = false
+		}
 	}
 	s.w.Set(changes.key(uint64(s.now)), codec.Marshal(&change))
 	b.Head, s.meta.Changed = s.now, s.now
@@ -49,6 +54,17 @@ func (s State) chain(head, since branch.Version, visit func(branch.Version, *Cha
 		head = change.Prev
 	}
 	return true
+}
+
+// Changes yields the shard's changes in (after, through], oldest first.
+func (s State) Changes(after, through branch.Version) iter.Seq2[branch.Version, Change] {
+	return func(yield func(branch.Version, Change) bool) {
+		for key, value := range s.between(changes.key(uint64(after)+1), changes.key(uint64(through)+1)) {
+			if !yield(branch.Version(number(key, 0)), decode[Change](value)) {
+				return
+			}
+		}
+	}
 }
 
 // Query asks for a branch's own versions that At sees and that are later than Since.

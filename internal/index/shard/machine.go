@@ -18,7 +18,7 @@ import (
 // format is the version of the commands and of the key layout.
 const format = 1
 
-// Command is one entry of a shard's log. Exactly one field is set, besides Reign.
+// Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
 type Command struct {
 	Commit  *Commit     `cbor:"1,keyasint,omitempty"`
 	Close   *MergeStep  `cbor:"2,keyasint,omitempty"`
@@ -36,7 +36,10 @@ type Command struct {
 	// Open begins a reign, which is named by the version at which it does.
 	Open bool `cbor:"14,keyasint,omitempty"`
 	// Reign must be the latest if the command Alters a branch.
-	Reign branch.Version `cbor:"15,keyasint,omitempty"`
+	Reign  branch.Version `cbor:"15,keyasint,omitempty"`
+	Time   int64          `cbor:"16,keyasint,omitempty"` // for the Change, if it makes one
+	Follow *Follow        `cbor:"17,keyasint,omitempty"`
+	Freeze *Freeze        `cbor:"18,keyasint,omitempty"`
 }
 
 // Alters returns the branches whose present c may change for a reader.
@@ -97,6 +100,8 @@ type Meta struct {
 	Usage [Spaces]branch.Usage `cbor:"9,keyasint"`
 	// Suspected is the latest version at which a blob lost its last reference.
 	Suspected branch.Version `cbor:"11,keyasint,omitempty"`
+	// Followed is, by space, the version through which main has been written back.
+	Followed [Spaces]branch.Version `cbor:"12,keyasint"`
 	// Reign is the version of the latest Open.
 	Reign branch.Version `cbor:"10,keyasint,omitempty"`
 }
@@ -139,11 +144,13 @@ type step struct {
 	State
 	w    consensus.Writer
 	now  branch.Version
+	time int64
 	meta Meta
 }
 
 func (s *step) run(c Command) Result {
 	result := Result{Version: s.now}
+	s.time = c.Time
 	switch {
 	case c.Open:
 		s.meta.Reign = s.now
@@ -175,6 +182,10 @@ func (s *step) run(c Command) Result {
 		s.acquit(c.Acquit)
 	case c.Listed != nil:
 		s.meta.Listed[c.Listed.Space] = max(s.meta.Listed[c.Listed.Space], c.Listed.Before)
+	case c.Follow != nil:
+		s.meta.Followed[c.Follow.Space] = max(s.meta.Followed[c.Follow.Space], c.Follow.Through)
+	case c.Freeze != nil:
+		result.Err = s.freeze(c.Freeze)
 	default:
 		panic("index command that this build does not know")
 	}

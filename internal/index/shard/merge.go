@@ -38,6 +38,8 @@ func (b *Branch) admitsMerge(id branch.MergeID) error {
 	switch {
 	case b.Fenced:
 		return branch.ErrDiscarded
+	case b.Frozen != 0:
+		return ErrFrozen
 	case id <= b.Finished || id < b.Merge:
 		return branch.ErrBusy.Withf("merge %d is over", id)
 	case b.Merge != 0 && b.Merge != id:

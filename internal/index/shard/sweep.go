@@ -19,7 +19,7 @@ const sweepBatch = 1024
 // NeedsSweep reports whether c has anything to do.
 func (s State) NeedsSweep(c *Sweep) bool {
 	meta := s.Meta()
-	return meta.Swept < meta.Horizon || meta.Forgotten < min(c.Forget, meta.Swept) || meta.Sealed < c.Seal ||
+	return meta.Swept < meta.Horizon || meta.Forgotten < meta.forgettable(c.Forget) || meta.Sealed < c.Seal ||
 		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key())
 }
 
@@ -37,7 +37,7 @@ func (b *budget) spend(keys int) bool {
 func (s *step) sweep(c *Sweep) (more bool) {
 	left := budget(sweepBatch)
 	return !s.sweepDropped(&left) || !s.sweepChanges(&left) || !s.sweepPins(&left) ||
-		!s.forget(&left, min(c.Forget, s.meta.Swept)) || !s.seal(&left, c.Seal)
+		!s.forget(&left, s.meta.forgettable(c.Forget)) || !s.seal(&left, c.Seal)
 }
 
 func (s *step) sweepDropped(left *budget) (done bool) {
@@ -59,15 +59,14 @@ func (s *step) sweepDropped(left *budget) (done bool) {
 
 func (s *step) sweepChanges(left *budget) (done bool) {
 	dropped := map[branch.ID]bool{}
-	for key, value := range s.between(changes.key(uint64(s.meta.Swept)+1), changes.key(uint64(s.meta.Horizon)+1)) {
-		change, at := decode[Change](value), branch.Version(number(key, 0))
+	for at, change := range s.Changes(s.meta.Swept, s.meta.Horizon) {
 		if !left.spend(len(change.Keys)) {
 			return false
 		}
 		if _, known := dropped[change.Branch]; !known {
 			dropped[change.Branch] = !s.has(branches.of(change.Branch))
 		}
-		if !dropped[change.Branch] {
+		if !dropped[change.Branch] && !change.Fresh {
 			for _, key := range change.Keys {
 				s.review(change.Branch, key, at)
 			}
@@ -127,15 +126,15 @@ func (s *step) forget(left *budget, through branch.Version) (done bool) {
 	if through <= s.meta.Forgotten {
 		return true
 	}
-	for key, value := range s.between(changes.key(uint64(s.meta.Forgotten)+1), changes.key(uint64(through)+1)) {
+	for at, change := range s.Changes(s.meta.Forgotten, through) {
 		if !left.spend(1) {
 			return false
 		}
-		if change := decode[Change](value); change.Request != "" {
+		if change.Request != "" {
 			s.w.Delete(requestKey(change.Branch, change.Request))
 		}
-		s.meta.Forgotten = branch.Version(number(key, 0))
-		s.w.Delete(key)
+		s.meta.Forgotten = at
+		s.w.Delete(changes.key(uint64(at)))
 	}
 	s.meta.Forgotten = through
 	return true

@@ -14,6 +14,8 @@ const (
 	Files = iota + 1
 	Objects
 	Uploads
+	FileLedger
+	ObjectLedger
 	Spaces // one more than the highest
 )
 
@@ -97,10 +99,11 @@ func (s State) asOf(id branch.ID, key string, latest []byte, at branch.Version) 
 	return v, v.From <= at
 }
 
-// put closes the branch's version of a key, and opens v.
-func (s *step) put(id branch.ID, v Version) {
+// put closes the branch's version of a key, if it has one, and opens v.
+func (s *step) put(id branch.ID, v Version) (closed bool) {
 	key := currentKey(id, v.Key)
-	if stored, ok := s.KV.Get(key); ok {
+	stored, closed := s.KV.Get(key)
+	if closed {
 		s.w.Set(historyKey(id, v.Key, s.now), stored)
 		if old, _ := parse(stored); id == branch.Main && !old.Deleted() {
 			s.count(v.Key[0], 1, old.Size)
@@ -112,6 +115,7 @@ func (s *step) put(id branch.ID, v Version) {
 	if id != branch.Main || v.Deleted() {
 		s.count(v.Key[0], 1, v.Size)
 	}
+	return closed
 }
 
 // erase deletes the version stored under key.

@@ -1,0 +1,50 @@
+package api
+
+// The values of Status.Attachment.
+const (
+	Attaching = "attaching"
+	Attached  = "attached"
+	Detached  = "detached"
+)
+
+// PlainStatus compares main with the real paths of one store. Counts stop at 100,000.
+type PlainStatus struct {
+	Store      Store        `json:"store"`
+	Attached   bool         `json:"attached"`
+	Adopted    int64        `json:"adopted"`     // paths listed while attaching
+	Pending    int          `json:"pending"`     // paths waiting for write-back
+	LagSeconds float64      `json:"lag_seconds"` // the age of the oldest of those
+	Diverged   int          `json:"diverged"`    // paths changed outside Tine, or that write-back failed on
+	Paths      []PathStatus `json:"paths,omitempty"`
+}
+
+// PathStatus is a real path that is not as main has it.
+type PathStatus struct {
+	Store     Store  `json:"store"`
+	Path      string `json:"path"`
+	Reason    string `json:"reason"`
+	Unwritten bool   `json:"unwritten,omitempty"` // main has a change to it that it does not hold
+}
+
+// RescanRequest adopts into main what was changed outside Tine.
+type RescanRequest struct {
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// RescanReply lists the first hundred paths, and counts them all.
+type RescanReply struct {
+	Counts map[Store]int `json:"counts"`
+	Paths  []PathStatus  `json:"paths"`
+	// Snapshots hold the unwritten versions of main that were replaced.
+	Snapshots []string `json:"snapshots,omitempty"`
+}
+
+// DetachRequest removes Tine from its stores.
+type DetachRequest struct {
+	Discard bool `json:"discard,omitempty"` // even branches with unmerged changes
+}
+
+// DetachReply counts the branches that ended with the call.
+type DetachReply struct {
+	Discarded int `json:"discarded"`
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+)
+
+func init() {
+	var request api.DetachRequest
+	cmd := &cobra.Command{
+		Use:   "detach",
+		Short: "Finish write-back and remove Tine from its stores",
+		Args:  arguments(0, 0),
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			reply, err := c.Detach(cmd.Context(), request)
+			if err != nil {
+				return err
+			}
+			return report(cmd, reply, func(w io.Writer) {
+				fmt.Fprintf(w, "Detached; branches ended: %d. The stores hold main and nothing of Tine.\n", reply.Discarded)
+				fmt.Fprintln(w, "Stop the nodes and delete their directories.")
+			})
+		}),
+	}
+	cmd.Flags().BoolVar(&request.Discard, "discard", false, "discard branches even if they hold unmerged work")
+	jsonFlag(cmd)
+	root.AddCommand(cmd)
+}

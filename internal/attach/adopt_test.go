@@ -1,0 +1,73 @@
+package attach
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// generated is a flat tree of many files, whose walk can fail part of the way through.
+type generated struct {
+	blob.Plain
+	files, failAt, walked int
+}
+
+func (g *generated) Walk(_ context.Context, after string) iter.Seq2[blob.Item, error] {
+	return func(yield func(blob.Item, error) bool) {
+		for i := range g.files {
+			item := blob.Item{Path: fmt.Sprintf("file%08d", i), Tag: "2000-17f0a1b2c3d4e5f6-a1b2c3", Size: 8192, Mode: 0o644}
+			if item.Path <= after {
+				continue
+			}
+			if g.walked++; g.walked == g.failAt {
+				yield(blob.Item{}, errFlaky)
+				return
+			}
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestListingResumes(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t, nil), t.Context()
+	tree := &generated{files: 7*batchItems + 1, failAt: 6*batchItems + 10}
+	s.plain = tree
+	require.ErrorIs(t, s.adoptAll(ctx), errFlaky)
+	status, err := s.status(ctx)
+	require.NoError(t, err)
+	require.False(t, status.Attached)
+	require.Positive(t, status.Adopted)
+
+	require.NoError(t, s.adoptAll(ctx))
+	require.Equal(t, tree.failAt+tree.files-int(status.Adopted), tree.walked)
+	status, err = s.status(ctx)
+	require.NoError(t, err)
+	require.True(t, status.Attached)
+	require.EqualValues(t, tree.files, status.Adopted)
+	require.Zero(t, status.Pending)
+	require.NoError(t, s.index.Read(ctx, mainView, func(r index.Reader) error {
+		found := 0
+		for range r.Scan(index.Files, "", "") {
+			found++
+		}
+		require.Equal(t, tree.files, found)
+		return nil
+	}))
+}
+
+// BenchmarkListing times all but the walk, for each file.
+func BenchmarkListing(b *testing.B) {
+	s := newSite(b, nil)
+	s.plain = &generated{files: b.N}
+	b.ResetTimer()
+	require.NoError(b, s.adoptAll(b.Context()))
+}

@@ -1,0 +1,64 @@
+package attach
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// counted bounds the work of one Status.
+const counted = 100_000
+
+// Status returns the cluster's state, and describes each store that has real
+// paths. If main's shard does not answer, it returns neither.
+func (s *Stores) Status(ctx context.Context) (state string, statuses []api.PlainStatus) {
+	if s.detached.Load() {
+		return api.Detached, nil
+	}
+	state = api.Attached
+	for _, m := range s.mirrors {
+		status, err := m.status(ctx)
+		if err != nil {
+			return "", nil
+		}
+		if statuses = append(statuses, status); !status.Attached {
+			state = api.Attaching
+		}
+	}
+	return state, statuses
+}
+
+func (m *mirror) status(ctx context.Context) (status api.PlainStatus, err error) {
+	listing, err := m.listing(ctx)
+	status = api.PlainStatus{Store: m.store(), Attached: listing.done, Adopted: listing.count}
+	if !listing.done {
+		return status, err
+	}
+	backlog, err := m.index.Backlog(ctx, m.space, counted)
+	if err != nil {
+		return status, err
+	}
+	if status.Pending = len(slices.Compact(slices.Sorted(slices.Values(m.names(backlog))))); status.Pending > 0 {
+		status.LagSeconds = max(0, time.Since(backlog.Oldest).Seconds())
+	}
+	err = m.index.Read(ctx, mainView, func(r index.Reader) error {
+		status.Diverged, status.Paths = 0, nil
+		for record := range r.Scan(m.space.Ledger(), string(mark), string(mark[0]+1)) {
+			if status.Diverged++; status.Diverged == counted {
+				break
+			}
+			if len(status.Paths) < listed {
+				status.Paths = append(status.Paths, m.describe(m.load(r, m.name(record.Key))))
+			}
+		}
+		return nil
+	})
+	return status, err
+}
+
+func (m *mirror) describe(p *path) api.PathStatus {
+	return api.PathStatus{Store: m.store(), Path: p.name, Reason: p.mark.Entry.Target, Unwritten: !p.written()}
+}

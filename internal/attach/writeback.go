@@ -1,0 +1,231 @@
+package attach
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/index/shard"
+	"github.com/tinedb/tine/internal/tree"
+)
+
+const (
+	backlogKeys = 8192
+	stepPaths   = 256 // in one commit
+)
+
+// follow writes back the paths that main's changes name, until none is left.
+func (m *mirror) follow(ctx context.Context) error {
+	for {
+		backlog, err := m.index.Backlog(ctx, m.space, backlogKeys)
+		if err != nil || backlog.Through == 0 {
+			return err
+		}
+		names := m.names(backlog)
+		// A node that was paused can record an old write late.
+		for _, key := range backlog.Ledger {
+			if strings.HasPrefix(key, string(placed)) {
+				names = append(names, m.name(key))
+			}
+		}
+		if err := m.writeBack(ctx, names, backlog.Through); err != nil {
+			return err
+		}
+		if err := m.index.Follow(ctx, m.space, backlog.Through); err != nil || !backlog.More {
+			return err
+		}
+	}
+}
+
+// names returns the real paths that a backlog's changes to main concern.
+func (m *mirror) names(backlog index.Backlog) (names []string) {
+	if m.space == index.Objects {
+		return backlog.Keys
+	}
+	for _, key := range backlog.Keys {
+		if name := tree.Path(key); tree.Mergeable(key) && name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// retry tries the next page of the paths that are marked, and those that a
+// node left half written.
+func (m *mirror) retry(ctx context.Context) error {
+	marked, err := m.page(ctx, mark, m.retried)
+	if err != nil {
+		return err
+	}
+	if m.retried = ""; len(marked) == pageSize {
+		m.retried = marked[pageSize-1]
+	}
+	unsettled, err := m.page(ctx, intent, "")
+	if err != nil {
+		return err
+	}
+	return m.writeBack(ctx, append(marked, unsettled...), shard.Latest)
+}
+
+// pass is one kind of work on real paths.
+type pass struct {
+	backward bool // a directory comes after its entries
+	takes    func(*path) bool
+	intends  func(*path) *index.Entry // nil for a pass that changes no path
+	run      func(*mirror, context.Context, *job) error
+}
+
+var (
+	settling = pass{takes: func(p *path) bool { return p.intent.Entry != nil }, run: (*mirror).settle}
+	removing = pass{
+		backward: true,
+		takes:    func(p *path) bool { return p.intent.Entry == nil && p.inTheWay() },
+		intends:  func(*path) *index.Entry { return gone },
+		run:      (*mirror).remove,
+	}
+	putting = pass{
+		takes:   func(p *path) bool { return p.intent.Entry == nil && !p.inTheWay() && !p.written() },
+		intends: (*path).wanted,
+		run:     (*mirror).put,
+	}
+	examining   = pass{takes: func(p *path) bool { return p.intent.Entry == nil && p.written() }, run: (*mirror).examine}
+	reexamining = pass{takes: func(p *path) bool { return p.mark.Entry != nil && examining.takes(p) }, run: (*mirror).examine}
+)
+
+// inTheWay reports whether what is at the path has to be removed, not replaced.
+func (p *path) inTheWay() bool {
+	return p.placed.Entry != nil && (p.wanted() == nil || isDir(p.wanted()) != isDir(p.placed.Entry))
+}
+
+// job is one pass's work on one path.
+type job struct {
+	*path
+	now    *index.Entry // the path's placed record, if moved
+	origin index.Stamp
+	moved  bool
+	unsure bool // the path may have been changed, or yet be
+	err    error
+}
+
+func (j *job) place(item *blob.Item, origin index.Stamp) {
+	j.now, j.origin, j.moved, j.unsure = sighting(item), origin, true, false
+}
+
+// writeBack makes real paths as main has them now, and marks those that it cannot.
+//
+// The names come from the changes through a version. A path that main has changed
+// since may depend on paths that are not among them. If it fails it is left
+// unmarked, for that later change to bring up again.
+func (m *mirror) writeBack(ctx context.Context, names []string, through branch.Version) error {
+	return m.work(ctx, names, through, settling, removing, putting, reexamining)
+}
+
+func (m *mirror) work(ctx context.Context, names []string, through branch.Version, passes ...pass) error {
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	slices.Sort(names) // a directory precedes its entries
+	names = slices.Compact(names)
+	for _, pass := range passes {
+		order := slices.Clone(names)
+		if pass.backward {
+			slices.Reverse(order)
+		}
+		for step := range slices.Chunk(order, stepPaths) {
+			jobs, err := m.begin(ctx, pass, step)
+			if err == nil && len(jobs) > 0 {
+				m.runAll(ctx, pass, jobs)
+				err = m.record(ctx, jobs, through)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// begin commits the intents, which also keep the contents that are to be copied.
+func (m *mirror) begin(ctx context.Context, pass pass, names []string) (jobs []*job, err error) {
+	err = m.update(ctx, func(txn index.Txn) error {
+		jobs = nil
+		for _, name := range names {
+			p := m.load(txn, name)
+			if !pass.takes(p) {
+				continue
+			}
+			if jobs = append(jobs, &job{path: p}); pass.intends != nil {
+				p.intent = index.Record{Entry: pass.intends(p), Origin: p.main.Stamp}
+				m.set(txn, intent, name, p.intent.Entry, p.intent.Origin)
+			}
+		}
+		return nil
+	})
+	return jobs, err
+}
+
+// runAll does directories in order, and the rest at once.
+func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
+	var directories []*job
+	others := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool {
+		if isDir(j.placed.Entry) || !pass.backward && isDir(j.wanted()) {
+			directories = append(directories, j)
+			return true
+		}
+		return false
+	})
+	run := func(jobs []*job, atOnce int) {
+		var group errgroup.Group
+		group.SetLimit(atOnce)
+		for _, j := range jobs {
+			group.Go(func() error {
+				j.err = pass.run(m, ctx, j)
+				return nil
+			})
+		}
+		_ = group.Wait() // each job keeps its own error
+	}
+	if pass.backward {
+		run(others, storeCalls)
+		run(directories, 1)
+	} else {
+		run(directories, 1)
+		run(others, storeCalls)
+	}
+	fault.Point("attach.written")
+}
+
+// record commits what the jobs did, for each path that nobody else has dealt with meanwhile.
+func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return m.update(ctx, func(txn index.Txn) error {
+		for _, j := range jobs {
+			get := func(k kind) index.Record { return txn.Get(m.space.Ledger(), m.key(k, j.name)) }
+			if !alike(get(placed).Entry, j.placed.Entry) {
+				continue
+			}
+			if j.moved {
+				m.set(txn, placed, j.name, j.now, j.origin)
+			}
+			if j.intent.Entry != nil && !j.unsure && get(intent).Origin == j.intent.Origin {
+				m.set(txn, intent, j.name, nil, index.Stamp{})
+			}
+			switch marked := get(mark).Entry; {
+			case errors.Is(j.err, errUnchanged):
+			case j.err == nil:
+				m.set(txn, mark, j.name, nil, index.Stamp{})
+			case j.main.Stamp.From <= through && (marked == nil || marked.Target != j.err.Error()):
+				m.set(txn, mark, j.name, &index.Entry{Target: j.err.Error()}, index.Stamp{})
+			}
+		}
+		return nil
+	})
+}

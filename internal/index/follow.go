@@ -1,0 +1,90 @@
+package index
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// Backlog is the part of main's changes that a space's follower has yet to deal with.
+type Backlog struct {
+	Keys    []string       // in the space, with repeats
+	Ledger  []string       // in its ledger
+	Oldest  time.Time      // of the change that wrote Keys[0]
+	Through branch.Version // of the last change looked at; zero if there was none
+	More    bool
+}
+
+// Backlog returns whole changes, until they hold about limit keys.
+func (x *Index) Backlog(ctx context.Context, space Space, limit int) (backlog Backlog, err error) {
+	now, err := x.latestMain(ctx)
+	if err != nil {
+		return backlog, err
+	}
+	defer now.Close()
+	for at, change := range now.Changes(now.Meta().Followed[space], now.version()) {
+		if backlog.More = limit <= 0; backlog.More {
+			break
+		}
+		if len(backlog.Keys) == 0 {
+			backlog.Oldest = time.UnixMilli(change.Time)
+		}
+		for _, key := range change.Keys {
+			if in := Space(key[0]); in == space {
+				backlog.Keys = append(backlog.Keys, key[1:])
+			} else if in == space.Ledger() {
+				backlog.Ledger = append(backlog.Ledger, key[1:])
+			}
+		}
+		backlog.Through, limit = at, limit-len(change.Keys)
+	}
+	return backlog, nil
+}
+
+// Follow takes the changes through a version off a space's Backlog. Those that
+// follow are kept until they are taken off too.
+func (x *Index) Follow(ctx context.Context, space Space, through branch.Version) error {
+	_, err := x.apply(ctx, branch.MainShard, shard.Command{Follow: &shard.Follow{Space: byte(space), Through: through}})
+	return err
+}
+
+// Freeze refuses cuts of main, merges into it and writes to it, bar those to
+// the ledgers, until Thaw. It returns ErrBusy while a merge is staged.
+func (x *Index) Freeze(ctx context.Context) (branch.Version, error) {
+	return x.apply(ctx, branch.MainShard, shard.Command{Freeze: &shard.Freeze{}})
+}
+
+// Thaw ends a Freeze, if it is the latest.
+func (x *Index) Thaw(ctx context.Context, frozen branch.Version) error {
+	_, err := x.apply(ctx, branch.MainShard, shard.Command{Freeze: &shard.Freeze{Since: frozen}})
+	return err
+}
+
+// Detach makes a Freeze permanent, if it is the latest.
+func (x *Index) Detach(ctx context.Context, frozen branch.Version) error {
+	_, err := x.apply(ctx, branch.MainShard, shard.Command{Freeze: &shard.Freeze{Since: frozen, Detach: true}})
+	return err
+}
+
+// Detached reports whether a Detach took effect before the call.
+func (x *Index) Detached(ctx context.Context) (bool, error) {
+	now, err := x.latestMain(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer now.Close()
+	return now.Branch(branch.Main).Detached, nil
+}
+
+// AwaitDetached returns once this node has learned of a Detach.
+func (x *Index) AwaitDetached(ctx context.Context) error {
+	return x.replica(branch.MainShard).await(ctx, branch.Main, func(b shard.Branch) bool { return b.Detached })
+}
+
+func (x *Index) latestMain(ctx context.Context) (instant, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return x.replica(branch.MainShard).latest(ctx)
+}
