@@ -88,16 +88,14 @@ func Open(ctx context.Context, path string, groups []consensus.GroupID, database
 	if !slices.Equal(first.Groups, slices.Sorted(slices.Values(groups))) {
 		return backup, branch.ErrInvalid.Withf("%s is of a cluster with another number of shards; set shards as it was then", path)
 	}
-	for _, end := range []struct {
-		marker branch.RowCut
-		held   bool
-		fault  string
-	}{{first.Frozen, true, "older than"}, {thawed, false, "newer than"}} {
-		if held, err := database.Remembers(ctx, end.marker); err != nil {
-			return backup, err
-		} else if held != end.held {
-			return backup, branch.ErrInvalid.Withf("the database is %s %s; restore the stores that were backed up with it, or start without a backup to rejoin a running cluster", end.fault, path)
-		}
+	const remedy = "restore the stores that were backed up with it, or start without a backup to rejoin a running cluster"
+	switch reached, passed, err := database.Between(ctx, first.Frozen, thawed); {
+	case err != nil:
+		return backup, err
+	case !reached:
+		return backup, branch.ErrInvalid.Withf("the database is older than %s; %s", path, remedy)
+	case passed:
+		return backup, branch.ErrInvalid.Withf("the database is newer than %s; %s", path, remedy)
 	}
 	return consensus.Backup{ID: first.ID, Pages: func(fn func(*consensus.Page)) error {
 		return scan(path, func(f *frame) {

@@ -17,10 +17,13 @@ var errOtherOwner = branch.ErrInvalid.Withf("the database holds the branches of 
 // owner names the cluster in the database, without giving its secret away.
 func (s *Store) owner() string { return fmt.Sprintf("%x", sha256.Sum256([]byte("owner "+s.secret))) }
 
-// Remembers reports whether the database has been through a cut.
-func (s *Store) Remembers(ctx context.Context, cut branch.RowCut) (bool, error) {
-	remembers, err := remembers(ctx, s.admin, cut)
-	return remembers, classify("checking the database's history", err)
+// Between reports whether the database has reached one cut, and whether it has
+// got as far as a later one, on this history or on another since a restore.
+func (s *Store) Between(ctx context.Context, from, to branch.RowCut) (reached, passed bool, err error) {
+	if reached, err = remembers(ctx, s.admin, from); reached {
+		passed, err = one[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.markers WHERE id >= $1)`, to.Marker)
+	}
+	return reached, passed, classify("checking the database's history", err)
 }
 
 func remembers(ctx context.Context, db querier, cut branch.RowCut) (bool, error) {

@@ -38,7 +38,6 @@ func TestStatusPageInABrowser(t *testing.T) {
 	fork(api.ForkRequest{Name: "loser"})
 	require.NoError(t, write(ctx, c.Branch(t, "loser"), markup, "ours"))
 	require.NoError(t, write(ctx, c.Branch(t, "main"), markup, "theirs"))
-	require.Len(t, c.Merge(t, "loser").Conflicts, 3)
 
 	chromium, err := exec.LookPath("chromium")
 	require.NoError(t, err)

@@ -26,7 +26,8 @@ async function visit(page) {
     await shows('#totals div', /Live branches100,01\d/);
   });
 
-  await page.locator('#merges tr', {hasText: 'loser'}).getByRole('button').click();
+  await page.request.post(`${PAGE}/v1/merge`, {headers: {Authorization: `Bearer ${TOKEN}`}, data: {branch: 'loser'}});
+  await page.locator('#merges tr', {hasText: 'loser'}).first().getByRole('button').click();
   await shows('.conflict', MARKUP);
   assert.equal(await page.locator('.conflict').count(), 3);
   await shows('.conflict', '"note":"theirs"');
@@ -40,8 +41,8 @@ async function visit(page) {
   await shows('#rates tr', /controlfork[\d.]+[\d.]+ [µm]?s/);
   if (SCREENSHOTS) await page.waitForTimeout(10000);
   await picture('light');
-  await page.getByRole('button', {name: '9,975 more…'}).click();
-  await shows('#tree button', '9,875 more…');
+  await page.getByRole('button', {name: '9,990 more…'}).click();
+  await shows('#tree button', '9,890 more…');
 
   await timed('search', async () => {
     await page.getByLabel('Find a branch').fill('task-3/rollout-4242');

@@ -2,9 +2,9 @@ import {$, el, button, fill, badge, count, rounded, bytes, span, secondsSince} f
 import * as rates from './rates.js';
 import * as tree from './tree.js';
 
-const pollEvery = 2000, conflictsShown = 20;
+const pollEvery = 2000, conflictsShown = 20, refusalsKept = 8;
 const opened = new Set(); // merges whose conflicts are on show
-let timer, polls = 0;
+let timer, polls = 0, refused = [];
 
 class Denied extends Error {}
 
@@ -89,7 +89,10 @@ function draw(status, activity) {
   fill($('stores'), ['Store', '#Versions', '#Size'], status.stores.map(store => store.error
     ? el('span', `${store.store}: `, el('span.bad', store.error))
     : [store.store, count(store.held.versions), bytes(store.held.bytes)]));
-  drawMerges([...status.merges, ...status.recent]);
+  // Refused merges stay in view, since landed ones would push them out within seconds.
+  const seen = new Set(refused.map(merge => merge.id));
+  refused = [...status.recent.filter(merge => merge.state === 'refused' && !seen.has(merge.id)), ...refused].slice(0, refusalsKept);
+  drawMerges([...status.merges, ...refused, ...status.recent.filter(merge => merge.state !== 'refused')]);
 }
 
 function drawMerges(merges) {

@@ -66,5 +66,5 @@ function draw(bounds) {
       quantile(0.5, sum, bounds), quantile(0.99, sum, bounds), el(sum.failed ? 'span.bad' : 'span.quiet', count(sum.failed)),
     ];
   });
-  fill($('rates'), ['Door', 'Request', '', '#A second', '#p50', '#p99', '#Failed'], rows, steps.length ? 'No requests.' : 'Measuring…');
+  fill($('rates'), ['Door', 'Request', '', '#Per second', '#p50', '#p99', '#Failed'], rows, steps.length ? 'No requests.' : 'Measuring…');
 }

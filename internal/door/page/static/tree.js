@@ -1,7 +1,7 @@
 import {$, el, button, fill, count, span, secondsSince} from './view.js';
 
-const pageSize = 25, mostRows = 5000;
-const open = {1: pageSize}; // children to list, by branch id; main is 1
+const pageSize = 10, mostRows = 5000;
+const open = {1: 5 * pageSize}; // children to list, by branch id; main is 1
 let latest = 0;
 
 // refresh asks the node for the rows on show alone, so the size of the tree does not matter here.
@@ -19,7 +19,7 @@ export async function refresh(call) {
     while (path.length > level) {
       const {row, listed} = path.pop();
       if (!search && listed && listed < row.children && reply.rows.length < mostRows) {
-        const more = button(`more ${row.id}`, `${count(row.children - listed)} more…`, show(row.id, listed + 4 * pageSize));
+        const more = button(`more ${row.id}`, `${count(row.children - listed)} more…`, show(row.id, listed + 100));
         rows.push(indented(row.level + 1, el('span.toggle'), more));
       }
     }
