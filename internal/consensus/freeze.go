@@ -79,9 +79,12 @@ func (r *replica) frozen() bool {
 	return f != nil && !f.thawed && r.now <= f.until && r.status.leads() && r.status.Term == f.term
 }
 
-// park reports whether m is a proposal that has to wait for the thaw.
+// holding reports whether proposals have to wait.
+func (r *replica) holding() bool { return r.frozen() || r.swamped && r.status.leads() }
+
+// park keeps m if it is a proposal that has to wait.
 func (r *replica) park(m *pb.Message) bool {
-	if m.GetType() != pb.MsgProp || !r.frozen() {
+	if m.GetType() != pb.MsgProp || !r.holding() {
 		return false
 	}
 	if size := entriesSize(m.GetEntries()); r.parkedBytes+size <= maxProposedBytes {

@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"context"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -26,6 +27,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv("TINE_TEST_LOG") == "" {
 		slog.SetDefault(slog.New(slog.DiscardHandler))
 	}
+	_ = flag.Set("test.parallel", "8") // the tests mostly wait for timeouts
 	os.Exit(m.Run())
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -116,4 +117,44 @@ func TestOverloadIsRefused(t *testing.T) {
 		}()
 	}
 	require.ErrorIs(t, <-outcomes, branch.ErrBusy)
+}
+
+// gated is a machine that applies nothing while its gate is locked.
+type gated struct {
+	counters
+	gate *sync.RWMutex
+}
+
+func (m gated) Apply(w consensus.Writer, index uint64, key []byte) any {
+	m.gate.RLock()
+	defer m.gate.RUnlock()
+	return m.counters.Apply(w, index, key)
+}
+
+func TestASlowCopyTakesNoMoreThanItCanHold(t *testing.T) {
+	t.Parallel()
+	var gates [3]sync.RWMutex
+	c := consensustest.StartWith(t, consensustest.Options{
+		Nodes: 3, Started: serve, Configure: func(_ int, config *consensus.Config) { config.LogBytes = 64 << 10 },
+		Groups: func(node int) []consensus.GroupSpec {
+			return []consensus.GroupSpec{{ID: everywhere, Everywhere: true, New: func(*consensus.Group) consensus.Machine { return gated{gate: &gates[node]} }}}
+		},
+	})
+	c.Settle()
+	leader := c.Leader(everywhere)
+	slow := c.Host((leader + 1) % 3).Group(everywhere)
+	gate := &gates[(leader+1)%3]
+	gate.Lock()
+	open := sync.OnceFunc(gate.Unlock)
+	defer open()
+	fill(t, c.Host(leader), 0)
+	c.Await("the slow copy to notice", func() bool { return consensus.Swamped(slow) })
+	held := consensus.LogLength(slow)
+	keys := slices.Concat(fill(t, c.Host(leader), 1), fill(t, c.Host(leader), 2))
+	require.LessOrEqual(t, consensus.LogLength(slow), held+40)
+
+	open()
+	n, err := read(testContext(t), slow, keys[len(keys)-1])
+	require.NoError(t, err)
+	require.EqualValues(t, 1, n)
 }

@@ -151,6 +151,15 @@ func (l *raftLog) restart(at position) {
 	check(l.ApplySnapshot(at.snapshot()))
 }
 
+// exceeds reports whether the stored entries after one index and up to another take more than limit bytes.
+func (l *raftLog) exceeds(after, upTo uint64, limit int64) bool {
+	if upTo = min(upTo, must(l.LastIndex())); upTo <= after {
+		return false
+	}
+	entries, err := l.Entries(after+1, upTo+1, uint64(limit))
+	return err == nil && (uint64(len(entries)) < upTo-after || entriesSize(entries) > limit)
+}
+
 // cut drops entries up to flushed, an index whose state is durable. It spares
 // the last keep bytes, and up to limit bytes that a follower is known to need.
 func (l *raftLog) cut(flushed uint64, keep, limit int64) {

@@ -42,6 +42,7 @@ type replica struct {
 	unvouched  bool   // Raft's clock has moved since the leader was last heard
 	changes    uint64 // of members, that Raft has been told of
 	restored   uint64 // the index of the last snapshot
+	swamped    bool   // too much is committed and not applied, so it takes no more
 	served     uint64 // the last term in which it was ready to lead
 	lastCommit uint64 // as of the last tick
 	staged     *stagedSnapshot
@@ -147,7 +148,7 @@ func (r *replica) loop() {
 
 func (r *replica) step(m *pb.Message) {
 	switch {
-	case r.park(m), m.GetType() == pb.MsgTimeoutNow && r.host.stopping.Load():
+	case r.swamped && len(m.GetEntries()) > 0 && m.GetType() == pb.MsgApp, r.park(m), m.GetType() == pb.MsgTimeoutNow && r.host.stopping.Load():
 		return
 	case m.GetType() == pb.MsgStorageApplyResp:
 		for _, e := range m.GetEntries() {
@@ -171,7 +172,7 @@ func (r *replica) step(m *pb.Message) {
 // while its last batch is syncing: they could not be synced sooner, and so they
 // share their messages too.
 func (r *replica) submit() {
-	if r.status.Lead == 0 || r.frozen() {
+	if r.status.Lead == 0 || r.holding() {
 		r.group.proposals.send(0, func([][]byte) bool { return false })
 		return
 	}

@@ -16,6 +16,7 @@ func (r *replica) tick() {
 		r.dropFreeze()
 	}
 	r.watchFollowers()
+	r.swamped = r.group.log.exceeds(r.group.Applied(), r.status.Commit, 4*r.host.config.LogBytes)
 	switch {
 	case r.status.leads() && r.inStep():
 	case !r.status.leads() && r.vouched():

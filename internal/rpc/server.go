@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	maxCalls       = 1 << 16 // in progress on one connection
-	maxCallBytes   = 4 * MaxMessage
+	maxCalls       = 1 << 16        // in progress on one connection
+	maxCallBytes   = 4 * MaxMessage // of the calls in progress on all connections
 	maxIdleWorkers = 32
 	acceptPause    = 50 * time.Millisecond
 )
@@ -31,6 +31,7 @@ type Server struct {
 	security Security
 	ctx      context.Context
 	cancel   context.CancelFunc
+	bytes    atomic.Int64
 	calls    sync.Map // name → callHandler
 	notices  sync.Map // name → func([]byte)
 }
@@ -75,7 +76,6 @@ type caller struct {
 
 	mu      sync.Mutex
 	running map[uint64]context.CancelFunc
-	bytes   int
 }
 
 type request struct {
@@ -129,9 +129,9 @@ func (c *caller) readRequests() error {
 func (c *caller) admit(f frame) {
 	req := request{frame: f}
 	c.mu.Lock()
-	if len(c.running) < maxCalls && c.bytes < maxCallBytes {
+	if len(c.running) < maxCalls && c.bytes.Load() < maxCallBytes {
 		req.ctx, c.running[f.id] = context.WithCancel(context.Background())
-		c.bytes += len(f.body)
+		c.bytes.Add(int64(len(f.body)))
 	}
 	c.mu.Unlock()
 	if req.ctx == nil {
@@ -165,7 +165,7 @@ func (c *caller) answer(req request) {
 		cancel()
 	}
 	delete(c.running, req.id)
-	c.bytes -= len(req.body)
+	c.bytes.Add(-int64(len(req.body)))
 	c.mu.Unlock()
 	if err == nil {
 		err = c.wire.send(frame{kind: kindReply, id: req.id, body: body})
