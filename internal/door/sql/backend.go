@@ -20,8 +20,9 @@ type backend struct {
 	started   string // with pid, names the process even across a failover
 	idleSince instant
 
-	replies []reply // that the server owes, oldest first
-	synced  bool    // nothing has been queued since the last Sync
+	replies    []reply // that the server owes, oldest first
+	portalLeft bool    // a failure may have left the door's portal open
+	synced     bool    // nothing has been queued since the last Sync
 
 	prefix   string // of the names of prepared statements
 	prepared map[statementKey]*prepared
@@ -79,6 +80,8 @@ func hijack(ctx context.Context, conn *pgconn.PgConn) (*backend, error) {
 		canceler: canceler,
 	}, nil
 }
+
+func (b *backend) notePortalLeft() { b.portalLeft = true }
 
 func (b *backend) close() {
 	if b.synced && len(b.replies) == 0 {

@@ -227,16 +227,25 @@ func (s *session) ownInto(rows *[][]string, sql string, args ...string) {
 	if p == nil {
 		p = s.parseNamed(key, nil)
 	}
+	if b.portalLeft {
+		s.closeOwnPortal()
+	}
 	bind := b.Begin('B').String(ownPortal).String(p.name).Int16(0).Int16(len(args))
 	for _, arg := range args {
 		bind.Value(arg)
 	}
 	bind.Int16(0).End()
 	b.Begin('E').String(ownPortal).Int32(0).End()
-	b.Begin('C').Byte('P').String(ownPortal).End()
 	s.expect(reply{to: 'B', hidden: true})
 	s.expect(reply{to: 'E', hidden: true, rows: rows})
-	s.expect(reply{to: 'C', hidden: true})
+	s.closeOwnPortal()
+}
+
+func (s *session) closeOwnPortal() {
+	b := s.backend
+	b.portalLeft = false
+	b.Begin('C').Byte('P').String(ownPortal).End()
+	s.expect(reply{to: 'C', hidden: true, undo: b.notePortalLeft})
 }
 
 // query runs a statement of the door's, and returns its rows: none if it failed.

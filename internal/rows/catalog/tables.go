@@ -93,6 +93,8 @@ func (t table) shown(c column) string {
 func (t table) dumped(role uint32) string {
 	return t.selectList(func(c column) string {
 		switch {
+		case c.Name == "nspowner":
+			return fmt.Sprintf("CASE nspname WHEN 'public' THEN 'pg_database_owner'::regrole::oid ELSE %d END", role)
 		case c.Type == "oid" && strings.HasSuffix(c.Name, "owner"):
 			return fmt.Sprint(role)
 		case c.Type == "aclitem[]":
