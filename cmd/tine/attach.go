@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"strings"
 	"time"
 
@@ -33,7 +33,7 @@ func init() {
 		if err != nil {
 			return err
 		}
-		slog.SetDefault(slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})))
+		config.LogLevel = cmp.Or(config.LogLevel, "warn")
 		survey, err := node.Inspect(cmd.Context(), config, dryRun)
 		if err != nil {
 			return err

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -103,9 +105,25 @@ func (s State) references(id blob.ID) uint64 {
 	return n
 }
 
-func (s *step) refer(ids []blob.ID) {
-	for _, id := range ids {
-		s.w.Set(refKey(id), binary.AppendUvarint(nil, s.references(id)+1))
+// refer counts the references of new versions. An upload that sorts after all
+// that its branch has committed has none yet, which saves looking.
+func (s *step) refer(b *Branch, versions []Version, uploads []blob.ID) {
+	counts, newest := make(map[blob.ID]uint64, len(uploads)), b.Newest
+	for _, id := range uploads {
+		if id > newest {
+			counts[id], b.Newest = 0, max(b.Newest, id)
+		}
+	}
+	for _, v := range versions {
+		for _, id := range v.Blobs {
+			if _, known := counts[id]; !known {
+				counts[id] = s.references(id)
+			}
+			counts[id]++
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(counts)) {
+		s.w.Set(refKey(id), binary.AppendUvarint(nil, counts[id]))
 	}
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/codec"
 )
@@ -20,6 +21,7 @@ type Branch struct {
 	Retiring string         `cbor:"10,keyasint,omitempty"` // the key at which Retire stopped
 	Frozen   branch.Version `cbor:"11,keyasint,omitempty"` // of the Freeze that stands
 	Detached bool           `cbor:"12,keyasint,omitempty"`
+	Newest   blob.ID        `cbor:"13,keyasint,omitempty"` // the greatest upload that it has committed
 
 	dropped bool
 }
@@ -33,4 +35,21 @@ func (s State) Branch(id branch.ID) Branch {
 	return b
 }
 
-func (s *step) save(id branch.ID, b *Branch) { s.w.Set(branches.of(id), codec.Marshal(b)) }
+// recentBranches bounds the branches that a Machine keeps decoded.
+const recentBranches = 4096
+
+// Branch spares most writes a lookup.
+func (s *step) Branch(id branch.ID) Branch {
+	if b, ok := s.recent[id]; ok {
+		return b
+	}
+	return s.State.Branch(id)
+}
+
+func (s *step) save(id branch.ID, b *Branch) {
+	if len(s.recent) == recentBranches {
+		clear(s.recent)
+	}
+	s.recent[id] = *b
+	s.w.Set(branches.of(id), codec.Marshal(b))
+}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"strings"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/codec"
 )
@@ -24,12 +26,13 @@ type Change struct {
 }
 
 // change writes versions as the branch's new head. The caller saves b.
-func (s *step) change(b *Branch, change Change, versions []Version) {
+func (s *step) change(b *Branch, change Change, versions []Version, uploads []blob.ID) {
+	slices.SortFunc(versions, func(a, b Version) int { return strings.Compare(a.Key, b.Key) })
+	s.refer(b, versions, uploads)
 	change.Prev, change.Keys, change.Time, change.Fresh = b.Head, keysOf(versions), s.time, true
-	for _, v := range versions {
-		if s.put(change.Branch, v) || v.Deleted() {
-			change.Fresh = false
-		}
+	for i, stored := range s.stored(change.Branch, versions) {
+		s.put(change.Branch, versions[i], stored)
+		change.Fresh = change.Fresh && stored == nil && !versions[i].Deleted()
 	}
 	s.w.Set(changes.key(uint64(s.now)), codec.Marshal(&change))
 	b.Head, s.meta.Changed = s.now, s.now

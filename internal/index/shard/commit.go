@@ -72,7 +72,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
-	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: c.Request}, c.Writes)
+	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: c.Request}, c.Writes, c.Uploads)
 	if c.Request != "" {
 		s.w.Set(requestKey(c.Branch, c.Request), nil)
 	}
@@ -85,7 +85,7 @@ func (s *step) write(b *Branch, c *Commit) error {
 func (s *step) admit(b *Branch, c *Commit) error {
 	firstOpen := s.meta.firstOpen()
 	for _, id := range c.Uploads {
-		if s.closed(id, firstOpen) && !s.has(refKey(id)) {
+		if (id < firstOpen || id <= b.Newest && s.closed(id, firstOpen)) && !s.has(refKey(id)) {
 			return branch.ErrInvalid.Withf("upload %s has expired; send the contents again", id)
 		}
 	}

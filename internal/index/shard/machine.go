@@ -108,15 +108,17 @@ type Meta struct {
 
 // Machine is one copy of a shard. It implements consensus.Machine.
 type Machine struct {
-	home Home
-	meta Meta // as stored
+	home   Home
+	meta   Meta                 // as stored
+	recent map[branch.ID]Branch // likewise
 }
 
 // New returns the machine of the shard at home.
-func New(home Home) *Machine { return &Machine{home: home} }
+func New(home Home) *Machine { return &Machine{home: home, recent: map[branch.ID]Branch{}} }
 
 // Load refuses state of another format.
 func (m *Machine) Load(r consensus.Reader, _ uint64) error {
+	clear(m.recent)
 	m.meta = State{r, m.home}.Meta()
 	if m.meta.Format != format {
 		return fmt.Errorf("index shard %d has format %d, and this build reads only %d", m.home.Shard, m.meta.Format, format)
@@ -129,7 +131,7 @@ func (m *Machine) Apply(w consensus.Writer, index uint64, data []byte) any {
 	if data[0] != format {
 		panic(fmt.Sprintf("index command of format %d; this build applies only %d", data[0], format))
 	}
-	s := step{State: State{w, m.home}, w: w, now: branch.Version(index), meta: m.meta}
+	s := step{State: State{w, m.home}, w: w, now: branch.Version(index), meta: m.meta, recent: m.recent}
 	s.meta.Format = format
 	result := s.run(decode[Command](data[1:]))
 	if s.meta != m.meta {
@@ -142,10 +144,11 @@ func (m *Machine) Apply(w consensus.Writer, index uint64, data []byte) any {
 // step is the application of one command.
 type step struct {
 	State
-	w    consensus.Writer
-	now  branch.Version
-	time int64
-	meta Meta
+	w      consensus.Writer
+	now    branch.Version
+	time   int64
+	meta   Meta
+	recent map[branch.ID]Branch
 }
 
 func (s *step) run(c Command) Result {

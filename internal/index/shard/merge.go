@@ -58,9 +58,7 @@ func (s *step) stage(b *Branch, c *Commit) error {
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
-	for _, v := range c.Writes {
-		s.refer(v.Blobs)
-	}
+	s.refer(b, c.Writes, c.Uploads)
 	s.unstage(c.Branch, b)
 	keys := keysOf(c.Writes)
 	slices.Sort(keys)
@@ -91,7 +89,7 @@ func (s *step) finishMerge(m *MergeStep, reveal bool) {
 	}
 	if b.Merge == m.ID {
 		if writes := s.stagedWrites(m.Target); reveal && len(writes) > 0 {
-			s.change(&b, Change{Branch: m.Target}, writes)
+			s.change(&b, Change{Branch: m.Target}, writes, nil)
 		}
 		s.unstage(m.Target, &b)
 	}

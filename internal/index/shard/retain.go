@@ -113,7 +113,7 @@ func (s *step) retire(r *Retire) (more bool) {
 			deletions = append(deletions, Version{Key: v.Key})
 		}
 	}
-	s.change(&b, Change{Branch: r.Branch}, deletions)
+	s.change(&b, Change{Branch: r.Branch}, deletions, nil)
 	b.Retired = !more
 	s.save(r.Branch, &b)
 	return more

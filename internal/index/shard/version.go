@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -99,23 +100,46 @@ func (s State) asOf(id branch.ID, key string, latest []byte, at branch.Version) 
 	return v, v.From <= at
 }
 
-// put closes the branch's version of a key, if it has one, and opens v.
-func (s *step) put(id branch.ID, v Version) (closed bool) {
-	key := currentKey(id, v.Key)
-	stored, closed := s.KV.Get(key)
-	if closed {
+// bulk is the number of keys from which one cursor beats a lookup for each.
+const bulk = 32
+
+// stored returns the branch's latest version, or nil, of the key of each of
+// versions, which are in key order.
+func (s State) stored(id branch.ID, versions []Version) [][]byte {
+	found := make([][]byte, len(versions))
+	if len(versions) < bulk {
+		for i := range versions {
+			found[i], _ = s.KV.Get(currentKey(id, versions[i].Key))
+		}
+		return found
+	}
+	cursor := s.KV.Cursor(currentKey(id, versions[0].Key), currentKey(id, versions[len(versions)-1].Key+"\x00"))
+	defer cursor.Close()
+	for i, more := 0, cursor.First(); more && i < len(versions); i++ {
+		key := currentKey(id, versions[i].Key)
+		if bytes.Compare(cursor.Key(), key) < 0 {
+			more = cursor.SeekGE(key)
+		}
+		if more && bytes.Equal(cursor.Key(), key) {
+			found[i] = bytes.Clone(cursor.Value())
+		}
+	}
+	return found
+}
+
+// put closes the stored version of a key, if there is one, and opens v.
+func (s *step) put(id branch.ID, v Version, stored []byte) {
+	if stored != nil {
 		s.w.Set(historyKey(id, v.Key, s.now), stored)
 		if old, _ := parse(stored); id == branch.Main && !old.Deleted() {
 			s.count(v.Key[0], 1, old.Size)
 		}
 	}
 	v.From = s.now
-	s.w.Set(key, v.encode())
-	s.refer(v.Blobs)
+	s.w.Set(currentKey(id, v.Key), v.encode())
 	if id != branch.Main || v.Deleted() {
 		s.count(v.Key[0], 1, v.Size)
 	}
-	return closed
 }
 
 // erase deletes the version stored under key.
