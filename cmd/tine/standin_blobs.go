@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,8 @@ func blobStandin(kind, title string) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// The live heap is tiny, so without this the collector runs every few hundred blobs.
+			defer runtime.KeepAlive(make([]byte, 64<<20))
 			return blobs.Serve(cmd.Context(), listener, config)
 		},
 	}

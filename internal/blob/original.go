@@ -41,9 +41,9 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent) error {
 		}
 		done[e.Blob] = true
 		size := e.Blob.Size()
-		piece := Extent{Blob: e.Blob, Original: e.Original, Offset: e.Offset - e.Offset%MaxSize, Length: size}
+		whole := Extent{Blob: e.Blob, Original: e.Original, Offset: e.Offset - e.Offset%MaxSize, Length: size}
 		var contents bytes.Buffer
-		if err := s.readOriginal(ctx, &contents, piece); err != nil {
+		if err := s.fetch(ctx, whole)(&contents); err != nil {
 			return err
 		}
 		stored, _ := readFrames(make([]byte, 0, storedSize(size)), &contents)
@@ -54,29 +54,25 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent) error {
 	return nil
 }
 
-// readOriginal tries the real path first. Write-back preserves before it
+// fetchOriginal tries the real path first. Write-back preserves before it
 // replaces, so if the path has changed and there is no blob, Tine did not change it.
-func (s *Store) readOriginal(ctx context.Context, w io.Writer, e Extent) error {
+func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, error) {
 	plain := s.Plain()
 	if plain == nil {
-		return fmt.Errorf("%q was adopted from a store other than this one", e.Original.Path)
+		return nil, fmt.Errorf("%q was adopted from a store other than this one", e.Original.Path)
 	}
 	contents, err := plain.ReadOriginal(ctx, *e.Original, e.Offset, e.Length)
-	if err == nil {
-		_, err = w.Write(contents)
-		return err
-	}
 	if !errors.Is(err, ErrChanged) {
-		return err
+		return verbatim(contents), err
 	}
-	err = s.readBlob(ctx, w, e.Blob, e.Offset%MaxSize, e.Length)
+	preserved, err := s.fetchBlob(ctx, e.Blob, e.Offset%MaxSize, e.Length)
 	if errors.Is(err, ErrMissing) {
 		if s.OnChanged != nil {
 			s.OnChanged(e.Original.Path)
 		}
-		return fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", e.Original.Path, ErrChanged)
+		return nil, fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", e.Original.Path, ErrChanged)
 	}
-	return err
+	return preserved, err
 }
 
 // ReaderAt returns the contents that extents make up, for Plain.Replace. Each

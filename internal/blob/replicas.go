@@ -47,20 +47,28 @@ type Replicas struct {
 type member struct {
 	Driver
 	addr    string
-	shunned atomic.Pointer[time.Time] // since its last failure or late answer
-	behind  atomic.Int64              // bytes in puts that their callers no longer wait for
+	shunned mark         // by a failure
+	late    mark         // with a read; it still gets its copies
+	behind  atomic.Int64 // bytes in puts that their callers no longer wait for
 }
 
-func (m *member) shun() { m.shunned.Store(new(time.Now())) }
+// mark stays set for shunFor.
+type mark struct{ since atomic.Pointer[time.Time] }
 
-func (m *member) healthy() bool {
-	since := m.shunned.Load()
-	return (since == nil || time.Since(*since) > shunFor) && m.behind.Load() < maxBehind
+func (m *mark) set() { m.since.Store(new(time.Now())) }
+
+func (m *mark) isSet() bool {
+	since := m.since.Load()
+	return since != nil && time.Since(*since) < shunFor
 }
+
+func (m *member) healthy() bool { return !m.shunned.isSet() && m.behind.Load() < maxBehind }
+
+func (m *member) prompt() bool { return m.healthy() && !m.late.isSet() }
 
 // failed names the member in err, and steers calls away from it for a while.
 func (m *member) failed(err error) error {
-	m.shun()
+	m.shunned.set()
 	return fmt.Errorf("stand-in %s: %w", m.addr, err)
 }
 
@@ -111,11 +119,11 @@ func (r *Replicas) Belongs(id ID, i int) bool {
 	return slices.Contains(r.Places(id)[:min(Copies, len(r.members))], i)
 }
 
-// candidates is Places with the healthy servers first, and how many those are.
-func (r *Replicas) candidates(id ID) ([]*member, int) {
+// candidates is Places with the fit servers first, and how many those are.
+func (r *Replicas) candidates(id ID, fit func(*member) bool) ([]*member, int) {
 	var healthy, others []*member
 	for _, i := range r.Places(id) {
-		if m := r.members[i]; m.healthy() {
+		if m := r.members[i]; fit(m) {
 			healthy = append(healthy, m)
 		} else {
 			others = append(others, m)
@@ -132,7 +140,7 @@ func unavailable(action string, failures []error) error {
 
 // Put returns once two servers have the blob, and lets the third finish alone.
 func (r *Replicas) Put(ctx context.Context, id ID, stored []byte) error {
-	order, healthy := r.candidates(id)
+	order, healthy := r.candidates(id, (*member).healthy)
 	results := make(chan error, len(order))
 	settled := make([]atomic.Bool, len(order)) // by the put's end or by this call's, whichever is first
 	started := 0
@@ -197,7 +205,7 @@ func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 		stored []byte
 		err    error
 	}
-	order, _ := r.candidates(id)
+	order, _ := r.candidates(id, (*member).prompt)
 	results := make(chan result, len(order))
 	calls, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
@@ -231,7 +239,7 @@ func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 				failures = append(failures, got.err)
 			}
 		case <-hedge.C:
-			order[started-1].shun()
+			order[started-1].late.set()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -265,7 +273,7 @@ func (r *Replicas) Mend(ctx context.Context, id ID) error {
 	defer cancel()
 	var sound []byte
 	var damaged []*member
-	order, healthy := r.candidates(id)
+	order, healthy := r.candidates(id, (*member).healthy)
 	for i, m := range order {
 		if i >= healthy && sound != nil && damaged != nil {
 			break

@@ -3,7 +3,6 @@ package blob
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -29,8 +28,6 @@ const (
 	leanSize    = 1 << 20
 	fullBuffers = 16
 	putsAhead   = 3
-
-	readSize = 2 << 20
 )
 
 // Store reads and writes contents of any length as extents over a Driver.
@@ -41,6 +38,7 @@ type Store struct {
 	driver  Driver
 	cache   *otter.Cache[ID, []byte] // small blobs, whole and verified
 	buffers *semaphore.Weighted
+	ahead   *semaphore.Weighted
 }
 
 // NewStore returns a Store with a cache of 64 MiB.
@@ -52,6 +50,7 @@ func NewStore(driver Driver) *Store {
 			Weigher:       func(_ ID, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
 		}),
 		buffers: semaphore.NewWeighted(fullBuffers),
+		ahead:   semaphore.NewWeighted(aheadBuffers),
 	}
 }
 
@@ -95,7 +94,7 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 	if putErr := puts.Wait(); putErr != nil {
 		return nil, putErr
 	}
-	if err != io.EOF { //nolint:errorlint // a wrapped EOF is a failure, not the end of r
+	if err != io.EOF { // a wrapped EOF is a failure, not the end of r
 		return nil, err
 	}
 	fault.Point("blob.written")
@@ -114,7 +113,7 @@ func (s *Store) nextBlob(r io.Reader) (stored []byte, release func(), err error)
 	} else {
 		stored = bytes.Clone(stored)
 	}
-	if err != nil && err != io.EOF { //nolint:errorlint // as in Write
+	if err != nil && err != io.EOF {
 		if release != nil {
 			release()
 		}
@@ -132,72 +131,6 @@ func (s *Store) put(ctx context.Context, id ID, stored []byte) error {
 		s.cache.Set(id, stored)
 	}
 	return nil
-}
-
-var zeros [frameSize]byte
-
-// Read writes bytes [off, off+n) of the contents to w, or as many as there are.
-// Every byte is checked before it is written.
-func (s *Store) Read(ctx context.Context, w io.Writer, extents []Extent, off, n int64) error {
-	for _, e := range Slice(extents, off, n) {
-		limit := int64(readSize)
-		if e.hole() {
-			limit = frameSize
-		}
-		for end := e.Offset + e.Length; e.Offset < end; e.Offset += e.Length {
-			e.Length = min(end-e.Offset, limit-e.Offset%limit)
-			if err := s.readExtent(ctx, w, e); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-func (s *Store) readExtent(ctx context.Context, w io.Writer, e Extent) error {
-	switch {
-	case e.Original != nil:
-		return s.readOriginal(ctx, w, e)
-	case e.Blob != "":
-		return s.readBlob(ctx, w, e.Blob, e.Offset, e.Length)
-	}
-	if _, err := w.Write(zeros[:e.Length]); err != nil {
-		return err
-	}
-	return ctx.Err()
-}
-
-func (s *Store) readBlob(ctx context.Context, w io.Writer, id ID, off, n int64) error {
-	size := id.Size()
-	if off < 0 || off+n > size {
-		return errors.Join(id.Check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
-	}
-	if whole := storedSize(size); whole <= maxCachedSize {
-		stored, ok := s.cache.GetIfPresent(id)
-		if !ok {
-			var err error
-			if stored, err = getVerified(ctx, s.driver, id, 0, whole); err != nil {
-				return err
-			}
-			s.cache.Set(id, stored)
-		}
-		return writeContents(w, stored, off, n)
-	}
-	start := off / frameSize * storedFrame
-	end := min((off+n+frameSize-1)/frameSize*storedFrame, storedSize(size))
-	stored, err := getVerified(ctx, s.driver, id, start, end-start)
-	if err != nil {
-		return err
-	}
-	return writeContents(w, stored, off%frameSize, n)
-}
-
-func getVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byte, error) {
-	stored, err := driver.Get(ctx, id, off, n)
-	if err != nil {
-		return nil, fmt.Errorf("reading blob %s: %w", id, err)
-	}
-	return stored, verify(id, off, n, stored)
 }
 
 // Delete removes blobs and gives their space back. Missing ones are no error.

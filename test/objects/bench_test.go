@@ -31,6 +31,8 @@ func benchmarkBucket(b *testing.B, base *s3.Client, name *string) {
 	door := s3.New(base.Options(), func(o *s3.Options) { o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenSupported })
 	measure := func(what string, call func() (any, error)) {
 		b.Run(what, func(b *testing.B) {
+			_, err := call() // SeaweedFS makes volumes on first use
+			require.NoError(b, err)
 			for b.Loop() {
 				_, err := call()
 				require.NoError(b, err)

@@ -79,7 +79,9 @@ func TestRclone(t *testing.T) {
 	rclone("check", tree, at+"/two")
 	rclone("sync", at+"/two", back)
 	require.Equal(t, digests(t, tree), digests(t, back))
-	times := func(dir string) []string { return strings.Split(rclone("lsf", "-R", "--files-only", "--format=pst", dir), "\n") }
+	times := func(dir string) []string {
+		return strings.Split(rclone("lsf", "-R", "--files-only", "--format=pst", dir), "\n")
+	}
 	require.ElementsMatch(t, times(tree), times(at+"/two"))
 	require.Equal(t, string(blobtest.Contents(1, 10)), fetch(t, rclone("link", at+"/two/a b+c%20.txt")))
 	rclone("touch", at+"/parts")

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,17 +37,17 @@ type world struct {
 	views  sync.Map // by user
 }
 
-// hooked lets a test act just before a blob is read.
+// hooked lets a test make the reads of blobs fail.
 type hooked struct {
 	blob.Driver
-	beforeGet chan func()
+	beforeGet atomic.Pointer[func(off int64) error]
 }
 
 func (h *hooked) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
-	select {
-	case act := <-h.beforeGet:
-		act()
-	default:
+	if hook := h.beforeGet.Load(); hook != nil {
+		if err := (*hook)(off); err != nil {
+			return nil, err
+		}
 	}
 	return h.Driver.Get(ctx, id, off, n)
 }
@@ -57,7 +58,7 @@ func start(t *testing.T, secure bool) *world {
 	t.Parallel()
 	driver, err := blob.OpenDir(t.TempDir())
 	require.NoError(t, err)
-	w := &world{Cluster: indextest.Start(t, 1, index.Config{}), t: t, driver: &hooked{driver, make(chan func(), 1)}}
+	w := &world{Cluster: indextest.Start(t, 1, index.Config{}), t: t, driver: &hooked{Driver: driver}}
 	w.server = httptest.NewUnstartedServer(s3door.New(w, bucket.New(w.Index(0), blob.NewStore(w.driver)), s3door.Config{Name: *name, Region: "us-east-1"}))
 	if secure {
 		w.server.StartTLS()
@@ -261,20 +262,17 @@ func TestConditionalWritesLoseNoUpdate(t *testing.T) {
 
 func TestAReadThatLosesItsBlobsGivesTheNextVersionOrFails(t *testing.T) {
 	w := start(t, false)
-	c, old := w.fork(), strings.Repeat("o", 3<<20)
-	replace := func() {
-		var ids []blob.ID
-		for id := range w.driver.List(t.Context(), "", blob.EndID) {
-			ids = append(ids, id)
-		}
-		c.put("k", "new")
-		require.NoError(t, w.driver.Delete(t.Context(), ids))
+	c := w.fork()
+	for lostFrom, want := range map[int64]string{0: "new", 1: "!unexpected EOF"} {
+		c.put("k", strings.Repeat("o", 3<<20))
+		replace := sync.OnceFunc(func() { c.put("k", "new") })
+		w.driver.beforeGet.Store(new(func(off int64) error {
+			if off < lostFrom {
+				return nil
+			}
+			replace()
+			return blob.ErrMissing
+		}))
+		require.Equal(t, want, c.get("k"))
 	}
-	c.put("k", old)
-	w.driver.beforeGet <- replace
-	require.Equal(t, "new", c.get("k"))
-
-	c.put("k", old)
-	w.driver.beforeGet <- func() { w.driver.beforeGet <- replace }
-	require.Equal(t, "!unexpected EOF", c.get("k"))
 }

@@ -1,0 +1,131 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+)
+
+const (
+	readSize = 2 << 20
+	// A reader fetches up to readsAhead pieces beyond the one it is writing,
+	// while fewer than aheadBuffers are in use. Like a writer, it waits for none.
+	readsAhead   = 3
+	aheadBuffers = 32
+)
+
+var zeros [frameSize]byte
+
+// piece writes bytes that have been fetched and checked.
+type piece func(io.Writer) error
+
+func failed(err error) piece { return func(io.Writer) error { return err } }
+
+func verbatim(contents []byte) piece {
+	return func(w io.Writer) error {
+		_, err := w.Write(contents)
+		return err
+	}
+}
+
+// pieces cuts extents into steps that are each one call of a driver.
+func pieces(extents []Extent) iter.Seq[Extent] {
+	return func(yield func(Extent) bool) {
+		for _, e := range extents {
+			limit := int64(readSize)
+			if e.hole() {
+				limit = frameSize
+			}
+			for end := e.Offset + e.Length; e.Offset < end; e.Offset += e.Length {
+				if e.Length = min(end-e.Offset, limit-e.Offset%limit); !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Read writes bytes [off, off+n) of the contents to w, or as many as there are.
+// Every byte is checked before it is written.
+func (s *Store) Read(ctx context.Context, w io.Writer, extents []Extent, off, n int64) error {
+	var ahead []chan piece
+	defer func() { s.ahead.Release(int64(len(ahead))) }()
+	drain := func(keep int) error {
+		for ; len(ahead) > keep; ahead = ahead[1:] {
+			if err := (<-ahead[0])(w); err != nil {
+				return err
+			}
+			s.ahead.Release(1)
+		}
+		return ctx.Err()
+	}
+	extents = Slice(extents, off, n)
+	long := Size(extents) > readSize
+	for e := range pieces(extents) {
+		if err := drain(readsAhead); err != nil {
+			return err
+		}
+		if long && s.ahead.TryAcquire(1) {
+			fetched := make(chan piece, 1)
+			ahead = append(ahead, fetched)
+			go func() { fetched <- s.fetch(ctx, e) }()
+			continue
+		}
+		if err := drain(0); err != nil {
+			return err
+		}
+		if err := s.fetch(ctx, e)(w); err != nil {
+			return err
+		}
+	}
+	if len(ahead) == 0 {
+		return nil
+	}
+	return drain(0)
+}
+
+func (s *Store) fetch(ctx context.Context, e Extent) piece {
+	var p piece
+	var err error
+	switch {
+	case e.Original != nil:
+		p, err = s.fetchOriginal(ctx, e)
+	case e.Blob != "":
+		p, err = s.fetchBlob(ctx, e.Blob, e.Offset, e.Length)
+	default:
+		p = verbatim(zeros[:e.Length])
+	}
+	if err != nil {
+		return failed(err)
+	}
+	return p
+}
+
+func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (_ piece, err error) {
+	size := id.Size()
+	if off < 0 || off+n > size {
+		return nil, errors.Join(id.Check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
+	}
+	var stored []byte
+	if whole := storedSize(size); whole > maxCachedSize {
+		start := off / frameSize * storedFrame
+		end := min((off+n+frameSize-1)/frameSize*storedFrame, whole)
+		stored, err = getVerified(ctx, s.driver, id, start, end-start)
+		off %= frameSize
+	} else if stored, _ = s.cache.GetIfPresent(id); stored == nil {
+		if stored, err = getVerified(ctx, s.driver, id, 0, whole); err == nil {
+			s.cache.Set(id, stored)
+		}
+	}
+	return func(w io.Writer) error { return writeContents(w, stored, off, n) }, err
+}
+
+func getVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byte, error) {
+	stored, err := driver.Get(ctx, id, off, n)
+	if err != nil {
+		return nil, fmt.Errorf("reading blob %s: %w", id, err)
+	}
+	return stored, verify(id, off, n, stored)
+}
