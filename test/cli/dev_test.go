@@ -54,10 +54,7 @@ func TestDevLeavesOtherFilesAlone(t *testing.T) {
 // The demo runs from a directory that is laid out as a release archive is.
 func TestDemo(t *testing.T) {
 	dir := t.TempDir()
-	script, err := os.ReadFile("../../scripts/demo")
-	require.NoError(t, err)
-	require.NoError(t, os.Mkdir(filepath.Join(dir, "scripts"), 0o755))
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "scripts", "demo"), script, 0o644))
+	require.NoError(t, os.CopyFS(filepath.Join(dir, "scripts"), os.DirFS("../../scripts")))
 	require.NoError(t, os.Symlink(filepath.Dir(shared.Bin), filepath.Join(dir, "bin")))
 
 	result := cluster.Run(t, exec.CommandContext(t.Context(), "bash", filepath.Join(dir, "scripts", "demo")))
