@@ -141,7 +141,8 @@ func (s *session) queue(c *call) {
 	}
 	b := s.backend
 	if c.values != nil || !c.execute {
-		name := s.prepare(c)
+		p := s.prepare(c)
+		name := p.name
 		switch {
 		case s.failed:
 		case c.values != nil:
@@ -152,6 +153,8 @@ func (s *session) queue(c *call) {
 				b.Begin('D').Byte('P').String(c.portal).End()
 				s.expect(reply{to: 'D', call: c})
 			}
+		case c.describe && s.branch != nil && s.status != aborted && p.description != nil:
+			s.expect(reply{answer: p.description})
 		case c.describe:
 			b.Begin('D').Byte('S').String(name).End()
 			s.expect(reply{to: 'D', call: c})
@@ -251,7 +254,10 @@ func (s *session) closeOwnPortal() {
 // query runs a statement of the door's, and returns its rows: none if it failed.
 func (s *session) query(sql string, args ...string) [][]string {
 	var rows [][]string
-	s.ownInto(&rows, sql, args...)
+	alone := s.status == idle && (s.backend == nil || s.backend.synced)
+	if s.ownInto(&rows, sql, args...); alone {
+		s.finish()
+	}
 	if s.drain(); s.failed {
 		return nil
 	}

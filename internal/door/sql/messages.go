@@ -97,7 +97,13 @@ func (s *session) onParse(fields *wire.Fields) {
 		s.onBind(&wire.Fields{Rest: body}, undo)
 		return
 	}
-	s.run(&call{statement: st, parse: undo})
+	c := &call{statement: st, parse: undo}
+	if body, ok := s.upcoming('D'); ok && string(body) == "S"+name+"\x00" {
+		s.receive()
+		c.describe = true
+	}
+	c.last = s.peek() == 'S'
+	s.run(c)
 }
 
 func bindsStatement(bind []byte, name string) bool {

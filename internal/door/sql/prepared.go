@@ -1,6 +1,7 @@
 package sqldoor
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"strconv"
 	"sync/atomic"
@@ -36,13 +37,15 @@ type prepared struct {
 	used    uint64
 	types   string // of the parameters, as the server resolved them
 	columns uint64 // a hash of the result's names and types; zero until described
+
+	description []byte // the whole answer to Describe
 }
 
 var seed = maphash.MakeSeed()
 
 func (p *prepared) setParameters(description []byte) { p.types = string(description[2:]) }
 
-func (p *prepared) setColumns(description []byte) {
+func (p *prepared) setColumns(kind byte, description []byte) {
 	var h maphash.Hash
 	h.SetSeed(seed)
 	fields := wire.Fields{Rest: description}
@@ -52,6 +55,8 @@ func (p *prepared) setColumns(description []byte) {
 		_, _ = h.Write(fields.Bytes(12))
 	}
 	p.columns = h.Sum64() | 1
+	parameters := append(binary.BigEndian.AppendUint16(nil, uint16(len(p.types)/4)), p.types...)
+	p.description = wire.Append(wire.Append(nil, 't', parameters), kind, description)
 }
 
 // sightings remembers, roughly, which texts have been seen before. A text seen
@@ -63,10 +68,12 @@ func (s *sightings) again(sql string) bool {
 	return s[hash%uint64(len(s))].Swap(uint32(hash>>32)) == uint32(hash>>32)
 }
 
-// prepare returns the name of a statement on the backend that can run c.
-func (s *session) prepare(c *call) string {
+var unnamed = &prepared{}
+
+// prepare returns a statement on the backend that can run c.
+func (s *session) prepare(c *call) *prepared {
 	if s.failed {
-		return ""
+		return unnamed
 	}
 	st, b := c.statement, s.backend
 	key := statementKey{sql: c.plan.SQL, types: st.types, settings: s.settings.parsing}
@@ -76,15 +83,15 @@ func (s *session) prepare(c *call) string {
 	// Only a branch's text names its schema generation. Main's tables can change
 	// under the same text, and a client's Parse must then see the change.
 	reusable := s.branch != nil && key.private == nil && s.status != aborted
-	var name string
-	switch p := b.find(key); {
+	p := b.find(key)
+	switch {
 	case st.named:
-		name = s.prepareNamed(c, key, p, reusable)
+		p = s.prepareNamed(c, key, p, reusable)
 	case reusable && p != nil:
-		name = p.name
 	case reusable && s.door.sightings.again(key.sql):
-		name = s.parseNamed(key, c).name
+		p = s.parseNamed(key, c)
 	default:
+		p = unnamed
 		if key.private = st; b.unnamed != key {
 			b.unnamed = key
 			s.parse("", key, reply{call: c, undo: func() { b.unnamed = statementKey{} }})
@@ -93,22 +100,22 @@ func (s *session) prepare(c *call) string {
 	if c.parse != nil && !s.failed {
 		s.expect(reply{instead: '1', parsed: st, undo: c.parse})
 	}
-	return name
+	return p
 }
 
 // prepareNamed also makes sure that the statement still has the parameters and
 // columns that the client knows, as PostgreSQL would.
-func (s *session) prepareNamed(c *call, key statementKey, p *prepared, reusable bool) string {
+func (s *session) prepareNamed(c *call, key statementKey, p *prepared, reusable bool) *prepared {
 	st := c.statement
 	if c.parse != nil {
 		if p == nil || !reusable {
 			p = s.parseNamed(key, c)
 		}
 		st.origin = p
-		return p.name
+		return p
 	}
 	if p == st.origin || p != nil && p.columns != 0 && p.columns == st.origin.columns && p.types == st.origin.types {
-		return p.name
+		return p
 	}
 	p = s.parseNamed(key, c)
 	switch s.drain(); {
@@ -119,7 +126,7 @@ func (s *session) prepareNamed(c *call, key statementKey, p *prepared, reusable 
 	case p.columns != st.origin.columns:
 		s.fail(errResultChanged)
 	}
-	return p.name
+	return p
 }
 
 func (b *backend) find(key statementKey) *prepared {

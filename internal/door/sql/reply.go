@@ -19,12 +19,13 @@ const maxInFlight = 16 << 10
 
 // reply is what the door does with the answer to one message that it sent.
 type reply struct {
-	to       byte  // the type of the message; zero if none was sent
-	hidden   bool  // the client did not ask for it
-	instead  byte  // an empty message that the door gives the client itself
-	call     *call // the client's statement that it belongs to
-	mark     bool  // the call's output starts here
-	closing  bool  // it is part of a COMMIT, so its failure ends the transaction
+	to       byte   // the type of the message; zero if none was sent
+	hidden   bool   // the client did not ask for it
+	instead  byte   // an empty message that the door gives the client itself
+	answer   []byte // messages that it gives the client itself
+	call     *call  // the client's statement that it belongs to
+	mark     bool   // the call's output starts here
+	closing  bool   // it is part of a COMMIT, so its failure ends the transaction
 	parsed   *statement
 	describe *prepared
 	rows     *[][]string
@@ -99,6 +100,9 @@ func (s *session) relay(r *reply) {
 	if r.instead != 0 {
 		s.client.Put(r.instead, nil)
 	}
+	if r.answer != nil {
+		s.client.Raw(r.answer)
+	}
 	for done := r.to == 0; !done && s.ended == nil; {
 		kind, size, err := s.backend.Peek()
 		switch {
@@ -153,7 +157,7 @@ func (s *session) relayMessage(r *reply, kind byte, body []byte) bool {
 		}
 	case 'T', 'n':
 		if r.describe != nil {
-			r.describe.setColumns(body)
+			r.describe.setColumns(kind, body)
 		}
 		if kind == 'n' && r.call != nil && r.call.simple {
 			return true
