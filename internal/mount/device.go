@@ -139,24 +139,34 @@ func (d *device) write(message []byte) (err error) {
 	return err
 }
 
-func (d *device) notify(code int32, words ...uint64) error {
-	message := binary.NativeEndian.AppendUint32(make([]byte, 0, 40), uint32(16+8*len(words)))
+func (d *device) notify(code int32, data []byte, words ...uint64) error {
+	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
+	defer largeBuffers.Put(buf)
+	message := binary.NativeEndian.AppendUint32(buf[:0], uint32(16+8*len(words)+len(data)))
 	message = binary.NativeEndian.AppendUint32(message, uint32(-code))
 	message = binary.NativeEndian.AppendUint64(message, 0)
 	for _, word := range words {
 		message = binary.NativeEndian.AppendUint64(message, word)
 	}
-	return d.write(message)
+	return d.write(append(message, data...))
+}
+
+// store puts a whole file in the page cache. It waits for reads of it.
+func (d *device) store(id uint64, data []byte) error {
+	size := binary.NativeEndian.AppendUint32(make([]byte, 0, 8), uint32(len(data)))
+	return d.notify(fuse.NOTIFY_STORE_CACHE, data, id, 0, binary.NativeEndian.Uint64(size[:8]))
 }
 
 // forgetNames makes the kernel look every name up again. It takes no lock, and
 // fails before Linux 6.16.
-func (d *device) forgetNames() error { return d.notify(fuse.NOTIFY_INC_EPOCH) }
+func (d *device) forgetNames() error { return d.notify(fuse.NOTIFY_INC_EPOCH, nil) }
 
 // forgetAttributes takes no lock either, and voids any reply that is on its way.
 func (d *device) forgetAttributes(id uint64) error {
-	return d.notify(fuse.NOTIFY_INVAL_INODE, id, ^uint64(0), 0)
+	return d.notify(fuse.NOTIFY_INVAL_INODE, nil, id, ^uint64(0), 0)
 }
 
 // forgetPages is forgetAttributes for contents too. It waits for their reads and writes.
-func (d *device) forgetPages(id uint64) error { return d.notify(fuse.NOTIFY_INVAL_INODE, id, 0, 0) }
+func (d *device) forgetPages(id uint64) error {
+	return d.notify(fuse.NOTIFY_INVAL_INODE, nil, id, 0, 0)
+}

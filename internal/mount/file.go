@@ -52,6 +52,10 @@ func (m *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) (err error) 
 		m.close(n, out.Fh)
 		return err
 	}
+	if out.Fh == readHandle && !n.used {
+		m.preload(n)
+	}
+	n.used = true
 	m.guard(n)
 	if n.paged == n.version {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
@@ -65,6 +69,7 @@ func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	m.readAhead(n, off, int64(len(buf)))
 	for {
 		file := n.file
 		err := m.readBase(n, buf, off)

@@ -60,6 +60,8 @@ type fileSystem struct {
 	// While touched is not nil, the directories that it lacks are as in branch.Base.
 	touched map[string]bool
 
+	sweep sweep
+
 	queue      []*change
 	committing bool
 }

@@ -24,6 +24,8 @@ type Host struct {
 	chunks   *otter.Cache[chunk, []byte]
 	listings *otter.Cache[inherited, []entry]
 
+	guesses chan struct{} // bounds the fetches that nobody has asked for yet
+
 	mu        sync.Mutex
 	tenancies map[branch.ShardID][]*tenancy
 }
@@ -40,6 +42,7 @@ func NewHost() *Host {
 			MaximumWeight: sharedListEntries,
 			Weigher:       func(_ inherited, entries []entry) uint32 { return uint32(1 + len(entries)) },
 		}),
+		guesses:   make(chan struct{}, maxGuesses),
 		tenancies: map[branch.ShardID][]*tenancy{},
 	}
 	if os.Geteuid() != 0 {

@@ -14,6 +14,8 @@ const (
 	// nameLife is how long a kernel without epochs may keep a name. A recall waits it out.
 	nameLife = time.Second
 	jiffies  = 20 * time.Millisecond
+	// After this many files in a row that nobody opens, a program is taken to be scanning the tree.
+	scanLength = 16
 )
 
 // kernelCache is what the kernel may be answering without asking.
@@ -21,13 +23,14 @@ const (
 // It must stop by itself when a lease runs out, since this process may be paused,
 // yet 100,000 files must not expire every few seconds. So only guards expire: the
 // attributes of directories, which the kernel checks before it looks inside one,
-// and of open files, which it checks before a read. Names and closed files'
+// and of open files, which it checks before a read. Names and scanned files'
 // attributes are kept for ever, but can be reached only past a guard, and no
 // guard is renewed after a lease has ended until the kernel has forgotten every name.
 type kernelCache struct {
 	epochs     bool                // it can forget every name at once
 	guards     map[*node]time.Time // and when they expire
 	namesUntil time.Time           // without epochs
+	unopened   int                 // files described since one was last opened
 }
 
 func (m *fileSystem) leaseLeft() time.Duration { return max(m.term.Load().left(), 0) }
@@ -49,8 +52,11 @@ func (m *fileSystem) attrTimeout(n *node) time.Duration {
 	case !m.current(n.asked):
 		return 0
 	case n.opens == 0 && !n.file.Mode.IsDir():
-		n.unguarded = true
-		return forever
+		// A file that is about to be opened would have to be described again.
+		if m.kernel.unopened++; m.kernel.unopened > scanLength {
+			n.unguarded = true
+			return forever
+		}
 	}
 	left := m.leaseLeft()
 	m.kernel.guards[n] = time.Now().Add(left + jiffies)
@@ -59,7 +65,7 @@ func (m *fileSystem) attrTimeout(n *node) time.Duration {
 
 // guard makes the kernel ask again about a file that has just been opened.
 func (m *fileSystem) guard(n *node) {
-	if n.unguarded {
+	if m.kernel.unopened = 0; n.unguarded {
 		n.unguarded = false
 		_ = m.device.forgetAttributes(n.id)
 	}

@@ -117,6 +117,7 @@ func (m *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	if err != nil {
 		return m.status(err)
 	}
+	n.used = true
 	n.opens++
 	n.writers++
 	out.Fh, out.OpenFlags = writeHandle, fuse.FOPEN_KEEP_CACHE

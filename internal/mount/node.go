@@ -35,6 +35,9 @@ type node struct {
 	version, paged uint64
 	told           [3]uint64
 	unguarded      bool
+	used           bool // it has been opened
+
+	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }
 
 // known returns the node of a file that is at path, if it has one. A merge of

@@ -1,0 +1,90 @@
+package mount
+
+import "github.com/tinedb/tine/internal/filewire"
+
+const (
+	smallFile   = 128 << 10
+	aheadBytes  = 8 << 20
+	sweepLength = 3
+	sweepFiles  = 64
+	maxGuesses  = 256
+)
+
+// sweep is a run of files of one directory that were opened for the first time.
+type sweep struct {
+	dir    string
+	length int
+}
+
+// preload hands the kernel a small file as it is first opened, to save a READ.
+// It may fail, and then the READ says why.
+func (m *fileSystem) preload(n *node) {
+	file := n.file
+	if file.Size == 0 || file.Size > smallFile || n.removed {
+		return
+	}
+	m.followSweep(n)
+	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
+	defer largeBuffers.Put(buf)
+	err := m.readCommitted(file, buf[:file.Size], 0, m.unlocked)
+	// With no other handle, no read is under way for the store to wait for.
+	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version {
+		_ = m.device.store(n.id, buf[:file.Size])
+	}
+}
+
+// followSweep fetches the files that come next to a program that reads through a directory.
+func (m *fileSystem) followSweep(n *node) {
+	dir, name := filewire.Split(n.path)
+	if m.sweep.dir != dir {
+		m.sweep = sweep{dir: dir}
+	}
+	m.sweep.length++
+	l := m.listings[dir]
+	if l == nil || m.sweep.length%sweepFiles != sweepLength {
+		return
+	}
+	at, _ := l.search(cookieOf(name), name)
+	for i := range min(sweepFiles, len(l.entries)) {
+		if file := l.entries[(at+i)%len(l.entries)].file; file.Size <= smallFile {
+			m.prefetch(file, 0, file.Size)
+		}
+	}
+}
+
+// readAhead keeps ahead of a sequential reader by as much as it has read, within a limit.
+func (m *fileSystem) readAhead(n *node, off, size int64) {
+	end := off + size
+	if off != n.readTo {
+		n.readFrom, n.fetchedTo = off, end
+	}
+	n.readTo = end
+	if from, to := max(n.fetchedTo, end), end+min(off-n.readFrom, aheadBytes); from < to {
+		m.prefetch(n.file, from, to)
+		n.fetchedTo = to
+	}
+}
+
+func (m *fileSystem) prefetch(file *filewire.File, from, to int64) {
+	for i, e := range file.Extents {
+		for off := max(from, 0); off < min(to, e.Length) && !isHole(e); {
+			c := chunkAt(e, off)
+			off = c.offset + c.length - e.Offset
+			if _, cached := m.host.chunks.GetIfPresent(c); cached {
+				continue
+			}
+			select {
+			case m.host.guesses <- struct{}{}:
+			default:
+				return
+			}
+			go func() {
+				_, _ = m.fetch(file, i, c)
+				<-m.host.guesses
+			}()
+		}
+		if from, to = from-e.Length, to-e.Length; to <= 0 {
+			return
+		}
+	}
+}
