@@ -69,7 +69,7 @@ func (f *Files) WriteFiles(ctx context.Context, files iter.Seq[File]) error {
 		ops := batch
 		batch, size = nil, 0
 		group.Go(func() error {
-			if _, err := f.session.Apply(running, 0, ops); err != nil {
+			if _, err := f.session.Apply(running, filewire.ApplyRequest{Ops: ops}); err != nil {
 				return fileError{err}
 			}
 			return nil
@@ -132,7 +132,7 @@ func (f *Files) Remove(ctx context.Context, path string) error {
 
 func (f *Files) apply(ctx context.Context, name string, op filewire.Op) error {
 	op.Path, op.Time = treePath(op.Path), time.Now().UnixNano()
-	_, err := f.session.Apply(ctx, 0, []filewire.Op{op})
+	_, err := f.session.Apply(ctx, filewire.ApplyRequest{Ops: []filewire.Op{op}})
 	return pathError(name, op.Path, err)
 }
 

@@ -19,6 +19,7 @@ const (
 	AcquireCall rpc.Method[Request[LeaseRequest], AcquireReply] = "file/1/acquire"
 	ReleaseCall rpc.Method[Request[LeaseRequest], None]         = "file/1/release"
 	RenewCall   rpc.Method[Request[RenewRequest], RenewReply]   = "file/1/renew"
+	ClaimCall   rpc.Method[Request[ClaimRequest], bool]         = "file/1/claim"
 )
 
 // Request carries the credentials of one branch, so that many can share a connection.
@@ -87,6 +88,7 @@ type ApplyRequest struct {
 	ID     [16]byte `cbor:"1,keyasint"`
 	Holder uint64   `cbor:"2,keyasint,omitempty"` // a mount, which needs no recall and wants Changes
 	Ops    []Op     `cbor:"3,keyasint,omitempty"`
+	Claims []Claim  `cbor:"4,keyasint,omitempty"` // that must all still stand
 }
 
 // ApplyReply tells a mount how to bring its cache up to date.

@@ -17,6 +17,7 @@ var (
 	ErrTooLarge     = &branch.Error{Code: "too_large", Message: "a file may hold at most 1 TiB"}
 	ErrTooManyMoves = &branch.Error{Code: "too_many_moves", Message: "the directory is too large to rename at once; move it in parts"}
 	ErrNotPermitted = &branch.Error{Code: "not_permitted", Message: "operation not permitted"}
+	ErrLockLost     = &branch.Error{Code: "lock_lost", Message: "the mount stalled, and another took over a file that it had locked; writes fail until that file is unlocked"}
 	ErrStale        = &branch.Error{Code: "stale", Message: "another client removed, renamed or replaced the file; open it again"}
 )
 

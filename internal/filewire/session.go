@@ -91,10 +91,9 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	}
 }
 
-// Apply commits ops exactly once. After any error but ErrUnavailable, they have
-// not been applied and never will be.
-func (s Session) Apply(ctx context.Context, holder uint64, ops []Op) (*ApplyReply, error) {
-	request := ApplyRequest{Holder: holder, Ops: ops}
+// Apply gives request an ID, and commits it exactly once. After any error but
+// ErrUnavailable, its Ops have not been applied and never will be.
+func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, error) {
 	_, _ = rand.Read(request.ID[:])
 	reply, lost, refusal := call(ctx, s, ApplyCall, request)
 	if refusal == nil || !lost || errors.Is(refusal, branch.ErrUnavailable) ||
@@ -102,7 +101,7 @@ func (s Session) Apply(ctx context.Context, holder uint64, ops []Op) (*ApplyRepl
 		return reply, refusal
 	}
 	// The lost attempt may be waiting in a paused node, to succeed later. Use up its ID.
-	request.Ops = nil
+	request.Ops, request.Claims = nil, nil
 	reply, lost, err := call(ctx, s, ApplyCall, request)
 	switch {
 	case errors.Is(err, branch.ErrDiscarded):

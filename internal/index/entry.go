@@ -10,15 +10,16 @@ import (
 // Space is one of a branch's sorted maps.
 type Space byte
 
-// The spaces. Uploads holds multipart uploads in progress, and the ledgers
-// what is at the stores' real paths. Forks do not inherit those three, and
-// merges and diffs ignore them.
+// The spaces. Uploads holds multipart uploads in progress, the ledgers what is
+// at the stores' real paths, and Claims the files that mounts have locked. Forks
+// do not inherit those four, and merges and diffs ignore them.
 const (
 	Files Space = iota + 1
 	Objects
 	Uploads
 	FileLedger
 	ObjectLedger
+	Claims
 )
 
 // Ledger returns the ledger of Files or of Objects.

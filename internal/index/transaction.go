@@ -66,7 +66,7 @@ func (t *transaction) Scan(space Space, from, to string) iter.Seq[Record] {
 func (t *transaction) Put(space Space, key string, entry *Entry) { t.Land(space, key, entry, Stamp{}) }
 
 func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) {
-	if space < Files || space > ObjectLedger {
+	if space < Files || space > Claims {
 		t.err = branch.ErrInvalid.Withf("there is no space %d", space)
 	}
 	if len(t.writes) == 0 {

@@ -77,10 +77,11 @@ func (m *fileSystem) nextBatch() (batch []*change, ops []filewire.Op) {
 
 func (m *fileSystem) commitBatch() {
 	batch, ops := m.nextBatch()
-	reply, asked, holder := &filewire.ApplyReply{}, m.tick(), m.tenancy.holder
+	request := filewire.ApplyRequest{Holder: m.tenancy.holder, Ops: ops, Claims: slices.Collect(maps.Values(m.claims))}
+	reply, asked := &filewire.ApplyReply{}, m.tick()
 	var err error
 	if len(ops) > 0 {
-		m.unlocked(func() { reply, err = m.session.Apply(m.ctx, holder, ops) })
+		m.unlocked(func() { reply, err = m.session.Apply(m.ctx, request) })
 	}
 	unknown := errors.Is(err, branch.ErrUnavailable)
 	if err != nil && !unknown && len(batch) > 1 {

@@ -38,16 +38,19 @@ type device struct {
 
 	present atomic.Int32 // goroutines that are not away
 	workers sync.WaitGroup
+	closing sync.Once
+	closed  chan struct{} // no more requests will come
 }
 
 func newDevice(fd int, fs fuse.RawFileSystem, beforeReply func()) (*device, error) {
 	if err := unix.SetNonblock(fd, true); err != nil {
 		return nil, err
 	}
-	d := &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), beforeReply: beforeReply}
+	d := &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), beforeReply: beforeReply, closed: make(chan struct{})}
 	d.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
 		MaxWrite:             maxTransfer,
 		MaxBackground:        64,
+		EnableLocks:          true,
 		DisableXAttrs:        true,
 		DisableReadDirPlus:   true,
 		EnableSymlinkCaching: true,
@@ -72,6 +75,7 @@ func (d *device) work() {
 			return
 		}
 	}
+	d.closing.Do(func() { close(d.closed) })
 }
 
 // away runs something slow on behalf of a request.
@@ -86,13 +90,6 @@ func (d *device) leave() {
 		d.present.Add(1)
 		d.workers.Go(d.work)
 	}
-}
-
-// inBackground runs work that no request asked for, and that may go away.
-func (d *device) inBackground(work func()) {
-	d.present.Add(1)
-	work()
-	d.leave()
 }
 
 // answer serves one request, and reports whether there may be more.

@@ -10,11 +10,16 @@ import (
 	"github.com/tinedb/tine/internal/filewire"
 )
 
-// A file handle says only whether closing it must commit.
+// A file handle's lowest bit says whether closing it must commit.
 const (
 	readHandle = iota
 	writeHandle
 )
+
+func (m *fileSystem) newHandle(kind uint64) uint64 {
+	m.lastID++
+	return m.lastID<<1 | kind
+}
 
 func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	m.mu.Lock()
@@ -27,7 +32,7 @@ func (m *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) (err error) 
 		m.wait()
 	}
 	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY && !m.unborn[n] {
-		out.Fh, out.OpenFlags = readHandle, fuse.FOPEN_NOFLUSH
+		out.Fh, out.OpenFlags = m.newHandle(readHandle), fuse.FOPEN_NOFLUSH
 	} else {
 		if err := m.writable(); err != nil {
 			return err
@@ -35,7 +40,7 @@ func (m *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) (err error) 
 		if n.nameless && !n.removed {
 			return filewire.ErrStale // the kernel looks the name up again
 		}
-		out.Fh = writeHandle
+		out.Fh = m.newHandle(writeHandle)
 		n.writers++
 	}
 	n.opens++
@@ -52,7 +57,7 @@ func (m *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) (err error) 
 		m.close(n, out.Fh)
 		return err
 	}
-	if out.Fh == readHandle && !n.used {
+	if out.Fh&1 == readHandle && !n.used {
 		m.preload(n)
 	}
 	n.used = true
@@ -153,12 +158,15 @@ func (m *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Sta
 
 // Flush is close. Release comes too late to commit in: close has returned by then.
 func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	if in.Fh == readHandle {
-		return fuse.OK
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status(m.flush(m.nodes[in.NodeId]))
+	n := m.nodes[in.NodeId]
+	var err error
+	if in.Fh&1 == writeHandle {
+		err = m.flush(n)
+	}
+	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
+	return m.status(err)
 }
 
 func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
@@ -174,7 +182,8 @@ func (m *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 }
 
 func (m *fileSystem) close(n *node, handle uint64) {
-	if handle == writeHandle {
+	m.unlockAll(n, func(l lock) bool { return l.handle == handle })
+	if handle&1 == writeHandle {
 		// A mapping may have been written after close. All that is left is to log a failure.
 		if n.draft != nil && n.writers == 1 {
 			m.status(m.flush(n))

@@ -21,7 +21,8 @@ func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
 		case n.failed != nil:
 			return nil, n.failed
 		case n.draft == nil:
-			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.flushOld(n) })}
+			flush := func() { _ = m.flush(n) } // its writer hears of a failure
+			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
 		case !suits(n.draft):
 			_ = m.flush(n) // n.failed tells
 		default:
@@ -32,14 +33,6 @@ func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
 }
 
 func anyDraft(*draft) bool { return true }
-
-func (m *fileSystem) flushOld(n *node) {
-	m.device.inBackground(func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		_ = m.flush(n) // its writer hears of a failure
-	})
-}
 
 // flush commits n's draft.
 func (m *fileSystem) flush(n *node) error {

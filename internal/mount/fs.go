@@ -49,7 +49,7 @@ type fileSystem struct {
 	lease   lease
 	kernel  kernelCache
 
-	lastID uint64
+	lastID uint64 // of nodes and handles
 	nodes  map[uint64]*node
 	paths  map[string]*node
 	inodes map[uint64]*node
@@ -60,7 +60,8 @@ type fileSystem struct {
 	// While touched is not nil, the directories that it lacks are as in branch.Base.
 	touched map[string]bool
 
-	sweep sweep
+	sweep  sweep
+	claims map[*locks]filewire.Claim
 
 	queue      []*change
 	committing bool
@@ -81,6 +82,7 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, session: session, lastID: root.id,
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
 		unborn: map[*node]bool{}, listings: map[string]*listing{}, touched: map[string]bool{},
+		claims: map[*locks]filewire.Claim{},
 	}
 	m.changed = sync.NewCond(&m.mu)
 	var err error
@@ -111,8 +113,13 @@ func (m *fileSystem) serve() {
 	m.cancel()
 	m.mu.Lock()
 	tenancy, held := m.tenancy, m.lease.id
+	claims := m.claims
+	m.claims = map[*locks]filewire.Claim{}
 	m.end()
 	m.mu.Unlock()
+	for _, claim := range claims {
+		m.disclaim(claim)
+	}
 	if held != 0 {
 		m.release(tenancy.holder, held)
 	}
@@ -146,6 +153,15 @@ func (m *fileSystem) unlocked(slow func()) {
 	m.mu.Unlock()
 	m.device.away(slow)
 	m.mu.Lock()
+}
+
+// inBackground runs work as if it were a request.
+func (m *fileSystem) inBackground(work func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.device.present.Add(1)
+	defer m.device.leave()
+	work()
 }
 
 // wait returns after the next commit.

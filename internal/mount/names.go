@@ -120,7 +120,7 @@ func (m *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	n.used = true
 	n.opens++
 	n.writers++
-	out.Fh, out.OpenFlags = writeHandle, fuse.FOPEN_KEEP_CACHE
+	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE
 	m.introduce(n, n.asked, &out.EntryOut)
 	return fuse.OK
 }

@@ -21,6 +21,7 @@ type node struct {
 	asked    ticket         // when file was learned
 
 	opens, writers int
+	locks          *locks
 	draft          *draft
 	busy           bool  // in a commit, so it may not be edited or opened
 	failed         error // why a draft was lost; stands until the last writer closes

@@ -33,6 +33,9 @@ type tenancy struct {
 	barred map[branch.ID]bool // a write in this holder's name may yet land
 }
 
+// newHolder returns a number that cannot be guessed: the runtime's generator is ChaCha8.
+func newHolder() uint64 { return 1 + rand.Uint64N(1<<64-1) }
+
 func (h *Host) join(m *fileSystem) *tenancy {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -45,8 +48,7 @@ func (h *Host) join(m *fileSystem) *tenancy {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	t := &tenancy{
-		holder: 1 + rand.Uint64N(1<<64-1), //nolint:gosec // the runtime's generator is ChaCha8
-		shard:  shard, begun: make(chan struct{}), stop: stop,
+		holder: newHolder(), shard: shard, begun: make(chan struct{}), stop: stop,
 		mounts: map[branch.ID]*fileSystem{id: m}, barred: map[branch.ID]bool{},
 	}
 	h.tenancies[shard] = append(h.tenancies[shard], t)

@@ -21,7 +21,8 @@ type Outcome struct {
 
 // Apply commits all of ops or none. Their data goes to the store first, packed
 // together. With no ops it commits a write that changes nothing, to use up the ID.
-func (t *Tree) Apply(ctx context.Context, view *branch.View, options index.WriteOptions, ops []filewire.Op) (Outcome, error) {
+// It fails unless the writer still has all its claims.
+func (t *Tree) Apply(ctx context.Context, view *branch.View, options index.WriteOptions, ops []filewire.Op, claims ...filewire.Claim) (Outcome, error) {
 	if view.ReadOnly {
 		return Outcome{}, branch.ErrReadOnly
 	}
@@ -45,6 +46,11 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, options index.Write
 
 	var outcome Outcome
 	err := t.index.Update(ctx, view, options, func(txn index.Txn) error {
+		for _, claim := range claims {
+			if owner, _ := claimant(txn, claim.Inode); owner != claim.Owner {
+				return filewire.ErrLockLost
+			}
+		}
 		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
 		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.compact(ctx, view.Branch, extents) }
 		if len(ops) == 0 || txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {

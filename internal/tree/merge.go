@@ -39,6 +39,9 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 	replaced := make([]index.Record, len(records))
 	for i, record := range records {
 		replaced[i] = txn.Get(index.Files, record.Key)
+	}
+	records = renumber(records, replaced)
+	for _, record := range records {
 		txn.Land(index.Files, record.Key, record.Entry, record.Origin)
 	}
 	now := time.Now().UnixNano()
@@ -60,6 +63,31 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 		}
 	}
 	return conflicts
+}
+
+// renumber keeps inode numbers unique in the merged tree. The target may have
+// renamed a file that the source renamed too, so a file keeps its number only if
+// the merge takes that number out of the target. A directory that both sides
+// have keeps the target's, since programs may be working in it.
+func renumber(records, replaced []index.Record) []index.Record {
+	freed, landing := map[uint64]bool{}, map[uint64]bool{}
+	for i, record := range records {
+		freed[inode(replaced[i].Entry)], landing[inode(record.Entry)] = true, true
+	}
+	records = slices.Clone(records)
+	for i, record := range records {
+		if record.Entry == nil || freed[record.Entry.Inode] || Path(record.Key) == "" {
+			continue
+		}
+		entry, theirs := *record.Entry, replaced[i].Entry
+		if isDir(&entry) && isDir(theirs) && !landing[theirs.Inode] {
+			entry.Inode = theirs.Inode
+		} else {
+			entry.Inode = filewire.DeriveInode(entry.Inode, pathsOf(Path(record.Key), &entry)[0])
+		}
+		records[i].Entry = &entry
+	}
+	return records
 }
 
 // flaw says what is wrong with the merged tree in which ours has replaced theirs.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/filewire"
 )
 
 func committed(t testing.TB, b client.Branch, path string) string {
@@ -176,6 +177,33 @@ func TestOddNamesAndLinks(t *testing.T) {
 	for _, path := range []string{"../x", "/x", "a//b", "a/", "a\x00b"} {
 		require.ErrorIs(t, files.WriteFile(t.Context(), path, nil, 0o644), client.ErrInvalid, path)
 	}
+}
+
+func TestSmallEditOfALargeFileStoresLittle(t *testing.T) {
+	const size = 64 << 20
+	parent := fork(t, "main")
+	require.NoError(t, filesOf(parent).Upload(t.Context(), "big", io.LimitReader(rand.NewChaCha8([32]byte{}), size), 0o644))
+	b := fork(t, parent.Name)
+	dir := mounted(t, b)
+	file := open(t, dir+"/big", os.O_WRONLY)
+	_, err := file.WriteAt([]byte("!"), size/2)
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	session := filewire.Session{Cluster: filewire.Dial(b.Doors.File, false), User: b.Credentials.User, Secret: b.Credentials.Secret}
+	reply, err := filewire.Call(t.Context(), session, filewire.StatCall, filewire.StatRequest{Path: "big"})
+	require.NoError(t, err)
+	var uploaded int64
+	for _, extent := range reply.File.Extents {
+		if extent.Blob.Owner().User() == b.Credentials.User {
+			uploaded += extent.Blob.Size()
+		}
+	}
+	require.EqualValues(t, 1, uploaded)
+
+	want := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+	want[size/2] = '!'
+	require.Equal(t, digest(want, nil), digest(os.ReadFile(dir+"/big")))
 }
 
 func TestLargeDirectoryIsListedRenamedAndEmptied(t *testing.T) {

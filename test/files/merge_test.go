@@ -1,10 +1,28 @@
 package files
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestMergedFilesHaveInodesOfTheirOwn(t *testing.T) {
+	target := fork(t, "main")
+	dir := mounted(t, target)
+	sh(t, dir, `echo base > f; echo base > g`)
+	source := fork(t, target.Name)
+	sh(t, mounted(t, source), `mv f ours; mv g moved; mkdir both; echo 1 > both/a`)
+	sh(t, dir, `mv f theirs; echo more >> theirs; mkdir both`)
+	kept, inside := sh(t, dir, `stat -c %i g both`), open(t, dir+"/both", os.O_RDONLY)
+
+	require.Empty(t, shared.Merge(t, source.Name).Conflicts)
+	require.Equal(t, kept, sh(t, dir, `stat -c %i moved both`))
+	require.Equal(t, "differ\n", sh(t, dir, `diff -q ours theirs > /dev/null || echo differ`))
+	names, err := inside.Readdirnames(0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a"}, names)
+}
 
 func TestMergesOfTrees(t *testing.T) {
 	const base = `mkdir d empty; echo base > d/f; echo base > g; echo base > h1; ln h1 h2`

@@ -39,6 +39,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.AcquireCall, d.acquire)
 	handle(d, s, filewire.ReleaseCall, d.release)
 	handle(d, s, filewire.RenewCall, d.renew)
+	handle(d, s, filewire.ClaimCall, d.claim)
 }
 
 // handle serves method to callers that prove which branch they are.
@@ -124,7 +125,7 @@ func (d *Door) contents(ctx context.Context, access branch.Access, extents []blo
 
 func (d *Door) apply(ctx context.Context, access branch.Access, request *filewire.ApplyRequest) (*filewire.ApplyReply, error) {
 	options := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder)}
-	outcome, err := d.tree.Apply(ctx, access.View, options, request.Ops)
+	outcome, err := d.tree.Apply(ctx, access.View, options, request.Ops, request.Claims...)
 	if errors.Is(err, index.ErrApplied) {
 		return &filewire.ApplyReply{Repeated: true}, nil
 	}

@@ -34,3 +34,8 @@ func (d *Door) renew(ctx context.Context, access branch.Access, request *filewir
 	}
 	return reply, nil
 }
+
+func (d *Door) claim(ctx context.Context, access branch.Access, request *filewire.ClaimRequest) (*bool, error) {
+	ok, err := d.tree.Claim(ctx, access.View, request.Verb, request.Claim)
+	return &ok, err
+}

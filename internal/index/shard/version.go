@@ -17,6 +17,7 @@ const (
 	Uploads
 	FileLedger
 	ObjectLedger
+	Claims
 	Spaces // one more than the highest
 )
 

@@ -1,0 +1,86 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinedb/tine/internal/filewire"
+)
+
+const (
+	renewClaimAfter = filewire.ClaimTerm / 4
+	// claimLinger keeps a claim past the last unlock, for a database's next transaction.
+	claimLinger = 20 * time.Millisecond
+)
+
+// claimed reports whether the mount may grant locks on the file.
+func (m *fileSystem) claimed(l *locks) bool {
+	_, has := m.claims[l]
+	return m.branch.ReadOnly || has && time.Since(l.renewed) < filewire.ClaimTerm/2
+}
+
+// claim takes or renews the claim, and reports whether another mount has it.
+func (m *fileSystem) claim(l *locks) (taken bool, err error) {
+	defer l.occupy()()
+	// Two mounts that create one lock file must agree on its inode.
+	if m.unborn[l.node] {
+		if err := m.flush(l.node); err != nil {
+			return false, err
+		}
+	}
+	request := filewire.ClaimRequest{Verb: filewire.RenewClaim, Claim: m.claims[l]}
+	if request.Claim.Owner == 0 {
+		request = filewire.ClaimRequest{Verb: filewire.TakeClaim, Claim: filewire.Claim{Inode: l.node.file.Inode, Owner: newHolder()}}
+	}
+	sent := time.Now()
+	ok, err := ask(m, filewire.ClaimCall, request)
+	switch {
+	case err != nil:
+		return false, err
+	case *ok:
+		m.claims[l], l.renewed = request.Claim, sent
+		m.tendIn(l, renewClaimAfter)
+	case len(l.held) > 0:
+		return false, filewire.ErrLockLost
+	default:
+		delete(m.claims, l)
+	}
+	return !*ok, nil
+}
+
+func (m *fileSystem) tendIn(l *locks, delay time.Duration) {
+	if l.timer != nil {
+		l.timer.Reset(delay)
+		return
+	}
+	l.timer = time.AfterFunc(delay, func() { m.inBackground(func() { m.tend(l) }) })
+}
+
+// tend renews a claim while there are locks, and drops it after.
+func (m *fileSystem) tend(l *locks) {
+	claim, has := m.claims[l]
+	switch due := renewClaimAfter - time.Since(l.renewed); {
+	case !has:
+	case l.busy:
+		m.tendIn(l, claimLinger)
+	case len(l.held) > 0 && due > 0:
+		m.tendIn(l, due)
+	case len(l.held) > 0:
+		m.tendIn(l, renewClaimAfter)
+		_, _ = m.claim(l) // if it is lost, writes say so
+	default:
+		defer l.occupy()()
+		_ = m.flush(l.node) // its writer hears of a failure
+		m.beginAsking()     // a commit under way names the claim
+		delete(m.claims, l)
+		m.wire.RUnlock()
+		m.unlocked(func() { m.disclaim(claim) })
+	}
+}
+
+// disclaim saves other mounts from waiting for the claim to expire.
+func (m *fileSystem) disclaim(claim filewire.Claim) {
+	ctx, cancel := context.WithTimeout(context.Background(), filewire.ClaimTerm)
+	defer cancel()
+	_, _ = filewire.Call(ctx, m.session, filewire.ClaimCall, filewire.ClaimRequest{Verb: filewire.DropClaim, Claim: claim})
+}
