@@ -33,7 +33,8 @@ Responses do not use `encoding/xml`, which would list a key with a control chara
 
 Beside SeaweedFS, the worst gap was a 64 MiB download: 308 ms against 121, on a machine with a load
 above 100. The door fetched 2 MiB, sent it, and only then fetched more. Reads now run up to three
-pieces ahead, from a pool that no reader waits for.
+pieces ahead, from a pool that no reader waits for. The next run gave 133 ms against 118, under a
+somewhat lighter load.
 
 ## Wrong guesses
 
