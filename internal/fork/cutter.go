@@ -14,12 +14,8 @@ import (
 	"github.com/tinedb/tine/internal/retry"
 )
 
-const (
-	// cutTimeout bounds one attempt at a cut.
-	cutTimeout = 5 * time.Second
-	// longestRest bounds the pause between two cuts of one branch.
-	longestRest = 5 * time.Millisecond
-)
+// cutTimeout bounds one attempt at a cut.
+const cutTimeout = 5 * time.Second
 
 // Rows marks an instant in the database.
 type Rows interface {
@@ -88,11 +84,8 @@ func (c *Cutter) join(ctx context.Context, _ *consensus.Group, id *branch.ID) (*
 
 func (c *Cutter) cutWhileWanted(view *branch.View) {
 	for b := c.start(view.Branch); b != nil; b = c.start(view.Branch) {
-		began := time.Now()
 		b.cut, b.err = c.cut(view)
 		close(b.done)
-		// Writes are held during a cut, so give them as long again before the next.
-		time.Sleep(min(time.Since(began), longestRest))
 	}
 }
 
