@@ -48,3 +48,8 @@ type DetachRequest struct {
 type DetachReply struct {
 	Discarded int `json:"discarded"`
 }
+
+// ExportRequest asks for a branch's schema and rows, as a script for psql.
+type ExportRequest struct {
+	Branch string `json:"branch"` // any but main, which pg_dump can read
+}

@@ -1,6 +1,9 @@
 package api
 
-import "context"
+import (
+	"context"
+	"io"
+)
 
 // Service is the control API. A node implements it, and so does the Go client.
 // Repeating a call with the same RequestID returns the first outcome.
@@ -15,4 +18,5 @@ type Service interface {
 	Status(context.Context) (Status, error)
 	Rescan(context.Context, RescanRequest) (RescanReply, error)
 	Detach(context.Context, DetachRequest) (DetachReply, error)
+	ExportRows(context.Context, ExportRequest, io.Writer) error
 }

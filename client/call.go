@@ -19,7 +19,12 @@ import (
 const firstBackoff, longestBackoff = 10 * time.Millisecond, time.Second
 
 // call sends one request until some node gives an answer that a retry would not change.
-func call[Reply any](ctx context.Context, c *Client, name string, request any) (reply Reply, err error) {
+func call[Reply any](ctx context.Context, c *Client, name string, request any) (Reply, error) {
+	return callInto[Reply](ctx, c, name, request, nil)
+}
+
+// callInto is call for a reply that, if into is not nil, is copied there.
+func callInto[Reply any](ctx context.Context, c *Client, name string, request any, into io.Writer) (reply Reply, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {
 		return reply, ErrInvalid.Withf("%v", err)
@@ -33,7 +38,7 @@ func call[Reply any](ctx context.Context, c *Client, name string, request any) (
 	)
 	for attempt := 1; ; attempt++ {
 		turn = c.pick(turn)
-		answer, err := c.attempt(ctx, c.nodes[turn], name, body)
+		answer, err := c.attempt(ctx, c.nodes[turn], name, body, into)
 		switch {
 		case err == nil:
 			return reply, json.Unmarshal(answer, &reply)
@@ -84,7 +89,7 @@ func (c *Client) pick(turn int) int {
 
 // attempt has no deadline, since a large merge may take minutes. It is
 // abandoned when the node fails a health check.
-func (c *Client) attempt(ctx context.Context, n *node, name string, body []byte) ([]byte, error) {
+func (c *Client) attempt(ctx context.Context, n *node, name string, body []byte, into io.Writer) ([]byte, error) {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	watchdog := time.AfterFunc(checkAfter, func() { abandon(n.watch(ctx, c.http)) })
@@ -107,6 +112,12 @@ func (c *Client) attempt(ctx context.Context, n *node, name string, body []byte)
 		return nil, ErrUnavailable.Withf("%v", err)
 	}
 	defer response.Body.Close()
+	if into != nil && response.StatusCode == http.StatusOK {
+		if _, err := io.Copy(into, response.Body); err != nil {
+			return nil, fmt.Errorf("the reply of %s broke off; its log may say why: %w", n.url, err)
+		}
+		return []byte("{}"), nil
+	}
 	answer, err := io.ReadAll(response.Body)
 	if err != nil {
 		return nil, ErrUnavailable.Withf("%s: %v", n.url, err)

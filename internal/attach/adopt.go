@@ -102,7 +102,7 @@ func (m *mirror) list(ctx context.Context, reached listing) error {
 		if err != nil {
 			return fmt.Errorf("listing the %s: %w", m.store(), err)
 		}
-		if !storable(item.Mode) {
+		if !blob.Storable(item.Mode) {
 			continue
 		}
 		batch, next.after, next.count = append(batch, item), item.Path, next.count+1

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 
@@ -57,7 +58,7 @@ func (m *mirror) compare(ctx context.Context, rest time.Duration, suspect func(n
 		switch {
 		case !inStore:
 			names = append(names, m.name(record.Key))
-		case inLedger && !alike(record.Entry, sighting(&item)), !inLedger && storable(item.Mode):
+		case inLedger && !alike(record.Entry, sighting(&item)), !inLedger && blob.Storable(item.Mode):
 			names = append(names, item.Path)
 		}
 		if inStore {

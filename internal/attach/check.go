@@ -43,7 +43,7 @@ func Check(ctx context.Context, store *blob.Store, dryRun bool) (survey Survey, 
 			if err != nil || !dryRun {
 				break
 			}
-			if storable(item.Mode) {
+			if blob.Storable(item.Mode) {
 				survey.Paths, survey.Bytes = survey.Paths+1, survey.Bytes+item.Size
 			} else {
 				survey.Skipped++

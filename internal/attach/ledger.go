@@ -158,14 +158,11 @@ func (m *mirror) eachPage(ctx context.Context, k kind, fn func(names []string) e
 	}
 }
 
-// storable excludes pipes, sockets and devices, which stay on their own side.
-func storable(mode fs.FileMode) bool { return mode.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 }
-
 func isDir(entry *index.Entry) bool { return entry != nil && entry.Mode.IsDir() }
 
 // wanted returns what the path should hold, or nil.
 func (p *path) wanted() *index.Entry {
-	if entry := p.main.Entry; entry != nil && storable(entry.Mode) {
+	if entry := p.main.Entry; entry != nil && blob.Storable(entry.Mode) {
 		return entry
 	}
 	return nil
@@ -182,7 +179,7 @@ func (p *path) written() bool {
 // look returns what is at a real path, or nil.
 func (m *mirror) look(ctx context.Context, name string) (*blob.Item, error) {
 	item, err := m.plain.Stat(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !storable(item.Mode) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !blob.Storable(item.Mode) {
 		return nil, nil
 	}
 	return &item, err
@@ -218,15 +215,10 @@ func (m *mirror) adopted(item *blob.Item, extents []blob.Extent) (entry, record 
 	return entry, record
 }
 
-// ItemOf returns what Plain.Replace needs to put an entry at a path. A branch
-// chooses its files' owners, so none is written with the power to become one.
-func ItemOf(name string, e *index.Entry) blob.Item {
-	mode := e.Mode
-	if !mode.IsDir() {
-		mode &^= fs.ModeSetuid | fs.ModeSetgid
-	}
+// itemOf returns what Plain.Replace needs to put an entry at a path.
+func itemOf(name string, e *index.Entry) blob.Item {
 	return blob.Item{
 		Path: name, Size: blob.Size(e.Extents), Modified: time.Unix(0, e.Modified),
-		Mode: mode, UID: e.UID, GID: e.GID, Target: e.Target, Meta: bucket.Described(e.Meta),
+		Mode: blob.Unprivileged(e.Mode), UID: e.UID, GID: e.GID, Target: e.Target, Meta: bucket.Described(e.Meta),
 	}
 }

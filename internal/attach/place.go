@@ -109,7 +109,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	if err != nil {
 		return err
 	}
-	item := ItemOf(j.name, j.intent.Entry)
+	item := itemOf(j.name, j.intent.Entry)
 	if item.Tag, err = m.plain.Replace(ctx, item, old, m.blobs.ReaderAt(ctx, j.intent.Entry.Extents)); err != nil {
 		return m.failed(ctx, j, err)
 	}

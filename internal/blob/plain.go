@@ -33,6 +33,18 @@ type Item struct {
 	Meta map[string]string
 }
 
+// Storable excludes pipes, sockets and devices, which Tine neither adopts nor writes out.
+func Storable(mode fs.FileMode) bool { return mode.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 }
+
+// Unprivileged is the mode with which a branch's file is written out. A branch
+// chooses its files' owners, so none gets the power to become one.
+func Unprivileged(mode fs.FileMode) fs.FileMode {
+	if mode.IsDir() {
+		return mode
+	}
+	return mode &^ (fs.ModeSetuid | fs.ModeSetgid)
+}
+
 // Plain is a store as its other users see it: the real paths, without the
 // reserved prefix. No call follows a symbolic link. The directory and S3
 // drivers are Plain; a replicated set of stand-ins holds only blobs.

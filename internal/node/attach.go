@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -104,4 +105,16 @@ func (n *node) checkMerged(ctx context.Context, names []string) error {
 		return branch.ErrInvalid.Withf("unmerged work would be lost in %s; merge or export it, or detach with --discard", strings.Join(unmerged, ", "))
 	}
 	return nil
+}
+
+// ExportRows implements api.Service.
+func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer) error {
+	if r.Branch == branch.MainName {
+		return branch.ErrInvalid.Withf("main's rows are the database itself; use pg_dump, or export a snapshot of main")
+	}
+	view, err := n.manifest.Lookup(ctx, r.Branch)
+	if err != nil {
+		return err
+	}
+	return n.rows.Export(ctx, view, w)
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -43,7 +44,7 @@ func TestAttachWorkDetach(t *testing.T) {
 		return string(text) == "150\n"
 	})
 	node = s.replaceOriginalsThroughACrash(node)
-	s.requireAsAttached(objects)
+	s.requireAsAttached(files, objects)
 	s.changeBehindItsBack()
 	s.detachThroughACrash(node)
 
@@ -137,13 +138,15 @@ func (s *site) replaceOriginalsThroughACrash(node *child.Process) *child.Process
 	return node
 }
 
-func (s *site) requireAsAttached(objects map[string]string) {
-	require.Equal(s, objects, s.objects(cluster.S3(s.branch("attached")), s.bucket.Bucket))
-	for name, want := range map[string]string{"README": "original", "large": strings.Repeat("large ", 2<<20)} {
-		text, err := s.tineFiles("attached").ReadFile(s.Context(), name)
-		require.NoError(s, err)
-		require.True(s, want == string(text), name)
-	}
+// The first snapshot still exports as the stores were.
+func (s *site) requireAsAttached(files, objects map[string]string) {
+	require.Contains(s, s.refused("export", "attached", s.TempDir(), "--objects", "s3://"+s.bucket.Bucket+"?endpoint="+s.bucket.Endpoint), "not empty")
+	_, err := s.s3.CreateBucket(s.Context(), &s3.CreateBucketInput{Bucket: new("exported")})
+	require.NoError(s, err)
+	out := s.TempDir()
+	s.run(s.bin, "export", "attached", out, "--objects", "s3://exported?endpoint="+s.bucket.Endpoint)
+	require.Equal(s, objects, s.objects(s.s3, "exported"))
+	requireChanges(s.T, files, s.files(out+"/files"), map[string]string{"pipe": ""})
 }
 
 func (s *site) changeBehindItsBack() {

@@ -26,6 +26,7 @@ func New(service api.Service, token string) http.Handler {
 		"/v1/merge":   call(service.Merge),
 		"/v1/rescan":  call(service.Rescan),
 		"/v1/detach":  call(service.Detach),
+		"/v1/export":  stream(service.ExportRows),
 		"/v1/status":  call(func(ctx context.Context, _ none) (api.Status, error) { return service.Status(ctx) }),
 	}
 	return Guard(token, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

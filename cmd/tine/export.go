@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/export"
+)
+
+func init() {
+	var request export.Request
+	cmd := &cobra.Command{
+		Use:   "export BRANCH DIR",
+		Short: "Write a branch out as plain stores",
+		Long: "Write one instant of a branch into a new directory: database.sql, which psql loads\n" +
+			"into an empty database, the tree under files/, and the objects under objects/.",
+		Args:              arguments(2, 2),
+		ValidArgsFunction: completeBranches,
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			request.Branch, request.Dir = args[0], args[1]
+			var progress export.Progress
+			written := func() string {
+				return fmt.Sprintf("%s and %s (%s)",
+					plural(int(progress.Paths.Load()), "path"), plural(int(progress.Objects.Load()), "object"), formatBytes(progress.Bytes.Load()))
+			}
+			done := make(chan error, 1)
+			go func() { done <- export.Run(cmd.Context(), c, request, &progress) }()
+			for {
+				select {
+				case <-time.After(2 * time.Second):
+					fmt.Fprintf(cmd.ErrOrStderr(), "Written %s.\n", written())
+				case err := <-done:
+					if err != nil {
+						return err
+					}
+					counts := map[string]int64{"paths": progress.Paths.Load(), "objects": progress.Objects.Load(), "bytes": progress.Bytes.Load()}
+					return report(cmd, counts, func(w io.Writer) { fmt.Fprintf(w, "Exported the database, %s.\n", written()) })
+				}
+			}
+		}),
+	}
+	cmd.Flags().StringVar(&request.Bucket, "objects", "", "put the objects, with their headers, in the empty bucket at this s3:// `URL`")
+	jsonFlag(cmd)
+	root.AddCommand(cmd)
+}

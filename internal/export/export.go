@@ -1,0 +1,155 @@
+// Package export writes a branch out as plain stores, through the doors that any client uses.
+package export
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/blob"
+)
+
+const (
+	// snapshotLife is how long the snapshot of an export that was killed stays.
+	snapshotLife = 10 * time.Minute
+	copiesAtOnce = 32
+)
+
+// Request names a branch, and a directory that is empty or does not exist.
+type Request struct {
+	Branch string
+	Dir    string
+	Bucket string // the s3:// URL of an empty bucket; default: objects go in Dir
+}
+
+// Progress counts what has been written. It may be read at any time.
+type Progress struct {
+	Paths, Objects, Bytes atomic.Int64
+}
+
+// Run writes one instant of the branch: database.sql, files/ and the objects.
+// The script gets its name last, so an export that has one is complete.
+func Run(ctx context.Context, c *client.Client, request Request, progress *Progress) error {
+	snapshots, err := c.Branches(ctx, api.ForkRequest{
+		From: request.Branch, Snapshot: true, TTLSeconds: snapshotLife.Seconds(), Labels: map[string]string{"for": "export"},
+	})
+	if err != nil {
+		return err
+	}
+	snapshot := snapshots[0]
+	defer hold(ctx, c, snapshot.Name)()
+
+	if err := os.MkdirAll(request.Dir, 0o777); err != nil {
+		return err
+	}
+	if entries, err := os.ReadDir(request.Dir); err != nil || len(entries) > 0 {
+		return cmp.Or(err, fmt.Errorf("%s is not empty; export into a new directory", request.Dir))
+	}
+	objects, err := openEmpty(ctx, cmp.Or(request.Bucket, filepath.Join(request.Dir, "objects")), request.Bucket == "")
+	if err != nil {
+		return err
+	}
+	files, err := openEmpty(ctx, filepath.Join(request.Dir, "files"), true)
+	if err != nil {
+		return err
+	}
+	script := filepath.Join(request.Dir, "database.sql")
+	stores, copying := errgroup.WithContext(ctx)
+	stores.Go(func() error { return writeRows(copying, c, snapshot.Name, script+".part") })
+	stores.Go(func() error { return writeFiles(copying, snapshot, files, progress) })
+	stores.Go(func() error { return writeObjects(copying, snapshot, objects, request.Bucket == "", progress) })
+	if err := stores.Wait(); err != nil {
+		return fmt.Errorf("%w; the export in %s is incomplete", err, request.Dir)
+	}
+	return cmp.Or(files.Purge(ctx), objects.Purge(ctx), os.Rename(script+".part", script), blob.SyncDir(request.Dir))
+}
+
+// hold renews a snapshot until release discards it.
+func hold(ctx context.Context, c *client.Client, name string) (release func()) {
+	renewing, stop := context.WithCancel(ctx)
+	go func() {
+		for {
+			select {
+			case <-time.After(snapshotLife / 10):
+				_ = c.Renew(renewing, api.RenewRequest{Branches: []string{name}, TTLSeconds: snapshotLife.Seconds()}) // or the reads fail
+			case <-renewing.Done():
+				return
+			}
+		}
+	}()
+	return func() {
+		stop()
+		_ = c.Discard(context.WithoutCancel(ctx), api.DiscardRequest{Branches: []string{name}}) // or it expires
+	}
+}
+
+func openEmpty(ctx context.Context, location string, makeDir bool) (blob.Plain, error) {
+	if makeDir {
+		if err := os.Mkdir(location, 0o777); err != nil {
+			return nil, err
+		}
+	}
+	driver, err := blob.Open(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	store := blob.NewStore(driver)
+	plain := store.Plain()
+	if plain == nil {
+		return nil, errors.New("stand-ins cannot hold plain objects; name a bucket as s3://BUCKET")
+	}
+	for _, err := range plain.Walk(ctx, "") {
+		return nil, cmp.Or(err, errNotEmpty)
+	}
+	for _, err := range store.List(ctx, time.Time{}, time.Now().AddDate(100, 0, 0)) { // which Purge would delete
+		return nil, cmp.Or(err, errNotEmpty)
+	}
+	return plain, nil
+}
+
+var errNotEmpty = errors.New("the bucket is not empty; export into a new one")
+
+func writeRows(ctx context.Context, c *client.Client, name, path string) error {
+	script, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(c.ExportRows(ctx, api.ExportRequest{Branch: name}, script), script.Sync(), script.Close())
+}
+
+// ranges reads contents with one call for each ReadAt.
+type ranges struct {
+	size int64
+	read func(off, n int64) ([]byte, error)
+}
+
+func (r ranges) ReadAt(p []byte, off int64) (int, error) {
+	for done := 0; done < len(p); {
+		left := min(int64(len(p)-done), r.size-off-int64(done))
+		if left <= 0 {
+			return done, io.EOF
+		}
+		data, err := r.read(off+int64(done), left)
+		if err != nil || len(data) == 0 {
+			return done, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		done += copy(p[done:], data)
+	}
+	return len(p), nil
+}
+
+func makeDir(ctx context.Context, to blob.Plain, path string) error {
+	_, err := to.Replace(ctx, blob.Item{Path: path, Mode: fs.ModeDir | 0o755, UID: uint32(os.Getuid()), GID: uint32(os.Getgid())}, "", nil)
+	return err
+}
