@@ -33,7 +33,9 @@ func TestScripts(t *testing.T) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".sql"), func(t *testing.T) {
 			inBothShapes(t, setup, func(r *run) {
 				for _, statement := range sqltext.Split(nil, body, false) {
-					r.step(statement)
+					if !r.step(statement) {
+						return
+					}
 				}
 			})
 		})

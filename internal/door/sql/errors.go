@@ -31,6 +31,7 @@ const (
 	codeDuplicateStatement = "42P05"
 	codeTooManyConnections = "53300"
 	codeConfigurationLimit = "53400"
+	codeNotReady           = "55000"
 	codeCanceled           = "57014"
 	codeAdminShutdown      = "57P01"
 	codeCannotConnectNow   = "57P03"

@@ -98,7 +98,7 @@ func (s *session) prepare(c *call) *prepared {
 		}
 	}
 	if c.parse != nil && !s.failed {
-		s.expect(reply{instead: '1', parsed: st, undo: c.parse})
+		s.expect(reply{instead: '1', then: func() { st.parsed = true }, undo: c.parse})
 	}
 	return p
 }

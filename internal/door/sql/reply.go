@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/rewrite"
 )
@@ -26,10 +27,10 @@ type reply struct {
 	call     *call  // the client's statement that it belongs to
 	mark     bool   // the call's output starts here
 	closing  bool   // it is part of a COMMIT, so its failure ends the transaction
-	parsed   *statement
 	describe *prepared
 	rows     *[][]string
 	refusal  error  // replaces the error that the message was sent to cause
+	then     func() // runs once all before it has succeeded
 	undo     func() // runs if the message fails or is skipped
 }
 
@@ -94,8 +95,8 @@ func (s *session) relay(r *reply) {
 	if r.mark {
 		r.call.start = s.client.Position()
 	}
-	if r.parsed != nil {
-		r.parsed.parsed = true
+	if r.then != nil {
+		r.then()
 	}
 	if r.instead != 0 {
 		s.client.Put(r.instead, nil)
@@ -283,6 +284,9 @@ func (s *session) translate(c *call, e *pgproto3.ErrorResponse) {
 			plan = c.plan
 		}
 		s.door.rewriter.Translate(plan, e)
+	}
+	if c != nil && c.statement.Has(sqltext.ReadsDrawn) && e.Code == codeNotReady {
+		e.Hint = "Tine pools connections, so an earlier transaction's value may be lost. Use RETURNING, or one transaction."
 	}
 	if c != nil && e.Position > 0 {
 		e.Position += int32(utf8.RuneCountInString(c.preamble))

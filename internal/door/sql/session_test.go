@@ -205,3 +205,14 @@ func TestWaitingStatementsDoNotCountAsRunning(t *testing.T) {
 	time.Sleep(stallAfter)
 	require.Equal(t, 1, value[int](t, door.connect(t, id), "SELECT 1"))
 }
+
+func TestCurrvalFollowsItsClient(t *testing.T) {
+	door := startDoor(t, Config{PoolSize: 1})
+	one, other := door.connect(t, fork(t)), door.connect(t, fork(t))
+	const draw = "INSERT INTO serials DEFAULT VALUES RETURNING id"
+	drawn := value[int](t, one, draw)
+	refused(t, other, codeNotReady, "SELECT lastval()")
+	require.NotEqual(t, drawn, value[int](t, other, draw))
+	require.Equal(t, drawn, value[int](t, one, "SELECT currval('serials_id_seq')"))
+	require.Equal(t, drawn, value[int](t, one, "SELECT lastval()"))
+}

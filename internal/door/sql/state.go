@@ -41,7 +41,8 @@ type state struct {
 
 	channels    map[string]string // the client's name for each of the branch's channels
 	sqlPrepared map[string]*sqlPrepared
-	drawnOn     *backend // where it last wrote
+	drawnOn     *backend          // where it last wrote
+	drawn       map[string]string // in a branch, the values of currval; see tine_run.drawn
 }
 
 // sqlPrepared is a PREPARE in a branch, as the client and the backend each saw it.
@@ -103,7 +104,7 @@ func (s *session) notePrepared(c *call) {
 			s.backend.evicted = nil
 		}
 		if st.Kind == sqltext.DiscardAll {
-			s.drawnOn = nil
+			s.drawnOn, s.drawn = nil, nil
 		}
 	}
 }
@@ -124,22 +125,6 @@ func (s *session) refreshScope() {
 			s.scope.Temp = append(s.scope.Temp, row[0])
 		}
 	}
-}
-
-// claimSequences makes currval and lastval answer only from this session's own draws.
-func (s *session) claimSequences(st *statement) {
-	b := s.backend
-	if s.status == aborted || b.drawnBy == s && s.drawnOn == b {
-		return
-	}
-	if b.drawnBy != nil {
-		first := s.status == idle && b.synced
-		s.own("DISCARD SEQUENCES")
-		if first && st.Kind == sqltext.Other { // VACUUM and its like must be alone in their transaction
-			s.finish()
-		}
-	}
-	b.drawnBy, s.drawnOn = s, b
 }
 
 // adopt gives a backend from the pool this session's settings, and nobody else's state.

@@ -74,6 +74,9 @@ func (s *session) beforeExecute(c *call) {
 	if c.plan.Writes || st.Has(sqltext.ReadsDrawn) {
 		s.claimSequences(st)
 	}
+	if st.Has(sqltext.ReadsDrawn) {
+		s.restoreDrawn()
+	}
 }
 
 // beforeCommit makes sure that what follows commits only in a live branch, and
@@ -122,6 +125,9 @@ func (s *session) afterExecute(c *call) {
 		s.drain()
 		s.allowCancel(true)
 		s.implicit = s.implicit && (s.failed || !st.Kind.Controls())
+	}
+	if s.branch != nil && c.plan.Writes && (st.Has(sqltext.Draws) || st.Kind == sqltext.Query && !st.Has(sqltext.Writes)) {
+		s.saveDrawn(c)
 	}
 	s.noteState(c)
 }

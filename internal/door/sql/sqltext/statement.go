@@ -41,6 +41,7 @@ const (
 	Pins               // leaves state that cannot be read back
 	ReadsClock         // holds a literal such as 'now', which is evaluated when parsed
 	ReadsDrawn         // calls currval or lastval
+	Draws              // inserts rows, or calls nextval
 	Chains             // ends with AND CHAIN
 )
 
@@ -101,7 +102,9 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 			blocks++
 		case t.is("end") && blocks > 0:
 			blocks--
-		case t.is("into"), t.is("update"), t.is("delete"):
+		case t.is("into"):
+			s.Effect |= Writes | Draws
+		case t.is("update"), t.is("delete"):
 			s.Effect |= Writes
 		case t.is("temp"), t.is("temporary"), t.is("pg_temp"):
 			if previous.is("into") || previous.is("local") || previous.is("global") || previous.is("create") ||
@@ -142,7 +145,7 @@ func (s *Statement) noteCall(function token, arguments lexer) {
 	case function.is("currval"), function.is("lastval"):
 		s.Effect |= ReadsDrawn
 	case function.is("nextval"), function.is("setval"):
-		s.Effect |= Writes
+		s.Effect |= Writes | Draws
 	case function.is("setseed"), function.is("dblink_connect"):
 		s.Effect |= Pins
 	case function.is("pg_advisory_lock"), function.is("pg_advisory_lock_shared"),
@@ -211,7 +214,7 @@ func (s *Statement) classify(l *lexer) {
 	case first.is("prepare"):
 		s.named(Prepare, SetsSession, &rest)
 	case first.is("execute"):
-		s.named(Execute, Writes, &rest)
+		s.named(Execute, Writes|Draws, &rest)
 	case first.is("deallocate"):
 		if after := *l; second.is("prepare") && l.next().kind != end {
 			rest = after
@@ -223,13 +226,13 @@ func (s *Statement) classify(l *lexer) {
 			s.Kind = DiscardAll
 		}
 	case first.is("do"), first.is("call"):
-		s.Effect |= Writes | SetsLocal | SetsSession
+		s.Effect |= Writes | Draws | SetsLocal | SetsSession
 		s.Settings = append(s.Settings, CustomSettings(s.Text)...)
 	case first.is("load"):
 		s.Effect |= Pins
 	case first.is("copy"):
 		s.Kind = Copy
-		s.Effect |= Writes
+		s.Effect |= Writes | Draws
 	case first.is("fetch"), first.is("move"), first.is("close"), first.is("declare"):
 	default:
 		s.Effect |= Writes

@@ -31,14 +31,27 @@ BEGIN
         RAISE 'nextval: branches have used their share of sequence "%"', (SELECT relname FROM pg_class WHERE oid = sequence)
         USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
     END IF;
-    RETURN nextval(sequence);
+    last := nextval(sequence);
+    RETURN CASE WHEN set_config('tine.drawn', (tine_run.drawn() || jsonb_build_object(sequence, last::text, 'last', last::text))::text, true) <> '' THEN last END;
 END $$;
 
+-- What the session has drawn, by sequence. The door carries it from one connection to the next.
+CREATE OR REPLACE FUNCTION tine_run.drawn() RETURNS jsonb
+LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('tine.drawn', true), ''), '{}')::jsonb;
+
 CREATE OR REPLACE FUNCTION tine_run.currval(sequence oid) RETURNS int8
-LANGUAGE sql SECURITY DEFINER RETURN currval(sequence);
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN CASE WHEN sequence = 0 THEN lastval() ELSE currval(sequence) END;
+EXCEPTION WHEN object_not_in_prerequisite_state THEN
+    IF NOT tine_run.drawn() ? coalesce(nullif(sequence, 0)::text, 'last') THEN
+        RAISE;
+    END IF;
+    RETURN tine_run.drawn() ->> coalesce(nullif(sequence, 0)::text, 'last');
+END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.lastval() RETURNS int8
-LANGUAGE sql SECURITY DEFINER RETURN lastval();
+LANGUAGE sql RETURN tine_run.currval(0);
 
 CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
 LANGUAGE plpgsql AS $$
