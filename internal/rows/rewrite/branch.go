@@ -24,6 +24,7 @@ type Branch struct {
 	rewriter *Rewriter
 	view     *branch.View
 	lineage  views.Lineage
+	args     []string
 
 	catalog    *schema.Catalog
 	generation string // of catalog; empty if it is the inherited one
@@ -39,6 +40,7 @@ type Scope struct {
 	Temp       []string // the session's temporary relations
 	NoArgs     bool     // the statement must take no parameters but the client's
 	Describing bool     // the statement is to be described, and not run
+	Idle       bool     // no transaction is open
 	// Ask runs a query in the session's own transaction. It returns nil on failure.
 	Ask func(sql string, args ...string) [][]string
 }
@@ -84,6 +86,7 @@ func (b *Branch) sign() {
 		maxBytes = 0
 	}
 	b.Token = b.rewriter.runtime.Token(b.lineage, b.generation, maxBytes)
+	b.args = b.lineage.Args(b.generation)
 }
 
 // confirm adopts the schema that the session's transaction sees.
@@ -157,7 +160,12 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 }
 
 // Args returns the parameters that follow the client's, as text.
-func (b *Branch) Args(*Statement) []string { return nil }
+func (b *Branch) Args(s *Statement) []string {
+	if s.inline {
+		return b.args
+	}
+	return nil
+}
 
 // Stale reports whether a statement failed because it was rewritten for another
 // schema, or for objects that are gone. If so, it should be rewritten and run again.

@@ -74,7 +74,7 @@ func (t *Translation) call(n *pg.Node) {
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
 			t.checkSetting(setting)
 		}
-		f.Funcname = nameNodes("tine_run", name.Name)
+		f.Funcname, t.usesToken = nameNodes("tine_run", name.Name), true
 		t.result.Writes = t.result.Writes || name.Name == "pg_notify"
 		t.noteState()
 	case name.Name == "setseed":

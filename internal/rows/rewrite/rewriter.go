@@ -28,7 +28,7 @@ const (
 	// BindSQL takes Branch.Token, and must precede a statement with NeedsContext.
 	BindSQL = views.BindSQL
 	// CommitSQL fails if the branch was discarded while the transaction wrote to it.
-	CommitSQL = "SELECT tine_run.gate()"
+	CommitSQL = "SELECT tine_run.still_open()"
 )
 
 // DefaultMaxBytes is how much a branch may write to rows, unless Options says otherwise.

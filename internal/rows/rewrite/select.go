@@ -122,10 +122,17 @@ func (t *Translation) columnRef(c *pg.ColumnRef) {
 // relation translates a relation that is read.
 func (t *Translation) relation(n *pg.Node) {
 	r := n.GetRangeVar()
-	switch relation := t.existing(r); {
+	relation := t.existing(r)
+	if _, inline := t.reads[n]; !inline && relation.CTE == nil {
+		t.usesToken = true
+	}
+	switch {
 	case relation.CTE != nil:
 	case relation.Table != nil:
 		t.result.readsTable = true
+		if t.inline(n, relation.Table) {
+			return
+		}
 		if query := t.partOf(relation, r.Inh); query != "" {
 			replace(n, parse(query))
 		} else {

@@ -26,12 +26,15 @@ type Translation struct {
 	inRoutine bool
 	outermost bool // the routine is never inlined
 
-	ctes     []*pg.CommonTableExpr // in scope
-	aliases  map[schema.Name]string
-	guarding bool // the statement may read versioned rows
-	several  bool // it may write a table in more than one place
-	serial   int
-	runsCode bool // of the user's
+	ctes      []*pg.CommonTableExpr // in scope
+	aliases   map[schema.Name]string
+	reads     map[*pg.Node]views.Read // the tables that are read inline
+	noArgs    bool
+	usesToken bool
+	guarding  bool // the statement may read versioned rows
+	several   bool // it may write a table in more than one place
+	serial    int
+	runsCode  bool // of the user's
 }
 
 // shared is common to a statement and the views and functions that it brings in.
@@ -47,7 +50,7 @@ type shared struct {
 
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	t := &Translation{
-		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp,
+		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs,
 		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, doubt: doubt},
 	}
 	t.builder = b.space.Builder(translator{t})
@@ -88,9 +91,17 @@ func (t *Translation) translate(statement *pg.Node) {
 	if t.doubt == unsure {
 		panic(errUnsure)
 	}
+	s := statement.GetSelectStmt()
+	if s != nil && !t.noArgs {
+		t.shape(s)
+	}
 	if t.statement(statement) {
+		if t.result.inline {
+			t.admit(s)
+		}
 		t.results(cmp.Or(statement.GetPrepareStmt().GetQuery(), statement).GetSelectStmt())
-		t.result.SQL, t.result.NeedsContext = deparse(statement), true
+		t.result.SQL = deparse(statement)
+		t.result.NeedsContext = !t.result.inline || t.usesToken || t.runsCode || t.result.Writes
 		return
 	}
 	if t.doubt != confirmed {
@@ -231,7 +242,9 @@ func (t *Translation) node(n *pg.Node) bool {
 }
 
 func (t *Translation) hooked(n *pg.Node) bool {
-	return t.hooks.Expression != nil && must(t.hooks.Expression(t, n))
+	done := t.hooks.Expression != nil && must(t.hooks.Expression(t, n))
+	t.usesToken = t.usesToken || done
+	return done
 }
 
 // fresh returns a name that nothing else in the statement has.

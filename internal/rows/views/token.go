@@ -85,3 +85,8 @@ func (s source) Sees(row string) string {
 func (s source) After(row string) string {
 	return fmt.Sprintf("%[1]s.tine_to >= %[2]s AND NOT pg_visible_in_snapshot(%[1]s.tine_to, %[3]s)", row, s.Horizon, s.Cut)
 }
+
+// Kept is true of a row of the history that the cut sees.
+func (s source) Kept(row string) string {
+	return fmt.Sprintf("%s AND pg_visible_in_snapshot(%s.tine_from, %s)", s.After(row), row, s.Cut)
+}

@@ -11,34 +11,35 @@ SELECT 1, 1::int8, tine_from, tine_to, tine_absent, NULL::xid {{each .All ", @ma
 UNION ALL
 {{- end}}
 SELECT 2 AS tine_layer, tine_branch, tine_from, tine_to, tine_deleted, NULL::xid AS tine_xmin {{each .All ", @version AS @field"}}
-FROM {{.Versions}} r
+FROM {{.Versions}} r;
+GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
 {{/* The table as the branch sees it, and its row type. */}}
 {{define "rows"}}
 CREATE VIEW {{.Self}} AS
-{{if .Key}}{{template "keyed rows" .}}{{else}}{{template "ledger rows" .}}{{end}};
+{{if .Key}}{{template "keyed rows" .With .Context}}{{else}}{{template "ledger rows" .}}{{end}};
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
 {{/* The CASE folds away in each arm. Under it, an EXISTS is not made a join: the
 planner chooses between probing for each row and hashing once. Branch ids rise,
 so the nearer of two layers has the greater id. */}}
-{{define "keyed rows"}}{{$c := .Context}}
+{{define "keyed rows"}}{{$c := .Arg}}
 SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
 WHERE {{$c.Gate}} AND NOT u.tine_deleted
   AND CASE u.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN age(u.tine_xmin) > {{$c.Age}} OR NOT EXISTS (
-        SELECT FROM {{.History}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}})
-    WHEN 1 THEN {{$c.After "u"}} AND pg_visible_in_snapshot(u.tine_from, {{$c.Cut}})
+        SELECT FROM {{.Need "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}})
+    WHEN 1 THEN {{$c.Kept "u"}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees "u"}} END
   AND CASE u.tine_layer
     WHEN 2 THEN u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-        SELECT FROM {{.Versions}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch)
+        SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch)
     ELSE NOT EXISTS (
-        SELECT FROM {{.Versions}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}}) END
+        SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}}) END
 {{end}}
 
 {{/* Without a key, each entry adds or removes one copy of a whole row. Rows that
@@ -79,8 +80,7 @@ BEGIN
             SELECT FROM {{.History}} h WHERE {{all .Keys "h.@field @equal tine_row.@name"}} AND {{$c.After "h"}}))
         UNION ALL
         SELECT false {{each .All ", @main"}} FROM {{.History}} r
-        WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND {{$c.After "r"}}
-          AND NOT r.tine_absent AND pg_visible_in_snapshot(r.tine_from, tine_cut)
+        WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
         LIMIT 1
     {{- end}}
     ) nearest WHERE NOT tine_deleted;

@@ -52,6 +52,12 @@ BEGIN
     RETURN tine_run.admit(tine_run.verified_branch(), tine_run.field(6));
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.still_open() RETURNS bool
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN tine.check_open(tine_run.branch());
+END $$;
+
 -- A statement may depend on the schema and read no row.
 CREATE OR REPLACE FUNCTION tine_run.bind(token text) RETURNS bool
 LANGUAGE plpgsql AS $$
@@ -123,3 +129,7 @@ BEGIN
     RETURN NULL;
 END $$;
 CREATE OR REPLACE TRIGGER answer BEFORE DELETE ON tine_run.spring EXECUTE FUNCTION tine_run.answer_latest();
+
+-- What an inline query reads in place of calling tine_run.admit.
+CREATE OR REPLACE VIEW tine_run.fences AS SELECT span FROM tine.fences;
+CREATE OR REPLACE VIEW tine_run.schemas AS SELECT branch, generation FROM tine.schemas WHERE to_xid = '9223372036854775807';

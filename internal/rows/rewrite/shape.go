@@ -1,0 +1,258 @@
+package rewrite
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// No one way of reading a branch's rows suits every query. For the tables in
+// the FROM clause of a client's SELECT, the rewriter looks at the conditions
+// and picks a form. Everything else reads through the general views.
+
+// maxParams leaves room for the lineage below the protocol's limit.
+const maxParams = 30000
+
+// source is a table in FROM, and what has been found out about it.
+type source struct {
+	item  *pg.Node
+	alias string
+	table *schema.Table // nil if it cannot be read inline
+	terms []*pg.Node    // conditions that every row of it in the result meets
+	few   bool
+}
+
+// shape chooses how each table of a query is read, before the query is translated.
+func (t *Translation) shape(s *pg.SelectStmt) {
+	if s.Larg != nil || s.IntoClause != nil || len(s.LockingClause) > 0 || mayFoldAway(s) {
+		return
+	}
+	params := 0
+	inspect(s, func(n *pg.Node) bool {
+		params = max(params, int(n.GetParamRef().GetNumber()))
+		return true
+	})
+	if params > maxParams {
+		return
+	}
+	for _, n := range s.WithClause.GetCtes() {
+		t.ctes = append(t.ctes, n.GetCommonTableExpr())
+	}
+	sources := t.sources(s)
+	t.ctes = nil
+
+	reads := map[*pg.Node]views.Read{}
+	for i, src := range sources {
+		if src.table == nil {
+			continue
+		}
+		read := views.Read{Params: params}
+		pinned := src.pinned(sources, i)
+		for _, name := range src.table.Key {
+			if value := pinned[name]; value != nil && src.byPlainKey() {
+				read.Key = append(read.Key, deparseExpression(value))
+			}
+		}
+		src.few = len(read.Key) == len(src.table.Key) || slices.ContainsFunc(src.table.Indexes, func(index schema.Index) bool {
+			return index.Method == "btree" && index.Predicate == "" && pinned[index.Keys[0].Column] != nil && selective(src.table.Column(index.Keys[0].Column))
+		})
+		if len(read.Key) < len(src.table.Key) {
+			read.Key, read.Few = nil, src.few
+			if len(sources) == 1 && !src.few {
+				read.Order = t.order(s, src)
+			}
+		}
+		reads[src.item] = read
+	}
+	if len(reads) > 0 {
+		t.reads, t.result.Params, t.result.inline = reads, params, true
+	}
+}
+
+// mayFoldAway reports whether the planner might drop the gate with the rest of
+// the query, as in the WHERE 1 = 0 that asks only for a table's columns.
+func mayFoldAway(s *pg.SelectStmt) bool {
+	if limit := s.LimitCount.GetAConst(); limit != nil && limit.GetIval().GetIval() == 0 {
+		return true
+	}
+	return slices.ContainsFunc(conjuncts(s.WhereClause), constant)
+}
+
+// selective is false for a type that has few values.
+func selective(c *schema.Column) bool { return c.Stored != "boolean" && c.Stored != "smallint" }
+
+func (t *Translation) sources(s *pg.SelectStmt) (sources []*source) {
+	// A condition can be moved to a table only along a chain of inner and left joins.
+	simple := !slices.ContainsFunc(joins(s.FromClause...), func(n *pg.Node) bool {
+		join := n.GetJoinExpr()
+		return join.Rarg.GetJoinExpr() != nil || join.Alias != nil || join.IsNatural || len(join.UsingClause) > 0 ||
+			join.Jointype != pg.JoinType_JOIN_INNER && join.Jointype != pg.JoinType_JOIN_LEFT
+	})
+	for _, item := range leaves(s.FromClause...) {
+		src := &source{item: item, alias: nameOf(item)}
+		if r := item.GetRangeVar(); r != nil && len(r.Alias.GetColnames()) == 0 && !usesWholeRow(s, src.alias) {
+			relation := t.Resolve(r)
+			if table := relation.Table; table != nil && len(table.Key) > 0 && relation.Partition == nil && !table.Inherited && r.Inh {
+				src.table = table
+			}
+		}
+		if simple {
+			src.terms = conjuncts(s.WhereClause)
+			for _, n := range joins(s.FromClause...) {
+				if join := n.GetJoinExpr(); join.Rarg == item && join.Jointype == pg.JoinType_JOIN_LEFT {
+					src.terms = conjuncts(join.Quals)
+				} else if join.Rarg == item {
+					src.terms = append(src.terms, conjuncts(join.Quals)...)
+				}
+			}
+		}
+		sources = append(sources, src)
+	}
+	return sources
+}
+
+// usesWholeRow reports whether a query may take a relation's row as one value, which must have the table's type.
+func usesWholeRow(s *pg.SelectStmt, alias string) bool {
+	return contains(s, func(n *pg.Node) bool {
+		parts := nameParts(n.GetColumnRef().GetFields())
+		expanded := slices.ContainsFunc(s.TargetList, func(result *pg.Node) bool { return result.GetResTarget().Val == n })
+		return slices.Equal(parts, []string{alias}) || slices.Equal(parts, []string{alias, ""}) && !expanded
+	})
+}
+
+// columnOf returns the column of src that e names, if it surely does.
+func (src *source) columnOf(e *pg.Node, sources []*source) *schema.Column {
+	parts := nameParts(e.GetColumnRef().GetFields())
+	if src.table == nil || len(parts) == 0 || len(parts) > 2 {
+		return nil
+	}
+	name := parts[len(parts)-1]
+	for _, other := range sources {
+		if other != src && (other.alias == src.alias || len(parts) == 1 && (other.table == nil || other.table.Column(name) != nil)) {
+			return nil
+		}
+	}
+	if len(parts) == 2 && parts[0] != src.alias {
+		return nil
+	}
+	return src.table.Column(name)
+}
+
+// pinned returns the columns that must equal a constant, or a column of one of the few rows of an earlier table.
+func (src *source) pinned(sources []*source, position int) map[string]*pg.Node {
+	pinned := map[string]*pg.Node{}
+	for _, term := range src.terms {
+		e := term.GetAExpr()
+		if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || len(e.Name) != 1 || qualified(e.Name).Name != "=" {
+			continue
+		}
+		for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
+			c := src.columnOf(sides[0], sources)
+			if c == nil {
+				continue
+			}
+			if plainValue(sides[1], c) {
+				pinned[c.Name] = sides[1]
+			}
+			for _, earlier := range sources[:position] {
+				if other := earlier.columnOf(sides[1], sources); other != nil && earlier.few && pinned[c.Name] == nil && earlier.alias != "r" && alike(c, other) {
+					pinned[c.Name] = column(earlier.alias, other.Name)
+				}
+			}
+		}
+	}
+	return pinned
+}
+
+var integers = []string{"smallint", "integer", "bigint", "int2", "int4", "int8"}
+
+// alike reports whether two columns are equal exactly when a key of either would be.
+func alike(a, b *schema.Column) bool {
+	return a.Stored == b.Stored && a.Collation == b.Collation || slices.Contains(integers, a.Stored) && slices.Contains(integers, b.Stored)
+}
+
+// plainValue reports whether e is a parameter or a literal that at most one value of c equals.
+func plainValue(e *pg.Node, c *schema.Column) bool {
+	if cast := e.GetTypeCast(); cast != nil {
+		to := qualified(cast.TypeName.Names).Name
+		fits := to == c.Stored || slices.Contains(integers, to) && slices.Contains(integers, c.Stored) ||
+			(to == "varchar" || to == "text") && (c.Stored == "text" || strings.HasPrefix(c.Stored, "character varying"))
+		return fits && len(cast.TypeName.ArrayBounds) == 0 && cast.Arg.GetTypeCast() == nil && plainValue(cast.Arg, c)
+	}
+	return e.GetParamRef() != nil || e.GetAConst() != nil && !e.GetAConst().Isnull
+}
+
+// byPlainKey reports whether = is the key's own equality.
+func (src *source) byPlainKey() bool {
+	return !slices.ContainsFunc(src.table.KeyColumns(), func(c *schema.Column) bool { return c.Equal != "OPERATOR(pg_catalog.=)" })
+}
+
+// order returns nil unless the query just takes the first rows of one table, in the order of its columns.
+func (t *Translation) order(s *pg.SelectStmt, src *source) *views.Order {
+	sources := []*source{src}
+	if len(s.SortClause) == 0 || s.LimitOption != pg.LimitOption_LIMIT_OPTION_COUNT || src.table.Private ||
+		len(s.GroupClause)+len(s.DistinctClause) > 0 || s.HavingClause != nil ||
+		slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool { return t.aggregates(n) || t.returnsSet(n) }) {
+		return nil
+	}
+	// The conditions are copied as they are, so they must need no translating.
+	if !t.safe(s.WhereClause) || contains(s.WhereClause, func(n *pg.Node) bool {
+		return n.GetSubLink() != nil || n.GetFuncCall() != nil || n.GetAIndirection() != nil ||
+			n.GetColumnRef() != nil && src.columnOf(n, sources) == nil || n.GetTypeCast() != nil && !t.space.environment.Types[qualified(n.GetTypeCast().TypeName.Names).Name]
+	}) {
+		return nil
+	}
+	order := &views.Order{Alias: schema.Quote(src.alias), Where: "true"}
+	var by []string
+	for i, n := range s.SortClause {
+		sort := n.GetSortBy()
+		c := src.columnOf(sort.Node, sources)
+		if c == nil || len(sort.UseOp) > 0 || len(sort.Node.GetColumnRef().Fields) == 1 && renames(s.TargetList, c.Name) {
+			return nil
+		}
+		if i == 0 {
+			order.Column, order.Descending = c, sort.SortbyDir == pg.SortByDir_SORTBY_DESC
+		}
+		by = append(by, strings.TrimPrefix(deparse(selectNode(&pg.SelectStmt{SortClause: []*pg.Node{n}})), "SELECT ORDER BY "))
+	}
+	count := &schema.Column{Stored: "bigint"}
+	if !order.Column.NotNull || order.Column.Extra || order.End() == "" || !plainValue(s.LimitCount, count) || s.LimitOffset != nil && !plainValue(s.LimitOffset, count) {
+		return nil
+	}
+	order.By, order.Count = strings.Join(by, ", "), "least("+deparseExpression(s.LimitCount)+"::int8, 1::int8 << 61)"
+	if s.LimitOffset != nil {
+		order.Count = "(" + order.Count + " + least(coalesce(" + deparseExpression(s.LimitOffset) + "::int8, 0), 1::int8 << 61))"
+	}
+	if s.WhereClause != nil {
+		order.Where = deparseExpression(s.WhereClause)
+	}
+	return order
+}
+
+// renames reports whether a result column has this name and is something else.
+func renames(targets []*pg.Node, name string) bool {
+	return slices.ContainsFunc(targets, func(n *pg.Node) bool {
+		result := n.GetResTarget()
+		value := qualified(result.Val.GetColumnRef().GetFields()).Name
+		return value != name && (result.Name == name || result.Name == "" && columnName(result.Val) == name)
+	})
+}
+
+// inline puts the chosen form in place of a table, and reports whether there is one.
+func (t *Translation) inline(n *pg.Node, table *schema.Table) bool {
+	read, ok := t.reads[n]
+	if ok {
+		replace(n, parse(t.builder.Inline(table, read)))
+		n.GetRangeSubselect().Lateral = read.Key != nil
+	}
+	return ok
+}
+
+// admit adds the gate to a query that has been translated with inline reads.
+func (t *Translation) admit(s *pg.SelectStmt) {
+	s.WhereClause = and(s.WhereClause, expression(views.Read{Params: t.result.Params}.Gate()))
+}

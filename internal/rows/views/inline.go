@@ -1,0 +1,97 @@
+package views
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A Read says how a statement reads a keyed table. At most one of Key, Few and Order is set.
+type Read struct {
+	Params int      // the statement's own parameters, which those of Lineage.Args follow
+	Key    []string // expressions that the columns of the key must equal
+	Few    bool     // an index will find just a few rows
+	Order  *Order
+}
+
+// Order is a query for the first rows of one table.
+type Order struct {
+	Alias, Where, By string
+	Count            string         // of the rows wanted, as an int8
+	Column           *schema.Column // the first of By; never null
+	Descending       bool
+}
+
+// End is a value that no other follows in this order, or empty if the type has none.
+func (o *Order) End() string {
+	stored, _, _ := strings.Cut(o.Column.Stored, "(")
+	if strings.HasSuffix(o.Column.Stored, "]") {
+		return ""
+	}
+	if strings.HasPrefix(stored, "timestamp") {
+		stored = "date"
+	}
+	ends := map[string][2]string{
+		"smallint": {"32767", "-32768"},
+		"integer":  {"2147483647", "-2147483648"},
+		"bigint":   {"9223372036854775807", "-9223372036854775808"},
+		"date":     {"infinity", "-infinity"},
+		"numeric":  {"NaN", "-Infinity"},
+		"uuid":     {strings.Repeat("f", 32), strings.Repeat("0", 32)},
+	}[stored]
+	end := ends[0]
+	if o.Descending {
+		end = ends[1]
+	}
+	if end == "" {
+		return ""
+	}
+	return "'" + end + "'"
+}
+
+// Args returns the parameters that inline queries take.
+func (l Lineage) Args(generation string) []string {
+	return []string{l.Branch, l.Branches, l.Snapshots, l.Cut, generation}
+}
+
+// Source reads the lineage from the parameters.
+func (r Read) Source() source {
+	param := func(n int, kind string) string { return fmt.Sprintf("$%d::pg_catalog.%s", r.Params+n, kind) }
+	s := source{Gate: "true", Branch: param(1, "int8"), Branches: param(2, "int8[]"), Snapshots: param(3, "pg_snapshot[]"), Cut: param(4, "pg_snapshot")}
+	s.Horizon = "pg_catalog.pg_snapshot_xmin(" + s.Cut + ")"
+	s.Age = "pg_catalog.age(" + s.Horizon + "::pg_catalog.xid)"
+	return s
+}
+
+// Gate must hold wherever an inline query is used. It is tine_run.admit, which
+// it calls only when in doubt, and gives every parameter its type.
+func (r Read) Gate() string {
+	s, generation := r.Source(), fmt.Sprintf("$%d::pg_catalog.text", r.Params+5)
+	return fmt.Sprintf(`(NOT EXISTS (SELECT FROM tine_run.fences WHERE span @> %[1]s)
+		AND coalesce((SELECT generation FROM tine_run.schemas WHERE branch = %[1]s), '') = %[2]s AND tine_run.read_committed()
+		OR tine_run.admit(%[1]s, %[2]s) OR pg_catalog.num_nulls(%[3]s, %[4]s, %[5]s) < 0)`, s.Branch, generation, s.Branches, s.Snapshots, s.Cut)
+}
+
+// Matches is true of a row r with the wanted key.
+func (r Read) Matches(keys []*schema.Column) string {
+	terms := make([]string, len(keys))
+	for i, c := range keys {
+		terms[i] = fmt.Sprintf("r.%s = (%s)", c.Field, r.Key[i])
+	}
+	return strings.Join(terms, " AND ")
+}
+
+// Inline returns a query for the rows of a keyed table. It may leave out those that the Read does not want.
+func (b *Builder) Inline(t *schema.Table, read Read) string {
+	form := "many"
+	switch {
+	case read.Key != nil:
+		form = "point"
+	case read.Order != nil:
+		form = "first"
+	case read.Few:
+		form = "few"
+	}
+	return render(form, b.table(t).With(read))
+}

@@ -1,0 +1,74 @@
+{{/* Queries that the rewriter puts in place of a keyed table. They take the
+lineage as parameters, so they need no token, and each suits one shape of
+statement. A short statement's cost is mostly the setting up of its scans, so
+each form has as few as it can. */}}
+
+{{define "live"}}{{template "window" .With .Live}}{{end}}
+{{define "history"}}{{template "window" .With .History}}{{end}}
+{{define "versions"}}{{template "window" .With .Versions}}{{end}}
+{{define "window"}}
+CREATE VIEW {{.Self}} AS SELECT * FROM {{.Arg}};
+GRANT SELECT ON {{.Self}} TO {{.Role}}
+{{end}}
+
+{{/* One key. The layers are tried nearest first, and the first answer stands.
+A live row that has come this far with a recent xmin is rare, so its probe is a
+function, which costs nothing until it is called. */}}
+{{define "point"}}{{$c := .Arg.Source}}{{$key := .Arg.Matches .Keys}}
+SELECT {{list .All "@field AS @name"}} FROM (
+    (SELECT r.tine_deleted {{each .All ", @version AS @field"}} FROM {{.Need "versions"}} r
+     WHERE {{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
+{{- if not .Private}}
+    UNION ALL
+    SELECT false {{each .All ", @main"}} FROM {{.Need "history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
+    UNION ALL
+    SELECT age(r.tine_xmin) <= {{$c.Age}} AND {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}) {{each .All ", @main"}}
+    FROM {{.Need "live"}} r WHERE {{$key}}
+    LIMIT 1
+{{- end}}
+) r WHERE NOT tine_deleted
+{{end}}
+
+{{define "changed"}}
+CREATE FUNCTION {{.Self}}({{list .Keys "tine_@field @type"}}, tine_cut pg_snapshot) RETURNS bool LANGUAGE plpgsql STABLE COST 1 AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM {{.Need "history"}} h WHERE {{all .Keys "h.@field @equal tine_@field"}} AND {{.Variables.After "h"}});
+END $$
+{{end}}
+
+{{/* A few rows, found by an index: each is probed for what would hide it. */}}
+{{define "few"}}{{$c := .Arg.Source}}
+SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
+WHERE NOT u.tine_deleted AND CASE u.tine_layer
+{{- if not .Private}}
+    WHEN 0 THEN age(u.tine_xmin) > {{$c.Age}} OR NOT {{.Need "changed"}}({{list .Keys "u.@field"}}, {{$c.Cut}})
+    WHEN 1 THEN {{$c.Kept "u"}}
+{{- end}}
+    WHEN 2 THEN {{$c.Sees "u"}} END
+  AND (u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
+    SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch))
+{{end}}
+
+{{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{end}}
+
+{{/* ORDER BY with LIMIT. A merge of the layers would search the whole history for
+its first visible row. Main's first rows bound what the other layers can add. */}}
+{{define "first"}}{{$c := .Arg.Source}}{{$o := .Arg.Order}}
+WITH tine_first AS MATERIALIZED (
+    SELECT * FROM (
+        SELECT {{list .All "@main AS @name"}} FROM {{.Need "live"}} r
+        WHERE (age(r.tine_xmin) > {{$c.Age}} OR NOT {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}))
+          AND NOT EXISTS (SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
+    ) {{$o.Alias}} WHERE {{$o.Where}} ORDER BY {{$o.By}} LIMIT {{$o.Count}}
+)
+SELECT * FROM tine_first
+UNION ALL
+SELECT * FROM (
+    SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
+    WHERE NOT u.tine_deleted AND CASE u.tine_layer WHEN 0 THEN false WHEN 1 THEN {{$c.Kept "u"}} ELSE {{$c.Sees "u"}} END
+      AND (u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
+        SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch))
+      AND u.{{$o.Column.Field}} {{if $o.Descending}}>={{else}}<={{end}}
+        coalesce((SELECT {{quote $o.Column.Name}} FROM tine_first OFFSET greatest({{$o.Count}}, 1) - 1), {{$o.End}})
+) others
+{{end}}
