@@ -64,6 +64,7 @@ type Step struct {
 	Catalog *schema.Catalog
 	Fail    *pgconn.PgError // if set, the outcome should the query return a row
 	Counts  bool            // the Change's tag is SELECT and the number of rows that this inserts
+	Enters  string          // the generation that this moves the branch to
 }
 
 // trial is a statement's effect on a scratch database. Its objects have that database's OIDs and fields.

@@ -116,14 +116,21 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 		eachChild(call, t.walk)
 	case sequence == nil:
 		panic(sqlError(codeWrongObject, `"%s" is not a sequence`, relation.Name.Name))
+	case function == "setval" && sequence.Real != nil:
+		t.walkAll(call.Args[1:])
+		t.noteWrite("setval()")
+		call.Funcname = nameNodes("tine_run", "setval")
+		call.Args = append([]*pg.Node{expression(fmt.Sprintf("%d::oid", sequence.OID)), expression(fmt.Sprintf("%d::int8", sequence.Branch))}, call.Args[1:]...)
 	case function == "setval":
 		panic(hinted(unsupported("setval"), "Branches draw from main's sequences, which are already past every value drawn from them."))
 	case function == "currval":
 		n.Node = expression(fmt.Sprintf("tine_run.currval(%d::oid)", sequence.OID)).Node
 	default:
 		ceiling := "NULL"
-		if value := must(t.branch.rewriter.runtime.Ceiling(t.Context, sequence.OID)); value != nil {
-			ceiling = fmt.Sprintf("'%d'", *value)
+		if sequence.Real == nil {
+			if value := must(t.branch.rewriter.runtime.Ceiling(t.Context, sequence.OID)); value != nil {
+				ceiling = fmt.Sprintf("'%d'", *value)
+			}
 		}
 		t.noteWrite("nextval()")
 		n.Node = expression(fmt.Sprintf("tine_run.nextval(%d::oid, %s, %t)", sequence.OID, ceiling, strings.Contains(sequence.Options, "INCREMENT -"))).Node

@@ -170,14 +170,21 @@ func point(r *pg.RangeVar, to schema.Name) {
 // aliasOf returns the name by which the rest of a query knows r.
 func aliasOf(r *pg.RangeVar) string { return cmp.Or(r.Alias.GetAliasname(), r.Relname) }
 
-// typeName points a table's row type at the branch's.
+// typeName points a table's row type, or a type that a branch has made or changed, at the branch's.
 func (t *Translation) typeName(n *pg.TypeName) {
 	name := qualified(n.Names)
-	if reserved(name.Schema) {
+	if reserved(name.Schema) && !slices.ContainsFunc(t.Catalog.Types, func(own *schema.Type) bool { return own.Real != nil && *own.Real == name }) {
 		panic(sqlError(codeUndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	}
 	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.space.environment.Types[name.Name] {
 		return
+	}
+	for _, in := range t.schemasFor(name) {
+		if own := t.space.names.types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
+			real := cmp.Or(own.Real, &own.Name)
+			n.Names = nameNodes(real.Schema, real.Name)
+			return
+		}
 	}
 	var real schema.Name
 	switch relation := t.resolve(name); {

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -39,19 +40,20 @@ type Translation struct {
 
 // shared is common to a statement and the views and functions that it brings in.
 type shared struct {
-	branch  *Branch
-	space   *space
-	builder *views.Builder
-	hooks   Hooks
-	ask     func(sql string, args ...string) [][]string
-	doubt   doubt
-	private bool // the result holds only for this session, now
+	branch     *Branch
+	space      *space
+	builder    *views.Builder
+	hooks      Hooks
+	ask        func(sql string, args ...string) [][]string
+	doubt      doubt
+	describing bool // the statement will not run
+	private    bool // the result holds only for this session, now
 }
 
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	t := &Translation{
 		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs,
-		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, doubt: doubt},
+		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, describing: scope.Describing, doubt: doubt},
 	}
 	t.builder = b.space.Builder(translator{t})
 	return t
@@ -108,6 +110,10 @@ func (t *Translation) translate(statement *pg.Node) {
 		panic(errUnsure)
 	}
 	t.branch.altering = true
+	if ddl.Handles(statement) {
+		t.alter()
+		return
+	}
 	if t.hooks.Utility != nil {
 		if result := must(t.hooks.Utility(t, statement)); result != nil {
 			t.result, t.private = *result, true

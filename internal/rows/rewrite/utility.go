@@ -211,8 +211,8 @@ func (t *Translation) truncate(n *pg.Node) {
 	var steps []string
 	for i := 0; i < len(relations); i++ {
 		relation := relations[i]
-		if s.RestartSeqs && slices.ContainsFunc(relation.Table.Columns, func(c schema.Column) bool { return c.Sequence != nil }) {
-			panic(hinted(unsupported("RESTART IDENTITY"), "Branches draw from main's sequences."))
+		if s.RestartSeqs {
+			steps = append(steps, t.restartSequences(relation.Table)...)
 		}
 		for _, child := range t.Catalog.Tables {
 			if !refersTo(child, relation.Table) || slices.ContainsFunc(relations, func(r Relation) bool { return r.Table == child && r.Partition == nil }) {

@@ -50,6 +50,12 @@ func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
 	return hex.EncodeToString(signature[:]) + body
 }
 
+// Sign lets a branch run one of Tine's own statements through tine_run.trusted.
+func (r *Runtime) Sign(l Lineage, sql string) string {
+	signature := sha256.Sum256(append([]byte(l.Branch+" "+sql), r.key...))
+	return hex.EncodeToString(signature[:])
+}
+
 // source says where a generated query finds the lineage, as SQL expressions.
 type source struct {
 	Gate                             string // must pass before any row is returned

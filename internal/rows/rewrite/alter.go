@@ -1,0 +1,86 @@
+package rewrite
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// step is an element of the argument of tine_run.alter. Without SQL it is a notice.
+type step struct {
+	SQL        string `json:"sql,omitempty"`
+	Signature  string `json:"signature,omitempty"`
+	Token      string `json:"token,omitempty"`
+	Counts     bool   `json:"counts,omitempty"`
+	Code       string `json:"code,omitempty"`
+	Message    string `json:"message,omitempty"`
+	Detail     string `json:"detail,omitempty"`
+	Table      string `json:"table,omitempty"`
+	Constraint string `json:"constraint,omitempty"`
+}
+
+const alterSettingsSQL = `SELECT name, pg_catalog.current_setting(name)
+	FROM pg_catalog.unnest('{TimeZone,DateStyle,IntervalStyle,check_function_bodies}'::text[]) name`
+
+// alter translates a schema change into one statement that takes all its steps.
+func (t *Translation) alter() {
+	b := t.branch
+	t.private, t.result = true, Statement{SQL: "DO 'BEGIN END'", NeedsContext: true, Writes: true, Retryable: true, modifies: "DDL"}
+	if t.describing || b.view.ReadOnly {
+		return
+	}
+	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.text, Path: t.Path, Settings: map[string]string{}}
+	for _, setting := range t.Ask(alterSettingsSQL) {
+		request.Settings[setting[0]] = setting[1]
+	}
+	change := must(b.rewriter.store.Alter(t.Context, request))
+
+	steps, counts := []step{}, false
+	for _, notice := range change.Notices {
+		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
+	}
+	later := *b // the branch as each step finds it
+	for _, s := range change.Steps {
+		next := step{SQL: s.SQL, Counts: s.Counts}
+		if s.Enters != "" {
+			if err := later.adopt(t.Context, s.Enters); err != nil {
+				panic(err)
+			}
+			next.Token = later.Token
+		}
+		if s.Catalog == nil {
+			next.Signature = b.rewriter.runtime.Sign(b.lineage, s.SQL)
+		} else {
+			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, NoArgs: true, Ask: t.ask}, confirmed))
+			next.SQL, t.result.Opaque = statement.SQL, t.result.Opaque || statement.Opaque
+		}
+		if s.Fail != nil {
+			next.Code, next.Message, next.Table, next.Constraint = s.Fail.Code, s.Fail.Message, s.Fail.TableName, s.Fail.ConstraintName
+		}
+		steps, counts = append(steps, next), counts || s.Counts
+	}
+	call := "tine_run.alter(" + schema.Literal(string(must(json.Marshal(steps)))) + ")"
+	t.result.SQL, t.result.Tag = "INSERT INTO tine_run.tally SELECT FROM pg_catalog.generate_series(1, "+call+")", change.Tag
+	if counts {
+		t.result.Tag = "SELECT"
+	}
+}
+
+var sequenceStart = regexp.MustCompile(`START (-?\d+)`)
+
+// restartSequences returns the calls that TRUNCATE ... RESTART IDENTITY makes for a table.
+func (t *Translation) restartSequences(table *schema.Table) (calls []string) {
+	for _, s := range t.Catalog.Sequences {
+		if s.OwnerTable == nil || *s.OwnerTable != table.Name {
+			continue
+		}
+		if s.Real == nil {
+			panic(hinted(unsupported("RESTART IDENTITY"), "Branches draw from main's sequences."))
+		}
+		calls = append(calls, fmt.Sprintf("tine_run.setval(%d::oid, %d, '%s', false)", s.OID, s.Branch, sequenceStart.FindStringSubmatch(s.Options)[1]))
+	}
+	return calls
+}

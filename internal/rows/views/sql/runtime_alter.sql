@@ -1,0 +1,65 @@
+-- Schema changes. See package ddl.
+
+CREATE OR REPLACE FUNCTION tine_run.trusted(statement text, signature text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF signature IS DISTINCT FROM encode(sha256(textsend(tine_run.verified_branch() || ' ' || statement) || tine_run.key()), 'hex') THEN
+        RAISE 'permission denied' USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    -- Before the shared lock, or two changes at once would deadlock.
+    PERFORM pg_advisory_xact_lock(tine.lock_key(tine_run.branch()));
+    PERFORM tine_run.begin_write();
+    EXECUTE statement;
+END $$;
+
+-- Runs the steps of a change, and returns the number of rows that its tag counts.
+CREATE OR REPLACE FUNCTION tine_run.alter(steps jsonb) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    step record;
+    counted int8 := 0;
+    failed bool;
+BEGIN
+    FOR step IN SELECT * FROM jsonb_to_recordset(steps)
+        AS s (sql text, signature text, token text, counts bool, code text, message text, detail text, "table" text, "constraint" text)
+    LOOP
+        IF step.sql IS NULL AND step.code ^@ '01' THEN
+            RAISE WARNING USING MESSAGE = step.message, ERRCODE = step.code;
+        ELSIF step.sql IS NULL AND step.detail IS NULL THEN
+            RAISE NOTICE USING MESSAGE = step.message;
+        ELSIF step.sql IS NULL THEN
+            RAISE NOTICE USING MESSAGE = step.message, DETAIL = step.detail;
+        ELSIF step.signature IS NOT NULL THEN
+            PERFORM tine_run.trusted(step.sql, step.signature);
+            PERFORM tine_run.bind(step.token) WHERE step.token IS NOT NULL;
+        ELSIF step.code IS NULL THEN
+            EXECUTE step.sql;
+            IF step.counts THEN
+                GET DIAGNOSTICS counted = ROW_COUNT;
+            END IF;
+        ELSE
+            -- A new constraint must also hold for rows that the transaction's snapshot does not show.
+            IF tine_run.read_committed() THEN
+                EXECUTE 'SELECT EXISTS (' || step.sql || ')' INTO failed;
+            ELSE
+                failed := tine_run.latest('SELECT EXISTS (' || step.sql || ')::text');
+            END IF;
+            IF failed THEN
+                RAISE USING ERRCODE = step.code, MESSAGE = step.message, TABLE = step."table", CONSTRAINT = coalesce(step."constraint", '');
+            END IF;
+        END IF;
+    END LOOP;
+    RETURN counted;
+END $$;
+
+-- Only the branch that made a sequence may set it. Its forks share it, as all branches share main's.
+CREATE OR REPLACE FUNCTION tine_run.setval(sequence oid, owner int8, value int8, is_called bool DEFAULT true) RETURNS int8
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF tine_run.begin_write() <> owner OR NOT EXISTS (
+        SELECT FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace JOIN tine.annexes ON name = nspname WHERE pg_class.oid = sequence) THEN
+        RAISE 'setting an inherited sequence is not supported in a branch' USING ERRCODE = 'TN004',
+            HINT = 'It is already past every value drawn from it.';
+    END IF;
+    RETURN setval(sequence, value, is_called);
+END $$;
