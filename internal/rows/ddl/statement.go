@@ -196,7 +196,9 @@ func isCast(column *pg.ColumnDef, name string) bool {
 }
 
 func deparse(node *pg.Node) (string, error) {
-	return pg.Deparse(&pg.ParseResult{Stmts: []*pg.RawStmt{{Stmt: node}}})
+	tree, _ := pg.Parse("") // for the parser's version
+	tree.Stmts = []*pg.RawStmt{{Stmt: node}}
+	return pg.Deparse(tree)
 }
 
 func deparseExpression(node *pg.Node) (string, error) {

@@ -95,6 +95,9 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	case codeRefused:
 		e.Code = codeUnsupported
 	}
+	if strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.alter(") {
+		e.Routine = "" // it speaks for PostgreSQL, not for a function of the user's
+	}
 	if e.Routine != "exec_stmt_raise" {
 		e.Message = generatedName.ReplaceAllString(e.Message, "")
 		if s != nil && s.target != "" {

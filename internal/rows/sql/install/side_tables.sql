@@ -12,7 +12,7 @@ $$;
 -- are the field, the quoted name, the stored type, a COLLATE clause and the equality operator.
 CREATE OR REPLACE FUNCTION tine.each(columns jsonb, pattern text, separator text DEFAULT ', ') RETURNS text
 LANGUAGE sql STABLE RETURN (
-    SELECT string_agg(format(pattern, field, quote_ident(name), stored, ' COLLATE ' || "collation", equal), separator ORDER BY ordinal)
+    SELECT string_agg(format(pattern, field, quote_ident(name), stored, ' COLLATE ' || nullif("collation", ''), equal), separator ORDER BY ordinal)
     FROM tine.columns(columns));
 
 CREATE OR REPLACE FUNCTION tine.key_columns(t tine.tables) RETURNS jsonb
