@@ -87,8 +87,7 @@ func (s *session) beforeCommit() {
 	}
 	s.closing = s.status == open
 	if s.branch != nil && s.status == open {
-		s.bindContext()
-		s.own(rewrite.CommitSQL)
+		s.own(rewrite.CommitSQL, s.branch.Token)
 	}
 	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
 		s.own(forceDurabilitySQL)

@@ -29,7 +29,7 @@ func bareColumn(c *schema.Column) string {
 }
 
 func plainDefault(c *schema.Column) string {
-	if c.Generated != "" {
+	if c.Generated != "" || c.DomainDefault {
 		return ""
 	}
 	return c.Default

@@ -120,7 +120,7 @@ func relevant(c *schema.Catalog, s *statement) *schema.Catalog {
 	}
 	addNeeds(all, chosen)
 
-	schemas := map[string]bool{}
+	schemas := map[string]bool{"public": true}
 	for o := range chosen {
 		schemas[o.Head().Schema] = true
 	}

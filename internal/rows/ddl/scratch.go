@@ -33,9 +33,8 @@ const scratchDatabases = 8
 // scratch is an empty database beside the user's, in which a schema can have
 // its own names. One transaction at a time uses it, and always rolls back.
 type scratch struct {
-	number     int
-	pool       *pgxpool.Pool // of one connection
-	extensions []string      // as of its set-up
+	number int
+	pool   *pgxpool.Pool // of one connection
 }
 
 // scratches hands out the one most recently used, so that few are ever created.
@@ -73,6 +72,11 @@ func (s *scratches) put(taken *scratch) {
 	<-s.turns
 }
 
+// has reports whether the database can be reached, and was last set up with these extensions, by any node.
+func (s *scratch) has(ctx context.Context, extensions []string) bool {
+	return s.pool != nil && s.pool.QueryRow(ctx, `SELECT FROM tine.turn WHERE extensions = coalesce($1::text[], '{}')`, extensions).Scan() == nil
+}
+
 func (s *scratch) close() {
 	if s.pool != nil {
 		s.pool.Close()
@@ -106,7 +110,7 @@ func (p *Planner) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(
 		return err
 	}
 	defer p.scratches.put(s)
-	if s.pool == nil || !slices.Equal(s.extensions, extensions) {
+	if !s.has(ctx, extensions) {
 		s.close()
 		if err := p.setUp(ctx, s, extensions); err != nil {
 			return fmt.Errorf("setting up a scratch database: %w", err)
@@ -114,7 +118,6 @@ func (p *Planner) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(
 	}
 	conn, err := s.pool.Acquire(ctx)
 	if err != nil {
-		s.close() // it may have been dropped
 		return err
 	}
 	defer conn.Release()
@@ -136,8 +139,11 @@ func load(ctx context.Context, conn *pgx.Conn, catalog *schema.Catalog) error {
 		}
 	}
 	migration := Build(&schema.Catalog{}, &loadable, nil)
-	script := slices.Concat([]string{"BEGIN", "LOCK tine.turn", "SET LOCAL check_function_bodies = off"}, migration.Before, migration.After)
-	_, err := conn.Exec(ctx, strings.Join(script, ";\n"))
+	script := []string{"BEGIN", "LOCK tine.turn", "SET LOCAL check_function_bodies = off"}
+	if !hasSchema(catalog, "public") {
+		script = append(script, "DROP SCHEMA public CASCADE")
+	}
+	_, err := conn.Exec(ctx, strings.Join(slices.Concat(script, migration.Before, migration.After), ";\n"))
 	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && cause.Code[:2] == "42" {
 		refusal := refuse("this part of the schema cannot be changed")
 		refusal.Detail = "It depends on something that Tine does not version: " + cause.Message + "."
@@ -190,7 +196,6 @@ func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) er
 		}
 	}
 	config.MaxConns, config.MaxConnIdleTime = 1, time.Minute
-	s.extensions = extensions
 	s.pool, err = pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
 	return err
 }
@@ -206,10 +211,15 @@ func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role stri
 	if _, err := conn.Exec(ctx, scratchSQL+p.Describe+"GRANT SELECT ON tine.present TO "+role); err != nil {
 		return err
 	}
+	var current bool
+	if err := conn.QueryRow(ctx, `SELECT tine.clear_unless($1)`, extensions).Scan(&current); err != nil || current {
+		return err
+	}
 	for _, extension := range extensions {
 		if _, err := conn.Exec(ctx, strings.Replace(extension, "; CREATE", " AUTHORIZATION "+role+"; CREATE", 1)); err != nil {
 			slog.Warn("branches cannot change what depends on this", "statement", extension, "error", err)
 		}
 	}
-	return nil
+	_, err = conn.Exec(ctx, `INSERT INTO tine.turn VALUES (coalesce($1::text[], '{}'))`, extensions)
+	return err
 }

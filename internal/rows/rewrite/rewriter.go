@@ -27,8 +27,8 @@ import (
 const (
 	// BindSQL takes Branch.Token, and must precede a statement with NeedsContext.
 	BindSQL = views.BindSQL
-	// CommitSQL fails if the branch was discarded while the transaction wrote to it.
-	CommitSQL = "SELECT tine_run.still_open()"
+	// CommitSQL takes Branch.Token too, and fails if the branch was discarded while the transaction wrote to it.
+	CommitSQL = "SELECT tine_run.may_commit($1)"
 )
 
 // DefaultMaxBytes is how much a branch may write to rows, unless Options says otherwise.

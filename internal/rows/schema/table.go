@@ -118,6 +118,8 @@ type Column struct {
 	Sequence  *Name  `json:"sequence"`  // of a serial or identity column
 	Comment   string `json:"comment"`
 
+	DomainDefault bool `json:"domain_default,omitempty"` // Default is its type's
+
 	// The rest is set only by a branch's schema changes.
 	ID       string `json:"id,omitempty"`       // see Table.ColumnID
 	Declared string `json:"declared,omitempty"` // Type as the user wrote it, where Type names a Real one

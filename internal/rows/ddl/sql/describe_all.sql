@@ -1,5 +1,5 @@
 -- Everything in a scratch database, as a schema.Catalog.
-SELECT jsonb_object_agg(kind || 's', descriptions) FROM (
+SELECT coalesce(jsonb_object_agg(kind || 's', descriptions), '{}') FROM (
     SELECT kind, jsonb_agg(tine.describe(kind, object) ORDER BY object) AS descriptions
     FROM tine.present WHERE tine.is_users(schema) GROUP BY kind
 ) kinds

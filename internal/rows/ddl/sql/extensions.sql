@@ -9,3 +9,4 @@ SELECT format('CREATE SCHEMA IF NOT EXISTS %1$I; CREATE COLLATION IF NOT EXISTS 
     nspname, collname, CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END, collisdeterministic::text,
     coalesce(j ->> 'colllocale', j ->> 'colliculocale', collcollate), ', rules = ' || quote_literal(j ->> 'collicurules'))
 FROM pg_collation c JOIN pg_namespace n ON n.oid = collnamespace, to_jsonb(c) j WHERE nspname <> 'pg_catalog'
+ORDER BY 1

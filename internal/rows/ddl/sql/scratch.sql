@@ -1,9 +1,8 @@
 -- Sets up a scratch database. Statements run there as its owner, who has no other right.
-SELECT pg_advisory_xact_lock(0);
 CREATE SCHEMA IF NOT EXISTS tine;
-CREATE TABLE IF NOT EXISTS tine.turn ();
+CREATE TABLE IF NOT EXISTS tine.turn (extensions text[]); -- locked by whoever is using the database
 GRANT USAGE ON SCHEMA tine TO pg_database_owner;
-GRANT UPDATE ON tine.turn TO pg_database_owner;
+GRANT SELECT, UPDATE ON tine.turn TO pg_database_owner;
 
 DO $$
 DECLARE
@@ -25,4 +24,25 @@ BEGIN
     RETURN (SELECT array_to_string(attmissingval, '') FROM pg_attribute
             WHERE attrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf) AND atthasmissing
               AND attname = (SELECT attname FROM pg_attribute WHERE attrelid = relation AND 'c' || attnum = field) LIMIT 1);
+END $$;
+
+-- Whether the database has just these extensions. If not, it is left with none.
+CREATE OR REPLACE FUNCTION tine.clear_unless(wanted text[]) RETURNS bool
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+    statement text;
+BEGIN
+    LOCK tine.turn;
+    IF EXISTS (SELECT FROM tine.turn WHERE extensions = coalesce(wanted, '{}')) THEN
+        RETURN true;
+    END IF;
+    DELETE FROM tine.turn;
+    FOR statement IN SELECT format('DROP SCHEMA %I CASCADE', nspname) FROM pg_namespace WHERE tine.is_users(nspname)
+        UNION ALL SELECT format('DROP EXTENSION IF EXISTS %I CASCADE', extname) FROM pg_extension WHERE extname <> 'plpgsql'
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+    CREATE SCHEMA public AUTHORIZATION pg_database_owner;
+    COMMENT ON SCHEMA public IS 'standard public schema';
+    RETURN false;
 END $$;

@@ -141,7 +141,7 @@ BEGIN
                 'collation', nullif(attcollation, 0)::regcollation,
                 'equal', tine.operator(tine.equality(key_classes[array_position(key_columns, attnum)])),
                 'not_null', attnotnull, 'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0)),
-                'generated', attgenerated, 'identity', attidentity, 'comment', col_description(relation, attnum),
+                'domain_default', adbin IS NULL AND typdefaultbin IS NOT NULL, 'generated', attgenerated, 'identity', attidentity, 'comment', col_description(relation, attnum),
                 'sequence', tine.relation_name(pg_get_serial_sequence(relation::regclass::text, attname)::regclass)
             ) ORDER BY attnum), '[]')
             FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = relation AND adnum = attnum

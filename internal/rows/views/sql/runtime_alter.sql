@@ -63,3 +63,13 @@ BEGIN
     END IF;
     RETURN setval(sequence, value, is_called);
 END $$;
+
+-- After a rollback to a savepoint, the transaction's own context knows its schema and the token may not.
+CREATE OR REPLACE FUNCTION tine_run.may_commit(token text) RETURNS bool
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF tine_run.recall('tine.context') = '' THEN
+        PERFORM set_config('tine.context', token, true);
+    END IF;
+    RETURN tine.check_open(tine_run.verified_branch());
+END $$;

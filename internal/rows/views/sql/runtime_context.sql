@@ -52,12 +52,6 @@ BEGIN
     RETURN tine_run.admit(tine_run.verified_branch(), tine_run.field(6));
 END $$;
 
-CREATE OR REPLACE FUNCTION tine_run.still_open() RETURNS bool
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN tine.check_open(tine_run.branch());
-END $$;
-
 -- A statement may depend on the schema and read no row.
 CREATE OR REPLACE FUNCTION tine_run.bind(token text) RETURNS bool
 LANGUAGE plpgsql AS $$

@@ -1,6 +1,6 @@
 CREATE EXTENSION IF NOT EXISTS citext;
 CREATE TABLE first (id serial PRIMARY KEY, name citext UNIQUE);
-CREATE TABLE second (id int PRIMARY KEY, first int REFERENCES first, kind varchar(3) CHECK (kind IN ('a', 'b')));
+CREATE TABLE second (id int PRIMARY KEY, first int REFERENCES first, kind varchar(3) CHECK (kind < 'c'));
 CREATE TABLE events (day int, id int, PRIMARY KEY (day, id)) PARTITION BY RANGE (day);
 CREATE TABLE early PARTITION OF events FOR VALUES FROM (0) TO (10);
 CREATE TABLE late PARTITION OF events FOR VALUES FROM (10) TO (20);

@@ -16,7 +16,7 @@ BEGIN;
 CREATE TABLE undone (id int);
 INSERT INTO undone VALUES (1);
 SELECT * FROM undone /* @b */;
-SELECT to_regclass('undone');
+SELECT to_regclass('undone')::text;
 SAVEPOINT s;
 DROP TABLE pets;
 ROLLBACK TO s;
