@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -103,23 +104,44 @@ func (s *Store) fetch(ctx context.Context, e Extent) piece {
 	return p
 }
 
-func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (_ piece, err error) {
+func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (piece, error) {
 	size := id.Size()
 	if off < 0 || off+n > size {
 		return nil, errors.Join(id.Check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
 	}
-	var stored []byte
-	if whole := storedSize(size); whole > maxCachedSize {
+	whole := storedSize(size)
+	if whole <= maxCachedSize {
+		stored, err := s.cached(span{id: id}, func() ([]byte, error) { return getVerified(ctx, s.driver, id, 0, whole) })
+		return func(w io.Writer) error { return writeContents(w, stored, off, n) }, err
+	}
+	frames := func() (piece, error) {
 		start := off / frameSize * storedFrame
 		end := min((off+n+frameSize-1)/frameSize*storedFrame, whole)
-		stored, err = getVerified(ctx, s.driver, id, start, end-start)
-		off %= frameSize
-	} else if stored, _ = s.cache.GetIfPresent(id); stored == nil {
-		if stored, err = getVerified(ctx, s.driver, id, 0, whole); err == nil {
-			s.cache.Set(id, stored)
+		stored, err := getVerified(ctx, s.driver, id, start, end-start)
+		return func(w io.Writer) error { return writeContents(w, stored, off%frameSize, n) }, err
+	}
+	if n >= frameSize {
+		return frames()
+	}
+	contents, err := s.cached(span{id, off, n}, func() ([]byte, error) {
+		write, err := frames()
+		if err != nil {
+			return nil, err
+		}
+		contents := bytes.NewBuffer(make([]byte, 0, n))
+		err = write(contents)
+		return contents.Bytes(), err
+	})
+	return verbatim(contents), err
+}
+
+func (s *Store) cached(key span, load func() ([]byte, error)) (data []byte, err error) {
+	if data, _ = s.cache.GetIfPresent(key); data == nil {
+		if data, err = load(); err == nil {
+			s.cache.Set(key, data)
 		}
 	}
-	return func(w io.Writer) error { return writeContents(w, stored, off, n) }, err
+	return data, err
 }
 
 func getVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byte, error) {

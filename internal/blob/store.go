@@ -36,18 +36,25 @@ type Store struct {
 	OnChanged func(path string)
 
 	driver  Driver
-	cache   *otter.Cache[ID, []byte] // small blobs, whole and verified
+	cache   *otter.Cache[span, []byte] // verified
 	buffers *semaphore.Weighted
 	ahead   *semaphore.Weighted
+}
+
+// span keys the cache. With only an id, it is a small blob's whole frames. Otherwise it is
+// a few bytes of a large blob's contents: small files that were written together share one.
+type span struct {
+	id     ID
+	off, n int64
 }
 
 // NewStore returns a Store with a cache of 64 MiB.
 func NewStore(driver Driver) *Store {
 	return &Store{
 		driver: driver,
-		cache: otter.Must(&otter.Options[ID, []byte]{
+		cache: otter.Must(&otter.Options[span, []byte]{
 			MaximumWeight: defaultCacheBytes,
-			Weigher:       func(_ ID, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
+			Weigher:       func(_ span, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
 		}),
 		buffers: semaphore.NewWeighted(fullBuffers),
 		ahead:   semaphore.NewWeighted(aheadBuffers),
@@ -128,7 +135,7 @@ func (s *Store) put(ctx context.Context, id ID, stored []byte) error {
 		return fmt.Errorf("storing blob %s: %w", id, err)
 	}
 	if len(stored) <= maxCachedSize {
-		s.cache.Set(id, stored)
+		s.cache.Set(span{id: id}, stored)
 	}
 	return nil
 }
@@ -139,7 +146,7 @@ func (s *Store) Delete(ctx context.Context, ids []ID) error {
 		if err := id.Check(); err != nil {
 			return err
 		}
-		s.cache.Invalidate(id)
+		s.cache.Invalidate(span{id: id})
 	}
 	if len(ids) == 0 {
 		return nil
