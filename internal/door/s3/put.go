@@ -61,6 +61,9 @@ func withoutChunked(encodings string) string {
 }
 
 func (c *call) putObject() error {
+	if c.Header.Get(unpackHeader) != "" {
+		return c.unpack()
+	}
 	condition, err := c.writeCondition()
 	if err != nil {
 		return err
