@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,7 @@ const (
 	helloTimeout   = time.Second
 	joinTimeout    = 3 * time.Second
 	admissionPause = 25 * time.Millisecond
+	recheckNodes   = 4
 	recheckPause   = 2 * time.Second
 	// witnessTicks is how long a starting node waits to hear from every other,
 	// before it makes do with a majority.
@@ -88,7 +90,9 @@ func (h *Host) complain(cause error) {
 }
 
 func (h *Host) recheck() error {
-	if worst(h.canvass(h.acquaintances())) > verdictSound {
+	names := h.acquaintances()
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	if worst(h.canvass(names[:min(len(names), recheckNodes)])) > verdictSound {
 		h.withdraw()
 	}
 	return nil

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/rpc"
 )
@@ -9,6 +11,7 @@ const beaconNotice rpc.Notice = "consensus.beacon"
 
 const (
 	beaconTicks = 2
+	quietTicks  = 8  // between the beacons of two nodes that lead nothing
 	freshTicks  = 6  // for which a beacon stands in for Raft's heartbeats
 	upTicks     = 20 // for which it shows that its node is up
 )
@@ -44,7 +47,7 @@ type sighting struct {
 	since int64 // from which the node has been up without a break
 }
 
-func (h *Host) sendBeacons() {
+func (h *Host) sendBeacons(all bool) {
 	if !h.admitted.Load() || h.log.stalled() {
 		return
 	}
@@ -60,9 +63,23 @@ func (h *Host) sendBeacons() {
 	}
 	h.peers.note(b)
 	body := codec.Marshal(b)
-	for _, name := range h.acquaintances() {
+	names := h.leaders()
+	if h.now()%quietTicks == 0 || all || slices.ContainsFunc(b.Copies, func(s status) bool { return s.leads() }) {
+		names = h.acquaintances()
+	}
+	for _, name := range names {
 		beaconNotice.Send(h.peers.client(name), body)
 	}
+}
+
+// leaders returns the other nodes that were last known to lead a group.
+func (h *Host) leaders() (names []NodeName) {
+	for _, route := range h.routes {
+		if s := h.peers.sighting(route.Load().leader); s != nil && s.Name != h.config.Name && !slices.Contains(names, s.Name) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
 }
 
 func (h *Host) receiveBeacon(body []byte) {
@@ -116,8 +133,13 @@ func (p *peers) upNames() (names []NodeName) {
 }
 
 // statusOf returns what a node has just said of a group, or the zero status.
+// Only a leader, or a question about one, can count on an answer.
 func (p *peers) statusOf(node nodeID, group GroupID) *status {
-	if s := p.sighting(node); s != nil && p.host.now()-s.at <= freshTicks {
+	return p.statusWithin(freshTicks, node, group)
+}
+
+func (p *peers) statusWithin(ticks int64, node nodeID, group GroupID) *status {
+	if s := p.sighting(node); s != nil && p.host.now()-s.at <= ticks {
 		for i := range s.Copies {
 			if s.Copies[i].Group == group {
 				return &s.Copies[i]

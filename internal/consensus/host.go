@@ -253,7 +253,7 @@ func (h *Host) clock() {
 		case <-h.ctx.Done():
 			return
 		case <-h.news:
-			h.sendBeacons()
+			h.sendBeacons(true)
 		case <-ticker.C:
 			if h.config.Frozen != nil && h.config.Frozen.Load() {
 				continue
@@ -263,7 +263,7 @@ func (h *Host) clock() {
 				h.overgrown.raise()
 			}
 			if h.ticks.Add(1)%beaconTicks == 0 {
-				h.sendBeacons()
+				h.sendBeacons(false)
 				h.witness.save(h.log)
 			}
 			for _, g := range h.groups() {

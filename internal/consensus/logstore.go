@@ -28,6 +28,7 @@ type logStore struct {
 type logWrite struct {
 	fill    func(*pebble.Batch) // may be nil
 	promise bool                // other nodes will rely on this write
+	lazy    bool                // it can wait for a later write's sync
 	durable func()              // may be nil; must not wait
 }
 
@@ -63,12 +64,12 @@ func (l *logStore) run() {
 
 func (l *logStore) commit(writes []logWrite) {
 	b := l.db.NewBatch()
-	count, promised := l.writes.Load(), false
+	count, promised, lazy := l.writes.Load(), false, true
 	for _, w := range writes {
 		if w.fill != nil {
 			w.fill(b)
 		}
-		promised = promised || w.promise
+		promised, lazy = promised || w.promise, lazy && w.lazy
 	}
 	if promised {
 		count++
@@ -76,7 +77,7 @@ func (l *logStore) commit(writes []logWrite) {
 	}
 	if !b.Empty() {
 		l.syncing.Store(true)
-		check(b.Commit(&pebble.WriteOptions{Sync: !promised || !fault.Planted("skip-fsync")}))
+		check(b.Commit(&pebble.WriteOptions{Sync: !lazy && (!promised || !fault.Planted("skip-fsync"))}))
 		l.syncing.Store(false)
 		l.waited.Store(0)
 	}

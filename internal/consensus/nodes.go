@@ -65,7 +65,7 @@ func (h *Host) Settled() bool {
 			return false
 		}
 		for _, node := range voters {
-			if !now.votes(now.on(node)) || h.peers.statusOf(node, id).Lead.node() != voters[0] {
+			if !now.votes(now.on(node)) || h.peers.statusWithin(quietTicks+freshTicks, node, id).Lead.node() != voters[0] {
 				return false
 			}
 		}

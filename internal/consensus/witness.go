@@ -58,7 +58,7 @@ func (w *witness) save(log *logStore) {
 	defer w.mu.Unlock()
 	if w.dirty {
 		w.dirty = false
-		log.queue.put(logWrite{fill: func(b *pebble.Batch) {
+		log.queue.put(logWrite{lazy: true, fill: func(b *pebble.Batch) {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			setRecord(b, 0, tagMarks, w.marks)

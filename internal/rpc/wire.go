@@ -18,8 +18,8 @@ const (
 	maxBacklog   = 2 * MaxMessage
 	maxSpare     = 1 << 20
 	inlineWindow = 32 << 10
-	pulse        = 500 * time.Millisecond
-	silentPulses = 10
+	pulse        = time.Second
+	silentPulses = 5
 )
 
 type kind byte
@@ -56,7 +56,6 @@ type wire struct {
 	silence atomic.Int32
 	unheard atomic.Int64
 	spoke   atomic.Bool
-	closed  chan struct{}
 
 	mu       sync.Mutex
 	queued   []byte
@@ -66,9 +65,10 @@ type wire struct {
 }
 
 func newWire(conn net.Conn) *wire {
-	w := &wire{conn: conn, names: map[string]string{}, closed: make(chan struct{})}
+	w := &wire{conn: conn, names: map[string]string{}}
 	w.reader = bufio.NewReaderSize(w, 64<<10)
-	go w.watch()
+	wires.Store(w, nil)
+	startPulse()
 	return w
 }
 
@@ -173,20 +173,25 @@ func (w *wire) flush() bool {
 	return w.flushing
 }
 
+// One pulse serves all the open wires of the process, so that it wakes once for them.
+var (
+	wires      sync.Map // *wire → nil
+	startPulse = sync.OnceFunc(func() {
+		go func() {
+			for range time.Tick(pulse) {
+				for w := range wires.Range {
+					w.(*wire).watch()
+				}
+			}
+		}()
+	})
+)
+
 func (w *wire) watch() {
-	ticker := time.NewTicker(pulse)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-w.closed:
-			return
-		case <-ticker.C:
-		}
-		if w.silence.Add(1) > silentPulses {
-			w.close(errSilent)
-		} else if !w.spoke.Swap(false) {
-			go func() { _ = w.send(frame{kind: kindPing}) }()
-		}
+	if w.silence.Add(1) > silentPulses {
+		w.close(errSilent)
+	} else if !w.spoke.Swap(false) {
+		go func() { _ = w.send(frame{kind: kindPing}) }()
 	}
 }
 
@@ -196,7 +201,7 @@ func (w *wire) close(cause error) error {
 	defer w.mu.Unlock()
 	if w.err == nil {
 		w.err = branch.ErrUnavailable.Withf("lost the connection to %s: %v", w.conn.RemoteAddr(), cause)
-		close(w.closed)
+		wires.Delete(w)
 		go func() { _ = w.conn.Close() }() // TLS says goodbye, which can block
 	}
 	return w.err
