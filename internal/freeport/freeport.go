@@ -12,16 +12,19 @@ import (
 // taken while its server restarts, so the range lies below.
 const first, count = 10000, 22000
 
-var given sync.Map
+// claims holds an abstract socket named after each port that this process was
+// given. Only one process can have it, and the kernel frees it when that one ends.
+var claims sync.Map
 
-// Address returns a host:port that is free now, and that this process has not been given before.
+// Address returns a host:port that is free now, and that no running process has been given before.
 func Address() (address string, err error) {
 	for range 1000 {
 		address = fmt.Sprintf("127.0.0.1:%d", first+rand.IntN(count))
-		if _, again := given.LoadOrStore(address, nil); again {
+		var claim, listener net.Listener
+		if claim, err = net.Listen("unix", "@tine-port-"+address); err != nil {
 			continue
 		}
-		var listener net.Listener
+		claims.Store(address, claim)
 		if listener, err = net.Listen("tcp", address); err == nil {
 			return address, listener.Close()
 		}
