@@ -19,5 +19,7 @@ groups:
       - alert: TineForksSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(tine_request_seconds_bucket{door="control", op="fork"}[5m]))) > 0.05
         for: 15m
+      - alert: TineWriteBackBehind
+        expr: max by (store) (tine_write_back_lag_seconds) > 300
       - alert: TineReclaimBehind
         expr: min_over_time(max(tine_branches{state="discarded"})[15m:]) > 10000

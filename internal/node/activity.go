@@ -80,6 +80,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for state, count := range map[string]int{"up": up, "down": len(status.Nodes) - up} {
 		gauge("nodes", "Nodes of the cluster.", float64(count), prometheus.Labels{"state": state})
 	}
+	for _, plain := range status.Plain {
+		labels := prometheus.Labels{"store": string(plain.Store)}
+		gauge("write_back_lag_seconds", "The age of main's oldest change that its real path lacks.", plain.LagSeconds, labels)
+		gauge("diverged_paths", "Real paths that were changed outside Tine, or could not be written.", float64(plain.Diverged), labels)
+	}
 	for _, store := range status.Stores {
 		labels := prometheus.Labels{"store": string(store.Store)}
 		gauge("store_up", "Whether the store's usage could be read.", bit[store.Error == ""], labels)

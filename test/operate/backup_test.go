@@ -12,8 +12,10 @@ import (
 	"github.com/tinedb/tine/api"
 )
 
-// saveStores copies the stores in $1 to $2, as their own backup tools would.
-const saveStores = `set -e; mkdir -p "$2/database"; cp -a "$1/files" "$1/objects" "$2"
+// saveStores copies the stores in $1 to $2, as their own backup tools would. A copy
+// that still matches afterwards stands in for a snapshot.
+const saveStores = `set -e; mkdir -p "$2/database"
+until rm -rf "$2/files" "$2/objects" && cp -a "$1/files" "$1/objects" "$2" && diff -r "$1/files" "$2/files" && diff -r "$1/objects" "$2/objects"; do :; done
 "$(dirname "$(readlink -f "$(command -v initdb)")")/pg_basebackup" --dbname "$3" --pgdata "$2/database/data" --checkpoint=fast --no-sync
 chown -R --reference "$1/database" "$2/database"`
 
@@ -33,8 +35,7 @@ func TestBackupAndRestore(t *testing.T) {
 	s, ctx := startSite(t), t.Context()
 	l := startLoad(t, s.Client)
 	l.progress("the start")
-	early := s.saveStores("early")
-	require.NoError(t, exec.Command(early[0], early[1:]...).Run())
+	s.tine(append([]string{"backup", s.path("early.backup"), "--"}, s.saveStores("early")...)...)
 	s.tine("fork", "prepared")
 	require.NoError(t, write(ctx, s.branch("prepared"), "task", "prepared"))
 	s.tine("fork", "child", "--from", "prepared")
@@ -80,6 +81,11 @@ func TestBackupAndRestore(t *testing.T) {
 	require.True(t, merge.Landed)
 	requireNote(t, s.branch("main"), "task", "saved")
 
+	await(t, "write-back", func() bool {
+		status, err := s.Status(ctx)
+		return err == nil && len(status.Plain) == 2 && status.Plain[0].Pending+status.Plain[1].Pending == 0
+	})
+
 	// Tine's state alone is lost: only starting over works.
 	s.destroy(0, 1, 2)
 	s.refuses("the database is newer", restore...)
@@ -87,7 +93,10 @@ func TestBackupAndRestore(t *testing.T) {
 	s.refuses("another Tine cluster", append([]string{"node", "--config", s.configFile(0)}, alone...)...)
 	s.refuses("--discard-branches", "abandon", "--config", s.configFile(0))
 	s.tine("abandon", "--config", s.configFile(0), "--discard-branches")
+	for _, store := range []string{"files", "objects"} {
+		require.NoError(t, os.RemoveAll(s.path("stores", store, ".tine")))
+	}
 	s.startFounders()
 	s.tine("fork", "afresh")
-	require.Equal(t, "saved\n", s.tine("run", "afresh", "--", "psql", "-Atc", "SELECT note FROM notes WHERE key = 'task'"))
+	requireNote(t, s.branch("afresh"), "task", "saved")
 }

@@ -86,13 +86,24 @@ function draw(status, activity) {
     return known && own.problem ? [row, el('span.quiet', own.problem)] : [row];
   }), 'This node has not joined a cluster.');
 
-  fill($('stores'), ['Store', '#Versions', '#Size'], status.stores.map(store => store.error
-    ? el('span', `${store.store}: `, el('span.bad', store.error))
-    : [store.store, count(store.held.versions), bytes(store.held.bytes)]));
+  const plain = status.plain ?? [];
+  fill($('stores'), ['Store', '#Versions', '#Size', '#Write-back'], [
+    ...status.stores.map(store => store.error
+      ? el('span', `${store.store}: `, el('span.bad', store.error))
+      : [store.store, count(store.held.versions), bytes(store.held.bytes), writeBack(plain.find(p => p.store === store.store))]),
+    ...plain.flatMap(p => (p.paths ?? []).slice(0, 5)).map(path => el('span', el('code', path.path), ' ', el('span.warn', path.reason))),
+  ]);
   // Refused merges stay in view, since landed ones would push them out within seconds.
   const seen = new Set(refused.map(merge => merge.id));
   refused = [...status.recent.filter(merge => merge.state === 'refused' && !seen.has(merge.id)), ...refused].slice(0, refusalsKept);
   drawMerges([...status.merges, ...refused, ...status.recent.filter(merge => merge.state !== 'refused')]);
+}
+
+function writeBack(plain) {
+  if (!plain) return '';
+  if (!plain.attached) return `attaching: ${count(plain.adopted)} paths`;
+  const lag = plain.pending ? `${count(plain.pending)} waiting, ${span(plain.lag_seconds)} behind` : 'current';
+  return el('span', lag, plain.diverged > 0 && el('span.warn', `; ${count(plain.diverged)} diverged`));
 }
 
 function drawMerges(merges) {
