@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -141,10 +142,17 @@ func (a *actor) byHandle(slot int) (call, result string) {
 	return fmt.Sprint(slot, ".", call, " at ", off, " n ", n), result
 }
 
+func (a *actor) step() (call, result string) {
+	if a.IntN(2) == 0 {
+		return a.byName()
+	}
+	return a.byHandle(a.IntN(len(a.files)))
+}
+
 func (a *actor) closeAll(t *testing.T) {
 	for slot, file := range a.files {
 		if a.files[slot] = nil; file != nil {
-			require.NoError(t, file.Close())
+			assert.NoError(t, file.Close())
 		}
 	}
 }
@@ -156,12 +164,6 @@ func differ(t *testing.T, seed uint64, stint int, mounts ...string) (plainDir st
 	tine := &actor{Rand: rand.New(rand.NewPCG(seed, 0))}
 	defer plain.closeAll(t)
 	defer tine.closeAll(t)
-	step := func(a *actor) (string, string) {
-		if a.IntN(2) == 0 {
-			return a.byName()
-		}
-		return a.byHandle(a.IntN(len(a.files)))
-	}
 	var history []string
 	for i := range *steps {
 		if i%stint == 0 {
@@ -169,8 +171,8 @@ func differ(t *testing.T, seed uint64, stint int, mounts ...string) (plainDir st
 			tine.closeAll(t)
 			tine.root = mounts[i/stint%len(mounts)]
 		}
-		call, want := step(plain)
-		_, got := step(tine)
+		call, want := plain.step()
+		_, got := tine.step()
 		history = append(history, fmt.Sprintf("%d: %s: %s\n", i, call, want))
 		require.Equal(t, want, got, "%s", history[max(0, i-80):])
 		if i%100 == 99 {
