@@ -126,6 +126,15 @@ func (m *fileSystem) serve() {
 	_ = m.device.file.Close()
 }
 
+// abandon stops serving a branch that is still mounted. Every call then fails.
+func (m *fileSystem) abandon() {
+	m.mu.Lock()
+	m.end()
+	m.mu.Unlock()
+	m.awaitEmptyKernel()
+	_ = m.device.file.Close()
+}
+
 // watch stops the caches from answering for a branch that has been discarded.
 func (m *fileSystem) watch() {
 	for m.ctx.Err() == nil {

@@ -67,10 +67,10 @@ func (h *Host) serveHanded(ctx context.Context, conn *net.UnixConn) {
 	if err != nil {
 		return
 	}
-	defer context.AfterFunc(ctx, func() { _ = m.device.file.Close() })()
+	defer context.AfterFunc(ctx, m.abandon)()
 	if r.Temporary {
 		go func() {
-			if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) && detach(r.Dir) == nil {
+			if _, err := conn.Read(make([]byte, 1)); err != nil && !errors.Is(err, net.ErrClosed) && detach(r.Dir) == nil {
 				_ = unix.Rmdir(r.Dir)
 			}
 		}()

@@ -70,7 +70,8 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 // Close unmounts the branch.
 func (m *Mounted) Close() error {
 	if m.conn != nil {
-		defer m.conn.Close()
+		_, _ = m.conn.Write([]byte{0}) // the caller has not died
+		_ = m.conn.Close()
 	}
 	return detach(m.Dir)
 }
