@@ -2,8 +2,8 @@ package mount
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,43 +25,109 @@ var (
 	smallBuffers = sync.Pool{New: func() any { return new([smallSize]byte) }}
 )
 
-// device is one mount's connection to the kernel, served by go-fuse's own threads.
+// device is one mount's connection to the kernel.
+//
+// One goroutine answers requests in turn, and waits for the next in Go's poller,
+// so an idle mount holds no thread and no buffer. A request that has to wait
+// does so inside away, which starts another goroutine to take its place.
 type device struct {
-	file    *os.File
-	conn    syscall.RawConn
-	fs      fuse.RawFileSystem
-	server  *fuse.Server
-	present atomic.Int32
-	closed  chan struct{}
+	file        *os.File
+	conn        syscall.RawConn
+	protocol    *fuse.ProtocolServer
+	beforeReply func()
+
+	present atomic.Int32 // goroutines that are not away
+	workers sync.WaitGroup
+	closing sync.Once
+	closed  chan struct{} // no more requests will come
 }
 
-func newDevice(fd int, fs fuse.RawFileSystem, _ func()) (d *device, err error) {
-	d = &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), fs: fs, closed: make(chan struct{})}
+func newDevice(fd int, fs fuse.RawFileSystem, beforeReply func()) (*device, error) {
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, err
+	}
+	d := &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), beforeReply: beforeReply, closed: make(chan struct{})}
+	d.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
+		MaxWrite:             maxTransfer,
+		MaxBackground:        64,
+		EnableLocks:          true,
+		DisableXAttrs:        true,
+		DisableReadDirPlus:   true,
+		EnableSymlinkCaching: true,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	})
+	var err error
 	d.conn, err = d.file.SyscallConn()
 	return d, err
 }
 
-// answer serves INIT.
-func (d *device) answer() bool {
-	fd, err := unix.Dup(int(d.file.Fd()))
-	if err == nil {
-		d.server, err = fuse.NewServer(d.fs, "/dev/fd/"+strconv.Itoa(fd), &fuse.MountOptions{
-			MaxWrite: maxTransfer, MaxBackground: 64, EnableLocks: true, DisableXAttrs: true, DisableReadDirPlus: true, EnableSymlinkCaching: true,
-			ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT, DisabledCapabilities: fuse.CAP_PASSTHROUGH,
-		})
-	}
-	return err == nil
-}
-
+// serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {
-	if d.server != nil {
-		d.server.Serve()
-	}
-	close(d.closed)
+	d.present.Add(1)
+	d.workers.Go(d.work)
+	d.workers.Wait()
 }
 
-func (*device) away(wait func()) { wait() }
-func (*device) leave()           {}
+func (d *device) work() {
+	for d.answer() {
+		if n := d.present.Load(); n > 1 && d.present.CompareAndSwap(n, n-1) {
+			return
+		}
+	}
+	d.closing.Do(func() { close(d.closed) })
+}
+
+// away runs something slow on behalf of a request.
+func (d *device) away(wait func()) {
+	d.leave()
+	wait()
+	d.present.Add(1)
+}
+
+func (d *device) leave() {
+	if d.present.Add(-1) == 0 {
+		d.present.Add(1)
+		d.workers.Go(d.work)
+	}
+}
+
+// answer serves one request, and reports whether there may be more.
+func (d *device) answer() bool {
+	var large *[maxTransfer + headroom]byte
+	var n int
+	var readErr error
+	err := d.conn.Read(func(fd uintptr) bool {
+		large = largeBuffers.Get().(*[maxTransfer + headroom]byte)
+		if n, readErr = unix.Read(int(fd), large[:]); readErr != nil {
+			largeBuffers.Put(large)
+		}
+		return !errors.Is(readErr, unix.EAGAIN)
+	})
+	if err != nil || readErr != nil {
+		return err == nil && (errors.Is(readErr, unix.EINTR) || errors.Is(readErr, unix.ENOENT))
+	}
+
+	// A request may wait long, so it keeps the large buffer only if it needs it.
+	small := smallBuffers.Get().(*[smallSize]byte)
+	defer smallBuffers.Put(small)
+	request, reply := large[:n], small[:]
+	switch op := binary.NativeEndian.Uint32(request[4:]); {
+	case op == opRead || op == opReadDir:
+		request, reply = small[:copy(small[:], request)], large[:]
+		defer largeBuffers.Put(large)
+	case n <= headroom/2:
+		request, reply = small[:copy(small[:], request)], small[headroom/2:]
+		largeBuffers.Put(large)
+	default:
+		defer largeBuffers.Put(large)
+	}
+	if n, _ = d.protocol.HandleRequest([][]byte{request}, [][]byte{reply}); n > 0 {
+		d.beforeReply()
+		_ = d.write(reply[:n]) // fails if the caller has gone
+	}
+	return true
+}
 
 func (d *device) write(message []byte) (err error) {
 	if closed := d.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }); closed != nil {
