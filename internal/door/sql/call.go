@@ -103,7 +103,9 @@ func (s *session) run(c *call) {
 		if stale > maxStale || !s.client.Retract(c.start) {
 			break
 		}
-		s.rewind(g, opening)
+		if s.rewind(g, opening); c.parse != nil {
+			s.statements[c.statement.alias] = c.statement // the failure may have made the session forget it
+		}
 	}
 	if c.parse != nil && s.failed && !c.statement.parsed {
 		c.parse()

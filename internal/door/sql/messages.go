@@ -65,7 +65,7 @@ func (s *session) checkSyntax(text string) {
 
 func (s *session) onParse(fields *wire.Fields) {
 	name, text := string(fields.String()), string(fields.String())
-	st := &statement{types: string(fields.Bytes(4 * fields.Int16())), named: name != ""}
+	st := &statement{types: string(fields.Bytes(4 * fields.Int16())), alias: name, named: name != ""}
 	if st.named {
 		text = unique.Make(text).Value() // thousands of clients prepare the same few
 	} else {

@@ -18,6 +18,7 @@ const maxPrepared = 256
 type statement struct {
 	sqltext.Statement
 	types  string // the parameters' type OIDs, as they are on the wire
+	alias  string // the client's name for it
 	named  bool
 	parsed bool      // the client has been told so
 	origin *prepared // what the client was told that it takes and returns
