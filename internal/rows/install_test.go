@@ -81,3 +81,17 @@ func TestCheckSaysWhatToChange(t *testing.T) {
 	require.ErrorContains(t, err, "connect as a superuser")
 	require.ErrorContains(t, err, "are reserved")
 }
+
+func TestInstallLetsTheApplicationPass(t *testing.T) {
+	t.Parallel()
+	address := newDatabase(t)
+	w := &world{TB: t, Store: open(t, address), address: address, conn: connect(t, address)}
+	w.sql(shop)
+	long := w.begin(`UPDATE orders SET qty = 6`)
+	done := w.blocked(func() error { return w.Install(t.Context()) })
+	w.sql(`INSERT INTO orders VALUES (2, 1, 1)`) // would queue behind Install, and so behind long, for ever
+	_, err := w.Cut(t.Context())
+	require.ErrorIs(t, err, branch.ErrBusy)
+	w.end(long)
+	require.NoError(t, <-done)
+}
