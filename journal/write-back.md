@@ -1,0 +1,63 @@
+# Write-back
+
+## Problem
+
+Main's files and objects live in the index, and other tools read the real paths. Those must follow main within
+seconds, through crashes, without destroying an original that a fork still reads, or a change that someone
+made outside Tine. Neither a directory nor a bucket can commit together with the index.
+
+## Compare states; do not replay changes
+
+Replaying main's changes in order would need every version kept until it is written, write a hot file once for
+each edit, and stop for good at the first path that fails. Instead a *ledger* in main's shard says what Tine
+last saw at each real path, and which version of main that was. Main's changes only say which paths to look at.
+The shard keeps them until write-back has passed, so no outage forces a full scan.
+
+The ledger doubles the records that attach writes. It could have been left implicit in main's own adopted
+versions, but those are reclaimed seconds after they are replaced, which is when write-back needs their tags.
+As ordinary records, its entries also hold references to blobs. So a preserved original is collected like any
+other blob, and the contents being copied cannot be collected meanwhile.
+
+A tree needs parents before children, and a batch's paths can depend on changes beyond the batch. Looking for
+those has no bound. A path that fails, and that main has changed since the batch, is simply left: its later
+change will bring it up again. For all others, whatever they depend on came earlier.
+
+## Telling Tine's own write from an outside one
+
+After a crash between replacing a path and recording that, the path does not match the ledger. So each
+replacement is preceded by an *intent* that holds the entry. Whoever finds an intent compares the path's
+contents with it. That makes two commits for each 256 paths.
+
+Originals are always preserved before they are replaced, even if no fork sees them. Main's own closed version
+does for a few seconds, so finding out would mean waiting for reclaim.
+
+## What the random tests found
+
+One test changes main and the real tree at random, writes back, rescans, and requires the two to agree with
+every outside write intact. It found two faults in the design.
+
+- Rename a file through Tine after its original has been overwritten outside, and main has a path that can
+  never be read or written back. The ledger and the tree agree that nothing is there, so a rescan saw nothing
+  to adopt, and detach was refused for ever. A rescan now drops such versions too.
+- A failed replacement left its intent, in case it had taken effect. A path that always failed therefore always
+  had one, and a rescan, which must not adopt Tine's own write, waited for it without end. A failure is now
+  settled at once, by looking at the path.
+
+## When both sides changed a path
+
+A rescan that let the outside change win would lose an acknowledged write; one that refused would leave the
+path unreadable. Keeping main's version under another name does not work when a directory has become a file.
+So the outside change wins, and the rescan first takes a snapshot of main, which costs nothing and fits any shape.
+
+## What is still possible
+
+POSIX has no conditional rename. An outside write in the microseconds between the check and the rename is
+overwritten. A node paused in that same gap, for long enough that another writes a later version, puts the older
+one back; that is then reported as an outside change, and main is unharmed.
+
+## Speed of attaching
+
+Three batches of 4,096 files are in flight at once, and each carries the cursor of an earlier one that is known
+to be committed. The shard's apply loop was the limit, at about 34,000 files a second; [index-views.md](index-views.md)
+has what removed that. Objects are limited by one `HEAD` each, which a listing cannot replace: headers fetched
+lazily would be lost when write-back replaced the object.
