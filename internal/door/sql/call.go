@@ -73,7 +73,7 @@ func (s *session) run(c *call) {
 		if !s.makeRoom(len(c.statement.Text) + len(c.values)) {
 			break
 		}
-		c.opens = s.status == idle && s.backend.synced
+		c.opens = s.betweenTransactions()
 		g := s.guardFor(c)
 		opening := s.opening
 		if g == savepoint {
@@ -256,7 +256,7 @@ func (s *session) closeOwnPortal() {
 // query runs a statement of the door's, and returns its rows: none if it failed.
 func (s *session) query(sql string, args ...string) [][]string {
 	var rows [][]string
-	alone := s.status == idle && (s.backend == nil || s.backend.synced)
+	alone := s.betweenTransactions()
 	if s.ownInto(&rows, sql, args...); alone {
 		s.finish()
 	}

@@ -62,6 +62,7 @@ func (s *session) rewrite(sql string) *rewrite.Statement {
 	if s.refreshScope(); s.failed {
 		return nil
 	}
+	s.scope.Idle = s.betweenTransactions()
 	if s.scope.Ask == nil {
 		s.scope.Ask = s.query
 	}

@@ -18,7 +18,7 @@ func (s *session) claimSequences(st *statement) {
 		return
 	}
 	if b.drawnBy != nil {
-		first := s.status == idle && b.synced
+		first := s.betweenTransactions()
 		s.own("DISCARD SEQUENCES")
 		if first && st.Kind == sqltext.Other { // VACUUM and its like must be alone in their transaction
 			s.finish()

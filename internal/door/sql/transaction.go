@@ -37,9 +37,13 @@ type transaction struct {
 	answered int64  // where the last ReadyForQuery ended in the client's stream
 }
 
+func (s *session) betweenTransactions() bool {
+	return s.status == idle && (s.backend == nil || s.backend.synced)
+}
+
 func (s *session) openImplicit() {
 	if s.status == idle {
-		fresh := s.backend == nil || s.backend.synced
+		fresh := s.betweenTransactions()
 		s.own("BEGIN")
 		s.expect(reply{undo: func() { s.implicit = false }})
 		s.status, s.implicit = open, true

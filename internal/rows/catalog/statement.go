@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // replaced lists the functions of sql/functions.sql that are not lookups.
@@ -53,7 +55,9 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 	case slices.Contains(replaced, name), slices.ContainsFunc(standIns.Lookups, func(l lookup) bool { return l.Name == name }):
 		return s.call(name, call.Args...)
 	case len(call.GetArgs()) == 0:
-	case name == "pg_typeof":
+	case name == "pg_describe_object", name == "pg_get_object_address", strings.HasPrefix(name, "pg_identify_object"):
+		return nil, &pgconn.PgError{Code: "0A000", Message: "function " + name + " is not supported in a branch"}
+	case name == "pg_typeof" && slices.ContainsFunc(s.Catalog.Types, func(t *schema.Type) bool { return t.Real != nil }):
 		return s.call("regtype", &pg.Node{Node: node.Node})
 	case privileges[name] == len(call.Args):
 		return function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1)), nil // the branch owns all that it sees

@@ -81,12 +81,14 @@ CREATE FUNCTION {{$s}}.to_regnamespace(text) RETURNS regnamespace LANGUAGE sql S
     WHERE nspname = (pg_catalog.parse_ident($1))[1]
 $$;
 
--- The casts to each alias of oid, and from it to text.
+-- The casts to each alias of oid, and from it to text. Others' objects become 0, which has no name.
 {{range .Aliases}}
-CREATE FUNCTION {{$s}}.{{.Type}}(oid) RETURNS {{.Type}} LANGUAGE sql IMMUTABLE AS $$ SELECT $1::{{.Type}} $$;
+CREATE FUNCTION {{$s}}.{{.Type}}(oid) RETURNS {{.Type}} LANGUAGE sql STABLE STRICT AS $$
+    SELECT (CASE WHEN $1 < 16384 OR {{$s}}.fact($1, 'name') IS NOT NULL OR {{$common}}.common($1) THEN $1 ELSE 0 END)::{{.Type}}
+$$;
 CREATE FUNCTION {{$s}}.{{.Type}}(text) RETURNS {{.Type}} LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    object oid := CASE WHEN $1 ~ '^\d+$' THEN $1::oid WHEN $1 = '-' THEN 0 ELSE {{$s}}.to_{{.Type}}($1)::oid END;
+    object oid := CASE WHEN $1 ~ '^\d+$' THEN {{$s}}.{{.Type}}($1::oid)::oid WHEN $1 = '-' THEN 0 ELSE {{$s}}.to_{{.Type}}($1)::oid END;
 BEGIN
     IF object IS NULL THEN
         RAISE '{{.Noun}} "%" does not exist', replace($1, '"', '') USING ERRCODE = '{{.Code}}';
