@@ -3,14 +3,10 @@ package filewire
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"errors"
-	"fmt"
-	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rpc"
@@ -19,33 +15,6 @@ import (
 // patience is how long a call goes on trying after its first failure.
 const patience = time.Minute
 
-// Cluster is this process's connections to one cluster's file doors.
-type Cluster struct {
-	doors   []*rpc.Client
-	current atomic.Uint64 // counts moves to the next door
-}
-
-var clusters sync.Map
-
-// Dial returns the Cluster with these doors, whatever their order. It connects
-// when first used, starting with the first door, and lasts as long as the process.
-func Dial(addrs []string, useTLS bool) *Cluster {
-	key := fmt.Sprint(useTLS, strings.Join(slices.Sorted(slices.Values(addrs)), ","))
-	if known, ok := clusters.Load(key); ok {
-		return known.(*Cluster)
-	}
-	var security rpc.Security
-	if useTLS {
-		security.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
-	}
-	cluster := &Cluster{}
-	for _, addr := range addrs {
-		cluster.doors = append(cluster.doors, rpc.NewClient(addr, security))
-	}
-	known, _ := clusters.LoadOrStore(key, cluster)
-	return known.(*Cluster)
-}
-
 // Session is one branch of a Cluster.
 type Session struct {
 	Cluster      *Cluster
@@ -53,6 +22,7 @@ type Session struct {
 }
 
 // Call runs method for the session's branch, moving on from doors that fail.
+// Branches spread over the doors, and each keeps to one, which has its view cached.
 func Call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Request[Body], Reply], body Body) (*Reply, error) {
 	reply, _, err := call(ctx, s, method, body)
 	return reply, err
@@ -66,14 +36,16 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	}
 	request := &Request[Body]{User: s.User, Secret: s.Secret, Body: body}
 	var deadline time.Time
+	turn := int(xxhash.Sum64String(s.User) % uint64(len(doors)))
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
-		door := s.Cluster.current.Load()
-		reply, err = method.Call(ctx, doors[door%uint64(len(doors))], request)
+		turn = s.pick(turn)
+		reply, err = attempt(ctx, s, doors[turn], method, request)
 		switch {
 		case errors.Is(err, branch.ErrUnavailable):
 			lost = true
 			if ctx.Err() == nil {
-				s.Cluster.current.CompareAndSwap(door, door+1)
+				doors[turn].shunned.Store(true)
+				turn++
 			}
 		case !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall):
 			return reply, lost, err
