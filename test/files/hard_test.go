@@ -18,7 +18,6 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/filewire"
 )
 
 func committed(t testing.TB, b client.Branch, path string) string {
@@ -189,11 +188,8 @@ func TestSmallEditOfALargeFileStoresLittle(t *testing.T) {
 	_, err := file.WriteAt([]byte("!"), size/2)
 	require.NoError(t, errors.Join(err, file.Close()))
 
-	session := filewire.Session{Cluster: filewire.Dial(b.Doors.File, false), User: b.Credentials.User, Secret: b.Credentials.Secret}
-	reply, err := filewire.Call(t.Context(), session, filewire.StatCall, filewire.StatRequest{Path: "big"})
-	require.NoError(t, err)
 	var uploaded int64
-	for _, extent := range reply.File.Extents {
+	for _, extent := range stored(t, b, "big").Extents {
 		if extent.Blob.Owner().User() == b.Credentials.User {
 			uploaded += extent.Blob.Size()
 		}
