@@ -16,7 +16,7 @@ import (
 // leaves no plan only if the session has failed.
 func (s *session) plan(c *call) {
 	st := c.statement
-	s.scope.Describing = c.values == nil
+	s.scope.Describing, s.scope.Idle = c.values == nil, s.status == idle && (s.backend == nil || s.backend.synced)
 	if c.plan, c.args = s.choose(st), nil; c.plan == nil && s.culprit == nil {
 		s.culprit = c
 	}
@@ -104,6 +104,7 @@ func (s *session) planExecute(st *statement) *rewrite.Statement {
 		known.rewritten = inner.SQL
 	}
 	plan := *execute
+	plan.Tag = inner.ExecuteTag
 	plan.Writes, plan.Retryable, plan.Opaque = true, true, true
 	return &plan
 }

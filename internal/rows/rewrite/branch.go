@@ -3,6 +3,7 @@ package rewrite
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -25,13 +26,15 @@ type Branch struct {
 	view     *branch.View
 	lineage  views.Lineage
 	args     []string
+	shortcut *views.Shortcut // until it is taken
 
 	catalog    *schema.Catalog
 	generation string // of catalog; empty if it is the inherited one
 	altering   bool   // the open transaction may have changed the schema
 
-	space      *space // of catalog and searchPath
-	searchPath string
+	space        *space // of catalog and searchPath
+	searchPath   string
+	translations translations
 }
 
 // Scope is what a session's statements depend on, besides their text.
@@ -61,7 +64,7 @@ func (r *Rewriter) Open(ctx context.Context, view *branch.View) (*Branch, error)
 	if err := r.runtime.Install(ctx); err != nil {
 		return nil, err
 	}
-	b := &Branch{rewriter: r, view: view, lineage: views.LineageOf(view)}
+	b := &Branch{rewriter: r, view: view, lineage: views.LineageOf(view), shortcut: r.runtime.Shortcut(view)}
 	return b, b.adopt(ctx, "")
 }
 
@@ -74,7 +77,7 @@ func (b *Branch) adopt(ctx context.Context, generation string) (err error) {
 		catalog, err = r.store.CatalogOf(ctx, generation)
 	}
 	if err == nil {
-		b.catalog, b.generation, b.space = catalog, generation, nil
+		b.catalog, b.generation, b.space, b.translations = catalog, generation, nil, translations{}
 		b.sign()
 	}
 	return err
@@ -86,6 +89,9 @@ func (b *Branch) sign() {
 		maxBytes = 0
 	}
 	b.Token = b.rewriter.runtime.Token(b.lineage, b.generation, maxBytes)
+	if b.translations.encoded != "" {
+		b.Token += "\n" + b.translations.encoded
+	}
 	b.args = b.lineage.Args(b.generation)
 }
 
@@ -104,6 +110,11 @@ func (b *Branch) confirm(ctx context.Context, scope Scope) error {
 
 // Rewrite returns what to run for one statement, having created all that it needs.
 func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Statement, error) {
+	if b.shortcut != nil && b.shortcut.Use(b.view.Branch) && scope.Idle {
+		b.lineage, b.shortcut = b.shortcut.Lineage(b.view), nil
+		b.sign()
+	}
+	b.startStatement(sql)
 	doubt := guessed
 	if b.altering || scope.Describing {
 		doubt = unsure
@@ -140,17 +151,20 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 			return nil, err
 		}
 		b.space, b.searchPath = space, scope.SearchPath
+		if b.translations.encoded != "" {
+			b.translations = translations{}
+			b.sign()
+		}
 	}
 	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs}
 	statement, ok := r.statements.GetIfPresent(key)
+	if !ok && !scope.NoArgs {
+		statement, ok = b.withLiteralsLifted(ctx, key, scope, doubt)
+	}
 	if !ok {
-		t := b.translation(ctx, scope, doubt)
 		var err error
-		if statement, err = t.run(sql); err != nil {
+		if statement, err = b.translate(ctx, key, scope, doubt); err != nil {
 			return nil, err
-		}
-		if !t.private {
-			r.statements.Set(key, statement)
 		}
 	}
 	if doubt == unsure && !statement.schemaless || doubt == guessed && statement.final {
@@ -159,19 +173,56 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	return statement, nil
 }
 
+func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, error) {
+	t := b.translation(ctx, scope, doubt)
+	statement, err := t.run(key.sql)
+	if err == nil && !t.private {
+		b.rewriter.statements.Set(key, statement)
+	}
+	return statement, err
+}
+
+// withLiteralsLifted leaves any error to the statement as the client wrote it.
+func (b *Branch) withLiteralsLifted(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, bool) {
+	original := key.sql
+	var values []string
+	if key.sql, values = b.lift(original); len(values) == 0 {
+		return nil, false
+	}
+	shared, ok := b.rewriter.statements.GetIfPresent(key)
+	if !ok {
+		var err error
+		if shared, err = b.translate(ctx, key, scope, doubt); err != nil {
+			return nil, false
+		}
+	}
+	statement := *shared
+	statement.original, statement.literals, statement.Params = original, values, 0
+	return &statement, true
+}
+
 // Args returns the parameters that follow the client's, as text.
 func (b *Branch) Args(s *Statement) []string {
-	if s.inline {
+	switch {
+	case !s.inline:
+		return s.literals
+	case s.literals == nil:
 		return b.args
 	}
-	return nil
+	return slices.Concat(s.literals, b.args)
 }
 
 // Stale reports whether a statement failed because it was rewritten for another
 // schema, or for objects that are gone. If so, it should be rewritten and run again.
+// It may instead turn the error into a CodeRetry.
 func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 	switch {
-	case e.Code == codeOutdated:
+	case e.Code == codeUntranslated && b.space != nil:
+		if b.learn(ctx, e.Detail) {
+			e.Code = CodeRetry
+		}
+		return false
+	case e.Code == codeOutdated && strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.outdated("):
 		return e.Detail != b.generation && b.adopt(ctx, e.Detail) == nil
 	case !strings.HasPrefix(e.Code, "42") && e.Code != codeUndefinedSchema && !strings.HasPrefix(e.Code, "22") || b.space == nil:
 		return false

@@ -90,9 +90,9 @@ func (t *Translation) isType(name schema.Name) bool {
 }
 
 func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function) {
-	t.runsCode = true
+	t.runsCode, t.namesObjects, t.result.Retryable = true, true, true
 	if slices.ContainsFunc(candidates, func(f *schema.Function) bool { return f.Volatility == "v" && f.Kind != "a" }) {
-		t.result.Writes, t.result.Retryable = true, true
+		t.result.Writes = true
 	}
 	name := candidates[0].Name
 	if slices.ContainsFunc(candidates, copyable) {

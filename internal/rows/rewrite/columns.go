@@ -90,6 +90,21 @@ func (t *Translation) resultColumns(s *pg.SelectStmt) (names []string, ok bool) 
 	return names, true
 }
 
+// expandStars spells out a relation's columns in a list of results. If it is alone, a bare star means them too.
+func expandStars(targets []*pg.Node, alias string, names []string, alone bool) (expanded []*pg.Node) {
+	for _, n := range targets {
+		value := n.GetResTarget().Val
+		if of := qualified(value.GetColumnRef().GetFields()).Schema; value.GetColumnRef() == nil || !isStar(value) || of != alias && (of != "" || !alone) {
+			expanded = append(expanded, n)
+			continue
+		}
+		for _, name := range names {
+			expanded = append(expanded, target("", column(alias, name)))
+		}
+	}
+	return expanded
+}
+
 // joins returns the joins of a FROM clause, inner ones first.
 func joins(from ...*pg.Node) []*pg.Node {
 	var found []*pg.Node

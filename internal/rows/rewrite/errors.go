@@ -16,11 +16,12 @@ import (
 // Tine's own SQLSTATEs. No exception handler in a branch can catch their class.
 const (
 	// CodeRetry means that a statement lost a race for a row: undo it and run it again.
-	CodeRetry     = "TN001"
-	CodeDiscarded = rows.CodeDiscarded
-	codeOutdated  = "TN003" // its detail is the branch's schema generation
-	codeRefused   = "TN004" // the client sees codeUnsupported
-	codeOwnClass  = "TN000"
+	CodeRetry        = "TN001"
+	CodeDiscarded    = rows.CodeDiscarded
+	codeOutdated     = "TN003" // its detail is the branch's schema generation
+	codeRefused      = "TN004" // the client sees codeUnsupported
+	codeUntranslated = "TN005" // its detail is the text of an EXECUTE
+	codeOwnClass     = "TN000"
 )
 
 const (
@@ -83,7 +84,7 @@ func attempt(fn func()) (err error) {
 
 var (
 	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
-	writerName    = regexp.MustCompile(`"(writer|rows|echo)\d+(_[0-9a-f]{12})?"`)
+	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
 	word          = regexp.MustCompile(`^("[^"]+"|'[^']*'|[\pL\d_$.]+|[^\s\pL\d]+)`)
 )
 
@@ -92,8 +93,8 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	switch e.Code {
 	case CodeRetry, codeOutdated:
 		e.Code, e.Detail = codeSerialization, ""
-	case codeRefused:
-		e.Code = codeUnsupported
+	case codeRefused, codeUntranslated:
+		e.Code, e.Detail = codeUnsupported, ""
 	}
 	if strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.alter(") {
 		e.Routine = "" // it speaks for PostgreSQL, not for a function of the user's

@@ -93,19 +93,7 @@ func groupable(stored string) bool {
 
 // groupAsText groups by a column whose type has no equality, by way of its text.
 func groupAsText(s *pg.SelectStmt, alias string, names []string, name, stored string) {
-	var targets []*pg.Node
-	for _, n := range s.TargetList {
-		result := n.GetResTarget()
-		star := qualified(result.Val.GetColumnRef().GetFields())
-		if isStar(result.Val) && (star.Schema == alias || star.Schema == "" && len(leaves(s.FromClause...)) == 1) {
-			for _, each := range names {
-				targets = append(targets, target("", column(alias, each)))
-			}
-		} else {
-			targets = append(targets, n)
-		}
-	}
-	s.TargetList = targets
+	s.TargetList = expandStars(s.TargetList, alias, names, len(leaves(s.FromClause...)) == 1)
 	for _, use := range ungroupedUses(s, alias, name) {
 		if qualified(use.GetColumnRef().Fields).Schema == alias && !isStar(use) || len(use.GetColumnRef().Fields) == 1 && !isStar(use) {
 			use.Node = expression("$1::text::"+stored, &pg.Node{Node: use.Node}).Node

@@ -183,8 +183,8 @@ func (s *session) query(sql string, args ...string) ([][]string, error) {
 		if !ok {
 			return found, err
 		}
-		e := &pgproto3.ErrorResponse{Code: failure.Code, Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
-		if s.conn.TxStatus() != 'I' || e.Code != CodeRetry && !s.branch.Stale(context.Background(), e) || attempt > 1000 {
+		e := &pgproto3.ErrorResponse{Code: failure.Code, Message: failure.Message, Detail: failure.Detail, Where: failure.Where}
+		if s.conn.TxStatus() != 'I' || !s.branch.Stale(context.Background(), e) && e.Code != CodeRetry || attempt > 1000 {
 			s.branch.rewriter.Translate(statement, e)
 			failure.Code, failure.Message = e.Code, e.Message
 			return nil, failure

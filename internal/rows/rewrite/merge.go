@@ -80,6 +80,7 @@ func (t *Translation) mergeAction(when *pg.MergeWhenClause, into *pg.RangeVar, f
 		t.delete(s, views.RepeatMerge)
 		return &pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: s}}
 	case pg.CmdType_CMD_INSERT:
+		into.Inh = true
 		columns := when.TargetList
 		if table := t.existing(into).Table; len(columns) == 0 && table != nil {
 			for _, name := range columnNames(table)[:min(len(when.Values), len(table.Columns))] {

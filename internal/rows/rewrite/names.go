@@ -31,18 +31,26 @@ type names struct {
 	functions map[schema.Name][]*schema.Function
 	types     map[schema.Name]*schema.Type
 	// privileged are the names of functions that must never run as main has them.
-	privileged map[string]bool
-	json       map[string]bool // the names of columns of type json
+	privileged   map[string]bool
+	inPredicates map[string]bool // the words of partial indexes' conditions
+	json         map[string]bool // the names of columns of type json
 }
+
+var words = regexp.MustCompile(`\w+`)
 
 var runsText = regexp.MustCompile(`(?i)\b(execute|set_config|query_to_xml)\b`)
 
 func indexNames(catalog *schema.Catalog) *names {
-	n := &names{map[schema.Name]Relation{}, map[schema.Name][]*schema.Function{}, map[schema.Name]*schema.Type{}, map[string]bool{}, map[string]bool{}}
+	n := &names{map[schema.Name]Relation{}, map[schema.Name][]*schema.Function{}, map[schema.Name]*schema.Type{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
 	for _, table := range catalog.Tables {
 		n.relations[table.Name] = Relation{Name: table.Name, Table: table}
 		for i, partition := range table.Partitions {
 			n.relations[partition.Name] = Relation{Name: partition.Name, Table: table, Partition: &table.Partitions[i]}
+		}
+		for _, index := range table.Indexes {
+			for _, word := range words.FindAllString(index.Predicate, -1) {
+				n.inPredicates[word] = true
+			}
 		}
 		for _, c := range table.Columns {
 			if c.Stored == "json" {
@@ -126,12 +134,14 @@ func (t *Translation) resolve(name schema.Name) Relation {
 	for _, in := range schemas {
 		full := schema.Name{Schema: in, Name: name.Name}
 		if relation, ok := t.space.names.relations[full]; ok {
+			t.namesObjects = true
 			return relation
 		}
 		switch {
 		case in == "pg_temp" && (name.Schema != "" || slices.Contains(t.temp, name.Name)):
 			return Relation{Name: full, Temp: true}
 		case t.space.environment.Relations[name.Name] == in:
+			t.namesObjects = true
 			return Relation{Name: full, System: true}
 		}
 	}
@@ -148,6 +158,9 @@ func (t *Translation) existing(r *pg.RangeVar) Relation {
 		err := sqlError(codeUndefinedTable, `relation "%s"`+" does not exist", strings.TrimPrefix(r.Schemaname+"."+r.Relname, "."))
 		err.Position = t.position(r.Location)
 		panic(err)
+	}
+	if p := relation.Partition; p != nil && len(p.Columns) > 0 && !slices.Equal(p.Columns, columnNames(relation.Table)) {
+		panic(hinted(unsupported("naming a partition whose columns are in another order than its table's"), "Name the table."))
 	}
 	return relation
 }
@@ -179,6 +192,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.space.environment.Types[name.Name] {
 		return
 	}
+	t.namesObjects = true
 	for _, in := range t.schemasFor(name) {
 		if own := t.space.names.types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
 			real := cmp.Or(own.Real, &own.Name)

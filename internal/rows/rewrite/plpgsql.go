@@ -274,11 +274,6 @@ func (p *program) rows(ends ...string) {
 	}
 }
 
-func (p *program) dynamic(ends ...string) {
-	p.take(p.find(ends...))
-	p.write("EXECUTE " + refusal(unsupported("EXECUTE in a function")))
-}
-
 // arguments translates those of a cursor, if there are any.
 func (p *program) arguments() {
 	if !p.at("(") {

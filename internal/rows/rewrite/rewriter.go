@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,7 @@ type Rewriter struct {
 
 	spaces     *otter.Cache[spaceKey, *space]
 	statements *otter.Cache[statementKey, *Statement]
+	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
 }
 
 type spaceKey struct{ generation, searchPath string }
@@ -81,6 +83,10 @@ func New(store *rows.Store, options Options) *Rewriter {
 	return &Rewriter{
 		store: store, runtime: views.NewRuntime(store), options: options,
 		spaces: otter.Must(&otter.Options[spaceKey, *space]{MaximumSize: 256}),
+		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
+			MaximumWeight: cacheBytes / 4,
+			Weigher:       func(key shapeKey, _ []bool) uint32 { return uint32(len(key.text) + 256) },
+		}),
 		statements: otter.Must(&otter.Options[statementKey, *Statement]{
 			MaximumWeight: cacheBytes,
 			Weigher:       func(key statementKey, s *Statement) uint32 { return uint32(len(key.sql) + len(s.SQL) + 256) },
@@ -101,7 +107,12 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 			searchPath = environment.SearchPath
 		}
 		path := parsePath(searchPath, environment.User)
-		return &space{Space: r.runtime.Space(catalog, path), environment: environment, path: path, names: indexNames(catalog)}, nil
+		// A schema that does not exist makes no difference, and no new space.
+		existing := slices.DeleteFunc(slices.Clone(path), func(name string) bool {
+			return !strings.HasPrefix(name, "pg_") && name != "information_schema" &&
+				!slices.ContainsFunc(catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
+		})
+		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, path: path, names: indexNames(catalog)}, nil
 	}
 	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath}, otter.LoaderFunc[spaceKey, *space](load))
 }
@@ -127,12 +138,16 @@ type Statement struct {
 	Params int
 	Tag    string // replaces the command in the server's tag
 
+	// ExecuteTag is, for PREPARE, the Tag of its EXECUTE.
+	ExecuteTag string
+
 	NeedsContext bool
 	Writes       bool
 	Retryable    bool // it may raise CodeRetry
 	Opaque       bool // it may leave state in the session
 	CreatesTemp  []string
 
+	literals   []string // lifted out of the text, as the first parameters
 	original   string
 	modifies   string // the command that a snapshot refuses
 	target     string // the table that it writes

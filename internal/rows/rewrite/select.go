@@ -104,7 +104,7 @@ var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
 func (t *Translation) columnRef(c *pg.ColumnRef) {
 	parts := nameParts(c.Fields)
 	t.checkFields(parts[1:])
-	if last := parts[len(parts)-1]; t.result.readsTable && !t.inRoutine && (slices.Contains(systemColumns, last) || last == "tableoid") {
+	if last := parts[len(parts)-1]; t.result.readsTable && !t.inRoutine && !(t.allowXmax && last == "xmax") && (slices.Contains(systemColumns, last) || last == "tableoid") {
 		panic(unsupported("the system column %s", last))
 	}
 	if len(parts) < 3 {
@@ -141,7 +141,7 @@ func (t *Translation) relation(n *pg.Node) {
 	case relation.View != nil:
 		point(r, t.view(relation.View))
 	case relation.Sequence != nil:
-		panic(unsupported("reading sequence %s as a table", r.Relname))
+		replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
 	case relation.System:
 		if query := t.systemRelation(relation.Name); query != "" {
 			replace(n, parse(query))
@@ -192,24 +192,6 @@ func (t *Translation) family(table *schema.Table) []*schema.Table {
 		}
 	}
 	return members
-}
-
-// view names a copy of one of the user's views.
-func (t *Translation) view(view *schema.View) schema.Name {
-	if view.Kind != "v" {
-		panic(hinted(unsupported("reading %s", view.Name.Name), "Tine does not version materialized views, foreign tables or extensions' tables."))
-	}
-	t.runsCode = true
-	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
-		inner, query := t.nested(nil), parse(view.Definition)
-		inner.guarding = true
-		inner.selection(query.GetSelectStmt(), true)
-		columns := ""
-		if len(view.Columns) > 0 {
-			columns = "(" + quoteAll(view.Columns) + ")"
-		}
-		return fmt.Sprintf("CREATE VIEW %[1]s %[2]s AS %[3]s; GRANT SELECT ON %[1]s TO %[4]s", self.SQL(), columns, deparse(query), role)
-	})
 }
 
 // ownSession narrows the system views that would show other sessions, which share the role.

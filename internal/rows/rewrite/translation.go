@@ -33,6 +33,7 @@ type Translation struct {
 	noArgs    bool
 	usesToken bool
 	guarding  bool // the statement may read versioned rows
+	allowXmax bool
 	several   bool // it may write a table in more than one place
 	serial    int
 	runsCode  bool // of the user's
@@ -40,14 +41,15 @@ type Translation struct {
 
 // shared is common to a statement and the views and functions that it brings in.
 type shared struct {
-	branch     *Branch
-	space      *space
-	builder    *views.Builder
-	hooks      Hooks
-	ask        func(sql string, args ...string) [][]string
-	doubt      doubt
-	describing bool // the statement will not run
-	private    bool // the result holds only for this session, now
+	branch       *Branch
+	space        *space
+	builder      *views.Builder
+	hooks        Hooks
+	ask          func(sql string, args ...string) [][]string
+	doubt        doubt
+	describing   bool // the statement will not run
+	private      bool // the result holds only for this session, now
+	namesObjects bool // the result depends on the catalog
 }
 
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
@@ -104,6 +106,8 @@ func (t *Translation) translate(statement *pg.Node) {
 		t.results(cmp.Or(statement.GetPrepareStmt().GetQuery(), statement).GetSelectStmt())
 		t.result.SQL = deparse(statement)
 		t.result.NeedsContext = !t.result.inline || t.usesToken || t.runsCode || t.result.Writes
+		// One that may never pass a gate cannot find out by itself that the schema has changed.
+		t.result.final = t.result.final || t.namesObjects && (!t.result.readsTable || s != nil && mayFoldAway(s))
 		return
 	}
 	if t.doubt != confirmed {
@@ -249,7 +253,7 @@ func (t *Translation) node(n *pg.Node) bool {
 
 func (t *Translation) hooked(n *pg.Node) bool {
 	done := t.hooks.Expression != nil && must(t.hooks.Expression(t, n))
-	t.usesToken = t.usesToken || done
+	t.usesToken, t.namesObjects = t.usesToken || done, t.namesObjects || done
 	return done
 }
 

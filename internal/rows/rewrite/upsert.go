@@ -43,7 +43,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}
 	variant.Upsert = true
-	t.pointAtWriter(insert.Relation, relation, variant)
+	t.pointAtWriter(insert.Relation, relation, "INSERT", variant)
 	// A rival that the statement's snapshot lacks would escape the UPDATE. Claiming it finds that out.
 	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN %s(tine_existing, 3, 'w') IS NULL
 		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.Claim(table).SQL())
@@ -52,11 +52,17 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	helpers = addCTE(helpers, numbered, parse(fmt.Sprintf("SELECT pg_catalog.row_number() OVER () AS tine_number, tine_row, tine_rival FROM %s", proposed)))
 	helpers = addCTE(helpers, updated, &pg.Node{Node: &pg.Node_UpdateStmt{UpdateStmt: update}})
 
-	echo := t.builder.Echo(table)
+	xmax := contains(pg.MakeListNode(s.ReturningList), func(n *pg.Node) bool { return qualified(n.GetColumnRef().GetFields()).Name == "xmax" })
+	echo, extra := t.builder.Echo(table, xmax), ""
+	if xmax {
+		extra = ", CASE WHEN tine_updated THEN pg_catalog.pg_current_xact_id()::xid ELSE '0' END"
+		s.ReturningList = expandStars(s.ReturningList, alias, columnNames(table), true)
+	}
 	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
 	s.Cols, s.WithClause = nil, nil
-	s.SelectStmt = parse(fmt.Sprintf(`SELECT (tine_row).* FROM (SELECT tine_number, tine_row FROM %s WHERE tine_rival IS NOT DISTINCT FROM NULL
-		UNION ALL SELECT * FROM %s) tine_written ORDER BY tine_number`, numbered, updated))
+	s.SelectStmt = parse(fmt.Sprintf(`SELECT (tine_row).* %s FROM (
+		SELECT tine_number, tine_row, false AS tine_updated FROM %s WHERE tine_rival IS NOT DISTINCT FROM NULL
+		UNION ALL SELECT *, true FROM %s) tine_written ORDER BY tine_number`, extra, numbered, updated))
 	return helpers
 }
 
@@ -133,6 +139,14 @@ func outline(e *pg.Node) string {
 		switch v := n.Node.(type) {
 		case *pg.Node_ColumnRef:
 			v.ColumnRef.Fields = v.ColumnRef.Fields[len(v.ColumnRef.Fields)-1:]
+		case *pg.Node_AExpr:
+			switch e := v.AExpr; e.Kind {
+			case pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE:
+				e.Kind = pg.A_Expr_Kind_AEXPR_OP
+			case pg.A_Expr_Kind_AEXPR_IN:
+				e.Kind = map[bool]pg.A_Expr_Kind{true: pg.A_Expr_Kind_AEXPR_OP_ANY, false: pg.A_Expr_Kind_AEXPR_OP_ALL}[qualified(e.Name).Name == "="]
+				e.Rexpr = &pg.Node{Node: &pg.Node_AArrayExpr{AArrayExpr: &pg.A_ArrayExpr{Elements: e.Rexpr.GetList().GetItems()}}}
+			}
 		case *pg.Node_FuncCall:
 			v.FuncCall.Funcname = v.FuncCall.Funcname[len(v.FuncCall.Funcname)-1:]
 			v.FuncCall.Funcformat = pg.CoercionForm_COERCE_EXPLICIT_CALL

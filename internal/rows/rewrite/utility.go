@@ -83,7 +83,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 	case *pg.Node_PrepareStmt:
 		t.walkAll(v.PrepareStmt.Argtypes)
 		t.query(v.PrepareStmt.Query)
-		t.result = Statement{}
+		t.result = Statement{ExecuteTag: t.result.Tag}
 		return !t.inRoutine
 	case *pg.Node_ExecuteStmt:
 		t.walkAll(v.ExecuteStmt.Params)
@@ -161,7 +161,7 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 	switch {
 	case s.IsFrom:
 		t.walk(s.WhereClause)
-		t.pointAtWriter(s.Relation, t.target(s.Relation, "COPY FROM"), views.Variant{})
+		t.pointAtWriter(s.Relation, t.target(s.Relation, "COPY FROM"), "COPY FROM", views.Variant{})
 		s.Relation.Alias = nil
 	case relation.View != nil, relation.Table != nil && relation.Table.PartitionBy != "" && relation.Partition == nil:
 		panic(hinted(sqlError(codeWrongObject, `cannot copy from "%s"`, s.Relation.Relname), "Try the COPY (SELECT ...) TO variant."))
@@ -186,7 +186,7 @@ func (t *Translation) do(s *pg.DoStmt) {
 			panic(unsupported("DO in language %s", text))
 		}
 	}
-	t.result.Writes, t.result.Retryable, t.runsCode = true, true, true
+	t.result.Writes, t.result.Retryable, t.runsCode, t.namesObjects = true, true, true, true
 }
 
 func (t *Translation) truncate(n *pg.Node) {

@@ -39,7 +39,7 @@ func (t *Translation) repeat(from []*pg.Node) views.Repeat {
 	return ""
 }
 
-// target resolves the relation that a command writes. Its Table is nil if PostgreSQL can write it as it is.
+// target resolves the relation that a command writes. It is a table, a view or temporary.
 func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	ctes := t.ctes
 	t.ctes = nil // a WITH query is never the target
@@ -54,8 +54,9 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 		panic(sqlError(codeDenied, "permission denied for table %s", r.Relname))
 	case relation.Sequence != nil:
 		panic(sqlError(codeWrongObject, `cannot change sequence "%s"`, r.Relname))
+	case relation.View != nil && (relation.View.Kind != "v" || command == "TRUNCATE" || command == "COPY FROM" && !t.hasInsteadTrigger(relation.View, command)):
+		panic(sqlError(codeWrongObject, `"%s" is not a table`, r.Relname))
 	case relation.View != nil:
-		panic(hinted(unsupported("%s on a view", command), "Write to its tables."))
 	case table.HasRules:
 		panic(unsupported("%s on a table with rules", command))
 	case command != "INSERT" && command != "COPY FROM" && (table.Inherited && r.Inh || table.PartitionBy != "" && relation.Partition == nil && !r.Inh):
@@ -63,32 +64,39 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	}
 	t.noteWrite(command)
 	t.result.target, t.result.readsTable, t.runsCode = r.Relname, true, true
-	if command != "INSERT" || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
+	if command != "INSERT" || relation.View != nil || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
 		t.result.Retryable = true
 	}
 	return relation
 }
 
-func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, variant views.Variant) {
+func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command string, variant views.Variant) {
 	if relation.Table != nil {
 		variant.Partition = relation.Partition
 		point(r, t.builder.Writer(relation.Table, variant))
+	} else if relation.View != nil {
+		point(r, t.writableView(relation.View, command, variant))
 	}
 }
 
 func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.WithClause) {
 	s := n.GetInsertStmt()
 	relation := t.target(s.Relation, "INSERT")
-	if relation.Table != nil {
-		t.checkInserted(s, relation.Table)
+	if table := t.writtenColumns(relation, "INSERT"); table != nil {
+		t.checkInserted(s, table)
 	}
 	if source := s.SelectStmt.GetSelectStmt(); source != nil {
 		t.selection(source, false)
 	}
+	// An upsert's RETURNING may ask which rows were inserted, with xmax = 0.
+	t.allowXmax = s.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE
 	t.walkAll(s.Cols, s.ReturningList)
+	t.allowXmax = false
 	switch conflict := s.OnConflictClause; {
 	case conflict == nil:
-	case relation.Table == nil:
+	case relation.View != nil:
+		panic(unsupported("ON CONFLICT on a view"))
+	case relation.Temp:
 		t.walk(conflict)
 	default:
 		variant.Arbiters, s.OnConflictClause = t.arbiters(conflict, relation), nil
@@ -96,7 +104,7 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 			return t.upsert(s, conflict, relation, variant)
 		}
 	}
-	t.pointAtWriter(s.Relation, relation, variant)
+	t.pointAtWriter(s.Relation, relation, "INSERT", variant)
 	return nil
 }
 
@@ -123,7 +131,7 @@ func (t *Translation) checkInserted(s *pg.InsertStmt, table *schema.Table) {
 		for _, row := range source.ValuesLists {
 			if items := row.GetList().Items; i < len(items) && items[i].GetSetToDefault() == nil {
 				given = true
-				if c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE && constant(items[i]) && items[i].GetParamRef() == nil {
+				if c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE && constant(items[i]) && !contains(items[i], func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
 					items[i], given = defaultNode(), false
 				}
 			}
@@ -161,29 +169,30 @@ func targetNames(targets []*pg.Node) []string {
 
 func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 	relation := t.target(s.Relation, "UPDATE")
+	table := t.writtenColumns(relation, "UPDATE")
 	for _, n := range s.TargetList {
 		assignment := n.GetResTarget()
 		value := assignment.Val
 		if multiple := value.GetMultiAssignRef(); int(multiple.GetColno()) > 0 && int(multiple.Colno) <= len(multiple.Source.GetRowExpr().GetArgs()) {
 			value = multiple.Source.GetRowExpr().Args[multiple.Colno-1]
 		}
-		if relation.Table == nil || value.GetSetToDefault() != nil {
+		if table == nil || value.GetSetToDefault() != nil {
 			continue
 		}
-		if c := relation.Table.Column(assignment.Name); c != nil && (c.Generated != "" || c.Identity == "a") {
+		if c := table.Column(assignment.Name); c != nil && (c.Generated != "" || c.Identity == "a") {
 			panic(generatedError(c, `column "%s" can only be updated to DEFAULT`))
 		}
 	}
 	s.FromClause = t.guardFrom(s.FromClause, s.WhereClause)
 	t.walkAll(s.FromClause, s.TargetList, s.ReturningList, []*pg.Node{s.WhereClause})
-	t.pointAtWriter(s.Relation, relation, views.Variant{Set: targetNames(s.TargetList), Repeat: repeat})
+	t.pointAtWriter(s.Relation, relation, "UPDATE", views.Variant{Set: targetNames(s.TargetList), Repeat: repeat})
 }
 
 func (t *Translation) delete(s *pg.DeleteStmt, repeat views.Repeat) {
 	relation := t.target(s.Relation, "DELETE")
 	s.UsingClause = t.guardFrom(s.UsingClause, s.WhereClause)
 	t.walkAll(s.UsingClause, s.ReturningList, []*pg.Node{s.WhereClause})
-	t.pointAtWriter(s.Relation, relation, views.Variant{Repeat: repeat})
+	t.pointAtWriter(s.Relation, relation, "DELETE", views.Variant{Repeat: repeat})
 }
 
 // addCTE appends a query to a WITH clause, which may be nil.

@@ -249,6 +249,8 @@ type Partition struct {
 	Bound       string `json:"bound"`        // FOR VALUES ..., or DEFAULT
 	Constraint  string `json:"constraint"`   // true of exactly its rows; empty if that is all of them
 	PartitionBy string `json:"partition_by"` // empty for a leaf
+	// Columns are in the partition's own order, which may not be its table's.
+	Columns []string `json:"columns"`
 
 	Indexes     []Index      `json:"indexes"`
 	Checks      []Check      `json:"checks"`

@@ -5,6 +5,11 @@ FROM pg_class
 WHERE relnamespace IN ('tine'::regnamespace, 'tine_rows'::regnamespace) AND relkind = 'r'
   AND pg_stat_get_dead_tuples(oid) > 1000 + pg_stat_get_live_tuples(oid) / 2
 UNION ALL
+-- Branches keep their plans. One made for a table that was empty may use the wrong index.
+SELECT format('ANALYZE (SKIP_LOCKED) %s', oid::regclass) FROM pg_class
+WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r'
+  AND pg_stat_get_mod_since_analyze(oid) > 200 AND pg_stat_get_live_tuples(oid) > 200 + 4 * greatest(reltuples, 0)
+UNION ALL
 SELECT format('REINDEX TABLE %s', oid::regclass) FROM pg_class
 WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND CASE WHEN relpages = 0 AND reltuples = 0
     THEN pg_relation_size(oid) = 0 AND pg_indexes_size(oid) > 1 << 20 END

@@ -16,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows"
@@ -26,11 +27,14 @@ type Runtime struct {
 	store     *rows.Store
 	key       []byte
 	installed atomic.Bool
+
+	shortcuts *otter.Cache[uint64, *Shortcut] // by marker
+	building  atomic.Bool
 }
 
 // NewRuntime does no I/O.
 func NewRuntime(store *rows.Store) *Runtime {
-	return &Runtime{store: store, key: derive(store, "token")}
+	return &Runtime{store: store, key: derive(store, "token"), shortcuts: otter.Must(&otter.Options[uint64, *Shortcut]{MaximumSize: 10_000})}
 }
 
 func derive(store *rows.Store, purpose string) []byte {
@@ -66,7 +70,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 		return nil
 	}
 	var script strings.Builder
-	for _, part := range []string{"context", "locks", "events", "builtins", "alter"} {
+	for _, part := range []string{"context", "locks", "events", "builtins", "alter", "shortcuts"} {
 		script.WriteString(file("runtime_" + part))
 	}
 	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))

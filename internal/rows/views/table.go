@@ -26,8 +26,13 @@ func (b *Builder) Rows(t *schema.Table) schema.Name { return b.table(t).require(
 // as tine_run.lock_row takes them. The row needs only its key.
 func (b *Builder) Claim(t *schema.Table) schema.Name { return b.table(t).require("claim", nil) }
 
-// Echo names a view that takes rows of a table and keeps none.
-func (b *Builder) Echo(t *schema.Table) schema.Name { return b.table(t).require("echo", nil) }
+// Echo names a view that takes rows of a table and keeps none. It may have a last column, xmax.
+func (b *Builder) Echo(t *schema.Table, xmax bool) schema.Name {
+	if xmax {
+		return b.table(t).require("echo", Variant{Upsert: true})
+	}
+	return b.table(t).require("echo", nil)
+}
 
 // identified is an argument of a template that makes a different object of it.
 type identified interface{ identity() string }

@@ -38,6 +38,7 @@ func parseTemplates() (*template.Template, string) {
 		"each":    func(columns []*schema.Column, pattern string) string { return each(columns, pattern, "") },
 		"list":    func(columns []*schema.Column, pattern string) string { return each(columns, pattern, ", ") },
 		"all":     func(columns []*schema.Column, pattern string) string { return each(columns, pattern, " AND ") },
+		"join":    strings.Join,
 		"fresh":   fresh,
 		"shown":   shownColumns,
 	})

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 
@@ -11,8 +12,10 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// BindSQL gives the current transaction the branch of the token in $1.
-const BindSQL = `SELECT tine_run.bind($1)`
+// BindSQL gives the current transaction the branch of the token in $1. A second
+// line may follow the token, for tine_run.translated.
+const BindSQL = `SELECT pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true) IS NULL,
+	pg_catalog.set_config('tine.translations', pg_catalog.split_part($1, E'\n', 2), true) IS NULL`
 
 // present is the snapshot in which a branch sees its own versions: all but the open end.
 const present = schema.Open + ":" + schema.Open + ":"
@@ -27,18 +30,45 @@ type Lineage struct {
 
 // LineageOf flattens the view of a branch other than main.
 func LineageOf(view *branch.View) Lineage {
-	l := Lineage{Branch: strconv.FormatUint(uint64(view.Branch), 10)}
-	branches, snapshots := []string{l.Branch}, []string{present}
-	for ancestor, cut := range view.Ancestors() {
-		if ancestor.Parent == nil {
-			l.Cut = cut.Rows.Snapshot.String()
-			break
-		}
-		branches = append(branches, strconv.FormatUint(uint64(ancestor.Branch), 10))
-		snapshots = append(snapshots, cut.Rows.Snapshot.String())
+	layers := append(layerList{{int64(view.Branch), present}}, layersOf(view.Ancestors())...)
+	root := view
+	for root.Parent.Parent != nil {
+		root = root.Parent
 	}
-	l.Branches, l.Snapshots = "{"+strings.Join(branches, ",")+"}", `{"`+strings.Join(snapshots, `","`)+`"}`
-	return l
+	return Lineage{fmt.Sprint(view.Branch), layers.branches(), layers.snapshots(), root.Cut.Rows.Snapshot.String()}
+}
+
+type layer struct {
+	branch   int64
+	snapshot string
+}
+
+type layerList []layer
+
+// layersOf leaves main out.
+func layersOf(ancestors iter.Seq2[*branch.View, *branch.Cut]) (layers layerList) {
+	for ancestor, cut := range ancestors {
+		if ancestor.Parent != nil {
+			layers = append(layers, layer{int64(ancestor.Branch), cut.Rows.Snapshot.String()})
+		}
+	}
+	return layers
+}
+
+func (l layerList) branches() string {
+	return l.array(func(each layer) string { return strconv.FormatInt(each.branch, 10) })
+}
+
+func (l layerList) snapshots() string {
+	return l.array(func(each layer) string { return `"` + each.snapshot + `"` })
+}
+
+func (l layerList) array(element func(layer) string) string {
+	elements := make([]string, len(l))
+	for i, each := range l {
+		elements[i] = element(each)
+	}
+	return "{" + strings.Join(elements, ",") + "}"
 }
 
 // Token signs a branch's context. Its fields, as tine_run.field numbers them, are

@@ -18,6 +18,7 @@ type Variant struct {
 	// left out or, with Upsert, returned with its rival in the column tine_existing.
 	Arbiters []string
 	Upsert   bool
+	Barrier  bool // no condition on it may be tested before visibility
 	Cascade  bool // its events wait for the end of the statement that caused it
 }
 
@@ -33,7 +34,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %t %t", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Cascade)
+	return fmt.Sprintf("%q %q %q %q %t %t %t", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Barrier, v.Cascade)
 }
 
 func (v Variant) relation() schema.Name {
@@ -68,6 +69,16 @@ func (b *Builder) Truncate(t *schema.Table, partition *schema.Partition) schema.
 	return b.table(t).require("truncate", Variant{Partition: partition})
 }
 
+// InsteadOf names a view of rows, which is a copy of view, with view's triggers.
+func (b *Builder) InsteadOf(view *schema.View, rows schema.Name) schema.Name {
+	name := schema.Name{Schema: b.Name, Name: fmt.Sprint("instead", view.OID)}
+	b.Require(name, func() string {
+		t := b.table(&schema.Table{Object: view.Object, Triggers: view.Triggers})
+		return render("instead", map[string]any{"Self": name.Schema + "." + name.Name, "Row": rows.SQL(), "Role": b.Role(), "Triggers": t.triggers()})
+	})
+	return name
+}
+
 // Trigger is the definition of one of the user's triggers.
 type Trigger struct {
 	Timing               string // BEFORE, AFTER or INSTEAD OF
@@ -86,7 +97,7 @@ const TriggerParameters = "new %[1]s, old %[1]s, tg_op text, tg_name name, tg_wh
 type trigger struct {
 	Trigger
 	t        table
-	name     string
+	Name     string
 	function schema.Name
 	part     schema.Partition
 }
@@ -100,7 +111,7 @@ func (t table) triggers() []trigger {
 			}
 		}
 	}
-	slices.SortStableFunc(triggers, func(a, b trigger) int { return cmp.Compare(a.name, b.name) })
+	slices.SortStableFunc(triggers, func(a, b trigger) int { return cmp.Compare(a.Name, b.Name) })
 	return triggers
 }
 
@@ -119,24 +130,28 @@ func (t table) Triggers(v Variant, timing string, row bool) []trigger {
 
 func (t table) AfterRowTriggers() []trigger { return t.Triggers(Variant{}, "AFTER", true) }
 
-func (g trigger) Event() string { return "trigger " + g.name + " on " + g.part.SQL() }
-func (g trigger) Rule() rule    { return rule{g.name, g.Deferrable, g.Deferred} }
+func (g trigger) Event() string { return "trigger " + g.Name + " on " + g.part.SQL() }
+func (g trigger) Rule() rule    { return rule{g.Name, g.Deferrable, g.Deferred} }
 
-// either is the row that decides which partition's triggers fire.
-const either = "(coalesce(tine_old, tine_new))"
+// ofRow evaluates an expression on the row that decides which partition's triggers fire.
+func ofRow(expression func(row string) string) string {
+	return fmt.Sprintf("(CASE tine_op WHEN 'INSERT' THEN %s ELSE %s END)", expression("tine_new"), expression("tine_old"))
+}
 
 func (g trigger) Fires() string {
 	condition := fmt.Sprintf("tine_op = ANY ('{%s}')", strings.Join(g.Operations, ","))
 	if g.Row && g.part.Constraint != "" {
-		condition += " AND (" + g.t.Expression(g.part.Constraint, either) + ")"
+		condition += " AND " + ofRow(func(row string) string { return g.t.Expression(g.part.Constraint, row) })
 	}
 	return fmt.Sprintf("(CASE WHEN %s THEN %s END)", condition, cmp.Or(g.When, "true"))
 }
 
-func (g trigger) Call() string {
+func (g trigger) Call() string { return g.CallAs(g.t.Row()) }
+
+func (g trigger) CallAs(row string) string {
 	level, holder, arguments := "STATEMENT", schema.Literal(g.part.Name.Name), "NULL"
 	if g.Row {
-		level, holder = "ROW", g.t.Holder(either)
+		level, holder = "ROW", ofRow(g.t.Holder)
 	}
 	if len(g.Arguments) > 0 {
 		escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`)
@@ -147,6 +162,6 @@ func (g trigger) Call() string {
 		arguments = schema.Literal(fmt.Sprintf("[0:%d]={%s}", len(quoted)-1, strings.Join(quoted, ",")))
 	}
 	return fmt.Sprintf("%s(tine_new, tine_old, tine_op, %s, '%s', '%s', %d::oid, %s, %s, %[7]s, %d, %s)",
-		g.t.b.translator.TriggerFunction(g.function, g.t.Row()), schema.Literal(g.name), g.Timing, level,
+		g.t.b.translator.TriggerFunction(g.function, row), schema.Literal(g.Name), g.Timing, level,
 		g.t.OID, schema.Literal(g.part.Schema), holder, len(g.Arguments), arguments)
 }

@@ -149,6 +149,7 @@ BEGIN
         'partitions', (
             SELECT jsonb_agg(tine.describe_parts(relid) || jsonb_build_object(
                 'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
+                'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
                 'constraint', pg_get_partition_constraintdef(relid)) ORDER BY level, p.oid)
             FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0))
     FROM pg_class WHERE oid = relation);

@@ -84,6 +84,10 @@ BEGIN
     DELETE FROM tine.markers m USING tine.markers h
     WHERE h.id = horizon AND m.id < horizon AND pg_snapshot_xmax(m.snapshot) < pg_snapshot_xmax(h.snapshot)
       AND (m.id IN (SELECT unnest(kept))) IS NOT TRUE;
+    IF to_regclass('tine_run.shortcuts') IS NOT NULL THEN -- each is dropped like a branch, once its cut is gone
+        WITH gone AS (DELETE FROM tine_run.shortcuts WHERE marker NOT IN (SELECT id FROM tine.markers) RETURNING marker)
+        INSERT INTO tine.lingering SELECT -marker FROM gone ON CONFLICT DO NOTHING;
+    END IF;
     IF NOT EXISTS (SELECT FROM tine.markers WHERE read) AND pg_try_advisory_xact_lock(tine.lock_key(0)) THEN
         UPDATE tine.state SET cuts_gone = taken FROM pg_sequence_last_value('tine.cuts_taken') taken
         WHERE cuts_gone < taken AND NOT EXISTS (SELECT FROM tine.markers WHERE read);

@@ -3,17 +3,20 @@ flattens the union and can use an index in each, in joins too. */}}
 {{define "layers"}}
 CREATE VIEW {{.Self}} AS
 {{- if not .Private}}
-SELECT 0 AS tine_layer, 1::int8 AS tine_branch, NULL::xid8 AS tine_from, NULL::xid8 AS tine_to,
+SELECT 0 AS tine_layer, {{template "main"}} AS tine_branch, NULL::xid8 AS tine_from, NULL::xid8 AS tine_to,
        false AS tine_deleted, tine_xmin {{each .All ", @main AS @field"}}
 FROM {{.Live}} r
 UNION ALL
-SELECT 1, 1::int8, tine_from, tine_to, tine_absent, NULL::xid {{each .All ", @main"}} FROM {{.History}} r
+SELECT 1, {{template "main"}}, tine_from, tine_to, tine_absent, NULL::xid {{each .All ", @main"}} FROM {{.History}} r
 UNION ALL
 {{- end}}
 SELECT 2 AS tine_layer, tine_branch, tine_from, tine_to, tine_deleted, NULL::xid AS tine_xmin {{each .All ", @version AS @field"}}
 FROM {{.Versions}} r;
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
+
+{{/* As a layer, main comes after every shortcut. */}}
+{{define "main"}}'-9223372036854775807'::int8{{end}}
 
 {{/* The table as the branch sees it, and its row type. */}}
 {{define "rows"}}

@@ -69,7 +69,7 @@ CREATE OR REPLACE FUNCTION tine_run.may_commit(token text) RETURNS bool
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF tine_run.recall('tine.context') = '' THEN
-        PERFORM set_config('tine.context', token, true);
+        PERFORM set_config('tine.context', split_part(token, E'\n', 1), true);
     END IF;
     RETURN tine.check_open(tine_run.verified_branch());
 END $$;

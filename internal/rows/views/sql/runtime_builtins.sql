@@ -39,6 +39,12 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.drawn() RETURNS jsonb
 LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('tine.drawn', true), ''), '{}')::jsonb;
 
+CREATE OR REPLACE FUNCTION tine_run.sequence_state(sequence oid, OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE format('SELECT last_value, log_cnt, is_called FROM %s', sequence::regclass) INTO last_value, log_cnt, is_called;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine_run.currval(sequence oid) RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -86,4 +92,18 @@ BEGIN
             LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key((high::int8 << 32) | (low::int8 & 4294967295), -2))
         $sql$, builtin.proname, builtin.prorettype);
     END LOOP;
+END $$;
+
+-- The translation of the text of an EXECUTE. See dynamic.go in package rewrite.
+CREATE OR REPLACE FUNCTION tine_run.translated(path jsonb, text text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    source text := jsonb_build_object('path', path, 'text', text);
+    translation text := nullif(tine_run.recall('tine.translations'), '')::jsonb ->> source;
+BEGIN
+    IF translation IS NULL THEN
+        RAISE 'EXECUTE of this text is not supported in a branch' USING ERRCODE = 'TN005', DETAIL = source,
+            HINT = 'A statement may execute up to 256 texts, the same ones each time it is run. Pass changing values with USING.';
+    END IF;
+    RETURN translation;
 END $$;

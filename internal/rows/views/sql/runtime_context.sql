@@ -52,7 +52,7 @@ BEGIN
     RETURN tine_run.admit(tine_run.verified_branch(), tine_run.field(6));
 END $$;
 
--- A statement may depend on the schema and read no row.
+-- Moves the transaction to the context of a later schema, as a change of it goes along.
 CREATE OR REPLACE FUNCTION tine_run.bind(token text) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE

@@ -2,7 +2,7 @@
 {{define "writer"}}{{$v := .Arg}}
 CREATE VIEW {{.Self}} AS
 SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{.Row}} tine_t
-{{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}};
+{{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}} {{if $v.Barrier}}OFFSET 0{{end}};
 {{range .Columns}}{{$default := $.Default .}}{{if $default}}
 ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
 {{end}}{{end}}
@@ -114,6 +114,12 @@ CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE F
         IF {{.Holder "tine_new"}} IS NULL THEN
             RAISE 'no partition of relation "%" found for row', {{literal .Name.Name}} USING ERRCODE = 'check_violation';
         END IF;
+    {{- if or (.Triggers .Arg "BEFORE" true) .AfterRowTriggers}}
+        IF tine_op = 'UPDATE' AND {{.Holder "tine_new"}} <> {{.Holder "tine_old"}} THEN
+            RAISE 'moving a row between partitions that have row triggers is not supported in a branch'
+            USING ERRCODE = 'TN004', HINT = 'Delete the row and insert it again.';
+        END IF;
+    {{- end}}
 {{- end}}
 {{- range .Columns}}{{if .NotNull}}
         IF tine_new.{{quote .Name}} IS NOT DISTINCT FROM NULL THEN
@@ -204,7 +210,7 @@ END $$
 
 {{/* Takes the rows that a rewritten statement has written, for its RETURNING. */}}
 {{define "echo"}}
-CREATE VIEW {{.Self}} AS SELECT {{list .All "NULL::@type AS @name"}} WHERE false;
+CREATE VIEW {{.Self}} AS SELECT {{list .All "NULL::@type AS @name"}} {{if .Arg}}, NULL::xid AS xmax{{end}} WHERE false;
 CREATE TRIGGER echo INSTEAD OF INSERT ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION tine_run.echo();
 GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
 {{end}}
@@ -227,4 +233,28 @@ BEGIN
     PERFORM {{.Call}} WHERE {{.Fires}};
 {{- end}}
 END $$
+{{end}}
+
+{{/* A copy of one of the user's views, with its triggers. */}}
+{{define "instead"}}
+CREATE VIEW {{.Self}} AS SELECT * FROM {{.Row}};
+GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
+{{range $i, $g := .Triggers}}
+CREATE FUNCTION {{$.Self}}_{{$i}}() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    tine_old {{$.Row}} := OLD;
+    tine_new {{$.Row}} := NEW;
+    tine_op text := TG_OP;
+BEGIN
+    IF {{.Fires}} THEN
+        tine_new := {{.CallAs $.Row}};
+    END IF;
+    IF TG_LEVEL = 'STATEMENT' OR tine_new IS NOT DISTINCT FROM NULL THEN
+        RETURN NULL;
+    END IF;
+    NEW := tine_new;
+    RETURN NEW;
+END $$;
+CREATE TRIGGER {{quote .Name}} {{.Timing}} {{join .Operations " OR "}} ON {{$.Self}} {{if .Row}}FOR EACH ROW{{end}} EXECUTE FUNCTION {{$.Self}}_{{$i}}();
+{{end}}
 {{end}}

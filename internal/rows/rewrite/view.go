@@ -1,0 +1,107 @@
+package rewrite
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// view names a copy of one of the user's views.
+func (t *Translation) view(view *schema.View) schema.Name {
+	if view.Kind != "v" {
+		panic(hinted(unsupported("reading %s", view.Name.Name), "Tine does not version materialized views, foreign tables or extensions' tables."))
+	}
+	t.runsCode = true
+	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
+		inner, query := t.nested(nil), parse(view.Definition)
+		inner.guarding = true
+		inner.selection(query.GetSelectStmt(), true)
+		return createView(self, view, "", query, "SELECT", role)
+	})
+}
+
+func createView(self schema.Name, view *schema.View, options string, query *pg.Node, rights, role string) string {
+	columns := ""
+	if len(view.Columns) > 0 {
+		columns = "(" + quoteAll(view.Columns) + ")"
+	}
+	return fmt.Sprintf("CREATE VIEW %[1]s %[2]s %[3]s AS %[4]s; GRANT %[5]s ON %[1]s TO %[6]s", self.SQL(), columns, options, deparse(query), rights, role)
+}
+
+// base returns a view's query, and the one relation in it, if that is all that it reads.
+func base(view *schema.View) (*pg.SelectStmt, *pg.RangeVar) {
+	s := parse(view.Definition).GetSelectStmt()
+	if len(s.FromClause) != 1 || s.WithClause != nil {
+		return s, nil
+	}
+	return s, s.FromClause[0].GetRangeVar()
+}
+
+// writtenColumns describes a relation's columns by the table columns that a write to them sets.
+func (t *Translation) writtenColumns(relation Relation, command string) *schema.Table {
+	if relation.View == nil || t.hasInsteadTrigger(relation.View, command) {
+		return relation.Table
+	}
+	s, r := base(relation.View)
+	if r == nil {
+		return nil
+	}
+	below, table := t.writtenColumns(t.nested(nil).Resolve(r), command), new(schema.Table)
+	for i, name := range relation.View.Columns {
+		var c schema.Column
+		if source := qualified(s.TargetList[i].GetResTarget().Val.GetColumnRef().GetFields()).Name; below != nil && below.Column(source) != nil {
+			c = *below.Column(source)
+		}
+		c.Name = name
+		table.Columns = append(table.Columns, c)
+	}
+	return table
+}
+
+func (t *Translation) hasInsteadTrigger(view *schema.View, command string) bool {
+	return slices.ContainsFunc(view.Triggers, func(trigger schema.Trigger) bool {
+		g := translator{t}.Trigger(trigger)
+		return g.Row && slices.Contains(g.Operations, strings.TrimSuffix(strings.Replace(command, "COPY", "INSERT", 1), " FROM"))
+	})
+}
+
+// writableView names a copy of a view that takes one command. It has the
+// view's INSTEAD OF triggers, or else reads from its table's writer, and
+// PostgreSQL decides whether it can be written through.
+func (t *Translation) writableView(view *schema.View, command string, variant views.Variant) schema.Name {
+	if t.view(view); t.hasInsteadTrigger(view, command) {
+		return t.builder.InsteadOf(view, t.view(view))
+	}
+	s, r := base(view)
+	if r == nil {
+		panic(sqlError(codePrerequisite, `cannot %s view "%s"`, map[string]string{"INSERT": "insert into", "DELETE": "delete from", "UPDATE": "update"}[command], view.Name.Name))
+	}
+	var set []string
+	for i, name := range view.Columns {
+		if slices.Contains(variant.Set, name) {
+			set = append(set, qualified(s.TargetList[i].GetResTarget().Val.GetColumnRef().GetFields()).Name)
+		}
+	}
+	sum := sha256.Sum256(fmt.Append(nil, command, variant))
+	return t.Require(fmt.Sprintf("writer%d_%x", view.OID, sum[:6]), func(self schema.Name, role string) string {
+		inner := t.nested(nil)
+		// A guard would make it a join, which cannot be written through.
+		variant.Set, variant.Barrier = set, variant.Barrier || !inner.safe(s.WhereClause) || !inner.allSafe(s.TargetList...)
+		inner.pointAtWriter(r, inner.target(r, command), command, variant)
+		from := s.FromClause
+		s.FromClause = nil
+		inner.selection(s, false)
+		s.FromClause = from
+		options := ""
+		if i := slices.IndexFunc(view.Options, func(o string) bool { return strings.HasPrefix(o, "check_option=") }); i >= 0 {
+			options = "WITH (" + view.Options[i] + ")"
+		}
+		return createView(self, view, options, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role)
+	})
+}
