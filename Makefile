@@ -1,7 +1,7 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 PACKAGES ?= ./...
 
-.PHONY: build demo test lint dist clean
+.PHONY: build demo test chaos lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -12,6 +12,11 @@ demo: $(if $(wildcard go.mod),build)
 
 test:
 	scripts/with test scripts/test $(PACKAGES)
+
+# Five minutes of faults, as root. For other runs: make chaos CHAOS='--seed 2 --duration 30m'
+chaos:
+	scripts/with build go build -tags faults -o bin/chaos/ ./cmd/tine ./test/chaos
+	scripts/with chaos bin/chaos/chaos run --tine bin/chaos/tine --out bin/chaos/out $(CHAOS)
 
 lint:
 	scripts/with lint scripts/lint

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -18,8 +19,9 @@ var (
 )
 
 // Point marks a step of a protocol. A test arms it by making a symbolic link
-// $TINE_FAULT_DIR/name whose target is "kill", or a duration to stall for. The
-// first process to get there removes the link and obeys it.
+// $TINE_FAULT_DIR/name. The first process to get there removes the link and obeys
+// its target: "kill", "pause" until SIGCONT, "abandon" the goroutine's work, or a
+// duration to stall for.
 func Point(name string) {
 	if dir == "" {
 		return
@@ -30,12 +32,27 @@ func Point(name string) {
 		return
 	}
 	slog.Warn("fault point", "name", name, "action", action)
-	if stall, err := time.ParseDuration(action); err == nil {
+	switch stall, err := time.ParseDuration(action); {
+	case err == nil:
 		time.Sleep(stall)
-		return
+	case action == "abandon":
+		runtime.Goexit()
+	case action == "pause":
+		runtime.LockOSThread() // the signal must stop this thread before any other
+		defer runtime.UnlockOSThread()
+		_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), syscall.SIGSTOP)
+	default:
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		select {}
 	}
-	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
-	select {}
+}
+
+// Wait returns the length of a wait too long for tests: the duration in $TINE_WAIT_name, if there is one.
+func Wait(name string, usual time.Duration) time.Duration {
+	if given, err := time.ParseDuration(os.Getenv("TINE_WAIT_" + name)); err == nil {
+		return given
+	}
+	return usual
 }
 
 // Planted reports whether $TINE_PLANTED_BUGS, a comma-separated list, names the bug.

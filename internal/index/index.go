@@ -18,6 +18,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 
@@ -53,7 +54,7 @@ func New(config Config) *Index {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
 	config.WriteLimit = cmp.Or(config.WriteLimit, 100<<30)
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
-	config.UploadLife = cmp.Or(config.UploadLife, time.Hour)
+	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))
 	x := &Index{config: config, cache: newCache(config.CacheBytes)}
 	x.watches.byBranch = map[branch.ID]*watch{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())

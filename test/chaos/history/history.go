@@ -1,0 +1,161 @@
+// Package history is the record of what clients sent and got back.
+//
+// A run is many episodes. Each has an area of its own, the same few keys in all
+// three stores, and a tree of branches that work on it. Every write stores a value
+// that no other write does, so a read names the write that it saw. Linearizability
+// is local, so each episode can be checked alone.
+package history
+
+import (
+	"fmt"
+	"time"
+)
+
+// Store is one of the three.
+type Store int
+
+// The stores.
+const (
+	Rows Store = iota
+	Files
+	Objects
+)
+
+// The size of an area.
+const (
+	Stores = 3
+	Keys   = 3
+	Cells  = Stores * Keys
+)
+
+// Cell is one key of one store.
+type Cell int
+
+// Cell returns the store's nth.
+func (s Store) Cell(key int) Cell { return Cell(int(s)*Keys + key) }
+
+// Store returns the store that the cell is in.
+func (c Cell) Store() Store { return Store(c / Keys) }
+
+// Key returns the cell's number within its store.
+func (c Cell) Key() int { return int(c % Keys) }
+
+func (c Cell) String() string {
+	return fmt.Sprint([...]string{"row", "file", "object"}[c.Store()], c.Key())
+}
+
+// Value is the number of a write in its episode, or one of the constants.
+type Value int32
+
+// What a read can return besides a written value.
+const (
+	Absent  Value = 0
+	Present Value = -1 // listed, with no contents
+	Garbled Value = -2 // contents that nobody wrote to this cell
+)
+
+// Values holds some cells' values.
+type Values map[Cell]Value
+
+// Kind is what an operation asked for.
+type Kind string
+
+// The operations. A fork's cut and a merge's changes are not in their own
+// records: the new branch is read in full before it is written, and a source
+// before it is merged.
+const (
+	Read    Kind = "read"    // Values, all at one instant
+	Write   Kind = "write"   // Values, all at one instant; Absent deletes
+	Swap    Kind = "swap"    // a Write of one cell, if it holds Expect
+	Fork    Kind = "fork"    // makes Other of Branch
+	Merge   Kind = "merge"   // Other into Branch
+	Discard Kind = "discard" // Branch
+)
+
+// Outcome is what the reply promised.
+type Outcome string
+
+// The outcomes.
+const (
+	Done    Outcome = "done"
+	Refused Outcome = "refused" // a swap that did not match, or a merge with conflicts
+	Failed  Outcome = "failed"  // it has had no effect, and never will
+	Unknown Outcome = "unknown" // it may take effect at any time after Call
+)
+
+// The doors that the checker treats differently.
+const (
+	Main  = "main"  // the branch
+	Mount = "mount" // the door
+)
+
+// Op is one request and its reply. Times are on the recorder's monotonic clock.
+type Op struct {
+	Kind      Kind          `json:"kind"`
+	Branch    string        `json:"branch"`
+	Other     string        `json:"other,omitempty"`
+	Door      string        `json:"door"`
+	Call      time.Duration `json:"call"`
+	Return    time.Duration `json:"return"`
+	Outcome   Outcome       `json:"outcome"`
+	Values    Values        `json:"values,omitempty"`
+	Expect    Value         `json:"expect,omitempty"`
+	Conflicts []Cell        `json:"conflicts,omitempty"`
+	Gone      bool          `json:"gone,omitempty"` // the reply was that the branch is discarded
+	Sent      int           `json:"sent,omitempty"` // times that a control call was sent, under one request id
+	Note      string        `json:"note,omitempty"`
+}
+
+func (o Op) String() string {
+	text := fmt.Sprintf("%.6f-%.6f %s %s %s %s %v %s", o.Call.Seconds(), o.Return.Seconds(), o.Branch, o.Door, o.Kind, o.Other, o.Values, o.Outcome)
+	if o.Kind == Swap {
+		text += fmt.Sprint(" expecting ", o.Expect)
+	}
+	if o.Conflicts != nil {
+		text += fmt.Sprint(" ", o.Conflicts)
+	}
+	return text + " " + o.Note
+}
+
+// Episode is everything that was done in one area, which starts empty in main.
+type Episode struct {
+	Area string `json:"area"`
+	Ops  []Op   `json:"ops"`
+	// Abandoned has the branches on which a client ran out of patience.
+	Abandoned []string `json:"abandoned,omitempty"`
+	// Lost has what could not be done even with the longest patience.
+	Lost []string `json:"lost,omitempty"`
+}
+
+// Span is a named stretch of time.
+type Span struct {
+	Name string        `json:"name"`
+	On   string        `json:"on,omitempty"`
+	From time.Duration `json:"from"`
+	To   time.Duration `json:"to"`
+}
+
+// Holding is how much of one thing the cluster held before the run, and once it was quiet after it.
+type Holding struct {
+	Name   string `json:"name"`
+	Before int64  `json:"before"`
+	After  int64  `json:"after"`
+}
+
+// Entry is one line of a history. One field is set.
+type Entry struct {
+	Start     *Start   `json:"start,omitempty"`
+	Episode   *Episode `json:"episode,omitempty"`
+	Fault     *Span    `json:"fault,omitempty"`
+	Interrupt *Span    `json:"interrupt,omitempty"` // a fault point that was reached
+	Stall     *Span    `json:"stall,omitempty"`     // a probe that had to wait
+	Crash     *Span    `json:"crash,omitempty"`     // a process that ended by itself
+	Holding   *Holding `json:"holding,omitempty"`
+}
+
+// Start opens a history.
+type Start struct {
+	Version int       `json:"version"`
+	Seed    uint64    `json:"seed"`
+	Time    time.Time `json:"time"`
+}

@@ -1,0 +1,255 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+// blow is one fault on one victim.
+type blow struct {
+	*Rig
+	ctx     context.Context
+	rand    *rand.Rand
+	victim  *member
+	lasting time.Duration
+}
+
+// A fault returns once it has undone itself.
+type fault struct {
+	kind   string
+	roles  string // of the members that it can strike
+	strike func(*blow) error
+}
+
+const servers = "node primary standby files objects"
+
+var faults = []fault{
+	{"kill", servers, (*blow).kill},
+	{"pause", servers + " mount", (*blow).pause},
+	{"partition", servers + " mount", (*blow).partition},
+	{"one-way", "node primary files", (*blow).oneWay},
+	{"bridge", "node primary", (*blow).bridge},
+	{"power-loss", servers + " all", (*blow).powerLoss},
+	{"full-disk", "node primary files objects", (*blow).fullDisk},
+	{"slow-disk", "node primary objects", (*blow).slowDisk},
+	{"empty-disk", servers, (*blow).emptyDisk},
+	{"old-disk", "node primary files", (*blow).oldDisk},
+	{"corrupt", "files objects", func(b *blow) error { return b.victim.disk.corrupt(b.rand) }},
+	{"point", "node", func(b *blow) error { return b.strikeAt(slices.Concat(mergePoints, reclaimPoints, writePoints)) }},
+	{"merge-point", "node", func(b *blow) error { return b.strikeAt(mergePoints) }},
+	{"double", "node primary", (*blow).double},
+}
+
+// Card is a fault and the role that it will strike.
+type Card struct {
+	fault
+	role string
+}
+
+// Deck returns the faults that a list such as "kill,pause:node" names. "all" is every one.
+func Deck(list string) (deck []Card, err error) {
+	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		before := len(deck)
+		for _, f := range faults {
+			for _, role := range strings.Fields(f.roles) {
+				if name == "all" || name == f.kind || name == f.kind+":"+role {
+					deck = append(deck, Card{f, role})
+				}
+			}
+		}
+		if len(deck) == before {
+			return nil, fmt.Errorf("no fault is called %q; docs/guarantees.md lists them", name)
+		}
+	}
+	return deck, nil
+}
+
+// Inflict deals the faults in seeded order, again and again, until stop ends. It
+// lets the cluster settle after each, so that no two disks are lost together.
+func (r *Rig) Inflict(ctx, stop context.Context, seed uint64, deck []Card, gap time.Duration) error {
+	random := rand.New(rand.NewPCG(seed, 1))
+	for i := 0; len(deck) > 0 && sleep(stop, gap/2+time.Duration(random.Int64N(int64(gap)+1))); i = (i + 1) % len(deck) {
+		if i == 0 {
+			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		// Most leases and timeouts lie within this range.
+		b := &blow{Rig: r, ctx: ctx, lasting: time.Duration(1000+random.IntN(11_000)) * time.Millisecond, rand: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		if err := b.choose(deck[i]); err != nil {
+			return err
+		}
+		span := h.Span{Name: deck[i].kind + ":" + deck[i].role, On: b.victim.name, From: r.Log.Now()}
+		slog.Info("fault", "at", span.From.Round(time.Millisecond), "kind", span.Name, "on", span.On, "for", b.lasting)
+		err := deck[i].strike(b)
+		if err == nil {
+			err = r.settle(ctx)
+		}
+		span.To = r.Log.Now()
+		if r.Log.Add(h.Entry{Fault: &span}); err != nil {
+			return fmt.Errorf("%s on %s: %w", span.Name, span.On, err)
+		}
+	}
+	<-stop.Done()
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+func (b *blow) wait() { sleep(b.ctx, b.lasting) }
+
+var everyone = &member{name: "all"}
+
+func (b *blow) choose(c Card) error {
+	among := map[string][]*member{"node": b.nodes, "files": b.files, "objects": b.objects, "mount": b.mounts[:], "all": {everyone}}[c.role]
+	if c.kind == "corrupt" {
+		among = among[:1] // damage may lie unnoticed, and must not build up on every copy
+	}
+	if among == nil {
+		var primary *member
+		if err := await(b.ctx, func(ctx context.Context) (err error) { primary, err = b.primary(ctx); return err }); err != nil {
+			return err
+		}
+		among = slices.DeleteFunc(slices.Clone(b.databases), func(m *member) bool { return m == primary != (c.role == "primary") })
+	}
+	b.victim = among[b.rand.IntN(len(among))]
+	if strings.HasSuffix(c.kind, "-disk") && (c.role == "files" || c.role == "objects") {
+		return b.awaitCopies(b.ctx, c.role)
+	}
+	return nil
+}
+
+func (b *blow) kill() error {
+	b.victim.down()
+	b.wait()
+	return b.victim.up()
+}
+
+func (b *blow) pause() error {
+	signal := b.victim.signal
+	if side := slices.Index(b.mounts[:], b.victim); side >= 0 {
+		signal = func(s syscall.Signal) { b.signalMounts(side, s) }
+	}
+	signal(syscall.SIGSTOP)
+	b.wait()
+	signal(syscall.SIGCONT)
+	return nil
+}
+
+// others returns the rest of the cluster. Half the time clients still reach a victim that it cannot, as stale answers need.
+func (b *blow) others() []*member {
+	others := b.members()
+	if b.rand.IntN(2) == 0 {
+		others = append(others, clients, b.mounts[0], b.mounts[1])
+	}
+	return slices.DeleteFunc(others, func(m *member) bool { return m == b.victim })
+}
+
+func (b *blow) cutOff(others []*member, outward, inward bool) (err error) {
+	if outward {
+		err = sever([]*member{b.victim}, others)
+	}
+	if inward {
+		err = errors.Join(err, sever(others, []*member{b.victim}))
+	}
+	b.wait()
+	return errors.Join(err, heal())
+}
+
+func (b *blow) partition() error { return b.cutOff(b.others(), true, true) }
+
+func (b *blow) oneWay() error {
+	outward := b.rand.IntN(2) == 0
+	return b.cutOff(b.others(), outward, !outward)
+}
+
+// bridge parts the victim from some of the others, while the rest reach both sides.
+func (b *blow) bridge() error {
+	return b.cutOff(slices.DeleteFunc(b.others(), func(*member) bool { return b.rand.IntN(2) == 0 }), true, true)
+}
+
+// offline cuts the members' power, and does something to each one's disk before it returns.
+func (b *blow) offline(members []*member, meanwhile func(disk) error) error {
+	for _, m := range members {
+		m.signal(syscall.SIGSTOP)
+	}
+	var group errgroup.Group
+	for _, m := range members {
+		group.Go(func() error {
+			m.down()
+			if err := m.disk.unplug(); err != nil {
+				return err
+			}
+			sleep(b.ctx, b.lasting/4)
+			if err := meanwhile(m.disk); err != nil {
+				return err
+			}
+			return m.up()
+		})
+	}
+	return group.Wait()
+}
+
+func (b *blow) powerLoss() error {
+	if b.victim == everyone {
+		return b.offline(b.members(), disk.mount)
+	}
+	return b.offline([]*member{b.victim}, disk.mount)
+}
+
+func (b *blow) emptyDisk() error { return b.offline([]*member{b.victim}, disk.format) }
+
+func (b *blow) oldDisk() error {
+	victim := []*member{b.victim}
+	if err := b.offline(victim, func(d disk) error { return errors.Join(d.keep(), d.mount()) }); err != nil {
+		return err
+	}
+	if err := b.settle(b.ctx); err != nil {
+		return err
+	}
+	b.wait()
+	return b.offline(victim, func(d disk) error { return errors.Join(d.revert(), d.mount()) })
+}
+
+func (b *blow) fullDisk() error {
+	b.victim.excuse(true)
+	defer b.victim.excuse(false)
+	defer time.Sleep(4 * restartAfter) // for its last exit to be noticed
+	return b.victim.disk.fill(b.lasting)
+}
+
+func (b *blow) slowDisk() (err error) {
+	for end := time.Now().Add(b.lasting); err == nil && time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		err = b.victim.disk.stall(time.Duration(50+b.rand.IntN(2000)) * time.Millisecond)
+	}
+	return err
+}
+
+// double adds a second fault, on any node, while the first is being recovered from.
+func (b *blow) double() error {
+	second := *b
+	second.rand = rand.New(rand.NewPCG(b.rand.Uint64(), 0))
+	others := slices.DeleteFunc(slices.Clone(b.nodes), func(m *member) bool { return m == b.victim })
+	second.victim, second.lasting = others[b.rand.IntN(len(others))], b.lasting/2
+	strikes := []func(*blow) error{(*blow).kill, (*blow).pause, (*blow).powerLoss, (*blow).partition}
+	one, two, delay := strikes[b.rand.IntN(4)], strikes[b.rand.IntN(3)], time.Duration(b.rand.IntN(2000))*time.Millisecond
+	var group errgroup.Group
+	group.Go(func() error { return one(b) })
+	group.Go(func() error { time.Sleep(delay); return two(&second) })
+	return group.Wait()
+}

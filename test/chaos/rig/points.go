@@ -1,0 +1,93 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+// The steps at which a node can be interrupted.
+var (
+	mergePoints = []string{
+		"merge.intended", "merge.files-staged", "merge.rows-staged", "merge.closed", "merge.decided",
+		"merge.rows-committed", "merge.resolved", "merge.finished", "merge.recovering",
+	}
+	reclaimPoints = []string{
+		"index.read", "fork.cut", "fork.committed", "reclaim.discarded", "reclaim.fenced", "reclaim.dropped", "reclaim.horizon",
+		"index.dropped", "index.prune", "index.probed", "index.collected",
+	}
+	writePoints = []string{
+		"cut.held", "cut.marked", "index.cut", "sql.commit", "blob.written", "tree.stored", "tree.committed",
+		"index.commit", "index.committed", "index.recall",
+	}
+)
+
+// arm has the first node to reach the point within a while obey action, and reports whether one did.
+func (r *Rig) arm(ctx context.Context, point, action string, within time.Duration) bool {
+	link := filepath.Join(r.points(), point)
+	turn, _ := r.arming.LoadOrStore(point, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	defer turn.(*sync.Mutex).Unlock()
+	if os.Symlink(action, link) != nil {
+		return false
+	}
+	for end := time.Now().Add(within); time.Now().Before(end) && sleep(ctx, 2*time.Millisecond); {
+		if _, err := os.Lstat(link); err != nil {
+			break
+		}
+	}
+	if os.Remove(link) == nil {
+		return false
+	}
+	if _, err := time.ParseDuration(action); err == nil {
+		action = "stall"
+	}
+	r.Log.Add(h.Entry{Interrupt: &h.Span{Name: action, On: point, From: r.Log.Now()}})
+	return true
+}
+
+// strikeAt kills or pauses whichever node reaches one of the points, and then sometimes kills the one that takes over.
+func (b *blow) strikeAt(points []string) error {
+	point, action, again := points[b.rand.IntN(len(points))], []string{"kill", "pause"}[b.rand.IntN(2)], b.rand.IntN(4) == 0
+	reached := b.arm(b.ctx, point, action, 3*time.Second)
+	if reached && again {
+		b.arm(b.ctx, []string{"merge.recovering", "merge.decided", "merge.rows-committed"}[b.rand.IntN(3)], "kill", 3*time.Second)
+	}
+	if reached && action == "pause" {
+		sleep(b.ctx, b.lasting/2)
+		for _, node := range b.nodes {
+			node.signal(syscall.SIGCONT)
+		}
+	}
+	return nil
+}
+
+// Harass keeps interrupting single requests until ctx ends: in the scenario "merges" it abandons
+// them at every step, and in "discards" it stalls reads, forks and reclaim long enough to overtake each other.
+func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
+	random := rand.New(rand.NewPCG(seed, 2))
+	for ctx.Err() == nil {
+		switch stall := fmt.Sprint(random.IntN(6000), "ms"); scenario {
+		case "merges":
+			action := "abandon"
+			if random.IntN(10) == 0 {
+				action = fmt.Sprint(random.IntN(500), "ms")
+			}
+			r.arm(ctx, mergePoints[random.IntN(len(mergePoints))], action, 300*time.Millisecond)
+		case "discards":
+			r.arm(ctx, reclaimPoints[random.IntN(2)], stall, 100*time.Millisecond)
+			if sleep(ctx, 500*time.Millisecond); random.IntN(10) == 0 {
+				r.arm(ctx, reclaimPoints[random.IntN(len(reclaimPoints))], fmt.Sprint(random.IntN(1000), "ms"), 3*time.Second)
+			}
+		default:
+			return
+		}
+	}
+}

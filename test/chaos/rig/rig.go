@@ -1,0 +1,202 @@
+// Package rig runs a cluster on one machine as if on twelve, and breaks it.
+//
+// Every member has an address, a disk and a group id of its own. All of them,
+// and the clients, live in network and mount namespaces that end with the run.
+package rig
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/standin/postgres"
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+// Config describes a cluster.
+type Config struct {
+	Tine    string // built with the tag "faults"
+	Dir     string // for logs
+	Planted string // bugs, separated by commas
+	Log     *h.Log
+}
+
+// Rig is a running cluster.
+type Rig struct {
+	Config
+	Client      *client.Client
+	DatabaseURL string
+	BlobURLs    []string
+	Scratch     string // in memory, and gone with the run
+
+	secret                           string
+	nodes, databases, files, objects []*member
+	mounts                           [2]*member // each stands for all the mounts of one side
+
+	arming  sync.Map // a *sync.Mutex for each fault point
+	mu      sync.Mutex
+	mounted [2][]*child.Process
+}
+
+const insideVariable = "TINE_CHAOS_INSIDE"
+
+// Enter runs this program again in new namespaces, and exits as it does. In there, it returns.
+func Enter() error {
+	if os.Getenv(insideVariable) != "" {
+		ours, _ := os.Readlink("/proc/self/ns/net")
+		if outer, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", os.Getppid())); ours == outer {
+			return errors.New("not in a network namespace of its own; unset " + insideVariable)
+		}
+		return nil
+	}
+	cmd := exec.Command("/proc/self/exe", os.Args[1:]...)
+	cmd.Env = append(os.Environ(), insideVariable+"=1")
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
+	inside, err := child.Start(cmd, syscall.SIGTERM)
+	if err != nil {
+		return fmt.Errorf("making namespaces, which takes root: %w", err)
+	}
+	_ = inside.Wait()
+	os.Exit(cmd.ProcessState.ExitCode())
+	return nil
+}
+
+// Start starts the members. Call Enter first, and Stop whatever it returns.
+func Start(ctx context.Context, config Config) (r *Rig, err error) {
+	r = &Rig{Config: config, secret: rand.Text()}
+	if r.Scratch, err = os.MkdirTemp("", "tine-chaos-"); err != nil {
+		return r, err
+	}
+	if err := syscall.Mount("chaos", r.Scratch, "tmpfs", 0, "mode=755"); err != nil {
+		return r, err
+	}
+	r.plan()
+	if err := errors.Join(os.Mkdir(r.points(), 0o700), r.wire()); err != nil {
+		return r, err
+	}
+	var starting errgroup.Group
+	for _, m := range r.members() {
+		starting.Go(func() error {
+			if err := m.disk.format(); err != nil {
+				return err
+			}
+			return m.up()
+		})
+	}
+	if err := starting.Wait(); err != nil {
+		return r, err
+	}
+	r.Client, err = client.New(client.Config{URL: "http://" + strings.Join(addresses(r.nodes, 7401), ",http://"), Token: r.secret})
+	if err != nil {
+		return r, err
+	}
+	return r, r.settle(ctx)
+}
+
+const storePort = 7000
+
+func (r *Rig) plan() {
+	id := 0
+	trio := func(role string) (members []*member) {
+		for i := range 3 {
+			id++
+			name := fmt.Sprint(role, i+1)
+			members = append(members, &member{rig: r, name: name, role: role, id: id, disk: disk(filepath.Join(r.Scratch, name))})
+		}
+		return members
+	}
+	r.nodes, r.databases, r.files, r.objects = trio("node"), trio("postgres"), trio("files"), trio("objects")
+	r.mounts = [2]*member{{name: "mount1", role: "mount", id: id + 1}, {name: "mount2", role: "mount", id: id + 2}}
+	r.DatabaseURL = postgres.Config{Peers: addresses(r.databases, storePort), Password: r.secret}.URL()
+	r.BlobURLs = []string{
+		blob.StandinURL("file", r.secret, addresses(r.files, storePort)),
+		blob.StandinURL("s3", r.secret, addresses(r.objects, storePort)),
+	}
+
+	for kind, set := range map[string][]*member{"postgres": r.databases, "file": r.files, "s3": r.objects} {
+		for _, m := range set {
+			m.args = []string{"standin", kind, "--listen", m.address(storePort), "--peers", strings.Join(addresses(set, storePort), ",")}
+			if kind == "postgres" {
+				m.args = append(m.args, "--set", "max_wal_size=256MB", "--set", "shared_buffers=128MB")
+			}
+		}
+	}
+	var peers []string
+	for _, m := range r.nodes {
+		peers = append(peers, m.name+"="+m.address(7400))
+	}
+	for _, m := range r.nodes {
+		m.args = []string{
+			"node", "--name", m.name, "--peers", strings.Join(peers, ","),
+			"--database", r.DatabaseURL, "--files", r.BlobURLs[0], "--objects", r.BlobURLs[1],
+		}
+		for i, listener := range []string{"peer", "control", "sql", "s3", "file"} {
+			m.args = append(m.args, "--listen-"+listener, m.address(7400+i))
+		}
+	}
+}
+
+func (r *Rig) members() []*member { return slices.Concat(r.nodes, r.databases, r.files, r.objects) }
+
+func (r *Rig) points() string { return filepath.Join(r.Scratch, "points") }
+
+func (r *Rig) environment() []string {
+	return []string{
+		"TINE_TOKEN=" + r.secret, "TINE_POSTGRES_PASSWORD=" + r.secret, "AWS_EC2_METADATA_DISABLED=true",
+		"TINE_FAULT_DIR=" + r.points(), "TINE_PLANTED_BUGS=" + r.Planted,
+		"TINE_WAIT_UPLOAD=20s", // so that uploads that were never committed go within the run
+	}
+}
+
+// StartMount starts a mount process that faults can reach.
+func (r *Rig) StartMount(cmd *exec.Cmd, side int) (*child.Process, error) {
+	cmd.SysProcAttr = r.mounts[side].identity()
+	process, err := child.Start(cmd, syscall.SIGKILL)
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.mounted[side] = append(slices.DeleteFunc(r.mounted[side], ended), process)
+	}
+	return process, err
+}
+
+func (r *Rig) signalMounts(side int, signal syscall.Signal) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, process := range r.mounted[side] {
+		send(process, signal)
+	}
+}
+
+// Stop ends the cluster. Its disks go with the namespace.
+func (r *Rig) Stop() {
+	for _, m := range r.members() {
+		m.down()
+	}
+	_ = syscall.Unmount(r.Scratch, syscall.MNT_DETACH)
+	_ = os.Remove(r.Scratch)
+}
+
+// command runs a tool of the machine's.
+func command(input string, args ...string) error {
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.Stdin = strings.NewReader(input)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return nil
+}

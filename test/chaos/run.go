@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/test/chaos/rig"
+	"github.com/tinedb/tine/test/chaos/workload"
+)
+
+// usualFaults is what each scenario gets unless told otherwise.
+var usualFaults = map[string]string{
+	"mixed":    "all",
+	"merges":   "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
+	"discards": "point,point,pause:node,kill:node,partition:node",
+}
+
+func runCommand() *cobra.Command {
+	var (
+		r               recording
+		faults, planted string
+		gap             time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "run --tine PATH",
+		Short: "Start a cluster, inject faults, record and check",
+		Long:  "Start a cluster, inject faults, record and check. It needs root, and a tine built with the tag \"faults\".",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("faults") {
+				faults = usualFaults[r.scenario]
+			}
+			deck, err := rig.Deck(faults)
+			if err != nil {
+				return err
+			}
+			if err := rig.Enter(); err != nil {
+				return err
+			}
+			return r.record(cmd.Context(), func(ctx context.Context) error {
+				cluster, err := rig.Start(ctx, rig.Config{Tine: r.Tine, Dir: r.out, Planted: planted, Log: r.Log})
+				defer cluster.Stop()
+				if err != nil {
+					return err
+				}
+				r.Client, r.DatabaseURL, r.BlobURLs = cluster.Client, cluster.DatabaseURL, cluster.BlobURLs
+				r.Scratch, r.StartMount = cluster.Scratch, cluster.StartMount
+				return workload.Run(ctx, r.Config, func() error {
+					during, stop := context.WithCancel(ctx)
+					var group errgroup.Group
+					group.Go(func() error { defer stop(); return r.pass(during) })
+					group.Go(func() error { defer stop(); return cluster.Inflict(ctx, during, r.Seed, deck, gap) })
+					cluster.Harass(during, r.Seed, r.scenario)
+					return group.Wait()
+				})
+			})
+		},
+	}
+	r.flags(cmd)
+	cmd.Flags().StringVar(&faults, "faults", "", "a `list` of KIND or KIND:ROLE, or all (default: by scenario)")
+	cmd.Flags().DurationVar(&gap, "gap", 2*time.Second, "the mean calm between faults")
+	cmd.Flags().StringVar(&planted, "plant", "", "`bugs` to plant, to see them caught")
+	_ = cmd.MarkFlagRequired("tine")
+	return cmd
+}

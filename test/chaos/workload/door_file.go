@@ -1,0 +1,48 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+
+	"github.com/tinedb/tine/client"
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+func filesOf(b client.Branch) *client.Files { return client.OpenFiles(b.Doors, b.Credentials) }
+
+// viaFiles uses the Go client, which moves between nodes by itself and makes a change exactly once.
+func (s *session) viaFiles(ctx context.Context, op *h.Op) (err error) {
+	op.Door = "file"
+	files := filesOf(s.branch)
+	c, v := first(op)
+	name := pathOf(s.area, c)
+	switch {
+	case len(op.Values) > 1:
+		var entries []fs.FileInfo
+		entries, err = files.ReadDir(ctx, path.Dir(name))
+		for _, entry := range entries {
+			listed(op, h.Files, entry.Name())
+		}
+	case op.Kind == h.Read:
+		var data []byte
+		if data, err = files.ReadFile(ctx, name); err == nil {
+			saw(op, s.area, c, data)
+		}
+	case v == h.Absent:
+		err = files.Remove(ctx, name)
+	default:
+		err = files.WriteFile(ctx, name, contents(s.area, c, v), 0o644)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && v == h.Absent:
+		op.Kind = h.Read // a removal that finds nothing has changed nothing
+		return nil
+	case errors.Is(err, client.ErrDiscarded):
+		op.Gone = true
+	case err != nil && ctx.Err() == nil && !errors.Is(err, client.ErrUnavailable):
+		op.Outcome = h.Failed
+	}
+	return err
+}

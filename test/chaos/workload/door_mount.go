@@ -1,0 +1,178 @@
+package workload
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/child"
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+// HandCommand is the argument with which this program must call Hand.
+const HandCommand = "hand"
+
+// mount is a `tine mount` process, and another that makes the system calls. The
+// recorder cannot make them itself: each process that it started would inherit
+// its open files, and flush them half written.
+type mount struct {
+	dir          string
+	server, hand *child.Process
+	orders       *json.Encoder
+	replies      *json.Decoder
+}
+
+// order is one operation on its way to the hand and back.
+type order struct {
+	Area   string
+	Op     h.Op
+	Rename bool
+	Error  string
+}
+
+func (r *run) mount(b client.Branch, side int) (m *mount, err error) {
+	m = &mount{}
+	if m.dir, err = os.MkdirTemp(r.Scratch, "mount-"); err != nil {
+		return nil, err
+	}
+	defer func(m *mount) {
+		if err != nil {
+			m.close()
+		}
+	}(m)
+	server := exec.Command(r.Tine, "mount", "--foreground", "--json", b.Name, m.dir)
+	server.Env = append(client.WithoutAdmin(os.Environ()), b.Via(side).Env()...)
+	server.Stderr = r.MountLog
+	ready, err := server.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if m.server, err = r.StartMount(server, side); err != nil {
+		return nil, err
+	}
+	if _, err := bufio.NewReader(ready).ReadString('}'); err != nil {
+		return nil, fmt.Errorf("tine mount: %w", m.server.Wait())
+	}
+	hand := exec.Command("/proc/self/exe", HandCommand, m.dir)
+	hand.SysProcAttr = &syscall.SysProcAttr{Credential: server.SysProcAttr.Credential}
+	in, inErr := hand.StdinPipe()
+	out, outErr := hand.StdoutPipe()
+	if err := errors.Join(inErr, outErr); err != nil {
+		return nil, err
+	}
+	m.orders, m.replies = json.NewEncoder(in), json.NewDecoder(out)
+	m.hand, err = child.Start(hand, syscall.SIGKILL)
+	return m, err
+}
+
+func (m *mount) close() {
+	if m.server != nil {
+		m.server.Stop(syscall.SIGTERM, 10*time.Second)
+	}
+	if m.hand != nil {
+		m.hand.Stop(syscall.SIGKILL, 0)
+	}
+	_ = syscall.Unmount(m.dir, syscall.MNT_DETACH) // if the server was killed
+	_ = os.Remove(m.dir)
+}
+
+// viaMount has no deadline, as a system call has none.
+func (s *session) viaMount(_ context.Context, op *h.Op) error {
+	op.Door = h.Mount
+	var reply order
+	if err := s.mounted.orders.Encode(order{Area: s.area, Op: *op, Rename: s.rand.IntN(2) == 0}); err != nil {
+		return err
+	}
+	if err := s.mounted.replies.Decode(&reply); err != nil {
+		return err
+	}
+	if *op = reply.Op; reply.Error != "" {
+		return errors.New(reply.Error)
+	}
+	return nil
+}
+
+// Hand carries out the orders on standard input in the mount at dir.
+func Hand(dir string) error {
+	for in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout); ; {
+		var o order
+		if err := in.Decode(&o); err != nil {
+			return err
+		}
+		if err := o.carryOut(dir); err != nil {
+			o.Error = err.Error()
+		}
+		if err := out.Encode(o); err != nil {
+			return err
+		}
+	}
+}
+
+func (o *order) carryOut(dir string) (err error) {
+	op := &o.Op
+	c, v := first(op)
+	name := filepath.Join(dir, pathOf(o.Area, c))
+	switch {
+	case len(op.Values) > 1:
+		var entries []fs.DirEntry
+		entries, err = os.ReadDir(filepath.Dir(name))
+		for _, entry := range entries {
+			listed(op, h.Files, entry.Name())
+		}
+	case op.Kind == h.Read:
+		var data []byte
+		if data, err = readOnce(name); err == nil {
+			saw(op, o.Area, c, data)
+		}
+	case v == h.Absent:
+		err = syscall.Unlink(name)
+	case o.Rename:
+		draft := filepath.Join(dir, o.Area, fmt.Sprint("draft", v))
+		if err = overwrite(draft, contents(o.Area, c, v)); err != nil {
+			op.Outcome = h.Failed
+			return err
+		}
+		return syscall.Rename(draft, name)
+	default:
+		return overwrite(name, contents(o.Area, c, v))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		op.Kind = h.Read
+		return nil
+	}
+	return err
+}
+
+// readOnce reads with one call, so that what it returns is of one instant.
+func readOnce(name string) ([]byte, error) {
+	f, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, 8192)
+	n, err := f.Read(data)
+	if err == io.EOF {
+		err = nil
+	}
+	return data[:n], err
+}
+
+func overwrite(name string, data []byte) error {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Close())
+}

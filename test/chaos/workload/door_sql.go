@@ -1,0 +1,108 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+const (
+	createTable = `CREATE TABLE IF NOT EXISTS chaos (area text, key int, value text NOT NULL, PRIMARY KEY (area, key))`
+	upsertRow   = `INSERT INTO chaos VALUES ($1, $2, $3) ON CONFLICT (area, key) DO UPDATE SET value = excluded.value`
+)
+
+var errRolledBack = errors.New("rolled back on purpose")
+
+// viaSQL uses the SQL door or, for some sessions of main, PostgreSQL itself.
+func (s *session) viaSQL(ctx context.Context, op *h.Op) error {
+	op.Door = "sql"
+	url := s.branch.Via(s.turn).DatabaseURL()
+	if s.direct {
+		op.Door, url = "postgres", s.DatabaseURL
+	}
+	var err error
+	if s.conn == nil {
+		s.conn, err = pgx.Connect(ctx, url)
+	}
+	if err != nil {
+		op.Outcome = h.Failed
+	} else {
+		err = s.statement(ctx, op)
+	}
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		op.Gone = strings.Contains(refusal.Message, "discarded") || refusal.Code == "28P01"
+		if refusal.Severity == "ERROR" && !strings.HasPrefix(refusal.Code, "08") {
+			op.Outcome = h.Failed
+		}
+	}
+	if err != nil {
+		s.hangUp()
+	}
+	return err
+}
+
+func (s *session) statement(ctx context.Context, op *h.Op) (err error) {
+	c, v := first(op)
+	value := string(contents(s.area, c, v))
+	switch {
+	case op.Kind == h.Read:
+		query, args := `SELECT key, value FROM chaos WHERE area = $1`, []any{s.area}
+		if len(op.Values) == 1 {
+			query, args = query+` AND key = $2`, append(args, c.Key())
+		}
+		rows, _ := s.conn.Query(ctx, query, args...)
+		var key int
+		_, err = pgx.ForEachRow(rows, []any{&key, &value}, func() error {
+			if c := h.Rows.Cell(key); op.Values[c] == h.Absent {
+				saw(op, s.area, c, []byte(value))
+			} else {
+				op.Values[c], op.Note = h.Garbled, "two rows with one key"
+			}
+			return nil
+		})
+	case op.Kind == h.Swap:
+		var tag pgconn.CommandTag
+		tag, err = s.conn.Exec(ctx, `UPDATE chaos SET value = $3 WHERE area = $1 AND key = $2 AND value = $4`,
+			s.area, c.Key(), value, string(contents(s.area, c, op.Expect)))
+		if err == nil && tag.RowsAffected() == 0 {
+			op.Outcome = h.Refused
+		}
+	case v == h.Absent:
+		_, err = s.conn.Exec(ctx, `DELETE FROM chaos WHERE area = $1 AND key = $2`, s.area, c.Key())
+	case len(op.Values) == 1 && s.rand.IntN(3) > 0:
+		_, err = s.conn.Exec(ctx, upsertRow, s.area, c.Key(), value)
+	default:
+		err = pgx.BeginFunc(ctx, s.conn, func(tx pgx.Tx) error { return s.transact(ctx, tx, op) })
+	}
+	return err
+}
+
+func (s *session) transact(ctx context.Context, tx pgx.Tx, op *h.Op) error {
+	op.Outcome = h.Failed // until COMMIT is sent
+	for key := range h.Keys {
+		if v, ok := op.Values[h.Rows.Cell(key)]; ok {
+			if _, err := tx.Exec(ctx, upsertRow, s.area, key, string(contents(s.area, h.Rows.Cell(key), v))); err != nil {
+				return err
+			}
+		}
+	}
+	s.think()
+	if s.rand.IntN(10) == 0 {
+		return errRolledBack
+	}
+	op.Outcome = ""
+	return nil
+}
+
+func (s *session) hangUp() {
+	if s.conn != nil {
+		_ = s.conn.PgConn().Conn().Close()
+		_ = s.conn.Close(context.Background())
+		s.conn = nil
+	}
+}

@@ -1,0 +1,97 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/blob"
+	h "github.com/tinedb/tine/test/chaos/history"
+)
+
+// countSideRows does not take the cluster's word for it.
+const countSideRows = `
+SELECT coalesce(sum((xpath('//n/text()', query_to_xml(format('SELECT count(*) AS n FROM %s', oid::regclass), false, true, '')))[1]::text::int8), 0)::int8
+FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r'`
+
+// holdings counts everything that could leak, in After.
+func (r *run) holdings(ctx context.Context) (held []h.Holding, err error) {
+	ctx, cancel := context.WithTimeout(ctx, longestAttempt)
+	defer cancel()
+	add := func(name string, n int) { held = append(held, h.Holding{Name: name, After: int64(n)}) }
+	status, err := r.Client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	add("live branches", status.Branches)
+	add("discarded branches", status.Retired+status.Discarded)
+	add("merges in progress", len(status.Merges))
+	for _, store := range status.Stores {
+		if store.Error != "" {
+			return nil, errors.New(store.Error)
+		}
+		add(fmt.Sprint("versions and uploads of ", store.Store), int(store.Held.Versions))
+	}
+	var sideRows, prepared int
+	if err := r.inDatabase(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `SELECT (`+countSideRows+`), (SELECT count(*) FROM pg_prepared_xacts)`).Scan(&sideRows, &prepared)
+	}); err != nil {
+		return nil, err
+	}
+	add("rows in side tables", sideRows)
+	add("prepared transactions", prepared)
+	for i, url := range r.BlobURLs {
+		n, err := countBlobs(ctx, url)
+		if err != nil {
+			return nil, err
+		}
+		add(fmt.Sprint("blobs in store ", i+1), n)
+	}
+	return held, nil
+}
+
+func countBlobs(ctx context.Context, url string) (n int, err error) {
+	store, err := blob.Open(ctx, url)
+	if err != nil {
+		return 0, err
+	}
+	defer store.Close()
+	for _, err := range store.List(ctx, "", blob.EndID) {
+		if err != nil {
+			return 0, err
+		}
+		n++
+	}
+	return n, nil
+}
+
+// awaitQuiet logs what the cluster holds once that is no more than before, or patience has run out.
+func (r *run) awaitQuiet(before []h.Holding) error {
+	var after []h.Holding
+	err := r.insist(r.life, func(ctx context.Context) error {
+		now, err := r.holdings(ctx)
+		if err != nil {
+			return err
+		}
+		after = now
+		for i := range after {
+			after[i].Before = before[i].After
+		}
+		if slices.ContainsFunc(after, func(held h.Holding) bool { return held.After > held.Before }) {
+			time.Sleep(time.Second)
+			return errors.New("not quiet yet")
+		}
+		return nil
+	})
+	if after == nil || r.life.Err() != nil {
+		return err
+	}
+	for _, held := range after {
+		r.Log.Add(h.Entry{Holding: &held})
+	}
+	return nil
+}
