@@ -63,6 +63,9 @@ that an upload newer than any its branch has committed has no references yet. A 
 versions with one cursor. In `BenchmarkListing`, on a busy machine, a file went from 29 µs to 19 µs with the first
 two changes, and to 9 µs with the third.
 
+On the standard rollout, applying was still 16% of a node's time. Most of that was finding, in a cold skiplist,
+that a key or a request id was new. A 256-byte Bloom filter for each recent branch brought it to 11%.
+
 ## The cache's estimate was wrong by half
 
 The cache charged each view 4 KB once, for the nodes that its first write copies. A test that measures the

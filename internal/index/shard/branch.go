@@ -24,6 +24,7 @@ type Branch struct {
 	Newest   blob.ID        `cbor:"13,keyasint,omitempty"` // the greatest upload that it has committed
 
 	dropped bool
+	wrote   *filter // only in a Machine's memory
 }
 
 // Branch returns the state of a branch whose home this is.
@@ -36,7 +37,7 @@ func (s State) Branch(id branch.ID) Branch {
 }
 
 // recentBranches bounds the branches that a Machine keeps decoded.
-const recentBranches = 4096
+const recentBranches = 8192
 
 // Branch spares most writes a lookup.
 func (s *step) Branch(id branch.ID) Branch {
@@ -50,6 +51,8 @@ func (s *step) save(id branch.ID, b *Branch) {
 	if len(s.recent) == recentBranches {
 		clear(s.recent)
 	}
-	s.recent[id] = *b
+	if s.recent[id] = *b; b.Fenced {
+		delete(s.recent, id)
+	}
 	s.w.Set(branches.of(id), codec.Marshal(b))
 }

@@ -28,9 +28,14 @@ type Change struct {
 // change writes versions as the branch's new head. The caller saves b.
 func (s *step) change(b *Branch, change Change, versions []Version, uploads []blob.ID) {
 	slices.SortFunc(versions, func(a, b Version) int { return strings.Compare(a.Key, b.Key) })
+	if b.Head == 0 {
+		b.wrote = new(filter)
+	}
+	b.wrote.add(change.Request)
 	s.refer(b, versions, uploads)
 	change.Prev, change.Keys, change.Time, change.Fresh = b.Head, keysOf(versions), s.time, true
-	for i, stored := range s.stored(change.Branch, versions) {
+	for i, stored := range s.stored(change.Branch, versions, b.wrote) {
+		b.wrote.add(versions[i].Key)
 		s.put(change.Branch, versions[i], stored)
 		change.Fresh = change.Fresh && stored == nil && !versions[i].Deleted()
 	}

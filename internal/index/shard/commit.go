@@ -43,7 +43,7 @@ func (s *step) commit(c *Commit) Result {
 	switch {
 	case earlier != nil:
 		return *earlier
-	case s.applied(c.Branch, c.Request):
+	case !b.wrote.lacks(c.Request) && s.applied(c.Branch, c.Request):
 		result.Err = ErrApplied
 	case b.Fenced:
 		result.Err = branch.ErrDiscarded

@@ -73,6 +73,15 @@ func (s *script) run(t *testing.T, d *datadriven.TestData) string {
 	case "probe":
 		use := s.Probe([]blob.ID{blobAt(a.list("blob")[0])}, cmp.Or(a.version("since"), Latest))[0]
 		return [...]string{"unused", "referenced", "open", "stirred"}[use]
+	case "restart":
+		require.NoError(t, s.machine.Load(s.kv, s.version))
+		return "ok"
+	case "changes":
+		var versions []branch.Version
+		for at := range s.Changes(0, branch.Version(s.version)) {
+			versions = append(versions, at)
+		}
+		return fmt.Sprint(versions)
 	case "stored":
 		var counts []string
 		for _, named := range []struct {
@@ -153,6 +162,10 @@ func (s *script) command(a args) Command {
 		c.Retire = &Retire{Branch: id, Oldest: a.version("oldest")}
 	case "sweep":
 		c.Sweep = &Sweep{Forget: a.version("forget"), Seal: 1000 * int64(a.number("seal"))}
+	case "follow":
+		c.Follow = &Follow{Space: Files, Through: a.version("through")}
+	case "freeze":
+		c.Freeze = &Freeze{Since: a.version("since"), Detach: a.HasArg("detach")}
 	case "acquit":
 		c.Acquit = &Acquit{Suspects: []Suspect{{Blob: blobAt(a.list("blob")[0]), Since: a.version("since")}}}
 	default:

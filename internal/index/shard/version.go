@@ -106,11 +106,13 @@ const bulk = 32
 
 // stored returns the branch's latest version, or nil, of the key of each of
 // versions, which are in key order.
-func (s State) stored(id branch.ID, versions []Version) [][]byte {
+func (s State) stored(id branch.ID, versions []Version, wrote *filter) [][]byte {
 	found := make([][]byte, len(versions))
 	if len(versions) < bulk {
 		for i := range versions {
-			found[i], _ = s.KV.Get(currentKey(id, versions[i].Key))
+			if key := versions[i].Key; !wrote.lacks(key) {
+				found[i], _ = s.KV.Get(currentKey(id, key))
+			}
 		}
 		return found
 	}
