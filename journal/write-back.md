@@ -43,6 +43,10 @@ every outside write intact. It found two faults in the design.
   had one, and a rescan, which must not adopt Tine's own write, waited for it without end. A failure is now
   settled at once, by looking at the path.
 
+Another runs two nodes' write-back at once, as after a pause. Each could replace a path with the same contents, and
+the first to record won even if it was not the last to write. The path then looked changed from outside, and was
+never written again. A node that finds its path recorded by another now looks, and corrects the ledger.
+
 ## When both sides changed a path
 
 A rescan that let the outside change win would lose an acknowledged write; one that refused would leave the
@@ -52,8 +56,8 @@ So the outside change wins, and the rescan first takes a snapshot of main, which
 ## What is still possible
 
 POSIX has no conditional rename. An outside write in the microseconds between the check and the rename is
-overwritten. A node paused in that same gap, for long enough that another writes a later version, puts the older
-one back; that is then reported as an outside change, and main is unharmed.
+overwritten. A node paused in that same gap can put an older version back. It then records that, and the path is
+written again; if it dies first, the path is reported as changed outside, and main is unharmed.
 
 ## Speed of attaching
 

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -382,6 +383,29 @@ func TestWriteBackConvergesAndForksKeepTheirContents(t *testing.T) {
 		want := s.real()
 		s.shows(mainView, want)
 		s.requireOnlyMainsBlobs()
+	})
+}
+
+// A node that was paused goes on writing back beside its successor.
+func TestTwoNodesWriteBackAtOnce(t *testing.T) {
+	eachSeed(t, func(s *site, random *rand.Rand) {
+		fork, originals := s.cluster.Fork(mainView), s.real()
+		for range 40 {
+			name := fmt.Sprint("file", random.IntN(3))
+			s.apply(writeOp(name, fmt.Sprint(random.Uint32())))
+			s.scramble(random)
+			var both sync.WaitGroup
+			for range 2 {
+				m := &mirror{index: s.index, space: s.space, blobs: s.blobs, plain: s.plain}
+				both.Go(func() { assert.NoError(s, m.follow(s.Context())) })
+			}
+			both.Wait()
+		}
+		want, err := s.shown(mainView)
+		require.NoError(s, err)
+		s.diverged()
+		s.agrees(want)
+		s.shows(fork, originals)
 	})
 }
 

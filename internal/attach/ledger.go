@@ -88,8 +88,15 @@ type path struct {
 }
 
 func (m *mirror) load(r index.Reader, name string) *path {
+	p := m.loadLedger(r, name)
+	p.main = r.Get(m.space, m.mainKey(name))
+	return p
+}
+
+// loadLedger leaves main out, so that a transaction does not conflict with main's writers.
+func (m *mirror) loadLedger(r index.Reader, name string) *path {
 	get := func(k kind) index.Record { return r.Get(m.space.Ledger(), m.key(k, name)) }
-	return &path{name, r.Get(m.space, m.mainKey(name)), get(placed), get(intent), get(mark)}
+	return &path{name: name, placed: get(placed), intent: get(intent), mark: get(mark)}
 }
 
 // set writes one of a path's records, unless that would only delete nothing.

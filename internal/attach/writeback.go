@@ -2,13 +2,11 @@ package attach
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index"
@@ -104,20 +102,6 @@ func (p *path) inTheWay() bool {
 	return p.placed.Entry != nil && (p.wanted() == nil || isDir(p.wanted()) != isDir(p.placed.Entry))
 }
 
-// job is one pass's work on one path.
-type job struct {
-	*path
-	now    *index.Entry // the path's placed record, if moved
-	origin index.Stamp
-	moved  bool
-	unsure bool // the path may have been changed, or yet be
-	err    error
-}
-
-func (j *job) place(item *blob.Item, origin index.Stamp) {
-	j.now, j.origin, j.moved, j.unsure = sighting(item), origin, true, false
-}
-
 // writeBack makes real paths as main has them now, and marks those that it cannot.
 //
 // The names come from the changes through a version. A path that main has changed
@@ -201,31 +185,3 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 	fault.Point("attach.written")
 }
 
-// record commits what the jobs did, for each path that nobody else has dealt with meanwhile.
-func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return m.update(ctx, func(txn index.Txn) error {
-		for _, j := range jobs {
-			get := func(k kind) index.Record { return txn.Get(m.space.Ledger(), m.key(k, j.name)) }
-			if !alike(get(placed).Entry, j.placed.Entry) {
-				continue
-			}
-			if j.moved {
-				m.set(txn, placed, j.name, j.now, j.origin)
-			}
-			if j.intent.Entry != nil && !j.unsure && get(intent).Origin == j.intent.Origin {
-				m.set(txn, intent, j.name, nil, index.Stamp{})
-			}
-			switch marked := get(mark).Entry; {
-			case errors.Is(j.err, errUnchanged):
-			case j.err == nil:
-				m.set(txn, mark, j.name, nil, index.Stamp{})
-			case j.main.Stamp.From <= through && (marked == nil || marked.Target != j.err.Error()):
-				m.set(txn, mark, j.name, &index.Entry{Target: j.err.Error()}, index.Stamp{})
-			}
-		}
-		return nil
-	})
-}

@@ -1,0 +1,73 @@
+package attach
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// job is one pass's work on one path.
+type job struct {
+	*path
+	now    *index.Entry // the path's placed record, if moved
+	origin index.Stamp
+	moved  bool
+	unsure bool // the path may have been changed, or yet be
+	err    error
+}
+
+func (j *job) place(item *blob.Item, origin index.Stamp) {
+	j.now, j.origin, j.moved, j.unsure = sighting(item), origin, true, false
+}
+
+// record commits what the jobs did. If another node has recorded a path
+// meanwhile, either of the two may have written it last, and only a look can tell.
+func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version) error {
+	for len(jobs) > 0 && ctx.Err() == nil {
+		var overtaken map[*job]index.Record
+		err := m.update(ctx, func(txn index.Txn) error {
+			overtaken = map[*job]index.Record{}
+			for _, j := range jobs {
+				if now := m.loadLedger(txn, j.name); now.placed.Stamp == j.placed.Stamp {
+					m.note(txn, j, now, through)
+				} else if j.moved && !alike(now.placed.Entry, j.now) {
+					overtaken[j] = now.placed
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		jobs = nil
+		for j, theirs := range overtaken {
+			item, err := m.look(ctx, j.name)
+			if err != nil {
+				return err
+			}
+			if j.placed = theirs; alike(sighting(item), j.now) {
+				jobs = append(jobs, j)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *mirror) note(txn index.Txn, j *job, now *path, through branch.Version) {
+	if j.moved {
+		m.set(txn, placed, j.name, j.now, j.origin)
+	}
+	if j.intent.Entry != nil && !j.unsure && now.intent.Origin == j.intent.Origin {
+		m.set(txn, intent, j.name, nil, index.Stamp{})
+	}
+	switch marked := now.mark.Entry; {
+	case errors.Is(j.err, errUnchanged):
+	case j.err == nil:
+		m.set(txn, mark, j.name, nil, index.Stamp{})
+	case j.main.Stamp.From <= through && (marked == nil || marked.Target != j.err.Error()):
+		m.set(txn, mark, j.name, &index.Entry{Target: j.err.Error()}, index.Stamp{})
+	}
+}
