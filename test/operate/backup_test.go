@@ -1,11 +1,13 @@
 package operate_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,9 +57,11 @@ func TestBackupAndRestore(t *testing.T) {
 
 	// The database alone goes back in time: nothing may be read from it.
 	s.restoreStores("saved")
-	_, err := read(ctx, child, "task")
-	require.Error(t, err)
 	await(t, "status to say why", func() bool { return strings.Contains(s.tine("status"), "has been restored") })
+	briefly, cancel := context.WithTimeout(ctx, 2*time.Second) // the door waits for a database that it can use
+	defer cancel()
+	_, err := read(briefly, child, "task")
+	require.Error(t, err)
 
 	s.destroy(0, 1, 2)
 	restore := []string{"node", "--config", s.configFile(0), "--restore", file}

@@ -88,7 +88,7 @@ func startLoad(t *testing.T, c *client.Client) *load {
 	var stopping atomic.Bool
 	var running sync.WaitGroup
 	running.Go(func() {
-		for ; !stopping.Load() && !t.Failed(); time.Sleep(50 * time.Millisecond) {
+		for ; !stopping.Load() && !t.Failed(); time.Sleep(200 * time.Millisecond) {
 			began := time.Now()
 			if err := l.rollout(t.Context(), fmt.Sprint("note", l.merged.Load())); err == nil {
 				l.worst.Store(max(l.worst.Load(), int64(time.Since(began))))

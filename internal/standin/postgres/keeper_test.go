@@ -2,7 +2,9 @@ package postgres_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -122,6 +124,7 @@ func (c *trio) write(acknowledged *atomic.Int64) {
 }
 
 func TestFailoverKeepsEveryAcknowledgedCommit(t *testing.T) {
+	t.Parallel()
 	c := startTrio(t)
 	ctx := t.Context()
 	primary, conn := c.await(2)
@@ -197,6 +200,46 @@ func TestFailoverKeepsEveryAcknowledgedCommit(t *testing.T) {
 	})
 	_, err = conn.Exec(ctx, "COMMIT PREPARED 'x'")
 	require.NoError(t, err)
+}
+
+var (
+	seed   = flag.Uint64("seed", 1, "of the random faults")
+	rounds = flag.Int("rounds", 1, "bursts of random faults")
+)
+
+// Faults come in bursts, so that they also hit elections, promotions and rebuilds.
+func TestBurstsOfFaults(t *testing.T) {
+	t.Parallel()
+	c, random := startTrio(t), rand.New(rand.NewPCG(*seed, 0))
+	_, conn := c.await(2)
+	_, err := conn.Exec(t.Context(), "CREATE TABLE t (n int8 PRIMARY KEY)")
+	require.NoError(t, err)
+	var acknowledged atomic.Int64
+	go c.write(&acknowledged)
+	for range *rounds {
+		for step := range 5 {
+			switch i := random.IntN(3); {
+			case random.IntN(3) == 0:
+				c.cutOff.Store(c.configs[i].Listen)
+			case step == 0: // one disk at a time
+				c.stops[i]()
+				require.NoError(t, os.RemoveAll(c.configs[i].Dir))
+				c.start(i)
+			default:
+				c.stops[i]()
+				c.start(i)
+			}
+			time.Sleep(time.Duration(random.Float64() * random.Float64() * float64(7*time.Second)))
+		}
+		c.cutOff.Store("")
+		goal := acknowledged.Load() + 20
+		require.Eventually(t, func() bool { return acknowledged.Load() >= goal }, 2*time.Minute, 10*time.Millisecond)
+		_, conn = c.await(2)
+		var found int64
+		require.NoError(t, conn.QueryRow(t.Context(), "SELECT count(*) FROM t WHERE n <= $1", goal).Scan(&found))
+		require.Equal(t, goal, found)
+		require.NoError(t, conn.Close(t.Context()))
+	}
 }
 
 func TestKeeperNeedsThreePeers(t *testing.T) {
