@@ -3,6 +3,8 @@ package rows
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
 func bigShop(rows int) string {
@@ -81,4 +84,36 @@ func BenchmarkHistory(b *testing.B) {
 	}
 	b.ReportMetric(float64(cpu[0].Microseconds())/float64(b.N)/1000, "plain-server-µs/update")
 	b.ReportMetric(float64(cpu[1].Microseconds())/float64(b.N)/1000, "tine-server-µs/update")
+}
+
+// BenchmarkPgbench runs pgbench on a server that waits for its disk: before, during and after Install.
+func BenchmarkPgbench(b *testing.B) {
+	address := postgrestest.StartWith(b, map[string]string{"fsync": "on", "shared_buffers": "1GB"})
+	w := &world{TB: b, Store: open(b, address), conn: connect(b, address)}
+	program := w.query(`SELECT setting || '/pgbench' FROM pg_config WHERE name = 'BINDIR'`)[0]
+	require.NoError(b, exec.Command(program, "-i", "-s", "20", address).Run())
+	// run returns the transactions a second, and the longest in milliseconds.
+	run := func(meanwhile func()) (rate, longest float64) {
+		const seconds = 5
+		pgbench := exec.Command(program, "-n", "-c", "8", "-M", "prepared", "-T", fmt.Sprint(seconds), "-l", address)
+		pgbench.Dir = b.TempDir()
+		require.NoError(b, pgbench.Start())
+		time.Sleep(time.Second)
+		meanwhile()
+		require.NoError(b, pgbench.Wait())
+		log, err := os.ReadFile(filepath.Join(pgbench.Dir, fmt.Sprint("pgbench_log.", pgbench.Process.Pid)))
+		require.NoError(b, err)
+		for line := range strings.Lines(string(log)) {
+			micros, _ := strconv.ParseFloat(strings.Fields(line)[2], 64)
+			rate, longest = rate+1.0/seconds, max(longest, micros/1000)
+		}
+		return rate, longest
+	}
+	for b.Loop() {
+		plainRate, plainLongest := run(func() {})
+		_, installLongest := run(func() { require.NoError(b, w.Install(b.Context())) })
+		tineRate, _ := run(func() {})
+		require.NoError(b, w.Uninstall(b.Context()))
+		b.Logf("plain %.0f tps, longest %.0f ms; during Install longest %.0f ms; with history %.0f tps", plainRate, plainLongest, installLongest, tineRate)
+	}
 }

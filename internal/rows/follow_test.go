@@ -73,3 +73,19 @@ func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 		w.sql(ddl)
 	}
 }
+
+func TestComputedColumnsKeepTheirValues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "")
+	kind, change := "STORED", `UPDATE t SET n = 5`
+	if w.query(`SHOW server_version_num`)[0] >= "18" {
+		kind, change = "VIRTUAL", change+`; ALTER TABLE t ALTER twice SET EXPRESSION AS (n * 3)`
+	}
+	w.sql(`CREATE TABLE t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (n * 2) ` + kind + `); INSERT INTO t VALUES (1, 1)`)
+	a := w.fork(main)
+	w.sql(change)
+	w.put(a, "t", "2, 0, 0")
+	require.Equal(t, "(1,1,2) (2,0,0)", w.rows(a, "t"))
+	w.merge(a, main)
+	require.Equal(t, []string{"1", "2"}, w.query(`SELECT id::text FROM t ORDER BY id`))
+}

@@ -1,11 +1,15 @@
 package rows
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -163,4 +167,69 @@ func TestAnOldForkKeepsOnlyWhatItSees(t *testing.T) {
 	w.reclaim()
 	require.Equal(t, want, w.rows(old, "items"))
 	require.Equal(t, 201, w.versions(), "for each key, the row that the fork sees and the last change; and the fork's own row")
+}
+
+// TestTransfersUnderLoad has engineers move money on main, with savepoints and by
+// deleting and inserting, while forks are taken, merged and reclaimed.
+func TestTransfersUnderLoad(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE accounts AS SELECT generate_series(0, 39) AS id, 100 AS n; ALTER TABLE accounts ADD PRIMARY KEY (id)`)
+	var engineers errgroup.Group
+	var stop atomic.Bool
+	for seed := range uint64(3) {
+		conn, random := connect(t, w.address), rand.New(rand.NewPCG(seed, 0))
+		engineers.Go(func() error {
+			for ; !stop.Load(); time.Sleep(2 * time.Millisecond) {
+				_, err := conn.Exec(t.Context(), fmt.Sprintf(`
+					BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s; UPDATE accounts SET n = n - 1 WHERE id = %d; RELEASE s;
+					WITH gone AS (DELETE FROM accounts WHERE id = %d RETURNING *) INSERT INTO accounts SELECT id, n + 1 FROM gone; COMMIT`,
+					random.IntN(20), 20+random.IntN(20)))
+				if sqlState(err) == "40001" {
+					_, err = conn.Exec(t.Context(), "ROLLBACK")
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	balances := func(view *branch.View) []string {
+		return w.query(`SELECT n::text FROM (` + render("plain rows", tableAt{w.table(view, "accounts"), lineageOf(view, nil)}) + `) t ORDER BY id`)
+	}
+	seen := map[*branch.View][]string{}
+	for i := range 60 {
+		a := w.fork(main)
+		from, to := i%20, 20+i%20
+		before := balances(a)
+		w.put(a, "accounts", fmt.Sprint(from, ", ", before[from], " - 7"), fmt.Sprint(to, ", ", before[to], " + 7"))
+		seen[a] = balances(a)
+		plan := w.plan(a, main)
+		if _, err := w.Stage(t.Context(), plan); err != nil {
+			require.ErrorIs(t, err, branch.ErrBusy)
+		}
+		require.NoError(t, w.Commit(t.Context(), plan.ID))
+		if len(w.live) > 4 {
+			w.discard(w.live[i%4])
+		}
+		w.reclaim()
+		for _, view := range w.live {
+			require.Equal(t, seen[view], balances(view))
+		}
+		require.Equal(t, []string{"40 4000"}, w.query(`SELECT count(*) || ' ' || sum(n::int) FROM unnest($1::text[]) n`, seen[a]))
+	}
+	stop.Store(true)
+	require.NoError(t, engineers.Wait())
+}
+
+func TestBranchesGiveWayToMainsDDL(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, shop+`CREATE ROLE tine_branch_idler LOGIN SUPERUSER PASSWORD 'idler'`)
+	idler := connect(t, w.address+"&user=tine_branch_idler&password=idler")
+	_, err := idler.Exec(t.Context(), `DELETE FROM orders`)
+	require.ErrorContains(t, err, "a branch cannot write to main")
+	_, err = idler.Exec(t.Context(), `BEGIN; TABLE orders`)
+	require.NoError(t, err)
+	w.sql(`ALTER TABLE orders ADD note text`)
+	require.Error(t, idler.Ping(t.Context()))
 }

@@ -2,8 +2,10 @@ package sql
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -174,4 +176,30 @@ func TestMergedObjectsBelongToTheSchemasOwner(t *testing.T) {
 	change(t, fork, `CREATE TABLE pets (id serial PRIMARY KEY); INSERT INTO pets DEFAULT VALUES; ALTER TABLE notes DROP body`)
 	lands(t, fork)
 	require.Equal(t, []string{"app"}, main.column(`SELECT tableowner FROM pg_tables WHERE tablename = 'pets'`))
+}
+
+func TestSessionsOfOneBranchAlterItAtOnce(t *testing.T) {
+	prepare(t, people)
+	fork := shared.Fork(t, "main")
+	var sessions sync.WaitGroup
+	for i := range 4 {
+		s := connect(t, fork.Via(i).DatabaseURL())
+		sessions.Go(func() {
+			assert.Contains(t, s.outcome(fmt.Sprintf(`ALTER TABLE notes ADD c%d int DEFAULT 1`, i)), "ALTER TABLE")
+			assert.Contains(t, s.outcome(fmt.Sprintf(`INSERT INTO notes (id) VALUES (%d)`, i)), "INSERT 0 1")
+		})
+	}
+	sessions.Wait()
+	s, stale := connect(t, fork.DatabaseURL()), connect(t, fork.DatabaseURL())
+	require.Equal(t, []string{"16"}, s.column(`SELECT sum(c0 + c1 + c2 + c3) FROM notes`))
+
+	stale.must(`BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE notes`)
+	s.must(`INSERT INTO notes (id) VALUES (9)`)
+	require.Contains(t, stale.outcome(`ALTER TABLE notes ADD CHECK (id < 9)`), "23514")
+	stale.must(`ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE notes`)
+	s.must(`INSERT INTO notes (id) VALUES (10)`)
+	require.Contains(t, stale.outcome(`ALTER TABLE notes ALTER c0 TYPE text`), "40001", "a copy made from this snapshot would lose a row")
+	stale.must(`ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE notes`)
+	s.must(`ALTER TABLE notes ADD CHECK (id < 20)`)
+	require.Contains(t, stale.outcome(`INSERT INTO notes (id) VALUES (20)`), "40001")
 }

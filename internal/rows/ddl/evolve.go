@@ -171,6 +171,8 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 		next.Real = original.Real
 		if before.Definition == after.Definition {
 			return nil
+		} else if next.Kind != "e" && !e.renames {
+			return refuse("changing type %q is not supported", next.Name.Name)
 		} else if slices.Equal(before.Labels, after.Labels) {
 			if next.Real == nil && next.Name != original.Name {
 				next.Real = &original.Name

@@ -111,18 +111,19 @@ wanted AS (
 (SELECT copies FROM wanted) ? {{digest (columns .Theirs.Table) "t"}}
 {{- end}}
 
-{{/* Whether the target has changed the table in any way that the source has not taken in. */}}
+{{/* The target's latest transaction on the table that the source has not taken in, if any. */}}
 {{define "target wrote"}}
-SELECT EXISTS (
+SELECT coalesce((
 {{- if not .Theirs.Layers.IsMainNow}}
-    SELECT FROM {{.Theirs.Versions}} t
+    SELECT tine_from FROM {{.Theirs.Versions}} t
     WHERE tine_branch = {{.Left.Branch}} AND tine_to = '9223372036854775807'
       AND NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- else}}
-    SELECT FROM {{.Theirs.History}} h WHERE {{.Left.Misses "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
+    SELECT tine_to FROM {{.Theirs.History}} h WHERE {{.Left.Misses "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
     {{- if .Theirs.Key}} AND NOT EXISTS (
         SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "h"}}
           AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}})
     {{- end}}
-{{- end}})
+{{- end}}
+    ORDER BY 1 DESC LIMIT 1)::text, '')
 {{end}}

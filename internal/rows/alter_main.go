@@ -1,0 +1,140 @@
+package rows
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// lockAltered locks main's tables that the merge will alter or drop. Branches give way to it, as to any DDL.
+func (st *staging) lockAltered(ctx context.Context, changes []branch.Change) error {
+	statements := []string{`SET LOCAL application_name = 'tine schema change'`, `SET LOCAL lock_timeout = '3s'`}
+	for _, table := range st.altered(changes) {
+		statements = append(statements, "LOCK TABLE "+table.SQL())
+	}
+	return st.exec(ctx, statements)
+}
+
+// altered returns the target's tables that these changes, or our rows, replace or alter.
+func (st *staging) altered(changes []branch.Change) []*schema.Table {
+	return slices.DeleteFunc(slices.Clone(st.found.Tables), func(theirs *schema.Table) bool {
+		ours := schema.Counterpart(st.ours.Tables, theirs)
+		if ours == nil {
+			return schema.Counterpart(st.agreed.Tables, theirs) == nil
+		}
+		_, whole := st.whole[ours.Serial()]
+		return !whole && !slices.ContainsFunc(changes, func(c branch.Change) bool { return c.Table == ours.Display() })
+	})
+}
+
+func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
+	var altered, widened []uint32
+	for _, table := range st.altered(m.Changes) {
+		altered = append(altered, table.OID)
+		if _, whole := st.whole[table.Serial()]; !whole {
+			widened = append(widened, table.OID)
+		}
+	}
+	var owner string
+	err := st.conn.QueryRow(ctx, `SELECT tine.schema_owner($1) FROM set_config('tine.widened', coalesce($2::oid[], '{}')::text, true)`, altered, widened).Scan(&owner)
+	if err != nil {
+		return err
+	}
+	if err := st.change(ctx, owner, ddl.Clear(st.found, merged)); err != nil {
+		return err
+	}
+	if merged = m.Run(st.theirs); len(m.Conflicts) > 0 {
+		st.Conflicts = m.Conflicts
+		return nil
+	}
+	emptied := slices.DeleteFunc(slices.Clone(st.theirs.Tables), func(t *schema.Table) bool { return st.whole[t.Serial()] == 0 })
+	migration := ddl.Build(st.theirs, merged, emptied)
+	if err := st.change(ctx, owner, migration.Before); err != nil {
+		return err
+	}
+	if err := st.tie(ctx, merged, st.whole); err != nil {
+		return err
+	}
+	if err := land(); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	if err := st.change(ctx, owner, migration.After); err != nil {
+		return err
+	}
+	if err := st.tie(ctx, merged, nil); err != nil {
+		return err
+	}
+	return st.advanceSequences(ctx)
+}
+
+// change runs DDL on main as an engineer would, so that the event triggers follow it.
+func (st *staging) change(ctx context.Context, owner string, statements []string) error {
+	if len(statements) == 0 {
+		return nil
+	}
+	const settings = `SET LOCAL tine.installing = %s; SET LOCAL enable_seqscan = %s; SET LOCAL enable_hashjoin = %[2]s; SET LOCAL check_function_bodies = off; SET LOCAL ROLE %s`
+	err := st.exec(ctx, slices.Concat([]string{fmt.Sprintf(settings, "off", "on", schema.Quote(owner))}, statements, []string{fmt.Sprintf(settings, "on", "off", "NONE")}))
+	if err != nil {
+		return err
+	}
+	return st.describeMain(ctx)
+}
+
+func (st *staging) describeMain(ctx context.Context) (err error) {
+	st.theirs, err = one[*schema.Catalog](ctx, st.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
+	return err
+}
+
+// tie records which of main's objects are those of merged.
+func (st *staging) tie(ctx context.Context, merged *schema.Catalog, families map[uint32]int64) error {
+	for oid, origin := range ddl.Origins(st.theirs, merged, families) {
+		if _, err := st.conn.Exec(ctx, `SELECT tine.set_origin($1, $2)`, oid, origin); err != nil {
+			return err
+		}
+	}
+	return st.describeMain(ctx)
+}
+
+// advanceSequences moves main's copy of each sequence that a branch made past what branches have drawn.
+func (st *staging) advanceSequences(ctx context.Context) error {
+	var statements []string
+	for _, ours := range st.ours.Sequences {
+		theirs := schema.Counterpart(st.theirs.Sequences, ours)
+		if ours.Real == nil || theirs == nil || theirs.Real != nil || st.plan.ID == 0 {
+			continue
+		}
+		direction := 1
+		if strings.Contains(theirs.Options, "INCREMENT -") {
+			direction = -1
+		}
+		statements = append(statements, fmt.Sprintf(`
+			SELECT setval(%d, a.last_value, a.is_called) FROM %s a, %s b
+			WHERE (a.last_value::numeric * %d, a.is_called) > (b.last_value::numeric * %[4]d, b.is_called)`, theirs.OID, ours.Real.SQL(), theirs.SQL(), direction))
+	}
+	return st.exec(ctx, statements)
+}
+
+const codeUnsafeLabel = "55P04"
+
+// addLabels commits the source's new enum labels ahead of the merge. PostgreSQL
+// lets no transaction use a label that it has added, and the merge's rows do.
+func (st *staging) addLabels(ctx context.Context) error {
+	statements := []string{"SET LOCAL tine.installing = off"}
+	for _, ours := range st.ours.Types {
+		if theirs := schema.Counterpart(st.found.Types, ours); theirs != nil {
+			statements = append(statements, ddl.NewLabels(theirs, ours)...)
+		}
+	}
+	if len(statements) == 1 {
+		return branch.ErrUnsupported.Withf("the merge uses an enum label that it cannot add")
+	}
+	if _, err := st.conn.Exec(ctx, strings.Join(statements, ";")); err != nil {
+		return err
+	}
+	return errAgain
+}

@@ -1,0 +1,125 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// table merges a table piece by piece, unless one side has rebuilt it.
+func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table, bool) {
+	if base == nil {
+		return nil, false
+	}
+	rebuilt := ours.Family != base.Family
+	if rebuilt && define(theirs) != define(base) || m.ToBranch && theirs.Family != base.Family {
+		return nil, false
+	}
+	stored := current
+	if rebuilt {
+		stored = ours
+	}
+	merged, name := *stored, ours.Display()
+	all := []*schema.Table{base, ours, theirs, current}
+
+	heads := pieces(m, all, kind[*schema.Object]{
+		table: name, id: func(*schema.Object) string { return "" }, label: func(*schema.Object) string { return "table " + name },
+		define: func(o *schema.Object) string { return "TABLE " + o.SQL() + clause(" -- ", o.Comment) },
+	}, func(t *schema.Table) []schema.Object { return []schema.Object{t.Object} })
+	merged.Name, merged.Comment = heads[0].Name, heads[0].Comment
+
+	columns := kind[*schema.Column]{
+		table: name, id: func(c *schema.Column) string { return c.ID }, label: func(c *schema.Column) string { return "column " + c.Name },
+		define: defineColumn, holdsRows: true,
+	}
+	if m.ToBranch {
+		columns.storage = func(c *schema.Column) string { return storageOf(*c) }
+	}
+	merged.Columns = pieces(m, all, columns, func(t *schema.Table) []schema.Column {
+		identified := slices.Clone(t.Columns)
+		for i := range identified {
+			identified[i].ID = t.ColumnID(&identified[i])
+		}
+		return identified
+	})
+	merged.Key = nil
+	for _, key := range stored.KeyColumns() {
+		if c := merged.ColumnByID(stored.ColumnID(key)); c != nil {
+			merged.Key = append(merged.Key, c.Name)
+		}
+	}
+
+	merged.Indexes = pieces(m, all, byName(name, "index", func(i *schema.Index) (string, string) { return i.Name, i.Definition }),
+		func(t *schema.Table) []schema.Index { return t.Indexes })
+	merged.Checks = pieces(m, all, byName(name, "constraint", func(c *schema.Check) (string, string) { return c.Name, c.Definition }),
+		func(t *schema.Table) []schema.Check { return t.Checks })
+	merged.ForeignKeys = pieces(m, all, byName(name, "constraint", func(k *schema.ForeignKey) (string, string) { return k.Name, k.Definition }),
+		func(t *schema.Table) []schema.ForeignKey { return t.ForeignKeys })
+	merged.Triggers = pieces(m, all, byName(name, "trigger", func(g *schema.Trigger) (string, string) {
+		return g.Name, partsOf(&schema.View{Object: merged.Object, Triggers: []schema.Trigger{*g}})[0].create
+	}), func(t *schema.Table) []schema.Trigger { return t.Triggers })
+	merged.Partitions = pieces(m, all, byName(name, "partition", func(p *schema.Partition) (string, string) {
+		text := createPartition(p)
+		for _, part := range partsOf(&schema.Table{Partitions: []schema.Partition{*p}}) {
+			text += ";\n" + part.create
+		}
+		return p.Display(), text
+	}), func(t *schema.Table) []schema.Partition { return t.Partitions })
+	return &merged, true
+}
+
+func byName[T any](table, noun string, describe func(*T) (name, definition string)) kind[*T] {
+	label := func(item *T) string { name, _ := describe(item); return noun + " " + name }
+	return kind[*T]{table: table, id: label, label: label, define: func(item *T) string { _, text := describe(item); return text }}
+}
+
+// pieces merges one list of the four versions of a table.
+func pieces[T any](m *Merge, tables []*schema.Table, k kind[*T], of func(*schema.Table) []T) (merged []T) {
+	lists := make([][]*T, len(tables))
+	for i, table := range tables {
+		for _, item := range of(table) {
+			lists[i] = append(lists[i], &item)
+		}
+	}
+	for _, item := range mergeList(m, k, lists[0], lists[1], lists[2], lists[3]) {
+		merged = append(merged, *item)
+	}
+	return merged
+}
+
+// Origins returns what ties main's objects, by OID, to those of merged that they were made from.
+// Tables in families take that of the source's rows.
+func Origins(main, merged *schema.Catalog, families map[uint32]int64) map[uint32]*schema.Origin {
+	named := map[string]object{}
+	for _, o := range objectsOf(merged) {
+		named[signature(o)] = o
+	}
+	origins := map[uint32]*schema.Origin{}
+	for _, o := range objectsOf(main) {
+		source := named[signature(o)]
+		if source == nil {
+			continue
+		}
+		origin := *cmp.Or(o.Head().Origin, &schema.Origin{})
+		origin.OID, origin.Columns = source.Head().Serial(), map[string]string{}
+		differs := origin.OID != o.Head().Serial()
+		if table, ok := o.(*schema.Table); ok {
+			from := source.(*schema.Table)
+			for i, c := range table.Columns {
+				id := table.ColumnID(&table.Columns[i])
+				if made := from.Column(c.Name); made != nil && from.ColumnID(made) != id {
+					id, differs = from.ColumnID(made), true
+				}
+				origin.Columns[c.Field] = id
+			}
+			if family, ok := families[origin.OID]; ok {
+				origin.Family, origin.As, differs = family, table.Family, true
+			}
+		}
+		if differs {
+			origins[o.Head().OID] = &origin
+		}
+	}
+	return origins
+}

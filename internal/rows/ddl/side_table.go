@@ -1,0 +1,139 @@
+package ddl
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+func (e *evolution) rebuild(ctx context.Context, r rebuild) error {
+	for i := range r.to.Columns {
+		c := &r.to.Columns[i]
+		c.ID, c.Extra, c.Missing, c.Was, c.Convert = r.to.ColumnID(c), false, "", nil, nil
+	}
+	e.rebuilds = append(e.rebuilds, r)
+	return e.createSideTable(ctx, r.to)
+}
+
+func (e *evolution) createSideTable(ctx context.Context, t *schema.Table) error {
+	for i := range t.Columns {
+		t.Columns[i].Field = newField()
+	}
+	if err := e.tx.QueryRow(ctx, `SELECT tine.create_private($1, $2)`, e.Branch, t).Scan(&t.ID); err != nil {
+		return err
+	}
+	t.Family, t.Private = t.ID, true
+	return e.fitSideTable(ctx, t, &schema.Table{}, nil)
+}
+
+// fitSideTable gives a table that this branch made real columns and indexes, where that holds nobody up.
+func (e *evolution) fitSideTable(ctx context.Context, t, original *schema.Table, added []*schema.Column) error {
+	if !t.Private {
+		return nil
+	}
+	alter := func(statement string) (done bool, err error) {
+		err = e.tx.QueryRow(ctx, `SELECT tine.alter_if_idle($1, $2, $3)`, e.Branch, t.ID, statement).Scan(&done)
+		return done, err
+	}
+	for _, c := range added {
+		done, err := alter(fmt.Sprintf("ALTER TABLE %s ADD %s %s%s%s", t.Versions(), c.Field, c.Stored, clause(" COLLATE ", c.Collation), clause(" DEFAULT ", c.Missing)))
+		if err != nil {
+			return err
+		}
+		c.Extra = !done
+	}
+	had, wants := mirrors(original), mirrors(t)
+	var statements []string
+	for name := range had {
+		if wants[name] == "" {
+			statements = append(statements, "DROP INDEX IF EXISTS tine_rows."+name)
+		}
+	}
+	for name, fields := range wants {
+		if had[name] == "" {
+			statements = append(statements, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s ON %s (tine_branch%s)", name, t.Versions(), fields))
+		}
+	}
+	if statements == nil {
+		return nil
+	}
+	_, err := alter(strings.Join(statements, ";"))
+	return err
+}
+
+// mirrors returns the fields of each index that a table's versions should have, by its name.
+func mirrors(t *schema.Table) map[string]string {
+	const mostKeys = 31
+	indexes := map[string]string{}
+	for _, index := range t.Indexes {
+		var fields string
+		for _, key := range index.Keys[:min(len(index.Keys), mostKeys)] {
+			c := t.Column(key.Column)
+			if c == nil || c.Extra {
+				break
+			}
+			fields += ", " + c.Field
+		}
+		if fields != "" && index.Method == "btree" && (index.Predicate == "" || index.Unique) && !isKey(t, &index, t.Key) {
+			indexes[fmt.Sprintf("v%d_%.6x", t.ID, sha256.Sum256([]byte(fields)))] = fields
+		}
+	}
+	return indexes
+}
+
+// transition returns a generation in which rows can be moved without any
+// trigger or constraint of the user's firing, and the steps that move them.
+func (e *evolution) transition() (*schema.Catalog, []Step) {
+	catalog := *e.Catalog
+	catalog.Tables = nil
+	catalog.Sequences = slices.Clone(catalog.Sequences)
+	for _, sequence := range e.next.Sequences {
+		if schema.Counterpart(e.Catalog.Sequences, sequence) == nil {
+			catalog.Sequences = append(catalog.Sequences, sequence)
+		}
+	}
+	for _, table := range e.Catalog.Tables {
+		if len(e.first) > 0 && slices.Contains(e.loaded.Tables, table) {
+			table = inert(table)
+		}
+		catalog.Tables = append(catalog.Tables, table)
+	}
+	steps := e.first
+	for i, r := range e.rebuilds {
+		copied := inert(r.to)
+		copied.Object = schema.Object{Name: schema.Name{Schema: r.from.Schema, Name: fmt.Sprint("rebuilt ", r.to.ID)}, OID: uint32(i + 1)}
+		copied.PartitionBy, copied.Partitions = "", nil
+		var columns, values []string
+		for j := range copied.Columns {
+			c := &copied.Columns[j]
+			c.NotNull = slices.Contains(copied.Key, c.Name)
+			if value := r.values[c.Name]; value != "" && c.Generated == "" {
+				columns, values = append(columns, schema.Quote(c.Name)), append(values, value)
+			}
+		}
+		list := ""
+		if columns != nil {
+			list = "(" + strings.Join(columns, ", ") + ") OVERRIDING SYSTEM VALUE"
+		}
+		catalog.Tables = append(catalog.Tables, copied)
+		steps = append(steps, Step{SQL: fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s", copied.SQL(), list, strings.Join(values, ", "), r.from.SQL())})
+	}
+	return &catalog, steps
+}
+
+// inert returns a copy of a table that keeps only its key.
+func inert(t *schema.Table) *schema.Table {
+	bare := *t
+	bare.Columns, bare.Partitions = slices.Clone(t.Columns), slices.Clone(t.Partitions)
+	bare.Checks, bare.ForeignKeys, bare.Triggers = nil, nil, nil
+	bare.Indexes = slices.DeleteFunc(slices.Clone(t.Indexes), func(index schema.Index) bool { return !isKey(t, &index, t.Key) })
+	for i := range bare.Partitions {
+		p := &bare.Partitions[i]
+		p.Indexes, p.Checks, p.ForeignKeys, p.Triggers = nil, nil, nil, nil
+	}
+	return &bare
+}
