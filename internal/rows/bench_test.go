@@ -2,6 +2,7 @@ package rows
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -115,5 +116,46 @@ func BenchmarkPgbench(b *testing.B) {
 		tineRate, _ := run(func() {})
 		require.NoError(b, w.Uninstall(b.Context()))
 		b.Logf("plain %.0f tps, longest %.0f ms; during Install longest %.0f ms; with history %.0f tps", plainRate, plainLongest, installLongest, tineRate)
+	}
+}
+
+// BenchmarkPrune times a round of reclaim after 4,000 updates of main and 20 forks
+// and discards, while 1,000 cuts live, one of them older than all of the history.
+func BenchmarkPrune(b *testing.B) {
+	for _, kept := range []int{20_000, 200_000} {
+		w := newWorld(b, bigShop(kept))
+		w.fork(main)
+		w.sql(`UPDATE orders SET qty = 2`)
+		random := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, uint64(kept-1))
+		round := func() {
+			for range 20 {
+				if w.fork(main); len(w.live) > 1000 {
+					w.discard(w.live[1])
+				}
+				ids := make([]uint64, 200)
+				for i := range ids {
+					ids[i] = random.Uint64() + 1
+				}
+				w.sql(`UPDATE orders SET qty = qty + 1 WHERE id = ANY ($1)`, ids)
+			}
+		}
+		for range 55 {
+			round()
+		}
+		w.reclaim()
+		b.Run(fmt.Sprint("kept=", kept), func(b *testing.B) {
+			w.TB = b
+			var cpu time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				round()
+				spent := w.serverCPU()
+				b.StartTimer()
+				w.reclaim()
+				cpu += w.serverCPU() - spent
+			}
+			b.ReportMetric(float64(cpu.Microseconds())/float64(b.N), "server-µs/op")
+			b.ReportMetric(float64(w.versions()), "versions")
+		})
 	}
 }

@@ -24,6 +24,8 @@ func (s *Store) Drop(ctx context.Context, ids []branch.ID) error {
 }
 
 func (s *Store) drop(ctx context.Context, ids []branch.ID) error {
+	s.dropping.Lock()
+	defer s.dropping.Unlock()
 	var quiet []int64
 	err := durably(ctx, s.reclaim, func(conn *pgxpool.Conn) error {
 		return conn.QueryRow(ctx, `SELECT tine.quiet($1)`, ids).Scan(&quiet)

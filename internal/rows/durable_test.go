@@ -91,7 +91,7 @@ func TestCrashAndRestore(t *testing.T) {
 		w.conn = connect(t, w.address)
 		w.Store, err = Open(t.Context(), Config{URL: w.address, Latest: func() branch.RowCut { return *latest.Load() }})
 		require.NoError(t, err)
-		t.Cleanup(w.Store.Close)
+		t.Cleanup(w.Close)
 	}
 	server.Crash()
 	backup := server.Dir + ".backup"

@@ -53,7 +53,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 			fmt.Fprintf(out, "%s;\n", statement)
 		}
 	}
-	out.WriteString(script("export_header"))
+	fmt.Fprint(out, script("export_header"))
 	for _, name := range ddl.Omitted(catalog) {
 		fmt.Fprintf(out, "-- Left out: %q\n", name)
 	}
@@ -70,7 +70,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 		if _, err := tx.Conn().PgConn().CopyTo(ctx, out, query); err != nil {
 			return err
 		}
-		out.WriteString("\\.\n")
+		fmt.Fprintln(out, `\.`)
 	}
 	write(migration.After...)
 	for _, sequence := range catalog.Sequences {

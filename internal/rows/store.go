@@ -43,8 +43,9 @@ type Store struct {
 	catalogs *catalogs
 	planner  *ddl.Planner
 
-	pruning sync.Mutex
-	pruned  *branch.Retention // of the last Prune that finished
+	dropping sync.Mutex
+	pruning  sync.Mutex
+	pruned   *branch.Retention // of the last Prune that finished
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

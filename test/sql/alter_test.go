@@ -201,5 +201,5 @@ func TestSessionsOfOneBranchAlterItAtOnce(t *testing.T) {
 	require.Contains(t, stale.outcome(`ALTER TABLE notes ALTER c0 TYPE text`), "40001", "a copy made from this snapshot would lose a row")
 	stale.must(`ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE notes`)
 	s.must(`ALTER TABLE notes ADD CHECK (id < 20)`)
-	require.Contains(t, stale.outcome(`INSERT INTO notes (id) VALUES (20)`), "40001")
+	require.Contains(t, stale.outcome(`INSERT INTO notes (id) VALUES (20)`), "23514")
 }

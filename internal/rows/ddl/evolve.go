@@ -27,7 +27,7 @@ type evolution struct {
 }
 
 func (e *evolution) run(ctx context.Context) (err error) {
-	if reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 {
+	if reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 {
 		return nil
 	}
 	next := *e.Catalog
@@ -74,7 +74,7 @@ func evolve[S any, T interface {
 	}
 	for _, after := range *list(e.after) {
 		before := schema.Counterpart(*list(e.before), after)
-		if _, restarted := e.restarted[after.Head().OID]; reflect.DeepEqual(before, after) && !restarted {
+		if _, restarted := e.restarted[after.Head().OID]; reflect.DeepEqual(before, after) && !restarted && after.Head().OID != e.converted {
 			continue
 		}
 		next, original := T(new(S)), originals[before]

@@ -1,8 +1,10 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -21,6 +23,9 @@ func newField() string { return "x" + strings.ToLower(rand.Text()[:12]) }
 func (e *evolution) evolveTable(ctx context.Context, next, original, before, after *schema.Table) error {
 	next.Columns = slices.Clone(after.Columns)
 	if err := e.identifyPartitions(ctx, next, original, before); err != nil {
+		return err
+	}
+	if err := cmp.Or(e.checkRowTypes(before, after), e.anchorHashes(ctx, next, after)); err != nil {
 		return err
 	}
 	if original == nil {
@@ -51,10 +56,13 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 			if added = append(added, c); c.Missing != "" {
 				r.values[c.Name] = "CAST(" + c.Missing + " AS " + declared(c) + ")"
 			}
+			if c.Default == "" && c.Type != c.Stored { // its domain may forbid nulls
+				e.last = append(e.last, Step{SQL: fmt.Sprintf("SELECT CAST(CAST(NULL AS %s) AS %s) FROM %s LIMIT 1", after.Columns[i].Stored, declared(c), next.SQL())})
+			}
 			copies = copies || c.Missing == "" && (c.Identity != "" || c.Default != "" && !strings.HasPrefix(c.Default, "NULL::"))
 			continue
 		}
-		copies = !e.carryColumn(r, c, &original.Columns[j], &before.Columns[j]) || copies
+		copies = !e.carryColumn(r, c, &original.Columns[j], &before.Columns[j], after.OID == e.converted) || copies
 	}
 	if !carryKey(next, original) || copies {
 		next.Key = after.Key
@@ -103,7 +111,51 @@ func (e *evolution) identifyPartitions(ctx context.Context, next, original, befo
 	if original != nil {
 		for _, p := range original.Partitions {
 			if next.Partition(p.Name) == nil && p.PartitionBy == "" {
-				e.first = append(e.first, Step{SQL: "DELETE FROM " + p.SQL()})
+				e.first = append(e.first, Step{SQL: "DELETE FROM " + p.SQL(), Moves: original.ID})
+			}
+		}
+	}
+	return nil
+}
+
+// anchorHashes gives each table that is partitioned by hash an empty real one, since its partitions' constraints name it by OID.
+func (e *evolution) anchorHashes(ctx context.Context, next, after *schema.Table) error {
+	for _, parent := range after.Parts() {
+		if !strings.HasPrefix(parent.PartitionBy, "HASH") {
+			continue
+		}
+		anchor, err := e.annex(ctx, parent.Name.Name)
+		if err != nil {
+			return err
+		}
+		create := Realize(e.next, createTable(&schema.Table{Object: schema.Object{Name: *anchor}, Columns: after.Columns, PartitionBy: parent.PartitionBy}))
+		if pure, err := Pure(ctx, e.tx, e.next, create); err != nil || !pure {
+			return cmp.Or(err, error(refuse("hash partitions of a table that calls the schema's own functions are not supported")))
+		}
+		var oid uint32
+		if _, err := e.tx.Exec(ctx, create); err != nil {
+			return err
+		} else if err := e.tx.QueryRow(ctx, `SELECT $1::text::regclass::oid`, anchor.SQL()).Scan(&oid); err != nil {
+			return err
+		}
+		const call = "satisfies_hash_partition('%d'"
+		for i, p := range next.Partitions {
+			next.Partitions[i].Constraint = strings.ReplaceAll(p.Constraint, fmt.Sprintf(call, parent.OID), fmt.Sprintf(call, oid))
+		}
+	}
+	return nil
+}
+
+// checkRowTypes refuses to add a column that holds a table's rows, or to change the columns of a table whose rows one holds.
+func (e *evolution) checkRowTypes(before, after *schema.Table) error {
+	for _, table := range e.after.Tables {
+		for _, c := range table.Columns {
+			for _, name := range mentions(c.Type) {
+				isNew := table == after && (before == nil || before.ColumnByID(c.Field) == nil || before.ColumnByID(c.Field).Type != c.Type)
+				isRow := e.after.Table(name) != nil || slices.ContainsFunc(e.after.Views, func(v *schema.View) bool { return v.Name == name })
+				if isRow && isNew || name == after.Name && before != nil && !reflect.DeepEqual(before.Columns, after.Columns) {
+					return refuse("changing column %q or the table whose rows it holds is not supported", c.Name)
+				}
 			}
 		}
 	}
@@ -119,13 +171,14 @@ func (e *evolution) bindType(c *schema.Column) {
 }
 
 // carryColumn gives c the place in the side tables that it had, and reports whether its values can stay there.
-func (e *evolution) carryColumn(r rebuild, c, original, before *schema.Column) bool {
+func (e *evolution) carryColumn(r rebuild, c, original, before *schema.Column, named bool) bool {
 	recomputed := c.Generated != "" && c.Default != before.Default && !e.renames
 	if c.Default == before.Default {
 		c.Default = original.Default
 	}
 	c.ID, c.Missing, c.Equal = r.from.ColumnID(original), original.Missing, original.Equal
 	using, converts := e.using[before.Name]
+	converts = converts && named
 	r.values[c.Name] = schema.Quote(before.Name)
 	if converts {
 		r.values[c.Name] = using

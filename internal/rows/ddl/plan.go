@@ -64,6 +64,7 @@ type Step struct {
 	Catalog *schema.Catalog
 	Fail    *pgconn.PgError // if set, the outcome should the query return a row
 	Counts  bool            // the Change's tag is SELECT and the number of rows that this inserts
+	Moves   int64           // the ID of a table of which it must see every row, whatever the transaction's snapshot
 	Enters  string          // the generation that this moves the branch to
 }
 
@@ -72,6 +73,7 @@ type trial struct {
 	loaded        *schema.Catalog // the originals of before
 	before, after *schema.Catalog
 	missing       map[*schema.Column]string // of after's new columns
+	converted     uint32                    // the table whose columns it converts
 	restarted     map[uint32]int64          // the next value of each sequence that it set
 }
 
@@ -116,6 +118,12 @@ func (t *trial) run(ctx context.Context, conn *pgx.Conn, r Request, s *statement
 	change.Tag = tag.String()
 	if change.Tag == "CREATE EXTENSION" && len(change.Notices) == 0 {
 		return refuse("CREATE EXTENSION is not supported")
+	}
+	if len(s.using) > 0 {
+		name := strings.TrimPrefix(s.table.SQL(), `"".`)
+		if err := conn.QueryRow(ctx, `SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)`, name).Scan(&t.converted); err != nil {
+			return err
+		}
 	}
 	if _, err := conn.Exec(ctx, `SET LOCAL search_path = pg_catalog`); err != nil {
 		return err

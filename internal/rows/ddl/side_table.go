@@ -120,7 +120,7 @@ func (e *evolution) transition() (*schema.Catalog, []Step) {
 			list = "(" + strings.Join(columns, ", ") + ") OVERRIDING SYSTEM VALUE"
 		}
 		catalog.Tables = append(catalog.Tables, copied)
-		steps = append(steps, Step{SQL: fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s", copied.SQL(), list, strings.Join(values, ", "), r.from.SQL())})
+		steps = append(steps, Step{SQL: fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s", copied.SQL(), list, strings.Join(values, ", "), r.from.SQL()), Moves: r.from.ID})
 	}
 	return &catalog, steps
 }

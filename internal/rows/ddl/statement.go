@@ -8,6 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // statement is one schema change, and what its text says beyond its outcome.
@@ -17,6 +19,7 @@ type statement struct {
 
 	reachesDependants, cascades, dropsSchemas bool
 	renames                                   bool              // it changes names, and nothing else
+	table                                     schema.Name       // that it alters, as written
 	using                                     map[string]string // how it converts columns, by name
 	casts                                     map[string]bool   // where that is only a cast to the new type
 	fill                                      string            // the query whose rows go in the table that it creates
@@ -166,6 +169,7 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 	if alter.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return oneOf("ALTER", alter.Objtype)
 	}
+	s.table = schema.Name{Schema: alter.Relation.Schemaname, Name: alter.Relation.Relname}
 	for _, node := range alter.Cmds {
 		command := node.GetAlterTableCmd()
 		if !slices.Contains(alterations, command.Subtype) {

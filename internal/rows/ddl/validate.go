@@ -60,7 +60,7 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 		switch {
 		case p.check != nil:
 			v.expectNone(p.on, p.name, failure("23514", "check constraint %q of relation %q is violated by some row", p.name, p.on.Name),
-				"SELECT FROM %s t WHERE NOT (%s)", v.rows(p.on), p.check.Expression)
+				"SELECT FROM %s %s WHERE NOT (%s)", v.rows(p.on), schema.Quote(p.on.Name), p.check.Expression)
 		case p.key != nil && (p.key.MatchFull || !slices.ContainsFunc(p.key.Columns, allNull)):
 			v.foreignKey(p)
 		case p.index != nil && (p.index.NullsNotDistinct || !slices.ContainsFunc(p.index.Keys, func(k schema.IndexKey) bool { return allNull(k.Column) })):
@@ -103,7 +103,8 @@ func (v *validator) index(p part) {
 		values = append(values, fmt.Sprintf("(%s)%s AS k%d", key.Expression, clause(" COLLATE ", key.Collation), i))
 		collisions = append(collisions, fmt.Sprintf("a.k%d %s b.k%[1]d", i, key.Operator))
 	}
-	keys := fmt.Sprintf("SELECT row_number() OVER () AS n, %s FROM %s t WHERE %s", strings.Join(values, ", "), v.rows(p.on), cmp.Or(p.index.Predicate, "true"))
+	keys := fmt.Sprintf("SELECT row_number() OVER () AS n, %s FROM %s %s WHERE %s",
+		strings.Join(values, ", "), v.rows(p.on), schema.Quote(p.on.Name), cmp.Or(p.index.Predicate, "true"))
 	list := strings.Join(names, ", ")
 	switch {
 	case p.index.Constraint == "x" || p.index.Unique && p.index.Method != "btree":

@@ -15,6 +15,7 @@ type step struct {
 	Signature  string `json:"signature,omitempty"`
 	Token      string `json:"token,omitempty"`
 	Counts     bool   `json:"counts,omitempty"`
+	Moves      int64  `json:"moves,omitempty"`
 	Code       string `json:"code,omitempty"`
 	Message    string `json:"message,omitempty"`
 	Detail     string `json:"detail,omitempty"`
@@ -44,7 +45,7 @@ func (t *Translation) alter() {
 	}
 	later := *b // the branch as each step finds it
 	for _, s := range change.Steps {
-		next := step{SQL: s.SQL, Counts: s.Counts}
+		next := step{SQL: s.SQL, Counts: s.Counts, Moves: s.Moves}
 		if s.Enters != "" {
 			if err := later.adopt(t.Context, s.Enters); err != nil {
 				panic(err)

@@ -58,7 +58,7 @@ DECLARE
     schema name;
 BEGIN
     FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_' || generation) LOOP
-        EXECUTE format('DROP SCHEMA %I CASCADE', schema);
+        EXECUTE format('DROP SCHEMA IF EXISTS %I CASCADE', schema);
     END LOOP;
     DELETE FROM tine.generations g WHERE g.generation = drop_generation.generation;
 END $$;

@@ -12,6 +12,17 @@ BEGIN
     EXECUTE statement;
 END $$;
 
+-- Whether another transaction has written the branch's table since a snapshot.
+CREATE OR REPLACE FUNCTION tine_run.written_after(id int8, snapshot pg_snapshot) RETURNS bool
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    written bool;
+BEGIN
+    EXECUTE format('SELECT EXISTS (SELECT FROM tine_rows.v%s WHERE tine_branch = $1 AND NOT pg_visible_in_snapshot(tine_from, $2) AND tine_from <> $3)', id)
+    INTO written USING tine_run.verified_branch(), snapshot, pg_current_xact_id();
+    RETURN written;
+END $$;
+
 -- Runs the steps of a change, and returns the number of rows that its tag counts.
 CREATE OR REPLACE FUNCTION tine_run.alter(steps jsonb) RETURNS int8
 LANGUAGE plpgsql AS $$
@@ -21,7 +32,7 @@ DECLARE
     failed bool;
 BEGIN
     FOR step IN SELECT * FROM jsonb_to_recordset(steps)
-        AS s (sql text, signature text, token text, counts bool, code text, message text, detail text, "table" text, "constraint" text)
+        AS s (sql text, signature text, token text, counts bool, moves int8, code text, message text, detail text, "table" text, "constraint" text)
     LOOP
         IF step.sql IS NULL AND step.code ^@ '01' THEN
             RAISE WARNING USING MESSAGE = step.message, ERRCODE = step.code;
@@ -33,6 +44,11 @@ BEGIN
             PERFORM tine_run.trusted(step.sql, step.signature);
             PERFORM tine_run.bind(step.token) WHERE step.token IS NOT NULL;
         ELSIF step.code IS NULL THEN
+            IF step.moves IS NOT NULL AND NOT tine_run.read_committed() THEN
+                IF tine_run.latest(format('SELECT tine_run.written_after(%s, %L)::text', step.moves, pg_current_snapshot()))::bool THEN
+                    RAISE 'could not serialize access due to concurrent update' USING ERRCODE = 'serialization_failure';
+                END IF;
+            END IF;
             EXECUTE step.sql;
             IF step.counts THEN
                 GET DIAGNOSTICS counted = ROW_COUNT;
