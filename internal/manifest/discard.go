@@ -27,6 +27,9 @@ func (s *State) discard(w consensus.Writer, n *node) {
 	n.Phase, n.Labels = Discarded, nil
 	s.unfenced[n.ID] = n
 	n.save(w)
+	if s.onDiscard != nil {
+		s.onDiscard(n.ID)
+	}
 }
 
 func (s *State) fenced(w consensus.Writer, ids []branch.ID) {

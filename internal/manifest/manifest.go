@@ -68,13 +68,8 @@ func (mc *machine) Apply(w consensus.Writer, _ uint64, data []byte) any {
 	m := (*Manifest)(mc)
 	var outcome Outcome
 	m.change(func() {
-		before := len(m.state.unfenced)
+		m.state.onDiscard = m.closeAccess
 		outcome = m.state.Apply(w, &command)
-		if len(m.state.unfenced) > before {
-			for id := range m.state.unfenced {
-				m.closeAccess(id)
-			}
-		}
 	})
 	return outcome
 }

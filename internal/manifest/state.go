@@ -30,6 +30,8 @@ type State struct {
 	merges   btree.Map[branch.MergeID, *Merge]
 	recent   []Merge // ended, oldest first
 	receipts receipts
+
+	onDiscard func(branch.ID) // may be nil
 }
 
 // root is the record that holds the manifest's counters.

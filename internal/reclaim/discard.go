@@ -3,6 +3,8 @@ package reclaim
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +17,7 @@ import (
 const (
 	// dropBatch is the number of branches deleted in one step.
 	dropBatch    = 500
+	fenceBatch   = 10_000 // few enough for fenceTimeout
 	fenceTimeout = 5 * time.Second
 )
 
@@ -24,6 +27,39 @@ func (r *Reclaimer) Discard(ctx context.Context, request *manifest.Request, name
 		return err
 	}
 	// Wait for every discard so far: another call may have taken one of these names.
+	return r.fencing.share(ctx, r.awaitFences)
+}
+
+// sharedWait lets many callers rely on one wait, so that a burst of discards costs
+// time in proportion to its size. A wait serves all who came before it began.
+type sharedWait struct {
+	init  sync.Once
+	turn  chan struct{}
+	begun atomic.Uint64
+	ended uint64 // the last wait that succeeded; guarded by turn
+}
+
+func (w *sharedWait) share(ctx context.Context, wait func(context.Context) error) error {
+	w.init.Do(func() { w.turn = make(chan struct{}, 1) })
+	before := w.begun.Load()
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		return branch.ErrUnavailable.Withf("the branches are discarded, but not every store has heard yet: %v", context.Cause(ctx))
+	}
+	if w.ended > before {
+		return nil
+	}
+	number := w.begun.Add(1)
+	err := wait(ctx)
+	if err == nil {
+		w.ended = number
+	}
+	return err
+}
+
+func (r *Reclaimer) awaitFences(ctx context.Context) error {
 	var waiting []*branch.View
 	r.Manifest.Read(func(s *manifest.State) { waiting = s.Unfenced() })
 	return r.Manifest.Await(ctx, func(s *manifest.State) bool {
@@ -34,7 +70,7 @@ func (r *Reclaimer) Discard(ctx context.Context, request *manifest.Request, name
 	})
 }
 
-// fence waits for discards, and retires all that have gathered in one step.
+// fence waits for discards, and retires those that have gathered in one step.
 func (r *Reclaimer) fence(ctx context.Context) error {
 	var views []*branch.View
 	if err := r.Manifest.Await(ctx, func(s *manifest.State) bool { views = s.Unfenced(); return len(views) > 0 }); err != nil {
@@ -43,7 +79,7 @@ func (r *Reclaimer) fence(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, fenceTimeout)
 	defer cancel()
 	fault.Point("reclaim.discarded")
-	ids, err := inEveryStore(ctx, views, r.Rows.Fence, r.Index.Fence)
+	ids, err := inEveryStore(ctx, views[:min(len(views), fenceBatch)], r.Rows.Fence, r.Index.Fence)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ type Reclaimer struct {
 	Blobs    map[index.Space]*blob.Store
 
 	nextHorizon *branch.Horizon
+	fencing     sharedWait
 }
 
 // Run reclaims until ctx ends.
