@@ -92,7 +92,7 @@ func (c *Client) pick(turn int) int {
 func (c *Client) attempt(ctx context.Context, n *node, name string, body []byte, into io.Writer) ([]byte, error) {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
-	watchdog := time.AfterFunc(checkAfter, func() { abandon(n.watch(ctx, c.http)) })
+	watchdog := time.AfterFunc(checkAfter, func() { abandon(n.watch(ctx, c.checks)) })
 	defer watchdog.Stop()
 
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.url+"/v1/"+name, bytes.NewReader(body))

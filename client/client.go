@@ -58,7 +58,11 @@ type Client struct {
 	retryFor   time.Duration
 	connectFor time.Duration
 	http       *http.Client
+	checks     *http.Client // for health checks, which must not queue behind calls
 }
+
+// callsPerNode keeps a burst from using up a node's open files. Further calls queue in the client.
+const callsPerNode = 256
 
 var _ api.Service = (*Client)(nil)
 
@@ -81,9 +85,11 @@ func New(config Config) (*Client, error) {
 		retryFor: cmp.Or(config.RetryFor, 30*time.Second),
 		http: &http.Client{Transport: &http.Transport{
 			TLSClientConfig:     config.TLS,
-			MaxIdleConnsPerHost: 256,
+			MaxConnsPerHost:     callsPerNode,
+			MaxIdleConnsPerHost: callsPerNode,
 			IdleConnTimeout:     time.Minute,
 		}},
+		checks: &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, DisableKeepAlives: true}},
 	}
 	c.connectFor = cmp.Or(config.ConnectFor, c.retryFor)
 	for address := range strings.SplitSeq(config.URL, ",") {
