@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -149,9 +150,11 @@ func (f *benchFlags) useMounts(cmd *cobra.Command) (end func(), err error) {
 	return end, nil
 }
 
-// conclude prints a workload's result, unless it was cut short with nothing gone wrong.
+// conclude prints a workload's result. One that was interrupted prints what it has.
 func conclude(cmd *cobra.Command, result any, outcome bench.Outcome, err error, text func(io.Writer)) error {
-	if err != nil && (outcome.Times == nil || outcome.Err() == nil) {
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	} else if err != nil && outcome.Err() == nil {
 		return err
 	}
 	return errors.Join(err, outcome.Err(), report(cmd, result, func(w io.Writer) {

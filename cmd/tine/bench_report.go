@@ -22,6 +22,7 @@ func printRollouts(w io.Writer, r bench.Result, flags benchFlags) {
 	fmt.Fprintf(w, "storage held: %s before, %s at the end, %s after %.1f s of reclaim\n",
 		formatHeld(r.Held[0]), formatHeld(r.Held[1]), formatHeld(r.Held[2]), r.ReclaimSeconds)
 	switch {
+	case r.Rollouts == 0:
 	case flags.config.Parts > 1:
 		fmt.Fprintln(w, "rollouts per hour per core: run each part with --json, and give the outputs to 'tine bench sum'")
 	case flags.cores > 0:

@@ -32,7 +32,7 @@ func (b *Bench) loadPlain(ctx context.Context, stores Plain) error {
 func RunPlain(ctx context.Context, config Config, stores Plain, count, clients int) (Result, error) {
 	b, err := prepare(config)
 	if err != nil {
-		return Result{}, err
+		return Result{Outcome: newOutcome()}, err
 	}
 	result := Result{Outcome: b.Outcome, PeakLive: int64(clients)}
 	if err := b.loadPlain(ctx, stores); err != nil {

@@ -205,6 +205,11 @@ func (r *rolloutRun) rollout(ctx context.Context, s *session, due time.Time) err
 	if err != nil {
 		return err
 	}
+	for s.turn = 1; s.turn < r.Connections; s.turn++ {
+		if err := s.do(ctx, "connect", func(ctx context.Context, _ bool) error { _, err := s.conn(ctx); return err }); err != nil {
+			return err
+		}
+	}
 	for turn := range slices.Chunk(cards, len(cards)/turns+1) {
 		s.due = time.Now().Add(time.Duration(s.random.Float64() * 2 * float64(r.Think)))
 		sleep(ctx, time.Until(s.due))

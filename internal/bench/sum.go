@@ -35,6 +35,6 @@ func Sum(files []string) (Result, error) {
 
 func (t *Tally) add(other *Tally) {
 	if other != nil {
-		t.Count, t.First = t.Count+other.Count, append(t.First, other.First...)
+		t.Count, t.First = t.Count+other.Count, append(t.First, other.First[:min(len(other.First), 1)]...)
 	}
 }
