@@ -1,7 +1,7 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 PACKAGES ?= ./...
 
-.PHONY: build demo test chaos lint dist clean
+.PHONY: build demo test chaos chaos-planted lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -17,6 +17,10 @@ test:
 chaos:
 	scripts/with build go build -tags faults -o bin/chaos/ ./cmd/tine ./test/chaos
 	scripts/with chaos bin/chaos/chaos run --tine bin/chaos/tine --out bin/chaos/out $(CHAOS)
+
+# Plants bugs one at a time, and fails unless the checker catches each.
+chaos-planted:
+	scripts/with chaos go test -count=1 -timeout 90m -v ./test/chaos -run Planted -planted
 
 lint:
 	scripts/with lint scripts/lint

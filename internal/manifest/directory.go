@@ -8,6 +8,7 @@ import (
 	"errors"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/fault"
 )
 
 // Credential returns the secret that opens a branch. It is derived, not stored.
@@ -62,6 +63,9 @@ func (m *Manifest) Open(ctx context.Context, user string) (branch.Access, error)
 	defer m.mu.Unlock()
 	if _, err := m.state.live(id); err != nil {
 		return branch.Access{}, err
+	}
+	if fault.Planted("open-parent") && view.Depth() > 1 {
+		view = view.Parent
 	}
 	if access, ok = m.opened[id]; !ok {
 		access.gone = make(chan struct{})

@@ -56,6 +56,10 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 		decision.Verdict = manifest.Committed
 		decision.ClosedAt, failure = m.close(ctx, plan)
 	}
+	if fault.Planted("reveal-refused") && failure == nil && !r.DryRun && decision.Verdict == manifest.Refused {
+		_, _ = m.Index.CloseMerge(ctx, plan.Target, plan.ID)
+		_ = m.Index.Reveal(ctx, plan.Target, plan.ID)
+	}
 	if failure != nil {
 		if m.overruled(record.ID) || ctx.Err() != nil {
 			failure = errInterrupted

@@ -98,5 +98,8 @@ func (r *Reclaimer) prune(ctx context.Context) error {
 }
 
 func (r *Reclaimer) collect(ctx context.Context) error {
+	if fault.Planted("skip-collect") {
+		return nil
+	}
 	return r.Index.CollectBlobs(ctx, r.Blobs)
 }

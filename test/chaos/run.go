@@ -22,19 +22,19 @@ func runCommand() *cobra.Command {
 	var (
 		r               recording
 		faults, planted string
-		gap             time.Duration
+		schedule        rig.Schedule
 	)
 	cmd := &cobra.Command{
 		Use:   "run --tine PATH",
 		Short: "Start a cluster, inject faults, record and check",
 		Long:  "Start a cluster, inject faults, record and check. It needs root, and a tine built with the tag \"faults\".",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if !cmd.Flags().Changed("faults") {
 				faults = usualFaults[r.scenario]
 			}
-			deck, err := rig.Deck(faults)
-			if err != nil {
+			schedule.Seed = r.Seed
+			if schedule.Deck, err = rig.Deck(faults); err != nil {
 				return err
 			}
 			if err := rig.Enter(); err != nil {
@@ -52,7 +52,7 @@ func runCommand() *cobra.Command {
 					during, stop := context.WithCancel(ctx)
 					var group errgroup.Group
 					group.Go(func() error { defer stop(); return r.pass(during) })
-					group.Go(func() error { defer stop(); return cluster.Inflict(ctx, during, r.Seed, deck, gap) })
+					group.Go(func() error { defer stop(); return cluster.Inflict(ctx, during, schedule) })
 					cluster.Harass(during, r.Seed, r.scenario)
 					return group.Wait()
 				})
@@ -61,7 +61,9 @@ func runCommand() *cobra.Command {
 	}
 	r.flags(cmd)
 	cmd.Flags().StringVar(&faults, "faults", "", "a `list` of KIND or KIND:ROLE, or all (default: by scenario)")
-	cmd.Flags().DurationVar(&gap, "gap", 2*time.Second, "the mean calm between faults")
+	cmd.Flags().DurationVar(&schedule.Gap, "gap", 2*time.Second, "the mean calm between faults")
+	cmd.Flags().DurationVar(&schedule.Longest, "longest-fault", 12*time.Second, "the longest that one lasts; the default outlasts every lease")
+	cmd.Flags().IntVar(&schedule.Rounds, "rounds", 0, "stop sooner, once each fault has been dealt this many times")
 	cmd.Flags().StringVar(&planted, "plant", "", "`bugs` to plant, to see them caught")
 	_ = cmd.MarkFlagRequired("tine")
 	return cmd

@@ -75,16 +75,31 @@ func Deck(list string) (deck []Card, err error) {
 	return deck, nil
 }
 
-// Inflict deals the faults in seeded order, again and again, until stop ends. It
-// lets the cluster settle after each, so that no two disks are lost together.
-func (r *Rig) Inflict(ctx, stop context.Context, seed uint64, deck []Card, gap time.Duration) error {
-	random := rand.New(rand.NewPCG(seed, 1))
-	for i := 0; len(deck) > 0 && sleep(stop, gap/2+time.Duration(random.Int64N(int64(gap)+1))); i = (i + 1) % len(deck) {
+// Schedule says which faults to deal, and how.
+type Schedule struct {
+	Seed    uint64
+	Deck    []Card
+	Rounds  int           // through the deck; zero for no limit
+	Gap     time.Duration // the mean calm between faults
+	Longest time.Duration // of a fault
+}
+
+// Inflict deals the faults in seeded order until stop ends or the rounds are over.
+// It lets the cluster settle after each, so that no two disks are lost together.
+func (r *Rig) Inflict(ctx, stop context.Context, s Schedule) error {
+	random, deck := rand.New(rand.NewPCG(s.Seed, 1)), s.Deck
+	upTo := func(d time.Duration) time.Duration {
+		return time.Duration(random.Float64() * float64(d)).Round(time.Millisecond)
+	}
+	if len(deck) == 0 {
+		<-stop.Done()
+	}
+	for dealt := 0; sleep(stop, s.Gap/2+upTo(s.Gap)) && (s.Rounds == 0 || dealt < s.Rounds*len(deck)); dealt++ {
+		i := dealt % len(deck)
 		if i == 0 {
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
-		// Most leases and timeouts lie within this range.
-		b := &blow{Rig: r, ctx: ctx, lasting: time.Duration(1000+random.IntN(11_000)) * time.Millisecond, rand: rand.New(rand.NewPCG(random.Uint64(), 0))}
+		b := &blow{Rig: r, ctx: ctx, lasting: s.Longest/10 + upTo(s.Longest*9/10), rand: rand.New(rand.NewPCG(random.Uint64(), 0))}
 		if err := b.choose(deck[i]); err != nil {
 			return err
 		}
@@ -99,7 +114,6 @@ func (r *Rig) Inflict(ctx, stop context.Context, seed uint64, deck []Card, gap t
 			return fmt.Errorf("%s on %s: %w", span.Name, span.On, err)
 		}
 	}
-	<-stop.Done()
 	return nil
 }
 

@@ -80,7 +80,7 @@ func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 			if random.IntN(10) == 0 {
 				action = fmt.Sprint(random.IntN(500), "ms")
 			}
-			r.arm(ctx, mergePoints[random.IntN(len(mergePoints))], action, 300*time.Millisecond)
+			r.arm(ctx, mergePoints[random.IntN(len(mergePoints))], action, 100*time.Millisecond)
 		case "discards":
 			r.arm(ctx, reclaimPoints[random.IntN(2)], stall, 100*time.Millisecond)
 			if sleep(ctx, 500*time.Millisecond); random.IntN(10) == 0 {

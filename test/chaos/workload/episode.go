@@ -165,9 +165,10 @@ func (s *session) merge(into client.Branch) (landed bool) {
 	err := s.control(&op, func(ctx context.Context, id string) error {
 		reply, err := s.Client.Merge(ctx, api.MergeRequest{RequestID: id, Branch: op.Other, Into: op.Branch, DryRun: dry})
 		switch {
-		case err != nil || reply.Landed:
+		case err != nil:
 		case dry && len(reply.Conflicts) == 0:
 			op.Outcome = h.Failed
+		case reply.Landed:
 		default:
 			op.Outcome, op.Conflicts = h.Refused, cellsOf(reply.Conflicts)
 		}

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/test/chaos/check"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+var allPlanted = flag.Bool("planted", false, "try every planted bug, not only the first")
+
+const asProgram = "TINE_CHAOS_MAIN"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) == "" {
+		os.Exit(m.Run())
+	}
+	main()
+}
+
+// chaos runs this program against a cluster of its own.
+func chaos(t *testing.T, args string) (result cluster.Result, out string) {
+	if os.Geteuid() != 0 {
+		t.Skip("SKIPPED: network namespaces and loop devices need root")
+	}
+	tine, err := cluster.Build(true)
+	require.NoError(t, err)
+	out = t.TempDir()
+	cmd := exec.CommandContext(t.Context(), os.Args[0], append([]string{"run", "--tine", tine, "--out", out}, strings.Fields(args)...)...)
+	cmd.Env = append(os.Environ(), asProgram+"=1")
+	return cluster.Run(t, cmd), out
+}
+
+func TestShortRun(t *testing.T) {
+	result, out := chaos(t, "--seed 1 --episodes 2 --think 30ms --linger 5s --gap 1s --longest-fault 5s --rounds 1 "+
+		"--faults partition:node,merge-point,kill:primary,power-loss:all,pause:mount")
+	t.Log(result.Stdout)
+	require.Zero(t, result.Status, result.Stderr)
+	require.Regexp(t, `Faults +5\n`, result.Stdout)
+
+	again := exec.CommandContext(t.Context(), os.Args[0], "check", filepath.Join(out, "history.gz"))
+	again.Env = append(os.Environ(), asProgram+"=1")
+	require.Zero(t, cluster.Run(t, again).Status)
+}
+
+var planted = []struct {
+	bug     string
+	promise check.Promise
+	args    string
+}{
+	{"skip-conflict-check", check.NoLostUpdate, "--faults="},
+	{"skip-hold", check.ExactFork, "--faults= --think 1ms"},
+	{"prune-live-cuts", check.Linearizable, "--faults="},
+	{"open-parent", check.Isolation, "--faults="},
+	{"reveal-refused", check.Isolation, "--faults="},
+	{"reveal-before-decide", check.WholeMerge, "--faults= --scenario merges"},
+	{"stale-read", check.Linearizable, "--faults partition:node"},
+	{"skip-recall", check.Linearizable, "--faults="},
+	{"skip-reign-wait", check.Linearizable, "--faults partition:node"},
+	{"skip-fsync", check.Linearizable, "--faults power-loss:all --longest-patience 40s"},
+	{"skip-blob-fsync", check.Durable, "--faults power-loss:all --rounds 1 --patience 10s --longest-patience 40s"},
+	{"skip-fence", check.Access, "--faults partition:node --scenario discards"},
+	{"skip-collect", check.NoLeak, "--faults= --duration 5s --longest-patience 40s"},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for i, p := range planted {
+		if i > 0 && !*allPlanted {
+			break
+		}
+		t.Run(p.bug, func(t *testing.T) {
+			result, _ := chaos(t, "--episodes 2 --linger 8s --duration 10m --plant "+p.bug+" --stop-at "+string(p.promise)+" "+p.args)
+			require.Contains(t, result.Stdout, "VIOLATION of "+string(p.promise)+":", result.Stderr)
+			require.Equal(t, 1, result.Status)
+		})
+	}
+}
