@@ -2,14 +2,8 @@ package sqldoor
 
 import (
 	"bytes"
-	"errors"
 	"strings"
 	"unique"
-
-	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
-	pg_query "github.com/pganalyze/pg_query_go/v6"
-	"github.com/pganalyze/pg_query_go/v6/parser"
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
@@ -44,29 +38,10 @@ func (s *session) onQuery(fields *wire.Fields) {
 	s.sync()
 }
 
-// checkSyntax fails a text before any of it has run, as PostgreSQL does.
-func (s *session) checkSyntax(text string) {
-	_, err := pg_query.SplitWithParser(text, false)
-	syntax, ok := errors.AsType[*parser.Error](err)
-	if !ok {
-		return
-	}
-	if s.branch == nil { // the server's grammar may be newer than the library's
-		err := s.door.config.Rows.Pool().AcquireFunc(s.door.ctx, func(conn *pgxpool.Conn) error {
-			_, err := conn.Conn().PgConn().Prepare(s.door.ctx, "", text, nil)
-			return err
-		})
-		if said, ok := errors.AsType[*pgconn.PgError](err); !ok || said.Position == 0 || s.backslashes {
-			return
-		}
-	}
-	s.fail(&pgconn.PgError{Code: codeSyntax, Message: syntax.Message, Position: int32(syntax.Cursorpos)})
-}
-
 func (s *session) onParse(fields *wire.Fields) {
 	name, text := string(fields.String()), string(fields.String())
-	st := &statement{types: string(fields.Bytes(4 * fields.Int16())), alias: name, named: name != ""}
-	if st.named {
+	st := &statement{types: string(fields.Bytes(4 * fields.Int16())), alias: name}
+	if name != "" {
 		text = unique.Make(text).Value() // thousands of clients prepare the same few
 	} else {
 		delete(s.statements, "")

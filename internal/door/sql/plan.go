@@ -68,6 +68,9 @@ func (s *session) rewrite(sql string) *rewrite.Statement {
 	}
 	plan, err := s.branch.Rewrite(s.door.ctx, sql, s.scope)
 	if err != nil {
+		if asSQL(err).Code == codeSyntax {
+			s.checkSyntax(sql)
+		}
 		s.fail(err)
 	}
 	return plan

@@ -17,9 +17,8 @@ const maxPrepared = 256
 // on whichever backend comes to run it.
 type statement struct {
 	sqltext.Statement
-	types  string // the parameters' type OIDs, as they are on the wire
-	alias  string // the client's name for it
-	named  bool
+	types  string    // the parameters' type OIDs, as they are on the wire
+	alias  string    // the client's name for it
 	parsed bool      // the client has been told so
 	origin *prepared // what the client was told that it takes and returns
 }
@@ -86,7 +85,7 @@ func (s *session) prepare(c *call) *prepared {
 	reusable := s.branch != nil && key.private == nil && s.status != aborted
 	p := b.find(key)
 	switch {
-	case st.named:
+	case st.alias != "":
 		p = s.prepareNamed(c, key, p, reusable)
 	case reusable && p != nil:
 	case reusable && s.door.sightings.again(key.sql):

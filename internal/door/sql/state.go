@@ -75,6 +75,9 @@ func (s *session) noteState(c *call) {
 	if len(s.scope.Temp) > 0 && st.Kind == sqltext.Other {
 		s.scopeStale = true
 	}
+	if st.Has(sqltext.ForgetsDrawn) {
+		s.drawn = nil
+	}
 	if st.Kind == sqltext.Prepare || st.Kind == sqltext.Deallocate || st.Kind == sqltext.DiscardAll {
 		s.notePrepared(c)
 	}
@@ -104,7 +107,7 @@ func (s *session) notePrepared(c *call) {
 			s.backend.evicted = nil
 		}
 		if st.Kind == sqltext.DiscardAll {
-			s.drawnOn, s.drawn = nil, nil
+			s.drawnOn = nil
 		}
 	}
 }

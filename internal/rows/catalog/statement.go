@@ -48,6 +48,9 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 	if node.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
 		return s.call("current_schema")
 	}
+	if e := node.GetAExpr(); builtin(e.GetName()) == "||" {
+		e.Lexpr, e.Rexpr = spelled(e.Lexpr), spelled(e.Rexpr)
+	}
 	call := node.GetFuncCall()
 	switch name := builtin(call.GetFuncname()); {
 	case name == "_pg_truetypid", name == "_pg_truetypmod":

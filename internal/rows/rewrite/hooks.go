@@ -15,7 +15,7 @@ type Hooks struct {
 	Utility func(t *Translation, statement *pg.Node) (*Statement, error)
 	// Relation returns a query to read in place of a system relation, or "".
 	Relation func(t *Translation, name schema.Name) (string, error)
-	// Expression sees each call and cast once its arguments are translated. It
+	// Expression sees each call, operator and cast once its arguments are translated. It
 	// may overwrite the node, and then reports true.
 	Expression func(t *Translation, node *pg.Node) (bool, error)
 	// Result sees each value that a client's SELECT returns, once translated, and may overwrite it.

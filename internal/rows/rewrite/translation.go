@@ -239,6 +239,9 @@ func (t *Translation) node(n *pg.Node) bool {
 	case *pg.Node_TypeCast:
 		eachChild(v.TypeCast, t.walk)
 		t.hooked(n)
+	case *pg.Node_AExpr:
+		eachChild(v.AExpr, t.walk)
+		t.hooked(n)
 	case *pg.Node_SqlvalueFunction:
 		t.hooked(n)
 	case *pg.Node_RangeTableSample:

@@ -236,3 +236,11 @@ func stringConstant(e *pg.Node) (string, bool) {
 	text := e.GetAConst().GetSval()
 	return text.GetSval(), text != nil
 }
+
+// Parses reports whether sql is free of syntax errors, by the grammar that the rewriter reads.
+func Parses(sql string) bool {
+	return attempt(func() {
+		checkDepth(sql)
+		must(pg.SplitWithParser(sql, false))
+	}) == nil
+}

@@ -31,18 +31,19 @@ func (k Kind) Controls() bool { return Begin <= k && k <= RollbackTo }
 
 // Effect is a set of things that a statement may do. Functions that it calls
 // and triggers that it fires may do more.
-type Effect uint8
+type Effect uint16
 
 // The effects.
 const (
-	Writes      Effect = 1 << iota
-	SetsLocal          // changes how the rest of the transaction is read
-	SetsSession        // leaves state that outlives the transaction
-	Pins               // leaves state that cannot be read back
-	ReadsClock         // holds a literal such as 'now', which is evaluated when parsed
-	ReadsDrawn         // calls currval or lastval
-	Draws              // inserts rows, or calls nextval
-	Chains             // ends with AND CHAIN
+	Writes       Effect = 1 << iota
+	SetsLocal           // changes how the rest of the transaction is read
+	SetsSession         // leaves state that outlives the transaction
+	Pins                // leaves state that cannot be read back
+	ReadsClock          // holds a literal such as 'now', which is evaluated when parsed
+	ReadsDrawn          // calls currval or lastval
+	Draws               // inserts rows, or calls nextval
+	ForgetsDrawn        // discards what currval and lastval know
+	Chains              // ends with AND CHAIN
 )
 
 // Statement is one statement of a text.
@@ -222,6 +223,9 @@ func (s *Statement) classify(l *lexer) {
 		s.named(Deallocate, 0, &rest)
 	case first.is("discard"):
 		s.Effect |= SetsLocal | SetsSession
+		if second.is("all") || second.is("sequences") {
+			s.Effect |= ForgetsDrawn
+		}
 		if second.is("all") {
 			s.Kind = DiscardAll
 		}

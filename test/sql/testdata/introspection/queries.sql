@@ -21,6 +21,7 @@ SELECT conname, conrelid::regclass::text, confrelid::regclass::text FROM pg_cons
 SELECT oid::regclass::text || '!', format('%s', oid::regclass) FROM pg_class WHERE relnamespace = 'annex'::regnamespace;
 SELECT name, to_regclass(name)::text, to_regclass(name) IS NULL
 FROM unnest('{orders, public.orders, early, annex.early, customers, clients, later, parcels, pg_class}'::text[]) name;
+SELECT 'DROP TABLE ' || oid::regclass || ';' FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'r';
 SELECT 'nowhere'::regclass;
 SELECT to_regtype('size')::text, 'mood[]'::regtype::text, 'integer'::regtype::text, 'cheer(mood, int)'::regprocedure::text;
 SELECT pg_get_serial_sequence('customers', 'id'), pg_get_serial_sequence('orders', 'id'), pg_get_serial_sequence('orders', 'qty');

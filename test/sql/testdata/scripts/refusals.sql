@@ -1,0 +1,36 @@
+CREATE TABLE t (id serial PRIMARY KEY, n int);
+CREATE VIEW v AS SELECT * FROM t;
+CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id);
+CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (9);
+CREATE MATERIALIZED VIEW m AS SELECT 1 AS one;
+CREATE DOMAIN d AS int;
+INSERT INTO t (n) VALUES (1);
+-- fork
+-- What docs/compatibility.md lists.
+SELECT ctid FROM t /* @refused */;
+SELECT * FROM t TABLESAMPLE SYSTEM (50) /* @refused */;
+EXPLAIN ANALYZE DELETE FROM t /* @refused */;
+SELECT * FROM v FOR UPDATE /* @refused */;
+SELECT * FROM m /* @refused */;
+DELETE FROM t WHERE CURRENT OF c /* @refused */;
+MERGE INTO t USING p JOIN p1 USING (id) ON t.id = p.id WHEN MATCHED THEN DELETE /* @refused */;
+INSERT INTO v VALUES (1) ON CONFLICT DO NOTHING /* @refused */;
+SELECT setval('t_id_seq', 1000000000) /* @refused */;
+ALTER SEQUENCE t_id_seq RESTART /* @refused */;
+SELECT nextval(name) FROM lower('t_id_seq') name /* @refused */;
+SELECT lo_create(0) /* @refused */;
+SELECT query_to_xml('TABLE t', true, true, '') /* @refused */;
+SELECT pg_cancel_backend(pg_backend_pid()) /* @refused */;
+SELECT pg_describe_object(1259, 1259, 0) /* @refused */;
+PREPARE TRANSACTION 'x' /* @refused */;
+SET standard_conforming_strings = off /* @refused */;
+CREATE DATABASE other /* @refused */;
+CREATE ROLE other /* @refused */;
+GRANT SELECT ON t TO PUBLIC /* @refused */;
+CREATE POLICY p ON t USING (true) /* @refused */;
+CREATE MATERIALIZED VIEW m2 AS TABLE t /* @refused */;
+CREATE TABLE child () INHERITS (t) /* @refused */;
+ALTER TABLE p DETACH PARTITION p1 /* @refused */;
+ALTER DOMAIN d SET NOT NULL /* @refused */;
+ALTER TABLE t SET (fillfactor = 50) /* @refused */;
+SELECT * FROM t;
