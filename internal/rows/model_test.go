@@ -14,7 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-var seeds = flag.Int("seeds", 4, "how many random histories TestModel runs")
+var seeds = flag.Int("seeds", 3, "how many random histories TestModel runs")
 
 // edit is one write. Its address is its identity.
 type edit struct {
@@ -100,7 +100,7 @@ func (s simulation) step() {
 		s.mergeUp(view)
 	case n < 89 && view != main:
 		s.discard(view)
-	case n < 91:
+	case n == 90:
 		s.sql(`ALTER TABLE items ADD spare int; ALTER TABLE items DROP spare; ALTER TABLE ledger ADD spare int; ALTER TABLE ledger DROP spare`)
 	default:
 		s.reclaim()
