@@ -32,7 +32,7 @@ func observe(dir string, held *os.File) []func() string {
 }
 
 const (
-	arrange = `mkdir d; cd d; for f in rewritten grown removed retyped held; do echo old > $f; done; ln -s old link; touch -d @1 * .`
+	arrange = `touch $(seq 20); mkdir d; cd d; for f in rewritten grown removed retyped held; do echo old > $f; done; ln -s old link; touch -d @1 * .`
 	// Times are put back, so that only the lease can tell of the change.
 	change = `cd d; echo new > rewritten; echo more >> grown; echo added > added; rm removed retyped
 		mkdir retyped; : > retyped/child; ln -sfn new link; echo new > held; chmod 600 held; touch -h -d @1 * .`
@@ -45,6 +45,7 @@ func staleness(t *testing.T, pause bool, env ...string) {
 	writer := mounted(t, b)
 	sh(t, writer, arrange)
 	dir, pid := mountedAlone(t, b, env...)
+	sh(t, dir, `stat [0-9]* d/*`) // a scan, after which the kernel keeps attributes for ever
 	reads := observe(dir, open(t, dir+"/d/held", os.O_RDONLY))
 	var before []string
 	for range 3 {
