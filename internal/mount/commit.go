@@ -17,14 +17,17 @@ type change struct {
 	prepare func() ([]filewire.Op, error)
 	// done runs with the outcome, before the mount takes in the reply.
 	done func(reply *filewire.ApplyReply, err error)
-	// alone gives the change a commit of its own, as one that takes a name away needs.
-	alone bool
+	// alone, if set, says whether the change needs a commit of its own, as one
+	// does that would change the path or the state of another's file.
+	alone func() bool
 
 	finished bool
 	err      error
 	reply    *filewire.ApplyReply
 	asked    ticket
 }
+
+func always() bool { return true }
 
 func (m *fileSystem) commit(c *change) error {
 	m.queue = append(m.queue, c)
@@ -55,7 +58,8 @@ func (c *change) finish(reply *filewire.ApplyReply, asked ticket, err error) {
 func (m *fileSystem) nextBatch() (batch []*change, ops []filewire.Op) {
 	for size := 0; len(m.queue) > 0 && size < filewire.MaxWrite; {
 		c := m.queue[0]
-		if len(batch) > 0 && c.alone {
+		alone := c.alone != nil && c.alone()
+		if len(batch) > 0 && alone {
 			break
 		}
 		m.queue = m.queue[1:]
@@ -68,7 +72,7 @@ func (m *fileSystem) nextBatch() (batch []*change, ops []filewire.Op) {
 		for i := range more {
 			size += more[i].Edit.Bytes()
 		}
-		if c.alone {
+		if alone {
 			break
 		}
 	}
@@ -86,7 +90,7 @@ func (m *fileSystem) commitBatch() {
 	unknown := errors.Is(err, branch.ErrUnavailable)
 	if err != nil && !unknown && len(batch) > 1 {
 		for _, c := range batch {
-			c.alone = true
+			c.alone = always
 		}
 		m.queue = slices.Concat(batch, m.queue)
 		return

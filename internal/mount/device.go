@@ -37,7 +37,6 @@ type device struct {
 	beforeReply func()
 
 	present atomic.Int32 // goroutines that are not away
-	workers sync.WaitGroup
 	closing sync.Once
 	closed  chan struct{} // no more requests will come
 }
@@ -65,8 +64,8 @@ func newDevice(fd int, fs fuse.RawFileSystem, beforeReply func()) (*device, erro
 // serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {
 	d.present.Add(1)
-	d.workers.Go(d.work)
-	d.workers.Wait()
+	go d.work()
+	<-d.closed
 }
 
 func (d *device) work() {
@@ -88,7 +87,7 @@ func (d *device) away(wait func()) {
 func (d *device) leave() {
 	if d.present.Add(-1) == 0 {
 		d.present.Add(1)
-		d.workers.Go(d.work)
+		go d.work()
 	}
 }
 

@@ -110,6 +110,7 @@ func (m *fileSystem) serve() {
 		m.mu.Unlock()
 	}
 	m.device.serve()
+	m.inBackground(m.settle)
 	m.cancel()
 	m.mu.Lock()
 	tenancy, held := m.tenancy, m.lease.id
@@ -124,6 +125,16 @@ func (m *fileSystem) serve() {
 		m.release(tenancy.holder, held)
 	}
 	_ = m.device.file.Close()
+}
+
+// settle ends all writing, so that none follows in the name of a lease that has been given up.
+func (m *fileSystem) settle() {
+	for _, n := range m.nodes {
+		m.status(m.flush(n))
+	}
+	for m.committing || len(m.queue) > 0 {
+		m.wait()
+	}
 }
 
 // abandon stops serving a branch that is still mounted. Every call then fails.

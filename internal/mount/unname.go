@@ -23,7 +23,10 @@ func (m *fileSystem) remove(verb filewire.Verb, in *fuse.InHeader, name string) 
 	dir := m.nodes[in.NodeId]
 	var victim *node
 	return m.status(m.commit(&change{
-		alone: true,
+		alone: func() bool {
+			n := m.paths[filewire.Join(dir.path, name)]
+			return verb == filewire.Rmdir || n == nil || n.opens > 0 || n.draft != nil || n.file.Links != nil
+		},
 		prepare: func() ([]filewire.Op, error) {
 			path, err := dir.child(name)
 			if err != nil {
@@ -89,7 +92,7 @@ func (m *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 	}
 	var victim *node
 	return m.status(m.commit(&change{
-		alone: true,
+		alone: always,
 		prepare: func() (_ []filewire.Op, err error) {
 			op.Time = time.Now().UnixNano()
 			if op.Path, err = oldDir.child(oldName); err == nil {

@@ -81,7 +81,8 @@ func BenchmarkRepository(b *testing.B) {
 	race(b, "git status, first in a fork", plain, dir, 1, 0, "git status -s")
 	race(b, "git status, warm", plain, dir, 7, 0, "git status -s")
 	race(b, "git status, after 10 s idle", plain, dir, 3, outlastTerm, "git status -s")
-	race(b, "make -j8, 200 C files", plain, dir, 3, 0, "make -Bsj8 CFLAGS=-O2")
+	race(b, "make -j8, 200 C files, first", plain, dir, 1, 0, "make -sj8 CFLAGS=-O2")
+	race(b, "make -j8, 200 C files, again", plain, dir, 5, 0, "make -Bsj8 CFLAGS=-O2")
 	race(b, "grep 10,000 files, first", plain, dir, 1, 0, "grep -rc puts src/p?")
 	race(b, "grep 10,000 files, warm", plain, dir, 3, 0, "grep -rc puts src/p?")
 	race(b, "edit 20 files and commit", plain, dir, 3, 0,
