@@ -27,16 +27,16 @@ no clock. The index later built a lease of its own on top, for the reads that ar
 
 ## Writes
 
-A commit needs one of the two followers. The leader now sends at once only to the follower that stored the latest entry
-first, and to any copy where a caller waits. The others get a merged batch every 20 ms, for one message and one sync.
-Notices of a new commit index ride along with the next entries. To Raft this is only a slow network.
+A commit needs one of the two followers. So the first change (`22891a7`) sent entries at once only to the follower that had stored the
+latest entry first, and to any copy where a caller waits. The others got a merged batch every 20 ms, for one message and one sync, and
+notices of a new commit index rode along with the next entries. To Raft this is only a slow network. Half of it was later removed.
 
 ## Figures
 
 `go test -bench 'Group/./.*/^1$' ./internal/consensus` with `GOMAXPROCS=4`: four nodes in one process, on a real disk, one
 caller. Two alternating runs of each, on a 32-core machine at a load of about 25. CPU is that of all four nodes.
 
-| | Before (`d1a7095`), CPU µs | After, CPU µs | Before, latency µs | After, latency µs |
+| | Before (`d1a7095`), CPU µs | After (`22891a7`), CPU µs | Before, latency µs | After, latency µs |
 |---|---|---|---|---|
 | Read on the leader | 252, 256 | 87, 141 | 141, 142 | 74, 101 |
 | Read on a follower | 472, 465 | 89, 159 | 298, 301 | 79, 109 |
@@ -46,9 +46,22 @@ caller. Two alternating runs of each, on a 32-core machine at a load of about 25
 
 Writes cost about 30% less CPU, and on this busy disk they took longer. The likely cause is that a commit now waits for one
 chosen sync where it had the faster of two. Single runs on the same machine when idle gave 850 µs before and 830 µs after on the leader.
-The CPU was judged worth more. With 64 callers a write costs 60 to 145 µs either way, since they share their batches.
+With 64 callers a write costs 60 to 145 µs either way, since they share their batches.
 
-Holding entries back had a cost that the benchmark could not show. A discard proposes, and then waits for the entry that
+The 30% was judged worth the latency, and real traffic showed that to be wrong. Two three-node clusters, one holding messages back and one not, ran
+`tine bench --rows 10000 --files 1000 --objects 1000 --rollouts 96 --live 32 --think 200ms --main-rate 100` side by side, three times, at a load of 140 to 200.
+
+| | Holding back | Sending at once |
+|---|---|---|
+| Nodes' CPU for a rollout, ms | 1,234, 1,244, 1,317 | 1,251, 1,304, 1,348 |
+| File write, p50, ms | 22.5, 20.7, 28.2 | 23.6, 19.7, 25.7 |
+| The slowest of 12 forks, ms | 171, 50, 81 | 56, 15, 39 |
+
+It saved about 3% of the nodes' CPU, and the slowest fork was worse every time. The samples are small, but fork p99 is a target, and one stalled disk
+should not be a commit's problem. Both voters now get entries at once, which also removed the code that chose between them. Batches remain for
+learners, of which a large cluster has dozens, and for notices of a commit.
+
+Holding notices back had a cost that the benchmark could not show. A discard proposes, and then waits for the entry that
 says its branch is fenced, which another node proposes. That wait would have grown by up to 20 ms, so a copy that has
 just proposed now gets everything at once for the next 20 ms.
 

@@ -10,14 +10,12 @@ import (
 // holdFor is the longest that a copy which nobody waits for is kept behind.
 const holdFor = 20 * time.Millisecond
 
-// outbox decides when a replica's messages leave. A commit needs only one of two
-// followers, so a leader sends entries at once to that one, its partner, and to
-// copies on which a caller waits. The others get theirs in batches, which cost
-// them one message and one fsync each. To Raft this is a slow network, no more.
+// outbox decides when a replica's messages leave. A leader sends entries at once
+// to voters, and everything at once to copies on which a caller waits. Learners
+// get theirs in batches, which cost one message and one fsync each, and news of a
+// commit goes with the next entries. To Raft this is a slow network, no more.
 type outbox struct {
 	queues  map[replicaID]*queue
-	partner replicaID // the voter that was first to store the latest entry
-	stored  uint64    // that entry
 	alarm   *time.Timer
 	armed   bool
 	overdue bool // the alarm has rung
@@ -46,16 +44,6 @@ func (o *outbox) to(id replicaID) *queue {
 
 func (o *outbox) hasten(id replicaID) { o.to(id).urgent = true }
 
-// note learns from an incoming message who is quick and who is waiting.
-func (o *outbox) note(m *pb.Message, now members) {
-	switch from := replicaID(m.GetFrom()); {
-	case m.GetType() == pb.MsgProp:
-		o.to(from).proposed = true
-	case m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() > o.stored && now.votes(from):
-		o.partner, o.stored = from, m.GetIndex()
-	}
-}
-
 // put queues m, as part of the last message if it only continues that.
 func (o *outbox) put(m *pb.Message, now members) {
 	to := replicaID(m.GetTo())
@@ -64,8 +52,7 @@ func (o *outbox) put(m *pb.Message, now members) {
 		q.messages, q.urgent = append(q.messages, m), true
 		return
 	}
-	anyVoter := len(now.Voters) != votersPerGroup || !now.votes(o.partner)
-	if len(m.Entries) > 0 && (to == o.partner || anyVoter && now.votes(to)) || entriesSize(m.Entries) > maxHeldBytes {
+	if len(m.Entries) > 0 && now.votes(to) || entriesSize(m.Entries) > maxHeldBytes {
 		q.urgent = true
 	}
 	if n := len(q.messages); n > 0 && continues(q.messages[n-1], m) {

@@ -162,8 +162,8 @@ func (r *replica) step(m *pb.Message) {
 			r.served = term
 			r.group.askAgain()
 		}
-	case r.status.leads() && m.GetFrom() != uint64(r.id):
-		r.outbox.note(m, r.group.position().Members)
+	case r.status.leads() && m.GetType() == pb.MsgProp:
+		r.outbox.to(replicaID(m.GetFrom())).proposed = true
 	}
 	_ = r.raft.Step(m) // what Raft refuses counts as lost
 }
@@ -268,7 +268,6 @@ func (r *replica) publish() {
 	}
 	r.group.proposals.hurry(r.now + settleTicks)
 	r.group.askAgain()
-	r.outbox.partner, r.outbox.stored = 0, 0
 	r.host.observe(r.status)
 	if r.status.leads() || before.leads() {
 		r.host.logger.Info("leadership changed", "group", r.group.ID(), "term", r.status.Term, "leading", r.status.leads())
