@@ -2,6 +2,7 @@ package operate_test
 
 import (
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -25,6 +26,17 @@ func TestEveryDoorHasTLS(t *testing.T) {
 	t.Run("stock clients need only SSL_CERT_FILE", func(t *testing.T) {
 		require.Equal(t, "note\nnotenote", s.tine("run", "b", "--", "sh", "-ec",
 			`psql -Atc 'SELECT note FROM notes'; cat key; aws --endpoint-url "$AWS_ENDPOINT_URL" s3 cp "s3://$TINE_BUCKET/key" -`))
+	})
+	t.Run("so does Python", func(t *testing.T) {
+		cmd := exec.Command("python3", "-B", "-c", `
+import boto3, psycopg2, tine
+access = tine.Client().branch("b").access
+cursor = psycopg2.connect(access.database_url).cursor()
+cursor.execute("SELECT note FROM notes")
+print(*cursor.fetchone(), boto3.client("s3", **access.s3_options).get_object(Bucket=access.bucket, Key="key")["Body"].read())`)
+		cmd.Env = append(os.Environ(), "PYTHONPATH=../../python/src", "TINE_URL="+s.url(0), "TINE_TOKEN="+s.token, "AWS_EC2_METADATA_DISABLED=true")
+		result := cluster.Run(t, cmd)
+		require.Equal(t, "note b'note'\n", result.Stdout, result.Stderr)
 	})
 	t.Run("no door answers in the clear", func(t *testing.T) {
 		b.Doors.TLS = false
