@@ -1,0 +1,49 @@
+# Schema changes in a branch
+
+## Problem
+
+Rollouts run migrations, sixteen siblings at a time, on tables of 2 TB that belong to main. A branch has no tables of its own to alter. Migration tools depend on PostgreSQL's exact behaviour:
+the names that it generates, what a cascade takes, which error comes first.
+
+## Who judges a statement
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| Interpret the parse tree and edit the description | A second implementation of `tablecmds.c`, wrong in every corner |
+| Empty tables in a schema for each branch | Every name must be mapped there and back, inside function bodies and `regclass` literals too. |
+| A database for each branch | Too slow and large for a fork that may run one statement |
+| **An empty copy in a shared scratch database, rolled back** | Extra databases on the user's server; the copy is made for each statement. |
+
+In another database the objects have their real names. The statement runs unchanged, as a role with no rights, and the code that describes main describes the copy before and after. The difference is the branch's next
+generation. Two transactions cannot create the same name at once, so there are up to eight such databases, and no state is kept in any.
+
+Loading a whole schema for each statement would cost what the schema weighs. Only the objects that the statement names are loaded, with their dependants and what those need. `-bench Alter`
+(a fork and `ADD COLUMN`; load average about 100 on 32 cores) took 51 ms among 10 tables and 65 ms among 500.
+
+The generation is committed at once, as garbage that goes with the branch. The user's transaction moves only a pointer to it, which is a versioned row. Rollback, savepoints and inheritance needed no code.
+
+## Columns without copies
+
+A column that the side tables lack is kept as text in one `jsonb` column of each version, and rows without it read as the default that PostgreSQL computed in the scratch database. Adding real columns to a shared
+side table would lock out every sibling and run into the limit of 1,600.
+
+A change of type can be left until the row is read only if the cast cannot fail. Otherwise a predicate could trip on a row that the branch deleted in order to convert the rest. Widening and new enum labels qualify. Everything
+else copies the table into side tables of the branch's own, in the cases where PostgreSQL would rewrite it too. One mechanism serves conversions, volatile defaults, generated columns and changes of key.
+
+## Merging
+
+Replaying the statements on main fails on the commonest migration: add a column, fill it, make it `NOT NULL`. The rows are not there at the third step. So a merge compares three descriptions, and builds statements in two halves with the rows between them.
+The same builder, started from nothing, loads the scratch database and writes exports.
+
+Renames change the text of everything that depends on them, which would make an untouched index look changed and rebuild it. So drops and renames go first, main is described again, and the rest is compared with that.
+
+Main gives what it creates new OIDs and column numbers. Its descriptions remember which of the branch's objects they came from, so the branch and its forks can merge again, even after main has renamed them.
+
+## What went wrong
+
+- `ALTER COLUMN n TYPE int USING n * 100` did nothing. The descriptions before and after are equal, and that was taken to mean no change. PostgreSQL's own regression scripts, run in a fork, found it.
+- The same run found that a hash partition's constraint names its parent by OID, which was the scratch database's.
+- Under `REPEATABLE READ`, the copy was made from the transaction's snapshot and lost rows that another session had committed since. It is now a serialization failure.
+- A scratch database kept an extension that main had dropped, and showed it to branches. Each node had trusted its own memory of how the database was set up.

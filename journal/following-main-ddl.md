@@ -1,0 +1,46 @@
+# Following main's DDL
+
+## Problem
+
+Forks read main's own tables. When an engineer drops a column, the data that 20,000 forks are reading is gone at commit, and the engineer may never have
+gone through Tine's door. Later forks must see the new schema, and earlier ones the old.
+
+## Descriptions
+
+An event trigger describes each changed object as JSON, in the DDL's own transaction, and stores it with `(from, to)` like a row. A cut's snapshot then picks its schema
+as it picks its rows, and the two cannot disagree. Side tables name columns by number, so renames cost nothing.
+
+## Destructive statements
+
+An event trigger that fires before a statement is told only its tag. One that fires after is told everything, too late.
+
+| Option | Against it |
+|---|---|
+| Refuse whatever destroys data while a fork lives | With forks always live, main could never drop a column. |
+| Handle DDL only in the door | Engineers write straight to PostgreSQL. |
+| An extension that sees the parse tree | The database may not be modified. |
+| Copy every table before any `ALTER TABLE` | `ADD COLUMN` would copy 2 TB. |
+| **Guess from the statement's text, and let a dependency catch a miss** | Regular expressions over SQL |
+
+Each table has a view over all of its columns. If the guess misses, PostgreSQL refuses to drop or retype a column that the view needs, or a cascade takes the view and the
+trigger afterwards raises an error. A wrong guess the other way costs a copy. Neither gives a fork a wrong answer.
+
+On a right guess the table's rows are copied to its history, the view becomes empty, and the table gets new side tables. Old cuts read the old set with no change to their queries.
+
+The copy is whole even where less would do, as for a longer `varchar`. Whether PostgreSQL will rewrite a table is known only after its catalog has changed, when the old values can no longer be read.
+
+## Merging across it
+
+New side tables have no history, so at first nothing forked before a `DROP COLUMN` could tell what main had changed. That would have included the branch whose own merge dropped the column.
+The new set now inherits one marker for each key that has history. Every cut that reads the new set sees those transactions, so the markers hide no row. A `table_rewrite` trigger breaks the
+succession when values are converted: a fork's price in euros must not land in a column that now holds cents.
+
+## Types
+
+Side tables use main's own enums and composite types, so an earlier fork would see a renamed label. That is refused while forks live. Giving each generation its own copy of each type would lift the limit, and put a cast
+on every read of such a column. It was not built.
+
+## Installing under load
+
+Each table is adopted in a transaction of its own, which gives up after waiting 100 ms for its lock and tries again. In four pgbench runs (`-bench Pgbench`; 8 clients, load average above 100 on 32 cores), the longest
+transaction took 27–37 ms without an install and 41–95 ms with one.
