@@ -24,9 +24,10 @@ import (
 
 // Runtime is one node's handle on the branch role and the functions that generated objects call.
 type Runtime struct {
-	store     *rows.Store
-	key       []byte
-	installed atomic.Bool
+	store       *rows.Store
+	key         []byte
+	installed   atomic.Bool
+	environment atomic.Pointer[Environment]
 
 	shortcuts *otter.Cache[uint64, *Shortcut] // by marker
 	building  atomic.Bool
@@ -121,15 +122,27 @@ type Environment struct {
 	Functions  map[string]Traits // those of PostgreSQL and its extensions
 	Types      map[string]bool   // PostgreSQL's
 	Relations  map[string]string // the system's, each with its schema
+
+	stamp string
 }
 
 // Traits hold for at least one function of a name.
 type Traits struct{ Aggregate, Set, Volatile, Definer bool }
 
-// Environment reads the server's environment.
+// Environment returns the server's environment, which it reads again only if that may have changed.
 func (r *Runtime) Environment(ctx context.Context) (*Environment, error) {
 	environment := new(Environment)
-	return environment, r.store.Pool().QueryRow(ctx, file("environment")).Scan(environment)
+	if err := r.store.Pool().QueryRow(ctx, file("environment_stamp")).Scan(&environment.stamp); err != nil {
+		return nil, err
+	}
+	if known := r.environment.Load(); known != nil && known.stamp == environment.stamp {
+		return known, nil
+	}
+	if err := r.store.Pool().QueryRow(ctx, file("environment")).Scan(environment); err != nil {
+		return nil, err
+	}
+	r.environment.Store(environment)
+	return environment, nil
 }
 
 // GenerationSQL returns the schema generation of branch $1, empty if it is the
