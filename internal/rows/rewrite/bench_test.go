@@ -38,6 +38,8 @@ var shapes = []struct{ name, sql string }{
 	{"join", `SELECT i.line, i.quantity, p.name, p.price, o.status, c.email FROM orders o JOIN customers c ON c.id = o.customer_id
 		JOIN items i ON i.order_id = o.id JOIN products p ON p.id = i.product_id WHERE o.id = $1 ORDER BY i.line`},
 	{"range", `SELECT * FROM orders WHERE id >= $1 AND id < 2000000000 ORDER BY id LIMIT 20`},
+	{"text range", `SELECT * FROM customers WHERE email >= $1 ORDER BY email LIMIT 20`},
+	{"join with limit", `SELECT * FROM orders o JOIN customers c ON c.id = o.customer_id WHERE o.id >= $1 ORDER BY o.id LIMIT 20`},
 	{"scan", `SELECT count(*), sum(total) FROM orders WHERE total < $1::int8 + 1000`},
 	{"update", `UPDATE orders SET status = 'paid', total = 5 WHERE id = $1`},
 	{"insert", `INSERT INTO orders (customer_id, placed, status, total, note) VALUES ($1, '2024-01-01', 'new', 1, '') RETURNING id`},

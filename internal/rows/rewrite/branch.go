@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -128,6 +129,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		if err == errUnsure || b.catalog != before {
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
+		if err == errUnsure { // the space was dropped
+			statement, err = b.rewrite(ctx, sql, scope, confirmed)
+		}
 	}
 	switch {
 	case err != nil:
@@ -179,6 +183,9 @@ func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, d
 	if err == nil && !t.private {
 		b.rewriter.statements.Set(key, statement)
 	}
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Severity != "" && b.dropped(failure.Code, failure.Message) {
+		err = errUnsure
+	}
 	return statement, err
 }
 
@@ -212,6 +219,16 @@ func (b *Branch) Args(s *Statement) []string {
 	return slices.Concat(s.literals, b.args)
 }
 
+// dropped reports whether an error says that generated objects are missing, and if so forgets them.
+func (b *Branch) dropped(code, message string) bool {
+	missing := code == codeUndefinedTable || code == codeUndefinedSchema || code == codeUndefinedObject ||
+		code == codeUndefinedFunction && strings.Contains(message, "function "+b.space.Name+".")
+	if missing = missing && strings.Contains(message, b.space.Name); missing {
+		b.rewriter.forget(b.space, b.searchPath)
+	}
+	return missing
+}
+
 // Stale reports whether a statement failed because it was rewritten for another
 // schema, or for objects that are gone. If so, it should be rewritten and run again.
 // It may instead turn the error into a CodeRetry.
@@ -226,8 +243,7 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 		return e.Detail != b.generation && b.adopt(ctx, e.Detail) == nil
 	case !strings.HasPrefix(e.Code, "42") && e.Code != codeUndefinedSchema && !strings.HasPrefix(e.Code, "22") || b.space == nil:
 		return false
-	case strings.Contains(e.Message, b.space.Name) && (e.Code == codeUndefinedTable || e.Code == codeUndefinedSchema || e.Code == codeUndefinedObject):
-		b.rewriter.forget(b.space, b.searchPath)
+	case b.dropped(e.Code, e.Message):
 		return true
 	case b.altering:
 		return false

@@ -121,20 +121,30 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 		t.noteWrite("setval()")
 		call.Funcname = nameNodes("tine_run", "setval")
 		call.Args = append([]*pg.Node{expression(fmt.Sprintf("%d::oid", sequence.OID)), expression(fmt.Sprintf("%d::int8", sequence.Branch))}, call.Args[1:]...)
-	case function == "setval":
-		panic(hinted(unsupported("setval"), "Branches draw from main's sequences, which are already past every value drawn from them."))
+	case function == "setval" && len(call.Args) > 1:
+		t.walkAll(call.Args[1:])
+		t.noteWrite("setval()")
+		call.Funcname = nameNodes("tine_run", "draw_past")
+		fixed := expression(fmt.Sprintf("ROW(%d::oid, ARRAY[%s::int8], %t)", sequence.OID, t.ceiling(sequence), constant(call.Args[1])))
+		call.Args = append(fixed.GetRowExpr().Args, call.Args[1:]...)
 	case function == "currval":
 		n.Node = expression(fmt.Sprintf("tine_run.currval(%d::oid)", sequence.OID)).Node
-	default:
-		ceiling := "NULL"
-		if sequence.Real == nil {
-			if value := must(t.branch.rewriter.runtime.Ceiling(t.Context, sequence.OID)); value != nil {
-				ceiling = fmt.Sprintf("'%d'", *value)
-			}
-		}
+	case function == "nextval":
 		t.noteWrite("nextval()")
-		n.Node = expression(fmt.Sprintf("tine_run.nextval(%d::oid, %s, %t)", sequence.OID, ceiling, strings.Contains(sequence.Options, "INCREMENT -"))).Node
+		n.Node = expression(fmt.Sprintf("tine_run.nextval(%d::oid, %s, %t)", sequence.OID, t.ceiling(sequence), strings.Contains(sequence.Options, "INCREMENT -"))).Node
+	default:
+		panic(sqlError(codeUndefinedFunction, "function setval(regclass) does not exist"))
 	}
+}
+
+// ceiling spells the last value that a branch may draw from a sequence.
+func (t *Translation) ceiling(sequence *schema.Sequence) string {
+	if sequence.Real == nil {
+		if value := must(t.branch.rewriter.runtime.Ceiling(t.Context, sequence.OID)); value != nil {
+			return fmt.Sprintf("'%d'", *value)
+		}
+	}
+	return "NULL"
 }
 
 // sequence resolves the first argument of nextval and its kin.

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"net/url"
@@ -179,7 +180,7 @@ func (s *session) query(sql string, args ...string) ([][]string, error) {
 			return nil, err
 		}
 		found, err := s.send(statement, append(args[:len(args):len(args)], s.branch.Args(statement)...))
-		failure, ok := err.(*pgconn.PgError) //nolint:errorlint // pgconn does not wrap it
+		failure, ok := errors.AsType[*pgconn.PgError](err)
 		if !ok {
 			return found, err
 		}

@@ -27,17 +27,18 @@ type source struct {
 }
 
 // shape chooses how each table of a query is read, before the query is translated.
-func (t *Translation) shape(s *pg.SelectStmt) {
-	if s.Larg != nil || s.IntoClause != nil || len(s.LockingClause) > 0 || mayFoldAway(s) {
-		return
+// It returns what finishes the query afterwards, or nil.
+func (t *Translation) shape(statement *pg.Node) (finish func()) {
+	s := statement.GetSelectStmt()
+	if s == nil {
+		return t.shapeWrite(statement)
 	}
-	params := 0
-	inspect(s, func(n *pg.Node) bool {
-		params = max(params, int(n.GetParamRef().GetNumber()))
-		return true
-	})
+	if s.Larg != nil || s.IntoClause != nil || len(s.LockingClause) > 0 || mayFoldAway(s) {
+		return nil
+	}
+	params := countParams(statement)
 	if params > maxParams {
-		return
+		return nil
 	}
 	for _, n := range s.WithClause.GetCtes() {
 		t.ctes = append(t.ctes, n.GetCommonTableExpr())
@@ -57,20 +58,20 @@ func (t *Translation) shape(s *pg.SelectStmt) {
 				read.Key = append(read.Key, deparseExpression(value))
 			}
 		}
-		src.few = len(read.Key) == len(src.table.Key) || slices.ContainsFunc(src.table.Indexes, func(index schema.Index) bool {
-			return index.Method == "btree" && index.Predicate == "" && pinned[index.Keys[0].Column] != nil && selective(src.table.Column(index.Keys[0].Column))
-		})
+		src.few = len(read.Key) == len(src.table.Key) || src.indexed(pinned)
 		if len(read.Key) < len(src.table.Key) {
-			read.Key, read.Few = nil, src.few
+			read.Key, read.Few = nil, src.few || src.indexed(src.listed(sources)) || t.stopsEarly(s)
 			if len(sources) == 1 && !src.few {
 				read.Order = t.order(s, src)
 			}
 		}
 		reads[src.item] = read
 	}
-	if len(reads) > 0 {
-		t.reads, t.result.Params, t.result.inline = reads, params, true
+	if len(reads) == 0 {
+		return nil
 	}
+	t.reads, t.result.Params, t.result.inline = reads, params, true
+	return func() { s.WhereClause = and(s.WhereClause, expression(views.Read{Params: params}.Gate())) }
 }
 
 // mayFoldAway reports whether the planner might drop the gate with the rest of
@@ -82,8 +83,56 @@ func mayFoldAway(s *pg.SelectStmt) bool {
 	return slices.ContainsFunc(conjuncts(s.WhereClause), constant)
 }
 
-// selective is false for a type that has few values.
-func selective(c *schema.Column) bool { return c.Stored != "boolean" && c.Stored != "smallint" }
+func countParams(statement *pg.Node) (params int) {
+	inspect(statement, func(n *pg.Node) bool {
+		params = max(params, int(n.GetParamRef().GetNumber()))
+		return true
+	})
+	return params
+}
+
+// indexed reports whether an index starts with a pinned column, of a type that has many values.
+func (src *source) indexed(pinned map[string]*pg.Node) bool {
+	return slices.ContainsFunc(src.table.Indexes, func(index schema.Index) bool {
+		c := src.table.Column(index.Keys[0].Column)
+		return index.Method == "btree" && index.Predicate == "" && c != nil && pinned[c.Name] != nil && c.Stored != "boolean" && c.Stored != "smallint"
+	})
+}
+
+// shapeWrite lets an UPDATE or DELETE of a few rows of one table find them as
+// a query would. It returns what finishes the statement once it is translated.
+func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
+	var r *pg.RangeVar
+	var where **pg.Node
+	var returning *[]*pg.Node
+	if s := n.GetUpdateStmt(); s != nil && len(s.FromClause) == 0 && s.WithClause == nil {
+		r, where, returning = s.Relation, &s.WhereClause, &s.ReturningList
+	} else if s := n.GetDeleteStmt(); s != nil && len(s.UsingClause) == 0 && s.WithClause == nil {
+		r, where, returning = s.Relation, &s.WhereClause, &s.ReturningList
+	} else {
+		return nil
+	}
+	query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: r}}}, WhereClause: *where, TargetList: *returning}
+	sources, read := t.sources(query), views.Read{Params: countParams(n)}
+	src := sources[0]
+	if src.table == nil || read.Params > maxParams || mayFoldAway(query) || !src.indexed(src.listed(sources)) {
+		return nil
+	}
+	expanded := expandStars(*returning, src.alias, columnNames(src.table), true)
+	// The writer will have columns that the statement must not be able to name.
+	*returning = expanded
+	if contains(n, func(part *pg.Node) bool {
+		names := append(nameParts(part.GetColumnRef().GetFields()), part.GetResTarget().GetName())
+		return part.GetColumnRef() != nil && (isStar(part) || qualified(part.GetColumnRef().Fields).Name == src.alias) ||
+			slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "tine_") })
+	}) {
+		return nil
+	}
+	t.bare, t.result.Params, t.result.inline = r, read.Params, true
+	return func() {
+		*where = and(*where, expression(t.builder.Visible(src.table, read, src.alias)), expression(read.Gate()))
+	}
+}
 
 func (t *Translation) sources(s *pg.SelectStmt) (sources []*source) {
 	// A condition can be moved to a table only along a chain of inner and left joins.
@@ -113,6 +162,23 @@ func (t *Translation) sources(s *pg.SelectStmt) (sources []*source) {
 		sources = append(sources, src)
 	}
 	return sources
+}
+
+// stopsEarly reports whether a query is likely to end after a few rows.
+func (t *Translation) stopsEarly(s *pg.SelectStmt) bool {
+	return s.LimitCount != nil && len(s.GroupClause) == 0 && !slices.ContainsFunc(s.TargetList, t.aggregates)
+}
+
+// listed returns the columns that must be in a list of constants.
+func (src *source) listed(sources []*source) map[string]*pg.Node {
+	listed := map[string]*pg.Node{}
+	for _, term := range src.terms {
+		e := term.GetAExpr()
+		if c := src.columnOf(e.GetLexpr(), sources); c != nil && qualified(e.Name).Name == "=" && constant(e.Rexpr) {
+			listed[c.Name] = e.Rexpr
+		}
+	}
+	return listed
 }
 
 // usesWholeRow reports whether a query may take a relation's row as one value, which must have the table's type.
@@ -191,57 +257,6 @@ func (src *source) byPlainKey() bool {
 	return !slices.ContainsFunc(src.table.KeyColumns(), func(c *schema.Column) bool { return c.Equal != "OPERATOR(pg_catalog.=)" })
 }
 
-// order returns nil unless the query just takes the first rows of one table, in the order of its columns.
-func (t *Translation) order(s *pg.SelectStmt, src *source) *views.Order {
-	sources := []*source{src}
-	if len(s.SortClause) == 0 || s.LimitOption != pg.LimitOption_LIMIT_OPTION_COUNT || src.table.Private ||
-		len(s.GroupClause)+len(s.DistinctClause) > 0 || s.HavingClause != nil ||
-		slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool { return t.aggregates(n) || t.returnsSet(n) }) {
-		return nil
-	}
-	// The conditions are copied as they are, so they must need no translating.
-	if !t.safe(s.WhereClause) || contains(s.WhereClause, func(n *pg.Node) bool {
-		return n.GetSubLink() != nil || n.GetFuncCall() != nil || n.GetAIndirection() != nil ||
-			n.GetColumnRef() != nil && src.columnOf(n, sources) == nil || n.GetTypeCast() != nil && !t.space.environment.Types[qualified(n.GetTypeCast().TypeName.Names).Name]
-	}) {
-		return nil
-	}
-	order := &views.Order{Alias: schema.Quote(src.alias), Where: "true"}
-	var by []string
-	for i, n := range s.SortClause {
-		sort := n.GetSortBy()
-		c := src.columnOf(sort.Node, sources)
-		if c == nil || len(sort.UseOp) > 0 || len(sort.Node.GetColumnRef().Fields) == 1 && renames(s.TargetList, c.Name) {
-			return nil
-		}
-		if i == 0 {
-			order.Column, order.Descending = c, sort.SortbyDir == pg.SortByDir_SORTBY_DESC
-		}
-		by = append(by, strings.TrimPrefix(deparse(selectNode(&pg.SelectStmt{SortClause: []*pg.Node{n}})), "SELECT ORDER BY "))
-	}
-	count := &schema.Column{Stored: "bigint"}
-	if !order.Column.NotNull || order.Column.Extra || order.End() == "" || !plainValue(s.LimitCount, count) || s.LimitOffset != nil && !plainValue(s.LimitOffset, count) {
-		return nil
-	}
-	order.By, order.Count = strings.Join(by, ", "), "least("+deparseExpression(s.LimitCount)+"::int8, 1::int8 << 61)"
-	if s.LimitOffset != nil {
-		order.Count = "(" + order.Count + " + least(coalesce(" + deparseExpression(s.LimitOffset) + "::int8, 0), 1::int8 << 61))"
-	}
-	if s.WhereClause != nil {
-		order.Where = deparseExpression(s.WhereClause)
-	}
-	return order
-}
-
-// renames reports whether a result column has this name and is something else.
-func renames(targets []*pg.Node, name string) bool {
-	return slices.ContainsFunc(targets, func(n *pg.Node) bool {
-		result := n.GetResTarget()
-		value := qualified(result.Val.GetColumnRef().GetFields()).Name
-		return value != name && (result.Name == name || result.Name == "" && columnName(result.Val) == name)
-	})
-}
-
 // inline puts the chosen form in place of a table, and reports whether there is one.
 func (t *Translation) inline(n *pg.Node, table *schema.Table) bool {
 	read, ok := t.reads[n]
@@ -250,9 +265,4 @@ func (t *Translation) inline(n *pg.Node, table *schema.Table) bool {
 		n.GetRangeSubselect().Lateral = read.Key != nil
 	}
 	return ok
-}
-
-// admit adds the gate to a query that has been translated with inline reads.
-func (t *Translation) admit(s *pg.SelectStmt) {
-	s.WhereClause = and(s.WhereClause, expression(views.Read{Params: t.result.Params}.Gate()))
 }

@@ -30,6 +30,7 @@ type Translation struct {
 	ctes      []*pg.CommonTableExpr // in scope
 	aliases   map[schema.Name]string
 	reads     map[*pg.Node]views.Read // the tables that are read inline
+	bare      *pg.RangeVar            // the table that is written without its general view
 	noArgs    bool
 	usesToken bool
 	guarding  bool // the statement may read versioned rows
@@ -96,12 +97,13 @@ func (t *Translation) translate(statement *pg.Node) {
 		panic(errUnsure)
 	}
 	s := statement.GetSelectStmt()
-	if s != nil && !t.noArgs {
-		t.shape(s)
+	var finish func()
+	if !t.noArgs {
+		finish = t.shape(statement)
 	}
 	if t.statement(statement) {
-		if t.result.inline {
-			t.admit(s)
+		if finish != nil {
+			finish()
 		}
 		t.results(cmp.Or(statement.GetPrepareStmt().GetQuery(), statement).GetSelectStmt())
 		t.result.SQL = deparse(statement)

@@ -45,7 +45,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	variant.Upsert = true
 	t.pointAtWriter(insert.Relation, relation, "INSERT", variant)
 	// A rival that the statement's snapshot lacks would escape the UPDATE. Claiming it finds that out.
-	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN %s(tine_existing, 3, 'w') IS NULL
+	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN tine_existing IS DISTINCT FROM NULL AND %s(tine_existing, 3, 'w') IS NULL
 		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.Claim(table).SQL())
 
 	helpers := addCTE(s.WithClause, proposed, &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}})

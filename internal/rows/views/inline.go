@@ -7,7 +7,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// A Read says how a statement reads a keyed table. At most one of Key, Few and Order is set.
+// A Read says how a statement reads a keyed table. Key counts before Order, and Order before Few.
 type Read struct {
 	Params int      // the statement's own parameters, which those of Lineage.Args follow
 	Key    []string // expressions that the columns of the key must equal
@@ -80,6 +80,29 @@ func (r Read) Matches(keys []*schema.Column) string {
 		terms[i] = fmt.Sprintf("r.%s = (%s)", c.Field, r.Key[i])
 	}
 	return strings.Join(terms, " AND ")
+}
+
+// version is a row of the layers, in a query.
+type version struct {
+	Read
+	Row, column string
+}
+
+// Of describes the row with an alias, whose columns are named by a pattern.
+func (r Read) Of(alias, column string) version { return version{r, alias, column} }
+
+// Key fills in prefix for each column of the key, and follows it with the row's value.
+func (v version) Key(keys []*schema.Column, prefix, separator string) string {
+	terms := make([]string, len(keys))
+	for i := range keys {
+		terms[i] = each(keys[i:i+1], prefix, "") + v.Row + "." + each(keys[i:i+1], v.column, "")
+	}
+	return strings.Join(terms, separator)
+}
+
+// Visible is true of the rows of a bare writer that the branch sees.
+func (b *Builder) Visible(t *schema.Table, read Read, alias string) string {
+	return render("visible", b.table(t).With(read.Of(schema.Quote(alias), "@name")))
 }
 
 // Inline returns a query for the rows of a keyed table. It may leave out those that the Read does not want.

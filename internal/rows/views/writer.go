@@ -18,8 +18,10 @@ type Variant struct {
 	// left out or, with Upsert, returned with its rival in the column tine_existing.
 	Arbiters []string
 	Upsert   bool
-	Barrier  bool // no condition on it may be tested before visibility
-	Cascade  bool // its events wait for the end of the statement that caused it
+	// Bare leaves it to the statement to pass over invisible versions, with Builder.Visible.
+	Bare    bool
+	Barrier bool // no condition on it may be tested before visibility
+	Cascade bool // its events wait for the end of the statement that caused it
 }
 
 // Repeat says what happens when one statement comes to a row twice. By default
@@ -34,7 +36,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %t %t %t", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Barrier, v.Cascade)
+	return fmt.Sprintf("%q %q %q %q %t %t %t %t", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Bare, v.Barrier, v.Cascade)
 }
 
 func (v Variant) relation() schema.Name {

@@ -37,16 +37,21 @@ END $$
 {{end}}
 
 {{/* A few rows, found by an index: each is probed for what would hide it. */}}
-{{define "few"}}{{$c := .Arg.Source}}
-SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
-WHERE NOT u.tine_deleted AND CASE u.tine_layer
+{{define "few"}}
+SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
+{{end}}
+
+{{define "visible"}}{{$c := .Arg.Source}}{{$u := .Arg.Row}}
+NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- if not .Private}}
-    WHEN 0 THEN age(u.tine_xmin) > {{$c.Age}} OR NOT {{.Need "changed"}}({{list .Keys "u.@field"}}, {{$c.Cut}})
-    WHEN 1 THEN {{$c.Kept "u"}}
+    WHEN 0 THEN {{if .Arg.Order}}false{{else}}age({{$u}}.tine_xmin) > {{$c.Age}}
+        OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{end}}
+    WHEN 1 THEN {{$c.Kept $u}}
 {{- end}}
-    WHEN 2 THEN {{$c.Sees "u"}} END
-  AND (u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-    SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch))
+    WHEN 2 THEN {{$c.Sees $u}} END
+AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
+    SELECT FROM {{.Need "versions"}} tine_s
+    WHERE {{.Arg.Key .Keys "tine_s.@field @equal " " AND "}} AND {{$c.Sees "tine_s"}} AND tine_s.tine_branch > {{$u}}.tine_branch))
 {{end}}
 
 {{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{end}}
@@ -65,9 +70,7 @@ SELECT * FROM tine_first
 UNION ALL
 SELECT * FROM (
     SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
-    WHERE NOT u.tine_deleted AND CASE u.tine_layer WHEN 0 THEN false WHEN 1 THEN {{$c.Kept "u"}} ELSE {{$c.Sees "u"}} END
-      AND (u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-        SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch))
+    WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
       AND u.{{$o.Column.Field}} {{if $o.Descending}}>={{else}}<={{end}}
         coalesce((SELECT {{quote $o.Column.Name}} FROM tine_first OFFSET greatest({{$o.Count}}, 1) - 1), {{$o.End}})
 ) others

@@ -26,15 +26,16 @@ GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
 {{/* The CASE folds away in each arm. Under it, an EXISTS is not made a join: the
-planner chooses between probing for each row and hashing once. Branch ids rise,
-so the nearer of two layers has the greater id. */}}
+planner chooses between probing the versions for each row and hashing them once.
+OFFSET 0 keeps it from hashing the history, which only recent rows need. Branch
+ids rise, so the nearer of two layers has the greater id. */}}
 {{define "keyed rows"}}{{$c := .Arg}}
 SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
 WHERE {{$c.Gate}} AND NOT u.tine_deleted
   AND CASE u.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN age(u.tine_xmin) > {{$c.Age}} OR NOT EXISTS (
-        SELECT FROM {{.Need "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}})
+        SELECT FROM {{.Need "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} OFFSET 0)
     WHEN 1 THEN {{$c.Kept "u"}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees "u"}} END

@@ -39,6 +39,24 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.drawn() RETURNS jsonb
 LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('tine.drawn', true), ''), '{}')::jsonb;
 
+-- setval, for one of main's sequences. Its callers want later keys to lie beyond
+-- a value, and drawing gets there as well. Nothing can go back, so a value that
+-- is behind is refused if the statement spelled it out.
+CREATE OR REPLACE FUNCTION tine_run.draw_past(sequence oid, ceiling int8[], spelled bool, value int8, is_called bool DEFAULT true) RETURNS int8
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    s pg_sequence := (SELECT p FROM pg_sequence p WHERE seqrelid = sequence);
+    last numeric := coalesce(pg_sequence_last_value(sequence)::numeric, s.seqstart::numeric - s.seqincrement);
+    draws numeric := ceil((value - last) / s.seqincrement) - (NOT is_called)::int;
+BEGIN
+    IF draws > 1000000 OR (draws < 0 AND spelled) THEN
+        RAISE 'setting main''s sequence back, or more than a million values ahead, is not supported in a branch'
+        USING ERRCODE = 'TN004', HINT = 'Branches share the sequence with main and each other.';
+    END IF;
+    PERFORM tine_run.nextval(sequence, ceiling[1], s.seqincrement < 0) FROM generate_series(1, greatest(draws, 0)::int);
+    RETURN value;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine_run.sequence_state(sequence oid, OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -75,8 +93,17 @@ CREATE OR REPLACE FUNCTION tine_run.pg_notify(channel text, payload text) RETURN
 LANGUAGE sql RETURN pg_notify(CASE WHEN octet_length(channel) BETWEEN 1 AND 63
     THEN tine_run.field(2) || '_' || left(encode(sha256(convert_to(channel, 'UTF8')), 'hex'), 32) ELSE channel END, payload);
 
+-- Main shares the server's lock table, so a session may take only so much of it. Counting is slow, and is
+-- done now and then. space tells the two forms of key apart, and is negative if the lock is being taken.
 CREATE OR REPLACE FUNCTION tine_run.advisory_key(key int8, space int8) RETURNS int8
-LANGUAGE sql STABLE RETURN key # hashint8extended(tine_run.branch(), space);
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    IF timestamp_hash(clock_timestamp()::timestamp) & 63 = 0 AND space < 0
+       AND (SELECT count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()) > 3000 THEN
+        RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
+    END IF;
+    RETURN key # hashint8extended(tine_run.branch(), abs(space));
+END $$;
 
 DO $$
 DECLARE
@@ -87,10 +114,10 @@ BEGIN
     LOOP
         EXECUTE format($sql$
             CREATE OR REPLACE FUNCTION tine_run.%1$I(key int8) RETURNS %2$s
-            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key(key, -1));
+            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key(key, %3$s));
             CREATE OR REPLACE FUNCTION tine_run.%1$I(high int4, low int4) RETURNS %2$s
-            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key((high::int8 << 32) | (low::int8 & 4294967295), -2))
-        $sql$, builtin.proname, builtin.prorettype);
+            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key((high::int8 << 32) | (low::int8 & 4294967295), %3$s * 2))
+        $sql$, builtin.proname, builtin.prorettype, CASE WHEN builtin.proname ~ 'unlock' THEN 1 ELSE -1 END);
     END LOOP;
 END $$;
 

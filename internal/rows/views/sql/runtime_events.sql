@@ -51,9 +51,9 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.end_transaction() RETURNS trigger
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF tine_run.recall('tine.drained') <> tine_run.recall('tine.events') THEN
+    IF tine_run.recall('tine.drained') <> 'after ' || tine_run.recall('tine.events') THEN
         PERFORM tine_run.drain(0, 1000000, NULL);
-        PERFORM set_config('tine.drained', tine_run.recall('tine.events'), true);
+        PERFORM set_config('tine.drained', 'after ' || tine_run.recall('tine.events'), true);
     END IF;
     RETURN NULL;
 END $$;
@@ -72,7 +72,7 @@ BEGIN
     PERFORM set_config('tine.constraints', (jsonb_object_agg(rule, deferred) || coalesce(
         CASE WHEN rules IS NOT NULL THEN nullif(tine_run.recall('tine.constraints'), '')::jsonb - rules END, '{}'))::text, true)
     FROM unnest(coalesce(rules, '{""}')) rule;
-    IF NOT deferred AND tine_run.recall('tine.events') <> '' THEN
+    IF NOT deferred AND pg_current_xact_id_if_assigned() IS NOT NULL AND current_setting('transaction_read_only') = 'off' THEN
         PERFORM tine_run.drain(0, CASE pg_trigger_depth() WHEN 0 THEN 1000000 ELSE 0 END, rules);
     END IF;
 END $$;

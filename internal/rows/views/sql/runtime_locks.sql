@@ -13,20 +13,23 @@ LANGUAGE sql RETURN CASE
     WHEN exclusive THEN pg_advisory_xact_lock(key) IS NOT NULL
     ELSE pg_advisory_xact_lock_shared(key) IS NOT NULL END;
 
+-- The number of the transaction's locks, then the tables that it holds whole.
+CREATE OR REPLACE FUNCTION tine_run.held() RETURNS text
+LANGUAGE sql RETURN coalesce(nullif(current_setting('tine.locks', true), ''),
+    CASE WHEN tine_run.begin_write() > 0 THEN set_config('tine.locks', '0,', true) END);
+
 -- A NULL value locks the whole table.
 CREATE OR REPLACE FUNCTION tine_run.lock(tbl int8, value int8, exclusive bool, wait "char") RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
-    held text := tine_run.recall('tine.locks'); -- their number, then the tables held whole
+    held text := tine_run.held();
     taken int;
     whole int8 := hashint8extended(tbl, tine_run.branch());
 BEGIN
-    IF held = '' THEN
-        held := CASE WHEN tine_run.begin_write() > 0 THEN '0,' END;
-    ELSIF strpos(held, ',' || tbl::text || ',') > 0 THEN
+    IF strpos(held, concat(',', tbl, ',')) > 0 THEN
         RETURN true;
     END IF;
-    taken := split_part(held, ',', 1)::int;
+    taken := split_part(held, ',', 1);
     IF value IS NULL OR taken >= 256 THEN
         IF tine_run.acquire(whole, true, CASE WHEN value IS NULL OR taken >= 2048 THEN wait ELSE 'n' END) THEN
             RETURN set_config('tine.locks', held || tbl::text || ',', true) <> '';
@@ -34,10 +37,14 @@ BEGIN
             RETURN false;
         END IF;
     END IF;
-    IF tine_run.acquire(whole, false, wait) AND tine_run.acquire(whole # value, exclusive, wait) THEN
-        RETURN set_config('tine.locks', (taken + 1)::text || substr(held, strpos(held, ',')), true) <> '';
+    -- Each transaction compiles the expressions that it reaches, so the usual case gets a short one.
+    IF NOT (pg_try_advisory_xact_lock_shared(whole)
+            AND CASE WHEN exclusive THEN pg_try_advisory_xact_lock(whole # value) ELSE pg_try_advisory_xact_lock_shared(whole # value) END) THEN
+        IF NOT (tine_run.acquire(whole, false, wait) AND tine_run.acquire(whole # value, exclusive, wait)) THEN
+            RETURN false;
+        END IF;
     END IF;
-    RETURN false;
+    RETURN set_config('tine.locks', concat(taken + 1, ltrim(held, '0123456789')), true) IS NOT NULL;
 END $$;
 
 -- strength is 1 to 4: KEY SHARE, SHARE, NO KEY UPDATE and UPDATE. One lock

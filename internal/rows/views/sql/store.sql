@@ -37,9 +37,14 @@ there it is the number of removals by other transactions. */}}
 CREATE FUNCTION {{.Self}}(tine_row {{.Row}}) RETURNS text {{template "definer"}} STABLE AS $$
 DECLARE
     tine_own int8 := tine_run.branch();
+    tine_version record;
 BEGIN
 {{- if .Key}}
-    RETURN (SELECT r.tine_from::text || ' ' || r.ctid::text FROM {{.Versions}} r WHERE {{template "own version" .}});
+    SELECT r.tine_from, r.ctid AS place INTO tine_version FROM {{.Versions}} r WHERE {{template "own version" .}};
+    IF NOT FOUND THEN
+        RETURN NULL;
+    END IF;
+    RETURN concat(tine_version.tine_from, ' ', tine_version.place);
 {{- else}}
     RETURN (SELECT count(*) FROM {{.Versions}} r
             WHERE r.tine_branch = tine_own AND r.tine_deleted AND r.tine_from IS DISTINCT FROM pg_current_xact_id_if_assigned());
@@ -51,29 +56,36 @@ END $$
 taken, and NULL if this statement has changed the row already. Being STABLE, it
 runs in that statement's snapshot. */}}
 {{define "claim"}}
-CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_strength int, tine_wait "char") RETURNS bool LANGUAGE plpgsql STABLE AS $$
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_strength int, tine_wait "char") RETURNS bool LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+    tine_now text;
 BEGIN
-    IF tine_row IS NOT DISTINCT FROM NULL {{if not .Key}}OR tine_run.recall('tine.ledger{{.ID}}') <> ''{{end}} THEN
+{{- if not .Key}}
+    IF tine_run.recall('tine.ledger{{.ID}}') <> '' THEN
         RETURN true;
-    ELSIF tine_run.lock_row({{.ID}}, {{.Hash "tine_row"}}, tine_strength, tine_wait) THEN
-        RETURN {{.Need "unchanged"}}(tine_row, {{.Need "own"}}(tine_row))
-            {{if not .Key}}AND (tine_strength < 3 OR set_config('tine.ledger{{.ID}}', 'held', true) <> ''){{end}};
-    ELSIF tine_wait = 'n' THEN
-        RAISE 'could not obtain lock on row in relation "%"', {{literal .Name.Name}} USING ERRCODE = 'lock_not_available';
     END IF;
-    RETURN false;
+{{- end}}
+    IF NOT tine_run.lock_row({{.ID}}, {{.Hash "tine_row"}}, tine_strength, tine_wait) THEN
+        IF tine_wait = 'n' THEN
+            RAISE 'could not obtain lock on row in relation "%"', {{literal .Name.Name}} USING ERRCODE = 'lock_not_available';
+        END IF;
+        RETURN false;
+    END IF;
+    tine_now := {{.Need "own now"}}(tine_row);
+    IF tine_now IS NULL OR tine_now = {{.Need "own"}}(tine_row) THEN
+        RETURN {{if .Key}}true{{else}}tine_strength < 3 OR set_config('tine.ledger{{.ID}}', 'held', true) <> ''{{end}};
+    END IF;
+    RETURN CASE WHEN tine_now ^@ (pg_current_xact_id_if_assigned()::text || ' ') THEN NULL ELSE tine_run.lost_race() END;
 END $$
 {{end}}
 
-{{define "unchanged"}}
-CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_seen text) RETURNS bool LANGUAGE plpgsql AS $$
-DECLARE
-    tine_now text := {{fresh "text" (.Need "own") "tine_row"}};
+{{define "own now"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-    RETURN CASE
-        WHEN tine_now IS NOT DISTINCT FROM tine_seen THEN true
-        WHEN tine_now ^@ (pg_current_xact_id_if_assigned()::text || ' ') THEN NULL
-        ELSE tine_run.lost_race() END;
+    IF tine_run.read_committed() THEN
+        RETURN {{.Need "own"}}(tine_row);
+    END IF;
+    RETURN {{fresh "text" (.Need "own") "tine_row"}};
 END $$
 {{end}}
 

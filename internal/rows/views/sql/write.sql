@@ -1,7 +1,12 @@
-{{/* What INSERT, UPDATE and DELETE are pointed at. Its triggers fire in the order of their names. */}}
+{{/* What INSERT, UPDATE and DELETE are pointed at. Its triggers fire in the order
+of their names. PL/pgSQL assigns rows by position, and ignores columns left over. */}}
 {{define "writer"}}{{$v := .Arg}}
 CREATE VIEW {{.Self}} AS
+{{if $v.Bare -}}
+SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine_to, tine_deleted, tine_xmin FROM {{.Need "layers"}}
+{{- else -}}
 SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{.Row}} tine_t
+{{- end}}
 {{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}} {{if $v.Barrier}}OFFSET 0{{end}};
 {{range .Columns}}{{$default := $.Default .}}{{if $default}}
 ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
@@ -10,7 +15,7 @@ GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
 
 CREATE FUNCTION {{.Self}}_claim() RETURNS trigger LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    tine_old {{.Row}} := ROW({{list .All "OLD.@name"}});
+    tine_old {{.Row}} := OLD;
 BEGIN
     IF {{.Need "claim"}}(tine_old, CASE TG_OP WHEN 'DELETE' THEN 4 ELSE 3 END, 'w')
     {{- if and (not .Key) $v.Repeat}} AND {{.Need "copies now"}}(tine_old) > 0{{end}} THEN
@@ -29,14 +34,20 @@ CREATE TRIGGER "1 claim" INSTEAD OF UPDATE OR DELETE ON {{.Self}} FOR EACH ROW E
 
 CREATE FUNCTION {{.Self}}_write() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
-    tine_old {{.Row}} := CASE WHEN TG_OP <> 'INSERT' THEN ROW({{list .All "OLD.@name"}})::{{.Row}} END;
-    tine_new {{.Row}} := CASE WHEN TG_OP <> 'DELETE' THEN ROW({{list .All "NEW.@name"}})::{{.Row}} END;
+    tine_old {{.Row}} := OLD;
+    tine_new {{.Row}} := NEW;
     tine_found {{.Row}};
     tine_op text := TG_OP;
     tine_done bool;
 BEGIN
+    IF tine_op = 'INSERT' THEN -- nothing has checked the fence or the schema yet
+        tine_done := tine_run.held() <> '';
+    END IF;
 {{- range .Triggers $v "BEFORE" true}}
     IF {{.Fires}} THEN
+    {{- range $.Columns}}{{if .Generated}}
+        IF tine_op <> 'DELETE' THEN tine_new.{{quote .Name}} := NULL; END IF;
+    {{- end}}{{end}}
         tine_found := {{.Call}};
         IF tine_found IS NOT DISTINCT FROM NULL THEN
             RETURN NULL;
@@ -68,7 +79,9 @@ BEGIN
     IF tine_op = 'DELETE' THEN
         RETURN OLD;
     END IF;
-    NEW := ROW({{list .All "tine_new.@name"}} {{if $v.Upsert}}, NULL::{{.Row}}{{end}});
+{{- $edited := .Triggers $v "BEFORE" true}}{{range .Columns}}{{if or $edited .Generated}}
+    NEW.{{quote .Name}} := tine_new.{{quote .Name}};
+{{- end}}{{end}}
     RETURN NEW;
 END $$;
 CREATE TRIGGER "2 write" INSTEAD OF INSERT OR UPDATE OR DELETE ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_write();

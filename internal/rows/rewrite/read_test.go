@@ -1,0 +1,189 @@
+package rewrite
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const smallSchema = `
+	CREATE TABLE a (id int PRIMARY KEY, b int, n int NOT NULL, label text);
+	CREATE INDEX ON a (b);
+	CREATE TABLE b (id int, part int, n int NOT NULL, PRIMARY KEY (id, part));
+	CREATE TABLE log (n int, note json);
+	INSERT INTO a SELECT n, n % 7, n % 5, n::text FROM generate_series(1, 40) n;
+	INSERT INTO b SELECT n, part, n % 3 FROM generate_series(0, 8) n, generate_series(1, 2) part;
+	INSERT INTO log SELECT n % 4, '{}' FROM generate_series(1, 10) n`
+
+// In these, each ? is a small number.
+var (
+	randomWrites = []string{
+		`UPDATE a SET n = n + 1, b = ? WHERE id % 9 = ?`,
+		`UPDATE a SET id = id + 40 WHERE id = ?`,
+		`UPDATE a SET label = label || n WHERE b = ? AND 1 / (n + 1) < 2 RETURNING a.n - n`,
+		`DELETE FROM a WHERE id BETWEEN ? * 4 AND ? * 4 + 2`,
+		`INSERT INTO a VALUES (? * 5 + ?, ?, ?, 'new') ON CONFLICT (id) DO UPDATE SET n = excluded.n`,
+		`DELETE FROM b WHERE id = ? AND part = 1`,
+		`INSERT INTO b VALUES (?, ?, ?) ON CONFLICT DO NOTHING`,
+		`INSERT INTO log VALUES (?, '{}')`,
+		`UPDATE log SET n = ? WHERE n = ?`,
+		`DELETE FROM log WHERE n = ?`,
+	}
+	// Between them, these take every form of views.Read.
+	randomReads = []string{
+		`SELECT * FROM a WHERE id = ?`,
+		`SELECT * FROM b WHERE id = ? AND part = 1`,
+		`SELECT * FROM a WHERE b = ? ORDER BY id`,
+		`SELECT * FROM a WHERE id >= ? ORDER BY id LIMIT ?`,
+		`SELECT id, label FROM a WHERE n <> ? ORDER BY id DESC LIMIT ? OFFSET ?`,
+		`SELECT * FROM a ORDER BY n, id DESC LIMIT ?`,
+		`SELECT -id AS id FROM a ORDER BY id LIMIT ?`,
+		`SELECT * FROM a ORDER BY b, id LIMIT 50`,
+		`SELECT * FROM a JOIN b ON b.id = a.b AND b.part = 2 WHERE a.id = ?`,
+		`SELECT * FROM b LEFT JOIN a ON a.id = b.n AND a.n > ? WHERE b.id = ? ORDER BY part`,
+		`SELECT * FROM a x LEFT JOIN a y ON y.id = x.b WHERE x.b = ? AND y.id IS NULL ORDER BY x.id`,
+		`SELECT a.id, b.id, part FROM a FULL JOIN b ON b.id = a.b AND part = 1 WHERE a.id = ? OR a.id IS NULL ORDER BY 1, 2, 3`,
+		`SELECT count(*), sum(n), (SELECT max(n) FROM b) FROM a`,
+		`SELECT n, count(*) FROM log GROUP BY n ORDER BY n`,
+	}
+)
+
+func fill(random *rand.Rand, patterns []string) string {
+	sql := patterns[random.IntN(len(patterns))]
+	for strings.Contains(sql, "?") {
+		sql = strings.Replace(sql, "?", fmt.Sprint(random.IntN(9)), 1)
+	}
+	return sql
+}
+
+// A chain of forks must read like one plain database that took the same writes,
+// while main, each ancestor and a sibling go on changing.
+func TestReadsAgreeWithPlainTables(t *testing.T) {
+	w, plain := newWorld(t, smallSchema, Options{}), newDatabase(t, smallSchema)
+	random := rand.New(rand.NewPCG(1, 1))
+	view, parent := w.root, w.main
+	compare := func(s *session, rounds int) {
+		for range rounds {
+			sql := fill(random, randomReads)
+			want := plain.must(sql)
+			for _, s.scope.NoArgs = range []bool{true, false} {
+				require.Equal(t, want, s.must(sql), "at depth %d: %s", view.Depth(), sql)
+			}
+		}
+	}
+	for range 7 {
+		sibling := w.open(w.fork(view))
+		view = w.fork(view)
+		s := w.open(view)
+		for range 15 {
+			sql := fill(random, randomWrites)
+			require.Equal(t, plain.outcome(sql), s.outcome(sql), sql)
+			sibling.outcome(fill(random, randomWrites))
+			parent.outcome(fill(random, randomWrites))
+		}
+		compare(s, 40)
+		parent = s
+	}
+
+	for deadline := time.Now().Add(time.Minute); parent.branch.shortcut != nil; compare(parent, 1) {
+		require.True(t, time.Now().Before(deadline), "no shortcut was built")
+	}
+	require.Len(t, strings.Split(parent.branch.lineage.Branches, ","), 3)
+	for range 20 {
+		sql := fill(random, randomWrites)
+		require.Equal(t, plain.outcome(sql), parent.outcome(sql), sql)
+		compare(parent, 5)
+	}
+}
+
+func TestInvisibleRowsRaiseNothing(t *testing.T) {
+	w := newWorld(t, `
+		CREATE TABLE t (id int PRIMARY KEY, qty int, note text, doc json);
+		CREATE TABLE u (id int PRIMARY KEY, n int);
+		CREATE TABLE bag (qty int);
+		INSERT INTO t VALUES (1, 1, '1', '{}'), (2, 0, 'deleted', '{"a": "\u0000"}'), (3, 1, '1', '{}');
+		INSERT INTO u VALUES (1, 1), (2, 1), (3, 1), (4, 1), (5, 1);
+		INSERT INTO bag VALUES (0), (1);
+		CREATE VIEW ratios AS SELECT id, 1 / qty AS ratio FROM t;
+		CREATE VIEW positive AS SELECT * FROM t WHERE 1 / qty > 0;
+		CREATE FUNCTION ratios() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT 1 / qty FROM t'`, Options{})
+	s, sibling := w.open(w.fork(w.root)), w.open(w.fork(w.root))
+	s.must(`DELETE FROM t WHERE id = 2`)
+	s.must(`DELETE FROM bag WHERE qty = 0`)
+	sibling.must(`INSERT INTO t VALUES (4, 0, 'sibling')`)
+	w.main.script(`INSERT INTO t VALUES (5, 0, 'main'); UPDATE t SET qty = 0, note = 'main' WHERE id = 3; INSERT INTO bag VALUES (0)`)
+
+	for _, sql := range []string{
+		`SELECT count(*) FROM t WHERE 1 / qty > 0`,
+		`SELECT count(*) FROM t WHERE note::int = 1`,
+		`SELECT count(*) FROM t WHERE id < 9 AND doc ->> 'a' IS NULL`,
+		`SELECT count(*) FROM t WHERE note NOT LIKE 'ma\'`,
+		`SELECT count(*) FROM u JOIN t ON t.id = u.id AND u.n = 1 / t.qty`,
+		`SELECT count(t.id) FROM u LEFT JOIN t ON t.id = u.id AND 1 / qty > 0`,
+		`SELECT count(*) FROM t, u WHERE u.id = 1 / qty AND u.id = 1`,
+		`SELECT count(*) FROM (SELECT 1 / qty AS r FROM t) s WHERE r > 0`,
+		`SELECT count(*) FROM (SELECT (1 / qty)::numeric(3) AS r FROM t UNION ALL SELECT 0) s WHERE r > 0`,
+		`SELECT count(*) FROM (SELECT DISTINCT id, 1 / qty AS r FROM t) s WHERE r > 0`,
+		`SELECT count(*) FROM (SELECT id, 1 / qty AS r FROM t GROUP BY 1, 2) s WHERE r > 0`,
+		`SELECT count(*) FROM (SELECT id FROM t GROUP BY id, qty HAVING 1 / qty > 0) s`,
+		`SELECT count(*) FROM t, LATERAL (SELECT 1 / qty AS r) s WHERE r > 0`,
+		`SELECT count(*) FROM t, LATERAL (VALUES (1 / qty)) s (r) WHERE r > 0`,
+		`WITH s AS (SELECT 1 / qty AS r FROM t) SELECT count(*) FROM s WHERE r > 0`,
+		`SELECT count(*) FROM t WHERE (SELECT n FROM u WHERE u.id = 1 OR qty = 0) = 1`,
+		`SELECT count(*) FROM t WHERE id = 0 OR EXISTS (SELECT FROM u WHERE n / qty > 0)`,
+		`SELECT count(*) FROM u WHERE id IN (SELECT id / qty FROM t)`,
+		`SELECT count(*) FROM ratios WHERE ratio > 0`,
+		`SELECT count(*) FROM ratios() r WHERE r > 0`,
+		`SELECT count(*) * 2 FROM bag WHERE 1 / qty > 0`,
+		`WITH w AS (UPDATE t SET qty = 1 WHERE 1 / qty > 0 RETURNING 1) SELECT count(*) FROM w`,
+		`WITH w AS (UPDATE positive SET qty = 1 RETURNING 1) SELECT count(*) FROM w`,
+		`SELECT count(*) FROM (SELECT FROM t WHERE 1 / qty > 0 FOR UPDATE) s`,
+	} {
+		for _, s.scope.NoArgs = range []bool{false, true} {
+			require.Equal(t, "2", s.outcome(sql), sql)
+		}
+	}
+}
+
+func TestFenceStopsEveryForm(t *testing.T) {
+	w := newWorld(t, smallSchema, Options{})
+	view := w.fork(w.root)
+	s := w.open(view)
+	require.NoError(t, w.store.Fence(t.Context(), []branch.ID{view.Branch}))
+	for _, pattern := range append(randomReads[:len(randomReads):len(randomReads)], randomWrites...) {
+		sql := strings.ReplaceAll(pattern, "?", "1")
+		for _, s.scope.NoArgs = range []bool{false, true} {
+			require.Equal(t, CodeDiscarded, s.outcome(sql), sql)
+		}
+	}
+}
+
+func TestDroppedObjectsAreMadeAgain(t *testing.T) {
+	w := newWorld(t, smallSchema, Options{})
+	s := w.open(w.fork(w.root))
+	for _, want := range []string{"2", "3"} {
+		require.Equal(t, want, s.must(`UPDATE a SET n = n + 1 WHERE id = 1 RETURNING n`))
+		w.main.script(`DROP SCHEMA ` + s.branch.space.Name + ` CASCADE`)
+		require.Equal(t, want, s.must(`SELECT n FROM a WHERE id = 1`))
+	}
+}
+
+func TestLiteralsShareOneStatement(t *testing.T) {
+	w := newWorld(t, smallSchema, Options{})
+	s := w.open(w.fork(w.root))
+	text := func(sql string) string {
+		statement, err := s.branch.Rewrite(t.Context(), sql, s.scope)
+		require.NoError(t, err)
+		return statement.SQL
+	}
+	require.Equal(t, text(`SELECT 1 FROM a WHERE id = 1 AND label = 'it''s'`), text(`SELECT 1 FROM a WHERE id = 22 AND label = ''`))
+	require.NotEqual(t, text(`SELECT 1 FROM a WHERE id = 1`), text(`SELECT 2 FROM a WHERE id = 1`))
+	require.Equal(t, `it's \ $1`, s.must(`UPDATE a SET label = 'it''s \ $1' WHERE id = 1 RETURNING label`))
+	require.Equal(t, "0 0", s.must(`SELECT count(*), (SELECT count(*) FROM a WHERE id = 1.5) FROM a WHERE id = 3000000000`))
+}
