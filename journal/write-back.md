@@ -63,5 +63,6 @@ written again; if it dies first, the path is reported as changed outside, and ma
 
 Three batches of 4,096 files are in flight at once, and each carries the cursor of an earlier one that is known
 to be committed. The shard's apply loop was the limit, at about 34,000 files a second; [index-views.md](index-views.md)
-has what removed that. Objects are limited by one `HEAD` each, which a listing cannot replace: headers fetched
+has what removed that. A profile of three nodes then showed a quarter of the loop in the sweep: each batch rewrote
+the cursor, and so all of its keys were searched for closed versions. A change now says which keys closed one. Objects are limited by one `HEAD` each, which a listing cannot replace: headers fetched
 lazily would be lost when write-back replaced the object.

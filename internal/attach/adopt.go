@@ -146,6 +146,8 @@ func (m *mirror) adoptBatch(ctx context.Context, items []blob.Item, cursor listi
 	}
 	for items := range slices.Chunk(items, max(size, 1)) {
 		err := m.whileListing(ctx, cursor, func(txn index.Txn) {
+			m.writing.Lock() // a shard takes blob ids fastest when each batch's follow the last's
+			defer m.writing.Unlock()
 			for i := range items {
 				entry, record := m.adopted(&items[i], blob.Adopt(items[i]))
 				txn.Put(m.space, m.mainKey(items[i].Path), entry)

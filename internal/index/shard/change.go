@@ -22,7 +22,7 @@ type Change struct {
 	Attempt uint64         `cbor:"4,keyasint,omitempty"`
 	Request string         `cbor:"5,keyasint,omitempty"`
 	Time    int64          `cbor:"6,keyasint,omitempty"` // Unix milliseconds; main's only
-	Fresh   bool           `cbor:"7,keyasint,omitempty"` // it only added keys, and left nothing to sweep
+	Closing int            `cbor:"7,keyasint,omitempty"` // how many of Keys, from the first, left something to sweep
 }
 
 // change writes versions as the branch's new head. The caller saves b.
@@ -33,11 +33,14 @@ func (s *step) change(b *Branch, change Change, versions []Version, uploads []bl
 	}
 	b.wrote.add(change.Request)
 	s.refer(b, versions, uploads)
-	change.Prev, change.Keys, change.Time, change.Fresh = b.Head, keysOf(versions), s.time, true
+	change.Prev, change.Keys, change.Time = b.Head, keysOf(versions), s.time
 	for i, stored := range s.stored(change.Branch, versions, b.wrote) {
 		b.wrote.add(versions[i].Key)
 		s.put(change.Branch, versions[i], stored)
-		change.Fresh = change.Fresh && stored == nil && !versions[i].Deleted()
+		if stored != nil || versions[i].Deleted() {
+			change.Keys[i], change.Keys[change.Closing] = change.Keys[change.Closing], change.Keys[i]
+			change.Closing++
+		}
 	}
 	s.w.Set(changes.key(uint64(s.now)), codec.Marshal(&change))
 	b.Head, s.meta.Changed = s.now, s.now

@@ -63,11 +63,11 @@ func (s *step) sweepChanges(left *budget) (done bool) {
 		if !left.spend(len(change.Keys)) {
 			return false
 		}
-		if _, known := dropped[change.Branch]; !known {
-			dropped[change.Branch] = !s.has(branches.of(change.Branch))
-		}
-		if !dropped[change.Branch] && !change.Fresh {
-			for _, key := range change.Keys {
+		for _, key := range change.Keys[:change.Closing] {
+			if _, known := dropped[change.Branch]; !known {
+				dropped[change.Branch] = !s.has(branches.of(change.Branch))
+			}
+			if !dropped[change.Branch] {
 				s.review(change.Branch, key, at)
 			}
 		}
