@@ -64,7 +64,7 @@ var planted = []struct {
 	{"stale-read", check.Linearizable, "--faults partition:node"},
 	{"skip-recall", check.Linearizable, "--faults="},
 	{"skip-reign-wait", check.Linearizable, "--faults partition:node"},
-	{"skip-fsync", check.Linearizable, "--faults power-loss:all --longest-patience 40s"},
+	{"skip-fsync", check.NoCrash, "--faults power-loss:all --longest-patience 40s"},
 	{"skip-blob-fsync", check.Durable, "--faults power-loss:all --rounds 1 --patience 10s --longest-patience 40s"},
 	{"skip-fence", check.Access, "--faults partition:node --scenario discards"},
 	{"skip-collect", check.NoLeak, "--faults= --duration 5s --longest-patience 40s"},

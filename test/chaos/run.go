@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/test/chaos/history"
 	"github.com/tinedb/tine/test/chaos/rig"
 	"github.com/tinedb/tine/test/chaos/workload"
 )
@@ -48,11 +49,20 @@ func runCommand() *cobra.Command {
 				}
 				r.Client, r.DatabaseURL, r.BlobURLs = cluster.Client, cluster.DatabaseURL, cluster.BlobURLs
 				r.Scratch, r.StartMount = cluster.Scratch, cluster.StartMount
+				ctx, giveUp := context.WithCancel(ctx)
+				defer giveUp()
 				return workload.Run(ctx, r.Config, func() error {
 					during, stop := context.WithCancel(ctx)
 					var group errgroup.Group
 					group.Go(func() error { defer stop(); return r.pass(during) })
-					group.Go(func() error { defer stop(); return cluster.Inflict(ctx, during, schedule) })
+					group.Go(func() error {
+						defer stop()
+						if err := cluster.Inflict(ctx, during, schedule); err != nil && ctx.Err() == nil {
+							r.Log.Add(history.Entry{Crash: &history.Span{Name: err.Error(), On: "the cluster", From: r.Log.Now()}})
+							giveUp()
+						}
+						return nil
+					})
 					cluster.Harass(during, r.Seed, r.scenario)
 					return group.Wait()
 				})

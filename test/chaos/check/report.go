@@ -25,14 +25,14 @@ type Totals struct {
 
 // Report checks entries as they come, from any number of goroutines.
 type Report struct {
-	Found func(Violation)
+	found func(Violation)
 
 	mu         sync.Mutex
 	began      time.Time
 	totals     Totals
 	violations int
 	errors     map[string]int
-	interrupts map[string]int
+	interrupts map[string]map[string]int // by point and action
 	faults     []h.Span
 	stalls     []h.Span
 	holdings   []h.Holding
@@ -40,7 +40,7 @@ type Report struct {
 
 // NewReport returns a Report that passes each violation to found.
 func NewReport(found func(Violation)) *Report {
-	return &Report{Found: found, errors: map[string]int{}, interrupts: map[string]int{}}
+	return &Report{found: found, errors: map[string]int{}, interrupts: map[string]map[string]int{}}
 }
 
 // Add checks and counts one entry.
@@ -59,7 +59,10 @@ func (r *Report) Add(entry h.Entry) {
 	case entry.Fault != nil:
 		r.faults = append(r.faults, *entry.Fault)
 	case entry.Interrupt != nil:
-		r.interrupts[entry.Interrupt.On+"\t"+entry.Interrupt.Name]++
+		if r.interrupts[entry.Interrupt.On] == nil {
+			r.interrupts[entry.Interrupt.On] = map[string]int{}
+		}
+		r.interrupts[entry.Interrupt.On][entry.Interrupt.Name]++
 	case entry.Stall != nil:
 		r.stalls = append(r.stalls, *entry.Stall)
 	case entry.Crash != nil:
@@ -72,7 +75,7 @@ func (r *Report) Add(entry h.Entry) {
 	}
 	for _, v := range violations {
 		r.violations++
-		r.Found(v)
+		r.found(v)
 	}
 }
 
@@ -137,10 +140,11 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(w, "%d\t%s\n", r.errors[text], text)
 	}
 	if len(r.interrupts) > 0 {
-		fmt.Fprintln(w, "\nFault point\taction\ttimes")
+		fmt.Fprintln(w, "\nFault point\tabandoned\tkilled\tpaused\tstalled")
 	}
 	for _, point := range slices.Sorted(maps.Keys(r.interrupts)) {
-		fmt.Fprintf(w, "%s\t%d\n", point, r.interrupts[point])
+		n := r.interrupts[point]
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", point, n["abandon"], n["kill"], n["pause"], n["stall"])
 	}
 	r.printWaits(w)
 	fmt.Fprintln(w, "\nHeld\tbefore\tafter")

@@ -149,7 +149,7 @@ type Entry struct {
 	Fault     *Span    `json:"fault,omitempty"`
 	Interrupt *Span    `json:"interrupt,omitempty"` // a fault point that was reached
 	Stall     *Span    `json:"stall,omitempty"`     // a probe that had to wait
-	Crash     *Span    `json:"crash,omitempty"`     // a process that ended by itself
+	Crash     *Span    `json:"crash,omitempty"`     // a process that ended by itself, or a cluster that did not recover
 	Holding   *Holding `json:"holding,omitempty"`
 }
 

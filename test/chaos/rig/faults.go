@@ -46,7 +46,7 @@ var faults = []fault{
 	{"empty-disk", servers, (*blow).emptyDisk},
 	{"old-disk", "node primary files", (*blow).oldDisk},
 	{"corrupt", "files objects", func(b *blow) error { return b.victim.disk.corrupt(b.rand) }},
-	{"point", "node", func(b *blow) error { return b.strikeAt(slices.Concat(mergePoints, reclaimPoints, writePoints)) }},
+	{"point", "node", func(b *blow) error { return b.strikeAt(everyPoint) }},
 	{"merge-point", "node", func(b *blow) error { return b.strikeAt(mergePoints) }},
 	{"double", "node primary", (*blow).double},
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,6 +28,7 @@ var (
 		"cut.held", "cut.marked", "index.cut", "sql.commit", "blob.written", "tree.stored", "tree.committed",
 		"index.commit", "index.committed", "index.recall",
 	}
+	everyPoint = slices.Concat(mergePoints, reclaimPoints, writePoints)
 )
 
 // arm has the first node to reach the point within a while obey action, and reports whether one did.
@@ -69,8 +71,9 @@ func (b *blow) strikeAt(points []string) error {
 	return nil
 }
 
-// Harass keeps interrupting single requests until ctx ends: in the scenario "merges" it abandons
-// them at every step, and in "discards" it stalls reads, forks and reclaim long enough to overtake each other.
+// Harass keeps interrupting single requests until ctx ends. In the scenario "merges" it abandons
+// them at every step, and in "discards" it stalls reads, forks and reclaim long enough to overtake
+// each other. Otherwise it stalls any step briefly, which widens races of microseconds.
 func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	for ctx.Err() == nil {
@@ -87,7 +90,7 @@ func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 				r.arm(ctx, reclaimPoints[random.IntN(len(reclaimPoints))], fmt.Sprint(random.IntN(1000), "ms"), 3*time.Second)
 			}
 		default:
-			return
+			r.arm(ctx, everyPoint[random.IntN(len(everyPoint))], fmt.Sprint(random.IntN(60), "ms"), 20*time.Millisecond)
 		}
 	}
 }

@@ -16,7 +16,7 @@ const (
 
 // probe measures recovery: it writes to branches that nobody else uses, retrying
 // as any client does, and logs each write that had to wait. Its record is checked too.
-func (r *run) probe(e *episode, running *sync.WaitGroup) error {
+func (r *run) probe(e *episode, running *sync.WaitGroup) {
 	var probes sync.WaitGroup
 	watch := func(name string, try func() error) {
 		probes.Go(func() {
@@ -30,12 +30,13 @@ func (r *run) probe(e *episode, running *sync.WaitGroup) error {
 		})
 	}
 	var forks []*session
+	var names []string
 	for i := range probeForks {
 		fork, err := e.fork(r.main, false)
 		if err != nil {
-			return err
+			continue // and the checker says why
 		}
-		forks = append(forks, fork)
+		forks, names = append(forks, fork), append(names, fork.branch.Name)
 		for store, name := range []string{"rows", "files", "objects"} {
 			if s := e.open(fork.branch); h.Store(store) == h.Files || i < 2 {
 				watch(name, func() error { return s.do(h.Write, false, h.Store(store).Cell(0)) })
@@ -44,7 +45,7 @@ func (r *run) probe(e *episode, running *sync.WaitGroup) error {
 	}
 	watch("manifest", func() error {
 		return r.insist(r.life, func(ctx context.Context) error {
-			return r.Client.Renew(ctx, api.RenewRequest{Branches: []string{forks[0].branch.Name}})
+			return r.Client.Renew(ctx, api.RenewRequest{Branches: names})
 		})
 	})
 	running.Go(func() {
@@ -57,5 +58,4 @@ func (r *run) probe(e *episode, running *sync.WaitGroup) error {
 			r.Log.Add(h.Entry{Episode: &e.history})
 		}
 	})
-	return nil
 }

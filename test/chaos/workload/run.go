@@ -78,9 +78,7 @@ func Run(ctx context.Context, config Config, during func() error) error {
 	var running sync.WaitGroup
 	var count atomic.Uint64
 	prefix := "chaos-" + strconv.FormatInt(time.Now().Unix(), 36)
-	if err := r.probe(r.newEpisode(prefix, 0), &running); err != nil {
-		return fmt.Errorf("setting up the probes: %w", err)
-	}
+	r.probe(r.newEpisode(prefix, 0), &running)
 	for range r.Episodes {
 		running.Go(func() {
 			for !r.ending() {
@@ -96,7 +94,9 @@ func Run(ctx context.Context, config Config, during func() error) error {
 	}
 	err := during()
 	close(over)
-	running.Wait()
+	if running.Wait(); ctx.Err() != nil {
+		return errors.New("the run was cut short")
+	}
 	var clearing errgroup.Group
 	clearing.SetLimit(16)
 	for area := range r.used.Range {
