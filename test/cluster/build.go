@@ -39,7 +39,7 @@ func build(name, tags string) (string, error) {
 	}
 
 	bin := filepath.Join(dir, "tine")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", bin, "./cmd/tine")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-tags", tags, "-o", bin, "./cmd/tine")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building tine: %w\n%s", err, out)
