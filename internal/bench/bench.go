@@ -135,7 +135,7 @@ func (b *Bench) fork(ctx context.Context, due time.Time, request api.ForkRequest
 		return nil, fmt.Errorf("fork: %w", err)
 	}
 	if !due.IsZero() {
-		b.Times.add("fork", time.Since(due))
+		b.Times.Add("fork", time.Since(due))
 	}
 	return forks, nil
 }
@@ -148,7 +148,7 @@ func (b *Bench) discard(ctx context.Context, names ...string) {
 			return
 		}
 	}
-	b.Times.add("discard", time.Since(start))
+	b.Times.Add("discard", time.Since(start))
 }
 
 // Pace spreads calls over time.
@@ -158,8 +158,8 @@ type Pace struct {
 	Clients int           // with no Over
 }
 
-// run makes each call, telling it when it was due, and returns the seconds that all took.
-func (p Pace) run(ctx context.Context, call func(n int, due time.Time)) float64 {
+// Run makes each call, telling it when it was due, and returns the seconds that all took.
+func (p Pace) Run(ctx context.Context, call func(n int, due time.Time)) float64 {
 	start := time.Now()
 	var calls errgroup.Group
 	if p.Over == 0 {

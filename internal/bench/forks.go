@@ -38,7 +38,7 @@ func (b *Bench) RunForks(ctx context.Context, pace Pace, ready bool) (Rate, erro
 
 	names, sessions := make([]string, pace.Count), make([]*session, pace.Count)
 	servers, stopWriters := measure(b.Servers), b.writeMain(ctx, b.Times)
-	result.Seconds = pace.run(ctx, func(n int, due time.Time) {
+	result.Seconds = pace.Run(ctx, func(n int, due time.Time) {
 		forks, err := b.fork(ctx, due, api.ForkRequest{From: parent.name})
 		if err == nil {
 			names[n] = forks[0].Name

@@ -30,7 +30,7 @@ func (b *Bench) RunMerges(ctx context.Context, pace Pace, calm time.Duration) (R
 		}
 		fmt.Fprintf(b.Progress, "Writing and merging %d branches of the %d left.\n", len(wave), left)
 		left -= len(wave)
-		Pace{Count: len(wave), Clients: 32}.run(ctx, func(n int, _ time.Time) {
+		Pace{Count: len(wave), Clients: 32}.Run(ctx, func(n int, _ time.Time) {
 			var err error
 			wave[n], err = b.writeWinner(ctx, <-b.lanes)
 			b.fail(ctx, err)
@@ -39,7 +39,7 @@ func (b *Bench) RunMerges(ctx context.Context, pace Pace, calm time.Duration) (R
 
 		stopWriters := b.writeMain(ctx, b.Times)
 		over := pace.Over / time.Duration(pace.Count) * time.Duration(len(wave))
-		result.Seconds += Pace{len(wave), over, pace.Clients}.run(ctx, func(n int, due time.Time) { b.fail(ctx, b.merge(ctx, wave[n], due)) })
+		result.Seconds += Pace{len(wave), over, pace.Clients}.Run(ctx, func(n int, due time.Time) { b.fail(ctx, b.merge(ctx, wave[n], due)) })
 		stopWriters()
 		for _, s := range wave {
 			b.discard(ctx, s.name)
@@ -75,7 +75,7 @@ func (b *Bench) merge(ctx context.Context, s *session, due time.Time) error {
 	if !reply.Landed {
 		return errors.Join(mismatchf("%s wrote only keys that main left alone, yet its merge was refused", s.name), describe(reply.Conflicts))
 	}
-	b.Times.add("merge", time.Since(due))
+	b.Times.Add("merge", time.Since(due))
 	track.reach(s.lane.step)
 	b.lanes <- s.lane.track
 	return nil

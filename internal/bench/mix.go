@@ -71,7 +71,7 @@ func (s *session) getReady(ctx context.Context, due time.Time) ([]byte, error) {
 	if err := s.play(ctx, cards[:readyCards]); err != nil {
 		return nil, err
 	}
-	s.Times.add("ready", time.Since(due))
+	s.Times.Add("ready", time.Since(due))
 	return cards[readyCards:], nil
 }
 

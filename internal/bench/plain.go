@@ -17,7 +17,7 @@ type Plain struct {
 }
 
 func (b *Bench) openPlain(stores Plain) *session {
-	only := route{stores.Database, s3Client(stores.Endpoint, stores.Region, stores.Key, stores.Secret), stores.Bucket}
+	only := route{stores.Database, S3Client(stores.Endpoint, stores.Region, stores.Key, stores.Secret), stores.Bucket}
 	s := b.newSession("plain", func(int) route { return only }, dirTree(stores.Dir), b.data.At(make(model.Cut, b.data.Tracks())))
 	s.unchecked = true
 	return s
@@ -41,7 +41,7 @@ func RunPlain(ctx context.Context, config Config, stores Plain, count, clients i
 	var started, ended atomic.Int64
 	stopProgress := b.showProgress(func() string { return fmt.Sprintf("%d rollouts", ended.Load()) })
 	servers, own := measure(b.Servers), ownCPU()
-	result.Seconds = Pace{Count: clients, Clients: clients}.run(ctx, func(int, time.Time) {
+	result.Seconds = Pace{Count: clients, Clients: clients}.Run(ctx, func(int, time.Time) {
 		s := b.openPlain(stores)
 		defer s.close()
 		s.times = b.Times

@@ -40,7 +40,8 @@ type route struct {
 
 var s3Transport = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute}}
 
-func s3Client(endpoint, region, key, secret string) *s3.Client {
+// S3Client returns a client that never retries, and shares its connections with all others.
+func S3Client(endpoint, region, key, secret string) *s3.Client {
 	return s3.New(s3.Options{
 		BaseEndpoint: aws.String(endpoint), Region: region, UsePathStyle: true,
 		Credentials: credentials.NewStaticCredentialsProvider(key, secret, ""),
@@ -76,7 +77,7 @@ type session struct {
 func (b *Bench) open(branch client.Branch, state *model.Branch) *session {
 	routes := func(n int) route {
 		via := branch.Via(n)
-		return route{via.DatabaseURL(), s3Client(via.S3Endpoint(), via.Doors.Region, via.Credentials.User, via.Credentials.Secret), via.Doors.Bucket}
+		return route{via.DatabaseURL(), S3Client(via.S3Endpoint(), via.Doors.Region, via.Credentials.User, via.Credentials.Secret), via.Doors.Bucket}
 	}
 	s := b.newSession(branch.Name, routes, doorTree{client.OpenFiles(branch.Doors, branch.Credentials)}, state)
 	s.branch = branch
@@ -141,8 +142,8 @@ func (s *session) do(ctx context.Context, name string, op func(ctx context.Conte
 		err := op(ctx, attempt > 0 || s.unchecked)
 		if err == nil || s.unchecked && errors.As(err, new(mismatch)) {
 			wait := time.Since(start)
-			s.times.add(name, wait)
-			s.recent.add(name, wait)
+			s.times.Add(name, wait)
+			s.recent.Add(name, wait)
 			return nil
 		}
 		err = fmt.Errorf("%s: %s: %w", s.name, name, err)

@@ -35,7 +35,8 @@ func (t *Times) of(name string) *histogram {
 	return found.(*histogram)
 }
 
-func (t *Times) add(name string, wait time.Duration) {
+// Add notes one wait.
+func (t *Times) Add(name string, wait time.Duration) {
 	if t == nil {
 		return
 	}

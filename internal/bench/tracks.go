@@ -180,14 +180,14 @@ func (s *session) step(ctx context.Context, writer int, due time.Time, times *Ti
 		switch phase := *position % 3; {
 		case phase == 0:
 			err = s.stepRows(ctx, writer, step)
-			times.add("main rows", time.Since(due))
+			times.Add("main rows", time.Since(due))
 		case step%model.BlobEvery != 0:
 		case phase == 1:
 			err = s.writeFile(ctx, s.data.Step(writer, model.File, step))
-			times.add("main file", time.Since(due))
+			times.Add("main file", time.Since(due))
 		default:
 			err = s.writeObject(ctx, s.data.Step(writer, model.Object, step))
-			times.add("main object", time.Since(due))
+			times.Add("main object", time.Since(due))
 		}
 		if err != nil {
 			return err
