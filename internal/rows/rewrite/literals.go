@@ -151,7 +151,7 @@ func (s *space) liftablePlaces(statement *pg.Node) (places []int32) {
 		}
 		return true
 	})
-	if grouped {
+	if grouped || s.names.intervalFields {
 		return nil
 	}
 	return places

@@ -34,6 +34,8 @@ type names struct {
 	privileged   map[string]bool
 	inPredicates map[string]bool // the words of partial indexes' conditions
 	json         map[string]bool // the names of columns of type json
+	// intervalFields is set if a column is like interval hour, which reads a literal 1 as an hour and a parameter as a second.
+	intervalFields bool
 }
 
 var words = regexp.MustCompile(`\w+`)
@@ -41,7 +43,10 @@ var words = regexp.MustCompile(`\w+`)
 var runsText = regexp.MustCompile(`(?i)\b(execute|set_config|query_to_xml)\b`)
 
 func indexNames(catalog *schema.Catalog) *names {
-	n := &names{map[schema.Name]Relation{}, map[schema.Name][]*schema.Function{}, map[schema.Name]*schema.Type{}, map[string]bool{}, map[string]bool{}, map[string]bool{}}
+	n := &names{
+		relations: map[schema.Name]Relation{}, functions: map[schema.Name][]*schema.Function{}, types: map[schema.Name]*schema.Type{},
+		privileged: map[string]bool{}, inPredicates: map[string]bool{}, json: map[string]bool{},
+	}
 	for _, table := range catalog.Tables {
 		n.relations[table.Name] = Relation{Name: table.Name, Table: table}
 		for i, partition := range table.Partitions {
@@ -53,6 +58,7 @@ func indexNames(catalog *schema.Catalog) *names {
 			}
 		}
 		for _, c := range table.Columns {
+			n.intervalFields = n.intervalFields || strings.HasPrefix(c.Stored, "interval ")
 			if c.Stored == "json" {
 				n.json[c.Name] = true
 			}

@@ -104,7 +104,7 @@ var systemColumns = []string{"ctid", "xmin", "xmax", "cmin", "cmax"}
 func (t *Translation) columnRef(c *pg.ColumnRef) {
 	parts := nameParts(c.Fields)
 	t.checkFields(parts[1:])
-	if last := parts[len(parts)-1]; t.result.readsTable && !t.inRoutine && !(t.allowXmax && last == "xmax") && (slices.Contains(systemColumns, last) || last == "tableoid") {
+	if last := parts[len(parts)-1]; t.result.readsTable && !t.inRoutine && (!t.allowXmax || last != "xmax") && (slices.Contains(systemColumns, last) || last == "tableoid") {
 		panic(unsupported("the system column %s", last))
 	}
 	if len(parts) < 3 {

@@ -56,9 +56,9 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 		panic(sqlError(codeWrongObject, `cannot change sequence "%s"`, r.Relname))
 	case relation.View != nil && (relation.View.Kind != "v" || command == "TRUNCATE" || command == "COPY FROM" && !t.hasInsteadTrigger(relation.View, command)):
 		panic(sqlError(codeWrongObject, `"%s" is not a table`, r.Relname))
+	case relation.View != nil && relation.View.HasRules, table != nil && table.HasRules:
+		panic(unsupported("%s on a relation with rules", command))
 	case relation.View != nil:
-	case table.HasRules:
-		panic(unsupported("%s on a table with rules", command))
 	case command != "INSERT" && command != "COPY FROM" && (table.Inherited && r.Inh || table.PartitionBy != "" && relation.Partition == nil && !r.Inh):
 		panic(unsupported("%s on a whole inheritance tree, or on ONLY a partitioned table,", command))
 	}

@@ -126,6 +126,7 @@ type View struct {
 	Definition string    `json:"definition"` // the SELECT
 	Options    []string  `json:"options"`    // such as check_option=local
 	Triggers   []Trigger `json:"triggers"`
+	HasRules   bool      `json:"has_rules"` // besides its definition
 }
 
 // Function is a function, procedure or aggregate that belongs to no extension.

@@ -3,6 +3,7 @@ package views
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -98,12 +99,10 @@ func (t table) Default(c schema.Column) string {
 	return t.Expression(c.Default, "")
 }
 
-// unhashable are the built-in types that have a b-tree class but no hash class.
-var unhashable = []string{"bit", "money", "tsvector", "tsquery"}
+// unhashable matches the types, PostgreSQL's and its extensions', that have a b-tree class but no hash class.
+var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg)\b`)
 
-func hashable(c *schema.Column) bool {
-	return c == nil || !slices.ContainsFunc(unhashable, func(name string) bool { return strings.HasPrefix(c.Stored, name) })
-}
+func hashable(c *schema.Column) bool { return c == nil || !unhashable.MatchString(c.Stored) }
 
 // Hash stands for a row in locks. All the rows of a table without a key share one.
 func (t table) Hash(row string) string {

@@ -167,6 +167,7 @@ BEGIN
         RETURN (SELECT tine.relation_name(object) || jsonb_build_object(
             'oid', object::int8, 'kind', relkind, 'options', reloptions, 'triggers', tine.describe_triggers(object),
             'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = object AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+            'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = object AND ev_type <> '1'),
             'definition', rtrim(pg_get_viewdef(object), ';'))
         FROM pg_class WHERE oid = object);
     WHEN 'function' THEN

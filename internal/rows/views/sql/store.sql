@@ -89,10 +89,24 @@ BEGIN
 END $$
 {{end}}
 
-{{/* How many copies of a row a table without a key has now. */}}
-{{define "copies now"}}
-CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS int8 LANGUAGE plpgsql AS $$
+{{/* Whether the calling statement has yet to change a copy of a row, in a table without a key. */}}
+{{define "copy left"}}
+CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS bool LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    tine_changed int8 := {{.Need "removals now"}}($1) - {{.Need "removals"}}($1);
 BEGIN
-    RETURN (SELECT count(*) FROM {{.Row}} tine_t WHERE tine_t::text = $1::text);
+    RETURN tine_changed = 0 OR tine_changed < (SELECT count(*) FROM {{.Row}} tine_t WHERE tine_t::text = $1::text);
 END $$
+{{end}}
+
+{{define "removals"}}
+CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS int8 {{template "definer"}} STABLE AS $$
+BEGIN
+    RETURN (SELECT count(*) FROM {{.Versions}} r WHERE r.tine_branch = tine_run.branch() AND r.tine_deleted
+            AND r.tine_from = pg_current_xact_id_if_assigned() AND ROW({{list .All "@version"}})::text = $1::text);
+END $$
+{{end}}
+
+{{define "removals now"}}
+CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS int8 LANGUAGE plpgsql AS $$ BEGIN RETURN {{.Need "removals"}}($1); END $$
 {{end}}

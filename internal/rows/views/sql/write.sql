@@ -18,7 +18,7 @@ DECLARE
     tine_old {{.Row}} := OLD;
 BEGIN
     IF {{.Need "claim"}}(tine_old, CASE TG_OP WHEN 'DELETE' THEN 4 ELSE 3 END, 'w')
-    {{- if and (not .Key) $v.Repeat}} AND {{.Need "copies now"}}(tine_old) > 0{{end}} THEN
+    {{- if and (not .Key) $v.Repeat}} AND {{.Need "copy left"}}(tine_old){{end}} THEN
         RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
     END IF;
 {{- if eq $v.Repeat "skip"}}
@@ -26,8 +26,7 @@ BEGIN
 {{- else if $v.Repeat}}
     RAISE '{{$v.Repeat}} command cannot affect row a second time' USING ERRCODE = 'cardinality_violation';
 {{- else}}
-    RAISE 'tuple to be %d was already modified by an operation triggered by the current command', lower(TG_OP)
-    USING ERRCODE = 'triggered_data_change_violation';
+    {{template "changed by a trigger"}}
 {{- end}}
 END $$;
 CREATE TRIGGER "1 claim" INSTEAD OF UPDATE OR DELETE ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_claim();
@@ -38,6 +37,7 @@ DECLARE
     tine_new {{.Row}} := NEW;
     tine_found {{.Row}};
     tine_op text := TG_OP;
+    tine_before text;
     tine_done bool;
 BEGIN
     IF tine_op = 'INSERT' THEN -- nothing has checked the fence or the schema yet
@@ -45,12 +45,15 @@ BEGIN
     END IF;
 {{- range .Triggers $v "BEFORE" true}}
     IF {{.Fires}} THEN
+        tine_before := CASE WHEN tine_op <> 'INSERT' THEN {{$.Need "own"}}(tine_old) END;
     {{- range $.Columns}}{{if .Generated}}
         IF tine_op <> 'DELETE' THEN tine_new.{{quote .Name}} := NULL; END IF;
     {{- end}}{{end}}
         tine_found := {{.Call}};
         IF tine_found IS NOT DISTINCT FROM NULL THEN
             RETURN NULL;
+        ELSIF tine_op <> 'INSERT' AND tine_before IS DISTINCT FROM {{$.Need "own"}}(tine_old) THEN
+            {{template "changed by a trigger"}}
         ELSIF tine_op <> 'DELETE' THEN
             tine_new := tine_found;
         END IF;
@@ -148,6 +151,11 @@ CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE F
 {{- end}}
 {{- end}}
 
+{{define "changed by a trigger" -}}
+RAISE 'tuple to be %d was already modified by an operation triggered by the current command', lower(TG_OP)
+USING ERRCODE = 'triggered_data_change_violation';
+{{- end}}
+
 {{define "failing row" -}}
 SCHEMA = {{literal .Schema}}, TABLE = coalesce({{.Holder "tine_new"}}, {{literal .Name.Name}}),
 DETAIL = 'Failing row contains (' || array_to_string(ARRAY[{{list .All "tine_run.shown(tine_new.@name, 64)"}}], ', ') || ').'
@@ -240,7 +248,10 @@ BEGIN
 {{- range .Triggers .Arg "BEFORE" false}}
     PERFORM {{.Call}} WHERE {{.Fires}};
 {{- end}}
-    PERFORM {{.Need "claim"}}(tine_t, 4, 'w') FROM {{.Row}} tine_t WHERE NOT tine_run.read_committed();
+    IF NOT tine_run.read_committed() THEN -- rows that the snapshot lacks would stay
+        PERFORM {{.Need "claim"}}(tine_t, 4, 'w') FROM {{.Row}} tine_t;
+        PERFORM tine_run.lost_race() WHERE tine_run.latest('SELECT count(*) FROM {{.Row}}')::int8 <> (SELECT count(*) FROM {{.Row}});
+    END IF;
     PERFORM {{.Need "store"}}(tine_t, true) FROM {{.Row}} tine_t {{with .Arg.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}};
 {{- range .Triggers .Arg "AFTER" false}}
     PERFORM {{.Call}} WHERE {{.Fires}};

@@ -1,0 +1,50 @@
+# Keeping a branch's SQL inside the branch
+
+## The problem
+
+All branches run as one role, so that they share connections and plans. Their SQL is untrusted, and the tables that it reads hold siblings' rows and main's later ones.
+
+## Where the boundary is
+
+Privileges cannot be the boundary. Fast reads need views without a barrier, and a role cannot be given those for the door's text and denied them for dynamic SQL. Secret names do not help, since catalogs
+and errors show them. So **the rewriter is the boundary**: all text that runs as the role passes through it, and it admits only relations and functions that it knows.
+
+Privileges are the second line. The role has no rights on the user's tables or the side tables, and cannot write a version or use a general view without a token that the cluster's secret signed. An
+`IMMUTABLE` function supplies the key, so it is folded into the checking function's plan, and a check is one SHA-256 with no table read. Text that did get past the rewriter could read every branch's rows
+through the views that inline reads use.
+
+| Way round it | Closed by |
+|---|---|
+| The user's functions, `SECURITY DEFINER` or not | Copies with translated bodies and the caller's rights. PL/pgSQL is cut up by a tokenizer that copies nothing able to call a function. |
+| `EXECUTE` | The text is looked up among translations sent with the token. A miss fails the statement, and the door runs it again with one more. Text that differs on each run is refused. |
+| `(x).f`, which calls `f(x)` | Refused for any `f` that needs translating to be safe |
+| An `IMMUTABLE` function that reads a table | Its copy is `STABLE`, or one branch's answer would be folded into a shared plan. |
+| `query_to_xml`, large objects, `pg_cancel_backend`, `EXPLAIN ANALYZE` | Refused |
+| Advisory locks, `NOTIFY`, `set_config` | Stand-ins that add the branch or check the name |
+| 100,000 nested operators, on which the C parser recurses inside the node | A depth limit, estimated from the tokens |
+
+Main's own operators, casts, aggregates and domain checks call main's functions uncopied, with the role's rights.
+
+## Conditions that can fail
+
+PostgreSQL orders a scan's conditions by cost, and the visibility test is the dearest. So `note::int > 0` can fail on a sibling's row and quote it.
+
+| Option | Verdict |
+|---|---|
+| `security_barrier` | No join condition reaches an index through it. Kept only for writes through a user's view, which may not be a join. |
+| Make the user's condition look dearer | Not built. It distorts the plan, and a session can change the costs. |
+| `CASE WHEN visible`, with a hidden column | Not built. The column would show in `*`. |
+| Make the condition a join condition | Chosen |
+
+The rewriter joins a relation with one row and no columns, and wraps the condition in `CASE WHEN guard.* IS NOT NULL`. It then depends on two relations, so it is tested above the scan. `*` gains nothing,
+and the other conditions keep their indexes. Computed columns of subqueries and views get the same guard, since an outer condition would carry them down.
+
+Comparisons, `LIKE` with a constant pattern, and a few functions such as `lower` are not guarded. Two that look safe are not: `LIKE` fails on a final backslash only if the row matched so far, and `->>` on
+`json` fails on `\u0000`. One gap is known: a comparison's implicit cast can overflow on an invisible row, as `numeric` 1e400 does against a `float8`.
+
+`TestInvisibleRowsRaiseNothing` has 24 such statements.
+
+## Limits
+
+A counter of bytes written would be a row that all of a branch's writers update. Instead a row is recorded as 256 kB with a chance in proportion to its size. At the default 10 GB that is 40,000 samples, so
+the limit holds to about 1%, and nearly every write records nothing.
