@@ -1,7 +1,5 @@
 //go:build !faults
 
-// Package fault names the steps at which a test can kill or stall a process,
-// and the bugs that it can plant. Both exist only under the build tag "faults".
 package fault
 
 import "time"

@@ -120,13 +120,13 @@ func (w *world) write(m *model) {
 }
 
 func (w *world) fork(m *model) {
-	child := &model{m.site.fork(), m, maps.Clone(m.current), maps.Clone(m.seen)}
+	child := &model{m.fork(), m, maps.Clone(m.current), maps.Clone(m.seen)}
 	w.live = append(w.live, child)
 	w.t.Logf("%s forks %s", m.Name, child.Name)
 }
 
 func (w *world) discard(m *model) {
-	m.site.discard()
+	m.discard()
 	w.live = slices.DeleteFunc(w.live, func(other *model) bool { return other == m })
 	w.t.Logf("%s is discarded", m.Name)
 }
@@ -144,7 +144,7 @@ func (w *world) merge(m *model) {
 	w.t.Logf("%s merges into %s, conflicts %v", m.Name, target.Name, conflicts)
 
 	request := api.MergeRequest{Into: target.Name}
-	reply := m.site.merge(request)
+	reply := m.merge(request)
 	require.ElementsMatch(w.t, conflicts, m.contested(reply))
 	require.Equal(w.t, len(conflicts) == 0, reply.Landed)
 	if !reply.Landed {

@@ -218,11 +218,11 @@ func (s *session) raceDiscard() (child *session) {
 	}
 	racing.Go(func() {
 		defer reader.close()
-		for !s.discarded(s.branch.Name) && reader.glance() == nil { //nolint:revive // until it is gone
+		for !s.discarded(s.branch.Name) && reader.glance() == nil {
 		}
 	})
 	racing.Go(func() { child, _ = s.fork(s.branch, false) })
-	time.Sleep(time.Duration(s.rand.Int64N(int64(s.forkTime.Load() + 1))))
+	time.Sleep(time.Duration(s.rand.Int64N(s.forkTime.Load() + 1)))
 	s.discard()
 	racing.Wait()
 	return child

@@ -75,7 +75,7 @@ func (c *Conn) fill(n int) error {
 		case full || len(unread) == 0:
 			c.in, c.read = append(c.in[:0], unread...), 0
 		}
-		got, err := c.Conn.Read(c.in[len(c.in):cap(c.in)])
+		got, err := c.Read(c.in[len(c.in):cap(c.in)])
 		c.in = c.in[:len(c.in)+got]
 		if err != nil && c.Buffered() < n {
 			return err
