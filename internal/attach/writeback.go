@@ -184,4 +184,3 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 	}
 	fault.Point("attach.written")
 }
-
