@@ -53,12 +53,12 @@ func (m *fileSystem) open(n *node, flags uint32, out *fuse.OpenOut) (err error) 
 			d.truncate(0)
 		}
 	}
+	if out.Fh&1 == readHandle && !n.used && err == nil {
+		err = m.preload(n)
+	}
 	if err != nil {
 		m.close(n, out.Fh)
 		return err
-	}
-	if out.Fh&1 == readHandle && !n.used {
-		m.preload(n)
 	}
 	n.used = true
 	m.guard(n)

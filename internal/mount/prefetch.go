@@ -1,6 +1,10 @@
 package mount
 
-import "github.com/tinedb/tine/internal/filewire"
+import (
+	"errors"
+
+	"github.com/tinedb/tine/internal/filewire"
+)
 
 const (
 	smallFile   = 128 << 10
@@ -17,11 +21,12 @@ type sweep struct {
 }
 
 // preload hands the kernel a small file as it is first opened, to save a READ.
-// It may fail, and then the READ says why.
-func (m *fileSystem) preload(n *node) {
+// It reports only that the file has been replaced and reclaimed since it was
+// looked up, on which the kernel looks again. A READ reports any other failure.
+func (m *fileSystem) preload(n *node) error {
 	file := n.file
 	if file.Size == 0 || file.Size > smallFile || n.removed {
-		return
+		return nil
 	}
 	m.followSweep(n)
 	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
@@ -31,6 +36,10 @@ func (m *fileSystem) preload(n *node) {
 	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version {
 		_ = m.device.store(n.id, buf[:file.Size])
 	}
+	if errors.Is(err, filewire.ErrStale) {
+		return err
+	}
+	return nil
 }
 
 // followSweep fetches the files that come next to a program that reads through a directory.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/codec"
 )
 
 var (
@@ -102,9 +103,12 @@ func BenchmarkLargeFile(b *testing.B) {
 	branch := fork(b, "main")
 	plain, dir := b.TempDir(), mounted(b, branch)
 	race(b, "write 1 GiB and fsync", plain, dir, 1, 0, "dd if=/dev/zero of=big bs=1M count=1024 conv=fsync status=none")
-	dir = mounted(b, fork(b, branch.Name))
+	branch = fork(b, branch.Name)
+	dir = mounted(b, branch)
 	race(b, "read 1 GiB, first in a fork", plain, dir, 1, 0, "dd if=big of=/dev/null bs=1M status=none")
 	race(b, "edit one byte and fsync", plain, dir, 5, 0, "echo | dd of=big bs=1 seek=$((RANDOM * 30000)) conv=notrunc,fsync status=none")
+	extents := stored(b, branch, "big").Extents
+	fmt.Printf("each edit stores its byte, and a list of up to %d extents in %d bytes\n", len(extents), len(codec.Marshal(extents)))
 	race(b, "SQLite, 200 commits", plain, dir, 3, 0,
 		"{ echo 'CREATE TABLE IF NOT EXISTS t (n);'; seq -f 'INSERT INTO t VALUES (%g);' 200; } | sqlite3 db")
 }

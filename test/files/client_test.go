@@ -59,7 +59,7 @@ func sessionOf(b client.Branch) filewire.Session {
 	return filewire.Session{Cluster: filewire.Dial(b.Doors.File, false), User: b.Credentials.User, Secret: b.Credentials.Secret}
 }
 
-func stored(t *testing.T, b client.Branch, path string) *filewire.File {
+func stored(t testing.TB, b client.Branch, path string) *filewire.File {
 	reply, err := filewire.Call(t.Context(), sessionOf(b), filewire.StatCall, filewire.StatRequest{Path: path})
 	require.NoError(t, err)
 	return reply.File
