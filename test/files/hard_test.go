@@ -27,7 +27,7 @@ func committed(t testing.TB, b client.Branch, path string) string {
 	return string(contents)
 }
 
-func TestWhatIsAcknowledgedSurvivesTheMountProcess(t *testing.T) {
+func TestWhatIsAcknowledgedIsReadWhileTheMountIsPaused(t *testing.T) {
 	b := fork(t, "main")
 	dir, pid := mountedAlone(t, b)
 	sh(t, dir, `mkdir d gone; echo closed > d/x; mv d/x d/y; rmdir gone; ln -s y d/link; chmod 600 d/y`)
