@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"archive/tar"
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
@@ -19,7 +22,7 @@ import (
 	"github.com/tinedb/tine/internal/bench/model"
 )
 
-const objectLoaders = 64
+const objectLoaders, archiveObjects, archiveBytes = 16, 1000, 4 << 20
 
 // load generates the dataset in the stores that open reaches, unless they hold it. A load that was cut short starts again.
 func (b *Bench) load(ctx context.Context, open func(n int) *session) error {
@@ -49,15 +52,7 @@ func (b *Bench) load(ctx context.Context, open func(n int) *session) error {
 	loaders.Go(func() error { return s.loadRows(loading, &rows) })
 	loaders.Go(func() error { return s.loadFiles(loading, &files) })
 	for n := range objectLoaders {
-		loaders.Go(func() error {
-			s := open(n)
-			for record := range b.generated(model.Object, model.Key(n), objectLoaders, &objects) {
-				if err := s.writeObject(loading, record); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		loaders.Go(func() error { return open(n).loadObjects(loading, b.generated(model.Object, model.Key(n), objectLoaders, &objects)) })
 	}
 	if err := loaders.Wait(); err != nil {
 		return fmt.Errorf("loading: %w", err)
@@ -156,4 +151,43 @@ func (s *session) loadFiles(ctx context.Context, count *atomic.Int64) error {
 		}
 	}
 	return nil
+}
+
+// loadObjects sends Tine's door many objects in each call, as an archive that it unpacks.
+func (s *session) loadObjects(ctx context.Context, records iter.Seq[model.Record]) error {
+	var archive bytes.Buffer
+	packer, packed := tar.NewWriter(&archive), 0
+	send := func() error {
+		if err := packer.Close(); err != nil || packed == 0 {
+			return err
+		}
+		defer func() { archive.Reset(); packer, packed = tar.NewWriter(&archive), 0 }()
+		return s.do(ctx, "unpack", func(ctx context.Context, _ bool) error {
+			_, err := s.route.s3.PutObject(ctx, &s3.PutObjectInput{
+				Bucket: &s.route.bucket, Key: new(s.data.Name() + ".tar"), Body: bytes.NewReader(archive.Bytes()),
+				Metadata: map[string]string{"tine-unpack": "tar"},
+			})
+			return err
+		})
+	}
+	pack := func(_ context.Context, record model.Record) error {
+		contents := s.data.Contents(record)
+		if err := packer.WriteHeader(&tar.Header{Name: s.data.Path(record.Kind, record.Key), Size: int64(len(contents))}); err != nil {
+			return err
+		}
+		_, err := packer.Write(contents)
+		if packed++; err == nil && (packed == archiveObjects || archive.Len() >= archiveBytes) {
+			return send()
+		}
+		return err
+	}
+	if s.branch.Name == "" { // plain stores
+		pack = s.writeObject
+	}
+	for record := range records {
+		if err := pack(ctx, record); err != nil {
+			return err
+		}
+	}
+	return send()
 }
