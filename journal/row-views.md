@@ -27,7 +27,7 @@ they run or not. So each form has as few as it can, and the lineage comes as par
 |---|---|---|
 | point | A whole key, in joins too | Versions, history, live, `LIMIT 1`. The rare history probe is a function, which has no set-up cost. |
 | few | An indexed equality or list; `LIMIT`; short `UPDATE` and `DELETE` | One probe of the versions, shared by all three arms |
-| first | `ORDER BY … LIMIT` on a number, date or UUID | Main's first *n* visible rows bound the key range searched in the other two tables. |
+| first | `ORDER BY … LIMIT` on one table | Main's first *n* visible rows bound the key range searched in the other two tables. |
 | many | The rest | The planner chooses between probing the versions and hashing them. |
 
 **Shortcuts** (bd89e4c). Each layer costs an index descent in every probe. Without shortcuts, depth 30 cost 1.9 times depth 1 by key, 4.6 times by index and 6.2 times for a range. A shortcut is a flat
@@ -54,7 +54,8 @@ Server CPU in µs at 2215fb4, PostgreSQL 18 / 15.
 | Scan (ms) | 38 / 45 | 39 / 44 | 95 / 115 | 118 / 129 | 129 / 139 | 100 / 125 |
 
 Depth, siblings and a hot key cost little. **A branch costs 2 to 3.5 times main's CPU, which misses the targets of 1.25 and 2.** What is left is the setting up of five scans in place of one.
-The last ordered reads in the table have no bound like *first*'s, so they sort every version of the lineage in their range, and grow with what it has written.
+The range on text and the join with `LIMIT` had no bound like *first*'s, so they sorted every version of the lineage in their range. Text has since got one, with a second arm for when main runs out
+of rows: 308 µs at depth 1 and 358 at depth 30. The join still grows with what the lineage has written.
 
 ## The gate
 

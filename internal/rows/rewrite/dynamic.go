@@ -35,6 +35,9 @@ type dynamicSQL struct {
 
 // dynamic translates EXECUTE, up to the first of ends.
 func (p *program) dynamic(ends ...string) {
+	if p.altered {
+		panic(errAfterChange)
+	}
 	p.keep(1)
 	p.write("tine_run.translated(" + schema.Literal(string(must(json.Marshal(p.t.Path)))) + ", (")
 	p.expression(append(ends, "into", "using")...)

@@ -30,6 +30,7 @@ type names struct {
 	relations map[schema.Name]Relation
 	functions map[schema.Name][]*schema.Function
 	types     map[schema.Name]*schema.Type
+	indexes   map[string]bool
 	// privileged are the names of functions that must never run as main has them.
 	privileged   map[string]bool
 	inPredicates map[string]bool // the words of partial indexes' conditions
@@ -45,7 +46,7 @@ var runsText = regexp.MustCompile(`(?i)\b(execute|set_config|query_to_xml)\b`)
 func indexNames(catalog *schema.Catalog) *names {
 	n := &names{
 		relations: map[schema.Name]Relation{}, functions: map[schema.Name][]*schema.Function{}, types: map[schema.Name]*schema.Type{},
-		privileged: map[string]bool{}, inPredicates: map[string]bool{}, json: map[string]bool{},
+		indexes: map[string]bool{}, privileged: map[string]bool{}, inPredicates: map[string]bool{}, json: map[string]bool{},
 	}
 	for _, table := range catalog.Tables {
 		n.relations[table.Name] = Relation{Name: table.Name, Table: table}
@@ -53,6 +54,7 @@ func indexNames(catalog *schema.Catalog) *names {
 			n.relations[partition.Name] = Relation{Name: partition.Name, Table: table, Partition: &table.Partitions[i]}
 		}
 		for _, index := range table.Indexes {
+			n.indexes[index.Name] = true
 			for _, word := range words.FindAllString(index.Predicate, -1) {
 				n.inPredicates[word] = true
 			}
@@ -131,6 +133,7 @@ func (t *Translation) Resolve(r *pg.RangeVar) Relation {
 }
 
 func (t *Translation) resolve(name schema.Name) Relation {
+	t.namesObjects = true
 	schemas := t.schemasFor(name)
 	for _, implicit := range []string{"pg_catalog", "pg_temp"} {
 		if name.Schema == "" && !slices.Contains(schemas, implicit) {
@@ -140,18 +143,16 @@ func (t *Translation) resolve(name schema.Name) Relation {
 	for _, in := range schemas {
 		full := schema.Name{Schema: in, Name: name.Name}
 		if relation, ok := t.space.names.relations[full]; ok {
-			t.namesObjects = true
 			return relation
 		}
 		switch {
 		case in == "pg_temp" && (name.Schema != "" || slices.Contains(t.temp, name.Name)):
 			return Relation{Name: full, Temp: true}
 		case t.space.environment.Relations[name.Name] == in:
-			t.namesObjects = true
 			return Relation{Name: full, System: true}
 		}
 	}
-	if t.inRoutine && name.Schema == "" { // it may exist by the time that the routine runs
+	if t.inRoutine && name.Schema == "" && !t.space.names.indexes[name.Name] { // it may exist by the time that the routine runs
 		return Relation{Name: schema.Name{Schema: "pg_temp", Name: name.Name}, Temp: true}
 	}
 	return Relation{}

@@ -19,6 +19,8 @@ type program struct {
 	text      string
 	tokens    []token
 	declaring bool
+	loops     bool
+	altered   bool // it has changed the schema
 	out       strings.Builder
 	line      int // of out, so that errors keep their line numbers
 }
@@ -45,6 +47,7 @@ func (t *Translation) plpgsql(body string) string {
 		}
 		line, last = line+strings.Count(body[last:k.Start], "\n"), int(k.Start)
 		word := strings.ToLower(body[k.Start:k.End])
+		p.loops = p.loops || word == "loop"
 		checkVariable(strings.TrimPrefix(word, `"`))
 		p.tokens = append(p.tokens, token{word, int(k.Start), int(k.End), line})
 	}
@@ -124,7 +127,7 @@ func (p *program) expression(ends ...string) {
 	if text == "" {
 		return
 	}
-	err := attempt(func() {
+	err := p.piece(func() {
 		statement := parse("SELECT " + text)
 		before, s, t := deparse(statement), statement.GetSelectStmt(), p.sql()
 		t.survey(statement)
@@ -155,7 +158,7 @@ func (p *program) sql() *Translation {
 }
 
 func (p *program) query(text string) (translated string) {
-	if err := attempt(func() { translated = p.sql().statementText(text) }); err != nil {
+	if err := p.piece(func() { translated = p.sql().statementText(text) }); err != nil {
 		return "SELECT " + refusal(err)
 	}
 	return translated
@@ -326,7 +329,12 @@ func (p *program) embedded() {
 		}
 		into = p.take(min(n, end-i))
 	}
-	p.write(p.query(text + p.take(p.find())))
+	text += p.take(p.find())
+	if translated, ok := p.alteration(text); ok {
+		p.write(translated)
+		return
+	}
+	p.write(p.query(text))
 	p.write(into)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 const smallSchema = `
-	CREATE TABLE a (id int PRIMARY KEY, b int, n int NOT NULL, label text);
+	CREATE TABLE a (id int PRIMARY KEY, b int, n int NOT NULL, label text NOT NULL);
 	CREATE INDEX ON a (b);
 	CREATE TABLE b (id int, part int, n int NOT NULL, PRIMARY KEY (id, part));
 	CREATE TABLE log (n int, note json);
@@ -43,6 +43,8 @@ var (
 		`SELECT * FROM a WHERE id >= ? ORDER BY id LIMIT ?`,
 		`SELECT id, label FROM a WHERE n <> ? ORDER BY id DESC LIMIT ? OFFSET ?`,
 		`SELECT * FROM a ORDER BY n, id DESC LIMIT ?`,
+		`SELECT * FROM a WHERE label >= '?' ORDER BY label, id LIMIT ? OFFSET ?`,
+		`SELECT * FROM a WHERE label < '?' ORDER BY label DESC, id LIMIT ?`,
 		`SELECT -id AS id FROM a ORDER BY id LIMIT ?`,
 		`SELECT * FROM a ORDER BY b, id LIMIT 50`,
 		`SELECT * FROM a JOIN b ON b.id = a.b AND b.part = 2 WHERE a.id = ?`,

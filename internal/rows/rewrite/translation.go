@@ -25,6 +25,7 @@ type Translation struct {
 	text      string // what the locations in the tree refer to
 	temp      []string
 	inRoutine bool
+	mayAlter  bool // the routine is the client's own DO block
 	outermost bool // the routine is never inlined
 
 	ctes      []*pg.CommonTableExpr // in scope

@@ -175,20 +175,6 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 	}
 }
 
-func (t *Translation) do(s *pg.DoStmt) {
-	for _, n := range s.Args {
-		option := n.GetDefElem()
-		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
-			body := t.nested(t.Path)
-			body.temp = t.temp
-			option.Arg = pg.MakeStrNode(body.plpgsql(text))
-		} else if text != "plpgsql" {
-			panic(unsupported("DO in language %s", text))
-		}
-	}
-	t.result.Writes, t.result.Retryable, t.runsCode, t.namesObjects = true, true, true, true
-}
-
 func (t *Translation) truncate(n *pg.Node) {
 	s := n.GetTruncateStmt()
 	var relations []Relation

@@ -68,10 +68,11 @@ WITH tine_first AS MATERIALIZED (
 )
 SELECT * FROM tine_first
 UNION ALL
-SELECT * FROM (
-    SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u
-    WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
-      AND u.{{$o.Column.Field}} {{if $o.Descending}}>={{else}}<={{end}}
-        coalesce((SELECT {{quote $o.Column.Name}} FROM tine_first OFFSET greatest({{$o.Count}}, 1) - 1), {{$o.End}})
-) others
+{{$last := printf "(SELECT %s FROM tine_first OFFSET greatest(%s, 1) - 1)" (quote $o.Column.Name) $o.Count -}}
+SELECT * FROM ({{template "few" .}} AND u.{{$o.Column.Field}} {{if $o.Descending}}>={{else}}<={{end}}
+    {{if $o.End}}coalesce({{$last}}, {{$o.End}}){{else}}{{$last}}{{end}}) bounded
+{{- if not $o.End}}
+UNION ALL
+SELECT * FROM ({{template "few" .}} AND {{$last}} IS NULL) unbounded
+{{- end}}
 {{end}}

@@ -100,3 +100,16 @@ INSERT INTO ruled (what) VALUES ('ignored') /* @refused */;
 SELECT * FROM tour(2);
 SELECT what FROM seen ORDER BY id;
 TRUNCATE seen;
+
+DO $$ BEGIN CREATE TYPE mood AS ENUM ('calm'); EXCEPTION WHEN duplicate_object THEN RAISE NOTICE 'it exists'; END $$;
+DO $$ BEGIN CREATE TYPE mood AS ENUM ('calm'); EXCEPTION WHEN duplicate_object THEN RAISE NOTICE 'it exists'; END $$;
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM information_schema.columns WHERE table_name = 'seen' AND column_name = 'mood') THEN
+        ALTER TABLE seen ADD mood mood DEFAULT 'calm';
+        RAISE NOTICE 'added';
+    END IF;
+END $$;
+DO $$ BEGIN IF NOT EXISTS (SELECT FROM r) THEN DROP TABLE seen; END IF; END $$;
+DO $$ BEGIN ALTER TABLE seen ADD n int; UPDATE seen SET n = 1; END $$ /* @refused */;
+DO $$ BEGIN CREATE TEMP TABLE scratch (n int); INSERT INTO scratch VALUES (1); DROP TABLE scratch; END $$;
+INSERT INTO seen (what) VALUES ('last') RETURNING what, mood;
