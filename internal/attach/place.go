@@ -75,6 +75,7 @@ func (m *mirror) holds(ctx context.Context, item *blob.Item, entry *index.Entry)
 
 // clear returns the tag of what is at the path, once nothing would be lost with it.
 func (m *mirror) clear(ctx context.Context, j *job) (tag string, err error) {
+	defer fault.Point("attach.cleared")
 	item, err := m.look(ctx, j.name)
 	if err != nil || item == nil {
 		return "", err

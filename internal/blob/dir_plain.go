@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/fault"
 )
 
 // Real paths are opened one name at a time with O_NOFOLLOW, so a symbolic link,
@@ -227,6 +228,7 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 	if tag != old || tag == dirTag {
 		return "", errChanged(item.Path)
 	}
+	fault.Point("blob.replacing")
 	if err := unix.Renameat(unix.AT_FDCWD, temp, int(parent.Fd()), name); err != nil {
 		return "", &fs.PathError{Op: "rename", Path: item.Path, Err: err}
 	}

@@ -17,6 +17,7 @@ const trustedFor = changeLife / 5
 // Read runs fn on the branch's view at one instant during the call. It returns
 // fn's error, or ErrDiscarded once the branch is fenced.
 func (x *Index) Read(ctx context.Context, view *branch.View, fn func(Reader) error) error {
+	fault.Point("index.admitted")
 	for {
 		r, err := x.openLatest(ctx, view, "")
 		if err != nil {

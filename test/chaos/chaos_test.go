@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinedb/tine/test/chaos/check"
 	"github.com/tinedb/tine/test/cluster"
 )
 
@@ -51,23 +50,21 @@ func TestShortRun(t *testing.T) {
 }
 
 var planted = []struct {
-	bug     string
-	promise check.Promise
-	args    string
+	bug, promises, args string
 }{
-	{"skip-conflict-check", check.NoLostUpdate, "--faults="},
-	{"skip-hold", check.ExactFork, "--faults= --think 1ms"},
-	{"prune-live-cuts", check.Linearizable, "--faults="},
-	{"open-parent", check.Isolation, "--faults="},
-	{"reveal-refused", check.Isolation, "--faults="},
-	{"reveal-before-decide", check.WholeMerge, "--faults= --scenario merges"},
-	{"stale-read", check.Linearizable, "--faults partition:node"},
-	{"skip-recall", check.Linearizable, "--faults="},
-	{"skip-reign-wait", check.Linearizable, "--faults partition:node"},
-	{"skip-fsync", check.NoCrash, "--faults power-loss:all --longest-patience 40s"},
-	{"skip-blob-fsync", check.Durable, "--faults power-loss:all --rounds 1 --patience 10s --longest-patience 40s"},
-	{"skip-fence", check.Access, "--faults partition:node --scenario discards"},
-	{"skip-collect", check.NoLeak, "--faults= --duration 5s --longest-patience 40s"},
+	{"skip-conflict-check", "conflict", "--faults="},
+	{"skip-hold", "fork", "--faults= --think 1ms"},
+	{"prune-live-cuts", "read", "--faults="},
+	{"open-parent", "isolation", "--faults="},
+	{"reveal-refused", "isolation", "--faults="},
+	{"reveal-before-decide", "merge", "--faults= --scenario merges"},
+	{"stale-read", "discard", "--faults partition:node"},
+	{"skip-revoke", "read", "--faults="},
+	{"skip-recall", "read", "--faults="},
+	{"skip-fsync", "read,crash", "--faults power-loss:all --longest-patience 40s"},
+	{"skip-blob-fsync", "durable", "--faults power-loss:all --rounds 1 --patience 10s --longest-patience 40s"},
+	{"skip-fence", "read", "--faults= --linger 1s --episodes 8 --scenario discards"},
+	{"skip-collect", "leak", "--faults= --duration 5s --longest-patience 40s"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
@@ -76,8 +73,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			break
 		}
 		t.Run(p.bug, func(t *testing.T) {
-			result, _ := chaos(t, "--episodes 2 --linger 8s --duration 10m --plant "+p.bug+" --stop-at "+string(p.promise)+" "+p.args)
-			require.Contains(t, result.Stdout, "VIOLATION of "+string(p.promise)+":", result.Stderr)
+			result, _ := chaos(t, "--episodes 2 --linger 8s --duration 10m --plant "+p.bug+" --stop-at "+p.promises+" "+p.args)
+			require.Regexp(t, "VIOLATION of ("+strings.ReplaceAll(p.promises, ",", "|")+"):", result.Stdout, result.Stderr)
 			require.Equal(t, 1, result.Status)
 		})
 	}

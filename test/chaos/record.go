@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -23,10 +24,11 @@ import (
 // recording is one run of the workload.
 type recording struct {
 	workload.Config
-	scenario, out, stopAt string
-	duration              time.Duration
-	merges, discards      int
-	report                *check.Report
+	scenario, out    string
+	stopAt           []string
+	duration         time.Duration
+	merges, discards int
+	report           *check.Report
 }
 
 func (r *recording) flags(cmd *cobra.Command) {
@@ -36,7 +38,7 @@ func (r *recording) flags(cmd *cobra.Command) {
 	flags.DurationVar(&r.duration, "duration", 5*time.Minute, "stop after this long")
 	flags.IntVar(&r.merges, "merges", 0, "stop sooner, once this many merges have been interrupted")
 	flags.IntVar(&r.discards, "discards", 0, "stop sooner, once this many discards have raced a read and a fork")
-	flags.StringVar(&r.stopAt, "stop-at", "", "stop at the first violation of this `promise`, or of \"any\"")
+	flags.StringSliceVar(&r.stopAt, "stop-at", nil, "stop at the first violation of these `promises`")
 	flags.IntVar(&r.Episodes, "episodes", 4, "episodes at once, each with about ten clients")
 	flags.DurationVar(&r.Think, "think", 10*time.Millisecond, "a client's mean pause")
 	flags.DurationVar(&r.Linger, "linger", 20*time.Second, "how long a branch may wait to be read again")
@@ -66,7 +68,7 @@ func (r *recording) record(ctx context.Context, body func(context.Context) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.report = check.NewReport(func(v check.Violation) {
-		if printViolation(v); r.stopAt == "any" || r.stopAt == string(v.Promise) {
+		if printViolation(v); slices.Contains(r.stopAt, string(v.Promise)) {
 			cancel()
 		}
 	})

@@ -21,9 +21,10 @@ var usualFaults = map[string]string{
 
 func runCommand() *cobra.Command {
 	var (
-		r               recording
-		faults, planted string
-		schedule        rig.Schedule
+		r        recording
+		faults   string
+		machines rig.Config
+		schedule rig.Schedule
 	)
 	cmd := &cobra.Command{
 		Use:   "run --tine PATH",
@@ -42,7 +43,8 @@ func runCommand() *cobra.Command {
 				return err
 			}
 			return r.record(cmd.Context(), func(ctx context.Context) error {
-				cluster, err := rig.Start(ctx, rig.Config{Tine: r.Tine, Dir: r.out, Planted: planted, Log: r.Log})
+				machines.Tine, machines.Dir, machines.Log = r.Tine, r.out, r.Log
+				cluster, err := rig.Start(ctx, machines)
 				defer cluster.Stop()
 				if err != nil {
 					return err
@@ -74,7 +76,8 @@ func runCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&schedule.Gap, "gap", 2*time.Second, "the mean calm between faults")
 	cmd.Flags().DurationVar(&schedule.Longest, "longest-fault", 12*time.Second, "the longest that one lasts; the default outlasts every lease")
 	cmd.Flags().IntVar(&schedule.Rounds, "rounds", 0, "stop sooner, once each fault has been dealt this many times")
-	cmd.Flags().StringVar(&planted, "plant", "", "`bugs` to plant, to see them caught")
+	cmd.Flags().BoolVar(&machines.Directory, "directory", false, "keep files in a real directory, and check write-back to it")
+	cmd.Flags().StringVar(&machines.Planted, "plant", "", "`bugs` to plant, to see them caught")
 	_ = cmd.MarkFlagRequired("tine")
 	return cmd
 }

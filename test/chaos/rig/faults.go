@@ -48,6 +48,7 @@ var faults = []fault{
 	{"corrupt", "files objects", func(b *blow) error { return b.victim.disk.corrupt(b.rand) }},
 	{"point", "node", func(b *blow) error { return b.strikeAt(everyPoint) }},
 	{"merge-point", "node", func(b *blow) error { return b.strikeAt(mergePoints) }},
+	{"write-back-point", "node", func(b *blow) error { return b.strikeAt(writeBackPoints) }},
 	{"double", "node primary", (*blow).double},
 }
 

@@ -20,15 +20,16 @@ var (
 		"merge.intended", "merge.files-staged", "merge.rows-staged", "merge.closed", "merge.decided",
 		"merge.rows-committed", "merge.resolved", "merge.finished", "merge.recovering",
 	}
+	racePoints    = []string{"index.admitted", "index.read", "fork.cut", "blob.written", "index.commit", "sql.commit"}
 	reclaimPoints = []string{
-		"index.read", "fork.cut", "fork.committed", "reclaim.discarded", "reclaim.fenced", "reclaim.dropped", "reclaim.horizon",
+		"fork.committed", "reclaim.discarded", "reclaim.fenced", "reclaim.dropped", "reclaim.horizon",
 		"index.dropped", "index.prune", "index.probed", "index.collected",
 	}
 	writePoints = []string{
-		"cut.held", "cut.marked", "index.cut", "sql.commit", "blob.written", "tree.stored", "tree.committed",
-		"index.commit", "index.committed", "index.recall",
+		"cut.held", "cut.marked", "index.cut", "tree.stored", "tree.committed", "index.committed", "index.recall",
 	}
-	everyPoint = slices.Concat(mergePoints, reclaimPoints, writePoints)
+	writeBackPoints = []string{"attach.cleared", "blob.replacing", "attach.written"}
+	everyPoint      = slices.Concat(mergePoints, racePoints, reclaimPoints, writePoints, writeBackPoints)
 )
 
 // arm has the first node to reach the point within a while obey action, and reports whether one did.
@@ -72,7 +73,7 @@ func (b *blow) strikeAt(points []string) error {
 }
 
 // Harass keeps interrupting single requests until ctx ends. In the scenario "merges" it abandons
-// them at every step, and in "discards" it stalls reads, forks and reclaim long enough to overtake
+// them at every step, and in "discards" it stalls requests and reclaim long enough to overtake
 // each other. Otherwise it stalls any step briefly, which widens races of microseconds.
 func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 	random := rand.New(rand.NewPCG(seed, 2))
@@ -85,8 +86,8 @@ func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 			}
 			r.arm(ctx, mergePoints[random.IntN(len(mergePoints))], action, 100*time.Millisecond)
 		case "discards":
-			r.arm(ctx, reclaimPoints[random.IntN(2)], stall, 100*time.Millisecond)
-			if sleep(ctx, 500*time.Millisecond); random.IntN(10) == 0 {
+			r.arm(ctx, racePoints[random.IntN(len(racePoints))], stall, 100*time.Millisecond)
+			if sleep(ctx, 300*time.Millisecond); random.IntN(20) == 0 {
 				r.arm(ctx, reclaimPoints[random.IntN(len(reclaimPoints))], fmt.Sprint(random.IntN(1000), "ms"), 3*time.Second)
 			}
 		default:

@@ -32,6 +32,8 @@ type Config struct {
 	Dir     string // for logs
 	Planted string // bugs, separated by commas
 	Log     *h.Log
+	// Directory keeps files in one that the nodes share, and writes main back to it. The file servers then idle.
+	Directory bool
 }
 
 // Rig is a running cluster.
@@ -85,7 +87,7 @@ func Start(ctx context.Context, config Config) (r *Rig, err error) {
 		return r, err
 	}
 	r.plan()
-	if err := errors.Join(os.Mkdir(r.points(), 0o700), r.wire()); err != nil {
+	if err := errors.Join(os.Mkdir(r.points(), 0o700), os.Mkdir(r.tree(), 0o755), r.wire()); err != nil {
 		return r, err
 	}
 	var starting errgroup.Group
@@ -126,6 +128,9 @@ func (r *Rig) plan() {
 		blob.StandinURL("file", r.secret, addresses(r.files, storePort)),
 		blob.StandinURL("s3", r.secret, addresses(r.objects, storePort)),
 	}
+	if r.Directory {
+		r.BlobURLs[0] = r.tree()
+	}
 
 	for kind, set := range map[string][]*member{"postgres": r.databases, "file": r.files, "s3": r.objects} {
 		for _, m := range set {
@@ -153,6 +158,8 @@ func (r *Rig) plan() {
 func (r *Rig) members() []*member { return slices.Concat(r.nodes, r.databases, r.files, r.objects) }
 
 func (r *Rig) points() string { return filepath.Join(r.Scratch, "points") }
+
+func (r *Rig) tree() string { return filepath.Join(r.Scratch, "tree") }
 
 func (r *Rig) environment() []string {
 	return []string{

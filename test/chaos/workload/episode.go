@@ -40,7 +40,8 @@ func (e *episode) open(b client.Branch) *session {
 	random := rand.New(rand.NewPCG(e.seeds.Uint64(), 0))
 	return &session{
 		episode: e, branch: b, rand: random, patience: e.Patience, turn: random.IntN(len(b.Doors.SQL)),
-		direct: b.Name == h.Main && random.IntN(3) == 0,
+		timeout: []time.Duration{shortestAttempt, shortestAttempt, longestAttempt}[random.IntN(3)],
+		direct:  b.Name == h.Main && random.IntN(3) == 0,
 	}
 }
 

@@ -97,6 +97,7 @@ func Run(ctx context.Context, config Config, during func() error) error {
 	if running.Wait(); ctx.Err() != nil {
 		return errors.New("the run was cut short")
 	}
+	err = errors.Join(err, r.awaitWriteBack("at the end"))
 	var clearing errgroup.Group
 	clearing.SetLimit(16)
 	for area := range r.used.Range {
@@ -105,7 +106,7 @@ func Run(ctx context.Context, config Config, during func() error) error {
 	if failure := clearing.Wait(); failure != nil {
 		return errors.Join(err, fmt.Errorf("clearing main: %w", failure))
 	}
-	return errors.Join(err, r.awaitQuiet(before))
+	return errors.Join(err, r.awaitWriteBack("once it is cleared"), r.awaitQuiet(before))
 }
 
 func (r *run) newEpisode(prefix string, n uint64) *episode {

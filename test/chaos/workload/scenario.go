@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"path"
 	"sync"
@@ -209,16 +210,22 @@ func (s *session) land(into client.Branch, key int) {
 	}
 }
 
-// raceDiscard discards the branch under a reader and a fork, and returns the fork if it won.
+// raceDiscard discards the branch under a reader, which may write too, and a fork, and returns the fork if it won.
 func (s *session) raceDiscard() (child *session) {
 	var racing sync.WaitGroup
 	reader := s.open(s.branch)
+	reader.timeout = longestAttempt
 	if s.conn != nil && s.rand.IntN(2) == 0 {
 		reader.conn, s.conn = s.conn, nil
 	}
 	racing.Go(func() {
 		defer reader.close()
-		for !s.discarded(s.branch.Name) && reader.glance() == nil {
+		act := reader.glance
+		if reader.rand.IntN(4) == 0 {
+			act = func() error { return cmp.Or(reader.glance(), reader.cycle(swapKey)) }
+		}
+		for err := act(); err == nil && !s.discarded(s.branch.Name); {
+			err = act()
 		}
 	})
 	racing.Go(func() { child, _ = s.fork(s.branch, false) })

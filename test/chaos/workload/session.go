@@ -27,7 +27,8 @@ type session struct {
 	branch   client.Branch
 	rand     *rand.Rand
 	patience time.Duration
-	turn     int // picks the node
+	timeout  time.Duration // of a first attempt. Only a patient client hears what a stalled node has to say.
+	turn     int           // picks the node
 	direct   bool
 	conn     *pgx.Conn
 	mounted  *mount
@@ -48,7 +49,7 @@ func (s *session) think() { time.Sleep(time.Duration(s.rand.Int64N(int64(2*s.Thi
 // still take effect.
 func (s *session) do(kind h.Kind, deletes bool, cells ...h.Cell) error {
 	door := [...]func(context.Context, *h.Op) error{s.viaSQL, s.viaFiles, s.viaS3}[cells[0].Store()]
-	limit := shortestAttempt
+	limit := s.timeout
 	if cells[0].Store() == h.Files {
 		if limit = longestAttempt; s.mounted != nil {
 			door = s.viaMount
