@@ -21,7 +21,7 @@ through the views that inline reads use.
 | An `IMMUTABLE` function that reads a table | Its copy is `STABLE`, or one branch's answer would be folded into a shared plan. |
 | `query_to_xml`, large objects, `pg_cancel_backend`, `EXPLAIN ANALYZE` | Refused |
 | Advisory locks, `NOTIFY`, `set_config` | Stand-ins that add the branch or check the name |
-| 100,000 nested operators, on which the C parser recurses inside the node | A depth limit, estimated from the tokens |
+| 100,000 nested operators, on which the C parser recurses inside the node | A depth limit, estimated from the tokens and checked again on the tree. The first limit, 3,000 tokens, was a guess: a test just under it crashed the deparser with 1,490 nested subqueries. |
 
 Main's own operators, casts, aggregates and domain checks call main's functions uncopied, with the role's rights.
 

@@ -11,6 +11,9 @@ import (
 // The few rewrites that must know a query's columns find them here, before the
 // query is translated. Each function reports false if it cannot tell.
 
+// maxColumns is PostgreSQL's limit. Nested stars could otherwise double a list without end.
+const maxColumns = 1664
+
 // nameOf returns the name by which a query knows an item of its FROM clause.
 func nameOf(item *pg.Node) string {
 	switch v := item.Node.(type) {
@@ -78,7 +81,7 @@ func (t *Translation) resultColumns(s *pg.SelectStmt) (names []string, ok bool) 
 		}
 		for _, item := range items {
 			columns, known := t.itemColumns(item)
-			if !known {
+			if !known || len(names)+len(columns) > maxColumns {
 				return nil, false
 			}
 			names = append(names, columns...)

@@ -153,7 +153,7 @@ func (p *program) expression(ends ...string) {
 // sql starts on one piece of SQL.
 func (p *program) sql() *Translation {
 	t := p.t.nested(p.t.Path)
-	t.inRoutine, t.temp, t.outermost = true, p.t.temp, true
+	t.inRoutine, t.temp, t.outermost, t.transitions = true, p.t.temp, true, p.t.transitions
 	return t
 }
 

@@ -36,7 +36,7 @@ func (t *Translation) routines(candidates []*schema.Function) schema.Name {
 		var definitions, signatures []string
 		for _, f := range candidates {
 			if copyable(f) && !slices.Contains(signatures, f.Arguments) {
-				definition := t.routine(f, self)
+				definition := t.routine(f, self, views.Transitions{})
 				t.nested(nil).walkAll(definition.GetCreateFunctionStmt().Parameters)
 				if result := definition.GetCreateFunctionStmt().ReturnType; result != nil {
 					t.nested(nil).typeName(result)
@@ -50,7 +50,7 @@ func (t *Translation) routines(candidates []*schema.Function) schema.Name {
 }
 
 // routine returns a function's definition, with its body translated.
-func (t *Translation) routine(f *schema.Function, self schema.Name) *pg.Node {
+func (t *Translation) routine(f *schema.Function, self schema.Name, tables views.Transitions) *pg.Node {
 	definition := parse(f.Definition)
 	s := definition.GetCreateFunctionStmt()
 	s.Funcname = nameNodes(self.Schema, self.Name)
@@ -85,7 +85,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name) *pg.Node {
 	})
 
 	inner := t.nested(path)
-	inner.inRoutine = true
+	inner.inRoutine, inner.transitions = true, tables
 	if f.Language == "plpgsql" {
 		body = inner.plpgsql(body)
 	} else {
@@ -179,8 +179,14 @@ func (x translator) Trigger(trigger schema.Trigger) views.Trigger {
 		})
 		g.When = deparseExpression(s.WhenClause)
 	}
-	if len(s.TransitionRels) > 0 {
-		g.When = refusal(unsupported("trigger %s, which has transition tables,", trigger.Name))
+	for _, n := range s.TransitionRels {
+		if transition := n.GetTriggerTransition(); s.Row {
+			g.When = refusal(unsupported("trigger %s, a row trigger with transition tables,", trigger.Name))
+		} else if transition.IsNew {
+			g.Tables.New = transition.Name
+		} else {
+			g.Tables.Old = transition.Name
+		}
 	}
 	return g
 }
@@ -193,9 +199,9 @@ func refusal(err error) string {
 
 // TriggerFunction copies a trigger function as an ordinary one. A view's own
 // triggers would tell it the wrong table and timing, and cannot follow the statement.
-func (x translator) TriggerFunction(name schema.Name, row string) string {
+func (x translator) TriggerFunction(name schema.Name, row string, tables views.Transitions) string {
 	t := x.t
-	self := t.copyName(name.Name, name.Schema, row)
+	self := t.copyName(name.Name, name.Schema, row, tables)
 	t.builder.Require(self, func() string {
 		header := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS ", self.SQL(), fmt.Sprintf(views.TriggerParameters, row), row)
 		var definition *pg.Node
@@ -204,7 +210,7 @@ func (x translator) TriggerFunction(name schema.Name, row string) string {
 			if i < 0 {
 				panic(unsupported("trigger function %s, which is not written in PL/pgSQL,", name.Name))
 			}
-			definition = t.routine(t.functions(name)[i], self)
+			definition = t.routine(t.functions(name)[i], self, tables)
 		})
 		if err != nil {
 			return header + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")

@@ -128,6 +128,10 @@ func (t *Translation) relation(n *pg.Node) {
 	}
 	switch {
 	case relation.CTE != nil:
+	case r.Schemaname == "" && r.Relname == t.transitions.Old:
+		replace(n, parse("SELECT * FROM pg_catalog.unnest(tg_old_rows)"))
+	case r.Schemaname == "" && r.Relname == t.transitions.New:
+		replace(n, parse("SELECT * FROM pg_catalog.unnest(tg_new_rows)"))
 	case relation.Table != nil:
 		t.result.readsTable = true
 		if t.inline(n, relation.Table) {

@@ -21,12 +21,13 @@ type Translation struct {
 	Path    []string // the schemas of the search path
 
 	*shared
-	result    Statement
-	text      string // what the locations in the tree refer to
-	temp      []string
-	inRoutine bool
-	mayAlter  bool // the routine is the client's own DO block
-	outermost bool // the routine is never inlined
+	result      Statement
+	text        string // what the locations in the tree refer to
+	temp        []string
+	inRoutine   bool
+	mayAlter    bool              // the routine is the client's own DO block
+	transitions views.Transitions // of the trigger that the routine serves
+	outermost   bool              // the routine is never inlined
 
 	ctes      []*pg.CommonTableExpr // in scope
 	aliases   map[schema.Name]string

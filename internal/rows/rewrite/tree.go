@@ -40,8 +40,16 @@ func parseOne(statements []*pg.Node) *pg.Node {
 	return statements[0]
 }
 
-// maxDepth bounds a parse tree. The parser is C, and recurses without looking at its stack.
-const maxDepth = 3000
+// The parser and the deparser are C, and recurse without looking at their stack.
+// The deparser takes about 1 kB for each message of a tree, and a thread has 8 MB.
+const (
+	maxDepth        = 2000 // of text, in operators
+	bracketDepth    = 6    // what a bracket counts for: it may hold a whole query
+	maxMessageDepth = 5000
+)
+
+var errTooDeep = hinted(sqlError(codeTooComplex, "statement is nested too deeply"),
+	fmt.Sprintf("In a branch, the limit is about %d operators or %d brackets.", maxDepth, maxDepth/bracketDepth))
 
 // checkDepth refuses text whose tree might be deeper than maxDepth. A tree grows
 // deeper with each operator, join or bracket, and only wider with a list.
@@ -59,7 +67,7 @@ func checkDepth(sql string) {
 		l := levels[len(levels)-1]
 		levels = levels[:len(levels)-1]
 		outer := &levels[len(levels)-1]
-		outer.inner = max(outer.inner, 1+l.chain+max(l.widest, l.item+l.inner))
+		outer.inner = max(outer.inner, bracketDepth+l.chain+max(l.widest, l.item+l.inner))
 	}
 	levels = append(levels, level{})
 	for _, token := range scanned.Tokens {
@@ -83,11 +91,19 @@ func checkDepth(sql string) {
 		closeLevel()
 	}
 	if levels[0].inner > maxDepth {
-		panic(hinted(sqlError(codeTooComplex, "statement is nested too deeply"), fmt.Sprintf("In a branch, the limit is %d levels.", maxDepth)))
+		panic(errTooDeep)
 	}
 }
 
+func checkMessageDepth(m proto.Message, room int) {
+	if room == 0 {
+		panic(errTooDeep)
+	}
+	eachChild(m, func(child proto.Message) { checkMessageDepth(child, room-1) })
+}
+
 func deparse(statement *pg.Node) string {
+	checkMessageDepth(statement, maxMessageDepth)
 	return must(pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}}))
 }
 

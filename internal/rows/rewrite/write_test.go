@@ -149,6 +149,15 @@ func TestDeepNestingIsRefused(t *testing.T) {
 	for _, repeated := range []string{" + 1", "::int", " UNION SELECT 1", " IS NULL", " + (1)"} {
 		require.Equal(t, codeTooComplex, s.outcome("SELECT 1"+strings.Repeat(repeated, 100_000)), repeated)
 	}
+	// Just within the limit, each must be answered or refused without harm.
+	s.outcome("SELECT 1" + strings.Repeat(" + 1", maxDepth-20))
+	for _, opening := range []string{"(SELECT ", "(SELECT 1 FROM parents WHERE true OR true AND NOT ", "abs(", "(SELECT 1, "} {
+		for _, n := range []int{maxDepth/bracketDepth - 90, 1400, 100_000} {
+			s.outcome("SELECT " + strings.Repeat(opening, n) + "1" + strings.Repeat(")", n))
+		}
+	}
+	s.outcome(strings.Repeat("SELECT *, * FROM (", 60) + "SELECT 1" + strings.Repeat(") s", 60) + " FOR UPDATE")
+	s.outcome("SELECT FROM parents WHERE EXISTS (" + strings.Repeat("SELECT *, * FROM (", 60) + "SELECT 1" + strings.Repeat(") s", 60) + ")")
 	require.Equal(t, "901", s.must("SELECT 1"+strings.Repeat(" + 1", 900)))
 	require.Equal(t, "1", s.must("SELECT id FROM parents WHERE id IN (1"+strings.Repeat(", -1", 10_000)+")"))
 }

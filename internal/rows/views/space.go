@@ -43,7 +43,7 @@ type Translator interface {
 	// Trigger reads the definition of one of a table's triggers.
 	Trigger(trigger schema.Trigger) Trigger
 	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.
-	TriggerFunction(function schema.Name, row string) string
+	TriggerFunction(function schema.Name, row string, tables Transitions) string
 }
 
 // A Builder collects the objects that one statement needs. Its methods panic

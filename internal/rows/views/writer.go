@@ -90,11 +90,16 @@ type Trigger struct {
 	When                 string   // translated, over the rows tine_old and tine_new
 	Arguments            []string
 	Deferrable, Deferred bool
+	Tables               Transitions
 }
+
+// Transitions are the names, if any, under which a trigger reads a statement's rows.
+type Transitions struct{ Old, New string }
 
 // TriggerParameters stand in for the variables of a trigger function, given the row type.
 const TriggerParameters = "new %[1]s, old %[1]s, tg_op text, tg_name name, tg_when text, tg_level text, " +
-	"tg_relid oid, tg_table_schema name, tg_table_name name, tg_relname name, tg_nargs int, tg_argv text[]"
+	"tg_relid oid, tg_table_schema name, tg_table_name name, tg_relname name, tg_nargs int, tg_argv text[], " +
+	"tg_old_rows %[1]s[], tg_new_rows %[1]s[]"
 
 type trigger struct {
 	Trigger
@@ -130,6 +135,11 @@ func (t table) Triggers(v Variant, timing string, row bool) []trigger {
 	return triggers
 }
 
+// KeepsRows reports whether a trigger will want the rows that the statement has written.
+func (t table) KeepsRows(v Variant) bool {
+	return slices.ContainsFunc(t.Triggers(v, "AFTER", false), func(g trigger) bool { return g.Tables != Transitions{} })
+}
+
 func (t table) AfterRowTriggers() []trigger { return t.Triggers(Variant{}, "AFTER", true) }
 
 func (g trigger) Event() string { return "trigger " + g.Name + " on " + g.part.SQL() }
@@ -155,6 +165,10 @@ func (g trigger) CallAs(row string) string {
 	if g.Row {
 		level, holder = "ROW", ofRow(g.t.Holder)
 	}
+	tables := "NULL, NULL"
+	if g.Tables != (Transitions{}) && !g.Row {
+		tables = "tine_old_rows, tine_new_rows"
+	}
 	if len(g.Arguments) > 0 {
 		escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 		quoted := make([]string, len(g.Arguments))
@@ -163,7 +177,7 @@ func (g trigger) CallAs(row string) string {
 		}
 		arguments = schema.Literal(fmt.Sprintf("[0:%d]={%s}", len(quoted)-1, strings.Join(quoted, ",")))
 	}
-	return fmt.Sprintf("%s(tine_new, tine_old, tine_op, %s, '%s', '%s', %d::oid, %s, %s, %[7]s, %d, %s)",
-		g.t.b.translator.TriggerFunction(g.function, row), schema.Literal(g.Name), g.Timing, level,
-		g.t.OID, schema.Literal(g.part.Schema), holder, len(g.Arguments), arguments)
+	return fmt.Sprintf("%s(tine_new, tine_old, tine_op, %s, '%s', '%s', %d::oid, %s, %s, %[7]s, %d, %s, %s)",
+		g.t.b.translator.TriggerFunction(g.function, row, g.Tables), schema.Literal(g.Name), g.Timing, level,
+		g.t.OID, schema.Literal(g.part.Schema), holder, len(g.Arguments), arguments, tables)
 }

@@ -6,14 +6,16 @@ LANGUAGE sql STABLE RETURN coalesce(
     (nullif(tine_run.recall('tine.constraints'), '')::jsonb -> rule)::bool,
     (nullif(tine_run.recall('tine.constraints'), '')::jsonb -> '')::bool, by_default);
 
+CREATE OR REPLACE FUNCTION tine_run.next_position() RETURNS int8
+LANGUAGE sql RETURN set_config('tine.events', (('0' || tine_run.recall('tine.events'))::int8 + 1)::text, true)::int8;
+
 -- by_default is NULL for what cannot be deferred.
 CREATE OR REPLACE FUNCTION tine_run.put_off(handler text, name text, rule text, by_default bool, old_row text, new_row text) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO tine_run.events (depth, position, handler, name, rule, old_row, new_row) VALUES (
         CASE WHEN by_default IS NOT NULL AND tine_run.deferred(rule, by_default) THEN 0 ELSE pg_trigger_depth() END,
-        set_config('tine.events', (('0' || tine_run.recall('tine.events'))::int8 + 1)::text, true)::int8,
-        handler, name, rule, old_row, new_row);
+        tine_run.next_position(), handler, name, rule, old_row, new_row);
     RETURN true;
 END $$;
 

@@ -6,7 +6,8 @@ CREATE TABLE tine_run.installed (revision text NOT NULL, key bytea NOT NULL);
 INSERT INTO tine_run.installed VALUES ('', '');
 
 -- Work put off to the end of a statement (depth > 0) or of the transaction
--- (depth 0). Every row is gone by commit, so a transaction sees only its own.
+-- (depth 0), and the rows of transition tables (depth < 0). Every row is gone
+-- by commit, so a transaction sees only its own.
 CREATE UNLOGGED TABLE tine_run.events (
     xact     xid8 NOT NULL DEFAULT pg_current_xact_id(),
     depth    int NOT NULL,

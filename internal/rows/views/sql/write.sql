@@ -74,6 +74,10 @@ BEGIN
     END IF;
 {{- end}}
     tine_done := {{.Need "put"}}(tine_old, tine_new);
+{{- if .KeepsRows $v}}
+    INSERT INTO tine_run.events (depth, position, handler, name, rule, old_row, new_row)
+    VALUES (-pg_trigger_depth(), tine_run.next_position(), '{{.Self}}', tine_op, '', tine_old::text, tine_new::text);
+{{- end}}
 {{- range .Triggers $v "AFTER" true}}
     IF {{.Fires}} THEN
         tine_done := {{$.PutOff .Event .Rule}};
@@ -99,7 +103,16 @@ DECLARE
     tine_old {{.Row}};
     tine_new {{.Row}};
     tine_op text := TG_OP;
+    tine_old_rows {{.Row}}[];
+    tine_new_rows {{.Row}}[];
 BEGIN
+{{- if .KeepsRows $v}}
+    WITH kept AS (
+        DELETE FROM tine_run.events
+        WHERE TG_WHEN = 'AFTER' AND (xact, depth, handler, name) = (pg_current_xact_id(), -pg_trigger_depth(), '{{.Self}}', tine_op) RETURNING *)
+    SELECT array_agg(old_row::{{.Row}} ORDER BY position), array_agg(new_row::{{.Row}} ORDER BY position)
+    INTO tine_old_rows, tine_new_rows FROM kept;
+{{- end}}
 {{- range .Triggers $v "BEFORE" false}}
     PERFORM {{.Call}} WHERE TG_WHEN = 'BEFORE' AND {{.Fires}};
 {{- end}}

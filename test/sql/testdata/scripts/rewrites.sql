@@ -21,6 +21,19 @@ CREATE VIEW renamed AS SELECT id AS key, twice AS doubled, found FROM r WHERE id
 CREATE VIEW ruled AS SELECT * FROM seen;
 CREATE RULE ignore AS ON INSERT TO ruled DO INSTEAD NOTHING;
 
+CREATE TABLE stock (id int PRIMARY KEY, n int);
+CREATE FUNCTION sum_up() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    IF TG_OP = 'UPDATE' THEN
+        RAISE NOTICE 'changed by %', (SELECT sum(a.n - b.n) FROM before b JOIN after a USING (id));
+    ELSE
+        RAISE NOTICE 'added %', (SELECT array_agg(id ORDER BY id) FROM after);
+    END IF;
+    RETURN NULL;
+END $$;
+CREATE TRIGGER added AFTER INSERT ON stock REFERENCING NEW TABLE AS after EXECUTE FUNCTION sum_up();
+CREATE TRIGGER changed AFTER UPDATE ON stock REFERENCING OLD TABLE AS before NEW TABLE AS after EXECUTE FUNCTION sum_up();
+
 CREATE FUNCTION meddle() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN UPDATE r SET c1 = 0 WHERE id = NEW.id; RETURN NEW; END $$;
 CREATE TRIGGER meddle BEFORE UPDATE OF new ON r FOR EACH ROW WHEN (NEW.new = 'meddle') EXECUTE FUNCTION meddle();
@@ -96,6 +109,12 @@ UPDATE renamed SET found = 4 WHERE key < 6 RETURNING *;
 UPDATE renamed SET doubled = 4;
 INSERT INTO renamed (key, found) VALUES (30, 1) RETURNING *;
 INSERT INTO ruled (what) VALUES ('ignored') /* @refused */;
+
+INSERT INTO stock VALUES (1, 1), (2, 2);
+UPDATE stock SET n = n * 10;
+UPDATE stock SET n = 0 WHERE id = 3;
+INSERT INTO stock VALUES (2, 5), (3, 3) ON CONFLICT (id) DO UPDATE SET n = excluded.n;
+DELETE FROM stock WHERE id = 1;
 
 SELECT * FROM tour(2);
 SELECT what FROM seen ORDER BY id;
