@@ -17,7 +17,8 @@ import (
 const (
 	probePause   = time.Second
 	probeTimeout = 2 * time.Second
-	suspectAfter = 2 * time.Second // a little more than a renewal waits
+	suspectAfter = 500 * time.Millisecond
+	renewalWait  = 2 * time.Second // a little more than a renewal waits on purpose
 )
 
 // Cluster is this process's connections to one cluster's file doors.
@@ -88,7 +89,11 @@ func attempt[Body, Reply any](ctx context.Context, s Session, d *door, method rp
 	}
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	defer time.AfterFunc(suspectAfter, func() {
+	wait := suspectAfter
+	if string(method) == string(RenewCall) {
+		wait = renewalWait
+	}
+	defer time.AfterFunc(wait, func() {
 		for ctx.Err() == nil && s.servedBy(d) {
 			time.Sleep(probePause)
 		}
