@@ -52,7 +52,9 @@ func (b *Bench) load(ctx context.Context, open func(n int) *session) error {
 	loaders.Go(func() error { return s.loadRows(loading, &rows) })
 	loaders.Go(func() error { return s.loadFiles(loading, &files) })
 	for n := range objectLoaders {
-		loaders.Go(func() error { return open(n).loadObjects(loading, b.generated(model.Object, model.Key(n), objectLoaders, &objects)) })
+		loaders.Go(func() error {
+			return open(n).loadObjects(loading, b.generated(model.Object, model.Key(n), objectLoaders, &objects))
+		})
 	}
 	if err := loaders.Wait(); err != nil {
 		return fmt.Errorf("loading: %w", err)
