@@ -94,7 +94,9 @@ func (m *fileSystem) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	if file == nil {
 		return
 	}
-	m.host.keepWritten(file, &d.edit)
+	if !reply.Repeated { // or file is from a later look, and may be another client's
+		m.host.keepWritten(file, &d.edit)
+	}
 	if born {
 		if n.file.Inode != file.Inode { // another client made it first
 			delete(m.inodes, n.file.Inode)

@@ -3,6 +3,7 @@ package files
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -141,6 +142,23 @@ func TestWritesApplyOnceWhenTheirNodeDies(t *testing.T) {
 
 	require.Equal(t, "0\n1\n2\n3\nb\nlog\nonce\n", sh(t, dir, `cat log b/f; ls`))
 	require.Equal(t, "0\n1\n2\n", committed(t, b, "log"))
+}
+
+func TestWriteWhoseReplyIsLostDoesNotHideALaterOne(t *testing.T) {
+	b := fork(t, "main")
+	path := filepath.Join(mounted(t, b), "f")
+	write(t, path, "zero")
+	reached := shared.Arm(t, "tree.committed", "1h")
+	written := make(chan error)
+	go func() { written <- os.WriteFile(path, []byte("ours"), 0o644) }()
+	require.Eventually(t, reached, patience, time.Millisecond)
+	require.NoError(t, filesOf(b).WriteFile(t.Context(), "f", []byte("next"), 0o644))
+	for _, node := range shared.Plan.NodeNames() {
+		shared.Kill(t, node)
+	}
+	require.NoError(t, <-written)
+	awaitNodes(t)
+	require.Equal(t, "next", read(t, path))
 }
 
 func awaitNodes(t *testing.T) {
