@@ -46,11 +46,14 @@ func TestUnconfirmedCommitIsNotAcknowledged(t *testing.T) {
 			"SET synchronous_commit = off; SET client_min_messages = error; UPDATE t SET note = 'z'",
 			"BEGIN; UPDATE t SET note = 'w'; SET LOCAL synchronous_commit = local; COMMIT",
 		} {
-			result := door.connect(t, id).PgConn().Exec(t.Context(), sql)
+			result, ended := door.connect(t, id).PgConn().Exec(t.Context(), sql), make(chan error, 1)
+			go func() { ended <- result.Close() }()
+			// The door may commit something of its own first, so the first to wait need not be this statement.
 			require.Eventually(t, func() bool {
-				return value[bool](t, admin, "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'")
+				exec(t, admin, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'")
+				return len(ended) > 0
 			}, time.Minute, 5*time.Millisecond, sql)
-			requireCode(t, codeOutcomeUnknown, result.Close())
+			requireCode(t, codeOutcomeUnknown, <-ended)
 		}
 	}
 }
