@@ -3,17 +3,14 @@ package rows
 import (
 	"context"
 	"fmt"
-	"log"
 	"net/url"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
@@ -22,24 +19,7 @@ var (
 	databases atomic.Int64
 )
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "rows")
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer os.RemoveAll(dir)
-	config, err := postgrestest.Config(filepath.Join(dir, "postgres"))
-	if err != nil {
-		log.Fatal(err)
-	}
-	server, err := postgres.Start(context.Background(), config)
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer server.Crash()
-	serverURL = config.URL()
-	m.Run()
-}
+func TestMain(m *testing.M) { postgrestest.Main(m, nil, &serverURL) }
 
 // newDatabase returns the URL of an empty database on the shared server.
 func newDatabase(t testing.TB) string {

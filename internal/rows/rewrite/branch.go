@@ -115,7 +115,7 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		b.lineage, b.shortcut = b.shortcut.Lineage(b.view), nil
 		b.sign()
 	}
-	b.startStatement(sql)
+	b.startStatement()
 	doubt := guessed
 	if b.altering || scope.Describing {
 		doubt = unsure

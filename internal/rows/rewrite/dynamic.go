@@ -23,7 +23,7 @@ const (
 type translations struct {
 	bySource map[string]string // keyed by the JSON of a dynamicSQL
 	encoded  string
-	asker    string // the statement that last missed
+	retrying bool // the next statement is the one that last missed
 	misses   int
 }
 
@@ -83,17 +83,19 @@ func (b *Branch) learn(ctx context.Context, source string) bool {
 	}
 	known.bySource[source] = translated
 	known.encoded = string(must(json.Marshal(known.bySource)))
+	known.retrying = true
 	b.sign()
 	return true
 }
 
 // startStatement keeps a few translations for statements that cannot be run again, such as COPY.
-func (b *Branch) startStatement(sql string) {
+func (b *Branch) startStatement() {
 	known := &b.translations
-	if known.asker == sql {
+	if known.retrying {
+		known.retrying = false
 		return
 	}
-	known.asker, known.misses = sql, 0
+	known.misses = 0
 	if len(known.encoded) > keptTranslations {
 		known.bySource, known.encoded = nil, ""
 		b.sign()

@@ -4,10 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"net/url"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,7 +15,6 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows"
-	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
@@ -28,23 +24,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "rewrite")
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer os.RemoveAll(dir)
-	config, err := postgrestest.Config(filepath.Join(dir, "postgres"))
-	if err != nil {
-		log.Fatal(err)
-	}
-	config.Settings["shared_buffers"] = "1GB"
-	server, err := postgres.Start(context.Background(), config)
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer server.Crash()
-	serverURL = config.URL()
-	m.Run()
+	postgrestest.Main(m, map[string]string{"shared_buffers": "1GB"}, &serverURL)
 }
 
 // A world is a database under Tine, with no cluster around it.

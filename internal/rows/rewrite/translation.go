@@ -21,24 +21,29 @@ type Translation struct {
 	Path    []string // the schemas of the search path
 
 	*shared
-	result      Statement
-	text        string // what the locations in the tree refer to
-	temp        []string
+	result Statement
+	text   string   // what the locations in the tree refer to
+	temp   []string // the session's temporary relations
+	noArgs bool
+
+	// Where the statement stands.
 	inRoutine   bool
+	outermost   bool              // the routine is never inlined
 	mayAlter    bool              // the routine is the client's own DO block
 	transitions views.Transitions // of the trigger that the routine serves
-	outermost   bool              // the routine is never inlined
 
-	ctes      []*pg.CommonTableExpr // in scope
-	aliases   map[schema.Name]string
-	reads     map[*pg.Node]views.Read // the tables that are read inline
-	bare      *pg.RangeVar            // the table that is written without its general view
-	noArgs    bool
-	usesToken bool
-	guarding  bool // the statement may read versioned rows
-	allowXmax bool
-	several   bool // it may write a table in more than one place
+	// What is decided before the walk.
+	guarding bool                    // the statement may read versioned rows
+	several  bool                    // it may write a table in more than one place
+	reads    map[*pg.Node]views.Read // the tables that are read inline
+	bare     *pg.RangeVar            // the table that is written without its general view
+
+	// What changes during it.
+	ctes      []*pg.CommonTableExpr  // in scope
+	aliases   map[schema.Name]string // of tables that share a name
+	allowXmax bool                   // in an upsert's RETURNING
 	serial    int
+	usesToken bool
 	runsCode  bool // of the user's
 }
 

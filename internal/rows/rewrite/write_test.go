@@ -139,6 +139,9 @@ func TestDynamicSQL(t *testing.T) {
 	s.must(`DO $$ BEGIN FOR i IN 1..2 LOOP EXECUTE format('UPDATE parents SET n = n + $1 WHERE id = %s', i) USING i * 10; END LOOP; END $$`)
 	require.Equal(t, "10; 20", s.must(`SELECT n FROM parents ORDER BY id`))
 	require.Equal(t, "0; 0", w.main.must(`SELECT n FROM parents`))
+	for range maxMisses + 1 { // the limit is for one run of a statement
+		s.must(`DO $$ BEGIN EXECUTE 'UPDATE counter SET n = ' || (SELECT n + 1 FROM counter); END $$`)
+	}
 	// No handler may turn a refusal into an answer.
 	require.Equal(t, codeUnsupported, s.outcome(`DO $$ BEGIN EXECUTE 'SELECT ' || random(); EXCEPTION WHEN others THEN NULL; END $$`))
 }

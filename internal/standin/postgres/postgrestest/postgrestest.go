@@ -2,6 +2,7 @@
 package postgrestest
 
 import (
+	"context"
 	"crypto/rand"
 	"maps"
 	"os"
@@ -50,4 +51,25 @@ func Config(dir string) (postgres.Config, error) {
 		Password: rand.Text(),
 		Settings: map[string]string{"fsync": "off", "shared_buffers": "128MB"},
 	}, err
+}
+
+// Main runs a package's tests against one server, whose superuser's URL it puts in url.
+func Main(m *testing.M, settings map[string]string, url *string) {
+	dir, err := os.MkdirTemp("", "postgrestest")
+	if err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	config, err := Config(filepath.Join(dir, "postgres"))
+	if err != nil {
+		panic(err)
+	}
+	maps.Copy(config.Settings, settings)
+	server, err := postgres.Start(context.Background(), config)
+	if err != nil {
+		panic(err)
+	}
+	defer server.Crash()
+	*url = config.URL()
+	m.Run()
 }
