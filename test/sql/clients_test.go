@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/tinedb/tine/client"
 )
 
-var siblings = flag.Int("siblings", 16, "how many forks run each application at once")
+var siblings = flag.Int("siblings", min(16, 2*runtime.NumCPU()), "how many forks run each application at once")
 
 // command runs a stock client against the database at a URL.
 func command(t *testing.T, databaseURL string, args ...string) (string, error) {
