@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -47,16 +48,19 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *l
 	return l
 }
 
+var varcharLength = regexp.MustCompile(`^(character varying)\(\d+\)`)
+
 // Value is SQL for a shared column's value in the source's version v.
 func (l *landing) Value(c *schema.Column) string {
-	value := "(" + l.source[c].FromVersion("v") + ")"
+	value, stored := "("+l.source[c].FromVersion("v")+")", c.Stored
 	switch {
 	case l.uncast && c.Equal == "":
 		return value
 	case l.source[c].Stored != c.Stored: // not every pair of types has a cast
 		value += "::text"
+		stored = varcharLength.ReplaceAllString(stored, "$1") // a cast would cut a long value short, where a write refuses it
 	}
-	return value + "::" + c.Stored + collate(c.Collation)
+	return value + "::" + stored + collate(c.Collation)
 }
 
 // Fill is SQL for an added column's value in our row o: what the target's row t has, or else its default.

@@ -233,3 +233,22 @@ func TestBranchesGiveWayToMainsDDL(t *testing.T) {
 	w.sql(`ALTER TABLE orders ADD note text`)
 	require.Error(t, idler.Ping(t.Context()))
 }
+
+func TestATombstoneSparesARowThatArrivesMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, shop)
+	a := w.fork(main)
+	w.put(a, "orders", "2, 1, 1")
+	w.remove(a, "orders", "2")
+	plan := w.plan(a, main)
+	engineer := w.begin(`INSERT INTO orders VALUES (2, 2, 2)`)
+	_, err := w.Stage(t.Context(), plan)
+	require.NoError(t, err)
+	w.end(engineer)
+	between := w.fork(main)
+	require.NoError(t, w.Commit(t.Context(), plan.ID))
+	require.Equal(t, "(1,1,5) (2,2,2)", w.rows(between, "orders"))
+
+	w.put(a, "orders", "2, 3, 3")
+	w.refused(a, main, `both_changed orders {"id":2}`)
+}

@@ -143,7 +143,7 @@ func (st *staging) run(ctx context.Context) error {
 func (st *staging) land(ctx context.Context, began string) error {
 	for _, step := range []func(context.Context) error{st.pair, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts} {
 		if err := step(ctx); err != nil {
-			return err
+			return st.report(branch.Rows, err)
 		}
 	}
 	for _, l := range st.landings {

@@ -203,3 +203,17 @@ func TestSessionsOfOneBranchAlterItAtOnce(t *testing.T) {
 	s.must(`ALTER TABLE notes ADD CHECK (id < 20)`)
 	require.Contains(t, stale.outcome(`INSERT INTO notes (id) VALUES (20)`), "23514")
 }
+
+func TestValuesThatTheTargetsTypeCannotHold(t *testing.T) {
+	inBothTargets(t, func(t *testing.T, target client.Branch) {
+		for column, c := range map[string]struct{ wider, value string }{"name": {"text", "'a long, long name'"}, "age": {"bigint", "5000000000"}} {
+			fork := shared.Fork(t, target.Name)
+			change(t, fork, fmt.Sprintf(`ALTER TABLE people ALTER %s TYPE %s; UPDATE people SET %[1]s = %[3]s`, column, c.wider, c.value))
+			change(t, target, fmt.Sprintf(`ALTER TABLE people ALTER %s SET DEFAULT '1'`, column))
+			_, conflicts := conflictsOf(t, fork, branch.MergeOptions{})
+			_, conflicts = conflictsOf(t, fork, branch.MergeOptions{Choices: []branch.Choice{{Conflict: conflicts[0].ID, Take: branch.Theirs}}})
+			require.Len(t, conflicts, 1)
+			require.Equal(t, branch.Constraint, conflicts[0].Kind)
+		}
+	})
+}

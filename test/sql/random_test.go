@@ -28,7 +28,7 @@ var (
 func TestRandomStatements(t *testing.T) {
 	setup, err := os.ReadFile("testdata/random/schema.sql")
 	require.NoError(t, err)
-	g := readGrammar(t)
+	g := readGrammar(t, "grammar.txt")
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBothShapes(t, string(setup), func(r *run) {
@@ -62,11 +62,37 @@ func TestRandomStatements(t *testing.T) {
 	}
 }
 
+// TestRandomMigrations mixes schema changes with writes, from testdata/random/migrations.txt.
+func TestRandomMigrations(t *testing.T) {
+	const setup = `
+		CREATE TABLE t1 (id int PRIMARY KEY, a varchar(3) UNIQUE, b int);
+		CREATE TABLE t2 (id int PRIMARY KEY, a int CONSTRAINT n1 REFERENCES t1);
+		CREATE TABLE t3 (id int, c text);
+		CREATE VIEW v_n1 AS SELECT b AS x FROM t1;
+		INSERT INTO t1 VALUES (1, '1', 1), (2, '2', NULL), (3, NULL, 3);
+		INSERT INTO t2 VALUES (1, 1), (2, 1);
+		INSERT INTO t3 VALUES (1, '1'), (1, '1'), (2, NULL)`
+	g := readGrammar(t, "migrations.txt")
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(strconv.Itoa(seed), func(t *testing.T) {
+			inBothShapes(t, setup, func(r *run) {
+				random := rand.New(rand.NewPCG(uint64(seed), 0))
+				for range *statements / 4 {
+					if !r.step(sqltext.Statement{Text: g.expand(random, "{statement}")}) {
+						return
+					}
+				}
+				r.step(sqltext.Statement{Text: "COMMIT"})
+			})
+		})
+	}
+}
+
 // grammar lists the alternatives of each rule. An alternative names a rule as {rule}.
 type grammar map[string][]string
 
-func readGrammar(t *testing.T) grammar {
-	text, err := os.ReadFile("testdata/random/grammar.txt")
+func readGrammar(t *testing.T, name string) grammar {
+	text, err := os.ReadFile("testdata/random/" + name)
 	require.NoError(t, err)
 	g, rule := grammar{}, ""
 	for line := range strings.Lines(string(text)) {

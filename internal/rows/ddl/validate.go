@@ -11,6 +11,8 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
+const codeUnique = "23505"
+
 // validator lists the queries that rows must pass to keep to a new schema.
 type validator struct {
 	catalog *schema.Catalog          // the new one
@@ -28,6 +30,10 @@ func Validations(catalog *schema.Catalog, before, after *schema.Table, rows func
 func (e *evolution) validate(before, after *schema.Table, everything bool) {
 	v := validator{catalog: e.after, rows: schema.Name.SQL}
 	v.table(before, after, func(c *schema.Column) string { return e.missing[c] }, everything)
+	if len(e.using) == 0 { // PostgreSQL builds indexes before it scans a table that it does not rewrite
+		rank := func(s Step) int { return slices.Index([]string{codeUnique}, cmp.Or(s.Fail, &pgconn.PgError{}).Code) }
+		slices.SortStableFunc(v.steps, func(a, b Step) int { return rank(b) - rank(a) })
+	}
 	e.last = append(e.last, v.steps...)
 }
 
@@ -36,9 +42,7 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 	for i := range after.Columns {
 		c := &after.Columns[i]
 		if c.NotNull && (everything || was(c) == nil && missing(c) == "" || was(c) != nil && !was(c).NotNull) {
-			fail := failure("23502", "column %q of relation %q contains null values", c.Name, after.Name.Name)
-			fail.ColumnName = c.Name
-			v.expectNone(after.Name, "", fail, "SELECT FROM %s t WHERE num_nulls(%s) = 1", v.rows(after.Name), schema.Quote(c.Name))
+			v.expectNone(after.Name, "", containsNulls(after, c), "SELECT FROM %s t WHERE num_nulls(%s) = 1", v.rows(after.Name), schema.Quote(c.Name))
 		}
 	}
 	for _, p := range after.Partitions {
@@ -76,6 +80,12 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 	}
 }
 
+func containsNulls(t *schema.Table, c *schema.Column) *pgconn.PgError {
+	fail := failure("23502", "column %q of relation %q contains null values", c.Name, t.Name.Name)
+	fail.TableName, fail.ColumnName = t.Name.Name, c.Name
+	return fail
+}
+
 func (v *validator) expectNone(on schema.Name, constraint string, fail *pgconn.PgError, format string, args ...any) {
 	fail.SchemaName, fail.TableName, fail.ConstraintName = on.Schema, on.Name, constraint
 	v.steps = append(v.steps, Step{SQL: fmt.Sprintf(format, args...) + " LIMIT 1", Fail: fail})
@@ -111,7 +121,7 @@ func (v *validator) index(p part) {
 		v.expectNone(p.on, p.name, failure("23P01", "could not create exclusion constraint %q", p.name),
 			"WITH keys AS (%s) SELECT FROM keys a JOIN keys b ON a.n < b.n AND %s", keys, strings.Join(collisions, " AND "))
 	case p.index.Unique:
-		v.expectNone(p.on, p.name, failure("23505", "could not create unique index %q", p.name),
+		v.expectNone(p.on, p.name, failure(codeUnique, "could not create unique index %q", p.name),
 			"SELECT FROM (%s) keys WHERE %t OR num_nulls(%s) = 0 GROUP BY %[3]s HAVING count(*) > 1", keys, p.index.NullsNotDistinct, list)
 	case slices.ContainsFunc(p.index.Keys, func(k schema.IndexKey) bool { return k.Column == "" }):
 		v.steps = append(v.steps, Step{SQL: fmt.Sprintf("SELECT sum(num_nulls(%s)) FROM (%s) keys", list, keys)}) // an expression may fail
