@@ -17,6 +17,7 @@ type builder struct {
 	from, to *schema.Catalog
 	was      map[uint32]object
 	emptied  []*schema.Table
+	props    []string // indexes that stand in for a key's own
 }
 
 // Build returns the Migration for a database whose objects already have the names that to gives them.
@@ -38,11 +39,17 @@ func Build(from, to *schema.Catalog, emptied []*schema.Table) Migration {
 	for _, sequence := range to.Sequences {
 		b.finishSequence(sequence)
 	}
-	for _, isKey := range []bool{false, true} {
-		for _, p := range created {
-			if (p.key != nil) == isKey {
-				b.after("%s", p.create)
-			}
+	for _, p := range created {
+		if p.key == nil {
+			b.after("%s", p.create)
+		}
+	}
+	for _, index := range b.props {
+		b.after("DROP INDEX %s", index)
+	}
+	for _, p := range created {
+		if p.key != nil {
+			b.after("%s", p.create)
 		}
 	}
 	b.finish()
@@ -139,10 +146,26 @@ func (b *builder) dropParts() (created []part) {
 		}
 	}
 	for _, p := range slices.Backward(dropped) {
+		b.propKey(p)
 		b.before("%s", p.drop())
 	}
 	b.Before = append(b.Before, renames...)
 	return slices.DeleteFunc(created, func(p part) bool { return stays[p.id()] })
+}
+
+// propKey keeps the key of a table that keeps its rows, while the index behind it gives way to another.
+func (b *builder) propKey(dropped part) {
+	t := b.from.Table(dropped.on)
+	if dropped.index == nil || t.Name != dropped.on || slices.Contains(b.emptied, t) || !isKey(t, dropped.index, t.Key) {
+		return
+	}
+	name := schema.Name{Schema: t.Schema, Name: fmt.Sprint("tine_key_", len(b.props))}
+	b.props = append(b.props, name.SQL())
+	columns := make([]string, len(t.Key))
+	for i, column := range t.Key {
+		columns[i] = schema.Quote(column)
+	}
+	b.before("CREATE UNIQUE INDEX %s ON %s (%s)", name.Name, t.SQL(), strings.Join(columns, ", "))
 }
 
 func (b *builder) retypes(name schema.Name) bool {
