@@ -50,6 +50,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	}
 	tables := objects("table", m.table)
 	tables.holdsRows, tables.divisible = true, true
+	tables.rebuilt = func(base, ours *schema.Table) bool { return base.Family != ours.Family }
 	if m.ToBranch {
 		tables.storage = func(t *schema.Table) string { return fmt.Sprint(t.ID, storageOf(t.Columns...)) }
 	}
@@ -73,8 +74,9 @@ func storageOf(columns ...schema.Column) (fields string) {
 // kind says how to merge one sort of thing.
 type kind[T comparable] struct {
 	table             string
-	id, label, define func(T) string // no two things may have one label
-	storage           func(T) string // what can differ although the definition does not
+	id, label, define func(T) string          // no two things may have one label
+	storage           func(T) string          // what can differ although the definition does not
+	rebuilt           func(base, ours T) bool // a change of ours that no definition shows
 	// settle may combine two changes. For what is divisible it also takes one side's, and reports the changes itself.
 	settle    func(base, ours, theirs, current T) (T, bool)
 	divisible bool
@@ -146,6 +148,7 @@ func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	var none T
 	label := k.label(cmp.Or(s.ours, s.theirs, s.base, s.current))
 	weChanged, theyChanged := !k.same(s.base, s.ours), !k.same(s.base, s.theirs)
+	weChanged = weChanged || s.base != none && k.rebuilt != nil && k.rebuilt(s.base, s.ours)
 	present := s.ours != none && s.theirs != none && s.current != none
 	if present && k.settle != nil && (weChanged && theyChanged || k.divisible && (weChanged || s.current != s.theirs)) {
 		if item, ok := k.settle(s.base, s.ours, s.theirs, s.current); ok {
