@@ -47,3 +47,5 @@ Main gives what it creates new OIDs and column numbers. Its descriptions remembe
 - The same run found that a hash partition's constraint names its parent by OID, which was the scratch database's.
 - Under `REPEATABLE READ`, the copy was made from the transaction's snapshot and lost rows that another session had committed since. It is now a serialization failure.
 - A scratch database kept an extension that main had dropped, and showed it to branches. Each node had trusted its own memory of how the database was set up.
+- `TestRandomMigrations` found the first mistake again in the merge, which compared definitions and so took a converted table for unchanged. The merge was refused, not wrong.
+  Its other finds were all about which of two errors comes first. One remains: a row that breaks two unique constraints may be told of the other.
