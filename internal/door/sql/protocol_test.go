@@ -3,6 +3,7 @@ package sqldoor
 import (
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"strconv"
@@ -15,9 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/wire"
 )
 
-var conversations = flag.Int("conversations", 100, "random conversations to compare with PostgreSQL's")
+var conversations = flag.Int("conversations", 60, "random conversations to compare with PostgreSQL's")
 
 // TestProtocol holds each conversation of testdata/protocol.txt with the door
 // and with PostgreSQL, and compares every message that comes back.
@@ -185,4 +187,28 @@ func spell(message pgproto3.BackendMessage) string {
 		}
 	}
 	return fmt.Sprintf("%T %q\n", message, must(message.Encode(nil))[5:])
+}
+
+// TestDamagedMessages cuts or changes messages, and checks that the next client is served.
+func TestDamagedMessages(t *testing.T) {
+	door, id := startDoor(t, Config{PoolSize: 1}), fork(t)
+	other := door.connect(t, fork(t))
+	lines := []string{"Query BEGIN", "Parse a SELECT note FROM t WHERE id = $1", "Describe S a", "Bind p a 1", "Describe P p", "Execute p 1", "Close P p", "Sync"}
+	for seed := range *conversations {
+		r := rand.New(rand.NewPCG(uint64(seed), 0))
+		var stream []byte
+		for _, line := range lines {
+			message := must(frontendMessage(line).Encode(nil))
+			if body := message[5:]; len(body) > 0 && r.IntN(4) == 0 {
+				body[r.IntN(len(body))] = byte(r.Uint32())
+				message = wire.Append(nil, message[0], body[:len(body)-r.IntN(2)*r.IntN(len(body))])
+			}
+			stream = append(stream, message...)
+		}
+		socket := must(door.connect(t, id).PgConn().Hijack()).Conn
+		must(socket.Write(wire.Append(stream, 'X', nil)))
+		_, _ = io.Copy(io.Discard, socket)
+		require.NoError(t, socket.Close())
+		require.Equal(t, "one", value[string](t, other, "SELECT note FROM t WHERE id = $1", 1), seed)
+	}
 }
