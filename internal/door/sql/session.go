@@ -59,6 +59,7 @@ type session struct {
 	runningSince, idleSince, openSince atomic.Int64
 	// The last runningSince at which the server was seen to be waiting, not computing.
 	blockedIn atomic.Int64
+	resting   atomic.Bool // it waits for the client
 }
 
 func newSession(d *Door, conn net.Conn) *session {
@@ -137,6 +138,8 @@ func (s *session) receive() (byte, []byte) {
 func (s *session) peek() byte {
 	if s.client.Buffered() == 0 {
 		s.client.Rest()
+		s.resting.Store(true)
+		defer s.resting.Store(false)
 		s.awaitClient()
 	}
 	kind, _, err := s.client.Peek()

@@ -102,9 +102,10 @@ func (d *Door) findBlocked() {
 	})
 }
 
+// computing also holds while the session connects or rewrites, since its statement is about to run.
 func (s *session) computing() bool {
 	since := s.runningSince.Load()
-	return since != 0 && since != s.blockedIn.Load()
+	return !s.resting.Load() && (since == 0 || since != s.blockedIn.Load())
 }
 
 func (d *Door) police(s *session) {

@@ -1,0 +1,50 @@
+# Introspection: copy the catalogs of a database that has the branch's schema
+
+## The problem
+
+A branch's tables are generated views in Tine's schemas. The real `pg_class` describes main as it is
+now, plus those views and every other branch's. ORMs decide what to migrate from the catalogs, so a
+branch that has just created a table must find it there, in the same transaction, and a fork must not
+find a column that main added later.
+
+## Options
+
+Only the last was built. The others were dropped on paper.
+
+| Option | Why not |
+|---|---|
+| Filter the real catalogs | Right only while the branch's schema is main's. |
+| Keep an empty real table for each table of each schema generation | Each DDL statement makes a generation, and foreign keys tie the tables together. The names would still need their schemas renamed in every deparsed definition. |
+| Make up catalog rows from `schema.Catalog` | It means writing `pg_get_indexdef` and its kin again, with their pretty forms and their rules for when to qualify a name, for four server versions. |
+| Send catalog queries to the scratch database that plans DDL | Fails for a query that also reads rows, and for `IF NOT EXISTS (SELECT FROM pg_type ...)` in a `DO` block. Type OIDs would not match those in results. |
+| **Copy the catalogs, and the functions' answers, from a database with that schema** | Chosen. PostgreSQL writes every definition, and the copy is a table that any statement can join. |
+
+The source is main while it has the same generation, and a scratch database otherwise. There is one
+copy for each generation and search path, because the path decides which names are qualified. A copy
+of a small schema took about 60 ms of the database's time (14 copies in 846 ms, on a loaded machine).
+`information_schema` and views such as `pg_indexes` needed no work: their own definitions go through
+the rewriter, and so read the copies.
+
+The test compares psql's `\d` commands, 29 catalog statements and `pg_dump --schema-only` with a plain
+database: on a fresh fork, on a fork that main has left behind, and after a migration in the fork.
+
+## Details that mattered
+
+- The copy is made on Tine's own connection, after the client's transaction may have taken its snapshot.
+  Ordinary rows would be invisible to it, and the branch would seem to have no tables. They are loaded
+  with `COPY FREEZE`.
+- Definitions must be spelled under the user's search path, where the user's functions could stand in for
+  ours. The queries are declared as cursors first, and fetched after the path is set.
+- `pg_node_tree` has no input function. The copies hold expressions as text, and `pg_get_expr` returns it.
+
+## What failed
+
+- `pg_dump` failed four ways in turn. It selects `tableoid`, which a subquery lacks. It sets
+  `restrict_nonsystem_relation_kind`, which shuts out views. It unions a `regclass` with an `oid`. And it
+  sets an empty search path, which the door took to mean the default, so its output had unqualified names.
+- The scratch copy gave a column its domain's default as its own. The same test found it.
+- `regclass` prints through a C function that reads the real catalog. A cast is therefore wrapped in a
+  lookup where the rewriter can see that it becomes text. Inside an array or a row it is not, and the
+  isolation test read the name of a sibling's function from `(n::oid::regproc, 1)` over a range of OIDs.
+  The cast now turns others' OIDs into zero. A value that reaches such a type without a cast, through a
+  variable or a column, still prints its real name.

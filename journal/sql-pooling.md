@@ -1,0 +1,83 @@
+# SQL pooling: lend a connection for one transaction, and ask it what changed
+
+## The problem
+
+The target is 40,000 mostly idle SQL connections. PostgreSQL serves a few hundred. A pooler in
+transaction mode closes that gap, but breaks `SET`, temporary tables, advisory locks and `LISTEN`,
+which migration tools and test suites all use. Here it would also carry them into another branch.
+
+## The design
+
+One goroutine runs each client, and writes straight to the backend that it holds. A statement costs one
+write in each direction. Rows are copied without being decoded.
+
+The door does not try to work out from the text what a statement did to the session. A small lexer says
+only whether it may have done anything, and if so one query asks the backend. Settings are replayed on
+the next backend. Anything else pins this one, until the same query finds it gone.
+
+Prepared statements are keyed by the rewritten text, which names no branch, so one plan on each backend
+serves all of them.
+
+An existing pooler in front of the door was not tried. The door must see each statement to rewrite it,
+and must repeat one that loses a race, so that would only add a hop.
+
+## Measurements
+
+All on a 32-core virtual machine with a load average of 12 to 290 from other work.
+
+| | |
+|---|---|
+| Memory for each idle client that has run a prepared statement, with the socket's other end (5,000 clients, each on its own fork) | 9.0 kB |
+| Prepared read by key, 8 clients: plain, and main through the door | 64,000 and 29,000 a second |
+| The door's share of a node's CPU under `tine bench`, without the Go scheduler | 19% |
+| Of that, `write` calls | 49% |
+
+The cost is waking the process at the other end of a socket. Little is left to gain in the door's own
+code, so the work went into round trips:
+
+- Parse, Describe and Sync each went to the database, and the first two also asked for the branch's schema
+  generation. They are now one call, and the description comes from the door's cache: one round trip
+  where there were up to five.
+- A session learns of another's DDL when its first statement fails, so that statement must be repeatable.
+  A savepoint would do, at the price of a subtransaction in every transaction. The door instead rolls back
+  and sends the same `BEGIN` again.
+
+## Runaway branches
+
+The pool's fairness rule kept connections free for neighbours, but let one branch run an endless query on
+two thirds of them. So a branch may run only four statements at once. Counting every statement would
+deadlock a client whose waiting statements wait for its next one, so the door asks the server which are
+blocked, and leaves those out.
+
+`BenchmarkNeighbour` times one branch while a sibling runs away on 100 connections. p99 in ms, two runs:
+
+| The sibling | 32 cores | Everything on 2 cores |
+|---|---|---|
+| is idle | 4.6, 2.8 | 2.1, 2.5 |
+| runs endless queries | 1.9, 3.2 | 12.8, 15.7 |
+| rewrites a table without end | 2.4, 2.2 | 10.8, 8.1 |
+| floods reads by key | 2.1, 2.6 | 6.2, 16.0 |
+| holds transactions open | 1.9, 2.0 | 4.6, 4.1 |
+
+The goal of 2× holds when the database has cores to spare, and is missed by up to 7× when four statements
+fill them all. A lower default would make a branch's short statements wait behind its own long one.
+
+## What the tests found
+
+The protocol test holds seeded random conversations with PostgreSQL and with the door, and compares each message.
+
+- A syntax error late in a query of several statements did not stop the earlier ones, so
+  `INSERT ...; COMMIT; SELEC` committed. The whole text is now checked first.
+- After a failed pipeline the door undid its bookkeeping in the order of the messages. Parse followed by
+  Close then brought back a statement that had never been prepared.
+- A `BEGIN` of the door's that the server had skipped still counted, and the door rolled back the client's own transaction.
+- The door's statements shared a cache key with the client's, and a prepared `BEGIN` could fail with "cached
+  plan must not change result type".
+
+Scripts and stock clients found three more. A statement pipelined ahead of `VACUUM` put it in a transaction.
+A serialization failure in the check before `COMMIT` left the transaction open. And node-postgres lost a
+named statement whose first run had been repeated.
+
+`currval` cannot be read back or set, so it failed whenever another client had written on the same backend.
+In a branch, `nextval` now also records its value in a setting, which the door carries. Main's SQL is not
+rewritten, so there it can still fail, with a hint.
