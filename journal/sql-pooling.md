@@ -49,18 +49,23 @@ two thirds of them. So a branch may run only four statements at once. Counting e
 deadlock a client whose waiting statements wait for its next one, so the door asks the server which are
 blocked, and leaves those out.
 
-`BenchmarkNeighbour` times one branch while a sibling runs away on 100 connections. p99 in ms, two runs:
+`BenchmarkNeighbour` times one branch while a sibling runs away on 100 connections. p99 in ms, for each run:
 
 | The sibling | 32 cores | Everything on 2 cores |
 |---|---|---|
-| is idle | 4.6, 2.8 | 2.1, 2.5 |
-| runs endless queries | 1.9, 3.2 | 12.8, 15.7 |
-| rewrites a table without end | 2.4, 2.2 | 10.8, 8.1 |
-| floods reads by key | 2.1, 2.6 | 6.2, 16.0 |
-| holds transactions open | 1.9, 2.0 | 4.6, 4.1 |
+| is idle | 4.6, 2.8 | 6.7, 5.7, 4.8 |
+| runs endless queries | 1.9, 3.2 | 15.1, 8.7, 12.3 |
+| rewrites a table without end | 2.4, 2.2 | 19.4, 17.1, 18.9 |
+| floods reads by key | 2.1, 2.6 | 21.9, 19.2, 16.2 |
+| holds transactions open | 1.9, 2.0 | 4.1, 5.4, 5.5 |
 
-The goal of 2× holds when the database has cores to spare, and is missed by up to 7× when four statements
-fill them all. A lower default would make a branch's short statements wait behind its own long one.
+The goal of 2× holds when the database has cores to spare. When four statements fill them all, the cost is
+2 to 3.5×. A lower default would make a branch's short statements wait behind its own long one.
+
+The first version counted a statement only once it had been sent. On 2 cores, opening a connection took
+long enough for the lease to look idle, more were admitted, and the neighbour's p99 reached 103 ms. The
+32-core column predates that fix. One gap remains: the limit applies when a transaction starts, so a branch
+that opens many, waits, and then runs a long statement in each is bounded only by its share of the pool.
 
 ## What the tests found
 
