@@ -63,7 +63,7 @@ var planted = []struct {
 	{"skip-recall", "read", "--faults="},
 	{"skip-fsync", "read,crash", "--faults power-loss:all --longest-patience 40s"},
 	{"skip-blob-fsync", "durable", "--faults power-loss:all --rounds 1 --patience 10s --longest-patience 40s"},
-	{"skip-fence", "discard,read", "--faults= --linger 1s --episodes 8 --scenario discards"},
+	{"skip-fence", "isolation,read", "--faults= --linger 1s --episodes 8 --scenario discards"},
 	{"skip-collect", "leak", "--faults= --duration 5s --longest-patience 40s"},
 }
 

@@ -40,6 +40,8 @@ var faults = []fault{
 	{"partition", servers + " mount", (*blow).partition},
 	{"one-way", "node primary files", (*blow).oneWay},
 	{"bridge", "node primary", (*blow).bridge},
+	{"loss", "node primary", func(b *blow) error { return b.flaky(100, "drop") }},
+	{"reset", "node primary mount", func(b *blow) error { return b.flaky(20, "reject with tcp reset") }},
 	{"power-loss", servers + " all", (*blow).powerLoss},
 	{"full-disk", "node primary files objects", (*blow).fullDisk},
 	{"slow-disk", "node primary objects", (*blow).slowDisk},
@@ -196,6 +198,12 @@ func (b *blow) oneWay() error {
 // bridge parts the victim from some of the others, while the rest reach both sides.
 func (b *blow) bridge() error {
 	return b.cutOff(slices.DeleteFunc(b.others(), func(*member) bool { return b.rand.IntN(2) == 0 }), true, true)
+}
+
+func (b *blow) flaky(perMille int, verdict string) error {
+	err := disturb(b.victim, perMille, verdict)
+	b.wait()
+	return errors.Join(err, heal())
 }
 
 // offline cuts the members' power, and does something to each one's disk before it returns.

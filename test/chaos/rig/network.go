@@ -39,6 +39,15 @@ func sever(from, to []*member) error {
 	return nft("%s", &rules)
 }
 
+// disturb gives the verdict to so many in a thousand of the packets of a member's connections.
+func disturb(m *member, perMille int, verdict string) error {
+	var rules strings.Builder
+	for _, match := range []string{fmt.Sprint("ct mark ", m.id), "ct original ip daddr " + m.host()} {
+		fmt.Fprintf(&rules, "add rule chaos received %s meta l4proto tcp numgen random mod 1000 < %d %s\n", match, perMille, verdict)
+	}
+	return nft("%s", &rules)
+}
+
 func heal() error { return nft("flush chain chaos received") }
 
 func nft(format string, args ...any) error {

@@ -218,7 +218,7 @@ func (s *session) raceDiscard() (child *session) {
 	if s.conn != nil && s.rand.IntN(2) == 0 {
 		reader.conn, s.conn = s.conn, nil
 	}
-	racing.Go(func() {
+	s.later.Go(func() { // so that reclaim can overtake it
 		defer reader.close()
 		act := reader.glance
 		if reader.rand.IntN(4) == 0 {
