@@ -1,0 +1,49 @@
+# Bugs that the checker found
+
+[Guarantees](../docs/guarantees.md) describes the checker. This is what it found, in Tine and in itself.
+
+## In Tine
+
+### A mount served its own bytes as another client's version
+
+**Seen.** Once, fifteen minutes and a million operations into a run with all faults (seed 109), as two nodes
+failed together. A mount's write of 47 and a Go client's write of 48 both waited eight seconds and were
+acknowledged. The Go client then read 48 twice, and a mount read 47.
+
+**First guess.** The wait was the length of a lease, so leases and the kernel's page cache were
+suspected first. The history alone cannot prove the cause below, but the test gives the same wrong answer.
+
+**Cause.** A mount puts what it has just written in its content cache, under the extent that the reply names.
+When a reply is lost, the retry learns only that the write was applied, so the mount looks the file up
+instead. If another client has written meanwhile, that extent is the other's. The cache takes contents to be
+immutable, so every mount of that process then read the older bytes for as long as they stayed cached.
+
+**Fix.** Nothing is cached after such a retry. `TestWriteWhoseReplyIsLostDoesNotHideALaterOne` makes that order of events
+every time, and fails without the fix. The `reset` fault was added to lose replies far more often than kills do.
+
+### File writes took four seconds to leave a silent node
+
+The target is three. With a paused node, the longest wait for a file write was 4.0 s at the median of nine
+faults, while Raft had a new leader in under two. The client waited 2 s before it suspected its door, and 2 s more
+for a probe. The first wait was sized for lease renewals, which are slow on purpose. Other calls now suspect
+after 0.5 s, and the same nine faults gave 2.5 s (2.6 s at worst).
+
+## In the checker
+
+| Mistake | How it showed | Change |
+|---|---|---|
+| The value that a refused swap had *sent* was taken for one that the branch had shown. | 36 false violations in the first run | Only reads and forks show values. |
+| Races of microseconds were never met. | The planted `skip-hold` went unnoticed for 60 s. | Every step is stalled at random for up to 60 ms. It was then caught in 13 s. |
+| Every SQL and S3 client gave up after a second, and so never heard a stalled node's answer. | The planted `skip-fence` went unnoticed for 60 s. | A third of clients, and all that race a discard, wait 16 s; some of those write. |
+| A chain of discards waited for its racing reader, and so kept alive what that reader needed. | `skip-fence` showed only as answers just after a discard, never as wrong data. | The chain moves on without it. A read that had stalled for 3 s then showed another version, 32 s into the run. |
+| A cluster that never recovered kept the run waiting. | The planted `skip-fsync` left no node able to start. | That is a violation, and ends the run. |
+
+One planted bug is still not caught: `skip-reign-wait`, in which a new leader does not wait out its predecessor's
+half-second lease. Two minutes of partitions did not show it, probably because an election takes longer than the lease.
+
+## Looked for, and not found
+
+Write-back checks a real path and then renames over it, and a node can be paused between the two while its successor writes
+newer contents. In 100 s of kills and pauses at that step and the two beside it, every real path still ended as main had it:
+the late writer records what it did, and the path is written again. A node that is paused there, resumed, and
+killed before it can record has not been tried.
