@@ -48,3 +48,15 @@ On plain stores the driver spent 494 ms of CPU for each rollout of 2,300 operati
 machine. Its profile showed system calls (20%), the collector (17%) and the AWS SDK (12%, for 150 of the
 operations); generating and comparing values did not appear among the leaders. The heap is a few megabytes, so the
 collector ran constantly: `tine bench` now lets it grow fivefold between collections.
+
+## What it found
+
+No wrong answer, in its first run or in 2,000 rollouts at once. It found two faults of scale.
+
+- **Hot files were never cached.** Files written in one batch share a blob, and only small blobs were cached. One node
+  allocated 24 GB decoding messages while it served 3.3 GB of contents, and spent 30% of its time collecting. The first
+  guess, queueing on the one connection to each file server, was never confirmed. Small extents of large blobs are now cached.
+- **A burst of discards was quadratic.** Each discard walked every unfenced branch, and woke on every manifest entry.
+  When 20,032 rollouts ended together, 19,994 calls failed after 30 seconds of retries. Discards on one node now share
+  a wait, and the Go client holds at most 256 connections to a node. With both changes, 21,228 discards all returned,
+  the slowest in 4.9 s, on a machine with a load average of 230.
