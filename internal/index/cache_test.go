@@ -51,3 +51,15 @@ func TestCacheStaysWithinBudget(t *testing.T) {
 	require.Greater(t, held, int64(budget/3))
 	require.NotNil(t, c.get(layerID{id, shard.Latest}))
 }
+
+func TestInheritedKeepsCutsApartAndForgets(t *testing.T) {
+	c := inherited{budget: 100 * recordBytes}
+	for cut := range branch.Version(1000) {
+		c.put(keyAt{"key", cut}, &Record{Stamp: Stamp{From: cut}})
+	}
+	for cut := branch.Version(900); cut < 1000; cut++ {
+		require.Equal(t, cut, c.get(keyAt{"key", cut}).Stamp.From)
+	}
+	require.Nil(t, c.get(keyAt{"key", 1000}))
+	require.Nil(t, c.get(keyAt{"key", 700}))
+}

@@ -36,13 +36,14 @@ const callTimeout = time.Minute
 
 // Index is one node's access to all shards.
 type Index struct {
-	config  Config
-	host    *consensus.Host
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	cache   *cache
-	watches watches
-	loading singleflight.Group // of cuts
+	config    Config
+	host      *consensus.Host
+	ctx       context.Context // ends at Close
+	cancel    context.CancelFunc
+	cache     *cache
+	inherited inherited
+	watches   watches
+	loading   singleflight.Group // of cuts
 	// mainHead is the latest version of main that a commit from this node has
 	// met. The next transaction waits for it, so as not to conflict with it.
 	mainHead  atomic.Uint64
@@ -55,7 +56,8 @@ func New(config Config) *Index {
 	config.WriteLimit = cmp.Or(config.WriteLimit, 100<<30)
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
 	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))
-	x := &Index{config: config, cache: newCache(config.CacheBytes)}
+	x := &Index{config: config, cache: newCache(config.CacheBytes - config.CacheBytes/16)}
+	x.inherited.budget = config.CacheBytes / 32
 	x.watches.byBranch = map[branch.ID]*watch{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	return x

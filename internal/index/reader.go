@@ -74,12 +74,30 @@ func (r *reader) Get(space Space, key string) Record {
 	if record, ok := r.layer.tree.Get(full); ok && r.inherits(space, record.Stamp.Branch) {
 		return *record
 	}
-	if r.inherits(space, branch.Main) && r.openMain() {
-		if v, ok := r.main.Get(branch.Main, full, r.layer.main); ok {
+	if !r.inherits(space, branch.Main) {
+		return Record{Key: key}
+	}
+	if r.layer.id.branch == branch.Main {
+		return r.fromMain(full)
+	}
+	at := keyAt{full, r.layer.main}
+	if record := r.index.inherited.get(at); record != nil {
+		return *record
+	}
+	record := r.fromMain(full)
+	if r.err == nil {
+		r.index.inherited.put(at, &record)
+	}
+	return record
+}
+
+func (r *reader) fromMain(key string) Record {
+	if r.openMain() {
+		if v, ok := r.main.Get(branch.Main, key, r.layer.main); ok {
 			return r.decode(v)
 		}
 	}
-	return Record{Key: key}
+	return Record{Key: key[1:]}
 }
 
 func (r *reader) Scan(space Space, from, to string) iter.Seq[Record] {
