@@ -54,6 +54,7 @@ func NewStore(driver Driver) *Store {
 		driver: driver,
 		cache: otter.Must(&otter.Options[span, []byte]{
 			MaximumWeight: defaultCacheBytes,
+			Executor:      func(upkeep func()) { upkeep() }, // waking a goroutine costs more
 			Weigher:       func(_ span, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
 		}),
 		buffers: semaphore.NewWeighted(fullBuffers),
@@ -67,7 +68,12 @@ func (s *Store) SetCacheBytes(n int64) { s.cache.SetMaximum(uint64(n)) }
 // Close closes the driver.
 func (s *Store) Close() error { return s.driver.Close() }
 
-var leanBuffers = sync.Pool{New: func() any { return new([leanSize / frameSize * storedFrame]byte) }}
+// Most contents fit in one frame. A pool keeps buffers for each processor and
+// loses them to the collector, so those of leanSize are for the rest alone.
+var (
+	frameBuffers = sync.Pool{New: func() any { return new([storedFrame]byte) }}
+	leanBuffers  = sync.Pool{New: func() any { return new([leanSize / frameSize * storedFrame]byte) }}
+)
 
 // Write stores all of r, durably, for a branch, and returns its extents: none if r is empty.
 // An error from r is returned as it is. Blobs left by a failed Write are
@@ -111,9 +117,13 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 // nextBlob reads one blob's frames. If release is not nil, they hold one of the
 // full buffers until it is called. It returns nothing with an error but io.EOF.
 func (s *Store) nextBlob(r io.Reader) (stored []byte, release func(), err error) {
-	lean := leanBuffers.Get().(*[leanSize / frameSize * storedFrame]byte)
-	defer leanBuffers.Put(lean)
-	stored, err = readFrames(lean[:0], r)
+	first := frameBuffers.Get().(*[storedFrame]byte)
+	defer frameBuffers.Put(first)
+	if stored, err = readFrames(first[:0], r); err == nil {
+		lean := leanBuffers.Get().(*[leanSize / frameSize * storedFrame]byte)
+		defer leanBuffers.Put(lean)
+		stored, err = readFrames(append(lean[:0], stored...), r)
+	}
 	if err == nil && s.buffers.TryAcquire(1) {
 		release = func() { s.buffers.Release(1) }
 		stored, err = readFrames(append(make([]byte, 0, storedSize(MaxSize)), stored...), r)
