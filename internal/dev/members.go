@@ -1,12 +1,14 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -126,11 +128,17 @@ func (m members) node(config node.Config) process {
 			if err := publish(file, text); err != nil {
 				return nil, err
 			}
-			return tine(log, nil, append([]string{"node", "--config", file}, m.NodeFlags...)...)
+			return tine(log, []string{"GOMAXPROCS=" + m.processors()}, append([]string{"node", "--config", file}, m.NodeFlags...)...)
 		},
 		ready: func(ctx context.Context) bool { return Healthy(ctx, config.Listen.Control) },
 		stop:  syscall.SIGTERM,
 	}
+}
+
+// processors is one node's share of the machine, of which the stores and the
+// clients need half. Each node would otherwise wake threads for every core.
+func (m members) processors() string {
+	return cmp.Or(os.Getenv("GOMAXPROCS"), strconv.Itoa(max(2, runtime.GOMAXPROCS(0)/2/len(m.plan.Nodes))))
 }
 
 // tine starts another copy of this program.
