@@ -21,6 +21,14 @@ immutable, so every mount of that process then read the older bytes for as long 
 **Fix.** Nothing is cached after such a retry. `TestWriteWhoseReplyIsLostDoesNotHideALaterOne` makes that order of events
 every time, and fails without the fix. The `reset` fault was added to lose replies far more often than kills do.
 
+### A node killed during write-back left its temporary file for ever
+
+Write-back builds a file under `.tine/` and renames it into place. The checker counted only blobs, so four kills just
+before that rename passed. Reading the code showed that nothing removed the file; once the checker counted everything under
+`.tine/`, two kills left two files. The name now holds a hash of the path, and the node that settles an unfinished write
+removes them before it looks. That also stops a paused node from renaming an old version over its successor's. The same
+seed, with two kills and four pauses at that step, then left none.
+
 ### File writes took four seconds to leave a silent node
 
 The target is three. With a paused node, the longest wait for a file write was 4.0 s at the median of nine
@@ -40,10 +48,3 @@ after 0.5 s, and the same nine faults gave 2.5 s (2.6 s at worst).
 
 One planted bug is still not caught: `skip-reign-wait`, in which a new leader does not wait out its predecessor's
 half-second lease. Two minutes of partitions did not show it, probably because an election takes longer than the lease.
-
-## Looked for, and not found
-
-Write-back checks a real path and then renames over it, and a node can be paused between the two while its successor writes
-newer contents. In 100 s of kills and pauses at that step and the two beside it, every real path still ended as main had it:
-the late writer records what it did, and the path is written again. A node that is paused there, resumed, and
-killed before it can record has not been tried.

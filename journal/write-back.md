@@ -56,7 +56,8 @@ So the outside change wins, and the rescan first takes a snapshot of main, which
 ## What is still possible
 
 POSIX has no conditional rename. An outside write in the microseconds between the check and the rename is
-overwritten. A node paused in that same gap can put an older version back. It then records that, and the path is
+overwritten. A node paused in that same gap finds that its successor has removed the file it built. A paused node can
+still remove a path late, or make one that has since been removed. It then records that, and the path is
 written again; if it dies first, the path is reported as changed outside, and main is unharmed.
 
 ## Speed of attaching

@@ -41,8 +41,9 @@ func (m *mirror) examine(ctx context.Context, j *job) error {
 
 // settle finds out what became of an intent whose outcome was never recorded.
 func (m *mirror) settle(ctx context.Context, j *job) error {
+	interrupted := m.plain.Interrupt(ctx, j.name)
 	item, err := m.look(ctx, j.name)
-	if err == nil && outsideChange(j.placed.Entry, item) != nil {
+	if err = cmp.Or(interrupted, err); err == nil && outsideChange(j.placed.Entry, item) != nil {
 		var done bool
 		if done, err = m.holds(ctx, item, j.intent.Entry); done {
 			j.place(item, noVersion)

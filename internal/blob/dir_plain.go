@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -212,7 +213,7 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 	if item.Mode.IsDir() {
 		return dirTag, replaceDir(parent, name, item, old)
 	}
-	temp := filepath.Join(d.root, Reserved, "tmp-"+rand.Text())
+	temp := filepath.Join(d.root, Reserved, tempPrefix(item.Path)+rand.Text())
 	defer os.Remove(temp)
 	if err := cmp.Or(d.makeDirs(filepath.Dir(temp)), build(temp, item, contents)); err != nil {
 		return "", err
@@ -233,6 +234,18 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 		return "", &fs.PathError{Op: "rename", Path: item.Path, Err: err}
 	}
 	return fileTag(&built), parent.Sync()
+}
+
+func tempPrefix(path string) string { return fmt.Sprintf("tmp-%016x-", xxhash.Sum64String(path)) }
+
+// Interrupt removes the files that are being built for a path, or were when their node died.
+func (d *dir) Interrupt(_ context.Context, path string) error {
+	reserved := filepath.Join(d.root, Reserved)
+	temps, err := fs.Glob(os.DirFS(reserved), tempPrefix(path)+"*")
+	for _, temp := range temps {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(reserved, temp)))
+	}
+	return err
 }
 
 func replaceDir(parent *os.File, name string, item Item, old string) error {

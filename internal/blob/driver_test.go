@@ -3,6 +3,8 @@ package blob_test
 import (
 	"bytes"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -18,6 +20,25 @@ func TestDirDriver(t *testing.T) {
 	require.NoError(t, err)
 	blobtest.Conform(t, driver)
 	testPlain(t, driver)
+}
+
+type readerAt func([]byte, int64) (int, error)
+
+func (r readerAt) ReadAt(p []byte, off int64) (int, error) { return r(p, off) }
+
+func TestInterruptedReplaceLeavesNothing(t *testing.T) {
+	root := t.TempDir()
+	driver, err := blob.Open(t.Context(), root)
+	require.NoError(t, err)
+	plain := blob.NewStore(driver).Plain()
+	_, err = plain.Replace(t.Context(), blob.Item{Path: "f", Size: 1, Mode: 0o644}, "", readerAt(func(p []byte, _ int64) (int, error) {
+		require.NoError(t, plain.Interrupt(t.Context(), "f"))
+		left, err := os.ReadDir(filepath.Join(root, blob.Reserved))
+		require.Empty(t, left)
+		return len(p), err
+	}))
+	require.Error(t, err)
+	require.NoFileExists(t, filepath.Join(root, "f"))
 }
 
 func TestS3Driver(t *testing.T) {

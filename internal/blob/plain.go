@@ -57,6 +57,8 @@ type Plain interface {
 	Stat(ctx context.Context, path string) (Item, error)
 	// ReadOriginal returns n bytes at off, or ErrChanged.
 	ReadOriginal(ctx context.Context, original Original, off, n int64) ([]byte, error)
+	// Interrupt keeps any Replace of path that has checked its tag from landing later.
+	Interrupt(ctx context.Context, path string) error
 	// Replace puts item at its path, atomically and durably, if what is there
 	// has the tag old ("" for nothing), and returns the new tag. Otherwise it
 	// returns ErrChanged. A file's parent must exist; a directory can replace

@@ -258,6 +258,9 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	return changed(key, err)
 }
 
+// Interrupt has nothing to do: the bucket itself checks the tag as a put lands.
+func (*s3Bucket) Interrupt(context.Context, string) error { return nil }
+
 func (b *s3Bucket) Purge(ctx context.Context) error {
 	var batch []types.ObjectIdentifier
 	for object, err := range b.objects(ctx, KeyPrefix, "") {

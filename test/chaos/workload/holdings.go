@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -55,6 +57,18 @@ func (r *run) holdings(ctx context.Context) (held []h.Holding, err error) {
 }
 
 func countBlobs(ctx context.Context, url string) (n int, err error) {
+	if filepath.IsAbs(url) { // whatever is there counts, blob or not
+		err = filepath.WalkDir(filepath.Join(url, blob.Reserved), func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				n++
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+		return n, err
+	}
 	store, err := blob.Open(ctx, url)
 	if err != nil {
 		return 0, err
