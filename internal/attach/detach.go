@@ -12,19 +12,31 @@ import (
 	"github.com/tinedb/tine/internal/retry"
 )
 
-// quietWait lets the other nodes hear of a detach, and their last uploads arrive.
-const quietWait = time.Second
+const (
+	// quietWait lets the other nodes hear of a detach, and their last uploads arrive.
+	quietWait   = time.Second
+	thawTimeout = time.Minute
+)
 
-// Detach freezes main, finishes write-back, calls release to end the other
-// branches, and removes the reserved prefix. Until the last of these, a failure
-// thaws main and leaves the cluster as it was. It may be repeated.
-func (s *Stores) Detach(ctx context.Context, release func(context.Context) error) error {
+// Forks is what a detach needs of the branches other than main.
+type Forks interface {
+	// Hold stops them from being made, merged or written, or lets that go on.
+	Hold(context.Context, branch.Hold) error
+	// Check returns an error if held forks may not be discarded.
+	Check(context.Context) error
+	Discard(context.Context) error
+}
+
+// Detach stops every branch from changing, finishes write-back, checks and ends
+// the forks, and removes the reserved prefix. Until it begins to end the forks,
+// a failure leaves the cluster as it was. It may be repeated.
+func (s *Stores) Detach(ctx context.Context, forks Forks) error {
 	if len(s.mirrors) < 2 {
 		return branch.ErrUnsupported.Withf("stand-in stores have no real paths to leave main in; copy it out with 'tine export'")
 	}
 	detached, err := s.Detached(ctx)
 	if err == nil && !detached {
-		err = s.leave(ctx, release)
+		err = s.leave(ctx, forks)
 	}
 	if err != nil {
 		return err
@@ -41,7 +53,7 @@ func (s *Stores) Detach(ctx context.Context, release func(context.Context) error
 	return nil
 }
 
-func (s *Stores) leave(ctx context.Context, release func(context.Context) error) (err error) {
+func (s *Stores) leave(ctx context.Context, forks Forks) error {
 	if err := s.Ready(ctx); err != nil {
 		return err
 	}
@@ -49,21 +61,37 @@ func (s *Stores) leave(ctx context.Context, release func(context.Context) error)
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(err, s.index.Thaw(context.WithoutCancel(ctx), frozen))
+	if err := s.prepare(ctx, frozen, forks); err != nil {
+		// The hold stays if the thaw fails: it may be that of a detach that is going on.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), thawTimeout)
+		defer cancel()
+		if thawErr := s.index.Thaw(ctx, frozen); thawErr != nil {
+			return errors.Join(err, thawErr)
 		}
-	}()
+		return errors.Join(err, forks.Hold(ctx, branch.HoldOf(frozen).Released()))
+	}
+	if err := forks.Discard(ctx); err != nil {
+		return err
+	}
+	return s.index.Detach(ctx, frozen)
+}
+
+// prepare does all that can refuse a detach, and then commits to it.
+func (s *Stores) prepare(ctx context.Context, frozen branch.Version, forks Forks) error {
 	fault.Point("attach.frozen")
 	for _, m := range s.mirrors {
 		if err := m.flush(ctx); err != nil {
 			return err
 		}
 	}
-	if err := release(ctx); err != nil {
+	if err := forks.Hold(ctx, branch.HoldOf(frozen)); err != nil {
 		return err
 	}
-	return s.index.Detach(ctx, frozen)
+	if err := forks.Check(ctx); err != nil {
+		return err
+	}
+	fault.Point("attach.checked")
+	return s.index.CommitFreeze(ctx, frozen)
 }
 
 // flush returns once all of a frozen main is at its real paths, or with a path that cannot be.

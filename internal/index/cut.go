@@ -54,7 +54,7 @@ func (r *replica) cut(ctx context.Context, id branch.ID, during func(context.Con
 		return 0, false, branch.ErrDiscarded
 	}
 	if before.Frozen != 0 {
-		return 0, false, shard.ErrFrozen
+		return 0, false, branch.ErrDetaching
 	}
 	if before.Closed {
 		return 0, true, nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
 )
@@ -62,7 +64,25 @@ func (x *Index) Thaw(ctx context.Context, frozen branch.Version) error {
 	return err
 }
 
-// Detach makes a Freeze permanent, if it is the latest.
+// CommitFreeze makes a Freeze permanent, if it is the latest.
+func (x *Index) CommitFreeze(ctx context.Context, frozen branch.Version) error {
+	_, err := x.apply(ctx, branch.MainShard, shard.Command{Freeze: &shard.Freeze{Since: frozen, Commit: true}})
+	return err
+}
+
+// Hold refuses writes to every fork's files and objects, or allows them again.
+func (x *Index) Hold(ctx context.Context, hold branch.Hold) error {
+	var group errgroup.Group
+	for id := range branch.ShardID(x.config.Shards) {
+		group.Go(func() error {
+			_, err := x.apply(ctx, id+1, shard.Command{Hold: hold})
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// Detach records that Tine has left its stores, if the Freeze is the latest.
 func (x *Index) Detach(ctx context.Context, frozen branch.Version) error {
 	_, err := x.apply(ctx, branch.MainShard, shard.Command{Freeze: &shard.Freeze{Since: frozen, Detach: true}})
 	return err

@@ -117,6 +117,8 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 	switch {
 	case err != nil:
 		return Outcome{Err: err}
+	case s.Hold.Stands():
+		return Outcome{Err: branch.ErrDetaching}
 	case parent.Depth >= MaxDepth:
 		return Outcome{Err: branch.ErrLimit.Withf("%q is %d forks deep, which is the limit; merge it and fork from the target", parent.Name, MaxDepth)}
 	case len(s.names)+f.Count > MaxBranches:

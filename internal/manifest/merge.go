@@ -96,6 +96,8 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	switch {
 	case err != nil:
 		return Outcome{Err: err}
+	case s.Hold.Stands() && !m.DryRun:
+		return Outcome{Err: branch.ErrDetaching}
 	case !source.descendsFrom(target):
 		return Outcome{Err: branch.ErrInvalid.Withf("%q is not an ancestor of %q", target.Name, source.Name)}
 	case queued >= MaxQueue:

@@ -45,7 +45,8 @@ type root struct {
 	// no wall clock that jumps can discard a branch early.
 	Clock   time.Duration  `cbor:"6,keyasint"`
 	Horizon branch.Horizon `cbor:"7,keyasint"`
-	Latest  branch.RowCut  `cbor:"8,keyasint"` // the latest cut accepted
+	Latest  branch.RowCut  `cbor:"8,keyasint"`           // the latest cut accepted
+	Hold    branch.Hold    `cbor:"9,keyasint,omitempty"` // while it stands, no fork or merge begins
 }
 
 // NewState returns the state of a cluster that has not been founded.
@@ -76,6 +77,7 @@ type Command struct {
 	Intend  *Merge          `cbor:"10,keyasint,omitempty"`
 	Decide  *Decide         `cbor:"11,keyasint,omitempty"`
 	Finish  branch.MergeID  `cbor:"12,keyasint,omitempty"`
+	Hold    branch.Hold     `cbor:"13,keyasint,omitempty"`
 }
 
 // Outcome is a command's result.
@@ -129,6 +131,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.decide(w, c.Decide)
 	case c.Finish != 0:
 		s.finish(w, c.Finish)
+	case c.Hold != 0:
+		s.Hold = max(s.Hold, c.Hold)
 	default:
 		return Outcome{Err: branch.ErrBusy.Withf("the request has no outcome yet")}
 	}

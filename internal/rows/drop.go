@@ -17,6 +17,21 @@ func (s *Store) Fence(ctx context.Context, ids []branch.ID) error {
 	}))
 }
 
+// Hold refuses writes to every fork's rows, or allows them again. A transaction
+// that has written already can still commit; see Writing.
+func (s *Store) Hold(ctx context.Context, hold branch.Hold) error {
+	return classify("holding the forks' writes", durably(ctx, s.decisions, func(conn *pgxpool.Conn) error {
+		_, err := conn.Exec(ctx, `SELECT tine.hold($1)`, int64(hold))
+		return err
+	}))
+}
+
+// Writing returns the forks in which an open transaction may have written.
+func (s *Store) Writing(ctx context.Context) (ids []branch.ID, err error) {
+	err = s.admin.QueryRow(ctx, `SELECT tine.writing()`).Scan(&ids)
+	return ids, classify("looking for open transactions", err)
+}
+
 // Drop deletes the versions of fenced branches. Those of a branch in which a
 // transaction is still writing go in a later Drop or Prune.
 func (s *Store) Drop(ctx context.Context, ids []branch.ID) error {

@@ -22,6 +22,7 @@ type Branch struct {
 	Frozen   branch.Version `cbor:"11,keyasint,omitempty"` // of the Freeze that stands
 	Detached bool           `cbor:"12,keyasint,omitempty"`
 	Newest   blob.ID        `cbor:"13,keyasint,omitempty"` // the greatest upload that it has committed
+	Leaving  bool           `cbor:"14,keyasint,omitempty"` // Frozen can no longer be thawed
 
 	dropped bool
 	wrote   *filter // only in a Machine's memory

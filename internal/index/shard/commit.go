@@ -60,8 +60,8 @@ func (s *step) commit(c *Commit) Result {
 }
 
 func (s *step) write(b *Branch, c *Commit) error {
-	if b.Frozen != 0 && slices.ContainsFunc(c.Writes, func(v Version) bool { return v.Key[0] < FileLedger }) {
-		return ErrFrozen
+	if (b.Frozen != 0 || s.meta.Hold.Stands()) && slices.ContainsFunc(c.Writes, func(v Version) bool { return v.Key[0] < FileLedger }) {
+		return branch.ErrDetaching
 	}
 	if b.Merge != 0 && s.lock(c.Branch).bars(c, b.Closed) {
 		return ErrLocked

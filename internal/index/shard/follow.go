@@ -21,30 +21,32 @@ func (m *Meta) forgettable(through branch.Version) branch.Version {
 }
 
 // Freeze stops main's files and objects from changing, so that Tine can leave
-// its stores. With a Since, it ends that freeze: by a thaw, or for good.
+// its stores. With a Since, it thaws that freeze, rules a thaw out (Commit), or
+// records that Tine has left (Detach).
 type Freeze struct {
 	Since  branch.Version `cbor:"1,keyasint,omitempty"`
 	Detach bool           `cbor:"2,keyasint,omitempty"`
+	Commit bool           `cbor:"3,keyasint,omitempty"`
 }
 
-// ErrFrozen refuses a change to main, or a cut of it, during and after a detach.
-var ErrFrozen = branch.ErrReadOnly.Withf("main is being detached; if 'tine detach' was interrupted, run it again")
-
-func (s *step) freeze(f *Freeze) error {
+// freeze returns the version of the freeze that stands. One that is committed is never taken over.
+func (s *step) freeze(f *Freeze) (branch.Version, error) {
 	b := s.Branch(branch.Main)
 	switch {
-	case b.Detached:
+	case b.Leaving && f.Since == 0:
 	case f.Since == 0 && b.Merge != 0:
-		return branch.ErrBusy.Withf("a merge into main is under way")
+		return 0, branch.ErrBusy.Withf("a merge into main is under way")
 	case f.Since == 0:
 		b.Frozen = s.now
 	case f.Since != b.Frozen:
-		return branch.ErrBusy.Withf("another detach has taken over")
-	case f.Detach:
-		b.Detached = true
+		return 0, branch.ErrBusy.Withf("another detach has taken over")
+	case f.Commit || f.Detach:
+		b.Leaving, b.Detached = true, b.Detached || f.Detach
+	case b.Leaving:
+		return 0, branch.ErrReadOnly.Withf("a detach has begun to discard branches; run 'tine detach' again to finish it")
 	default:
 		b.Frozen = 0
 	}
 	s.save(branch.Main, &b)
-	return nil
+	return b.Frozen, nil
 }

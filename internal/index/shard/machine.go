@@ -40,6 +40,7 @@ type Command struct {
 	Time   int64          `cbor:"16,keyasint,omitempty"` // for the Change, if it makes one
 	Follow *Follow        `cbor:"17,keyasint,omitempty"`
 	Freeze *Freeze        `cbor:"18,keyasint,omitempty"`
+	Hold   branch.Hold    `cbor:"19,keyasint,omitempty"`
 }
 
 // Alters returns the branches whose present c may change for a reader.
@@ -104,6 +105,8 @@ type Meta struct {
 	Followed [Spaces]branch.Version `cbor:"12,keyasint"`
 	// Reign is the version of the latest Open.
 	Reign branch.Version `cbor:"10,keyasint,omitempty"`
+	// While Hold stands, no fork's files or objects are written.
+	Hold branch.Hold `cbor:"13,keyasint,omitempty"`
 }
 
 // Machine is one copy of a shard. It implements consensus.Machine.
@@ -188,7 +191,9 @@ func (s *step) run(c Command) Result {
 	case c.Follow != nil:
 		s.meta.Followed[c.Follow.Space] = max(s.meta.Followed[c.Follow.Space], c.Follow.Through)
 	case c.Freeze != nil:
-		result.Err = s.freeze(c.Freeze)
+		result.Version, result.Err = s.freeze(c.Freeze)
+	case c.Hold != 0:
+		s.meta.Hold = max(s.meta.Hold, c.Hold)
 	default:
 		panic("index command that this build does not know")
 	}

@@ -39,7 +39,7 @@ func (b *Branch) admitsMerge(id branch.MergeID) error {
 	case b.Fenced:
 		return branch.ErrDiscarded
 	case b.Frozen != 0:
-		return ErrFrozen
+		return branch.ErrDetaching
 	case id <= b.Finished || id < b.Merge:
 		return branch.ErrBusy.Withf("merge %d is over", id)
 	case b.Merge != 0 && b.Merge != id:

@@ -79,6 +79,9 @@ CREATE OR REPLACE FUNCTION tine.begin_write(branch int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.lock_key(branch));
+    IF pg_sequence_last_value('tine.last_hold') % 2 = 1 THEN
+        RAISE 'Tine is being detached' USING ERRCODE = 'read_only_sql_transaction', HINT = 'If tine detach was interrupted, run it again.';
+    END IF;
     IF tine.read_committed() THEN
         PERFORM FROM tine.fences WHERE span @> branch;
         IF NOT FOUND THEN
@@ -96,6 +99,20 @@ BEGIN
     END IF;
     RAISE 'branch discarded' USING ERRCODE = 'TN002';
 END $$;
+
+CREATE OR REPLACE FUNCTION tine.hold(hold int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM tine.state FOR UPDATE;
+    PERFORM setval('tine.last_hold', greatest(hold, pg_sequence_last_value('tine.last_hold')));
+END $$;
+
+-- The forks whose locks are held, as they are by each open transaction that has written.
+CREATE OR REPLACE FUNCTION tine.writing() RETURNS int8[]
+LANGUAGE sql RETURN ARRAY(
+    SELECT DISTINCT tine.lock_key(0) - key FROM pg_locks, LATERAL (SELECT classid::int8 << 32 | objid::int8) k (key)
+    WHERE locktype = 'advisory' AND objsubid = 1 AND key BETWEEN tine.lock_key(1::int8 << 40) AND tine.lock_key(2)
+      AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
 
 CREATE OR REPLACE FUNCTION tine.fence(branches int8[]) RETURNS void
 LANGUAGE plpgsql AS $$

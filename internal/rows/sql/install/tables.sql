@@ -84,6 +84,9 @@ CREATE SEQUENCE tine.history_order;
 -- read past. It is a sequence so that those snapshots see it.
 CREATE SEQUENCE tine.last_rewrite;
 
+-- The greatest branch.Hold. It is a sequence so that every snapshot sees it at once.
+CREATE SEQUENCE tine.last_hold;
+
 -- Deparsing an expression against this table names its columns as side tables do.
 DO $$ BEGIN
     EXECUTE (SELECT format('CREATE TABLE tine.fields (%s)', string_agg(format('c%s bool', n), ', ')) FROM generate_series(1, 1600) n);
