@@ -41,9 +41,17 @@ nodes is 6 to 9% off all servers: in round 3, from 1,342 to 1,426 rollouts per h
   processor and loses them to the collector, so making new ones took 2% of a node.
 - **Fewer processors for each node of `tine dev`.** This was the largest gain, 13% of the nodes' CPU. Each node took the whole machine
   for its own, and kept 32 processors to wake, search for work and run the collector on. Now the nodes divide half of the cores. Two each
-  gained about the same as five, and would cap a busy door. A node that has a machine to itself gains nothing from this.
+  gained about the same as five, and might cap a busy door. A node that has a machine to itself gains nothing from this.
 
 A, B and C were not measured apart. Together they gave 5 to 7%.
+
+Five processors might have capped the S3 door. `test/peers` with 64 clients and 8,000 objects showed no such cap, in two
+alternating runs of each at a load of 50 to 80. An idle machine was not tried.
+
+| Processors | Puts a second | Gets a second |
+|---|---|---|
+| 32, for every process | 1,010, 1,232 | 2,990, 3,860 |
+| 5, for every process | 1,499, 2,373 | 4,192, 4,196 |
 
 ## Built and dropped
 
@@ -60,5 +68,4 @@ A, B and C were not measured apart. Together they gave 5 to 7%.
   ([raft-host.md](raft-host.md)).
 - **A lazy third copy of each blob** would leave a blob on two disks for longer ([standin-replication.md](standin-replication.md)).
 
-What remains is mostly one read and one write of a socket for each message, and CBOR's reflection. The S3 door's
-throughput was not measured again.
+What remains is mostly one read and one write of a socket for each message, and CBOR's reflection.
