@@ -30,7 +30,9 @@ has *sealed* that time (an hour on), or once the blob has been committed and rel
 from then on, so a writer with a wrong clock, or a long pause, gets an error and never a dangling version.
 
 The collector finds such blobs by listing the store in order of time. It lists each stretch twice: after five
-seconds, so that a discarded branch's leftovers go with it, and again once it is sealed.
+seconds, so that a discarded branch's leftovers go with it, and again once it is sealed. That
+was meant to be the last look, until a server with an old disk brought deleted blobs back
+([bugs-found.md](bugs-found.md)). A slow audit now goes round all the rest.
 
 ## Closed versions cost what was written
 

@@ -29,6 +29,17 @@ before that rename passed. Reading the code showed that nothing removed the file
 removes them before it looks. That also stops a paused node from renaming an old version over its successor's. The same
 seed, with two kills and four pauses at that step, then left none.
 
+### An old disk brought deleted blobs back for good
+
+**Seen.** At the end of the same run, 41 blobs that nothing pointed into, on one file server. It had been
+restarted from an image half a minute old.
+
+**Cause.** The other servers note a delete only until every server has done it, and this one had. The collector
+lists each stretch of time for the last time when it is sealed, and had done that too. Nothing would look again.
+
+**Fix.** The collector audits old blobs, 4,096 at a time, round and round. That covers any store that is put back
+in time, not only the stand-ins. `TestDeletedBlobsThatComeBackGoAgain` fails without it.
+
 ### File writes took four seconds to leave a silent node
 
 The target is three. With a paused node, the longest wait for a file write was 4.0 s at the median of nine

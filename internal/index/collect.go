@@ -26,6 +26,7 @@ type collector struct {
 	mu     sync.Mutex
 	listed [shard.Spaces]time.Time
 	open   [shard.Spaces]map[blob.ID]bool // uploads that were not committed when last probed
+	audits [shard.Spaces]audit
 }
 
 // CollectBlobs deletes the blobs that no kept version points into, and uploads
@@ -141,6 +142,9 @@ func (x *Index) collectUploads(ctx context.Context, space Space, store *blob.Sto
 			return err
 		}
 		done = expired
+	}
+	if err := c.audits[space].step(ctx, x, store, done); err != nil {
+		return err
 	}
 	if c.listed[space].After(done) {
 		done = c.listed[space]
