@@ -29,11 +29,13 @@ type Freeze struct {
 	Commit bool           `cbor:"3,keyasint,omitempty"`
 }
 
-// freeze returns the version of the freeze that stands. One that is committed is never taken over.
+// freeze answers a new Freeze with the version of a committed one, which is never taken over.
 func (s *step) freeze(f *Freeze) (branch.Version, error) {
 	b := s.Branch(branch.Main)
 	switch {
+	case b.Detached:
 	case b.Leaving && f.Since == 0:
+		return b.Frozen, nil
 	case f.Since == 0 && b.Merge != 0:
 		return 0, branch.ErrBusy.Withf("a merge into main is under way")
 	case f.Since == 0:
@@ -48,5 +50,5 @@ func (s *step) freeze(f *Freeze) (branch.Version, error) {
 		b.Frozen = 0
 	}
 	s.save(branch.Main, &b)
-	return b.Frozen, nil
+	return s.now, nil
 }
