@@ -53,12 +53,43 @@ A rescan that let the outside change win would lose an acknowledged write; one t
 path unreadable. Keeping main's version under another name does not work when a directory has become a file.
 So the outside change wins, and the rescan first takes a snapshot of main, which costs nothing and fits any shape.
 
-## What is still possible
+## Replacing a path without a conditional rename
 
-POSIX has no conditional rename. An outside write in the microseconds between the check and the rename is
-overwritten. A node paused in that same gap finds that its successor has removed the file it built. A paused node can
-still remove a path late, or make one that has since been removed. It then records that, and the path is
-written again; if it dies first, the path is reported as changed outside, and main is unharmed.
+The first version checked a path and then renamed over it, which overwrote any outside write in between. Now the
+names are exchanged, and the file that came out is checked under `.tine/`, where no writer can find it. A wrong one
+is exchanged back. A read lease, which the kernel refuses while a file is open for writing, catches a writer who has
+opened the file and not yet written. Deletes move the file aside in the same way. A note names the two files that may
+be deleted, so that anything else is kept after a crash.
+
+The test of two nodes writing back at once then failed. The first guess was that one recorded a file that the other
+took back, so nodes now take turns, by a lock on the directory. That race is possible, but the test still failed: one node
+had removed the file that the other was building, and a swap with no new file is a delete.
+
+NFS has no exchange. Linking the old file aside and renaming over it would stay atomic, but would miss an editor's
+own rename. So there the old file is moved away and the new one linked in, which fails if the name has been taken:
+a path that is missing for a moment, instead of a lost write. The tests play NFS by refusing rename's flags; no real
+NFS server was tried.
+
+Objects always had conditions, but a server that ignores them says nothing. The driver now sends a false condition
+for an object of its own first.
+
+A node paused before its swap finds that its successor has removed the file it built. It can still make a path that
+has since been removed. It then records that, and the path is written again; if it dies first,
+the path is reported as changed outside, and main is unharmed.
+
+## Detach holds before it checks
+
+Detach froze only main, so a fork could be written between the check for unmerged work and the discard. Fencing
+first would close that, but a fence cannot be undone if the check refuses. So the manifest, each shard and the
+database take a *hold*: a number that only grows, odd while it stands, so that a late message cannot undo a later
+detach's. In the database it is a sequence, which even an old snapshot sees. A transaction that has already written
+could still commit, so detach waits for those and refuses if one stays. Main's shard then records that the freeze
+can no longer be thawed, and only after that is anything discarded.
+
+## Setuid bits
+
+Dropping them all broke a program that was only moved. Keeping them all would let a rollout make a root-owned setuid
+program. So adoption vouches for a privileged file, and any change to its contents, mode or owner withdraws that.
 
 ## Speed of attaching
 

@@ -120,7 +120,11 @@ func (m *mirror) list(ctx context.Context, reached listing) error {
 
 // footprint estimates the bytes of an item's two records.
 func footprint(item *blob.Item) int {
-	return 2*(len(item.Path)+256)*int(2+item.Size/blob.MaxSize) + len(item.Target)
+	attributes := 0
+	for name, value := range item.Meta {
+		attributes += len(name) + len(value) + 8
+	}
+	return 2*(len(item.Path)+256)*int(2+item.Size/blob.MaxSize) + len(item.Target) + attributes
 }
 
 // whileListing commits only before the store is attached, however long its node was paused.

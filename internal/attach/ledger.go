@@ -37,7 +37,7 @@ type kind string
 
 const (
 	// placed is what Tine last saw at a path: its tag in ETag, its mode and owner,
-	// and the extents of an original. The record's origin, or else its own stamp,
+	// the file's number in main, and the extents of an original. The record's origin, or else its own stamp,
 	// is that of the version of main that the path holds.
 	placed kind = "p"
 	// intent is the entry that write-back may be putting at a path, or gone.
@@ -214,18 +214,23 @@ func (m *mirror) adopted(item *blob.Item, extents []blob.Extent) (entry, record 
 	if m.space == index.Files {
 		entry.Mode, entry.UID, entry.GID, entry.Inode, entry.Changed = item.Mode, item.UID, item.GID, filewire.NewInode(), entry.Modified
 		entry.Target, entry.Size = item.Target, item.Size+int64(len(item.Target))
+		entry.Meta, entry.Vouched = item.Meta, blob.Privileged(*item)
 	} else {
 		entry.ETag, entry.Meta = item.Tag, bucket.Described(item.Meta)
 	}
 	record = sighting(item)
-	record.Extents = extents
+	record.Extents, record.Inode = extents, entry.Inode
 	return entry, record
 }
 
 // itemOf returns what Plain.Replace needs to put an entry at a path.
-func itemOf(name string, e *index.Entry) blob.Item {
-	return blob.Item{
+func (m *mirror) itemOf(name string, e *index.Entry) blob.Item {
+	item := blob.Item{
 		Path: name, Size: blob.Size(e.Extents), Modified: time.Unix(0, e.Modified),
-		Mode: blob.Unprivileged(e.Mode), UID: e.UID, GID: e.GID, Target: e.Target, Meta: bucket.Described(e.Meta),
+		Mode: e.Mode, UID: e.UID, GID: e.GID, Target: e.Target, Meta: e.Meta,
 	}
+	if m.space == index.Objects {
+		item.Meta = bucket.Described(e.Meta)
+	}
+	return item
 }

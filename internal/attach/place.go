@@ -74,29 +74,29 @@ func (m *mirror) holds(ctx context.Context, item *blob.Item, entry *index.Entry)
 	return same, err
 }
 
-// clear returns the tag of what is at the path, once nothing would be lost with it.
-func (m *mirror) clear(ctx context.Context, j *job) (tag string, err error) {
+// clear returns what is at the path, if anything, once nothing would be lost with it.
+func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	defer fault.Point("attach.cleared")
 	item, err := m.look(ctx, j.name)
 	if err != nil || item == nil {
-		return "", err
+		return blob.Item{}, err
 	}
 	if changed := outsideChange(j.placed.Entry, item); changed != nil {
 		if same, err := m.holds(ctx, item, j.intent.Entry); !same {
-			return "", cmp.Or(err, changed)
+			return blob.Item{}, cmp.Or(err, changed)
 		}
 	}
 	if old := j.placed.Entry; old != nil && old.ETag == item.Tag && !fault.Planted("skip-preserve") {
 		err = m.blobs.Preserve(ctx, old.Extents)
 		fault.Point("attach.preserved")
 	}
-	return item.Tag, err
+	return *item, err
 }
 
 func (m *mirror) remove(ctx context.Context, j *job) error {
 	old, err := m.clear(ctx, j)
-	if err == nil && old != "" {
-		if err = m.plain.Remove(ctx, j.name, old); err != nil {
+	if err == nil && old.Tag != "" {
+		if err = m.plain.Remove(ctx, j.name, old.Tag); err != nil {
 			return m.failed(ctx, j, err)
 		}
 	}
@@ -111,8 +111,16 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	if err != nil {
 		return err
 	}
-	item := itemOf(j.name, j.intent.Entry)
-	if item.Tag, err = m.plain.Replace(ctx, item, old, m.blobs.ReaderAt(ctx, j.intent.Entry.Extents)); err != nil {
+	entry := j.intent.Entry
+	item := m.itemOf(j.name, entry)
+	if m.space == index.Files && old.Tag != "" && j.placed.Entry != nil && j.placed.Entry.Inode == entry.Inode {
+		item.Meta = old.Meta // an edited file keeps even the attributes that it was given since it was adopted
+	}
+	if !entry.Vouched {
+		item = blob.Unprivileged(item)
+	}
+	item.LinkOf = j.linkOf
+	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); err != nil {
 		return m.failed(ctx, j, err)
 	}
 	if m.space == index.Files { // which may not have let Tine set the owner
@@ -121,5 +129,6 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 		}
 	}
 	j.place(&item, j.intent.Origin)
+	j.now.Inode = entry.Inode
 	return nil
 }

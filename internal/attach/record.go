@@ -15,7 +15,8 @@ type job struct {
 	now    *index.Entry // the path's placed record, if moved
 	origin index.Stamp
 	moved  bool
-	unsure bool // the path may have been changed, or yet be
+	linkOf *blob.Original // another path of the same file, already written
+	unsure bool           // the path may have been changed, or yet be
 	err    error
 }
 

@@ -215,7 +215,7 @@ func (r *rescan) takeFile(txn index.Txn, p *path, entry *index.Entry) error {
 			return branch.ErrNotFound
 		}
 		if !isDir(parent.main.Entry) { // main has removed it, and write-back could not
-			item := itemOf(dir, parent.placed.Entry)
+			item := r.itemOf(dir, parent.placed.Entry)
 			item.Tag, item.Modified = parent.placed.Entry.ETag, time.Now()
 			if err := r.take(txn, parent, &item); err != nil {
 				return err

@@ -1,12 +1,14 @@
 package attach
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index"
@@ -58,6 +60,7 @@ func (m *mirror) names(backlog index.Backlog) (names []string) {
 // retry tries the next page of the paths that are marked, and those that a
 // node left half written.
 func (m *mirror) retry(ctx context.Context) error {
+	recoverErr := m.plain.Recover(ctx)
 	marked, err := m.page(ctx, mark, m.retried)
 	if err != nil {
 		return err
@@ -69,7 +72,7 @@ func (m *mirror) retry(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return m.writeBack(ctx, append(marked, unsettled...), shard.Latest)
+	return cmp.Or(m.writeBack(ctx, append(marked, unsettled...), shard.Latest), recoverErr)
 }
 
 // pass is one kind of work on real paths.
@@ -147,6 +150,7 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string) (jobs []*
 			if jobs = append(jobs, &job{path: p}); pass.intends != nil {
 				p.intent = index.Record{Entry: pass.intends(p), Origin: p.main.Stamp}
 				m.set(txn, intent, name, p.intent.Entry, p.intent.Origin)
+				jobs[len(jobs)-1].linkOf = m.writtenLink(txn, p.intent.Entry)
 			}
 		}
 		return nil
@@ -167,9 +171,15 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 	run := func(jobs []*job, atOnce int) {
 		var group errgroup.Group
 		group.SetLimit(atOnce)
-		for _, j := range jobs {
+		for _, file := range byFile(jobs) {
 			group.Go(func() error {
-				j.err = pass.run(m, ctx, j)
+				var written *blob.Original
+				for _, j := range file {
+					j.linkOf = cmp.Or(written, j.linkOf)
+					if j.err = pass.run(m, ctx, j); j.err == nil && j.now != nil {
+						written = &blob.Original{Path: j.name, Tag: j.now.ETag}
+					}
+				}
 				return nil
 			})
 		}

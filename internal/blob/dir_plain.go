@@ -3,10 +3,8 @@ package blob
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -15,11 +13,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
 )
 
 // Real paths are opened one name at a time with O_NOFOLLOW, so a symbolic link,
@@ -104,7 +100,9 @@ func statAt(parent *os.File, name, path string) (Item, error) {
 	default:
 		item.Mode |= fs.ModeIrregular
 	}
-	return item, nil
+	var err error
+	item.Meta, err = attributes(inside(parent, name))
+	return item, err
 }
 
 func (d *dir) Stat(_ context.Context, path string) (Item, error) {
@@ -197,135 +195,4 @@ func tagAt(parent *os.File, name string) (string, error) {
 		return "", nil
 	}
 	return item.Tag, err
-}
-
-// Replace builds a file under the reserved prefix and renames it into place.
-// POSIX has no conditional rename, so an outside write in the microseconds
-// between the check and the rename is not noticed.
-func (d *dir) Replace(_ context.Context, item Item, old string, contents io.ReaderAt) (string, error) {
-	parent, name, err := d.openParent(item.Path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", errChanged(filepath.Dir(item.Path))
-	} else if err != nil {
-		return "", err
-	}
-	defer parent.Close()
-	if item.Mode.IsDir() {
-		return dirTag, replaceDir(parent, name, item, old)
-	}
-	temp := filepath.Join(d.root, Reserved, tempPrefix(item.Path)+rand.Text())
-	defer os.Remove(temp)
-	if err := cmp.Or(d.makeDirs(filepath.Dir(temp)), build(temp, item, contents)); err != nil {
-		return "", err
-	}
-	var built unix.Stat_t
-	if err := unix.Lstat(temp, &built); err != nil {
-		return "", err
-	}
-	tag, err := tagAt(parent, name)
-	if err != nil {
-		return "", err
-	}
-	if tag != old || tag == dirTag {
-		return "", errChanged(item.Path)
-	}
-	fault.Point("blob.replacing")
-	if err := unix.Renameat(unix.AT_FDCWD, temp, int(parent.Fd()), name); err != nil {
-		return "", &fs.PathError{Op: "rename", Path: item.Path, Err: err}
-	}
-	return fileTag(&built), parent.Sync()
-}
-
-func tempPrefix(path string) string { return fmt.Sprintf("tmp-%016x-", xxhash.Sum64String(path)) }
-
-// Interrupt removes the files that are being built for a path, or were when their node died.
-func (d *dir) Interrupt(_ context.Context, path string) error {
-	reserved := filepath.Join(d.root, Reserved)
-	temps, err := fs.Glob(os.DirFS(reserved), tempPrefix(path)+"*")
-	for _, temp := range temps {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(reserved, temp)))
-	}
-	return err
-}
-
-func replaceDir(parent *os.File, name string, item Item, old string) error {
-	tag, err := tagAt(parent, name)
-	switch {
-	case err != nil:
-		return err
-	case tag != old || tag != "" && tag != dirTag:
-		return errChanged(item.Path)
-	case tag == "":
-		if err := unix.Mkdirat(int(parent.Fd()), name, 0o700); err != nil {
-			return &fs.PathError{Op: "mkdir", Path: item.Path, Err: err}
-		}
-	}
-	made, err := openAt(parent, name, unix.O_DIRECTORY)
-	if err != nil {
-		return err
-	}
-	return errors.Join(ownIfAllowed(made.Chown(int(item.UID), int(item.GID))), made.Chmod(item.Mode), made.Sync(), made.Close(), parent.Sync())
-}
-
-// ownIfAllowed lets a node that does not run as root keep the files it writes.
-func ownIfAllowed(chownErr error) error {
-	if errors.Is(chownErr, fs.ErrPermission) {
-		return nil
-	}
-	return chownErr
-}
-
-// build makes item, a file or a symbolic link, at path.
-func build(path string, item Item, contents io.ReaderAt) error {
-	describe := func() error {
-		modified := unix.NsecToTimespec(item.Modified.UnixNano())
-		return errors.Join(
-			ownIfAllowed(os.Lchown(path, int(item.UID), int(item.GID))),
-			unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW))
-	}
-	if item.Mode.Type() == fs.ModeSymlink {
-		return cmp.Or(os.Symlink(item.Target, path), describe())
-	}
-	if !item.Mode.IsRegular() {
-		return branch.ErrUnsupported.Withf("%q is not a file, a directory or a symbolic link", item.Path)
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	if _, err := io.CopyN(file, newSection(contents, 0, item.Size), item.Size); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	return errors.Join(describe(), file.Chmod(item.Mode), file.Sync(), file.Close())
-}
-
-func (d *dir) Remove(_ context.Context, path, old string) error {
-	parent, name, err := d.openParent(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer parent.Close()
-	tag, err := tagAt(parent, name)
-	if err != nil || tag == "" {
-		return err
-	}
-	if tag != old {
-		return errChanged(path)
-	}
-	flags := 0
-	if tag == dirTag {
-		flags = unix.AT_REMOVEDIR
-	}
-	if err := unix.Unlinkat(int(parent.Fd()), name, flags); errors.Is(err, unix.ENOTEMPTY) {
-		return errChanged(path)
-	} else if err != nil {
-		return &fs.PathError{Op: "remove", Path: path, Err: err}
-	}
-	return parent.Sync()
-}
-
-func (d *dir) Purge(context.Context) error {
-	return errors.Join(os.RemoveAll(filepath.Join(d.root, Reserved)), SyncDir(d.root))
 }

@@ -28,22 +28,16 @@ type Item struct {
 	Links    uint64
 	UID, GID uint32
 	Target   string
+	// LinkOf asks Replace for a hard link of that file. If there can be none, it makes a copy.
+	LinkOf *Original
 
-	// Meta holds an object's headers under their lower-case names. Walk leaves it out.
+	// Meta holds a file's extended attributes, or an object's headers under their
+	// lower-case names. Walk leaves an object's out.
 	Meta map[string]string
 }
 
 // Storable excludes pipes, sockets and devices, which Tine neither adopts nor writes out.
 func Storable(mode fs.FileMode) bool { return mode.Type()&^(fs.ModeDir|fs.ModeSymlink) == 0 }
-
-// Unprivileged is the mode with which a branch's file is written out. A branch
-// chooses its files' owners, so none gets the power to become one.
-func Unprivileged(mode fs.FileMode) fs.FileMode {
-	if mode.IsDir() {
-		return mode
-	}
-	return mode &^ (fs.ModeSetuid | fs.ModeSetgid)
-}
 
 // Plain is a store as its other users see it: the real paths, without the
 // reserved prefix. No call follows a symbolic link. The directory and S3
@@ -67,6 +61,8 @@ type Plain interface {
 	// Remove deletes path if it has the tag old, and succeeds if nothing is
 	// there. It returns ErrChanged for another tag or a directory with entries.
 	Remove(ctx context.Context, path, old string) error
+	// Recover brings to light any outside write that a dead node's Replace or Remove had moved aside.
+	Recover(ctx context.Context) error
 	// Purge removes the reserved prefix and every blob in it.
 	Purge(ctx context.Context) error
 }

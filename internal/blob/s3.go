@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -39,6 +40,8 @@ type s3Bucket struct {
 	client   *s3.Client
 	name     *string
 	maxWhole int64 // the largest object that Replace sends in one request
+
+	heedsPut, heedsDelete atomic.Bool // known to refuse a call whose condition fails
 }
 
 // OpenS3 returns the driver for a bucket on any S3 endpoint.

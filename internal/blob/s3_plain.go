@@ -159,6 +159,9 @@ func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents 
 	if err := checkKey(item.Path); err != nil {
 		return "", err
 	}
+	if err := b.requireConditionalPuts(ctx); err != nil {
+		return "", err
+	}
 	ifMatch, ifNoneMatch := quote(old), (*string)(nil)
 	if old == "" {
 		ifMatch, ifNoneMatch = nil, aws.String("*")
@@ -240,7 +243,6 @@ func (s *section) Seek(off int64, whence int) (int64, error) {
 	return s.source.Seek(off, whence)
 }
 
-// Remove looks before it deletes, because some servers ignore If-Match on a delete.
 func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	item, err := b.Stat(ctx, key)
 	switch {
@@ -251,6 +253,9 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	case item.Tag != old:
 		return errChanged(key)
 	}
+	if err := b.requireConditionalDeletes(ctx); err != nil {
+		return err
+	}
 	_, err = b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &key, IfMatch: quote(old)})
 	if isCode(err, "NoSuchKey") {
 		return nil
@@ -260,6 +265,8 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 
 // Interrupt has nothing to do: the bucket itself checks the tag as a put lands.
 func (*s3Bucket) Interrupt(context.Context, string) error { return nil }
+
+func (b *s3Bucket) Recover(context.Context) error { return nil }
 
 func (b *s3Bucket) Purge(ctx context.Context) error {
 	var batch []types.ObjectIdentifier

@@ -19,14 +19,15 @@ type treeCopy struct {
 	to       blob.Plain
 	progress *Progress
 	copies   *errgroup.Group
-	locked   []blob.Item // directories that get their modes once they have been filled
+	locked   []blob.Item               // directories that get their modes and attributes once they have been filled
+	linked   map[string]*blob.Original // a written path of each file that has several, by its first
 }
 
 func writeFiles(ctx context.Context, b client.Branch, to blob.Plain, progress *Progress) error {
 	session := filewire.Session{Cluster: filewire.Dial(b.Doors.File, b.Doors.TLS), User: b.Credentials.User, Secret: b.Credentials.Secret}
 	copies, copying := errgroup.WithContext(ctx)
 	copies.SetLimit(copiesAtOnce)
-	c := &treeCopy{session: session, to: to, progress: progress, copies: copies}
+	c := &treeCopy{session: session, to: to, progress: progress, copies: copies, linked: map[string]*blob.Original{}}
 	walkErr := c.walk(copying, "")
 	if err := cmp.Or(copies.Wait(), walkErr); err != nil {
 		return err
@@ -62,9 +63,19 @@ func (c *treeCopy) write(ctx context.Context, path string, file *filewire.File) 
 	}
 	item := blob.Item{
 		Path: path, Size: blob.Size(file.Extents), Modified: time.Unix(0, file.Modified),
-		Mode: blob.Unprivileged(file.Mode), UID: file.UID, GID: file.GID, Target: file.Target,
+		Mode: file.Mode, UID: file.UID, GID: file.GID, Target: file.Target, Meta: file.Xattrs,
+	}
+	if !file.Vouched {
+		item = blob.Unprivileged(item)
 	}
 	c.progress.Paths.Add(1)
+	if len(file.Links) > 0 { // in turn, since each may be linked to the one before
+		item.LinkOf = c.linked[file.Links[0]]
+		item.Tag, err = c.to.Replace(ctx, item, "", c.contents(ctx, file))
+		c.linked[file.Links[0]] = &blob.Original{Path: path, Tag: item.Tag}
+		c.progress.Bytes.Add(item.Size)
+		return err
+	}
 	if !file.Mode.IsDir() {
 		c.copies.Go(func() error {
 			_, err := c.to.Replace(ctx, item, "", c.contents(ctx, file))
@@ -75,10 +86,11 @@ func (c *treeCopy) write(ctx context.Context, path string, file *filewire.File) 
 	}
 	open := item
 	open.Mode |= fs.FileMode(0o700)
+	open.Meta = nil // or its entries would inherit a default ACL
 	if item.Tag, err = c.to.Replace(ctx, open, "", nil); err != nil {
 		return err
 	}
-	if open.Mode != item.Mode {
+	if open.Mode != item.Mode || len(item.Meta) > 0 {
 		c.locked = append(c.locked, item)
 	}
 	return c.walk(ctx, path)

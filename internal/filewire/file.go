@@ -23,7 +23,9 @@ type File struct {
 	Changed  int64
 	UID, GID uint32
 	Target   string
-	Links    []string // every path of a file that has several
+	Links    []string          // every path of a file that has several
+	Vouched  bool              // see index.Entry
+	Xattrs   map[string]string // as adopted; only an export uses them
 	Extents  []blob.Extent
 	// Seals holds SealSize bytes for each extent: the door's word that it showed
 	// the extent to a branch. Contents are read by extent and seal, not by path,

@@ -48,6 +48,9 @@ type Entry struct {
 	GID     uint32      `cbor:"8,keyasint,omitempty"`
 	Target  string      `cbor:"9,keyasint,omitempty"`  // of a symbolic link
 	Links   []string    `cbor:"10,keyasint,omitempty"` // every path of a file that has several
+	// Vouched says that a setuid or setgid bit, or a capability, came from the real
+	// tree with these contents, this mode and this owner. Only then is it written out.
+	Vouched bool `cbor:"13,keyasint,omitempty"`
 
 	// Objects only.
 	ETag string `cbor:"11,keyasint,omitempty"`

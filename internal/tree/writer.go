@@ -112,6 +112,7 @@ func (w *writer) edit(path string, old *index.Entry, edit *filewire.Edit) error 
 	if edit.GID != nil {
 		entry.GID = *edit.GID
 	}
+	entry.Vouched = old.Vouched && !edit.ChangesContents() && sameAttributes(old, &entry)
 	if !isDir(old) {
 		if edit.Modified != nil {
 			entry.Modified = *edit.Modified

@@ -62,7 +62,7 @@ func TestAttachWorkDetach(t *testing.T) {
 }
 
 // requireChanges checks that only the listed names differ, and that each holds its text, or has gone.
-func requireChanges(t *testing.T, before, after, changes map[string]string) {
+func requireChanges(t testing.TB, before, after, changes map[string]string) {
 	t.Helper()
 	before = maps.Clone(before)
 	for name, text := range changes {
@@ -146,7 +146,7 @@ func (s *site) requireAsAttached(files, objects map[string]string) {
 	out := s.TempDir()
 	s.run(s.bin, "export", "attached", out, "--objects", "s3://exported?endpoint="+s.bucket.Endpoint)
 	require.Equal(s, objects, s.objects(s.s3, "exported"))
-	requireChanges(s.T, files, s.files(out+"/files"), map[string]string{"pipe": ""})
+	requireChanges(s, files, s.files(out+"/files"), map[string]string{"pipe": ""})
 }
 
 func (s *site) changeBehindItsBack() {
@@ -192,7 +192,7 @@ func (s *site) detachThroughACrash(node *child.Process) {
 func TestPrerequisitesAreExplained(t *testing.T) {
 	bin, err := cluster.Build(true)
 	require.NoError(t, err)
-	s := &site{T: t, bin: bin, database: postgrestest.StartWith(t, map[string]string{"max_prepared_transactions": "0"})}
+	s := &site{TB: t, bin: bin, database: postgrestest.StartWith(t, map[string]string{"max_prepared_transactions": "0"})}
 	dir := t.TempDir()
 	refusal := s.refused("attach", "--name=one", "--dir="+dir+"/node", "--database="+s.database, "--files="+dir+"/missing", "--objects=ftp://bucket")
 	for _, advice := range []string{"set max_prepared_transactions", "files: the file store must be an existing directory", "objects: a store is"} {

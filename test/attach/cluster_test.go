@@ -18,7 +18,7 @@ import (
 
 // Three nodes share a real directory, and keep their objects on stand-ins.
 func TestOnThreeNodes(t *testing.T) {
-	s := &site{T: t, tree: t.TempDir()}
+	s := &site{TB: t, tree: t.TempDir()}
 	for i := range 20 {
 		s.writeFile(fmt.Sprint("src/", i), "original")
 	}

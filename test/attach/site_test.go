@@ -36,7 +36,7 @@ const (
 
 // site is a team's three stores, and the config of one node in front of them.
 type site struct {
-	*testing.T
+	testing.TB
 	bin, config, faults string
 	database, tree      string
 	bucket              blob.S3Config
@@ -45,11 +45,11 @@ type site struct {
 	client              *client.Client
 }
 
-func newSite(t *testing.T) *site {
+func newSite(t testing.TB) *site {
 	bin, err := cluster.Build(true)
 	require.NoError(t, err)
 	dir := t.TempDir()
-	s := &site{T: t, bin: bin, config: filepath.Join(dir, "tine.toml"), faults: t.TempDir(), tree: t.TempDir()}
+	s := &site{TB: t, bin: bin, config: filepath.Join(dir, "tine.toml"), faults: t.TempDir(), tree: t.TempDir()}
 	s.database = postgrestest.Start(t)
 	s.bucket, s.s3 = blobtest.Seaweed(t)
 

@@ -58,6 +58,7 @@ func (s *sealer) file(path string, entry *index.Entry) *filewire.File {
 	file := &filewire.File{
 		Name: name, Mode: entry.Mode, Inode: entry.Inode, Size: entry.Size, Modified: entry.Modified, Changed: entry.Changed,
 		UID: entry.UID, GID: entry.GID, Target: entry.Target, Links: entry.Links, Extents: entry.Extents,
+		Vouched: entry.Vouched, Xattrs: entry.Meta,
 	}
 	for _, extent := range entry.Extents {
 		file.Seals = s.appendSeal(file.Seals, extent)

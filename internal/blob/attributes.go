@@ -1,0 +1,75 @@
+package blob
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// capabilities is the extended attribute that, like a setuid bit, gives a program powers.
+const capabilities = "security.capability"
+
+// Privileged reports whether running a file gives powers.
+func Privileged(item Item) bool {
+	return !item.Mode.IsDir() && (item.Mode&(fs.ModeSetuid|fs.ModeSetgid) != 0 || item.Meta[capabilities] != "")
+}
+
+// Unprivileged returns a file without the powers that running it would give.
+func Unprivileged(item Item) Item {
+	if Privileged(item) {
+		item.Mode &^= fs.ModeSetuid | fs.ModeSetgid
+		item.Meta = maps.Clone(item.Meta)
+		delete(item.Meta, capabilities)
+	}
+	return item
+}
+
+// attributes returns the extended attributes, ACLs among them, that this process may read.
+func attributes(path string) (map[string]string, error) {
+	names, err := sized(func(into []byte) (int, error) { return unix.Llistxattr(path, into) })
+	if names == "" {
+		return nil, attributeError(path, err)
+	}
+	found := map[string]string{}
+	for name := range strings.SplitSeq(strings.TrimSuffix(names, "\x00"), "\x00") {
+		value, err := sized(func(into []byte) (int, error) { return unix.Lgetxattr(path, name, into) })
+		if err == nil {
+			found[name] = value
+		} else if err := attributeError(path, err); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// sized asks for a size, and then for that much.
+func sized(get func([]byte) (int, error)) (string, error) {
+	for {
+		n, err := get(nil)
+		if err != nil || n == 0 {
+			return "", err
+		}
+		value := make([]byte, n)
+		if n, err = get(value); !errors.Is(err, unix.ERANGE) {
+			return string(value[:max(n, 0)]), err
+		}
+	}
+}
+
+func setAttributes(path string, values map[string]string) (err error) {
+	for name, value := range values {
+		err = errors.Join(err, attributeError(path, unix.Lsetxattr(path, name, []byte(value), 0)))
+	}
+	return err
+}
+
+// attributeError passes over attributes that the file system lacks, or keeps from this user.
+func attributeError(path string, err error) error {
+	if err == nil || errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENODATA) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return &fs.PathError{Op: "xattr", Path: path, Err: err}
+}

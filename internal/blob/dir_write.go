@@ -1,0 +1,178 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Replace builds a file under the reserved prefix, and swaps it into place.
+func (d *dir) Replace(_ context.Context, item Item, old string, contents io.ReaderAt) (string, error) {
+	parent, name, err := d.openParent(item.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", errChanged(filepath.Dir(item.Path))
+	} else if err != nil {
+		return "", err
+	}
+	defer parent.Close()
+	if item.Mode.IsDir() {
+		return dirTag, replaceDir(parent, name, item, old)
+	}
+	if old == dirTag {
+		return "", errChanged(item.Path)
+	}
+	temp := filepath.Join(d.root, Reserved, tempPrefix(item.Path)+rand.Text())
+	defer os.Remove(temp)
+	if err := d.makeDirs(filepath.Dir(temp)); err != nil {
+		return "", err
+	}
+	if !d.link(item.LinkOf, temp) {
+		if err := build(temp, item, contents); err != nil {
+			return "", err
+		}
+	}
+	var built unix.Stat_t
+	if err := unix.Lstat(temp, &built); err != nil {
+		return "", err
+	}
+	tag := fileTag(&built)
+	if err := d.swap(parent, swap{Path: item.Path, Old: old, New: tag}, temp); err != nil {
+		return "", err
+	}
+	return tag, parent.Sync()
+}
+
+func tempPrefix(path string) string { return fmt.Sprintf("tmp-%016x-", xxhash.Sum64String(path)) }
+
+// Interrupt removes the files that are being built for a path, or were when their node died, and ends its swaps.
+func (d *dir) Interrupt(_ context.Context, path string) error {
+	if parent, _, err := d.openParent(path); err == nil {
+		defer parent.Close()
+		defer takeTurn(parent)()
+	}
+	reserved := filepath.Join(d.root, Reserved)
+	temps, err := fs.Glob(os.DirFS(reserved), tempPrefix(path)+"*")
+	for _, temp := range temps {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(reserved, temp)))
+	}
+	return errors.Join(err, d.clearSwaps(tempPrefix(path), 0))
+}
+
+// link makes temp a hard link of a file, if that is still as it was.
+func (d *dir) link(file *Original, temp string) bool {
+	if file == nil {
+		return false
+	}
+	parent, name, err := d.openParent(file.Path)
+	if err != nil {
+		return false
+	}
+	defer parent.Close()
+	if os.Link(inside(parent, name), temp) != nil {
+		return false
+	}
+	if tag, _ := tagOf(temp); tag == file.Tag {
+		return true
+	}
+	_ = os.Remove(temp) // or build fails
+	return false
+}
+
+func replaceDir(parent *os.File, name string, item Item, old string) error {
+	tag, err := tagAt(parent, name)
+	switch {
+	case err != nil:
+		return err
+	case tag != old || tag != "" && tag != dirTag:
+		return errChanged(item.Path)
+	case tag == "":
+		if err := unix.Mkdirat(int(parent.Fd()), name, 0o700); err != nil {
+			return &fs.PathError{Op: "mkdir", Path: item.Path, Err: err}
+		}
+	}
+	made, err := openAt(parent, name, unix.O_DIRECTORY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(ownIfAllowed(made.Chown(int(item.UID), int(item.GID))), setAttributes(inside(parent, name), item.Meta),
+		made.Chmod(item.Mode), made.Sync(), made.Close(), parent.Sync())
+}
+
+// ownIfAllowed lets a node that does not run as root keep the files it writes.
+func ownIfAllowed(chownErr error) error {
+	if errors.Is(chownErr, fs.ErrPermission) {
+		return nil
+	}
+	return chownErr
+}
+
+// build makes item, a file or a symbolic link, at path.
+func build(path string, item Item, contents io.ReaderAt) error {
+	describe := func() error {
+		modified := unix.NsecToTimespec(item.Modified.UnixNano())
+		return errors.Join(
+			ownIfAllowed(os.Lchown(path, int(item.UID), int(item.GID))),
+			unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW))
+	}
+	if item.Mode.Type() == fs.ModeSymlink {
+		return cmp.Or(os.Symlink(item.Target, path), describe(), setAttributes(path, item.Meta))
+	}
+	if !item.Mode.IsRegular() {
+		return branch.ErrUnsupported.Withf("%q is not a file, a directory or a symbolic link", item.Path)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err := io.CopyN(file, newSection(contents, 0, item.Size), item.Size); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	var stat unix.Stat_t
+	if err = cmp.Or(describe(), unix.Fstat(int(file.Fd()), &stat)); stat.Uid != item.UID || stat.Gid != item.GID {
+		item = Unprivileged(item) // or it would run as the node's user
+	}
+	// A change of owner clears privileges, and one of mode may bar the way to attributes.
+	return errors.Join(err, setAttributes(path, item.Meta), file.Chmod(item.Mode), file.Sync(), file.Close())
+}
+
+func (d *dir) Remove(_ context.Context, path, old string) error {
+	parent, name, err := d.openParent(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer parent.Close()
+	switch tag, err := tagAt(parent, name); {
+	case err != nil || tag == "":
+		return err
+	case tag != old:
+		return errChanged(path)
+	case tag != dirTag:
+		return cmp.Or(d.swap(parent, swap{Path: path, Old: old}, ""), parent.Sync())
+	}
+	if err := unix.Unlinkat(int(parent.Fd()), name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) {
+		return errChanged(path)
+	} else if err != nil {
+		return &fs.PathError{Op: "remove", Path: path, Err: err}
+	}
+	return parent.Sync()
+}
+
+func (d *dir) Purge(context.Context) error {
+	if err := d.clearSwaps("", 0); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(filepath.Join(d.root, Reserved)), SyncDir(d.root))
+}

@@ -1,0 +1,127 @@
+package blob
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+func original(t *testing.T) (d *dir, path, tag string) {
+	d = &dir{root: t.TempDir()}
+	path = filepath.Join(d.root, "f")
+	require.NoError(t, os.WriteFile(path, []byte("original"), 0o644))
+	tag, err := tagOf(path)
+	require.NoError(t, err)
+	return d, path, tag
+}
+
+func requireText(t *testing.T, path, want string) {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, want, string(text))
+}
+
+func TestOutsideWriteAfterTheCheckSurvives(t *testing.T) {
+	rename, before := renameFlags, beforeSwap
+	defer func() { renameFlags, beforeSwap = rename, before }()
+	const text = "written outside"
+	for _, system := range []string{"local", "nfs"} {
+		if system == "nfs" {
+			renameFlags = func(string, string, uint) error { return unix.EINVAL }
+		}
+		for _, change := range []string{"create", "replace", "remove"} {
+			for _, writer := range []string{"in place", "renaming", "holding open", "none"} {
+				if change == "create" && writer == "holding open" {
+					continue
+				}
+				t.Run(fmt.Sprint(system, "/", change, "/", writer), func(t *testing.T) {
+					d, path, old := original(t)
+					if change == "create" {
+						require.NoError(t, os.Remove(path))
+						old = ""
+					}
+					var held *os.File
+					beforeSwap = func() {
+						var err error
+						switch writer {
+						case "in place":
+							err = os.WriteFile(path, []byte(text), 0o644)
+						case "renaming":
+							err = errors.Join(os.WriteFile(path+"~", []byte(text), 0o644), os.Rename(path+"~", path))
+						case "holding open":
+							held, err = os.OpenFile(path, os.O_WRONLY, 0)
+						}
+						require.NoError(t, err)
+					}
+					var err error
+					if change == "remove" {
+						err = d.Remove(t.Context(), "f", old)
+					} else {
+						_, err = d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
+					}
+					if held != nil {
+						_, err := held.WriteString(text)
+						require.NoError(t, errors.Join(err, held.Close()))
+					}
+					switch {
+					case writer != "none":
+						require.ErrorIs(t, err, ErrChanged)
+						requireText(t, path, text)
+					case change == "remove":
+						require.NoError(t, err)
+						require.NoFileExists(t, path)
+					default:
+						require.NoError(t, err)
+						requireText(t, path, "tine")
+					}
+					left, _ := filepath.Glob(d.root + "/" + Reserved + "/*/*")
+					kept, _ := filepath.Glob(d.root + "/*" + keptInfix + "*")
+					require.Empty(t, append(left, kept...))
+				})
+			}
+		}
+	}
+}
+
+func TestOutsideWriteSurvivesACrashInTheSwap(t *testing.T) {
+	rename, before := renameFlags, beforeSwap
+	defer func() { renameFlags, beforeSwap = rename, before }()
+	d, path, old := original(t)
+	beforeSwap = func() { require.NoError(t, os.WriteFile(path, []byte("written outside"), 0o644)) }
+	renameFlags = func(from, to string, flags uint) error { panic(rename(from, to, flags)) }
+	require.Panics(t, func() {
+		_, _ = d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
+	})
+	renameFlags = rename
+	require.NoError(t, d.Purge(t.Context()))
+	kept, _ := filepath.Glob(path + keptInfix + "*")
+	require.Len(t, kept, 1)
+	requireText(t, kept[0], "written outside")
+}
+
+func TestServerThatIgnoresConditionsIsRefused(t *testing.T) {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodHead && !strings.Contains(r.URL.Path, KeyPrefix) {
+			t.Errorf("%s %s", r.Method, r.URL.Path)
+		}
+		w.Header().Set("ETag", `"old"`)
+	}))
+	defer server.Close()
+	driver, err := OpenS3(t.Context(), S3Config{Bucket: "plain", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"})
+	require.NoError(t, err)
+	_, err = driver.(Plain).Replace(t.Context(), Item{Path: "key", Size: 4}, "old", strings.NewReader("tine"))
+	require.ErrorIs(t, err, branch.ErrUnsupported)
+	require.ErrorIs(t, driver.(Plain).Remove(t.Context(), "key", "old"), branch.ErrUnsupported)
+}
