@@ -41,8 +41,17 @@ Renames change the text of everything that depends on them, which would make an 
 
 Main gives what it creates new OIDs and column numbers. Its descriptions remember which of the branch's objects they came from, so the branch and its forks can merge again, even after main has renamed them.
 
+## Whose rights a merge runs with
+
+Merges first wrote rows as Tine's superuser and ran DDL under `SET ROLE`, so a branch's check constraint ran as the superuser, or could get there by `RESET ROLE`.
+A `SECURITY DEFINER` function stops that, but lets the code leave behind settings and deferred triggers, which then act on the superuser's session.
+Filling a materialized view is a security-restricted operation, which stops all three, so each such statement runs inside the owner's `CREATE MATERIALIZED VIEW`. `REFRESH` was tried first, and hid the DDL from the event triggers.
+Tables whose expressions call only immutable built-ins skip it. The planner folds constant calls in index expressions for any reader, which no wrapper reaches, so those indexes are refused.
+
 ## What went wrong
 
+- A new enum label that merged rows used was committed ahead of the merge, and stayed if the merge failed. That case is now a conflict.
+- A dry run ran no DDL, and said "would land" of rows that broke a new constraint. It now runs the merge against a deadline.
 - `ALTER COLUMN n TYPE int USING n * 100` did nothing. The descriptions before and after are equal, and that was taken to mean no change. PostgreSQL's own regression scripts, run in a fork, found it.
 - The same run found that a hash partition's constraint names its parent by OID, which was the scratch database's.
 - Under `REPEATABLE READ`, the copy was made from the transaction's snapshot and lost rows that another session had committed since. It is now a serialization failure.

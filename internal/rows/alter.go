@@ -57,6 +57,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			st.whole[table.Serial()] = table.Family
 		}
 	}
+	if !m.ToBranch {
+		st.Conflicts = append(st.Conflicts, ddl.Unconfinable(st.found, merged)...)
+	}
 	if !m.ToBranch && st.plan.ID != 0 && len(st.Conflicts) == 0 {
 		if err := st.lockAltered(ctx, m.Changes); err != nil {
 			return err
@@ -69,11 +72,19 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		return st.alterBranch(ctx, merged, land)
 	}
 	// Main's tables are altered only for a merge that may well succeed.
-	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 || st.plan.ID == 0 {
+	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	st.Changes = 0
-	return st.report(branch.Schema, st.alterMain(ctx, m, merged, land))
+	if st.plan.ID != 0 {
+		return st.report(branch.Schema, st.alterMain(ctx, m, merged, land))
+	}
+	return st.rehearse(ctx, func() error {
+		if err := st.lockAltered(ctx, m.Changes); err != nil {
+			return err
+		}
+		return st.report(branch.Schema, st.alterMain(ctx, m, merged, land))
+	})
 }
 
 // preview reports the keys that both sides changed, and counts ours, while the target has its old schema.

@@ -11,9 +11,12 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// lockAltered locks main's tables that the merge will alter or drop. Branches give way to it, as to any DDL.
+// lockAltered locks main's tables that the merge will alter or drop. Branches give way to a real merge, as to any DDL.
 func (st *staging) lockAltered(ctx context.Context, changes []branch.Change) error {
 	statements := []string{`SET LOCAL application_name = 'tine schema change'`, `SET LOCAL lock_timeout = '3s'`}
+	if st.plan.ID == 0 {
+		statements = nil // a dry run ends nobody's transaction
+	}
 	for _, table := range st.altered(changes) {
 		statements = append(statements, "LOCK TABLE "+table.SQL())
 	}
@@ -77,9 +80,12 @@ func (st *staging) change(ctx context.Context, owner string, statements []string
 	if len(statements) == 0 {
 		return nil
 	}
-	const settings = `SET LOCAL tine.installing = %s; SET LOCAL enable_seqscan = %s; SET LOCAL enable_hashjoin = %[2]s; SET LOCAL check_function_bodies = off; SET LOCAL ROLE %s`
-	err := st.exec(ctx, slices.Concat([]string{fmt.Sprintf(settings, "off", "on", schema.Quote(owner))}, statements, []string{fmt.Sprintf(settings, "on", "off", "NONE")}))
-	if err != nil {
+	for _, statement := range statements {
+		if _, err := st.confine(ctx, owner, kindDDL, statement); err != nil {
+			return err
+		}
+	}
+	if err := st.closeCells(ctx); err != nil {
 		return err
 	}
 	return st.describeMain(ctx)
@@ -121,20 +127,24 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 
 const codeUnsafeLabel = "55P04"
 
-// addLabels commits the source's new enum labels ahead of the merge. PostgreSQL
-// lets no transaction use a label that it has added, and the merge's rows do.
-func (st *staging) addLabels(ctx context.Context) error {
-	statements := []string{"SET LOCAL tine.installing = off"}
+// refuseLabels reports the source's new enum labels. PostgreSQL lets no transaction use
+// a label that it has added, and one committed ahead would outlast a merge that failed.
+func (st *staging) refuseLabels() error {
 	for _, ours := range st.ours.Types {
-		if theirs := schema.Counterpart(st.found.Types, ours); theirs != nil {
-			statements = append(statements, ddl.NewLabels(theirs, ours)...)
+		theirs := schema.Counterpart(st.found.Types, ours)
+		if theirs == nil {
+			continue
+		}
+		if statements := strings.Join(ddl.NewLabels(theirs, ours), "; "); statements != "" {
+			st.Conflicts = append(st.Conflicts, branch.Conflict{
+				ID: branch.ConflictID(branch.Schema, "", theirs.Display(), statements), Store: branch.Schema, Kind: branch.Constraint, Key: "type " + theirs.Display(),
+				Detail: "PostgreSQL cannot add an enum label and use it in one transaction; run this on main, then merge again: " + statements,
+				Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
+			})
 		}
 	}
-	if len(statements) == 1 {
+	if len(st.Conflicts) == 0 {
 		return branch.ErrUnsupported.Withf("the merge uses an enum label that it cannot add")
 	}
-	if _, err := st.conn.Exec(ctx, strings.Join(statements, ";")); err != nil {
-		return err
-	}
-	return errAgain
+	return nil
 }

@@ -40,7 +40,9 @@ func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err
 	} else if len(l.Settable()) == 0 {
 		st.replace[l.Theirs.OID] = true
 	} else if !st.replace[l.Theirs.OID] && slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return c.Identity == "a" && c.Equal == "" }) {
-		st.replace[l.Theirs.OID], err = one[bool](ctx, st.conn, render("changes identity", l))
+		var changed int
+		changed, err = st.write(ctx, l.owner, render("changes identity", l))
+		st.replace[l.Theirs.OID] = changed > 0
 	}
 	return st.replace[l.Theirs.OID] || slices.ContainsFunc(l.Theirs.Parts(), func(part schema.Partition) bool {
 		return slices.ContainsFunc(part.Indexes, func(index schema.Index) bool { return index.Deferrable })
@@ -69,7 +71,7 @@ func (st *staging) applyToMain(ctx context.Context, l *landing, began string) er
 		return err
 	}
 	for _, step := range steps {
-		done, err := st.conn.Exec(ctx, render(step, l))
+		changes, err := st.write(ctx, l.owner, render(step, l))
 		if state := sqlState(err); step == "update" && (state == codeUnique || state == codeExclusion) {
 			st.replace[l.Theirs.OID] = true // rows are trading values
 			return errAgain
@@ -79,7 +81,7 @@ func (st *staging) applyToMain(ctx context.Context, l *landing, began string) er
 		} else if err != nil {
 			return err
 		}
-		st.Changes += int(done.RowsAffected())
+		st.Changes += changes
 	}
 	if err := st.exec(ctx, restore); err != nil || !keyed || st.plan.ID == 0 {
 		return err
@@ -114,7 +116,7 @@ func silenceTriggers(table *schema.Table) (silence, restore []string) {
 	return silence, restore
 }
 
-const codeUnique, codeForeignKey, codeExclusion = "23505", "23503", "23P01"
+const codeUnique, codeForeignKey, codeExclusion, codeDenied = "23505", "23503", "23P01", "42501"
 
 // violation turns the database's own refusal of a row or a schema change into a conflict.
 func violation(store branch.Store, err error) (branch.Conflict, bool) {
@@ -123,7 +125,7 @@ func violation(store branch.Store, err error) (branch.Conflict, bool) {
 	if store == branch.Schema {
 		classes = append(classes, "0A", "2B", "3F", "42", "54", "P0")
 	}
-	if !ok || !slices.Contains(classes, refusal.Code[:2]) {
+	if !ok || !slices.Contains(classes, refusal.Code[:2]) && refusal.Code != codeDenied {
 		return branch.Conflict{}, false
 	}
 	conflict := branch.Conflict{Store: store, Kind: branch.Constraint, Key: cmp.Or(refusal.ConstraintName, refusal.ColumnName), Detail: refusal.Message}

@@ -64,13 +64,13 @@ func (st *staging) checkConstraints(ctx context.Context) error {
 
 // enforce adds the conflicts with one rule, and reports whether a choice has left a row out.
 func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error) {
+	owner := r.owner()
 	if r.lock != "" {
-		if _, err := st.conn.Exec(ctx, r.lock); err != nil {
+		if _, err := st.write(ctx, owner, r.lock); err != nil {
 			return false, err
 		}
 	}
-	result, _ := st.conn.Query(ctx, fmt.Sprintf("SELECT * FROM (%s) findings ORDER BY 1 LIMIT %d", r.query, branch.MaxConflicts+len(st.choices)))
-	findings, err := pgx.CollectRows(result, pgx.RowToStructByPos[finding])
+	findings, err := st.find(ctx, owner, fmt.Sprintf("SELECT * FROM (%s) findings ORDER BY 1 LIMIT %d", r.query, branch.MaxConflicts+len(st.choices)))
 	for _, found := range findings {
 		l := r.landing
 		if found.Identity == "parent" {

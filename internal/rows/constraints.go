@@ -20,6 +20,9 @@ type rule struct {
 	parent     *landing // or, for a foreign key, those that it marks as a parent's
 }
 
+// owner returns the role that the rule's queries run as, if not Tine's.
+func (r rule) owner() string { return cmp.Or(r.landing, r.parent).owner }
+
 type checkQuery struct {
 	Landing           *landing
 	Scope, Expression string

@@ -24,8 +24,9 @@ type landing struct {
 	Added  []*schema.Column // and the others
 	source map[*schema.Column]*schema.Column
 
-	whole  bool // our rows are all that the target's table is to hold
-	uncast bool // the target does not have our types yet
+	owner  string // whose rights its statements run with, if not Tine's
+	whole  bool   // our rows are all that the target's table is to hold
+	uncast bool   // the target does not have our types yet
 }
 
 func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *landing {

@@ -42,6 +42,7 @@ type staging struct {
 	theirs   *schema.Catalog  // and now
 	whole    map[uint32]int64 // by serial, the family of each of our tables that replaces the target's rows
 	landings []*landing
+	cells    []cell
 	branch.Staging
 }
 
@@ -88,7 +89,7 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 }
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
-	st.conn, st.theirs, st.whole, st.Staging = conn, st.found, map[uint32]int64{}, branch.Staging{}
+	st.conn, st.theirs, st.whole, st.cells, st.Staging = conn, st.found, map[uint32]int64{}, nil, branch.Staging{}
 	if _, err := conn.Exec(ctx, "BEGIN"); err != nil {
 		return err
 	}
@@ -105,7 +106,7 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	}
 	switch {
 	case sqlState(err) == codeUnsafeLabel:
-		return st.addLabels(ctx)
+		return st.refuseLabels()
 	case (sqlState(err) != "" || len(st.Conflicts) > 0) && errors.Is(st.checkSchema(ctx), errAgain):
 		return errAgain
 	}
@@ -141,7 +142,7 @@ func (st *staging) run(ctx context.Context) error {
 
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context, began string) error {
-	for _, step := range []func(context.Context) error{st.pair, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts} {
+	for _, step := range []func(context.Context) error{st.pair, st.findOwners, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts} {
 		if err := step(ctx); err != nil {
 			return st.report(branch.Rows, err)
 		}
@@ -160,8 +161,11 @@ func (st *staging) land(ctx context.Context, began string) error {
 			return err
 		}
 	}
-	if len(st.Conflicts) > 0 || st.altering() {
+	if len(st.Conflicts) > 0 {
 		return nil
+	}
+	if err := st.closeCells(ctx); err != nil || st.altering() {
+		return err
 	}
 	return st.advanceSequences(ctx)
 }

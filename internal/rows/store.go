@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -40,8 +41,9 @@ type Store struct {
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim *pgxpool.Pool
 
-	catalogs *catalogs
-	planner  *ddl.Planner
+	catalogs  *catalogs
+	planner   *ddl.Planner
+	rehearsal time.Duration // how long a dry run may hold main's tables for DDL
 
 	dropping sync.Mutex
 	pruning  sync.Mutex
@@ -67,6 +69,7 @@ var settings = map[string]string{
 	"lock_timeout":                        "0",
 	"bytea_output":                        "hex",
 	"client_encoding":                     "UTF8",
+	"constraint_exclusion":                "off", // the planner would call functions of the user's constraints
 	"jit":                                 "off",
 	"tine.installing":                     "on",
 }
@@ -77,8 +80,7 @@ var (
 	reclaimSettings = map[string]string{"lock_timeout": "200ms", "enable_seqscan": "off", "enable_mergejoin": "off"}
 	mergeSettings   = map[string]string{
 		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
-		"session_replication_role": "replica",                   // the user's triggers ran in the branch
-		"search_path":              "pg_catalog,public,pg_temp", // for functions that constraints call
+		"session_replication_role": "replica", // the user's triggers ran in the branch
 	}
 )
 
@@ -94,7 +96,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	follower := primary.Follow(&base.ConnConfig.Config)
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s := &Store{secret: config.Secret, latest: config.Latest, catalogs: newCatalogs(), stop: stop}
+	s := &Store{secret: config.Secret, latest: config.Latest, catalogs: newCatalogs(), rehearsal: defaultRehearsal, stop: stop}
 	base.AfterConnect = s.prepareConnection
 	for _, p := range []struct {
 		pool     **pgxpool.Pool

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 
@@ -136,6 +137,13 @@ func TestEnumLabels(t *testing.T) {
 		change(t, fork, `ALTER TYPE role ADD VALUE 'owner' BEFORE 'guest'`)
 		change(t, fork, `UPDATE people SET role = 'owner' WHERE id = 2`)
 		require.Contains(t, connect(t, target.DatabaseURL()).outcome(`SELECT 'owner'::role`), "22P02")
+		if target.Name == "main" {
+			lines, conflicts := conflictsOf(t, fork, branch.MergeOptions{})
+			require.Equal(t, []string{"schema constraint type role"}, lines)
+			require.Contains(t, connect(t, target.DatabaseURL()).outcome(`SELECT 'owner'::role`), "22P02")
+			_, statement, _ := strings.Cut(conflicts[0].Detail, "merge again: ")
+			change(t, target, statement)
+		}
 		lands(t, fork)
 		require.Equal(t, []string{"bo", "ada"}, connect(t, target.DatabaseURL()).column(`SELECT name FROM people ORDER BY role`))
 		change(t, fork, `ALTER TYPE role RENAME VALUE 'guest' TO 'visitor'`)

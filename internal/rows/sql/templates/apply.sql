@@ -22,10 +22,10 @@ FROM ({{template "ours" .}}) n WHERE NOT n.tine_deleted AND {{template "real key
 {{template "insert into main" .}} FROM ({{template "news" .}}) n WHERE NOT n.tine_deleted {{if .Theirs.Key}}AND NOT n.tine_existed{{end}}
 {{end}}
 
-{{/* Whether a column changes that no UPDATE may set. */}}
+{{/* A row, if a column changes that no UPDATE may set. */}}
 {{define "changes identity"}}
-SELECT EXISTS (SELECT FROM ({{template "news" .}}) n WHERE tine_existed AND NOT tine_deleted
-    AND (false {{range .Theirs.Columns}}{{if eq .Identity "a"}} OR {{.Field}} <> old_{{.Field}}{{end}}{{end}}))
+SELECT FROM ({{template "news" .}}) n WHERE tine_existed AND NOT tine_deleted
+    AND (false {{range .Theirs.Columns}}{{if eq .Identity "a"}} OR {{.Field}} <> old_{{.Field}}{{end}}{{end}}) LIMIT 1
 {{end}}
 
 {{/* An update that takes every old row out before it puts any new one in. */}}

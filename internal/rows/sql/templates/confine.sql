@@ -1,0 +1,33 @@
+{{/* Running a statement as one of the user's roles. SET ROLE alone would not do, because a function can undo it.
+     While PostgreSQL fills a materialized view, it forbids a change of role, deferred triggers
+     and temporary objects, and takes back every setting afterwards. */}}
+
+{{define "open cell"}}
+CREATE SCHEMA {{.Schema}};
+GRANT USAGE, CREATE ON SCHEMA {{.Schema}} TO {{quote .Owner}};
+CREATE FUNCTION {{.Schema}}.run() RETURNS TABLE (key text, identity text, holder json)
+LANGUAGE plpgsql SET search_path = pg_catalog, public, pg_temp SET row_security = off AS $$
+BEGIN
+    IF current_setting('tine.statement_kind') = 'query' THEN
+        RETURN QUERY EXECUTE current_setting('tine.statement');
+        RETURN;
+    ELSIF current_setting('tine.statement_kind') = 'ddl' THEN
+        SET LOCAL tine.installing = off;
+        SET LOCAL enable_seqscan = on;
+        SET LOCAL enable_hashjoin = on;
+        SET LOCAL check_function_bodies = off;
+    END IF;
+    EXECUTE current_setting('tine.statement');
+    GET DIAGNOSTICS key = ROW_COUNT;
+    RETURN NEXT;
+END $$;
+GRANT EXECUTE ON FUNCTION {{.Schema}}.run TO {{quote .Owner}}
+{{end}}
+
+{{/* Not REFRESH, which hides nested DDL from event triggers. */}}
+{{define "run in cell"}}
+DROP MATERIALIZED VIEW IF EXISTS {{.Schema}}.result;
+SET LOCAL ROLE {{quote .Owner}};
+CREATE MATERIALIZED VIEW {{.Schema}}.result AS SELECT * FROM {{.Schema}}.run();
+SET LOCAL ROLE NONE
+{{end}}
