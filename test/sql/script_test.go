@@ -84,6 +84,15 @@ func inBothShapes(t *testing.T, setup string, play func(*run)) {
 
 			reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: r.branch.Name, Into: target.Name})
 			require.NoError(t, err)
+			for _, conflict := range reply.Conflicts { // main must have an enum label before merged rows can use it
+				_, statement, isLabel := strings.Cut(conflict.Detail, "merge again: ")
+				require.True(t, isLabel, "%s", conflict)
+				change(t, shared.Branch(t, "main"), statement)
+			}
+			if len(reply.Conflicts) > 0 {
+				reply, err = shared.Client.Merge(t.Context(), api.MergeRequest{Branch: r.branch.Name, Into: target.Name})
+				require.NoError(t, err)
+			}
 			require.Empty(t, reply.Conflicts)
 			t.Run("merged", func(t *testing.T) { agreeOnEverything(t, r.plainURL, target.DatabaseURL()) })
 		})
