@@ -47,6 +47,7 @@ type Disk struct {
 	removing sync.Mutex // held by Delete and Compact; taken first
 	writing  sync.Mutex // held by whoever commits a batch; guards the next three
 	active   *segment
+	closed   bool
 	began    time.Time // the last commit
 	shared   bool      // it served more than one caller
 
@@ -212,6 +213,9 @@ func (d *Disk) commit(b *batch) error {
 }
 
 func (d *Disk) startSegment() (err error) {
+	if d.closed {
+		return os.ErrClosed
+	}
 	s := &segment{path: filepath.Join(d.dir.Name(), rand.Text())}
 	if s.file, err = os.OpenFile(s.path+packSuffix, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 		return err
@@ -265,7 +269,7 @@ func (d *Disk) Close() error {
 	defer d.removing.Unlock()
 	d.writing.Lock()
 	defer d.writing.Unlock()
-	d.active = nil
+	d.active, d.closed = nil, true
 	var err error
 	for s := range d.segments {
 		err = errors.Join(err, s.file.Close())
