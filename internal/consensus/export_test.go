@@ -1,10 +1,19 @@
 package consensus
 
+import "time"
+
 // LogLength returns the number of entries that g holds in memory.
 func LogLength(g *Group) uint64 { return must(g.log.LastIndex()) + 1 - must(g.log.FirstIndex()) }
 
-// Swamped reports whether g has stopped taking entries.
-func Swamped(g *Group) (swamped bool) {
-	g.inLoop(func(r *replica) { swamped = r.swamped })
-	return swamped
+// Swamped reports whether g has stopped taking entries. A copy that fell behind its
+// leader's log first has stopped too: its loop waits for the machine, to load a snapshot.
+func Swamped(g *Group) bool {
+	answer := make(chan bool, 1)
+	go g.inLoop(func(r *replica) { answer <- r.swamped })
+	select {
+	case swamped := <-answer:
+		return swamped
+	case <-time.After(20 * time.Second):
+		return true
+	}
 }
