@@ -201,8 +201,8 @@ func TestDeletedBlobsThatComeBackGoAgain(t *testing.T) {
 	c, ctx, driver := indextest.Start(t, 1, index.Config{UploadLife: 100 * time.Millisecond}), t.Context(), new(blobs)
 	x, stores := c.Index(0), map[index.Space]*blob.Store{index.Files: blob.NewStore(driver)}
 	for range 3 {
-		for age := range time.Duration(5000) { // more than one batch
-			id := blob.FirstID(time.Now().Add(-time.Hour-age*time.Millisecond)) + blob.NewID(branch.Main, 1)[12:]
+		for age := range 5000 { // more than one batch
+			id := blob.FirstID(time.Now().Add(-time.Hour-time.Duration(age)*time.Millisecond)) + blob.NewID(branch.Main, 1)[12:]
 			require.NoError(t, driver.Put(ctx, id, nil))
 		}
 		c.Await("the blobs to go", func() bool {
