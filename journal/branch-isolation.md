@@ -40,9 +40,12 @@ The rewriter joins a relation with one row and no columns, and wraps the conditi
 and the other conditions keep their indexes. Computed columns of subqueries and views get the same guard, since an outer condition would carry them down.
 
 Comparisons, `LIKE` with a constant pattern, and a few functions such as `lower` are not guarded. Two that look safe are not: `LIKE` fails on a final backslash only if the row matched so far, and `->>` on
-`json` fails on `\u0000`. One gap is known: a comparison's implicit cast can overflow on an invisible row, as `numeric` 1e400 does against a `float8`.
+`json` fails on `\u0000`.
 
-`TestInvisibleRowsRaiseNothing` has 24 such statements.
+Implicit casts can fail too, as `numeric` 1e400 does against a `float8`. The rewriter does not know the types of expressions. So it guards a `numeric` column that could overflow a `float4`, unless the column
+meets only literals or exact casts, and it guards every `CASE` and `COALESCE`. The price is that such a column gets no index in a join or against a bare parameter. One gap is left: a `bigint` compared with an `oid`.
+
+`TestInvisibleRowsRaiseNothing` and `TestImplicitCastsSkipInvisibleRows` hold such statements.
 
 ## Limits
 

@@ -28,6 +28,9 @@ func (t *Translation) guardCondition(condition *pg.Node) (guards []*pg.Node) {
 		return nil
 	}
 	for _, term := range conjuncts(condition) {
+		if t.safe(term) {
+			continue
+		}
 		parts := []*pg.Node{term}
 		// Guarding just one side of a comparison lets the other use an index.
 		if e := term.GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains(comparisons, qualified(e.Name).Name) &&
@@ -45,6 +48,9 @@ func (t *Translation) guardCondition(condition *pg.Node) (guards []*pg.Node) {
 
 // guardFrom guards a FROM clause and the WHERE beside it, and returns the new FROM clause.
 func (t *Translation) guardFrom(from []*pg.Node, where *pg.Node) []*pg.Node {
+	for i, item := range from {
+		from[i] = t.fenceWide(item, false)
+	}
 	for _, n := range joins(from...) {
 		join := n.GetJoinExpr()
 		for _, guard := range t.guardCondition(join.Quals) {
@@ -79,6 +85,8 @@ func (t *Translation) guardResults(s *pg.SelectStmt) {
 	for _, n := range s.TargetList {
 		result := n.GetResTarget()
 		switch value := result.Val; {
+		case isStar(value) && t.hasWide(s.FromClause...):
+			fence()
 		case t.safe(value), t.aggregates(value):
 		case fenced, isStar(value), t.returnsSet(value), len(s.FromClause) == 0, value.GetRowExpr() != nil:
 			fence()
@@ -127,10 +135,13 @@ func constant(e *pg.Node) bool {
 }
 
 // safe reports whether e can be evaluated on any row without an error or a side effect.
+// CASE and COALESCE cannot: they cast their arms to one type, and a date may not fit a timestamp.
 func (t *Translation) safe(e *pg.Node) bool {
 	switch v := e.GetNode().(type) {
-	case nil, *pg.Node_ColumnRef, *pg.Node_AConst, *pg.Node_ParamRef:
+	case nil, *pg.Node_AConst, *pg.Node_ParamRef:
 		return true
+	case *pg.Node_ColumnRef:
+		return !t.wideName(qualified(v.ColumnRef.Fields).Name)
 	case *pg.Node_List:
 		return t.allSafe(v.List.Items...)
 	case *pg.Node_ResTarget:
@@ -139,23 +150,17 @@ func (t *Translation) safe(e *pg.Node) bool {
 		return t.allSafe(v.BoolExpr.Args...)
 	case *pg.Node_RowExpr:
 		return t.allSafe(v.RowExpr.Args...)
-	case *pg.Node_CoalesceExpr:
-		return t.allSafe(v.CoalesceExpr.Args...)
 	case *pg.Node_NullTest:
-		return t.safe(v.NullTest.Arg)
+		return v.NullTest.Arg.GetColumnRef() != nil || t.safe(v.NullTest.Arg)
 	case *pg.Node_BooleanTest:
 		return t.safe(v.BooleanTest.Arg)
 	case *pg.Node_CollateClause:
 		return t.safe(v.CollateClause.Arg)
-	case *pg.Node_CaseExpr:
-		return t.allSafe(v.CaseExpr.Args...) && t.allSafe(v.CaseExpr.Arg, v.CaseExpr.Defresult)
-	case *pg.Node_CaseWhen:
-		return t.allSafe(v.CaseWhen.Expr, v.CaseWhen.Result)
 	case *pg.Node_SubLink:
 		return t.safeSubquery(v.SubLink)
 	case *pg.Node_AExpr:
 		if t.safeOperator(v.AExpr) {
-			return t.allSafe(v.AExpr.Lexpr, v.AExpr.Rexpr)
+			return t.comparesExactly(v.AExpr) || t.allSafe(v.AExpr.Lexpr, v.AExpr.Rexpr)
 		}
 	case *pg.Node_TypeCast:
 		if to := v.TypeCast.TypeName; len(to.ArrayBounds) == 0 && t.builtin(to.Names, "text", "varchar") {

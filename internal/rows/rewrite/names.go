@@ -35,6 +35,7 @@ type names struct {
 	privileged   map[string]bool
 	inPredicates map[string]bool // the words of partial indexes' conditions
 	json         map[string]bool // the names of columns of type json
+	wide         map[string]bool // the names of columns that may overflow a float
 	// intervalFields is set if a column is like interval hour, which reads a literal 1 as an hour and a parameter as a second.
 	intervalFields bool
 }
@@ -46,7 +47,7 @@ var runsText = regexp.MustCompile(`(?i)\b(execute|set_config|query_to_xml)\b`)
 func indexNames(catalog *schema.Catalog) *names {
 	n := &names{
 		relations: map[schema.Name]Relation{}, functions: map[schema.Name][]*schema.Function{}, types: map[schema.Name]*schema.Type{},
-		indexes: map[string]bool{}, privileged: map[string]bool{}, inPredicates: map[string]bool{}, json: map[string]bool{},
+		indexes: map[string]bool{}, privileged: map[string]bool{}, inPredicates: map[string]bool{}, json: map[string]bool{}, wide: map[string]bool{},
 	}
 	for _, table := range catalog.Tables {
 		n.relations[table.Name] = Relation{Name: table.Name, Table: table}
@@ -61,6 +62,9 @@ func indexNames(catalog *schema.Catalog) *names {
 		}
 		for _, c := range table.Columns {
 			n.intervalFields = n.intervalFields || strings.HasPrefix(c.Stored, "interval ")
+			if wide(&c) {
+				n.wide[c.Name] = true
+			}
 			if c.Stored == "json" {
 				n.json[c.Name] = true
 			}

@@ -153,6 +153,44 @@ func TestInvisibleRowsRaiseNothing(t *testing.T) {
 	}
 }
 
+func TestImplicitCastsSkipInvisibleRows(t *testing.T) {
+	w := newWorld(t, `
+		CREATE TABLE t (id int PRIMARY KEY, x numeric, f float8, day date);
+		CREATE TABLE u (x float8 PRIMARY KEY);
+		CREATE TABLE k (x numeric PRIMARY KEY);
+		INSERT INTO t VALUES (1, 1, 1, '2020-01-01'), (2, 1e400, 1, '999999-01-01');
+		INSERT INTO u VALUES (1);
+		INSERT INTO k VALUES (1e400), (1);
+		CREATE VIEW renamed AS SELECT id, x AS y FROM t`, Options{})
+	s, sibling := w.open(w.fork(w.root)), w.open(w.fork(w.root))
+	s.must(`DELETE FROM t WHERE id = 2`)
+	s.must(`DELETE FROM k WHERE x > 1`)
+	sibling.must(`INSERT INTO t VALUES (3, 1e-400, 1)`)
+	sibling.must(`INSERT INTO k VALUES (1e-400)`)
+
+	for _, sql := range []string{
+		`SELECT count(*) FROM t WHERE x > 0::float8`,
+		`SELECT count(*) FROM t WHERE x = f`,
+		`SELECT count(*) FROM t WHERE x BETWEEN 0::float4 AND 2`,
+		`SELECT count(*) FROM t WHERE (x, id) = (f, 1)`,
+		`SELECT count(*) FROM t WHERE coalesce(day, localtimestamp) IS NOT NULL`,
+		`SELECT count(*) FROM t JOIN u USING (x) WHERE u.x = 1`,
+		`SELECT count(*) FROM t NATURAL JOIN u WHERE u.x = 1`,
+		`SELECT count(*) FROM t a (id, y) WHERE y = f`,
+		`SELECT count(*) FROM (SELECT * FROM t) a (id, y) WHERE y = f`,
+		`SELECT count(*) FROM renamed WHERE y > 0::float8`,
+		`SELECT count(*) FROM u WHERE x = 1 AND x IN (SELECT * FROM k)`,
+		`SELECT id FROM t WHERE x = f ORDER BY id LIMIT 5`,
+		`WITH w AS (UPDATE t SET f = 1 WHERE x = f RETURNING 1) SELECT count(*) FROM w`,
+		`WITH w AS (UPDATE renamed SET y = 1 WHERE y > 0::float8 RETURNING 1) SELECT count(*) FROM w`,
+	} {
+		for _, s.scope.NoArgs = range []bool{true, false} {
+			require.Equal(t, "1", s.outcome(sql), sql)
+		}
+	}
+	require.Equal(t, "1 1", s.outcome(`SELECT $1::float8, x FROM k WHERE x = $1`, "1"))
+}
+
 func TestFenceStopsEveryForm(t *testing.T) {
 	w := newWorld(t, smallSchema, Options{})
 	view := w.fork(w.root)

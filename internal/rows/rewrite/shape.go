@@ -221,7 +221,7 @@ func (src *source) pinned(sources []*source, position int) map[string]*pg.Node {
 			if c == nil {
 				continue
 			}
-			if plainValue(sides[1], c) {
+			if plainValue(sides[1], c) && (!wide(c) || sides[1].GetParamRef() == nil) {
 				pinned[c.Name] = sides[1]
 			}
 			for _, earlier := range sources[:position] {
