@@ -24,4 +24,5 @@ Changing the maximum sets a new ceiling. A `bigint` never gets there. An `intege
 It was refused at first. But Django calls `setval(…, max(id))` after loading any fixture, and only wants later keys to lie beyond that value. Drawing gets there too, and takes nothing that `nextval` would not
 give. So `setval` draws forward, up to a million values.
 
-A value that is already behind needs nothing done, unless the caller meant to rewind. A constant is taken to mean that, and is refused. A computed value is taken to be a `max(id)`.
+A value that is already behind needs nothing done, unless the caller meant to rewind. At first only constants were refused, so a computed rewind did nothing and reported success. Now any such value is refused unless it is computed with
+`max`. Refusing that too would fail Django's fixtures whenever a sibling had drawn a key.

@@ -42,13 +42,42 @@ func (t *Translation) traits(name schema.Name) views.Traits {
 }
 
 // checkFields refuses a call that is written as a field, as in (x).f, if it would need translating.
+// Only PostgreSQL can tell other calls from columns, so their names are kept for Translate.
 func (t *Translation) checkFields(fields []string) {
 	for _, name := range fields {
 		_, builtin := t.space.environment.Functions[name]
 		if t.space.names.privileged[name] || builtin && (refusedFunctions.MatchString(name) || replacedFunctions.MatchString(name) && name != "lastval") {
 			panic(hinted(unsupported("a field with the name of function %s", name), "Write the call with brackets, or rename the field."))
 		}
+		if len(t.functions(schema.Name{Name: name})) > 0 {
+			t.result.fieldCalls = append(t.result.fieldCalls, name)
+		}
 	}
+}
+
+// checkRowCalls refuses row.f on a query's relations, which could reach main's f in place of the branch's.
+func (t *Translation) checkRowCalls(s *pg.SelectStmt) {
+	if len(t.space.names.functions) == 0 {
+		return
+	}
+	inspect(s, func(n *pg.Node) bool {
+		field := qualified(n.GetColumnRef().GetFields())
+		if e := n.GetAIndirection(); e != nil {
+			field = qualified(slices.Concat(e.Arg.GetColumnRef().GetFields(), e.Indirection[:1]))
+		}
+		if field.Schema == "" || len(t.functions(schema.Name{Name: field.Name})) == 0 {
+			return true
+		}
+		for _, item := range leaves(s.FromClause...) {
+			if item.GetRangeVar() == nil || nameOf(item) != field.Schema || t.Resolve(item.GetRangeVar()).CTE != nil {
+				continue
+			}
+			if columns, known := t.itemColumns(item); known && !slices.Contains(columns, field.Name) {
+				panic(hinted(unsupported("calling function %s as a field", field.Name), "Write the call with brackets."))
+			}
+		}
+		return true
+	})
 }
 
 // call translates a call whose arguments have been translated.
@@ -122,10 +151,11 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 		call.Funcname = nameNodes("tine_run", "setval")
 		call.Args = append([]*pg.Node{expression(fmt.Sprintf("%d::oid", sequence.OID)), expression(fmt.Sprintf("%d::int8", sequence.Branch))}, call.Args[1:]...)
 	case function == "setval" && len(call.Args) > 1:
+		catchesUp := contains(call.Args[1], func(n *pg.Node) bool { return t.builtin(n.GetFuncCall().GetFuncname(), "max") })
 		t.walkAll(call.Args[1:])
 		t.noteWrite("setval()")
 		call.Funcname = nameNodes("tine_run", "draw_past")
-		fixed := expression(fmt.Sprintf("ROW(%d::oid, ARRAY[%s::int8], %t)", sequence.OID, t.ceiling(sequence), constant(call.Args[1])))
+		fixed := expression(fmt.Sprintf("ROW(%d::oid, ARRAY[%s::int8], %t)", sequence.OID, t.ceiling(sequence), !catchesUp))
 		call.Args = append(fixed.GetRowExpr().Args, call.Args[1:]...)
 	case function == "currval":
 		n.Node = expression(fmt.Sprintf("tine_run.currval(%d::oid)", sequence.OID)).Node

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -85,6 +86,7 @@ func attempt(fn func()) (err error) {
 var (
 	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
 	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
+	missingField  = regexp.MustCompile(`^column (?:.*\.(.+) does not exist|"(.+)" not found in data type .*)$`)
 	word          = regexp.MustCompile(`^("[^"]+"|'[^']*'|[\pL\d_$.]+|[^\s\pL\d]+)`)
 )
 
@@ -95,6 +97,11 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 		e.Code, e.Detail = codeSerialization, ""
 	case codeRefused, codeUntranslated:
 		e.Code, e.Detail = codeUnsupported, ""
+	case codeUndefinedColumn:
+		if m := missingField.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]+m[2]) {
+			e.Code, e.Message = codeUnsupported, unsupported("calling function %s as a field", m[1]+m[2]).Message
+			e.Hint = "Write the call with brackets."
+		}
 	}
 	if strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.alter(") {
 		e.Routine = "" // it speaks for PostgreSQL, not for a function of the user's

@@ -227,3 +227,9 @@ func TestLiteralsShareOneStatement(t *testing.T) {
 	require.Equal(t, `it's \ $1`, s.must(`UPDATE a SET label = 'it''s \ $1' WHERE id = 1 RETURNING label`))
 	require.Equal(t, "0 0", s.must(`SELECT count(*), (SELECT count(*) FROM a WHERE id = 1.5) FROM a WHERE id = 3000000000`))
 }
+
+func TestViewWithCycleMarksIsRefused(t *testing.T) {
+	w := newWorld(t, `CREATE VIEW marked AS WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r)
+		CYCLE n SET seen TO 'y' DEFAULT 'n' USING path SELECT n, seen FROM r`, Options{})
+	require.Equal(t, codeUnsupported, w.open(w.fork(w.root)).outcome(`SELECT * FROM marked`))
+}

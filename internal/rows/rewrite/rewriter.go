@@ -153,8 +153,9 @@ type Statement struct {
 	target     string // the table that it writes
 	inline     bool
 	readsTable bool
-	schemaless bool // it is the same under any schema
-	final      bool // it cannot be run again, so the schema must be confirmed first
+	schemaless bool     // it is the same under any schema
+	final      bool     // it cannot be run again, so the schema must be confirmed first
+	fieldCalls []string // fields that have the names of the user's functions
 }
 
 // CommandTag returns the tag that the client is told, given the server's.

@@ -18,6 +18,7 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 		t.selection(s.Larg, exposed)
 		t.selection(s.Rarg, exposed)
 	}
+	t.checkRowCalls(s)
 	t.separateNamesakes(s.FromClause)
 	t.groupByKey(s)
 	locks := t.planLocks(s)

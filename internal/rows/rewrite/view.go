@@ -2,10 +2,12 @@ package rewrite
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -19,11 +21,20 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	}
 	t.runsCode = true
 	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
-		inner, query := t.nested(nil), parse(view.Definition)
+		inner, query := t.nested(nil), definition(view)
 		inner.guarding = true
 		inner.selection(query.GetSelectStmt(), true)
 		return createView(self, view, "", query, "SELECT", role)
 	})
+}
+
+// definition parses a view's query. PostgreSQL prints some CYCLE clauses in a form that its own grammar rejects.
+func definition(view *schema.View) (query *pg.Node) {
+	err := attempt(func() { query = parse(view.Definition) })
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == codeSyntax {
+		panic(hinted(unsupported("the definition of view %s", view.Name.Name), "It has a CYCLE clause with its own mark values, or syntax that is new in PostgreSQL 18."))
+	}
+	return must(query, err)
 }
 
 func createView(self schema.Name, view *schema.View, options string, query *pg.Node, rights, role string) string {
@@ -36,7 +47,7 @@ func createView(self schema.Name, view *schema.View, options string, query *pg.N
 
 // base returns a view's query, and the one relation in it, if that is all that it reads.
 func base(view *schema.View) (*pg.SelectStmt, *pg.RangeVar) {
-	s := parse(view.Definition).GetSelectStmt()
+	s := definition(view).GetSelectStmt()
 	if len(s.FromClause) != 1 || s.WithClause != nil {
 		return s, nil
 	}

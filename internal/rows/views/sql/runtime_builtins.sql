@@ -41,7 +41,7 @@ LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('tine.drawn', true), 
 
 -- setval, for one of main's sequences. Its callers want later keys to lie beyond
 -- a value, and drawing gets there as well. Nothing can go back, so a value that
--- is behind is refused if the statement spelled it out.
+-- is behind is refused if the statement spelled it out or computed it with no max().
 CREATE OR REPLACE FUNCTION tine_run.draw_past(sequence oid, ceiling int8[], spelled bool, value int8, is_called bool DEFAULT true) RETURNS int8
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

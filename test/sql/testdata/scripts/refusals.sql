@@ -3,10 +3,18 @@ CREATE VIEW v AS SELECT * FROM t;
 CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id);
 CREATE TABLE p1 PARTITION OF p FOR VALUES FROM (0) TO (9);
 CREATE MATERIALIZED VIEW m AS SELECT 1 AS one;
+CREATE VIEW walk AS WITH RECURSIVE r (n) AS (SELECT n FROM t UNION ALL SELECT (n + 1) % 3 FROM r) CYCLE n SET seen USING path SELECT n, seen FROM r;
+CREATE FUNCTION twice(t) RETURNS int LANGUAGE sql AS 'SELECT $1.n * 2';
 CREATE DOMAIN d AS int;
 INSERT INTO t (n) VALUES (1);
 -- fork
 -- What docs/compatibility.md lists.
+SELECT * FROM walk ORDER BY n, seen;
+SELECT t.twice FROM t /* @refused */;
+SELECT (t).twice FROM t /* @refused */;
+SELECT s.twice FROM (SELECT twice(t) FROM t) s;
+SELECT t.thrice FROM t;
+SELECT setval('t_id_seq', (SELECT n FROM t), false) /* @refused */;
 SELECT ctid FROM t /* @refused */;
 SELECT * FROM t TABLESAMPLE SYSTEM (50) /* @refused */;
 EXPLAIN ANALYZE DELETE FROM t /* @refused */;
