@@ -40,6 +40,16 @@ lists each stretch of time for the last time when it is sealed, and had done tha
 **Fix.** The collector audits old blobs, 4,096 at a time, round and round. That covers any store that is put back
 in time, not only the stand-ins. `TestDeletedBlobsThatComeBackGoAgain` fails without it.
 
+### A wrong clock hid uploads from the collector
+
+**Seen.** On six machines, after a node's clock had been two hours ahead for eight seconds. Three of its blobs
+outlived their branches.
+
+**Cause.** A blob's id holds its writer's time, and the collector and the new audit both listed only the past.
+
+**Fix.** The audit lists to the end of time. An upload to main that is dated ahead and never committed still
+stays until its date has passed, since it could be committed until then.
+
 ### File writes took four seconds to leave a silent node
 
 The target is three. With a paused node, the longest wait for a file write was 4.0 s at the median of nine

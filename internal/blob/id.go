@@ -36,6 +36,9 @@ func newID(start ID, owner branch.ID, size int64) ID {
 // EndID sorts after every ID.
 const EndID ID = "~"
 
+// EndOfTime is the latest creation that an ID can hold.
+var EndOfTime = time.UnixMilli(lastMilli)
+
 // Next sorts after id, and before every later ID.
 func (id ID) Next() ID { return id + "!" }
 

@@ -10,20 +10,20 @@ import (
 // auditsPerUploadLife paces the audit. By default it covers ten million blobs in a day.
 const auditsPerUploadLife = 100
 
-// audit goes round the blobs that have been listed for good, a batch at a time. It
-// finds those that have come back since their deletion, as on a server with an old disk.
+// audit goes round all of a store's blobs, a batch at a time. It finds those that listing by
+// time misses: brought back by an old disk, or dated in the future by a wrong clock.
 type audit struct {
 	from time.Time // the creation of the next blob to look at
 	last time.Time
 }
 
-func (a *audit) step(ctx context.Context, x *Index, store *blob.Store, end time.Time) error {
+func (a *audit) step(ctx context.Context, x *Index, store *blob.Store) error {
 	if time.Since(a.last) < x.config.UploadLife/auditsPerUploadLife {
 		return nil
 	}
 	var batch []blob.ID
 	var next time.Time
-	for id, err := range store.List(ctx, a.from, end) {
+	for id, err := range store.List(ctx, a.from, blob.EndOfTime) {
 		if err != nil {
 			return err
 		}

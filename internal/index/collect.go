@@ -143,7 +143,7 @@ func (x *Index) collectUploads(ctx context.Context, space Space, store *blob.Sto
 		}
 		done = expired
 	}
-	if err := c.audits[space].step(ctx, x, store, done); err != nil {
+	if err := c.audits[space].step(ctx, x, store); err != nil {
 		return err
 	}
 	if c.listed[space].After(done) {

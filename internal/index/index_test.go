@@ -212,3 +212,17 @@ func TestDeletedBlobsThatComeBackGoAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestUploadDatedInTheFutureGoesWithItsBranch(t *testing.T) {
+	t.Parallel()
+	c, ctx, driver := indextest.Start(t, 1, index.Config{UploadLife: 100 * time.Millisecond}), t.Context(), new(blobs)
+	x, view, stores := c.Index(0), c.Fork(c.Main), map[index.Space]*blob.Store{index.Files: blob.NewStore(driver)}
+	require.NoError(t, driver.Put(ctx, blob.FirstID(time.Now().Add(2*time.Hour))+blob.NewID(view.Branch, 1)[12:], nil))
+	collected := func() bool {
+		require.NoError(t, x.CollectBlobs(ctx, stores))
+		return len(driver.ids()) == 0
+	}
+	require.False(t, collected())
+	require.NoError(t, x.Fence(ctx, view.Shard, []branch.ID{view.Branch}))
+	c.Await("the upload to go", collected)
+}
