@@ -40,14 +40,16 @@ lists each stretch of time for the last time when it is sealed, and had done tha
 **Fix.** The collector audits old blobs, 4,096 at a time, round and round. That covers any store that is put back
 in time, not only the stand-ins. `TestDeletedBlobsThatComeBackGoAgain` fails without it.
 
-### A wrong clock hid uploads from the collector
+### A wrong clock could hide uploads from the collector
 
-**Seen.** On six machines, after a node's clock had been two hours ahead for eight seconds. Three of its blobs
-outlived their branches.
+**Seen.** Not in a run, but through a wrong guess about one. A run on six machines was slow to end, and a file
+server's segment held three ids dated two hours ahead, from a clock jump. They looked like a leak. They
+were already deleted, and the delay was the search [below](#an-episode-that-was-not-decided).
 
-**Cause.** A blob's id holds its writer's time, and the collector and the new audit both listed only the past.
+**Cause.** The gap was real all the same. A blob's id holds its writer's time, and the collector and the new audit both
+listed only the past, so an upload that was dated ahead and never committed would have outlived its branch.
 
-**Fix.** The audit lists to the end of time. An upload to main that is dated ahead and never committed still
+**Fix.** The audit lists to the end of time (`TestUploadDatedInTheFutureGoesWithItsBranch`). Such an upload to main still
 stays until its date has passed, since it could be committed until then.
 
 ### File writes took four seconds to leave a silent node
