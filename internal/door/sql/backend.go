@@ -37,7 +37,6 @@ type backend struct {
 
 	signal     sync.Mutex
 	cancelable *session
-	canceler   *pgconn.PgConn // only knows where to send a cancel
 }
 
 func dialBackend(ctx context.Context, config *pgconn.Config) (*backend, error) {
@@ -65,10 +64,6 @@ func hijack(ctx context.Context, conn *pgconn.PgConn) (*backend, error) {
 	if err != nil {
 		return nil, err
 	}
-	canceler, err := pgconn.Construct(raw)
-	if err != nil {
-		return nil, err
-	}
 	return &backend{
 		Conn:     wire.NewConn(raw.Conn),
 		pid:      raw.PID,
@@ -77,7 +72,6 @@ func hijack(ctx context.Context, conn *pgconn.PgConn) (*backend, error) {
 		prefix:   "tine_" + rand.Text()[:8] + "_",
 		prepared: map[statementKey]*prepared{},
 		status:   maps.Clone(raw.ParameterStatuses),
-		canceler: canceler,
 	}, nil
 }
 

@@ -58,6 +58,26 @@ func TestUnconfirmedCommitIsNotAcknowledged(t *testing.T) {
 	}
 }
 
+func TestAbandonedCommitStaysHiddenUntilAStandbyHasIt(t *testing.T) {
+	config, _, store := startServer(t)
+	door, admin := startDoor(t, Config{Rows: store}), connect(t, config.URL())
+	writer := door.connect(t, branch.Main).PgConn()
+	exec(t, admin, "ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+	exec(t, admin, "SELECT pg_reload_conf()")
+	awaitStandbyRule(t, config)
+
+	writer.Exec(t.Context(), "UPDATE t SET note = 'unreplicated'")
+	require.Eventually(t, func() bool {
+		return value[bool](t, admin, "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND backend_type = 'client backend'")
+	}, time.Minute, 5*time.Millisecond)
+	require.NoError(t, writer.CancelRequest(t.Context()))
+	require.NoError(t, writer.Conn().Close())
+	for range 40 { // long enough for the door to notice that its client has gone
+		require.False(t, value[bool](t, admin, "SELECT count(*) > 0 FROM t WHERE note = 'unreplicated'"))
+		time.Sleep(25 * time.Millisecond)
+	}
+}
+
 // awaitStandbyRule returns once commits wait for a standby.
 func awaitStandbyRule(t *testing.T, config postgres.Config) {
 	writer, admin := connect(t, config.URL()), connect(t, config.URL())

@@ -18,6 +18,6 @@ var (
 	startedSQL string
 	//go:embed sql/temporary.sql
 	temporarySQL string
-	//go:embed sql/terminate.sql
-	terminateSQL string
+	//go:embed sql/signal.sql
+	signalSQL string
 )

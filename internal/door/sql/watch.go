@@ -131,7 +131,7 @@ func (d *Door) police(s *session) {
 func (d *Door) terminate(b *backend) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(d.ctx), cancelGrace)
 	defer cancel()
-	if _, err := d.config.Rows.Pool().Exec(ctx, terminateSQL, b.pid, b.started); err != nil {
+	if _, err := d.config.Rows.Pool().Exec(ctx, signalSQL, b.pid, b.started, true); err != nil {
 		slog.Warn("cannot end an abandoned statement", "pid", b.pid, "error", err)
 	}
 }
