@@ -52,6 +52,22 @@ listed only the past, so an upload that was dated ahead and never committed woul
 **Fix.** The audit lists to the end of time (`TestUploadDatedInTheFutureGoesWithItsBranch`). Such an upload to main still
 stays until its date has passed, since it could be committed until then.
 
+### A write that nobody had confirmed was read, and then lost
+
+**Seen.** Once, on six machines at `d8e9fa6`. The primary and one node were cut off from the rest together. A write of 82
+timed out, a later read returned 82, and after the failover a fork showed the older 79. No acknowledged write was lost.
+
+**Cause.** PostgreSQL hides a commit until a standby has it, unless that wait is interrupted. The door held cancels back from
+an explicit `COMMIT`, but not from a statement that commits by itself, and it ended the server process of any client that
+had gone. The primary's log shows both. All the care had gone into not *acknowledging* such a commit, and none into who else could see it.
+
+**Fix** (`fceabf9`). The door signals a server process only if it is not waiting for a standby.
+`TestAbandonedCommitStaysHiddenUntilAStandbyHasIt` fails without that.
+
+**Still open.** The check and the signal are not atomic, so a signal that lands just as a commit begins can still end its wait.
+Ending a branch transaction that holds up main's DDL has no such check, nor do cancels from clients that go straight to
+PostgreSQL. The window has shrunk from the length of a partition to about a commit's, and is not closed.
+
 ### File writes took four seconds to leave a silent node
 
 The target is three. With a paused node, the longest wait for a file write was 4.0 s at the median of nine
@@ -71,3 +87,13 @@ after 0.5 s, and the same nine faults gave 2.5 s (2.6 s at worst).
 
 One planted bug is still not caught: `skip-reign-wait`, in which a new leader does not wait out its predecessor's
 half-second lease. Two minutes of partitions did not show it, probably because an election takes longer than the lease.
+
+## An episode that was not decided
+
+On six machines at `b5c75f4`, the search found no order for one episode's 2,524 operations on main within its two minutes.
+That fails the run. Each write of unknown outcome doubles the search, so it may only have been too large. It may also have had
+no order. The history was overwritten by the next run before it had been copied, so it cannot be judged again.
+
+A 30-minute run on one machine at the same commit (seed 131) left an episode of 678 operations undecided too. Both runs cut off the
+primary, and both had the bug of the unconfirmed write above, so either may be that. A later run that passes does not
+settle it. The search needs to decide such episodes, for example by cutting a history at each read of every cell that overlaps nothing.
