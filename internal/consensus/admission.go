@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/retry"
 	"github.com/tinedb/tine/internal/rpc"
 )
 
@@ -75,9 +76,9 @@ func (h *Host) membership() {
 			return
 		}
 		if h.admitted.Load() {
-			sleep(h.ctx, recheckPause)
+			retry.Sleep(h.ctx, recheckPause)
 		} else if err != nil {
-			sleep(h.ctx, min(admissionPause*time.Duration(1+h.now()/witnessTicks), 10*admissionPause))
+			retry.Sleep(h.ctx, min(admissionPause*time.Duration(1+h.now()/witnessTicks), 10*admissionPause))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/retry"
 	"github.com/tinedb/tine/internal/rpc"
 )
 
@@ -132,7 +133,7 @@ func (h *Host) empty(ctx context.Context, name NodeName, leaving bool) error {
 		return nil
 	})
 	for err == nil && !h.emptied(id) {
-		if !sleep(ctx, tickInterval) {
+		if !retry.Sleep(ctx, tickInterval) {
 			return branch.ErrUnavailable.Withf("node %s is still being drained; ask again to go on waiting", name)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tinedb/tine/internal/retry"
 )
 
 const (
@@ -176,7 +178,7 @@ func (h *Host) StepDown(ctx context.Context) {
 				handing = true
 			}
 		}
-		if !handing || !sleep(ctx, lastRetryPause/5) {
+		if !handing || !retry.Sleep(ctx, lastRetryPause/5) {
 			return
 		}
 	}

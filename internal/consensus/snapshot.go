@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/retry"
 	"github.com/tinedb/tine/internal/rpc"
 )
 
@@ -66,7 +67,7 @@ func (r *replica) sendSnapshot(m *pb.Message) {
 	if err := r.streamSnapshot(replicaID(m.GetTo()), m.GetTerm()); err != nil {
 		r.host.logger.Info("could not send a snapshot", "group", r.group.ID(), "error", err)
 		outcome = raft.SnapshotFailure
-		sleep(r.host.ctx, snapshotPause)
+		retry.Sleep(r.host.ctx, snapshotPause)
 	}
 	r.chores.put(func() { r.raft.ReportSnapshot(m.GetTo(), outcome) })
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/retry"
 )
 
 const (
@@ -52,12 +53,12 @@ func (d Dir) supervise(ctx context.Context, p process, started chan<- error) {
 		if time.Since(began) > slowestRestart {
 			delay = firstRestart
 		}
-		if !sleep(ctx, delay) {
+		if !retry.Sleep(ctx, delay) {
 			return
 		}
 		delay = min(2*delay, slowestRestart)
 		for d.held(p.name) {
-			if !sleep(ctx, pollEvery) {
+			if !retry.Sleep(ctx, pollEvery) {
 				return
 			}
 		}
@@ -107,12 +108,3 @@ func (d Dir) runOnce(ctx context.Context, p process, onReady func()) error {
 }
 
 const pollEvery = 20 * time.Millisecond
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

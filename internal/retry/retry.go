@@ -23,10 +23,18 @@ func WhileBusy[T any](ctx context.Context, try func() (T, error)) (T, error) {
 		if !errors.Is(err, branch.ErrBusy) {
 			return result, err
 		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-ctx.Done():
+		if !Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return result, err
 		}
+	}
+}
+
+// Sleep waits between attempts, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
 	}
 }

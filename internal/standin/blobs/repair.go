@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/retry"
 )
 
 const (
@@ -18,23 +19,13 @@ const (
 	restFactor = 60
 )
 
-// sleep reports false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // follow copies from one peer the blobs that belong here and are missing. IDs
 // sort by age, so it mostly looks only at those made since it last succeeded. It
 // looks at all when it starts, which refills an empty disk, and now and then after.
 func (s *server) follow(ctx context.Context, peer int) {
 	every := s.config.RepairEvery
 	var done, nextFull time.Time
-	for wait := every / 10; sleep(ctx, wait); {
+	for wait := every / 10; retry.Sleep(ctx, wait); {
 		start, from := time.Now(), done
 		if start.After(nextFull) {
 			from = time.Time{}
@@ -82,7 +73,7 @@ func (s *server) fetch(ctx context.Context, id blob.ID) error {
 
 // settle finishes the deletes that this server holds notes of.
 func (s *server) settle(ctx context.Context) {
-	for sleep(ctx, s.config.RepairEvery) {
+	for retry.Sleep(ctx, s.config.RepairEvery) {
 		for id, err := range s.disk.List(ctx, blob.FirstNote, blob.EndID) {
 			if err == nil {
 				err = s.set.Settle(ctx, id)
@@ -96,7 +87,7 @@ func (s *server) settle(ctx context.Context) {
 }
 
 func (s *server) compact(ctx context.Context) {
-	for sleep(ctx, s.config.RepairEvery/5) {
+	for retry.Sleep(ctx, s.config.RepairEvery/5) {
 		if err := s.disk.Compact(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("could not give back the space of deleted blobs", "error", err)
 		}
@@ -105,7 +96,7 @@ func (s *server) compact(ctx context.Context) {
 
 // scrub checks every blob against its checksums, in a small share of the time.
 func (s *server) scrub(ctx context.Context) {
-	for sleep(ctx, restFactor*s.config.RepairEvery/10) {
+	for retry.Sleep(ctx, restFactor*s.config.RepairEvery/10) {
 		rested := time.Now()
 		for id, err := range s.disk.List(ctx, "", blob.FirstID(time.Now())) {
 			if err != nil {
@@ -116,7 +107,7 @@ func (s *server) scrub(ctx context.Context) {
 				slog.Warn("replacing a damaged blob", "blob", id, "error", s.fetch(ctx, id))
 			}
 			if worked := time.Since(rested); worked > 5*time.Millisecond {
-				if !sleep(ctx, restFactor*min(worked, time.Second)) {
+				if !retry.Sleep(ctx, restFactor*min(worked, time.Second)) {
 					return
 				}
 				rested = time.Now()
