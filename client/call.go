@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/internal/retry"
+	"github.com/tinedb/tine/internal/base/retry"
 )
 
 const firstBackoff, longestBackoff = 10 * time.Millisecond, time.Second

@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/filewire"
-	"github.com/tinedb/tine/internal/retry"
-	"github.com/tinedb/tine/internal/rpc"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // Files is one branch's tree. Paths look like "a/b/c", and "" or "." is the root.

@@ -8,8 +8,8 @@ import (
 	"sync"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/internal/filecache"
-	"github.com/tinedb/tine/internal/filewire"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // CachedFiles is Files that answers most reads from memory, as a mount does, and

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tinedb/tine/internal/filewire"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // WriteFiles commits this many files at a time, in this many requests at once.

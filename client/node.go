@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/tinedb/tine/internal/retry"
+	"github.com/tinedb/tine/internal/base/retry"
 )
 
 const (

@@ -31,7 +31,7 @@ It runs while the host applies the rows.
 
 The subscription was built as a benchmark only (af9e13b): the table, its history and the markers, with no DDL. The applier was not built.
 
-`go test ./internal/rows/follow -run xx -bench Reach -benchtime 200x`, and the subscription beside it: PostgreSQL 15 with fsync and no standbys, 2,000 single-row updates
+`go test ./internal/rows/hosts/follow -run xx -bench Reach -benchtime 200x`, and the subscription beside it: PostgreSQL 15 with fsync and no standbys, 2,000 single-row updates
 a second, a cut every 50 ms or so. The wait is from the cut until the host durably has it. Two runs, at a load average of 100 to 135 on 32 cores, which lengthens every round trip.
 
 | | Cores on main | Cores on the host | Wait p50, ms | Wait p99, ms |

@@ -46,7 +46,7 @@ loses the engineer's. Origins now have a table of their own, which no read consu
 
 ## Cost
 
-`go test ./internal/rows -run xx -bench Merge`, PostgreSQL 18, no fsync, load average about 100 on 32 cores. Stage and commit, medians of 20.
+`go test ./internal/rows/store -run xx -bench Merge`, PostgreSQL 18, no fsync, load average about 100 on 32 cores. Stage and commit, medians of 20.
 
 | Rows in each table | Rows merged | Time | Server CPU |
 |---|---|---|---|

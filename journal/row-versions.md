@@ -27,7 +27,7 @@ A table without a key has nothing to probe by. Its history is a ledger of whole 
 
 ## What the trigger costs
 
-`go test ./internal/rows -run xx -bench History`: server CPU for one prepared single-row update of a table with two
+`go test ./internal/rows/store -run xx -bench History`: server CPU for one prepared single-row update of a table with two
 indexes, no fsync, plain and with the trigger in alternate batches. The machine was shared and its speed changed between
 runs, so only the ratios compare.
 

@@ -7,7 +7,7 @@ versions. No one query over them suits every statement.
 
 ## Method
 
-`go test ./internal/rows/rewrite -run - -bench Statements` reports the backend's CPU time for each prepared statement, from `/proc/PID/schedstat`. The data is 200,000 orders with three items
+`go test ./internal/rows/sql/rewrite -run - -bench Statements` reports the backend's CPU time for each prepared statement, from `/proc/PID/schedstat`. The data is 200,000 orders with three items
 each. A chain of 30 branches wrote 100 rows each, the hottest order included. 20,000 siblings each hold that order and 20 more. Since the forks, main has rewritten a tenth of its orders and the
 hottest one 100 times.
 

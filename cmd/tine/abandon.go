@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/tinedb/tine/internal/rows"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 func init() {
@@ -29,7 +29,7 @@ func init() {
 		case !*sure:
 			return errors.New("this loses every branch but main; add --discard-branches to go on")
 		default:
-			return rows.Abandon(cmd.Context(), config.Database)
+			return rowstore.Abandon(cmd.Context(), config.Database)
 		}
 	}
 	root.AddCommand(cmd)

@@ -14,7 +14,7 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/bench"
 	"github.com/tinedb/tine/internal/dev"
-	"github.com/tinedb/tine/internal/mount"
+	"github.com/tinedb/tine/internal/files/mount"
 )
 
 // benchFlags are those that all of bench's workloads share.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/internal/base/shell"
 	"github.com/tinedb/tine/internal/dev"
-	"github.com/tinedb/tine/internal/shell"
 )
 
 func init() {

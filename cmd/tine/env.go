@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinedb/tine/internal/shell"
+	"github.com/tinedb/tine/internal/base/shell"
 )
 
 func init() {

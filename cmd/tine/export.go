@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/export"
+	"github.com/tinedb/tine/internal/ops/export"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/mount"
+	"github.com/tinedb/tine/internal/files/mount"
 )
 
 func init() {

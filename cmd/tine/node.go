@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/node"
-	"github.com/tinedb/tine/internal/procs"
 )
 
 func init() {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tinedb/tine/internal/procs"
+	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/standin/blobs"
 )
 

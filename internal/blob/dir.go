@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // Blobs lie two directories deep, by the first digits of their IDs: one

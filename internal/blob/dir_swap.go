@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // swap replaces the file tagged Old with the one tagged New. Either may be "", for none.

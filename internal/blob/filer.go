@@ -5,8 +5,8 @@ import (
 	"errors"
 	"iter"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 // The protocol of a file stand-in.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/base/codec"
 )
 
 // A server that missed a delete would later copy the blob back to the others.

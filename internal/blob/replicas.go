@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 // Copies is how many stand-ins keep each blob.

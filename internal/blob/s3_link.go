@@ -7,7 +7,7 @@ import (
 	"net"
 	"net/http"
 
-	"github.com/tinedb/tine/internal/socket"
+	"github.com/tinedb/tine/internal/base/socket"
 )
 
 // link is a kept HTTP connection to a stand-in. Its caller writes the request and

@@ -9,9 +9,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
-	"github.com/tinedb/tine/internal/codec"
-	"github.com/tinedb/tine/internal/s3wire"
-	"github.com/tinedb/tine/internal/socket"
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/s3wire"
+	"github.com/tinedb/tine/internal/base/socket"
 )
 
 // s3Standin is the S3 driver for one stand-in. It makes its own PutObject and

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
-	"github.com/tinedb/tine/internal/retry"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 const (

@@ -3,8 +3,8 @@ package consensus
 import (
 	"slices"
 
-	"github.com/tinedb/tine/internal/codec"
-	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/rpc"
 )
 
 const beaconNotice rpc.Notice = "consensus.beacon"

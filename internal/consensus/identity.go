@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 )
 
 // identity says whose disk this is. An empty disk gets a random ID before the

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tinedb/tine/internal/durable"
-	"github.com/tinedb/tine/internal/fault"
+	"github.com/tinedb/tine/internal/base/durable"
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // journal makes the log store's batches durable, in place of Pebble's own

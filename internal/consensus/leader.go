@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 // ErrNotLeader makes a LeaderMethod be tried again, wherever the leader is by then.

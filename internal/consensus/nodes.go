@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/retry"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 // NodeInfo describes a node, as this one last heard.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/base/rpc"
 )
 
 // raftNotice is an envelope, and its group's messages to one node.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tinedb/tine/internal/codec"
-	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/rpc"
 )
 
 // A question asks a copy for its status, and an answer gives it.

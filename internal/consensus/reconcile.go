@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/tinedb/tine/internal/retry"
+	"github.com/tinedb/tine/internal/base/retry"
 )
 
 const (

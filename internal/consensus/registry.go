@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/base/codec"
 )
 
 const registryGroup GroupID = 0

@@ -15,11 +15,11 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
-	"github.com/tinedb/tine/internal/fault"
-	"github.com/tinedb/tine/internal/retry"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 const (

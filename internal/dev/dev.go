@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tinedb/tine/internal/shell"
+	"github.com/tinedb/tine/internal/base/shell"
 )
 
 // Config describes a local cluster.

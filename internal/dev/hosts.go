@@ -11,7 +11,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/retry"
+	"github.com/tinedb/tine/internal/base/retry"
 )
 
 // addHosts gives the cluster its first count row hosts, and waits until none is still joining or ctx ends.

@@ -18,8 +18,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/child"
 	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/internal/standin/postgres"
 )

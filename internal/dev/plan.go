@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tinedb/tine/internal/freeport"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/internal/standin/postgres"
 )

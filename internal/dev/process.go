@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tinedb/tine/internal/child"
-	"github.com/tinedb/tine/internal/retry"
+	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/retry"
 )
 
 const (

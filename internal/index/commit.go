@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 

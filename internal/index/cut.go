@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
-	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 

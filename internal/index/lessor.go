@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
-	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 

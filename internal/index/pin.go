@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 const pinsTimeout = 2 * time.Second

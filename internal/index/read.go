@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
 	"github.com/tinedb/tine/internal/index/shard"
 )
 

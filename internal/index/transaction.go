@@ -4,9 +4,9 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index/shard"
 )

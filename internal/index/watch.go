@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index/shard"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 // watches lets a node answer reads without asking anyone. With each answer, a

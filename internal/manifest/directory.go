@@ -7,8 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
 )
 
 // Credential returns the secret that opens a branch. It is derived, not stored.

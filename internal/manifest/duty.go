@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/retry"
 )
 
 // Leading reports whether this node believes that it leads the manifest.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
 )
 

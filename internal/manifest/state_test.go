@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/internal/metric"
-	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/door/metric"
 )
 
 const activityMethod rpc.Method[struct{}, api.NodeActivity] = "node.activity"

@@ -11,14 +11,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/base/socket"
 	filedoor "github.com/tinedb/tine/internal/door/file"
+	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/pace"
 	s3door "github.com/tinedb/tine/internal/door/s3"
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
-	"github.com/tinedb/tine/internal/fork"
-	"github.com/tinedb/tine/internal/metric"
-	"github.com/tinedb/tine/internal/rpc"
-	"github.com/tinedb/tine/internal/socket"
+	"github.com/tinedb/tine/internal/protocol/fork"
 )
 
 // sockets are the listeners that answer from the start. The doors' ports stay

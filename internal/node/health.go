@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tinedb/tine/internal/door/control"
+	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/page"
-	"github.com/tinedb/tine/internal/metric"
 )
 
 // serveControl answers from the start, so that a node can say what it is waiting for.

@@ -7,7 +7,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
-	"github.com/tinedb/tine/internal/rows/router"
+	"github.com/tinedb/tine/internal/rows/hosts/router"
 )
 
 // AddHost implements api.RowHosts.

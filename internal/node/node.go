@@ -12,22 +12,22 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/internal/attach"
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/bucket"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
-	"github.com/tinedb/tine/internal/fork"
+	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
-	"github.com/tinedb/tine/internal/merge"
-	"github.com/tinedb/tine/internal/reclaim"
-	"github.com/tinedb/tine/internal/retry"
-	"github.com/tinedb/tine/internal/rows"
-	"github.com/tinedb/tine/internal/rows/router"
-	"github.com/tinedb/tine/internal/rpc"
-	"github.com/tinedb/tine/internal/tree"
+	"github.com/tinedb/tine/internal/objects/bucket"
+	"github.com/tinedb/tine/internal/ops/attach"
+	"github.com/tinedb/tine/internal/protocol/fork"
+	"github.com/tinedb/tine/internal/protocol/merge"
+	"github.com/tinedb/tine/internal/protocol/reclaim"
+	"github.com/tinedb/tine/internal/rows/hosts/router"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // node holds the parts of one running process. It implements api.Service and api.Operator.
@@ -45,7 +45,7 @@ type node struct {
 	manifest *manifest.Manifest
 	index    *index.Index
 
-	rows   *rows.Store // main's server
+	rows   *rowstore.Store // main's server
 	router *router.Router
 	blobs  map[index.Space]*blob.Store
 	tree   *tree.Tree
@@ -177,7 +177,7 @@ func (n *node) openStores(ctx context.Context) error {
 		n.manifest.Read(func(s *manifest.State) { cut = s.Latest })
 		return cut
 	}
-	if n.rows, err = rows.Open(ctx, rows.Config{URL: n.config.Database, Secret: secret, Latest: latest, Discards: n.manifest.Discards}); err != nil {
+	if n.rows, err = rowstore.Open(ctx, rowstore.Config{URL: n.config.Database, Secret: secret, Latest: latest, Discards: n.manifest.Discards}); err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
 	n.onStop(n.rows.Close)

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/internal/backup"
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
-	"github.com/tinedb/tine/internal/rows"
-	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/ops/backup"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 const removeMethod rpc.Method[api.NodeRequest, struct{}] = "node.remove"
@@ -54,7 +54,7 @@ func (n *node) restorer(ctx context.Context, specs []consensus.GroupSpec) func()
 		return nil
 	}
 	return func() (consensus.Backup, error) {
-		database, err := rows.Open(ctx, rows.Config{URL: n.config.Database})
+		database, err := rowstore.Open(ctx, rowstore.Config{URL: n.config.Database})
 		if err != nil {
 			return consensus.Backup{}, err
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
-	"github.com/tinedb/tine/internal/merge"
+	"github.com/tinedb/tine/internal/protocol/merge"
 )
 
 // How long a control call waits for a cluster that cannot answer it. Merges and

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
-	"github.com/tinedb/tine/internal/rows/router"
+	"github.com/tinedb/tine/internal/rows/hosts/router"
 )
 
 // statusTimeout is short because status matters most when parts of the cluster do not answer.

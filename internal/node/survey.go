@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tinedb/tine/internal/attach"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows"
+	"github.com/tinedb/tine/internal/ops/attach"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Survey is what attaching some stores would meet. It needs no cluster.
@@ -45,7 +45,7 @@ func Inspect(ctx context.Context, config Config, dryRun bool) (Survey, error) {
 }
 
 func (s *Survey) database(ctx context.Context, url string) error {
-	store, err := rows.Open(ctx, rows.Config{URL: url})
+	store, err := rowstore.Open(ctx, rowstore.Config{URL: url})
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 	"github.com/tinedb/tine/test/cluster"
 )

@@ -21,10 +21,10 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
-	"github.com/tinedb/tine/internal/child"
-	"github.com/tinedb/tine/internal/freeport"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 	"github.com/tinedb/tine/test/cluster"
 )

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/test/chaos/check"
 	"github.com/tinedb/tine/test/chaos/history"
 	"github.com/tinedb/tine/test/chaos/workload"

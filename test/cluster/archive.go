@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 
-	"github.com/tinedb/tine/internal/freeport"
+	"github.com/tinedb/tine/internal/base/freeport"
 )
 
 var loopback = regexp.MustCompile(`127\.0\.0\.1:\d+`)

@@ -27,7 +27,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/internal/dev"
 )
 

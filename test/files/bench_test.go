@@ -19,7 +19,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/base/codec"
 )
 
 var (

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
-	"github.com/tinedb/tine/internal/mount"
+	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/files/mount"
 	"github.com/tinedb/tine/test/cluster"
 )
 

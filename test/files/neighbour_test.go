@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/filewire"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/test/cluster"
 )
 

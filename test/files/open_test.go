@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/filewire"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // bothWays runs steps on a disk and in a mount. other is a second mount of the branch, or the same disk.

@@ -21,8 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
-	"github.com/tinedb/tine/internal/freeport"
+	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"

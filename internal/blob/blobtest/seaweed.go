@@ -17,9 +17,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/child"
-	"github.com/tinedb/tine/internal/freeport"
 )
 
 const seaweedUsers = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List", "Tagging"],

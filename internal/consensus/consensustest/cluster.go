@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/consensus"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 // patience bounds every wait. It is long because nothing here measures speed.

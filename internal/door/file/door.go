@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
-	"github.com/tinedb/tine/internal/filewire"
+	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/rpc"
-	"github.com/tinedb/tine/internal/tree"
 )
 
 // Door answers the calls of package filewire. It keeps no durable state.

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/filewire"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/filewire"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/filewire"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
 

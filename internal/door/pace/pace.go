@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/retry"
 )
 
 // The prices. Together a branch's share comes to about half a core of the node.

@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/s3wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/s3wire"
 )
 
 func TestOneBranchCannotTakeAllTheRoomForBodies(t *testing.T) {

@@ -3,7 +3,7 @@ package s3
 import (
 	"time"
 
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/base/s3wire"
 )
 
 // owner is the same in every branch, so that an object's owner survives a fork.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 func etag(entry *index.Entry) string { return `"` + entry.ETag + `"` }

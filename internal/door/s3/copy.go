@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/bucket"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 const copySourceHeader = "X-Amz-Copy-Source"

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/door/pace"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 const maxDeletions = 1000

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/bucket"
 	"github.com/tinedb/tine/internal/door/pace"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 // stallLimit is how long a client may go without sending or taking any of a body.

@@ -20,11 +20,11 @@ import (
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/bucket"
 	"github.com/tinedb/tine/internal/door/pace"
 	s3door "github.com/tinedb/tine/internal/door/s3"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/index/indextest"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 var name = aws.String("tine")

@@ -6,10 +6,10 @@ import (
 	"net/url"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/bucket"
 	"github.com/tinedb/tine/internal/door/pace"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 func isForm(r *http.Request) bool {

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/bucket"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 func (c *call) find(key string) (index.Record, error) {

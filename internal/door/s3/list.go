@@ -6,10 +6,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/door/pace"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 const maxPage = 1000

@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 func (c *call) upload() bucket.Upload { return bucket.Upload{Key: c.key, ID: c.Query.Get("uploadId")} }

@@ -11,9 +11,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
-	"github.com/tinedb/tine/internal/s3wire"
 )
 
 func TestMultipart(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/door/pace"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
 )
 
 // smallRead is fetched before it is paid for.

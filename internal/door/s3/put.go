@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/bucket"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tinedb/tine/internal/bucket"
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/door/pace"
-	"github.com/tinedb/tine/internal/s3wire"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 // A route is a method and the subresource in the query, if there is one.

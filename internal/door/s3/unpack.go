@@ -1,6 +1,6 @@
 package s3
 
-import "github.com/tinedb/tine/internal/s3wire"
+import "github.com/tinedb/tine/internal/base/s3wire"
 
 // unpackHeader makes a PUT add the files of a tar archive, and no object of its own.
 const unpackHeader = "X-Amz-Meta-Tine-Unpack"

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
-	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
 // A call is a run of client messages about one statement. The door handles it

@@ -9,10 +9,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/retry"
-	"github.com/tinedb/tine/internal/rows/catalog"
-	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/pgcatalog"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -46,7 +46,7 @@ func (d *Door) findDatabase(ctx context.Context, owner *branch.View, name string
 // openDatabase makes the branch's maintenance database when a client first asks for it.
 func (d *Door) openDatabase(ctx context.Context, owner branch.Access, name string) (branch.Access, error) {
 	view, err := d.findDatabase(ctx, owner.View, name)
-	if view == nil && err == nil && name == catalog.Maintenance && d.config.Databases != nil && owner.View.Branch != branch.Main {
+	if view == nil && err == nil && name == pgcatalog.Maintenance && d.config.Databases != nil && owner.View.Branch != branch.Main {
 		err = d.config.Databases.Create(ctx, branch.Database{Owner: owner.View.Branch, Name: name, Empty: true}, owner.View)
 		if err == nil || errors.Is(err, branch.ErrExists) {
 			view, err = d.findDatabase(ctx, owner.View, name)
@@ -108,7 +108,7 @@ func (s *session) createDatabase(ctx context.Context, create *pg.CreatedbStmt) (
 			return sqlstate.Errorf(sqlstate.Unsupported, "a database whose %s differs from the first one's is not supported in a branch", name)
 		}
 	}
-	if err = branch.ErrExists; !slices.Contains(append([]string{s.door.config.Rows.Database(), catalog.Maintenance}, templates...), database.Name) {
+	if err = branch.ErrExists; !slices.Contains(append([]string{s.door.config.Rows.Database(), pgcatalog.Maintenance}, templates...), database.Name) {
 		err = s.door.config.Databases.Create(ctx, database, from)
 	}
 	if errors.Is(err, branch.ErrExists) {
@@ -124,7 +124,7 @@ func (s *session) dropDatabase(ctx context.Context, drop *pg.DropdbStmt) error {
 		return err
 	case view != nil && view.Branch == s.database.View.Branch:
 		return sqlstate.Errorf(sqlstate.InUse, "cannot drop the currently open database")
-	case view == s.tenant.access.View || drop.Dbname == catalog.Maintenance || slices.Contains(templates, drop.Dbname):
+	case view == s.tenant.access.View || drop.Dbname == pgcatalog.Maintenance || slices.Contains(templates, drop.Dbname):
 		return sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "dropping a database that the branch did not create is not supported"), "Drop its schemas instead.")
 	case view == nil && drop.MissingOk:
 		return nil

@@ -18,7 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // DefaultPoolSize is the PoolSize of a Config that gives none.
@@ -28,7 +28,7 @@ const DefaultPoolSize = 16
 type Config struct {
 	Directory branch.Directory
 	Databases branch.Databases // if nil, a branch has only its first
-	Rows      *rows.Store      // main's server
+	Rows      *rowstore.Store  // main's server
 	Homes     Homes            // if nil, that is every branch's
 	// PoolSize is the number of statements that branches run at once on each server. Open
 	// transactions and sessions that hold state may take four times as many
@@ -51,7 +51,7 @@ type Door struct {
 	running sync.WaitGroup
 
 	mu       sync.Mutex
-	homes    map[*rows.Store]*home
+	homes    map[*rowstore.Store]*home
 	tenants  map[branch.ID]*tenant
 	sessions map[uint32]*session // by the process id that the client was told
 }
@@ -85,7 +85,7 @@ func New(config Config) *Door {
 	config.Limits = config.Limits.withDefaults()
 	d := &Door{
 		config:   config,
-		homes:    map[*rows.Store]*home{},
+		homes:    map[*rowstore.Store]*home{},
 		tenants:  map[branch.ID]*tenant{},
 		sessions: map[uint32]*session{},
 	}

@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
 // startServer runs a server of the test's own, which it reaches by the second host of a URL.
-func startServer(t *testing.T) (postgres.Config, *postgres.Server, *rows.Store) {
+func startServer(t *testing.T) (postgres.Config, *postgres.Server, *rowstore.Store) {
 	config := must(postgrestest.Config(filepath.Join(t.TempDir(), "postgres")))
 	config.Settings["fsync"] = "on" // or commit_delay does nothing
 	process, err := postgres.Start(t.Context(), config)
@@ -27,7 +27,7 @@ func startServer(t *testing.T) (postgres.Config, *postgres.Server, *rows.Store) 
 	exec(t, connect(t, config.URL()), tables)
 
 	unused := must(postgrestest.Config("")).Listen
-	store, err := rows.Open(t.Context(), rows.Config{URL: strings.Replace(config.URL(), "@", "@"+unused+",", 1), Secret: "secret"})
+	store, err := rowstore.Open(t.Context(), rowstore.Config{URL: strings.Replace(config.URL(), "@", "@"+unused+",", 1), Secret: "secret"})
 	require.NoError(t, err)
 	t.Cleanup(store.Close)
 	require.NoError(t, store.Install(t.Context()))

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
@@ -29,7 +29,7 @@ const tables = `
 // One server holds the database behind every door, and a plain twin of it.
 var (
 	server, plain postgres.Config
-	store         *rows.Store
+	store         *rowstore.Store
 	branches      = directory{known: map[string]*entry{}}
 	mainView      = &branch.View{Branch: branch.Main}
 )
@@ -46,7 +46,7 @@ func TestMain(m *testing.M) {
 		must(conn.Exec(ctx, step[1]))
 		_ = conn.Close(ctx)
 	}
-	store = must(rows.Open(ctx, rows.Config{URL: server.URL(), Secret: "secret"}))
+	store = must(rowstore.Open(ctx, rowstore.Config{URL: server.URL(), Secret: "secret"}))
 	must(0, store.Install(ctx))
 	branches.add(mainView)
 
@@ -103,7 +103,7 @@ func fork(t testing.TB) branch.ID {
 	return forkIn(t, store)
 }
 
-func forkIn(t testing.TB, store *rows.Store) branch.ID {
+func forkIn(t testing.TB, store *rowstore.Store) branch.ID {
 	t.Helper()
 	cut, err := store.Cut(t.Context())
 	require.NoError(t, err)

@@ -6,20 +6,20 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows"
-	"github.com/tinedb/tine/internal/rows/catalog"
-	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/pgcatalog"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Homes finds the database server that keeps a branch's rows.
 type Homes interface {
 	// Reach returns once that server can show all that the branch inherits.
-	Reach(context.Context, *branch.View) (*rows.Store, error)
+	Reach(context.Context, *branch.View) (*rowstore.Store, error)
 }
 
 // home is what the door has for one database server.
 type home struct {
-	store    *rows.Store
+	store    *rowstore.Store
 	rewriter *rewrite.Rewriter
 	branches *pool
 }
@@ -35,7 +35,7 @@ func (d *Door) homeOf(ctx context.Context, view *branch.View) (_ *home, err erro
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.homes[store] == nil {
-		catalogs := catalog.New(store, d.databasesOf)
+		catalogs := pgcatalog.New(store, d.databasesOf)
 		hooks := rewrite.Hooks{Relation: catalogs.Relation, Expression: catalogs.Expression}
 		rewriter := rewrite.New(store, rewrite.Options{MaxBytes: d.config.Limits.Bytes, Hooks: hooks})
 		d.homes[store] = &home{store, rewriter, newPool(rewriter.ConnConfig(), d.config.PoolSize)}

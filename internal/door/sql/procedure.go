@@ -1,6 +1,6 @@
 package sqldoor
 
-import "github.com/tinedb/tine/internal/rows/rewrite"
+import "github.com/tinedb/tine/internal/rows/sql/rewrite"
 
 // A procedure may commit only if nothing precedes it in its transaction, not even
 // the binding of the branch's context. So the context is given to the whole

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
-	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 

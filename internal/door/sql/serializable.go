@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
-	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
 // serial is what the door knows of a branch's SERIALIZABLE transaction.

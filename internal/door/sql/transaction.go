@@ -5,10 +5,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
-	"github.com/tinedb/tine/internal/fault"
-	"github.com/tinedb/tine/internal/metric"
-	"github.com/tinedb/tine/internal/rows/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sys/unix"
 
-	"github.com/tinedb/tine/internal/retry"
+	"github.com/tinedb/tine/internal/base/retry"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 )
 
 // A blob gains a reference in one of two ways: its owner commits the upload, or

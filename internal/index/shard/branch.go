@@ -1,9 +1,9 @@
 package shard
 
 import (
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 )
 
 // Branch is what a shard knows of one branch besides its versions. A branch

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 )
 
 // Change records which keys were written at one version. A branch's changes

@@ -3,8 +3,8 @@ package shard
 import (
 	"encoding/binary"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
 )
 
 // Home places a shard among the others. Branches are dealt out in turn, so

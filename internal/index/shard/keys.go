@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 	"github.com/tinedb/tine/internal/consensus"
 )
 

@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/fault"
 )
 
 // Holder names a process that caches files. Zero is nobody.

@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
 )
 
 // MergeStep names a merge and its target.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tinedb/tine/internal/socket"
+	"github.com/tinedb/tine/internal/base/socket"
 )
 
 const (

@@ -19,12 +19,12 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // Runtime is one node's handle on the branch role and the functions that generated objects call.
 type Runtime struct {
-	store       *rows.Store
+	store       *rowstore.Store
 	key         []byte
 	installed   atomic.Bool
 	environment atomic.Pointer[Environment]
@@ -34,11 +34,11 @@ type Runtime struct {
 }
 
 // NewRuntime does no I/O.
-func NewRuntime(store *rows.Store) *Runtime {
+func NewRuntime(store *rowstore.Store) *Runtime {
 	return &Runtime{store: store, key: derive(store, "token"), shortcuts: otter.Must(&otter.Options[uint64, *shortcut]{MaximumSize: 10_000})}
 }
 
-func derive(store *rows.Store, purpose string) []byte {
+func derive(store *rowstore.Store, purpose string) []byte {
 	mac := hmac.New(sha256.New, []byte(store.Secret()))
 	fmt.Fprintf(mac, "rows %s\x00%s", purpose, store.Database())
 	return mac.Sum(nil)
@@ -46,7 +46,7 @@ func derive(store *rows.Store, purpose string) []byte {
 
 // Role names the role that branches' statements run as. Roles belong to the
 // whole server, so each cluster and database has its own.
-func Role(store *rows.Store) string {
+func Role(store *rowstore.Store) string {
 	return "tine_branch_" + hex.EncodeToString(derive(store, "role")[:6])
 }
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 func (s *server) serveFiles(filer *rpc.Server) {

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/codec"
-	"github.com/tinedb/tine/internal/s3wire"
 )
 
 // ServeHTTP speaks the part of S3 that the S3 driver uses for blobs.

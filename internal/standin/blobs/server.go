@@ -13,10 +13,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rpc"
-	"github.com/tinedb/tine/internal/socket"
 	"github.com/tinedb/tine/internal/standin/pack"
 )
 

@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/freeport"
 	"github.com/tinedb/tine/internal/standin/blobs"
 )
 

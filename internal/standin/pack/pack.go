@@ -24,9 +24,9 @@ import (
 	"github.com/tidwall/btree"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/durable"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/durable"
-	"github.com/tinedb/tine/internal/fault"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/tinedb/tine/internal/rpc"
+	"github.com/tinedb/tine/internal/base/rpc"
 )
 
 // standbyGreeting and an epoch open a relayed connection. The primary answers with one byte.

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/consensus"
-	"github.com/tinedb/tine/internal/rpc"
 )
 
 const (

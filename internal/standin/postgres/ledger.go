@@ -5,7 +5,7 @@ import (
 	"maps"
 	"sync/atomic"
 
-	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/consensus"
 )
 

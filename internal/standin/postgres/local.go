@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/tinedb/tine/internal/codec"
+	"github.com/tinedb/tine/internal/base/codec"
 )
 
 // dataCopy says what the data directory holds. Its id is the server's name as a

@@ -18,7 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/base/child"
 )
 
 // Superuser is the role that Config.Password opens.

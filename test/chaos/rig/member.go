@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/base/child"
 	h "github.com/tinedb/tine/test/chaos/history"
 )
 

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/internal/blob"
-	"github.com/tinedb/tine/internal/child"
 	h "github.com/tinedb/tine/test/chaos/history"
 )
 

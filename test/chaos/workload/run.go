@@ -22,7 +22,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/child"
+	"github.com/tinedb/tine/internal/base/child"
 	h "github.com/tinedb/tine/test/chaos/history"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinedb/tine/internal/freeport"
+	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/standin/postgres"
 )
 

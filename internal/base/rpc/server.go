@@ -1,0 +1,216 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/socket"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const (
+	maxCalls       = 1 << 16 // in progress on one connection
+	smallCall      = 1 << 10 // bytes; it is taken whatever others hold
+	maxIdleWorkers = 32
+	acceptPause    = 50 * time.Millisecond
+)
+
+type callHandler func(ctx context.Context, body *buffer) (*buffer, error)
+
+// Server answers calls. Handlers may be added while it is serving; until then,
+// their callers get branch.ErrUnavailable.
+type Server struct {
+	// Observe, if set before Serve, is told of each call that a handler has answered.
+	Observe func(method string, began time.Time, err error)
+	// MaxBytes may be changed before Serve. Once the calls in progress hold that much,
+	// further ones are refused unread, with branch.ErrBusy.
+	MaxBytes int64
+
+	security Security
+	ctx      context.Context
+	cancel   context.CancelFunc
+	bytes    atomic.Int64
+	calls    sync.Map // name → callHandler
+	notices  sync.Map // name → func([]byte)
+}
+
+// NewServer returns a server with no handlers.
+func NewServer(security Security) *Server {
+	s := &Server{MaxBytes: 4 * MaxMessage, security: security}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve answers connections on l, and returns nil after Close.
+func (s *Server) Serve(l net.Listener) error {
+	defer context.AfterFunc(s.ctx, func() { _ = l.Close() })()
+	for {
+		conn, err := l.Accept()
+		switch {
+		case err == nil:
+			go s.ServeConn(socket.Wrap(conn))
+		case s.ctx.Err() != nil:
+			_ = l.Close()
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			slog.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+// Close drops the listeners and connections, and ends the handlers' contexts.
+// It does not wait for the handlers.
+func (s *Server) Close() { s.cancel() }
+
+// caller is the server's end of one connection.
+type caller struct {
+	*Server
+	wire *wire
+	work chan request
+	idle atomic.Int32
+
+	mu      sync.Mutex
+	running map[uint64]context.CancelFunc
+}
+
+type request struct {
+	frame
+	ctx context.Context
+}
+
+// ServeConn answers one connection until it ends.
+func (s *Server) ServeConn(raw net.Conn) {
+	defer context.AfterFunc(s.ctx, func() { _ = raw.Close() })()
+	conn, err := s.security.accept(raw)
+	if err != nil {
+		slog.Debug("refused a connection", "from", raw.RemoteAddr(), "error", err)
+		_ = raw.Close()
+		return
+	}
+	c := &caller{Server: s, wire: newWire(conn), work: make(chan request), running: map[uint64]context.CancelFunc{}}
+	_ = c.wire.close(c.readRequests())
+	close(c.work)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, cancel := range c.running {
+		cancel()
+	}
+}
+
+func (c *caller) readRequests() error {
+	for {
+		f, err := c.wire.receive(c.reserve)
+		if err != nil {
+			if f.kind == kindCall {
+				c.bytes.Add(-int64(len(f.body)))
+			}
+			return err
+		}
+		switch f.kind {
+		case kindCall:
+			c.admit(f)
+		case kindCancel:
+			c.mu.Lock()
+			if cancel := c.running[f.id]; cancel != nil {
+				cancel()
+			}
+			c.mu.Unlock()
+		case kindNotice:
+			if fn, ok := c.notices.Load(f.name); ok {
+				fn.(func([]byte))(f.body)
+			}
+		default:
+		}
+	}
+}
+
+func (c *caller) reserve(size int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	room := len(c.running) < maxCalls && (size <= smallCall || c.bytes.Load() < c.MaxBytes)
+	if room {
+		c.bytes.Add(int64(size))
+	}
+	return room
+}
+
+func (c *caller) admit(f frame) {
+	if f.held == nil {
+		c.refuse(f.id, branch.ErrBusy.Withf("too many calls in progress; try again"))
+		return
+	}
+	req := request{frame: f}
+	c.mu.Lock()
+	req.ctx, c.running[f.id] = context.WithCancel(context.Background())
+	c.mu.Unlock()
+	select {
+	case c.work <- req:
+	default:
+		go c.worker(req)
+	}
+}
+
+// worker lingers for the next request, because growing a new stack costs more
+// than most handlers do.
+func (c *caller) worker(req request) {
+	for more := true; more; {
+		c.answer(req)
+		more = false
+		if c.idle.Add(1) <= maxIdleWorkers {
+			req, more = <-c.work
+		}
+		c.idle.Add(-1)
+	}
+}
+
+func (c *caller) answer(req request) {
+	body, err := c.invoke(req)
+	c.mu.Lock()
+	if cancel := c.running[req.id]; cancel != nil {
+		cancel()
+	}
+	delete(c.running, req.id)
+	c.bytes.Add(-int64(len(req.body)))
+	c.mu.Unlock()
+	if err == nil {
+		err = c.wire.send(frame{kind: kindReply, id: req.id, body: body.bytes})
+		body.release()
+		if errors.Is(err, branch.ErrBusy) { // the call has run, so "nothing changed" would be false
+			err = branch.ErrUnavailable.Withf("the reply was dropped: %v", err)
+		}
+	}
+	if err != nil {
+		c.refuse(req.id, err)
+	}
+}
+
+func (c *caller) invoke(req request) (*buffer, error) {
+	fn, ok := c.calls.Load(req.name)
+	if !ok {
+		return nil, branch.ErrUnavailable.Withf("%s is not served here; the server may be starting", req.name)
+	}
+	if c.Observe == nil {
+		return fn.(callHandler)(req.ctx, req.held)
+	}
+	began := time.Now()
+	body, err := fn.(callHandler)(req.ctx, req.held)
+	c.Observe(req.name, began, err)
+	return body, err
+}
+
+func (c *caller) refuse(id uint64, err error) {
+	failure := branch.AsError(err)
+	if failure.Code == branch.ErrInternal.Code && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
+		failure = branch.ErrUnavailable.Withf("%v", err)
+	}
+	_ = c.wire.send(frame{kind: kindError, id: id, body: codec.Marshal(failure)})
+}

@@ -1,0 +1,198 @@
+// Package filecache answers reads of a branch's tree without asking a node.
+//
+// It does so only while it has a lease on the branch, which any other client's
+// write recalls before it takes effect. Without one it asks a file door every time.
+// What a branch inherits never changes, so all the branches of a process share it.
+package filecache
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Owner is the mount or client that a Cache serves. Its lock guards the Cache, and
+// is held for every method that does not say otherwise.
+type Owner interface {
+	sync.Locker
+	// Unlocked runs something slow without the lock.
+	Unlocked(slow func())
+	// LeaseEnded drops whatever the owner has cached for itself.
+	LeaseEnded()
+	// Vacate runs without the lock, and returns once others may write the branch.
+	Vacate()
+}
+
+// Cache is one client's knowledge of one branch.
+//
+// A question to a door holds Wire for reading, and a commit for writing, each
+// until its answer has been taken in. So no answer predates a change that the
+// client already knows it made.
+type Cache struct {
+	Session filewire.Session
+	Branch  filewire.OpenReply
+	Wire    sync.RWMutex
+
+	host    *Host
+	owner   Owner
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	loading singleflight.Group // of chunks
+	clock   Ticket
+
+	tenancy *tenancy
+	term    atomic.Pointer[term] // in which the lease is held; nil if none is
+	lease   lease
+
+	lineage  *lineage
+	listings map[string]*Listing // complete and current; empty without a lease
+	listed   int
+	large    map[string]bool // directories with too many entries to list for the sake of one
+	// While own is not nil, it has all that the branch has changed, by directory and name.
+	own     map[string]map[string]*filewire.File
+	changes int // in own
+}
+
+// Ticket orders a client's questions and leases by when they began.
+type Ticket uint64
+
+// Tick returns a ticket later than all before it.
+func (c *Cache) Tick() Ticket {
+	c.clock++
+	return c.clock
+}
+
+// Open returns a Cache, which can be used once it is started.
+func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) (*Cache, error) {
+	opened, err := filewire.Call(ctx, session, filewire.OpenCall, filewire.None{})
+	if err != nil {
+		return nil, err
+	}
+	c := &Cache{Session: session, Branch: *opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.dropListings()
+	return c, nil
+}
+
+// Start tries once for a lease, and has the owner called from then on. It takes the owner's lock itself.
+func (c *Cache) Start(ctx context.Context) {
+	c.lineage = c.host.lineageOf(ctx, c)
+	c.tenancy = c.host.join(c)
+	c.acquire(ctx)
+	go c.watch()
+}
+
+// Close gives the lease back. No commit may be under way. It takes the owner's lock itself.
+func (c *Cache) Close() {
+	c.cancel()
+	c.owner.Lock()
+	holder, held := c.tenancy.holder, c.lease.id
+	c.End()
+	c.owner.Unlock()
+	if held != 0 {
+		c.release(holder, held)
+	}
+}
+
+// watch stops the caches from answering for a branch that has been discarded.
+func (c *Cache) watch() {
+	for c.ctx.Err() == nil {
+		_, err := filewire.Call(c.ctx, c.Session, filewire.WatchCall, filewire.None{})
+		if errors.Is(err, branch.ErrDiscarded) || errors.Is(err, branch.ErrDenied) {
+			c.owner.Lock()
+			defer c.owner.Unlock()
+			c.End()
+			return
+		}
+		retry.Sleep(c.ctx, time.Second)
+	}
+}
+
+// End gives up caching for good.
+func (c *Cache) End() {
+	c.DropLease()
+	if !c.lease.ended {
+		c.lease.ended = true
+		c.host.leave(c.tenancy, c.Branch.Branch, true)
+	}
+}
+
+// BeginAsking holds commits back until c.Wire.RUnlock.
+func (c *Cache) BeginAsking() {
+	if !c.Wire.TryRLock() {
+		c.owner.Unlocked(c.Wire.RLock)
+	}
+}
+
+// BeginCommit holds questions and other commits back until c.Wire.Unlock.
+func (c *Cache) BeginCommit() {
+	if !c.Wire.TryLock() {
+		c.owner.Unlocked(c.Wire.Lock)
+	}
+}
+
+// Ask makes a call without the owner's lock.
+func Ask[Body, Reply any](ctx context.Context, c *Cache, method rpc.Method[filewire.Request[Body], Reply], body Body) (reply *Reply, err error) {
+	c.owner.Unlocked(func() { reply, err = filewire.Call(ctx, c.Session, method, body) })
+	return reply, err
+}
+
+// Look passes use what is at a path, or nil. The path may change until then.
+func (c *Cache) Look(ctx context.Context, where func() (string, error), use func(string, *filewire.File, Ticket)) error {
+	path, err := where()
+	if err != nil {
+		return err
+	}
+	if dir, name := filewire.Split(path); path != "" {
+		if l := c.Cached(dir); l != nil {
+			use(path, l.Get(name), c.Tick())
+			return nil
+		}
+	}
+
+	c.BeginAsking()
+	defer c.Wire.RUnlock()
+	if path, err = where(); err != nil {
+		return err
+	}
+	asked := c.Tick()
+	if dir, name := filewire.Split(path); path != "" && c.Leased() {
+		if l, err := c.List(ctx, dir, false); l != nil && err == nil {
+			use(path, l.Get(name), asked)
+			return nil
+		}
+	}
+	reply, err := Ask(ctx, c, filewire.StatCall, filewire.StatRequest{Path: path})
+	if err == nil {
+		use(path, reply.File, asked)
+	}
+	return err
+}
+
+// Apply commits a request, and brings the listings up to date. The caller has begun a commit.
+func (c *Cache) Apply(ctx context.Context, request filewire.ApplyRequest) (reply *filewire.ApplyReply, err error) {
+	if request.Holder = c.tenancy.holder; c.lease.ended {
+		request.Holder = filewire.NewSecret() // the tenancy may have another cache of the branch by now
+	}
+	c.owner.Unlocked(func() { reply, err = c.Session.Apply(ctx, request) })
+	switch {
+	case errors.Is(err, branch.ErrUnavailable):
+		c.Disown()
+	case err != nil:
+	case reply.Repeated:
+		c.own = nil
+		c.DropLease()
+	default:
+		c.takeIn(reply)
+	}
+	return reply, err
+}

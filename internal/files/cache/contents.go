@@ -1,0 +1,117 @@
+package filecache
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/tinedb/tine/internal/blob"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Contents never change, so nothing here needs a lease or the owner's lock.
+
+// ChunkSize is the most that one fetch asks for.
+const ChunkSize = 256 << 10
+
+const maxGuesses = 256
+
+// chunk names the part of an extent that lies between two multiples of ChunkSize in its blob or original.
+type chunk struct {
+	blob           blob.ID
+	original       blob.Original
+	offset, length int64
+}
+
+func chunkAt(e blob.Extent, off int64) chunk {
+	start := (e.Offset + off) / ChunkSize * ChunkSize
+	c := chunk{blob: e.Blob, offset: max(start, e.Offset)}
+	c.length = min(start+ChunkSize, e.Offset+e.Length) - c.offset
+	if e.Original != nil {
+		c.original = *e.Original
+	}
+	return c
+}
+
+// ReadAt fills buf with file's bytes from off on, as far as it has any.
+// What has to wait for a door runs inside slowly.
+func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off int64, slowly func(func())) error {
+	for i, e := range file.Extents {
+		for off < e.Length && len(buf) > 0 {
+			n := int(min(e.Length-off, int64(len(buf))))
+			if e.Hole() {
+				clear(buf[:n])
+			} else {
+				at := chunkAt(e, off)
+				data, ok := c.host.chunks.GetIfPresent(at)
+				if !ok {
+					var err error
+					if slowly(func() { data, err = c.fetch(ctx, file, i, at) }); err != nil {
+						return err
+					}
+				}
+				n = copy(buf, data[e.Offset+off-at.offset:])
+			}
+			buf, off = buf[n:], off+int64(n)
+		}
+		if off -= e.Length; len(buf) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// fetch goes on if its caller gives up, since others may be waiting for the same chunk.
+func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) ([]byte, error) {
+	fetched := c.loading.DoChan(fmt.Sprint(at), func() (any, error) {
+		data, err := c.Session.ReadExtent(c.ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
+		if err == nil && int64(len(data)) != at.length {
+			err = io.ErrUnexpectedEOF
+		}
+		if err == nil {
+			c.host.chunks.Set(at, data)
+		}
+		return data, err
+	})
+	select {
+	case result := <-fetched:
+		return result.Val.([]byte), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Prefetch starts fetching file's bytes in [from, to), unless too many guesses are under way.
+func (c *Cache) Prefetch(file *filewire.File, from, to int64) {
+	for i, e := range file.Extents {
+		for off := max(from, 0); off < min(to, e.Length) && !e.Hole(); {
+			at := chunkAt(e, off)
+			off = at.offset + at.length - e.Offset
+			if _, cached := c.host.chunks.GetIfPresent(at); cached {
+				continue
+			}
+			select {
+			case c.host.guesses <- struct{}{}:
+			default:
+				return
+			}
+			go func() {
+				_, _ = c.fetch(c.ctx, file, i, at)
+				<-c.host.guesses
+			}()
+		}
+		if from, to = from-e.Length, to-e.Length; to <= 0 {
+			return
+		}
+	}
+}
+
+// KeepWritten caches a small file that one write of data made whole. It keeps data.
+func (c *Cache) KeepWritten(file *filewire.File, data []byte) {
+	if len(file.Extents) != 1 || int64(len(data)) != file.Size {
+		return
+	}
+	if at := chunkAt(file.Extents[0], 0); at.length == file.Size {
+		c.host.chunks.Set(at, data)
+	}
+}

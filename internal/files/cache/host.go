@@ -1,0 +1,51 @@
+package filecache
+
+import (
+	"sync"
+
+	"github.com/maypok86/otter/v2"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const (
+	chunkCacheBytes   = 256 << 20
+	sharedListEntries = 500_000
+	sharedLineages    = 1 << 20 // counted in their directories
+)
+
+// Host is what one process's caches share. Each finds here only
+// what a door has shown to its own credentials: chunks by the extents of its
+// files, and listings by the tree that its branch inherits.
+type Host struct {
+	chunks   *otter.Cache[chunk, []byte]
+	listings *otter.Cache[inherited, *Listing]
+	lineages *otter.Cache[filewire.Base, *lineage]
+	main     history
+
+	guesses chan struct{} // bounds the fetches that nobody has asked for yet
+
+	mu        sync.Mutex
+	tenancies map[shard][]*tenancy
+}
+
+// NewHost returns a Host with empty caches.
+func NewHost() *Host {
+	inline := func(upkeep func()) { upkeep() } // waking a goroutine costs more
+	return &Host{
+		chunks: otter.Must(&otter.Options[chunk, []byte]{
+			MaximumWeight: chunkCacheBytes, Executor: inline,
+			Weigher: func(_ chunk, data []byte) uint32 { return uint32(cap(data) + 256) },
+		}),
+		listings: otter.Must(&otter.Options[inherited, *Listing]{
+			MaximumWeight: sharedListEntries, Executor: inline,
+			Weigher: func(_ inherited, l *Listing) uint32 { return uint32(1 + len(l.Entries)) },
+		}),
+		lineages: otter.Must(&otter.Options[filewire.Base, *lineage]{
+			MaximumWeight: sharedLineages, Executor: inline,
+			Weigher: func(_ filewire.Base, l *lineage) uint32 { return uint32(32 + len(l.diverged)) },
+		}),
+		guesses:   make(chan struct{}, maxGuesses),
+		tenancies: map[shard][]*tenancy{},
+	}
+}

@@ -1,0 +1,155 @@
+package filecache
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// After a recall a client goes without a lease for a while, and for longer if it
+// had not held it long, so that it does not slow the writers of a busy branch.
+const (
+	shortestRest = 100 * time.Millisecond
+	longestRest  = 10 * time.Second
+)
+
+type lease struct {
+	id        uint64 // the last granted, until it is recalled
+	since     Ticket
+	sole      bool
+	granted   time.Time
+	recalled  uint64 // no lease up to this one may be used
+	rest      time.Duration
+	restUntil time.Time
+	acquiring bool
+	ended     bool
+}
+
+// Leased reports whether the client may cache. If not, it sees about a lease.
+func (c *Cache) Leased() bool {
+	if term := c.term.Load(); term != nil {
+		if term.left() > 0 {
+			return true
+		}
+		c.DropLease()
+	}
+	if l := &c.lease; !l.acquiring && !l.ended && time.Now().After(l.restUntil) {
+		l.acquiring = true
+		go c.acquire(c.ctx)
+	}
+	return false
+}
+
+// Current reports whether the answer to a question asked at that ticket still stands.
+func (c *Cache) Current(asked Ticket) bool { return c.Leased() && asked > c.lease.since }
+
+// Sole reports whether the client has the oldest of the branch's leases.
+func (c *Cache) Sole() bool { return c.Leased() && c.lease.sole }
+
+// Granted returns the version of the branch at which its latest lease began.
+func (c *Cache) Granted() branch.Version { return branch.Version(max(c.lease.id, c.lease.recalled)) }
+
+// Left is how long the lease is sure to last. It needs no lock.
+func (c *Cache) Left() time.Duration {
+	if term := c.term.Load(); term != nil {
+		return max(term.left(), 0)
+	}
+	return 0
+}
+
+// CheckTerm ends a lease that ran out in a long pause of the process. It takes the owner's lock itself.
+func (c *Cache) CheckTerm() {
+	if term := c.term.Load(); term != nil && term.left() <= 0 {
+		c.owner.Lock()
+		defer c.owner.Unlock()
+		c.Leased()
+	}
+}
+
+// acquire tries once for a lease.
+func (c *Cache) acquire(ctx context.Context) {
+	c.owner.Lock()
+	tenancy := c.tenancy
+	c.owner.Unlock()
+	select {
+	case <-tenancy.begun:
+	case <-ctx.Done():
+	}
+	var reply *filewire.AcquireReply
+	term := tenancy.term.Load()
+	if term != nil && term.left() > 0 {
+		// A failure only means going without.
+		reply, _ = filewire.Call(context.WithoutCancel(ctx), c.Session, filewire.AcquireCall, filewire.LeaseRequest{Holder: tenancy.holder})
+	}
+
+	c.owner.Lock()
+	defer c.owner.Unlock()
+	l := &c.lease
+	l.acquiring = false
+	switch {
+	case reply == nil || reply.Lease <= l.recalled:
+		l.restUntil = time.Now().Add(max(l.rest, shortestRest))
+	case l.ended || tenancy != c.tenancy:
+		go c.release(tenancy.holder, reply.Lease)
+	default:
+		l.id, l.sole, l.since, l.granted = reply.Lease, reply.Sole, c.Tick(), time.Now()
+		if !reply.Pristine {
+			c.own = nil
+		}
+		c.term.Store(term)
+	}
+}
+
+// DropLease forgets all that the lease covered, here and in the owner.
+func (c *Cache) DropLease() {
+	if c.term.Load() != nil {
+		c.dropListings()
+		c.owner.LeaseEnded()
+		c.term.Store(nil)
+	}
+}
+
+func (c *Cache) recall(holder, id uint64) {
+	c.owner.Lock()
+	defer c.owner.Unlock()
+	l := &c.lease
+	l.recalled = max(l.recalled, id)
+	if l.id != 0 && l.id <= id {
+		c.DropLease()
+		if time.Since(l.granted) > max(l.rest, time.Second) {
+			l.rest = 0
+		}
+		l.id, l.rest = 0, min(max(2*l.rest, shortestRest), longestRest)
+		l.restUntil = time.Now().Add(l.rest)
+	}
+	go func() {
+		c.owner.Vacate()
+		c.release(holder, id)
+	}()
+}
+
+// release saves the branch's writers from waiting for the lease to run out.
+func (c *Cache) release(holder, id uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), longestRest)
+	defer cancel()
+	_, _ = filewire.Call(ctx, c.Session, filewire.ReleaseCall, filewire.LeaseRequest{Holder: holder, Lease: id})
+}
+
+// Disown disowns a write whose outcome is unknown, so that if it lands
+// later it recalls this client's lease as anyone else's would.
+func (c *Cache) Disown() {
+	c.own = nil
+	if c.DropLease(); c.lease.ended {
+		return
+	}
+	if c.lease.id != 0 {
+		go func(holder, id uint64) {
+			c.owner.Vacate()
+			c.release(holder, id)
+		}(c.tenancy.holder, c.lease.id)
+	}
+	c.host.leave(c.tenancy, c.Branch.Branch, false)
+	c.tenancy, c.lease.id = c.host.join(c), 0
+}

@@ -1,0 +1,119 @@
+package filecache
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+var processStart = time.Now()
+
+// term is an unbroken run of renewals. Leases end with the one they were granted in.
+type term struct{ end atomic.Int64 }
+
+func (t *term) left() time.Duration { return time.Duration(t.end.Load()) - time.Since(processStart) }
+
+type shard struct {
+	cluster uint64
+	id      branch.ShardID
+}
+
+// tenancy renews, with one call, the leases of a process's caches in one shard.
+// A holder's writes do not recall its own lease, so two caches of one branch
+// never share a tenancy.
+type tenancy struct {
+	holder uint64
+	shard  shard
+	term   atomic.Pointer[term]
+	begun  chan struct{} // closed after the first attempt to renew
+	stop   context.CancelFunc
+
+	// Guarded by Host.mu.
+	caches map[branch.ID]*Cache
+	barred map[branch.ID]bool // a write in this holder's name may yet land
+}
+
+func (h *Host) join(c *Cache) *tenancy {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	id, shard := c.Branch.Branch, shard{c.Branch.Base.Cluster, c.Branch.Shard}
+	for _, t := range h.tenancies[shard] {
+		if t.caches[id] == nil && !t.barred[id] {
+			t.caches[id] = c
+			return t
+		}
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	t := &tenancy{
+		holder: filewire.NewSecret(), shard: shard, begun: make(chan struct{}), stop: stop,
+		caches: map[branch.ID]*Cache{id: c}, barred: map[branch.ID]bool{},
+	}
+	h.tenancies[shard] = append(h.tenancies[shard], t)
+	go h.renew(ctx, t)
+	return t
+}
+
+// leave takes a branch out of a tenancy: for good, unless all its writes are settled.
+func (h *Host) leave(t *tenancy, id branch.ID, settled bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(t.caches, id)
+	if !settled {
+		t.barred[id] = true
+	}
+	if len(t.caches) == 0 {
+		t.stop()
+		h.tenancies[t.shard] = slices.DeleteFunc(h.tenancies[t.shard], func(other *tenancy) bool { return other == t })
+	}
+}
+
+func (h *Host) renew(ctx context.Context, t *tenancy) {
+	seq := h.renewOnce(ctx, t, 0)
+	close(t.begun)
+	for ctx.Err() == nil {
+		if seq = h.renewOnce(ctx, t, seq); seq == 0 {
+			retry.Sleep(ctx, 20*time.Millisecond)
+		}
+	}
+}
+
+// renewOnce returns the reply's number, or zero after a failure.
+func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
+	var session filewire.Session
+	h.mu.Lock()
+	for _, c := range t.caches { // any branch's credentials will do, and the next try may have others
+		session = c.Session
+		break
+	}
+	h.mu.Unlock()
+	if session.Cluster == nil {
+		return 0
+	}
+	sent := time.Since(processStart)
+	reply, err := filewire.Call(ctx, session, filewire.RenewCall, filewire.RenewRequest{Holder: t.holder, After: after})
+	if err != nil {
+		return 0
+	}
+	// Recalls come first: the new term is not for what they end.
+	for _, recall := range reply.Recalls {
+		h.mu.Lock()
+		c := t.caches[recall.Branch]
+		h.mu.Unlock()
+		if c != nil {
+			c.recall(t.holder, recall.Lease)
+		}
+	}
+	current := t.term.Load()
+	if current == nil || current.left() <= 0 {
+		current = new(term)
+	}
+	// The margin covers clocks that run at different rates, and the kernel's coarse one.
+	current.end.Store(int64(sent + reply.Term - reply.Term/16))
+	t.term.Store(current)
+	return reply.Seq
+}

@@ -1,0 +1,173 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A file handle's lowest bit says whether closing it must commit.
+const (
+	readHandle = iota
+	writeHandle
+)
+
+func (m *fileSystem) newHandle(kind uint64) uint64 {
+	m.lastID++
+	return m.lastID<<1 | kind
+}
+
+func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return m.status(m.open(m.nodes[in.NodeId], in, out))
+}
+
+func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err error) {
+	for n.busy {
+		m.wait()
+	}
+	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY && !m.unborn[n] {
+		// Closing any descriptor ends its process's record locks, but hearing of that costs a request.
+		if out.Fh = m.newHandle(readHandle); n.locks == nil && n.writers == 0 {
+			out.OpenFlags = fuse.FOPEN_NOFLUSH
+		}
+	} else {
+		if err := m.writable(); err != nil {
+			return err
+		}
+		out.Fh = m.newHandle(writeHandle)
+		n.writers++
+	}
+	n.opens++
+	if n.removed {
+		err = m.preserve(n)
+	} else if err = m.noteOpen(n); err == nil && out.Fh&1 == writeHandle && n.nameless && !n.removed {
+		err = filewire.ErrStale // the kernel looks the name up again
+	}
+	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
+		var d *draft
+		if d, err = m.edit(n, func(d *draft) bool { return !d.edit.Append }); err == nil {
+			if d.truncate(0); in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+				d.unprivilege(n.file)
+			}
+		}
+	}
+	if out.Fh&1 == readHandle && !n.used && err == nil {
+		err = m.preload(n)
+	}
+	if err != nil {
+		m.close(n, out.Fh)
+		return err
+	}
+	n.used = true
+	m.guard(n)
+	if n.paged == n.version {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	} else if n.opens == 1 {
+		n.paged = n.version
+	}
+	return nil
+}
+
+func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	m.readAhead(n, off, int64(len(buf)))
+	for {
+		file := n.file
+		err := m.readBase(n, buf, off)
+		if errors.Is(err, filewire.ErrStale) && n.file == file {
+			// The version may have been replaced, and then reclaimed.
+			if n.asked = 0; m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
+				return nil, m.status(err)
+			}
+		}
+		if n.file != file {
+			continue
+		}
+		if err != nil {
+			return nil, m.status(err)
+		}
+		buf = buf[:min(max(n.draft.over(file).Size-off, 0), int64(len(buf)))]
+		if n.draft != nil {
+			n.draft.overlay(file, buf, off)
+		}
+		return fuse.ReadResultData(buf), fuse.OK
+	}
+}
+
+// readBase reads what lies beneath n's draft.
+func (m *fileSystem) readBase(n *node, buf []byte, off int64) error {
+	if n.removed && n.scratch != nil {
+		if _, err := n.scratch.ReadAt(buf, off); !errors.Is(err, io.EOF) {
+			return err
+		}
+		return nil
+	}
+	if n.draft != nil {
+		kept, _ := n.draft.kept(n.file)
+		buf = buf[:min(max(kept-off, 0), int64(len(buf)))]
+	}
+	return m.cache.ReadAt(m.ctx, n.file, buf, off, m.Unlocked)
+}
+
+func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) (uint32, fuse.Status) {
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	if off+int64(in.Size) > filewire.MaxSize {
+		return 0, m.status(filewire.ErrTooLarge)
+	}
+	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
+	if err != nil {
+		return 0, m.status(err)
+	}
+	if appending && off != d.over(n.file).Size {
+		n.version++ // the kernel has put the bytes in the wrong place
+	}
+	if d.author = in.Pid; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		d.unprivilege(n.file)
+	}
+	for _, part := range data {
+		d.write(off, part, appending)
+		off += int64(len(part))
+	}
+	return in.Size, fuse.OK
+}
+
+// Flush is close. Release comes too late to commit in: close has returned by then.
+func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	n := m.nodes[in.NodeId]
+	var err error
+	if in.Fh&1 == writeHandle {
+		err = m.flush(n)
+		m.noteClose(in.Pid, n)
+	}
+	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })
+	return m.status(err)
+}
+
+func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return m.status(m.flush(m.nodes[in.NodeId]))
+}
+
+func (m *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	m.close(m.nodes[in.NodeId], in.Fh)
+}
+
+func (m *fileSystem) close(n *node, handle uint64) {
+	m.unlockAll(n, func(l lock) bool { return l.handle == handle })
+	if handle&1 == writeHandle {
+		// A mapping may have been written after close. All that is left is to log a failure.
+		if n.draft != nil && n.writers == 1 {
+			m.status(m.flush(n))
+		}
+		if n.writers--; n.writers == 0 {
+			n.failed = nil
+		}
+	}
+	if n.opens--; n.opens == 0 {
+		delete(m.opened, n)
+	}
+}

@@ -1,0 +1,150 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// draftLife is how long edits wait for a close or fsync before they are committed anyway.
+const draftLife = 5 * time.Second
+
+// edit returns n's draft, first committing any that does not suit.
+func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
+	if err := m.writable(); err != nil {
+		return nil, err
+	}
+	for {
+		switch {
+		case n.busy:
+			m.wait()
+		case n.failed != nil:
+			return nil, n.failed
+		case n.draft == nil:
+			flush := func() { _ = m.flush(n) } // its writer hears of a failure
+			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
+		case !suits(n.draft):
+			_ = m.flush(n) // n.failed tells
+		default:
+			n.draft.changed = time.Now().UnixNano()
+			return n.draft, nil
+		}
+	}
+}
+
+func anyDraft(*draft) bool { return true }
+
+// maxChases bounds how often one commit follows a file that others keep renaming.
+const maxChases = 8
+
+// flush commits n's draft.
+func (m *fileSystem) flush(n *node) error {
+	for chases := 0; n.draft != nil; chases++ {
+		moved, err := m.commitDraft(n, chases < maxChases)
+		if !moved {
+			return cmp.Or(err, n.failed)
+		}
+		_ = m.locate(n) // or the next attempt fails as this one did
+	}
+	return n.failed
+}
+
+// commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
+func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool, err error) {
+	c := &change{}
+	var d *draft
+	c.prepare = func() ([]filewire.Op, error) {
+		if d = n.draft; d == nil || d.owner != nil && d.owner != c {
+			d = nil // an earlier change has it
+			return nil, nil
+		}
+		d.owner, n.busy = c, true
+		switch {
+		case n.removed:
+			return nil, nil
+		case n.nameless:
+			return nil, filewire.ErrStale
+		case m.unborn[n]:
+			return []filewire.Op{{
+				Verb: filewire.Create, Path: n.path, Time: d.changed, Edit: d.edit, Exclusive: n.reserved,
+				Inode: n.file.Inode, Mode: n.file.Mode, UID: n.file.UID, GID: n.file.GID,
+			}}, nil
+		}
+		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: d.changed, Edit: d.edit, Inode: n.file.Inode}}, nil
+	}
+	c.done = func(reply *filewire.ApplyReply, err error) {
+		if moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && m.astray(n); moved {
+			d.owner, n.busy = nil, false
+		} else if d != nil {
+			m.flushed(n, reply, err)
+		}
+	}
+	err = m.commit(c)
+	return moved, err
+}
+
+// amend commits n's draft, and then an edit that no draft can hold. For a removed file it calls local instead.
+func (m *fileSystem) amend(n *node, edit filewire.Edit, local func() error) error {
+	if err := cmp.Or(m.writable(), m.flush(n)); err != nil {
+		return err
+	}
+	prepare := func() ([]filewire.Op, error) {
+		switch {
+		case n.removed:
+			return nil, local()
+		case n.nameless:
+			return nil, filewire.ErrStale
+		}
+		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: time.Now().UnixNano(), Edit: edit, Inode: n.file.Inode}}, nil
+	}
+	for chases := 0; ; chases++ {
+		err := m.commit(&change{prepare: prepare, alone: always})
+		if !errors.Is(err, filewire.ErrStale) || !m.astray(n) || chases == maxChases || m.locate(n) != nil {
+			return err
+		}
+	}
+}
+
+func (m *fileSystem) flushed(n *node, reply *filewire.ApplyReply, err error) {
+	d, born := n.draft, m.unborn[n]
+	if n.removed && err == nil {
+		err = n.editScratch()
+	}
+	m.beaten = m.beaten || born && n.reserved && errors.Is(err, filewire.ErrLockLost)
+	d.timer.Stop()
+	n.draft, n.busy = nil, false
+	delete(m.unborn, n)
+	if err != nil {
+		if n.writers > 0 {
+			n.failed = err
+		}
+		n.version++
+		m.cache.DropLease() // the kernel has seen what never came to be
+		return
+	}
+	if n.removed {
+		return
+	}
+	file := reply.At(n.path)
+	if file == nil {
+		return
+	}
+	if !reply.Repeated && len(d.edit.Writes) == 1 { // or file is from a later look, and may be another client's
+		m.cache.KeepWritten(file, d.edit.Writes[0].Data)
+	}
+	if born {
+		if !m.cache.Leased() {
+			m.trackIn(trackSoon)
+		}
+		if n.file.Inode != file.Inode { // another client made it first
+			delete(m.inodes, n.file.Inode)
+			m.inodes[file.Inode], n.file, n.asked = n, file, 0
+			n.version++
+		}
+		if dir, _ := filewire.Split(n.path); m.paths[dir] != nil {
+			_ = m.device.forgetAttributes(m.paths[dir].id)
+		}
+	}
+}

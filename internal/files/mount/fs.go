@@ -1,0 +1,160 @@
+// Package mount serves branches' trees to the kernel through FUSE.
+//
+// A mount, and the kernel above it, caches only under its filecache.Cache's lease.
+// Names change in the call that changes them; contents wait in a draft until close or fsync.
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// fileSystem is one mounted branch.
+//
+// The device holds the lock for a request from start to finish, except inside Unlocked and wait.
+// Questions and commits take turns on the cache's Wire, so a path is right for as
+// long as it is in use.
+type fileSystem struct {
+	fuse.RawFileSystem
+	sync.Mutex
+	host    *Host
+	cache   *filecache.Cache
+	device  *device
+	ctx     context.Context // ends at the unmount
+	cancel  context.CancelFunc
+	changed *sync.Cond // a commit has ended
+	kernel  kernelCache
+
+	lastID uint64 // of nodes and handles
+	nodes  map[uint64]*node
+	paths  map[string]*node
+	inodes map[uint64]*node
+	unborn map[*node]bool
+	opened map[*node]bool
+
+	trackDue time.Time          // zero if no round is due
+	seen     branch.Version     // the latest that tracking has shown
+	streaks  map[uint32]*streak // by thread
+	beaten   bool               // to a reserved name
+
+	sweep  sweep
+	claims map[*locks]filewire.Claim
+
+	queue      []*change
+	committing bool
+}
+
+// open readies a branch to be served on a FUSE device, which it then owns.
+func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fileSystem, error) {
+	root := &node{id: fuse.FUSE_ROOT_ID, lookups: 1, file: &filewire.File{Mode: rootMode, Inode: filewire.RootInode}}
+	m := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, lastID: root.id,
+		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
+		unborn: map[*node]bool{}, opened: map[*node]bool{}, streaks: map[uint32]*streak{},
+		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}},
+	}
+	m.changed = sync.NewCond(m)
+	var err error
+	if m.cache, err = h.caches.Open(ctx, session, m); err != nil {
+		return nil, errors.Join(err, syscall.Close(fd))
+	}
+	if m.device, err = newDevice(fd, m, m, m.cache.CheckTerm); err != nil {
+		return nil, err
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.cache.Start(ctx)
+	return m, nil
+}
+
+// serve returns once the branch has been unmounted.
+func (m *fileSystem) serve() {
+	if init, err := m.device.await(); err == nil { // before which the kernel takes no notice
+		m.device.answer(init)
+		m.Lock()
+		m.kernel.epochs = !m.host.noEpochs && m.device.forgetNames() == nil
+		m.Unlock()
+	}
+	m.device.serve()
+	m.inBackground(m.settle)
+	m.cancel()
+	m.Lock()
+	claims := m.claims
+	m.claims = map[*locks]filewire.Claim{}
+	m.Unlock()
+	for _, claim := range claims {
+		m.disclaim(claim)
+	}
+	m.cache.Close()
+	m.device.close()
+}
+
+// settle ends all writing, so that none follows in the name of a lease that has been given up.
+func (m *fileSystem) settle() {
+	for _, n := range m.nodes {
+		m.status(m.flush(n))
+	}
+	for m.committing || len(m.queue) > 0 {
+		m.wait()
+	}
+}
+
+// abandon stops serving a branch that is still mounted. Every call then fails.
+func (m *fileSystem) abandon() {
+	m.Lock()
+	m.cache.End()
+	m.Unlock()
+	m.awaitEmptyKernel()
+	m.device.close()
+}
+
+func (m *fileSystem) Unlocked(slow func()) {
+	m.Unlock()
+	m.device.away(slow)
+	m.Lock()
+}
+
+// inBackground runs work as if it were a request.
+func (m *fileSystem) inBackground(work func()) {
+	m.Lock()
+	defer m.Unlock()
+	m.device.present.Add(1)
+	defer m.device.leave()
+	work()
+}
+
+// wait returns after the next commit.
+func (m *fileSystem) wait() { m.device.away(m.changed.Wait) }
+
+// status is err for the kernel. It logs what an errno alone would not explain.
+func (m *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	errno := filewire.Errno(err)
+	if errno == syscall.EIO || errno == syscall.EDQUOT {
+		slog.Error("a file operation failed", "user", m.cache.Session.User, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+func (*fileSystem) String() string { return "tine" }
+
+// StatFs reports ample room, since a branch's only limit is on what it writes.
+func (*fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const blockSize, blocks, files = 4096, filewire.MaxSize / 4096, 1 << 30
+	*out = fuse.StatfsOut{
+		Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: files, Ffree: files,
+		Bsize: blockSize, Frsize: blockSize, NameLen: filewire.MaxName,
+	}
+	return fuse.OK
+}

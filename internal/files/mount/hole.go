@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+func (m *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	n, off, length := m.nodes[in.NodeId], int64(in.Offset), int64(in.Length)
+	grows := in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
+	if grows && off+length > filewire.MaxSize {
+		return m.status(filewire.ErrTooLarge)
+	}
+	switch in.Mode &^ unix.FALLOC_FL_KEEP_SIZE {
+	case 0:
+	case unix.FALLOC_FL_PUNCH_HOLE, unix.FALLOC_FL_ZERO_RANGE:
+		if err := m.punch(n, min(off, filewire.MaxSize), min(length, filewire.MaxSize)); err != nil {
+			return m.status(err)
+		}
+	default:
+		return fuse.ENOTSUP
+	}
+	if !grows {
+		return fuse.OK
+	}
+	d, err := m.edit(n, func(d *draft) bool { return !d.edit.Append })
+	if err == nil { // even if it seems long enough, since another client may have shortened it
+		d.edit.Extend, d.edit.Modified = max(d.edit.Extend, off+length), new(d.changed)
+	}
+	return m.status(err)
+}
+
+func (m *fileSystem) punch(n *node, off, length int64) error {
+	return m.amend(n, filewire.Edit{Punch: &filewire.Range{Offset: off, Length: length}}, func() error {
+		return unix.Fallocate(int(n.scratch.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, off, length)
+	})
+}
+
+// Lseek is asked only for the next data or hole.
+func (m *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	_ = m.flush(n) // its writer hears of a failure
+	if err := m.refresh(n); err != nil {
+		return m.status(err)
+	}
+	if n.scratch != nil {
+		found, err := unix.Seek(int(n.scratch.Fd()), off, int(in.Whence))
+		out.Offset = uint64(found)
+		return fuse.ToStatus(err)
+	}
+	if off < 0 || off >= n.file.Size {
+		return fuse.Status(syscall.ENXIO)
+	}
+	var start int64
+	for _, e := range n.file.Extents {
+		if start+e.Length > off && e.Hole() == (in.Whence == unix.SEEK_HOLE) {
+			out.Offset = uint64(max(start, off))
+			return fuse.OK
+		}
+		start += e.Length
+	}
+	if out.Offset = uint64(start); in.Whence == unix.SEEK_DATA {
+		return fuse.Status(syscall.ENXIO)
+	}
+	return fuse.OK
+}
+
+// stored is how many of a file's bytes are not holes, or may not be.
+func (n *node) stored(size int64) int64 {
+	if n.scratch != nil || !n.file.Mode.IsRegular() {
+		return size
+	}
+	var stored int64
+	if n.draft != nil {
+		stored = int64(n.draft.bytes)
+	}
+	for _, e := range n.file.Extents {
+		if !e.Hole() {
+			stored += e.Length
+		}
+	}
+	return min(stored, size)
+}

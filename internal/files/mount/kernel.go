@@ -1,0 +1,130 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	filecache "github.com/tinedb/tine/internal/files/cache"
+)
+
+const (
+	forever = 365 * 24 * time.Hour
+	// nameLife is how long a kernel without epochs may keep a name. A recall waits it out.
+	nameLife = time.Second
+	jiffies  = 20 * time.Millisecond
+	// After this many files in a row that nobody opens, a program is taken to be scanning the tree.
+	scanLength = 16
+)
+
+// kernelCache is what the kernel may be answering without asking.
+//
+// It must stop by itself when a lease runs out, since this process may be paused,
+// yet 100,000 files must not expire every few seconds. So only guards expire: the
+// attributes of directories, which the kernel checks before it looks inside one,
+// and of open files, which it checks before a read. Names and scanned files'
+// attributes are kept for ever, but can be reached only past a guard, and no
+// guard is renewed after a lease has ended until the kernel has forgotten every name.
+type kernelCache struct {
+	epochs     bool                // it can forget every name at once
+	guards     map[*node]time.Time // and when they expire
+	namesUntil time.Time           // without epochs
+	unopened   int                 // files described since one was last opened
+}
+
+// nameTimeout is for a name, or its absence, as it was at that ticket.
+func (m *fileSystem) nameTimeout(asked filecache.Ticket) time.Duration {
+	switch {
+	case !m.cache.Current(asked):
+		return 0
+	case m.kernel.epochs:
+		return forever
+	}
+	m.kernel.namesUntil = time.Now().Add(nameLife + jiffies)
+	return min(nameLife, m.cache.Left())
+}
+
+func (m *fileSystem) attrTimeout(n *node) time.Duration {
+	switch {
+	case !m.cache.Current(n.asked):
+		return 0
+	case n.opens == 0 && !n.file.Mode.IsDir():
+		// A file that is about to be opened would have to be described again.
+		if m.kernel.unopened++; m.kernel.unopened > scanLength {
+			n.unguarded = true
+			return forever
+		}
+	}
+	left := m.cache.Left()
+	m.kernel.guards[n] = time.Now().Add(left + jiffies)
+	return left
+}
+
+// guard makes the kernel ask again about a file that has just been opened.
+func (m *fileSystem) guard(n *node) {
+	if m.kernel.unopened = 0; n.unguarded {
+		n.unguarded = false
+		_ = m.device.forgetAttributes(n.id)
+	}
+}
+
+// LeaseEnded leaves in guards those that the kernel does not know, because the
+// reply that introduces them, or its notice of forgetting them, is on the way.
+func (m *fileSystem) LeaseEnded() {
+	m.trackIn(trackSoon)
+	if m.kernel.epochs {
+		_ = m.device.forgetNames()
+	}
+	m.revokeGuards()
+}
+
+func (m *fileSystem) revokeGuards() {
+	now := time.Now()
+	maps.DeleteFunc(m.kernel.guards, func(n *node, expiry time.Time) bool {
+		return !errors.Is(m.device.forgetAttributes(n.id), syscall.ENOENT) || now.After(expiry)
+	})
+}
+
+func (m *fileSystem) Vacate() {
+	m.inBackground(func() {
+		for _, n := range m.reservations() {
+			_ = m.flush(n) // its writer hears of a failure
+		}
+		m.keep(m.exposed())
+	})
+	m.awaitEmptyKernel()
+}
+
+// awaitEmptyKernel returns once nothing from before the call is left in the kernel.
+func (m *fileSystem) awaitEmptyKernel() {
+	m.Lock()
+	names := m.kernel.namesUntil
+	for m.revokeGuards(); len(m.kernel.guards) > 0 && m.ctx.Err() == nil; m.revokeGuards() {
+		m.Unlock()
+		time.Sleep(time.Millisecond)
+		m.Lock()
+	}
+	m.Unlock()
+	time.Sleep(time.Until(names))
+}
+
+// tell fills in a node's attributes, having made sure that the kernel will not
+// pair them with old contents. It drops those itself when size or time change.
+// Otherwise a notice does, and also keeps it from taking in this reply.
+func (m *fileSystem) tell(n *node, out *fuse.Attr) {
+	m.countLinks(n)
+	for {
+		m.describe(n, out)
+		told := [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
+		version := n.version
+		if n.paged == version || n.told != told {
+			n.told = told
+			return
+		}
+		m.Unlocked(func() { _ = m.device.forgetPages(n.id) })
+		n.paged = max(n.paged, version)
+	}
+}

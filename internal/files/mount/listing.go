@@ -1,0 +1,92 @@
+package mount
+
+import (
+	"cmp"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// OpenDir declines, after which the kernel opens directories by itself and caches their entries.
+func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+func (m *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dir := m.nodes[in.NodeId]
+	l, err := m.listingToRead(dir, in.Offset == 0)
+	if err != nil {
+		return m.status(err)
+	}
+	above, _ := filewire.Split(dir.path)
+	for i, n := range []*node{dir, cmp.Or(m.paths[above], dir)} {
+		if cookie := uint64(i + 1); cookie > in.Offset {
+			out.AddDirEntry(fuse.DirEntry{Name: ".."[:cookie], Mode: fuse.S_IFDIR, Ino: n.file.Inode, Off: cookie})
+		}
+	}
+	rest := l.After(in.Offset)
+	if dir.listing = l; len(rest) == 0 && in.Offset > 0 {
+		dir.listing = nil
+	}
+	for _, e := range rest {
+		if !out.AddDirEntry(fuse.DirEntry{Name: e.File.Name, Mode: unixMode(e.File.Mode), Ino: e.File.Inode, Off: e.Cookie}) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (m *fileSystem) listingToRead(dir *node, fromStart bool) (*filecache.Listing, error) {
+	for n := m.unbornIn(dir.path); n != nil && fromStart; n = m.unbornIn(dir.path) {
+		_ = m.flush(n) // its writer hears of a failure
+	}
+	if dir.nameless {
+		return &filecache.Listing{}, nil
+	}
+	if l := m.cache.Cached(dir.path); l != nil {
+		return l, nil
+	}
+	if !fromStart && dir.listing != nil {
+		return dir.listing, nil
+	}
+	m.cache.BeginAsking()
+	defer m.cache.Wire.RUnlock()
+	return m.cache.List(m.ctx, dir.path, true)
+}
+
+// unbornIn returns a file in dir whose creation is still in its draft, or nil.
+func (m *fileSystem) unbornIn(dir string) *node {
+	for n := range m.unborn {
+		if parent, _ := filewire.Split(n.path); parent == dir && !n.nameless {
+			return n
+		}
+	}
+	return nil
+}
+
+// countLinks gives a directory two links and one for each subdirectory. That takes
+// its listing, which whoever looks at a directory is likely to need next. One that
+// is too large to list at once has one link, which tells programs that it is not known.
+func (m *fileSystem) countLinks(dir *node) {
+	if !dir.file.Mode.IsDir() || dir.nameless {
+		return
+	}
+	changed, l := dir.file.Changed, m.cache.Cached(dir.path)
+	if l == nil {
+		if dir.links != 0 && dir.counted == changed {
+			return
+		}
+		m.cache.BeginAsking()
+		defer m.cache.Wire.RUnlock()
+		var err error
+		if l, err = m.cache.List(m.ctx, dir.path, false); err != nil {
+			dir.links = 0
+			return
+		}
+	}
+	if dir.links, dir.counted = 1, changed; l != nil {
+		dir.links = 2 + uint32(l.Subdirs)
+	}
+}

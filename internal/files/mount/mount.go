@@ -1,0 +1,52 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/tinedb/tine/api"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Request says what to mount where.
+type Request struct {
+	Branch      string
+	Credentials api.Credentials
+	Doors       api.Doors
+	Dir         string // made if it is missing
+	AllowOther  bool   // let other users in, as far as the files' modes do
+	// Temporary has the mount process unmount and remove Dir if the caller dies.
+	Temporary bool
+}
+
+func (r *Request) session() filewire.Session {
+	return filewire.Open(r.Doors.File, r.Doors.TLS, r.Credentials.User, r.Credentials.Secret)
+}
+
+func (r *Request) attach() (fd int, err error) {
+	if r.Dir, err = filepath.Abs(r.Dir); err != nil {
+		return 0, err
+	}
+	// If this fails, attach has the better explanation.
+	_ = os.MkdirAll(r.Dir, 0o777) //nolint:gosec // as mkdir does, less the umask
+	return attach(r.Branch, r.Dir, r.AllowOther)
+}
+
+// Serve mounts a branch, calls ready, and serves it from this process until it is
+// unmounted. The end of ctx unmounts it. The process must not use the mount itself.
+func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
+	fd, err := r.attach()
+	if err != nil {
+		return err
+	}
+	m, err := h.open(ctx, r.session(), fd)
+	if err != nil {
+		return errors.Join(err, detach(r.Dir))
+	}
+	defer context.AfterFunc(ctx, func() { _ = detach(r.Dir) })()
+	ready()
+	m.serve()
+	return nil
+}

@@ -1,0 +1,74 @@
+package mount
+
+import (
+	"errors"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const (
+	smallFile   = 128 << 10
+	aheadBytes  = 8 << 20
+	sweepLength = 3
+	sweepFiles  = 64
+)
+
+// sweep is a run of files of one directory that were opened for the first time.
+type sweep struct {
+	dir    string
+	length int
+}
+
+// preload hands the kernel a small file as it is first opened, to save a READ.
+// It reports only that the file has been replaced and reclaimed since it was
+// looked up, on which the kernel looks again. A READ reports any other failure.
+func (m *fileSystem) preload(n *node) error {
+	file := n.file
+	if file.Size == 0 || file.Size > smallFile || n.removed {
+		return nil
+	}
+	m.followSweep(n)
+	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
+	defer largeBuffers.Put(buf)
+	err := m.cache.ReadAt(m.ctx, file, buf[:file.Size], 0, m.Unlocked)
+	// With no other handle, no read is under way for the store to wait for.
+	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version {
+		_ = m.device.store(n.id, buf[:file.Size])
+	}
+	if errors.Is(err, filewire.ErrStale) {
+		return err
+	}
+	return nil
+}
+
+// followSweep fetches the files that come next to a program that reads through a directory.
+func (m *fileSystem) followSweep(n *node) {
+	dir, name := filewire.Split(n.path)
+	if m.sweep.dir != dir {
+		m.sweep = sweep{dir: dir}
+	}
+	m.sweep.length++
+	l := m.cache.Cached(dir)
+	if l == nil || m.sweep.length%sweepFiles != sweepLength {
+		return
+	}
+	at, _ := l.Find(name)
+	for i := range min(sweepFiles, len(l.Entries)) {
+		if file := l.Entries[(at+i)%len(l.Entries)].File; file.Size <= smallFile {
+			m.cache.Prefetch(file, 0, file.Size)
+		}
+	}
+}
+
+// readAhead keeps ahead of a sequential reader by as much as it has read, within a limit.
+func (m *fileSystem) readAhead(n *node, off, size int64) {
+	end := off + size
+	if off != n.readTo {
+		n.readFrom, n.fetchedTo = off, end
+	}
+	n.readTo = end
+	if from, to := max(n.fetchedTo, end), end+min(off-n.readFrom, aheadBytes); from < to {
+		m.cache.Prefetch(n.file, from, to)
+		n.fetchedTo = to
+	}
+}

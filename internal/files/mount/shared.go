@@ -1,0 +1,171 @@
+package mount
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+// ServerCommand is the argument that makes the tine program call ServeShared.
+const ServerCommand = "mount-server"
+
+const (
+	socketType = "unixpacket"
+	maxMessage = 64 << 10
+	patience   = 10 * time.Second
+)
+
+// Mounted is a branch that the shared mount process serves.
+type Mounted struct {
+	Dir string `json:"dir"`
+	PID int    `json:"pid"` // of the mount process
+
+	conn *net.UnixConn
+}
+
+// Mount mounts a branch, and hands it to the process that serves all of this
+// user's mounts of the cluster. If none is running it starts one from program,
+// the tine binary, with env. The caller makes the mount itself, so it appears in
+// the caller's mount namespace and the process needs no rights.
+func Mount(ctx context.Context, program string, env []string, r Request) (*Mounted, error) {
+	addr, err := socketOf(program, r)
+	if err != nil {
+		return nil, err
+	}
+	fd, err := r.attach()
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(fd)
+	for deadline := time.Now().Add(patience); ; {
+		mounted, err := handOver(ctx, addr, r, fd)
+		if errors.Is(err, unix.ECONNREFUSED) {
+			if err = startServer(addr, program, env); err == nil || errors.Is(err, unix.EADDRINUSE) {
+				err = unix.EAGAIN
+			}
+		}
+		if err == nil {
+			return mounted, nil
+		}
+		// The process may be starting, swamped, or leaving for want of work.
+		again := errors.Is(err, unix.EAGAIN) || errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
+		if !again || ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, errors.Join(fmt.Errorf("mounting %s: %w", r.Branch, err), detach(r.Dir))
+		}
+		retry.Sleep(ctx, time.Millisecond)
+	}
+}
+
+// Close unmounts the branch.
+func (m *Mounted) Close() error {
+	if m.conn != nil {
+		_, _ = m.conn.Write([]byte{0}) // the caller has not died
+		_ = m.conn.Close()
+	}
+	return detach(m.Dir)
+}
+
+// socketOf names an abstract socket, which leaves nothing behind when its process dies.
+func socketOf(program string, r Request) (*net.UnixAddr, error) {
+	info, err := os.Stat(program)
+	if err != nil {
+		return nil, err
+	}
+	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), slices.Sorted(slices.Values(r.Doors.File)), r.Doors.TLS))
+	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
+}
+
+// startServer binds the socket for the new process, so that of several callers only one starts it.
+func startServer(addr *net.UnixAddr, program string, env []string) error {
+	listener, err := net.ListenUnix(socketType, addr)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	socket, err := listener.File()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	cmd := exec.Command(program, ServerCommand)
+	cmd.Dir, cmd.Env, cmd.ExtraFiles = "/", env, []*os.File{socket}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go func() { _ = cmd.Wait() }()
+	return nil
+}
+
+type reply struct {
+	PID   int
+	Error string
+}
+
+func handOver(ctx context.Context, addr *net.UnixAddr, r Request, fd int) (mounted *Mounted, err error) {
+	conn, err := net.DialUnix(socketType, nil, addr)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if mounted == nil || mounted.conn == nil {
+			_ = conn.Close()
+		}
+	}()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err := checkPeer(conn); err != nil {
+		return nil, err
+	}
+	message, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	if _, _, err := conn.WriteMsgUnix(message, unix.UnixRights(fd), nil); err != nil {
+		return nil, err
+	}
+	message = make([]byte, 4096)
+	n, err := conn.Read(message)
+	if err != nil {
+		return nil, err
+	}
+	var answer reply
+	if err := json.Unmarshal(message[:n], &answer); err != nil {
+		return nil, err
+	}
+	if answer.Error != "" {
+		return nil, errors.New(answer.Error)
+	}
+	if mounted = (&Mounted{Dir: r.Dir, PID: answer.PID}); r.Temporary {
+		mounted.conn = conn
+	}
+	return mounted, nil
+}
+
+// checkPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.
+func checkPeer(conn *net.UnixConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var peer *unix.Ucred
+	if closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) }); closed != nil {
+		return closed
+	}
+	if err == nil && int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("user %d holds the mount process's socket; use 'tine mount --foreground'", peer.Uid)
+	}
+	return err
+}

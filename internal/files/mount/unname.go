@@ -1,0 +1,143 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+func (m *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return m.remove(filewire.Unlink, in, name)
+}
+
+func (m *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return m.remove(filewire.Rmdir, in, name)
+}
+
+func (m *fileSystem) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Status {
+	dir := m.nodes[in.NodeId]
+	var victim *node
+	return m.status(m.commit(&change{
+		alone: func() bool {
+			n := m.paths[filewire.Join(dir.path, name)]
+			return verb == filewire.Rmdir || n == nil || n.opens > 0 || n.draft != nil || n.file.Links != nil
+		},
+		prepare: func() ([]filewire.Op, error) {
+			path, err := dir.child(name)
+			if err != nil {
+				return nil, err
+			}
+			if victim, err = m.condemn(path); err != nil || m.unborn[victim] {
+				return nil, err
+			}
+			return []filewire.Op{{Verb: verb, Path: path, Time: time.Now().UnixNano()}}, nil
+		},
+		done: func(_ *filewire.ApplyReply, err error) { m.bury(victim, err) },
+	}))
+}
+
+// condemn readies whatever is at path for removal. It returns the node that
+// will lose its last name, if there is one, which must be passed to bury.
+func (m *fileSystem) condemn(path string) (*node, error) {
+	if m.unbornIn(path) != nil {
+		return nil, filewire.ErrNotEmpty
+	}
+	n := m.paths[path]
+	if n == nil || n.file.Links != nil {
+		return nil, nil
+	}
+	if n.busy = true; n.opens == 0 {
+		return n, nil
+	}
+	return n, m.preserve(n)
+}
+
+func (m *fileSystem) bury(n *node, err error) {
+	if n == nil {
+		return
+	}
+	if n.busy = false; err != nil {
+		n.dropScratch()
+		return
+	}
+	n.removed = true
+	m.displace(n)
+	delete(m.unborn, n)
+}
+
+func (m *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	op := filewire.Op{Verb: filewire.Rename, Exclusive: in.Flags == unix.RENAME_NOREPLACE}
+	switch in.Flags {
+	case 0, unix.RENAME_NOREPLACE:
+	case unix.RENAME_EXCHANGE:
+		op.Verb = filewire.Exchange
+	default:
+		return fuse.EINVAL
+	}
+	oldDir, newDir := m.nodes[in.NodeId], m.nodes[in.Newdir]
+	// A file arrives with what has been written to it, even if it is not closed yet.
+	err := m.flushChild(oldDir, oldName)
+	if err == nil && op.Verb == filewire.Exchange {
+		err = m.flushChild(newDir, newName)
+	}
+	if err != nil {
+		return m.status(err)
+	}
+	var victim *node
+	return m.status(m.commit(&change{
+		alone: always,
+		prepare: func() (_ []filewire.Op, err error) {
+			op.Time = time.Now().UnixNano()
+			if op.Path, err = oldDir.child(oldName); err == nil {
+				op.To, err = newDir.child(newName)
+			}
+			if err == nil && op.Verb == filewire.Rename {
+				victim, err = m.condemn(op.To)
+			}
+			return []filewire.Op{op}, err
+		},
+		done: func(_ *filewire.ApplyReply, err error) {
+			if m.bury(victim, err); err == nil {
+				m.move(op.Path, op.To, op.Verb == filewire.Exchange)
+			}
+		},
+	}))
+}
+
+func (m *fileSystem) flushChild(dir *node, name string) error {
+	if n := m.paths[filewire.Join(dir.path, name)]; n != nil && n.draft != nil {
+		return m.flush(n)
+	}
+	return nil
+}
+
+// move gives the nodes at and below a path their new paths.
+func (m *fileSystem) move(from, to string, exchange bool) {
+	moved := map[*node]string{}
+	gather := func(from, to string) {
+		top := m.paths[from]
+		if top == nil {
+			return
+		}
+		if moved[top] = to; !top.file.Mode.IsDir() {
+			return
+		}
+		for path, n := range m.paths {
+			if filewire.Within(path, from) {
+				moved[n] = to + path[len(from):]
+			}
+		}
+	}
+	if gather(from, to); exchange {
+		gather(to, from)
+	}
+	for n := range moved {
+		m.displace(n)
+	}
+	for n, path := range moved {
+		m.place(n, path)
+	}
+}

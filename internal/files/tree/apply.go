@@ -1,0 +1,132 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// Outcome is what a commit changed, for the lease holder that made it.
+type Outcome struct {
+	Changes []Item   // by path; a nil Entry is a removal
+	Moved   []string // directories whose insides changed but are not in Changes
+}
+
+// Apply commits all of ops or none. Their data goes to the store first, packed
+// together. With no ops it commits a write that changes nothing, to use up the ID.
+func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.ApplyRequest) (Outcome, error) {
+	options, ops := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder)}, request.Ops
+	if view.ReadOnly {
+		return Outcome{}, branch.ErrReadOnly
+	}
+	var data []io.Reader
+	for i := range ops {
+		if err := check(&ops[i]); err != nil {
+			return Outcome{}, err
+		}
+		for _, write := range ops[i].Edit.Writes {
+			data = append(data, bytes.NewReader(write.Data))
+		}
+	}
+	var stored []blob.Extent
+	if len(data) > 0 {
+		var err error
+		if stored, err = t.Store(ctx, view, io.MultiReader(data...)); err != nil {
+			return Outcome{}, err
+		}
+	}
+	fault.Point("tree.stored")
+
+	var outcome Outcome
+	err := t.index.Update(ctx, view, options, func(txn index.Txn) error {
+		if slices.ContainsFunc(request.Claims, func(claim filewire.Claim) bool { return heldAt(txn, claim) == "" }) ||
+			slices.ContainsFunc(request.Absent, func(path string) bool { return get(txn, path) != nil }) {
+			return filewire.ErrLockLost
+		}
+		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
+		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.compact(ctx, view.Branch, extents) }
+		if len(ops) == 0 || txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {
+			txn.Put(index.Files, writtenKey, &index.Entry{})
+		}
+		for i := range ops {
+			if err := w.apply(&ops[i]); err != nil {
+				return fmt.Errorf("%q: %w", ops[i].Path, err)
+			}
+		}
+		outcome = Outcome{}
+		if options.Holder != 0 {
+			outcome.Moved = w.moved
+			for path := range w.changed {
+				outcome.Changes = append(outcome.Changes, Item{path, stat(txn, path)})
+			}
+		}
+		return nil
+	})
+	fault.Point("tree.committed")
+	return outcome, err
+}
+
+// Store makes contents durable, for a later commit of the branch to point into.
+func (t *Tree) Store(ctx context.Context, view *branch.View, contents io.Reader) ([]blob.Extent, error) {
+	if view.ReadOnly {
+		return nil, branch.ErrReadOnly
+	}
+	extents, err := t.blobs.Write(ctx, view.Branch, contents)
+	if err != nil {
+		return nil, fmt.Errorf("storing file contents: %w", err)
+	}
+	return extents, nil
+}
+
+// check refuses an op that is wrong whatever the tree holds.
+func check(op *filewire.Op) error {
+	paths := []string{op.Path}
+	if op.Verb == filewire.Rename || op.Verb == filewire.Exchange || op.Verb == filewire.Link {
+		paths = append(paths, op.To)
+	}
+	for _, path := range paths {
+		if err := filewire.CheckPath(path); err != nil {
+			return err
+		}
+		if path == "" && op.Verb != filewire.Create && op.Verb != filewire.Update {
+			return branch.ErrInvalid.Withf("the root cannot be removed, renamed, replaced or linked")
+		}
+		if filewire.Within(path, blob.Reserved) {
+			return filewire.ErrNotPermitted.Withf("%q at the root is reserved for Tine; choose another name", blob.Reserved)
+		}
+	}
+	if len(op.To) > filewire.MaxPath {
+		return filewire.ErrNameTooLong
+	}
+	edit := &op.Edit
+	if op.Verb != filewire.Create && op.Verb != filewire.Update && edit.ChangesContents() {
+		return branch.ErrInvalid.Withf("only Create and Update take an edit")
+	}
+	offsets := []int64{edit.Extend}
+	if edit.Keep != nil {
+		offsets = append(offsets, *edit.Keep)
+	}
+	if edit.Punch != nil {
+		offsets = append(offsets, edit.Punch.Offset, edit.Punch.Length)
+	}
+	for _, write := range edit.Writes {
+		offsets = append(offsets, write.Offset)
+	}
+	for _, offset := range offsets {
+		if offset < 0 {
+			return branch.ErrInvalid.Withf("an offset or size is negative")
+		}
+		if offset > filewire.MaxSize {
+			return filewire.ErrTooLarge
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package tree
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// A file has one exclusive claim, under its number, or any shared ones, each under
+// its number, a space and its owner. A claim's entry has its owner for an Inode,
+// and was Modified when last renewed.
+func claimKey(claim filewire.Claim, shared bool) string {
+	key := strconv.FormatUint(claim.Inode, 36)
+	if shared {
+		key += " " + strconv.FormatUint(claim.Owner, 36)
+	}
+	return key
+}
+
+// heldAt returns the key of a claim, or "" if it has been taken.
+func heldAt(r index.Reader, claim filewire.Claim) string {
+	for _, shared := range []bool{false, true} {
+		key := claimKey(claim, shared)
+		if entry := r.Get(index.Claims, key).Entry; entry != nil && entry.Inode == claim.Owner {
+			return key
+		}
+	}
+	return ""
+}
+
+// rivals returns the claims of other owners that a request cannot stand beside.
+func rivals(r index.Reader, request *filewire.ClaimRequest) []index.Record {
+	exclusive := claimKey(request.Claim, false)
+	return slices.DeleteFunc(slices.Collect(r.Scan(index.Claims, exclusive, exclusive+"!")), func(other index.Record) bool {
+		return other.Entry.Inode == request.Claim.Owner || request.Shared && other.Key != exclusive
+	})
+}
+
+// Claim takes, renews, drops or probes a claim.
+func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.ClaimRequest) (outcome filewire.ClaimOutcome, err error) {
+	verb, claim := request.Verb, request.Claim
+	if verb < filewire.TakeClaim || verb > filewire.ProbeClaim || claim.Owner == 0 {
+		return 0, branch.ErrInvalid.Withf("a claim needs a verb and an owner")
+	}
+	err = t.index.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+		held, others := heldAt(txn, claim), rivals(txn, request)
+		live := slices.IndexFunc(others, func(other index.Record) bool {
+			return time.Since(time.Unix(0, other.Entry.Modified)).Abs() <= filewire.ClaimTerm
+		})
+		switch outcome = filewire.ClaimFree; {
+		case held == "" && (verb == filewire.RenewClaim || verb == filewire.DropClaim):
+			outcome = filewire.ClaimLost
+		case verb == filewire.DropClaim:
+			txn.Put(index.Claims, held, nil)
+		case live >= 0 && others[live].Key == claimKey(claim, false):
+			outcome = filewire.ClaimTaken
+		case live >= 0:
+			outcome = filewire.ClaimShared
+		case verb != filewire.ProbeClaim:
+			for _, expired := range others {
+				txn.Put(index.Claims, expired.Key, nil)
+			}
+			if held != "" {
+				txn.Put(index.Claims, held, nil)
+			}
+			txn.Put(index.Claims, claimKey(claim, request.Shared), &index.Entry{Inode: claim.Owner, Modified: time.Now().UnixNano()})
+		}
+		return nil
+	})
+	return outcome, err
+}

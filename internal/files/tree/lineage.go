@@ -1,0 +1,55 @@
+package tree
+
+import (
+	"context"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// Beyond these, describing a lineage would cost more than the listings that it saves.
+const (
+	maxDiverged    = 4096   // directories
+	maxMainChanges = 50_000 // keys
+)
+
+// Lineage says which directories of the tree that a fork inherits are as main
+// had them, and which of main's have changed between a version and then.
+func (t *Tree) Lineage(ctx context.Context, view *branch.View, since branch.Version) (*filewire.LineageReply, error) {
+	if view.Parent == nil {
+		return nil, branch.ErrInvalid.Withf("main inherits nothing")
+	}
+	reply := &filewire.LineageReply{Changed: map[filewire.DirID]branch.Version{}}
+	main, err := t.index.Diverged(ctx, view, index.Files, func(key string) string {
+		if reply.Diverged = append(reply.Diverged, listedIn(key)); len(reply.Diverged) > maxDiverged {
+			return ""
+		}
+		dir, _, _ := strings.Cut(key, "\x00")
+		_, next := entryRange(dir, "")
+		return next
+	})
+	if err != nil || len(reply.Diverged) > maxDiverged {
+		return &filewire.LineageReply{}, err
+	}
+	if reply.Main = main; since == 0 || since >= main {
+		return reply, nil
+	}
+	keys := 0
+	reply.Complete, err = t.index.MainChanges(ctx, index.Files, since, main, func(key string, at branch.Version) bool {
+		reply.Changed[listedIn(key)] = at
+		keys++
+		return keys < maxMainChanges
+	})
+	if !reply.Complete {
+		reply.Changed = nil
+	}
+	return reply, err
+}
+
+// listedIn returns the directory whose listing shows a key's record.
+func listedIn(key string) filewire.DirID {
+	dir, _, _ := strings.Cut(key, "\x00")
+	return filewire.IDOfDir(dir)
+}

@@ -1,0 +1,165 @@
+package filewire
+
+import (
+	"time"
+
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// The calls. Each may be repeated on another node.
+const (
+	OpenCall    rpc.Method[Request[None], OpenReply]              = "file/1/open"
+	WatchCall   rpc.Method[Request[None], None]                   = "file/1/watch" // fails with ErrDiscarded, in time
+	LineageCall rpc.Method[Request[LineageRequest], LineageReply] = "file/1/lineage"
+	StatCall    rpc.Method[Request[StatRequest], StatReply]       = "file/1/stat"
+	ListCall    rpc.Method[Request[ListRequest], ListReply]       = "file/1/list"
+	ReadCall    rpc.Method[Request[ReadRequest], []byte]          = "file/1/read"
+	ApplyCall   rpc.Method[Request[ApplyRequest], ApplyReply]     = "file/1/apply"
+	StoreCall   rpc.Method[Request[[]byte], File]                 = "file/1/store" // for Write.Stored
+	TrackCall   rpc.Method[Request[TrackRequest], []Tracked]      = "file/1/track"
+	AcquireCall rpc.Method[Request[LeaseRequest], AcquireReply]   = "file/1/acquire"
+	ReleaseCall rpc.Method[Request[LeaseRequest], None]           = "file/1/release"
+	RenewCall   rpc.Method[Request[RenewRequest], RenewReply]     = "file/1/renew"
+	ClaimCall   rpc.Method[Request[ClaimRequest], ClaimOutcome]   = "file/1/claim"
+)
+
+// Request carries the credentials of one branch, so that many can share a connection.
+type Request[Body any] struct {
+	_      struct{} `cbor:",toarray"`
+	User   string
+	Secret string
+	Body   Body
+}
+
+// None is an empty body.
+type None struct{}
+
+// OpenReply describes a branch.
+type OpenReply struct {
+	Branch   branch.ID      `cbor:"1,keyasint"`
+	Shard    branch.ShardID `cbor:"2,keyasint"`
+	ReadOnly bool           `cbor:"3,keyasint,omitempty"`
+	Base     Base           `cbor:"4,keyasint"`
+}
+
+// StatRequest asks for one file, and its contents if they are at most Inline bytes.
+type StatRequest struct {
+	Path   string `cbor:"1,keyasint"`
+	Inline int64  `cbor:"2,keyasint,omitempty"`
+}
+
+// StatReply has no File if nothing is at the path.
+type StatReply struct {
+	File *File  `cbor:"1,keyasint,omitempty"`
+	Data []byte `cbor:"2,keyasint,omitempty"`
+}
+
+// ListRequest asks for a directory's next entries after a name, in byte order.
+type ListRequest struct {
+	Dir   string `cbor:"1,keyasint"`
+	After string `cbor:"2,keyasint,omitempty"`
+}
+
+// ListReply is one page of a directory.
+type ListReply struct {
+	Files []*File `cbor:"1,keyasint,omitempty"`
+	More  bool    `cbor:"2,keyasint,omitempty"`
+	// Inherited means that the page is exactly as in the branch's Base.
+	Inherited bool `cbor:"3,keyasint,omitempty"`
+}
+
+// ReadRequest asks for at most MaxWrite bytes of one extent of a File.
+type ReadRequest struct {
+	Extent blob.Extent `cbor:"1,keyasint"`
+	Seal   []byte      `cbor:"2,keyasint"`
+	Offset int64       `cbor:"3,keyasint,omitempty"` // into the extent
+	Length int64       `cbor:"4,keyasint"`
+}
+
+// ApplyRequest commits all of Ops or none, at most once for an ID. With no Ops
+// it only uses up the ID.
+type ApplyRequest struct {
+	ID     [16]byte `cbor:"1,keyasint"`
+	Holder uint64   `cbor:"2,keyasint,omitempty"` // a mount, which needs no recall and wants Changes
+	Ops    []Op     `cbor:"3,keyasint,omitempty"`
+	Claims []Claim  `cbor:"4,keyasint,omitempty"` // that must all still stand
+	Absent []string `cbor:"5,keyasint,omitempty"` // paths that must all be free beforehand
+}
+
+// ApplyReply tells a mount how to bring its cache up to date.
+type ApplyReply struct {
+	Changes []Change `cbor:"1,keyasint,omitempty"`
+	// Moved lists directories below which anything may have changed.
+	Moved []string `cbor:"2,keyasint,omitempty"`
+	// Repeated means that an earlier attempt committed, and its changes are not known.
+	Repeated bool `cbor:"3,keyasint,omitempty"`
+}
+
+// At returns what the commit left at a path, or nil if the reply does not say.
+func (r *ApplyReply) At(path string) *File {
+	for _, c := range r.Changes {
+		if c.Path == path {
+			return c.File
+		}
+	}
+	return nil
+}
+
+// Change is what is now at a path: nothing if File is nil.
+type Change struct {
+	_    struct{} `cbor:",toarray"`
+	Path string
+	File *File
+}
+
+// LeaseRequest acquires a lease on the branch's files, or releases Lease.
+type LeaseRequest struct {
+	Holder uint64 `cbor:"1,keyasint"`
+	Lease  uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// AcquireReply grants a lease.
+type AcquireReply struct {
+	Lease uint64 `cbor:"1,keyasint"`
+	// Pristine means that the branch's tree is still its Base.
+	Pristine bool `cbor:"2,keyasint,omitempty"`
+	// Sole means that the branch has no older lease. One holder at most is told so at a time.
+	Sole bool `cbor:"3,keyasint,omitempty"`
+}
+
+// RenewRequest prolongs all of a holder's leases in the branch's shard. The
+// reply waits a while for a recall later than After, unless that is zero.
+type RenewRequest struct {
+	Holder uint64 `cbor:"1,keyasint"`
+	After  uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// RenewReply makes leases good until Term after the request was sent.
+type RenewReply struct {
+	Term    time.Duration `cbor:"1,keyasint"`
+	Seq     uint64        `cbor:"2,keyasint"`
+	Recalls []Recall      `cbor:"3,keyasint,omitempty"`
+}
+
+// Recall ends a lease, and any lower one of its branch.
+type Recall struct {
+	Branch branch.ID `cbor:"1,keyasint"`
+	Lease  uint64    `cbor:"2,keyasint"`
+}
+
+// carries returns the bytes of contents that a call is known to move.
+func carries(body any) (n int64) {
+	switch body := body.(type) {
+	case *ApplyRequest:
+		for i := range body.Ops {
+			n += int64(body.Ops[i].Edit.Bytes())
+		}
+	case *ReadRequest:
+		n = body.Length
+	case *[]byte:
+		n = int64(len(*body))
+	}
+	return n
+}

@@ -1,0 +1,102 @@
+package filewire
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// patience is how long a call goes on trying after its first failure.
+const patience = time.Minute
+
+// Session is one branch of a Cluster.
+type Session struct {
+	Cluster      *Cluster
+	User, Secret string
+	first        int // the door to try first
+}
+
+// Open returns a branch's session, which prefers the first of addrs.
+func Open(addrs []string, useTLS bool, user, secret string) Session {
+	cluster := Dial(addrs, useTLS)
+	first := slices.IndexFunc(cluster.doors, func(d *door) bool { return d.Addr() == addrs[0] })
+	return Session{cluster, user, secret, first}
+}
+
+// Call runs method for the session's branch, moving on from doors that fail.
+func Call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Request[Body], Reply], body Body) (*Reply, error) {
+	reply, _, err := call(ctx, s, method, body)
+	return reply, err
+}
+
+// call also reports whether an attempt was left with an unknown outcome.
+func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Request[Body], Reply], body Body) (reply *Reply, lost bool, err error) {
+	doors := s.Cluster.doors
+	if len(doors) == 0 {
+		return nil, false, branch.ErrInvalid.Withf("no file door is known; get the branch's settings from `tine env`")
+	}
+	request := &Request[Body]{User: s.User, Secret: s.Secret, Body: body}
+	var deadline time.Time
+	turn := s.first
+	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		turn = s.pick(turn)
+		reply, err = attempt(ctx, s, turn, method, request)
+		switch {
+		case errors.Is(err, branch.ErrUnavailable):
+			lost = true
+			if ctx.Err() == nil {
+				doors[turn].shunned.Store(true)
+				turn++
+			}
+		case !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall):
+			return reply, lost, err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(patience)
+		} else if time.Now().After(deadline) {
+			return nil, lost, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, lost, err
+		case <-time.After(pause):
+		}
+	}
+}
+
+// Apply gives request an ID, and commits it exactly once. After any error but
+// ErrUnavailable, its Ops have not been applied and never will be.
+func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, error) {
+	_, _ = rand.Read(request.ID[:])
+	reply, lost, refusal := call(ctx, s, ApplyCall, request)
+	if refusal == nil || !lost || errors.Is(refusal, branch.ErrUnavailable) ||
+		errors.Is(refusal, branch.ErrReadOnly) || errors.Is(refusal, branch.ErrDenied) {
+		return reply, refusal
+	}
+	// The lost attempt may be waiting in a paused node, to succeed later. Use up its ID.
+	request.Ops, request.Claims, request.Absent = nil, nil, nil
+	reply, lost, err := call(ctx, s, ApplyCall, request)
+	switch {
+	case errors.Is(err, branch.ErrDiscarded):
+		return nil, err
+	case err != nil || reply.Repeated && lost:
+		return nil, branch.ErrUnavailable.Withf("nodes failed during the change, and it may have been made; check before repeating it")
+	case reply.Repeated:
+		return reply, nil
+	}
+	return nil, refusal
+}
+
+// ReadExtent returns n bytes at off in the i'th extent of file.
+func (s Session) ReadExtent(ctx context.Context, file *File, i int, off, n int64) ([]byte, error) {
+	data, err := Call(ctx, s, ReadCall, ReadRequest{Extent: file.Extents[i], Seal: file.Seal(i), Offset: off, Length: n})
+	if err != nil {
+		return nil, err
+	}
+	return *data, nil
+}

@@ -1,0 +1,238 @@
+package attach
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/objects/bucket"
+)
+
+// mirror is one store that has real paths.
+type mirror struct {
+	index *index.Index
+	space index.Space
+	blobs *blob.Store
+	plain blob.Plain
+
+	reported chan string // paths that a read on this node found changed
+	attached atomic.Bool
+	writing  sync.Mutex // keeps this node's jobs off each other's paths
+	retried  string     // the last mark that was tried again
+}
+
+// kind is the first byte of a ledger key. A path follows, in the order of a walk.
+type kind string
+
+const (
+	// placed is what Tine last saw at a path: its tag in ETag, its mode and owner,
+	// the file's number in main, and the extents of an original. The record's origin, or else its own stamp,
+	// is that of the version of main that the path holds.
+	placed kind = "p"
+	// intent is the entry that write-back may be putting at a path, or gone.
+	intent kind = "i"
+	// mark says in Target why a path is not as main has it.
+	mark kind = "m"
+	// linked is by tag, not by path. Of a real file with several names, it has one in Target, and the device in Inode.
+	linked kind = "l"
+	// state has two keys, with which the first listing keeps its place.
+	state kind = "s"
+)
+
+// gone is the intent to remove a path.
+var gone = &index.Entry{Size: -1}
+
+const pageSize = 1024
+
+func (m *mirror) store() branch.Store {
+	if m.space == index.Files {
+		return branch.Files
+	}
+	return branch.Objects
+}
+
+func (m *mirror) key(k kind, name string) string {
+	if m.space == index.Files {
+		name = strings.ReplaceAll(name, "/", "\x00")
+	}
+	return string(k) + name
+}
+
+func (m *mirror) name(key string) string {
+	if m.space == index.Files {
+		return strings.ReplaceAll(key[1:], "\x00", "/")
+	}
+	return key[1:]
+}
+
+func (m *mirror) mainKey(name string) string {
+	if m.space == index.Files {
+		return tree.Key(name)
+	}
+	return name
+}
+
+// path is what main and the ledger say of one real path.
+type path struct {
+	name                       string
+	main, placed, intent, mark index.Record
+}
+
+func (m *mirror) load(r index.Reader, name string) *path {
+	p := m.loadLedger(r, name)
+	p.main = r.Get(m.space, m.mainKey(name))
+	return p
+}
+
+// loadLedger leaves main out, so that a transaction does not conflict with main's writers.
+func (m *mirror) loadLedger(r index.Reader, name string) *path {
+	get := func(k kind) index.Record { return r.Get(m.space.Ledger(), m.key(k, name)) }
+	return &path{name: name, placed: get(placed), intent: get(intent), mark: get(mark)}
+}
+
+// set writes one of a path's records, unless that would only delete nothing.
+func (m *mirror) set(txn index.Txn, k kind, name string, entry *index.Entry, origin index.Stamp) {
+	if key := m.key(k, name); entry != nil || txn.Get(m.space.Ledger(), key).Entry != nil {
+		txn.Land(m.space.Ledger(), key, entry, origin)
+	}
+}
+
+func (m *mirror) update(ctx context.Context, fn func(index.Txn) error) error {
+	return m.index.Update(ctx, mainView, index.WriteOptions{}, fn)
+}
+
+// records yields those of one kind whose paths follow after. Each page is from a later instant.
+func (m *mirror) records(ctx context.Context, k kind, after string) iter.Seq2[index.Record, error] {
+	return func(yield func(index.Record, error) bool) {
+		for from := m.key(k, after); ; {
+			var page []index.Record
+			err := m.index.Read(ctx, mainView, func(r index.Reader) error {
+				page = nil
+				for record := range r.Scan(m.space.Ledger(), from+"\x00", string(k[0]+1)) {
+					if page = append(page, record); len(page) == pageSize {
+						break
+					}
+				}
+				return nil
+			})
+			if err != nil {
+				yield(index.Record{}, err)
+				return
+			}
+			for _, record := range page {
+				if from = record.Key; !yield(record, nil) {
+					return
+				}
+			}
+			if len(page) < pageSize {
+				return
+			}
+		}
+	}
+}
+
+func (m *mirror) page(ctx context.Context, k kind, after string) (names []string, err error) {
+	for record, err := range m.records(ctx, k, after) {
+		if err != nil {
+			return nil, err
+		}
+		if names = append(names, m.name(record.Key)); len(names) == pageSize {
+			break
+		}
+	}
+	return names, nil
+}
+
+func (m *mirror) eachPage(ctx context.Context, k kind, fn func(names []string) error) error {
+	for after := ""; ; {
+		names, err := m.page(ctx, k, after)
+		if err != nil || len(names) == 0 {
+			return err
+		}
+		after = names[len(names)-1]
+		if err := fn(names); err != nil {
+			return err
+		}
+	}
+}
+
+func isDir(entry *index.Entry) bool { return entry != nil && entry.Mode.IsDir() }
+
+// wanted returns what the path should hold, or nil.
+func (p *path) wanted() *index.Entry {
+	if entry := p.main.Entry; entry != nil && blob.Storable(entry.Mode) {
+		return entry
+	}
+	return nil
+}
+
+// written reports whether, for all that the ledger knows, the path is as main has it.
+func (p *path) written() bool {
+	if p.wanted() == nil || p.placed.Entry == nil {
+		return p.wanted() == nil && p.placed.Entry == nil
+	}
+	return cmp.Or(p.placed.Origin, p.placed.Stamp) == p.main.Stamp
+}
+
+// look returns what is at a real path, or nil.
+func (m *mirror) look(ctx context.Context, name string) (*blob.Item, error) {
+	item, err := m.plain.Stat(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !blob.Storable(item.Mode) {
+		return nil, nil
+	}
+	return &item, err
+}
+
+// sighting returns the placed record of an item that is not an original.
+func sighting(item *blob.Item) *index.Entry {
+	if item == nil {
+		return nil
+	}
+	return &index.Entry{ETag: item.Tag, Mode: item.Mode, UID: item.UID, GID: item.GID}
+}
+
+// alike compares two placed records.
+func alike(a, b *index.Entry) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return a.ETag == b.ETag && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
+}
+
+// adopted returns main's entry for an item that lies in extents, and its placed record.
+func (m *mirror) adopted(item *blob.Item, extents []blob.Extent) (entry, record *index.Entry) {
+	entry = &index.Entry{Size: item.Size, Modified: item.Modified.UnixNano(), Extents: extents}
+	if m.space == index.Files {
+		entry.Mode, entry.UID, entry.GID, entry.Inode, entry.Changed = item.Mode, item.UID, item.GID, filewire.NewInode(), entry.Modified
+		entry.Target, entry.Size = item.Target, item.Size+int64(len(item.Target))
+		entry.Meta, entry.Vouched = item.Meta, blob.Privileged(*item)
+	} else {
+		entry.ETag, entry.Meta = item.Tag, bucket.Described(item.Meta)
+	}
+	record = sighting(item)
+	record.Extents, record.Inode = extents, entry.Inode
+	return entry, record
+}
+
+// itemOf returns what Plain.Replace needs to put an entry at a path.
+func (m *mirror) itemOf(name string, e *index.Entry) blob.Item {
+	item := blob.Item{
+		Path: name, Size: blob.Size(e.Extents), Modified: time.Unix(0, e.Modified),
+		Mode: e.Mode, UID: e.UID, GID: e.GID, Target: e.Target, Meta: e.Meta,
+	}
+	if m.space == index.Objects {
+		item.Meta = bucket.Described(e.Meta)
+	}
+	return item
+}

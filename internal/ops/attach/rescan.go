@@ -1,0 +1,242 @@
+package attach
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+const (
+	listed   = 100 // paths that a reply names
+	patience = 50  // looks at a path that write-back keeps working on
+)
+
+// Snapshot takes a snapshot of main, and returns its name and version.
+type Snapshot func(context.Context) (string, branch.Version, error)
+
+// errContested means that adopting a path would replace a version of main that
+// is neither at that path nor in a snapshot.
+var errContested = errors.New("contested")
+
+type rescan struct {
+	*mirror
+	dryRun   bool
+	snapshot Snapshot
+	kept     branch.Version // of the latest snapshot
+	reply    *api.RescanReply
+}
+
+// Rescan adopts into main what has been added, changed or removed outside Tine.
+// Before it replaces a write to main that never reached its path, it takes a snapshot.
+func (s *Stores) Rescan(ctx context.Context, dryRun bool, snapshot Snapshot) (api.RescanReply, error) {
+	reply := api.RescanReply{Counts: map[api.Store]int{}, Paths: []api.PathStatus{}}
+	if err := s.Ready(ctx); err != nil {
+		return reply, err
+	}
+	r := rescan{dryRun: dryRun, snapshot: snapshot, reply: &reply}
+	for _, r.mirror = range s.mirrors {
+		// A directory that has gone comes last, once its entries have, so that no commit is large.
+		var directories []string
+		err := r.compare(ctx, 0, func(names []string) error {
+			later, err := r.adopt(ctx, names, false)
+			directories = append(directories, later...)
+			return err
+		})
+		if slices.Reverse(directories); err == nil {
+			_, err = r.adopt(ctx, directories, true)
+		}
+		if err == nil && !dryRun {
+			err = r.eachPage(ctx, mark, func(names []string) error {
+				_, err := r.adopt(ctx, names, true)
+				return err
+			})
+		}
+		if err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+// finding is what was at a path after its records were read.
+type finding struct {
+	*path
+	item *blob.Item
+	why  error // it is to be adopted; nil if it is not
+}
+
+var errLost = errors.New("made from an original that was changed outside Tine")
+
+// adopt returns the directories that have gone, unless it is their turn.
+func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []string, err error) {
+	for step := range slices.Chunk(names, stepPaths) {
+		for tries := 1; len(step) > 0; tries++ {
+			findings, err := r.find(ctx, step)
+			if err != nil {
+				return nil, err
+			}
+			findings = slices.DeleteFunc(findings, func(f finding) bool {
+				if !last && isDir(f.placed.Entry) && !isDir(sighting(f.item)) {
+					later = append(later, f.name)
+					return true
+				}
+				return f.why == nil
+			})
+			if step = nil; !r.dryRun {
+				findings, step, err = r.commit(ctx, findings)
+			}
+			if r.report(findings); err == nil && len(step) > 0 {
+				if tries == patience {
+					return nil, branch.ErrBusy.Withf("%q is being written back; try again", step[0])
+				}
+				err = sleep(ctx, followPause)
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return later, nil
+}
+
+func (r *rescan) report(findings []finding) {
+	for _, f := range findings {
+		if r.reply.Counts[r.store()]++; len(r.reply.Paths) < listed {
+			r.reply.Paths = append(r.reply.Paths, api.PathStatus{Store: r.store(), Path: f.name, Reason: f.why.Error(), Unwritten: !f.written()})
+		}
+	}
+}
+
+func (r *rescan) find(ctx context.Context, names []string) ([]finding, error) {
+	findings := make([]finding, len(names))
+	err := r.index.Read(ctx, mainView, func(reader index.Reader) error {
+		for i, name := range names {
+			findings[i].path = r.load(reader, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(storeCalls)
+	for i := range findings {
+		group.Go(func() (err error) {
+			f := &findings[i]
+			f.item, err = r.look(ctx, f.name)
+			if f.why = outsideChange(f.placed.Entry, f.item); f.why == nil && !f.written() && r.lost(ctx, f.main.Entry) {
+				f.why = errLost
+			}
+			return err
+		})
+	}
+	return findings, group.Wait()
+}
+
+// lost reports whether an entry, such as that of a renamed file, can never be read again.
+func (r *rescan) lost(ctx context.Context, entry *index.Entry) bool {
+	return entry != nil && slices.ContainsFunc(entry.Extents, func(e blob.Extent) bool {
+		return e.Original != nil && errors.Is(r.blobs.Read(ctx, io.Discard, []blob.Extent{e}, 0, 1), blob.ErrChanged)
+	})
+}
+
+// commit returns the findings that it adopted. The paths on which write-back has
+// been at work are busy: what was found there may be Tine's own.
+func (r *rescan) commit(ctx context.Context, findings []finding) (adopted []finding, busy []string, err error) {
+	for {
+		err = r.update(ctx, func(txn index.Txn) error {
+			adopted, busy = nil, nil
+			// Taking one path rewrites the records of its hard links, so all are checked first.
+			calm := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool {
+				now := r.load(txn, f.name)
+				moved := now.placed.Stamp != f.placed.Stamp || now.intent.Entry != nil || f.why == errLost && now.main.Stamp != f.main.Stamp
+				if moved {
+					busy = append(busy, f.name)
+				}
+				return moved
+			})
+			for _, f := range calm {
+				now := r.load(txn, f.name)
+				if err := r.take(txn, now, f.item); errors.Is(err, branch.ErrNotFound) {
+					busy = append(busy, f.name)
+					continue
+				} else if err != nil {
+					return err
+				}
+				adopted = append(adopted, finding{now, f.item, f.why})
+			}
+			return nil
+		})
+		if !errors.Is(err, errContested) {
+			return adopted, busy, err
+		}
+		var name string
+		if name, r.kept, err = r.snapshot(ctx); err != nil {
+			return nil, nil, err
+		}
+		r.reply.Snapshots = append(r.reply.Snapshots, name)
+	}
+}
+
+// take makes an item, or nothing, main's version of a path. It returns
+// ErrNotFound if the ledger does not know the item's directory.
+func (r *rescan) take(txn index.Txn, p *path, item *blob.Item) error {
+	if p.main.Entry != nil && !p.written() && p.main.Stamp.From > r.kept {
+		return errContested
+	}
+	var entry, record *index.Entry
+	if item != nil {
+		extents := blob.Adopt(*item)
+		if old := p.placed.Entry; old != nil && old.ETag == item.Tag && old.Extents != nil {
+			extents = old.Extents // earlier versions point into these, and only what the ledger lists is preserved
+		}
+		entry, record = r.adopted(item, extents)
+	}
+	if r.space == index.Objects {
+		txn.Put(r.space, p.name, entry)
+	} else if err := r.takeFile(txn, p, item, entry, record); err != nil {
+		return err
+	}
+	r.set(txn, placed, p.name, record, index.Stamp{})
+	r.set(txn, mark, p.name, nil, index.Stamp{})
+	return nil
+}
+
+func (r *rescan) takeFile(txn index.Txn, p *path, item *blob.Item, entry, record *index.Entry) error {
+	if dir, _ := filewire.Split(p.name); entry != nil && dir != "" {
+		parent := r.load(txn, dir)
+		if !isDir(parent.placed.Entry) {
+			return branch.ErrNotFound
+		}
+		if !isDir(parent.main.Entry) { // main has removed it, and write-back could not
+			above := r.itemOf(dir, parent.placed.Entry)
+			above.Tag, above.Modified = parent.placed.Entry.ETag, time.Now()
+			if err := r.take(txn, parent, &above); err != nil {
+				return err
+			}
+		}
+	}
+	if isDir(entry) && isDir(p.main.Entry) {
+		entry.Inode = p.main.Entry.Inode
+	}
+	r.part(txn, p)
+	if item != nil {
+		r.join(txn, item, entry, record)
+	}
+	inside, err := tree.Replace(txn, p.name, entry)
+	if slices.ContainsFunc(inside, func(record index.Record) bool { return record.Stamp.From > r.kept }) {
+		return errContested
+	}
+	return err
+}

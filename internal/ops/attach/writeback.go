@@ -1,0 +1,196 @@
+package attach
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+const (
+	backlogKeys = 8192
+	stepPaths   = 256 // in one commit
+)
+
+// follow writes back the paths that main's changes name, until none is left.
+func (m *mirror) follow(ctx context.Context) error {
+	for {
+		backlog, err := m.index.Backlog(ctx, m.space, backlogKeys)
+		if err != nil || backlog.Through == 0 {
+			return err
+		}
+		names := m.names(backlog)
+		// A node that was paused can record an old write late.
+		for _, key := range backlog.Ledger {
+			if strings.HasPrefix(key, string(placed)) {
+				names = append(names, m.name(key))
+			}
+		}
+		if err := m.writeBack(ctx, names, backlog.Through); err != nil {
+			return err
+		}
+		if err := m.index.Follow(ctx, m.space, backlog.Through); err != nil || !backlog.More {
+			return err
+		}
+	}
+}
+
+// names returns the real paths that a backlog's changes to main concern.
+func (m *mirror) names(backlog index.Backlog) (names []string) {
+	if m.space == index.Objects {
+		return backlog.Keys
+	}
+	for _, key := range backlog.Keys {
+		if name := tree.Path(key); tree.Mergeable(key) && name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// retry tries the next page of the paths that are marked, and those that a
+// node left half written.
+func (m *mirror) retry(ctx context.Context) error {
+	recoverErr := m.plain.Recover(ctx)
+	marked, err := m.page(ctx, mark, m.retried)
+	if err != nil {
+		return err
+	}
+	if m.retried = ""; len(marked) == pageSize {
+		m.retried = marked[pageSize-1]
+	}
+	unsettled, err := m.page(ctx, intent, "")
+	if err != nil {
+		return err
+	}
+	return cmp.Or(m.writeBack(ctx, append(marked, unsettled...), shard.Latest), recoverErr)
+}
+
+// pass is one kind of work on real paths.
+type pass struct {
+	backward bool // a directory comes after its entries
+	takes    func(*path) bool
+	intends  func(*path) *index.Entry // nil for a pass that changes no path
+	run      func(*mirror, context.Context, *job) error
+}
+
+var (
+	settling = pass{takes: func(p *path) bool { return p.intent.Entry != nil }, run: (*mirror).settle}
+	removing = pass{
+		backward: true,
+		takes:    func(p *path) bool { return p.intent.Entry == nil && p.inTheWay() },
+		intends:  func(*path) *index.Entry { return gone },
+		run:      (*mirror).remove,
+	}
+	putting = pass{
+		takes:   func(p *path) bool { return p.intent.Entry == nil && !p.inTheWay() && !p.written() },
+		intends: (*path).wanted,
+		run:     (*mirror).put,
+	}
+	examining   = pass{takes: func(p *path) bool { return p.intent.Entry == nil && p.written() }, run: (*mirror).examine}
+	reexamining = pass{takes: func(p *path) bool { return p.mark.Entry != nil && examining.takes(p) }, run: (*mirror).examine}
+)
+
+// inTheWay reports whether what is at the path has to be removed, not replaced.
+func (p *path) inTheWay() bool {
+	return p.placed.Entry != nil && (p.wanted() == nil || isDir(p.wanted()) != isDir(p.placed.Entry))
+}
+
+// writeBack makes real paths as main has them now, and marks those that it cannot.
+//
+// The names come from the changes through a version. A path that main has changed
+// since may depend on paths that are not among them. If it fails it is left
+// unmarked, for that later change to bring up again.
+func (m *mirror) writeBack(ctx context.Context, names []string, through branch.Version) error {
+	return m.work(ctx, names, through, settling, removing, putting, reexamining)
+}
+
+func (m *mirror) work(ctx context.Context, names []string, through branch.Version, passes ...pass) error {
+	m.writing.Lock()
+	defer m.writing.Unlock()
+	slices.Sort(names) // a directory precedes its entries
+	names = slices.Compact(names)
+	for _, pass := range passes {
+		order := slices.Clone(names)
+		if pass.backward {
+			slices.Reverse(order)
+		}
+		for step := range slices.Chunk(order, stepPaths) {
+			jobs, err := m.begin(ctx, pass, step)
+			if err == nil && len(jobs) > 0 {
+				m.runAll(ctx, pass, jobs)
+				err = m.record(ctx, jobs, through)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// begin commits the intents, which also keep the contents that are to be copied.
+func (m *mirror) begin(ctx context.Context, pass pass, names []string) (jobs []*job, err error) {
+	err = m.update(ctx, func(txn index.Txn) error {
+		jobs = nil
+		for _, name := range names {
+			p := m.load(txn, name)
+			if !pass.takes(p) {
+				continue
+			}
+			if jobs = append(jobs, &job{path: p}); pass.intends != nil {
+				p.intent = index.Record{Entry: pass.intends(p), Origin: p.main.Stamp}
+				m.set(txn, intent, name, p.intent.Entry, p.intent.Origin)
+				jobs[len(jobs)-1].linkOf = m.writtenLink(txn, p.intent.Entry)
+			}
+		}
+		return nil
+	})
+	return jobs, err
+}
+
+// runAll does directories in order, and the rest at once.
+func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
+	var directories []*job
+	others := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool {
+		if isDir(j.placed.Entry) || !pass.backward && isDir(j.wanted()) {
+			directories = append(directories, j)
+			return true
+		}
+		return false
+	})
+	run := func(jobs []*job, atOnce int) {
+		var group errgroup.Group
+		group.SetLimit(atOnce)
+		for _, file := range byFile(jobs) {
+			group.Go(func() error {
+				var written *blob.Original
+				for _, j := range file {
+					j.linkOf = cmp.Or(written, j.linkOf)
+					if j.err = pass.run(m, ctx, j); j.err == nil && j.now != nil {
+						written = &blob.Original{Path: j.name, Tag: j.now.ETag}
+					}
+				}
+				return nil
+			})
+		}
+		_ = group.Wait() // each job keeps its own error
+	}
+	if pass.backward {
+		run(others, storeCalls)
+		run(directories, 1)
+	} else {
+		run(directories, 1)
+		run(others, storeCalls)
+	}
+	fault.Point("attach.written")
+}

@@ -1,0 +1,116 @@
+// Package backup saves Tine's own state, and founds a cluster from it.
+//
+// That state points into the stores, and reclaim deletes what it pointed at
+// seconds ago, so it is of use only beside the stores of the same instant. A
+// backup therefore freezes every Raft group while the stores are backed up. To
+// the stores that is a crash of all the nodes, which every protocol survives.
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/rows/hosts/router"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+type cursor struct {
+	Group int // a place in the list of groups
+	From  []byte
+}
+
+// Step takes one step of a backup. It keeps nothing, so any node can take the next.
+func Step(ctx context.Context, host *consensus.Host, servers *router.Router, r api.BackupRequest) (reply api.BackupReply, err error) {
+	if r.ID == "" {
+		return reply, branch.ErrInvalid.Withf("a backup needs an id")
+	}
+	// A marker just inside each end of the freeze tells a restore whether a database is from between them.
+	var markers map[branch.HostID]branch.RowCut
+	switch groups := host.GroupIDs()[1:]; r.Step {
+	case api.BackupFreeze:
+		if err = host.StepFreeze(ctx, r.ID, consensus.Freeze); err == nil {
+			markers, err = servers.Mark(ctx)
+			reply.Data = frame{Head: &head{format, r.ID, groups, markers[branch.MainHost]}, Hosts: markers}.encode()
+		}
+	case api.BackupRenew:
+		err = host.StepFreeze(ctx, r.ID, consensus.Renew)
+	case api.BackupThaw:
+		if markers, err = servers.Mark(ctx); err == nil {
+			err = host.StepFreeze(ctx, r.ID, consensus.Thaw)
+			reply.Data = frame{Thawed: new(markers[branch.MainHost]), Hosts: markers}.encode()
+		}
+	case api.BackupRead:
+		return read(ctx, host, groups, r)
+	case api.BackupEnd:
+		err = host.StepFreeze(ctx, r.ID, consensus.Forget)
+	default:
+		err = branch.ErrInvalid.Withf("a backup's step is freeze, renew, thaw, read or end, not %q", r.Step)
+	}
+	return reply, err
+}
+
+func read(ctx context.Context, host *consensus.Host, groups []consensus.GroupID, r api.BackupRequest) (reply api.BackupReply, err error) {
+	var at cursor
+	if len(r.Cursor) > 0 && (codec.Unmarshal(r.Cursor, &at) != nil || at.Group < 0 || at.Group >= len(groups)) {
+		return reply, branch.ErrInvalid.Withf("the cursor is not one that a read returned")
+	}
+	page, err := host.ReadFrozen(ctx, r.ID, groups[at.Group], at.From)
+	if err != nil {
+		return reply, err
+	}
+	if at.From = page.Next; at.From == nil {
+		at.Group++
+	}
+	if at.Group < len(groups) {
+		reply.Cursor = codec.Marshal(at)
+	}
+	reply.Data = frame{Page: page, Last: reply.Cursor == nil}.encode()
+	return reply, nil
+}
+
+// Open checks a backup's file, that it has the given groups, and that the
+// database is the one that was backed up with it.
+func Open(ctx context.Context, path string, groups []consensus.GroupID, database *rowstore.Store) (backup consensus.Backup, err error) {
+	var first head
+	var thawed branch.RowCut
+	var from, to map[branch.HostID]branch.RowCut
+	if err := scan(path, func(f *frame) {
+		if f.Head != nil {
+			first, from = *f.Head, f.Hosts
+		} else if f.Thawed != nil {
+			thawed, to = *f.Thawed, f.Hosts
+		}
+	}); err != nil {
+		return backup, err
+	}
+	if !slices.Equal(first.Groups, slices.Sorted(slices.Values(groups))) {
+		return backup, branch.ErrInvalid.Withf("%s is of a cluster with another number of shards; set shards as it was then", path)
+	}
+	const remedy = "restore the stores that were backed up with it, or start without a backup to rejoin a running cluster"
+	switch reached, passed, err := database.Between(ctx, first.Frozen, thawed); {
+	case err != nil:
+		return backup, err
+	case !reached:
+		return backup, branch.ErrInvalid.Withf("the database is older than %s; %s", path, remedy)
+	case passed:
+		return backup, branch.ErrInvalid.Withf("the database is newer than %s; %s", path, remedy)
+	}
+	for host := range from { // which is checked before its first use, since it may be elsewhere now, or lost
+		if host != branch.MainHost {
+			if err := database.ExpectRestored(ctx, first.ID, host, rowstore.Span{From: from[host], To: to[host]}); err != nil {
+				return backup, err
+			}
+		}
+	}
+	return consensus.Backup{ID: first.ID, Pages: func(fn func(*consensus.Page)) error {
+		return scan(path, func(f *frame) {
+			if f.Page != nil {
+				fn(f.Page)
+			}
+		})
+	}}, nil
+}

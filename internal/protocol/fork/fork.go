@@ -1,0 +1,27 @@
+package fork
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// Fork cuts the branch named from, and records the forks that spec describes.
+// Nothing is copied, and nothing of the new branches is put in any store.
+func (c *Cutter) Fork(ctx context.Context, request *manifest.Request, from string, spec manifest.Fork) ([]manifest.Branch, error) {
+	outcome, err := retry.WhileBusy(ctx, func() (manifest.Outcome, error) {
+		parent, err := c.manifest.Lookup(ctx, from)
+		if err == nil {
+			spec.Cut, err = c.Take(ctx, parent)
+		}
+		if err != nil {
+			return c.manifest.Earlier(ctx, request, err)
+		}
+		fault.Point("fork.cut")
+		return c.manifest.Do(ctx, manifest.Command{Request: request, Fork: &spec})
+	})
+	fault.Point("fork.committed")
+	return outcome.Branches, err
+}

@@ -1,0 +1,48 @@
+package merge
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// conclude proposes a verdict, carries out whichever verdict stands, and returns
+// the merge's record, or nil if it had already finished. Every step may be
+// repeated, by any number of nodes at once.
+func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manifest.Merge, error) {
+	outcome, err := m.Manifest.Do(ctx, manifest.Command{Decide: &decision})
+	if err != nil || outcome.Merge == nil {
+		return nil, err
+	}
+	fault.Point("merge.decided")
+	var plan *branch.Merge
+	m.Manifest.Read(func(s *manifest.State) { plan = s.Plan(decision.ID) })
+	if plan == nil {
+		return outcome.Merge, nil
+	}
+	if outcome.Merge.Verdict == manifest.Committed {
+		err = m.reveal(ctx, plan)
+	} else {
+		err = errors.Join(m.Index.Unstage(ctx, plan.Target, plan.ID), m.Rows.Abort(ctx, plan.Target.Host, plan.ID))
+	}
+	if err != nil {
+		return nil, err
+	}
+	fault.Point("merge.resolved")
+	_, err = m.Manifest.Do(ctx, manifest.Command{Finish: plan.ID})
+	fault.Point("merge.finished")
+	return outcome.Merge, err
+}
+
+// reveal shows rows first. Until the files follow, the target is closed, so a
+// reader who has seen the new rows waits for them rather than seeing the old.
+func (m *Merger) reveal(ctx context.Context, plan *branch.Merge) error {
+	if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil {
+		return err
+	}
+	fault.Point("merge.rows-committed")
+	return m.Index.Reveal(ctx, plan.Target, plan.ID)
+}

@@ -1,0 +1,96 @@
+// Package merge lands a branch's changes in an ancestor, in every store or in none.
+//
+// A merge stages its changes in each store where nobody sees them, closes the
+// target to whoever could see only part, and then one manifest entry decides it.
+// Everything after that entry follows from the manifest alone, so any node can
+// reveal a committed merge or undo any other.
+package merge
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/protocol/fork"
+)
+
+// Rows is the database's part in a merge.
+type Rows interface {
+	Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error)
+	// Gather makes a cut of a branch readable on a server.
+	Gather(context.Context, branch.HostID, *branch.View, *branch.Cut) error
+	Stage(context.Context, *branch.Merge) (branch.Staging, error)
+	Commit(context.Context, branch.HostID, branch.MergeID) error
+	Abort(context.Context, branch.HostID, branch.MergeID) error
+	// Tend runs a duty for each server that may fall to this node.
+	Tend(context.Context, func(context.Context, branch.HostID))
+	Staged(context.Context, branch.HostID) ([]branch.MergeID, error)
+}
+
+// Config holds what a Merger works with.
+type Config struct {
+	Node     consensus.NodeName
+	Host     *consensus.Host
+	Server   *rpc.Server
+	Manifest *manifest.Manifest
+	Cutter   *fork.Cutter
+	Index    *index.Index
+	Rows     Rows
+	Spaces   []Space
+}
+
+// Merger coordinates the merges that are asked of this node.
+type Merger struct {
+	Config
+	running sync.Map // attempt name → the context.Context that it runs under
+}
+
+// New returns a Merger that also answers other nodes' questions about its merges.
+func New(config Config) *Merger {
+	m := &Merger{Config: config}
+	runningMethod.Handle(config.Server, m.isRunning)
+	return m
+}
+
+// Request asks for a merge.
+type Request struct {
+	ID      *manifest.Request
+	Source  string
+	Target  string // default: the nearest ancestor that is live and can be written
+	DryRun  bool
+	Options branch.MergeOptions
+
+	readOnly bool // a diff: the target may be a snapshot
+}
+
+// Merge returns the record of a merge that has been committed and revealed, or
+// refused. A dry run ends as refused, with or without conflicts.
+func (m *Merger) Merge(ctx context.Context, r Request) (*manifest.Merge, error) {
+	return m.run(ctx, r, m.stage)
+}
+
+// stage puts the plan's changes in every store, unseen, or reports its conflicts.
+func (m *Merger) stage(ctx context.Context, plan *branch.Merge) (manifest.Report, error) {
+	report, err := m.stageIndex(ctx, plan)
+	if err != nil {
+		return report, err
+	}
+	fault.Point("merge.files-staged")
+	rowPlan := *plan
+	if len(report.Conflicts) > 0 {
+		rowPlan.ID = 0 // already refused: rows only add their conflicts to the report
+	}
+	staging, err := m.Rows.Stage(ctx, &rowPlan)
+	fault.Point("merge.rows-staged")
+	report.Counts[branch.Rows] = staging.Changes
+	if staging.Schema > 0 {
+		report.Counts[branch.Schema] = staging.Schema
+	}
+	report.Conflicts = append(staging.Conflicts, report.Conflicts...)
+	return report, err
+}

@@ -1,0 +1,96 @@
+package merge
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/objects/bucket"
+)
+
+// Space is what a merge must be told about one of the index's maps. Files and
+// objects are merged by the same code; they differ only in this.
+type Space struct {
+	id        index.Space
+	store     branch.Store
+	mergeable func(key string) bool
+	name      func(key string) string // as users write it
+	under     func(name, prefix string) bool
+	describe  func(*index.Entry) json.RawMessage
+	same      func(ctx context.Context, a, b *index.Entry) (bool, error)
+	land      func(index.Txn, []index.Record) []branch.Conflict
+}
+
+// Files returns the Space of a file tree.
+func Files(t *tree.Tree) Space {
+	return Space{
+		id: index.Files, store: branch.Files,
+		mergeable: tree.Mergeable, name: tree.Path, describe: tree.Describe, same: t.Same, land: tree.Land,
+		under: func(path, dir string) bool {
+			dir = strings.Trim(strings.TrimPrefix(dir, "./"), "/")
+			return dir == "" || dir == "." || path == dir || strings.HasPrefix(path, dir+"/")
+		},
+	}
+}
+
+// Objects returns the Space of a bucket.
+func Objects(b *bucket.Bucket) Space {
+	return Space{
+		id: index.Objects, store: branch.Objects,
+		mergeable: func(string) bool { return true }, name: func(key string) string { return key },
+		under: strings.HasPrefix, describe: describeObject, same: b.Same,
+		land: func(txn index.Txn, records []index.Record) []branch.Conflict {
+			for _, record := range records {
+				txn.Land(index.Objects, record.Key, record.Entry, record.Origin)
+			}
+			return nil
+		},
+	}
+}
+
+func describeObject(e *index.Entry) json.RawMessage {
+	if e == nil {
+		return json.RawMessage("null")
+	}
+	text, _ := json.Marshal(map[string]any{"size": e.Size, "etag": e.ETag, "modified": time.Unix(0, e.Modified).UTC()})
+	return text
+}
+
+// ours returns, in key order, the nearest version of each key written in the plan's layers.
+func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) ([]index.Record, error) {
+	var records []index.Record
+	layer := plan.Source
+	for _, cut := range plan.Layers {
+		written, err := m.Index.Written(ctx, layer, cut, space.id)
+		if err != nil {
+			return nil, err
+		}
+		records, layer = append(records, written...), layer.Parent
+	}
+	slices.SortStableFunc(records, func(a, b index.Record) int { return strings.Compare(a.Key, b.Key) })
+	records = slices.CompactFunc(records, func(a, b index.Record) bool { return a.Key == b.Key })
+	return slices.DeleteFunc(records, func(r index.Record) bool {
+		return !space.mergeable(r.Key) || slices.ContainsFunc(plan.Options.Exclude, func(x branch.Exclusion) bool {
+			return x.Store == space.store && space.under(space.name(r.Key), x.Name)
+		})
+	}), nil
+}
+
+// bases returns what the source inherited from the target at each record's key.
+func (m *Merger) bases(ctx context.Context, plan *branch.Merge, space Space, records []index.Record) ([]*index.Entry, error) {
+	entries := make([]*index.Entry, len(records))
+	if len(records) == 0 {
+		return entries, nil
+	}
+	return entries, m.Index.ReadCut(ctx, plan.Target, plan.Base, func(r index.Reader) error {
+		for i, record := range records {
+			entries[i] = r.Get(space.id, record.Key).Entry
+		}
+		return nil
+	})
+}

@@ -1,0 +1,109 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// errUndo ends a transaction whose writes must not be kept.
+var errUndo = errors.New("nothing is to be staged")
+
+// has reports whether the knowledge includes the version; see branch.Merge.
+func has(known branch.Knowledge, version index.Record) bool {
+	sees := func(stamp index.Stamp) bool {
+		cut := known[stamp.Branch]
+		return cut != nil && stamp.From <= cut.Index
+	}
+	return sees(version.Stamp) || sees(version.Origin)
+}
+
+// stageIndex stages files and objects in one transaction on the target's shard.
+func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report manifest.Report, err error) {
+	news := make([][]index.Record, len(m.Spaces))
+	for i, space := range m.Spaces {
+		if news[i], err = m.ours(ctx, plan, space); err != nil {
+			return report, err
+		}
+		news[i] = slices.DeleteFunc(news[i], func(ours index.Record) bool { return has(plan.Received, ours) })
+	}
+	threeWay := func(txn index.Txn) error {
+		report = manifest.Report{Counts: map[branch.Store]int{}}
+		for i, space := range m.Spaces {
+			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i])
+			if err != nil {
+				return err
+			}
+			report.Counts[space.store] = staging.Changes
+			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
+		}
+		if plan.ID == 0 || len(report.Conflicts) > 0 {
+			return errUndo
+		}
+		return nil
+	}
+	if plan.ID == 0 {
+		err = m.Index.Update(ctx, plan.Target, index.WriteOptions{}, threeWay)
+	} else {
+		err = m.Index.Stage(ctx, plan.Target, plan.ID, threeWay)
+	}
+	if errors.Is(err, errUndo) {
+		err = nil
+	}
+	return report, err
+}
+
+// mergeSpace lands each of news in the target, or reports why it cannot.
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record) (branch.Staging, error) {
+	choices := map[string]branch.Side{}
+	for _, choice := range plan.Options.Choices {
+		choices[choice.Conflict] = choice.Take
+	}
+	var (
+		staging   branch.Staging
+		landing   []index.Record
+		contested []index.Record
+	)
+	for _, ours := range news {
+		theirs := txn.Get(space.id, ours.Key)
+		if theirs.Stamp != (index.Stamp{}) && !has(plan.Known, theirs) && !fault.Planted("skip-conflict-check") {
+			same, err := space.same(ctx, ours.Entry, theirs.Entry)
+			if err != nil {
+				return staging, err
+			}
+			name := space.name(ours.Key)
+			id := branch.ConflictID(space.store, "", name, fmt.Sprint(theirs.Stamp))
+			if same || choices[id] == branch.Theirs {
+				continue
+			}
+			if choices[id] != branch.Ours {
+				contested = append(contested, ours)
+				staging.Conflicts = append(staging.Conflicts, branch.Conflict{
+					ID: id, Store: space.store, Kind: branch.BothChanged, Key: name,
+					Ours: space.describe(ours.Entry), Theirs: space.describe(theirs.Entry),
+				})
+				continue
+			}
+		}
+		// Deleting what the target never had changes nothing that it shows, but
+		// still lands: a relative of the source may yet bring an edit of that key.
+		if ours.Entry != nil || theirs.Entry != nil {
+			staging.Changes++
+		}
+		ours.Origin = cmp.Or(ours.Origin, ours.Stamp)
+		landing = append(landing, ours)
+	}
+	bases, err := m.bases(ctx, plan, space, contested)
+	for i, base := range bases {
+		staging.Conflicts[i].Base = space.describe(base)
+	}
+	staging.Conflicts = append(staging.Conflicts, space.land(txn, landing)...)
+	return staging, err
+}

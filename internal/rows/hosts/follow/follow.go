@@ -1,0 +1,219 @@
+// Package follow keeps a row host's copy of main.
+//
+// Main's history already says which keys each transaction changed. So a host
+// pulls: in one snapshot of main, it reads the history rows that its last
+// snapshot did not see, and the live rows of their keys. It stores them with
+// main's own transaction ids, so every cut of main that its snapshot covers
+// shows the same rows on the host as on main.
+//
+// Three rules make that safe under any failure:
+//   - A snapshot counts only after a replicated commit on main in the same
+//     transaction, so no failover changes what it means.
+//   - The host commits the rows and the snapshot together.
+//   - Main prunes no history that the host's floor does not see, and the floor
+//     rises only to a snapshot that the host has durably committed.
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+const (
+	firstPause   = 5 * time.Millisecond
+	longestPause = 500 * time.Millisecond
+	// Failures that pass sooner are routine, such as a table that main has locked for a moment.
+	worthReporting = 100 * time.Millisecond
+)
+
+// Follower is one node's part in keeping one host. Any node pulls when it needs
+// a cut, and one of them is on duty to pull between times.
+type Follower struct {
+	id         branch.HostID
+	main, host *pgxpool.Pool
+	plain      *pgx.ConnConfig // for main, with none of Tine's settings
+	share      Share
+
+	mu      sync.Mutex
+	served  *branch.Snapshot
+	wanted  *branch.Snapshot // the latest that Reach waits for
+	moved   chan struct{}    // closed when served moves, or a turn fails
+	failure error            // of the last turn
+
+	due     chan struct{} // a turn is
+	idle    atomic.Bool   // main wrote nothing before the last pull
+	working atomic.Bool   // this node has the turn
+
+	// The rest belongs to the goroutine that takes turns.
+	tables    *tables
+	hot       []int64 // the tables that pulls have lately found written
+	advanced  time.Time
+	sequences sequences
+
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// A Share says whether this node should seek the duty, and how many hosts follow main.
+type Share func() (seek bool, hosts int)
+
+// Open starts following main on a host that has been enlisted. It does not wait for either.
+func Open(ctx context.Context, main, host *rowstore.Store, share Share) *Follower {
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	f := &Follower{
+		id:    host.Host(),
+		plain: main.Config(),
+		main:  connect(ctx, main, onMain),
+		host:  connect(ctx, host, onHost),
+
+		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share,
+	}
+	f.background.Go(func() { f.takeTurns(ctx) })
+	f.background.Go(func() { f.seekDuty(ctx) })
+	f.background.Go(func() { f.keepIndexes(ctx) })
+	return f
+}
+
+// Close stops this node's part.
+func (f *Follower) Close() {
+	f.stop()
+	f.background.Wait()
+	f.main.Close()
+	f.host.Close()
+}
+
+// Holds reports whether the host is known to have all that a cut of main sees. It does no I/O.
+func (f *Follower) Holds(cut branch.RowCut) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return covers(f.served, cut.Snapshot)
+}
+
+// Reach returns once the host durably has all that a cut of main sees. If ctx ends first, it returns ErrBusy.
+func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
+	for !fault.Planted("skip-reach") {
+		f.mu.Lock()
+		held, moved, failure := covers(f.served, cut.Snapshot), f.moved, f.failure
+		if !held && !covers(f.wanted, cut.Snapshot) {
+			f.wanted = &cut.Snapshot
+			f.wake()
+		}
+		f.mu.Unlock()
+		if held {
+			return nil
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			if failure != nil {
+				return branch.ErrBusy.Withf("row host %d cannot follow main: %v", f.id, failure)
+			}
+			return branch.ErrBusy.Withf("row host %d has not caught up with main; try again", f.id)
+		}
+	}
+	return nil
+}
+
+func (f *Follower) wake() {
+	select {
+	case f.due <- struct{}{}:
+	default:
+	}
+}
+
+func (f *Follower) learn(served *branch.Snapshot) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if served != nil && !covers(f.served, *served) {
+		f.served = served
+		close(f.moved)
+		f.moved = make(chan struct{})
+	}
+}
+
+// unreached returns the latest snapshot that Reach has waited for, unless the host has it.
+func (f *Follower) unreached() *branch.Snapshot {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.wanted == nil || covers(f.served, *f.wanted) {
+		return nil
+	}
+	return f.wanted
+}
+
+func (f *Follower) takeTurns(ctx context.Context) {
+	for pause := firstPause; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.due:
+		}
+		wanted := f.unreached()
+		err := f.takeTurn(ctx, wanted)
+		if ctx.Err() != nil {
+			return
+		}
+		if err == nil && wanted != nil && wanted == f.unreached() {
+			err = errAgain
+		}
+		if err == nil || pause >= worthReporting && !errors.Is(err, errAgain) {
+			f.report(ctx, err)
+		}
+		if err == nil {
+			pause = firstPause
+		} else if retry.Sleep(ctx, pause) {
+			pause = min(2*pause, longestPause)
+		}
+		if f.unreached() != nil {
+			f.wake()
+		}
+	}
+}
+
+// report keeps the outcome of a turn for Reach, and a failure for every node's Status.
+func (f *Follower) report(ctx context.Context, failure error) {
+	f.mu.Lock()
+	news := failure != nil && fmt.Sprint(failure) != fmt.Sprint(f.failure)
+	if f.failure = failure; news {
+		close(f.moved)
+		f.moved = make(chan struct{})
+	}
+	f.mu.Unlock()
+	if news {
+		slog.Warn("a row host cannot follow main just now", "host", f.id, "error", failure)
+	}
+	if failure != nil {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		_, _ = f.host.Exec(ctx, `UPDATE tine.following SET problem = $1`, failure.Error()) // the host may be what failed
+	}
+}
+
+// Status is how far a host has got.
+type Status struct {
+	Ready   bool          // it has had the whole of main
+	Lag     time.Duration // since it last did
+	Problem string        // what it is busy with, or why the last pull failed
+}
+
+// Status asks the host.
+func (f *Follower) Status(ctx context.Context) (status Status, err error) {
+	var served *branch.Snapshot
+	err = f.host.QueryRow(ctx, script("host/status")).Scan(into(&served), &status.Lag, &status.Problem)
+	f.learn(served)
+	status.Ready = served != nil
+	return status, unavailable("asking a row host", err)
+}

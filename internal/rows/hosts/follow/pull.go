@@ -1,0 +1,286 @@
+package follow
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+const (
+	// chunkBytes bounds the rows that a node holds at once, however large main's transaction was.
+	chunkBytes    = 1 << 20
+	worthPlanning = 1000 // rows
+	// mostHot bounds the tables that a pull locks on the chance that they have been written.
+	mostHot = 64
+)
+
+// A sight is main, as one open transaction sees it.
+type sight struct {
+	snapshot *branch.Snapshot
+	floor    *branch.Snapshot // of this host, in tine.followers
+	altered  bool             // its schema, since the host's
+	life     int64
+	written  []int64 // tables, since the last pull
+}
+
+var errAgain = errors.New("the pull must start again")
+
+var errDismissed = branch.ErrNotFound.Withf("main does not know this row host")
+
+// pull brings the schema, and every table that has been copied, up to main's present.
+func (t *turn) pull(ctx context.Context, insist bool) error {
+	s, err := t.settle(ctx)
+	if err != nil {
+		return err
+	}
+	t.idle.Store(len(s.written) == 0)
+	if !insist && !s.altered && len(s.written) == 0 && t.tables.whole() && time.Since(t.advanced) < advanceEvery {
+		_, err := t.main.Exec(ctx, `ROLLBACK`)
+		return err
+	}
+	fault.Point("follow-looked")
+	a := &applier{turn: t}
+	a.batch.Queue(`BEGIN`)
+	if time.Since(t.sequences.listed) > sweepEvery {
+		t.sequences = sequences{}
+	}
+	if err := a.fetch(ctx, s.written); err != nil {
+		t.sequences = sequences{} // one may have gone
+		return err
+	}
+	a.batch.Queue(`UPDATE tine.following SET pulled = $1::text::pg_snapshot, described = $1::pg_snapshot, problem = ''`, text(s.snapshot))
+
+	// Main's commit waits for its disk while the host works.
+	confirmation := make(chan error)
+	go func() { confirmation <- confirm(ctx, t.main) }()
+	if err := errors.Join(a.flush(ctx), <-confirmation); err != nil {
+		return err
+	}
+	fault.Point("follow-applied")
+	if len(a.astray) > 0 {
+		if _, err := t.host.Exec(ctx, `ROLLBACK`); err != nil {
+			return err
+		}
+		return t.spoil(ctx, a.astray)
+	}
+	t.pulled, t.advanced = s.snapshot, time.Now()
+	if err := t.commit(ctx); err != nil {
+		return err
+	}
+	t.sequences.note(a.moved, a.lasts)
+	return nil
+}
+
+// spoil gives up the pull, and has the next turn copy these tables again.
+func (t *turn) spoil(ctx context.Context, ids []int64) error {
+	_, err := t.host.Exec(ctx, `UPDATE tine.copies SET snapshot = NULL WHERE id = ANY ($1)`, ids)
+	return errors.Join(err, errAgain)
+}
+
+// commit ends the host's transaction, and lets it serve what has been pulled if nothing is lacking.
+func (t *turn) commit(ctx context.Context) error {
+	var batch pgx.Batch
+	if t.tables.whole() {
+		t.served = t.pulled
+		batch.Queue(`UPDATE tine.following SET served = pulled, served_at = clock_timestamp()`)
+	}
+	batch.Queue(`COMMIT`)
+	if err := errors.Join(t.host.SendBatch(ctx, &batch).Close(), rowstore.Confirmed(t.host)); err != nil {
+		return err
+	}
+	fault.Point("follow-committed")
+	t.learn(t.served)
+	return nil
+}
+
+// settle opens a transaction on main whose schema the host has, and that locked
+// each written table before it took its snapshot. TRUNCATE and ALTER TABLE hide
+// rows from a snapshot that is older than its lock.
+func (t *turn) settle(ctx context.Context) (*sight, error) {
+	t.hot = t.hot[max(0, len(t.hot)-mostHot):]
+	for search := t.pulled != nil; ; search = t.pulled != nil {
+		s, err := t.look(ctx, search)
+		if failedWith(err, sqlstate.UndefinedTable) {
+			if _, err = t.main.Exec(ctx, `ROLLBACK`); err == nil { // main has dropped some side tables
+				t.hot, search = nil, false
+				s, err = t.look(ctx, false)
+			}
+		}
+		if err != nil {
+			t.hot = nil
+			return nil, err
+		}
+		if s.floor == nil || t.pulled != nil && !t.pulled.Covers(*s.floor) {
+			if err := t.rejoin(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if t.pulled != nil && !s.snapshot.Covers(*t.pulled) {
+			return nil, branch.ErrUnavailable.Withf("main has lost commits that the row host has")
+		}
+		if emptied := t.tables.outlived(s.life); emptied != nil {
+			return nil, t.spoil(ctx, emptied)
+		}
+		if s.altered {
+			if err := t.alter(ctx); err != nil {
+				return nil, err
+			}
+			t.described = s.snapshot
+		}
+		if (s.altered || !search) && t.pulled != nil {
+			if err := t.main.QueryRow(ctx, t.tables.written, text(t.pulled)).Scan(&s.written); err != nil {
+				return nil, err
+			}
+		}
+		slices.Sort(s.written)
+		s.written = slices.DeleteFunc(slices.Compact(s.written), func(id int64) bool { return t.tables.copied[id] == nil })
+		cold := slices.DeleteFunc(slices.Clone(s.written), func(id int64) bool { return slices.Contains(t.hot, id) })
+		if len(cold) == 0 {
+			return s, nil
+		}
+		t.hot = append(slices.DeleteFunc(t.hot, func(id int64) bool { return t.tables.copied[id] == nil }), cold...)
+		if _, err := t.main.Exec(ctx, `ROLLBACK`); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (t *turn) look(ctx context.Context, search bool) (*sight, error) {
+	s := new(sight)
+	var batch pgx.Batch
+	for statement := range strings.SplitSeq(beginSQL(t.hot...), ";") {
+		batch.Queue(statement)
+	}
+	if planned, _ := t.main.PgConn().CustomData()["planned"].(time.Time); time.Since(planned) > advanceEvery {
+		t.main.PgConn().CustomData()["planned"] = time.Now()
+		batch.Queue(`DISCARD PLANS`) // main's tables grow, and their statistics come late
+	}
+	batch.Queue(`SELECT pg_current_snapshot()::text, floor::text, (SELECT coalesce(min(began), 0) FROM tine.lives),
+		$2::text IS NULL OR EXISTS (SELECT FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $2::pg_snapshot))
+		FROM tine.followers WHERE host = $1`, t.id, text(t.described)).
+		QueryRow(func(row pgx.Row) error { return row.Scan(into(&s.snapshot), into(&s.floor), &s.life, &s.altered) })
+	if search {
+		batch.Queue(t.tables.written, text(t.pulled)).QueryRow(func(row pgx.Row) error { return row.Scan(&s.written) })
+	}
+	err := t.main.SendBatch(ctx, &batch).Close()
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil, errDismissed
+	}
+	return s, err
+}
+
+// beginSQL takes no snapshot yet. The lock on a view reaches the tables behind it.
+func beginSQL(locked ...int64) string {
+	sql, before := `BEGIN ISOLATION LEVEL REPEATABLE READ`, "; LOCK"
+	for _, id := range slices.Sorted(slices.Values(locked)) {
+		sql, before = sql+fmt.Sprintf(`%s tine_rows.l%[2]d, tine_rows.h%[2]d`, before, id), ","
+	}
+	if len(locked) > 0 {
+		sql += ` IN ACCESS SHARE MODE`
+	}
+	return sql
+}
+
+// rejoin starts a host for which main has kept nothing. Its tables go on serving their cuts until each is copied again.
+func (t *turn) rejoin(ctx context.Context) error {
+	_, err := t.host.Exec(ctx, `UPDATE tine.copies SET snapshot = NULL; UPDATE tine.following SET described = NULL, pulled = NULL`)
+	if err = errors.Join(err, rowstore.Confirmed(t.host)); err != nil {
+		return err
+	}
+	t.described, t.pulled = nil, nil
+	_, err = t.main.Exec(ctx, fmt.Sprintf(`ROLLBACK; UPDATE tine.followers SET floor = pg_current_snapshot(), heard = now() WHERE host = %d`, t.id))
+	return errors.Join(err, t.reload(ctx))
+}
+
+// An applier carries rows from main's transaction to the host's.
+type applier struct {
+	*turn
+	batch  pgx.Batch // for the host
+	bytes  int
+	moved  []uint32 // sequences
+	lasts  []*int64
+	astray []int64 // tables found to differ from main's
+}
+
+func (a *applier) fetch(ctx context.Context, written []int64) error {
+	var batch pgx.Batch
+	for _, id := range written {
+		table, since := a.tables.copied[id], a.pulled
+		if table.copied.Covers(*since) {
+			since = table.copied
+		}
+		if len(table.Key) > 0 {
+			batch.Queue(table.sql("fetch"), text(since)).Query(a.carry(ctx, table, "apply"))
+		} else {
+			batch.Queue(table.sql("fetch ledger"), text(since), true).Query(a.carry(ctx, table, "add to ledger"))
+			batch.Queue(table.sql("fetch ledger"), text(since), false).Query(a.carry(ctx, table, "remove from ledger"))
+		}
+	}
+	batch.Queue(script("main/sequences"), a.sequences.oids, a.sequences.lasts).QueryRow(func(row pgx.Row) error {
+		var states json.RawMessage
+		err := row.Scan(&a.moved, &a.lasts, &states)
+		if states != nil {
+			a.batch.Queue(`SELECT tine.borrow($1)`, states)
+		}
+		return err
+	})
+	return a.main.SendBatch(ctx, &batch).Close()
+}
+
+// carry returns what gives the rows of one of main's results to a statement on the host.
+func (a *applier) carry(ctx context.Context, table *table, statement string) func(pgx.Rows) error {
+	return func(result pgx.Rows) error {
+		var past, now []pgtype.Text
+		for result.Next() {
+			row := result.RawValues()
+			past, now = append(past, pgtype.Text{String: string(row[0]), Valid: true}), append(now, pgtype.Text{String: string(row[1]), Valid: row[1] != nil})
+			if a.bytes += len(row[0]) + len(row[1]); a.bytes >= chunkBytes {
+				a.queue(table, statement, past, now)
+				if err := a.flush(ctx); err != nil {
+					return err
+				}
+				past, now = nil, nil
+			}
+		}
+		if len(past) > 0 {
+			a.queue(table, statement, past, now)
+		}
+		return result.Err()
+	}
+}
+
+func (a *applier) queue(table *table, statement string, past, now pgtype.FlatArray[pgtype.Text]) {
+	if len(past) >= worthPlanning {
+		a.batch.Queue(`DISCARD PLANS`) // the table may have outgrown them
+	}
+	if len(table.Key) > 0 {
+		a.batch.Queue(table.sql(statement), past, now)
+		return
+	}
+	a.batch.Queue(table.sql(statement), past).Exec(func(done pgconn.CommandTag) error {
+		if done.RowsAffected() != int64(len(past)) { // a row is spelled otherwise now, as when its composite type has grown
+			a.astray = append(a.astray, table.ID)
+		}
+		return nil
+	})
+}
+
+func (a *applier) flush(ctx context.Context) error {
+	err := a.host.SendBatch(ctx, &a.batch).Close()
+	a.batch, a.bytes = pgx.Batch{}, 0
+	return err
+}

@@ -1,0 +1,108 @@
+package router
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/rows/hosts/follow"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+const (
+	probeEvery   = 500 * time.Millisecond
+	probeTimeout = 3 * time.Second
+	// maxLag is how far a host may be behind main, and still be given new branches.
+	maxLag = 3 * time.Second
+)
+
+// watches reports whether this node should look after a host unasked. Every node does
+// for one that is unwell, which may only be cut off from its steward.
+func (r *Router) watches(id branch.HostID) bool { return r.isSteward(id) || r.record(id).Unwell }
+
+// attend keeps a row host at hand until ctx ends. A node that does not watch it connects only when it has work there.
+func (r *Router) attend(ctx context.Context, host manifest.Host) {
+	store, err := r.open(ctx, host)
+	if err != nil {
+		slog.Error("cannot use a row host", "host", host.Name, "error", err)
+		return
+	}
+	s := newServer(store)
+	s.machine = store.Config().Host
+	r.mu.Lock()
+	r.servers[host.ID] = s
+	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		if r.servers[host.ID] == s {
+			delete(r.servers, host.ID)
+		}
+		r.mu.Unlock()
+		s.note(host.Name, follow.Status{}, context.Canceled)
+		store.Close()
+	}()
+
+	for !r.prepare(ctx, s, host) {
+		if !retry.Sleep(ctx, reviewEvery) {
+			return
+		}
+	}
+	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) })
+	defer s.follower.Close()
+	close(s.opened)
+	for more := true; more; more = retry.Sleep(ctx, probeEvery) {
+		var status follow.Status
+		if err = nil; r.watches(host.ID) {
+			probing, cancel := context.WithTimeout(ctx, probeTimeout)
+			status, err = s.follower.Status(probing)
+			cancel()
+			r.publish(ctx, host.ID, err == nil && status.Ready && status.Lag < maxLag)
+		}
+		if ctx.Err() == nil {
+			s.note(host.Name, status, err)
+		}
+	}
+}
+
+// prepare reports whether the host can be used. Its steward installs Tine there, or brings that up to date.
+func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) bool {
+	steward := r.isSteward(host.ID)
+	if r.Team(host.ID) == nil || !steward && r.record(host.ID).State == manifest.Joining || r.manifest.Sync(ctx) != nil {
+		return false
+	}
+	if new(r.record(host.ID)).Departing() {
+		return true
+	}
+	err := r.main.CheckRestored(ctx, s.Store, func() error { return follow.Restart(ctx, r.main.Store, s.Store) })
+	if err == nil && steward {
+		err = follow.Enlist(ctx, r.main.Store, s.Store)
+	}
+	if s.note(host.Name, follow.Status{}, err); err != nil {
+		r.publish(ctx, host.ID, false)
+		retry.Sleep(ctx, probeEvery)
+	}
+	return err == nil
+}
+
+// publish tells the manifest what the steward has found, if that is news.
+func (r *Router) publish(ctx context.Context, id branch.HostID, well bool) {
+	host := r.record(id)
+	if joining := host.State == manifest.Joining; ctx.Err() == nil && r.isSteward(id) && well != (!joining && !host.Unwell) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		fault.Point("host.moving")
+		_, _ = r.manifest.Do(ctx, manifest.Command{HostHealth: &manifest.HostHealth{ID: id, Well: well}}) // the next probe tries again
+	}
+}
+
+func (r *Router) open(ctx context.Context, host manifest.Host) (*rowstore.Store, error) {
+	return rowstore.Open(ctx, rowstore.Config{
+		URL: host.URL, Secret: r.main.Secret(), Host: host.ID, Discards: r.manifest.Discards,
+		Latest:  func() branch.RowCut { return r.record(host.ID).Latest },
+		Watches: func() bool { return r.watches(host.ID) },
+	})
+}

@@ -1,0 +1,80 @@
+package router
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// mirror is what a node knows of one server's mirror of one branch. Callers
+// share a copy, which goes as far as the latest cut that any of them wants.
+type mirror struct {
+	mu              sync.Mutex
+	through, wanted *branch.Cut
+	copying         *copying
+}
+
+type copying struct {
+	done chan struct{}
+	err  error
+}
+
+// mirror returns once a cut of a branch that has another home is readable on a server.
+func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut *branch.Cut) error {
+	m, ok := to.mirrors.GetIfPresent(view.Branch)
+	if !ok {
+		m, _ = to.mirrors.SetIfAbsent(view.Branch, &mirror{})
+	}
+	for {
+		m.mu.Lock()
+		if m.through != nil && (m.through.Rows.Snapshot.Covers(cut.Rows.Snapshot) || fault.Planted("stale-mirror")) {
+			m.mu.Unlock()
+			return nil
+		}
+		if m.wanted == nil || cut.Rows.Snapshot.Covers(m.wanted.Rows.Snapshot) {
+			m.wanted = cut
+		}
+		if m.copying == nil {
+			m.copying = &copying{done: make(chan struct{})}
+			go r.copy(to, view, m, m.wanted)
+		}
+		c := m.copying
+		m.mu.Unlock()
+
+		select {
+		case <-c.done:
+			if c.err != nil {
+				return c.err
+			}
+		case <-ctx.Done():
+			return branch.ErrUnavailable.Withf("still copying what the branch inherits to its server: %v", context.Cause(ctx))
+		}
+	}
+}
+
+// copy outlives its callers, so that a branch too large for their patience still arrives.
+func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut) {
+	err := r.on(r.ctx, view.Host, func(ctx context.Context, home *server) error {
+		return to.while(ctx, func(ctx context.Context) error {
+			return to.Mirror(ctx, home.Store, view, cut, func(ctx context.Context) error {
+				if err := home.surrender(ctx, view, cut); err != nil {
+					return err
+				}
+				return to.borrow(ctx, view)
+			})
+		})
+	})
+	if err == nil && r.severed(view.Host) {
+		err = branch.ErrDiscarded
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err == nil {
+		m.through = cut
+	}
+	m.copying.err = err
+	close(m.copying.done)
+	m.copying = nil
+}

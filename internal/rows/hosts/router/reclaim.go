@@ -1,0 +1,65 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// Horizon is rows.Store.Horizon on one server.
+func (r *Router) Horizon(ctx context.Context, host branch.HostID) (cut branch.RowCut, err error) {
+	err = r.on(ctx, host, func(ctx context.Context, s *server) (err error) {
+		cut, err = s.Horizon(ctx)
+		return err
+	})
+	return cut, err
+}
+
+// Fence is rows.Store.Fence on the branches' home, which alone serves them.
+func (r *Router) Fence(ctx context.Context, host branch.HostID, ids []branch.ID) error {
+	if host != branch.MainHost && fault.Planted("skip-host-fence") {
+		return nil
+	}
+	gaps := make([]branch.ID, len(ids))
+	r.manifest.Read(func(s *manifest.State) {
+		for i, id := range ids {
+			gaps[i] = s.Branch(id).Gap
+		}
+	})
+	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Fence(ctx, ids, gaps...) })
+}
+
+// Drop is rows.Store.Drop on the branches' home. Their mirrors go in a later Prune.
+func (r *Router) Drop(ctx context.Context, host branch.HostID, ids []branch.ID) error {
+	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Drop(ctx, ids) })
+}
+
+// Prune is rows.Store.Prune on one server. It also drops the mirrors of forgotten branches.
+func (r *Router) Prune(ctx context.Context, host branch.HostID, keep *branch.Retention) error {
+	if keep.Horizon.Rows.Marker == 0 || keep.Horizon.On(host).Marker == 0 {
+		return nil
+	}
+	return r.on(ctx, host, func(ctx context.Context, s *server) error {
+		if s.follower != nil {
+			if err := s.follower.Reach(ctx, keep.Horizon.Rows); err != nil {
+				return err
+			}
+		}
+		return errors.Join(s.Prune(ctx, keep), r.sweep(ctx, s))
+	})
+}
+
+func (r *Router) sweep(ctx context.Context, s *server) error {
+	ids, err := s.Guests(ctx)
+	r.manifest.Read(func(state *manifest.State) {
+		ids = slices.DeleteFunc(ids, func(id branch.ID) bool { return !state.Forgotten(id) })
+	})
+	if len(ids) == 0 {
+		return err
+	}
+	return s.Drop(ctx, ids)
+}

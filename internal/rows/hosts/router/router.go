@@ -1,0 +1,97 @@
+// Package router presents a cluster's database servers as one.
+//
+// Each branch has a home, which is main's server or a row host. Its statements
+// and its cuts run there, and so do merges into it. What it inherits is brought
+// to its home when first needed: main by following, and other branches as mirrors.
+package router
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/manifest"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+// Router is one node's handle on every server. It holds no durable state.
+type Router struct {
+	manifest *manifest.Manifest
+	cluster  *consensus.Host
+	main     *server
+	teams    atomic.Pointer[teams]
+
+	mu      sync.Mutex
+	servers map[branch.HostID]*server
+
+	ctx        context.Context
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// New returns a Router that connects to row hosts as the manifest lists them.
+func New(cluster *consensus.Host, m *manifest.Manifest, main *rowstore.Store) *Router {
+	r := &Router{manifest: m, cluster: cluster, main: newServer(main)}
+	r.servers = map[branch.HostID]*server{branch.MainHost: r.main}
+	close(r.main.opened)
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.teams.Store(&teams{})
+	cutMethod.Handle(cluster.Server(), r.cut)
+	reportMethod.Handle(cluster.Server(), r.report)
+	r.background.Go(func() { r.review(r.ctx) })
+	r.background.Go(func() {
+		m.EachHost(r.ctx, func(host manifest.Host) bool { return host.State != manifest.Severed }, r.attend)
+	})
+	return r
+}
+
+// Close ends the connections to the row hosts.
+func (r *Router) Close() {
+	r.stop()
+	r.background.Wait()
+}
+
+// Reach returns a branch's home, once that can show all that the branch inherits.
+func (r *Router) Reach(ctx context.Context, view *branch.View) (*rowstore.Store, error) {
+	home, err := r.gather(ctx, view.Host, view.Parent, view.Cut)
+	if err != nil {
+		return nil, err
+	}
+	return home.Store, nil
+}
+
+func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.View, cut *branch.Cut) (*server, error) {
+	s, err := r.server(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	return s, r.bring(ctx, s, view, cut)
+}
+
+// bring makes a cut of a branch readable on a server, with those of its ancestors.
+func (r *Router) bring(ctx context.Context, to *server, view *branch.View, cut *branch.Cut) error {
+	if view == nil {
+		return nil
+	}
+	if err := r.bring(ctx, to, view.Parent, view.Cut); err != nil || view.Host == to.Host() || view.ReadOnly {
+		return err
+	}
+	if view.Branch == branch.Main {
+		return to.follower.Reach(ctx, cut.Rows)
+	}
+	_, err := retry.WhileBusy(ctx, func() (struct{}, error) { return struct{}{}, r.mirror(ctx, to, view, cut) })
+	return err
+}
+
+// Export is rows.Store.Export on the branch's home.
+func (r *Router) Export(ctx context.Context, view *branch.View, w io.Writer) error {
+	home, err := r.Reach(ctx, view)
+	if err != nil {
+		return err
+	}
+	return home.Export(ctx, view, w)
+}

@@ -1,0 +1,180 @@
+package router
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// Each row host has a team of nodes, to which its branches' SQL clients are sent.
+// The first of them is its steward, which watches it, keeps it following main,
+// takes its cuts and reclaims on it. So a host has a few busy connections
+// however many nodes there are. Nothing rests on nodes agreeing about this: any
+// node can do any of that work, and two can at once.
+
+const (
+	reviewEvery = 100 * time.Millisecond
+	// stewardWait is how long a node waits for a steward before it does the work itself.
+	stewardWait = 500 * time.Millisecond
+)
+
+type teams map[branch.HostID][]consensus.NodeInfo
+
+// formTeams pairs each host with the one node on its machine, if there is one, and
+// deals out the rest. machines has the first address in each host's URL.
+func formTeams(nodes []consensus.NodeInfo, machines map[branch.HostID]string) teams {
+	if willing := slices.DeleteFunc(slices.Clone(nodes), func(n consensus.NodeInfo) bool { return n.Draining }); len(willing) > 0 {
+		nodes = willing
+	}
+	if len(nodes) == 0 || len(machines) == 0 {
+		return nil
+	}
+	on := map[string][]int{}
+	for i, node := range nodes {
+		machine, _, _ := net.SplitHostPort(node.Addr)
+		on[machine] = append(on[machine], i)
+	}
+	hosts, members, taken := slices.Sorted(maps.Keys(machines)), map[branch.HostID][]int{}, map[int]bool{}
+	for _, id := range hosts {
+		if local := on[machines[id]]; len(local) == 1 {
+			members[id], taken[local[0]] = local, true
+		}
+	}
+	for i := range nodes {
+		if !taken[i] {
+			id := slices.MinFunc(hosts, func(a, b branch.HostID) int { return len(members[a]) - len(members[b]) })
+			members[id] = append(members[id], i)
+		}
+	}
+	formed := teams{}
+	for turn, id := range hosts {
+		if members[id] == nil {
+			members[id] = []int{turn % len(nodes)}
+		}
+		for _, i := range members[id] {
+			if nodes[i].Up {
+				formed[id] = append(formed[id], nodes[i])
+			}
+		}
+		for step := 1; formed[id] == nil && step < len(nodes); step++ {
+			if next := nodes[(members[id][0]+step)%len(nodes)]; next.Up {
+				formed[id] = append(formed[id], next)
+			}
+		}
+	}
+	return formed
+}
+
+// review keeps the teams up to date.
+func (r *Router) review(ctx context.Context) {
+	for r.manifest.Await(ctx, func(s *manifest.State) bool { return s.LastHost != branch.MainHost }) == nil && retry.Sleep(ctx, reviewEvery) {
+		machines := map[branch.HostID]string{}
+		r.mu.Lock()
+		for id, s := range r.servers {
+			if id != branch.MainHost {
+				machines[id] = s.machine
+			}
+		}
+		r.mu.Unlock()
+		r.teams.Store(new(formTeams(r.cluster.Roster(), machines)))
+	}
+}
+
+// Team returns the nodes that should serve a row host's SQL, or none for main's server.
+func (r *Router) Team(id branch.HostID) []consensus.NodeInfo { return (*r.teams.Load())[id] }
+
+func (r *Router) isSteward(id branch.HostID) bool {
+	team := r.Team(id)
+	return len(team) > 0 && team[0].Name == r.cluster.Name()
+}
+
+// Tend runs a duty for each server while it falls to this node: to the manifest's leader for
+// main's server, and to the steward for a row host. The leader helps with a host that is unwell or departing.
+func (r *Router) Tend(ctx context.Context, duty func(context.Context, branch.HostID)) {
+	var hosts sync.WaitGroup
+	defer hosts.Wait()
+	hosts.Go(func() {
+		r.manifest.EachHost(ctx, func(host manifest.Host) bool {
+			return r.isSteward(host.ID) || (host.Unwell || host.Departing()) && r.manifest.Leading()
+		}, func(ctx context.Context, host manifest.Host) { duty(ctx, host.ID) })
+	})
+	duty(ctx, branch.MainHost)
+}
+
+// viaSteward has a host's steward answer, if that is another node and it is prompt.
+func viaSteward[Req, Resp any](
+	ctx context.Context, r *Router, id branch.HostID, method rpc.Method[Req, Resp], request *Req, here func(context.Context, *Req) (*Resp, error),
+) (*Resp, error) {
+	if team := r.Team(id); len(team) > 0 && team[0].Name != r.cluster.Name() {
+		asking, cancel := context.WithTimeout(ctx, stewardWait)
+		defer cancel()
+		if client := r.cluster.Client(team[0].Name); client != nil {
+			if reply, err := method.Call(asking, client, request); err == nil {
+				return reply, nil
+			}
+		}
+	}
+	return here(ctx, request)
+}
+
+type cutRequest struct {
+	Host   branch.HostID
+	Branch branch.ID
+}
+
+const cutMethod rpc.Method[cutRequest, branch.RowCut] = "rows.cut"
+
+// Cut marks this instant on a branch's home.
+func (r *Router) Cut(ctx context.Context, view *branch.View) (branch.RowCut, error) {
+	cut, err := viaSteward(ctx, r, view.Host, cutMethod, &cutRequest{view.Host, view.Branch}, r.cut)
+	return *cut, err
+}
+
+func (r *Router) cut(ctx context.Context, request *cutRequest) (*branch.RowCut, error) {
+	var cut branch.RowCut
+	home, err := r.server(ctx, request.Host)
+	if err == nil {
+		cut, err = home.CutOf(ctx, request.Branch)
+	}
+	return &cut, err
+}
+
+// Report is a server's condition.
+type Report struct {
+	Held    branch.Usage
+	Lag     time.Duration
+	Problem string
+}
+
+const reportMethod rpc.Method[branch.HostID, Report] = "rows.report"
+
+// Reports describes every server.
+func (r *Router) Reports(ctx context.Context) map[branch.HostID]Report {
+	reports, _ := each(r.present(), func(id branch.HostID) (Report, error) {
+		report, _ := viaSteward(ctx, r, id, reportMethod, &id, r.report)
+		return *report, nil
+	})
+	return reports
+}
+
+func (r *Router) report(ctx context.Context, id *branch.HostID) (*Report, error) {
+	var report Report
+	if err := r.on(ctx, *id, func(ctx context.Context, s *server) (err error) {
+		status, _ := s.health()
+		report.Lag, report.Problem = status.Lag, status.Problem
+		report.Held, err = s.Usage(ctx)
+		return err
+	}); err != nil {
+		report.Problem = err.Error()
+	}
+	return &report, nil
+}

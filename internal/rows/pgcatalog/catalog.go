@@ -1,0 +1,252 @@
+// Package pgcatalog shows a branch its own schema in pg_catalog and information_schema.
+//
+// The real catalogs describe main as it is now, and Tine's objects. So the first
+// statement that looks at one generation of a schema copies the catalogs of a
+// database that has exactly that schema: main if it still does, and otherwise an
+// empty scratch copy. The copy also holds what functions such as
+// pg_get_indexdef answered there. A branch reads that copy, together with the
+// real rows of PostgreSQL's own objects and of its session's temporary ones.
+package pgcatalog
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// format is in the names of the schemas. Change it with the files in sql/.
+const format = "2"
+
+const commonSchema = "tine_catalog_" + format
+
+// Catalogs makes and finds the copies.
+type Catalogs struct {
+	store   *rowstore.Store
+	created Databases
+	role    string
+	making  singleflight.Group
+
+	mu      sync.Mutex // held while the rest is filled in, once
+	roleOID uint32
+	tables  []table
+	views   map[schema.Name]string
+}
+
+// New does no I/O.
+func New(store *rowstore.Store, created Databases) *Catalogs {
+	return &Catalogs{store: store, created: created, role: views.Role(store)}
+}
+
+// install creates what all copies share.
+func (c *Catalogs) install(ctx context.Context) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.views != nil {
+		return nil
+	}
+	return c.store.Pool().AcquireFunc(ctx, func(pooled *pgxpool.Conn) (err error) {
+		conn := pooled.Conn()
+		if c.tables, err = describeTables(ctx, conn); err != nil {
+			return err
+		}
+		if err := conn.QueryRow(ctx, `SELECT oid FROM pg_roles WHERE rolname = $1`, c.role).Scan(&c.roleOID); err != nil {
+			return err
+		}
+		err = createOnce(ctx, conn, commonSchema, func() error {
+			_, err := conn.Exec(ctx, render("common", map[string]any{"Schema": commonSchema, "Role": schema.Quote(c.role), "Tables": c.tables}))
+			return err
+		})
+		if err == nil {
+			c.views, err = systemViews(ctx, conn)
+		}
+		return err
+	})
+}
+
+// createOnce runs create in a transaction, unless the schema exists.
+func createOnce(ctx context.Context, conn *pgx.Conn, name string, create func() error) error {
+	return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+		if _, err := conn.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('tine catalog'), hashtext($1))`, name); err != nil {
+			return err
+		}
+		if found, err := exists(ctx, conn, name); err != nil || found {
+			return err
+		}
+		return create()
+	})
+}
+
+func exists(ctx context.Context, conn *pgx.Conn, name string) (found bool, err error) {
+	err = conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = $1)`, name).Scan(&found)
+	return found, err
+}
+
+// copyFor returns the schema that holds the copy for a statement's generation
+// and search path. The store drops it with the generation's other schemas.
+func (c *Catalogs) copyFor(t *rewrite.Translation) (string, error) {
+	ctx, users, path, name := t.Context, t.Catalog, t.Path, t.Space()+"_catalog"+format
+	if _, ok := t.Notes().Load(name); ok {
+		return name, nil
+	}
+	if err := c.install(ctx); err != nil {
+		return "", err
+	}
+	_, err, _ := c.making.Do(name, func() (any, error) {
+		return nil, c.store.Pool().AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
+			conn := pooled.Conn()
+			if found, err := exists(ctx, conn, name); err != nil || found {
+				return err
+			}
+			d, err := c.dumpMain(ctx, conn, users, path)
+			if errors.Is(err, errMainDiffers) {
+				d, err = c.dumpScratch(ctx, conn, users, path)
+			}
+			if err != nil {
+				return err
+			}
+			return createOnce(ctx, conn, name, func() error { return c.load(ctx, conn, name, d) })
+		})
+	})
+	if err == nil {
+		t.Notes().Store(name, true)
+	}
+	return name, err
+}
+
+var errMainDiffers = errors.New("main has another schema")
+
+// dumpMain fails unless main has the schema throughout.
+func (c *Catalogs) dumpMain(ctx context.Context, conn *pgx.Conn, users *schema.Catalog, path []string) (*dump, error) {
+	if c.store.Host() != branch.MainHost { // which has none of the user's tables
+		return nil, errMainDiffers
+	}
+	check := func() error {
+		var generation string
+		err := conn.QueryRow(ctx, `SELECT tine.generation(ARRAY[$1::int8], '{NULL}')`, branch.Main).Scan(&generation)
+		if err == nil && generation != users.Generation {
+			return errMainDiffers
+		}
+		return err
+	}
+	if err := check(); err != nil {
+		return nil, err
+	}
+	_, err := conn.Exec(ctx, `BEGIN READ ONLY; SET LOCAL lock_timeout = '200ms'`)
+	if err != nil {
+		return nil, err
+	}
+	d, err := c.takeDump(ctx, conn, path)
+	_, undone := conn.Exec(ctx, `ROLLBACK`)
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == sqlstate.LockNotAvailable {
+		err = errMainDiffers
+	}
+	return d, cmp.Or(undone, check(), err)
+}
+
+func (c *Catalogs) dumpScratch(ctx context.Context, main *pgx.Conn, users *schema.Catalog, path []string) (d *dump, err error) {
+	err = c.store.Inspect(ctx, users, func(conn *pgx.Conn) (err error) {
+		d, err = c.takeDump(ctx, conn, path)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := d.renumber(ctx, main, users); err != nil {
+		return nil, err
+	}
+	d.populate(users)
+	return d, nil
+}
+
+var copyEscapes = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
+
+// load freezes the rows, so that transactions with older snapshots see them too.
+func (c *Catalogs) load(ctx context.Context, conn *pgx.Conn, name string, d *dump) error {
+	data := standIns
+	data.Schema, data.Common, data.Role, data.Tables = name, commonSchema, schema.Quote(c.role), c.tables
+	script := render("tables", data)
+	for _, t := range c.tables {
+		if rows := d.tables[t.Name].Rows; len(rows) < worthIndexing { // a table's files would cost ten times as much to make
+			script += fmt.Sprintf("CREATE VIEW %s.%s AS SELECT * FROM pg_catalog.unnest(%s::%s.%[2]s[]);", name, t.Name, schema.Literal(arrayOf(rows)), commonSchema)
+			delete(d.tables, t.Name)
+		} else {
+			script += fmt.Sprintf("CREATE TABLE %s.%s (LIKE %s.%[2]s);", name, t.Name, commonSchema)
+		}
+	}
+	if _, err := conn.Exec(ctx, script+render("functions", data)); err != nil {
+		return err
+	}
+	for table, result := range d.tables {
+		var text bytes.Buffer
+		for _, row := range result.Rows {
+			for _, value := range row {
+				if value == nil {
+					text.WriteString(`\N`)
+				}
+				_, _ = copyEscapes.WriteString(&text, string(value))
+				text.WriteByte('\t')
+			}
+			text.Bytes()[text.Len()-1] = '\n'
+		}
+		if _, err := conn.PgConn().CopyFrom(ctx, &text, fmt.Sprintf("COPY %s.%s FROM STDIN (FREEZE)", name, table)); err != nil {
+			return err
+		}
+		if len(result.Rows) < worthIndexing {
+			continue
+		}
+		if _, err := conn.Exec(ctx, c.indexes(name, table)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var elementEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+// arrayOf spells rows as an array of records.
+func arrayOf(rows [][][]byte) string {
+	records := make([]string, len(rows))
+	for i, row := range rows {
+		fields := make([]string, len(row))
+		for j, value := range row {
+			if value != nil {
+				fields[j] = `"` + elementEscapes.Replace(string(value)) + `"`
+			}
+		}
+		records[i] = `"(` + elementEscapes.Replace(strings.Join(fields, ",")) + `)"`
+	}
+	return "{" + strings.Join(records, ",") + "}"
+}
+
+// worthIndexing is the number of rows from which a copy is a table, with indexes and statistics.
+const worthIndexing = 100
+
+func (c *Catalogs) indexes(name, table string) string {
+	columns := []string{"object, question"}
+	for _, t := range c.tables {
+		if t.Name == table {
+			columns = strings.Fields(t.Key + " " + t.index)
+		}
+	}
+	sql := fmt.Sprintf("ANALYZE %s.%s;", name, table)
+	for _, column := range columns {
+		sql += fmt.Sprintf("CREATE INDEX ON %s.%s (%s);", name, table, column)
+	}
+	return sql
+}

@@ -1,0 +1,181 @@
+package pgcatalog
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A dump is what one database's catalogs say about the user's objects.
+type dump struct {
+	objects []object
+	tables  map[string]*pgconn.Result // the copied catalogs and facts, as text
+}
+
+type object struct {
+	OID      uint32
+	Catalog  string
+	Identity string // qualified, and quoted where needed
+	Schema   string // of a relation
+	Name     string
+}
+
+const usersSchemas = `nspname !~ '^(pg_|tine_|tine$|information_schema$)'`
+
+// takeDump reads conn, which must be in a transaction that is then rolled back.
+//
+// Names are spelled for the session's search path, where the user's functions
+// could stand in for ours. So every query is planned, as a cursor, before that path is set.
+func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, path []string) (*dump, error) {
+	if _, err := conn.Exec(ctx, `SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL jit = off`); err != nil {
+		return nil, err
+	}
+	result, _ := conn.Query(ctx, render("identify", usersSchemas))
+	objects, err := pgx.CollectRows(result, pgx.RowToStructByPos[object])
+	if err != nil {
+		return nil, err
+	}
+	oids := make([]string, len(objects))
+	for i, o := range objects {
+		oids[i] = fmt.Sprint(o.OID)
+	}
+	known := [][]byte{[]byte("{" + strings.Join(oids, ",") + "}")}
+
+	var batch pgconn.Batch
+	names := []string{"facts"}
+	batch.ExecParams("DECLARE facts CURSOR FOR "+render("facts", nil), known, nil, nil, nil)
+	for _, t := range c.tables {
+		names = append(names, t.Name)
+		batch.ExecParams(fmt.Sprintf("DECLARE %[1]s CURSOR FOR SELECT %[2]s FROM %[1]s WHERE %[3]s IN (SELECT unnest($1::oid[]))",
+			t.Name, t.dumped(c.roleOID), t.Key), known, nil, nil, nil)
+	}
+	quoted := make([]string, len(path))
+	for i, name := range path {
+		quoted[i] = schema.Quote(name)
+	}
+	batch.ExecParams("SELECT set_config('search_path', $1, true)", [][]byte{[]byte(strings.Join(quoted, ","))}, nil, nil, nil)
+	for _, name := range names {
+		batch.ExecParams("FETCH ALL "+name, nil, nil, nil, nil)
+	}
+	results, err := conn.PgConn().ExecBatch(ctx, &batch).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	d := &dump{objects: objects, tables: map[string]*pgconn.Result{}}
+	for i, name := range names {
+		d.tables[name] = results[len(results)-len(names)+i]
+	}
+	return d, nil
+}
+
+// renumber gives the objects of a scratch database OIDs that last. A type gets
+// the one that it has in results, a relation the one in the user's schema, and
+// anything else a hash of its name.
+func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog) error {
+	numbers, err := d.realTypes(ctx, main, users)
+	if err != nil {
+		return err
+	}
+	relations, taken := relationOIDs(users), map[uint32]bool{}
+	for _, oid := range relations {
+		taken[oid] = true
+	}
+	slices.SortFunc(d.objects, func(a, b object) int { return strings.Compare(a.Identity, b.Identity) })
+	for _, o := range d.objects {
+		if oid := relations[schema.Name{Schema: o.Schema, Name: o.Name}]; oid != 0 && o.Catalog == "pg_class" {
+			numbers[o.OID] = oid
+		}
+		for hash := crc32.ChecksumIEEE([]byte(o.Catalog + o.Identity)); numbers[o.OID] == 0; hash++ {
+			if oid := 1<<30 | hash%(1<<30); !taken[oid] { // positive as an int4 too
+				numbers[o.OID], taken[oid] = oid, true
+			}
+		}
+	}
+	for _, result := range d.tables {
+		for i, field := range result.FieldDescriptions {
+			if field.DataTypeOID == pgtype.OIDOID || field.DataTypeOID == pgtype.OIDArrayOID || field.DataTypeOID == oidVector {
+				for _, row := range result.Rows {
+					row[i] = replaceNumbers(row[i], numbers)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// populate marks the materialized views that hold rows, as none in a scratch database does.
+func (d *dump) populate(users *schema.Catalog) {
+	classes := d.tables["pg_class"]
+	populated := slices.IndexFunc(classes.FieldDescriptions, func(f pgconn.FieldDescription) bool { return f.Name == "relispopulated" })
+	for _, view := range users.Views {
+		for _, row := range classes.Rows {
+			if view.Kind == "m" && !view.Unfilled && string(row[0]) == fmt.Sprint(view.OID) {
+				row[populated] = []byte("t")
+			}
+		}
+	}
+}
+
+const oidVector = 30
+
+func replaceNumbers(value []byte, numbers map[uint32]uint32) []byte {
+	if len(value) == 0 {
+		return value
+	}
+	return digits.ReplaceAllFunc(value, func(number []byte) []byte {
+		old, _ := strconv.ParseUint(string(number), 10, 32)
+		if oid := numbers[uint32(old)]; oid != 0 {
+			return strconv.AppendUint(nil, uint64(oid), 10)
+		}
+		return number
+	})
+}
+
+var digits = regexp.MustCompile(`\d+`)
+
+// realTypes maps the dump's types to those of the real database that stand for them.
+func (d *dump) realTypes(ctx context.Context, main *pgx.Conn, users *schema.Catalog) (map[uint32]uint32, error) {
+	var old []uint32
+	var names []string
+	for _, o := range d.objects {
+		if o.Catalog == "pg_type" {
+			old, names = append(old, o.OID), append(names, ddl.Realize(users, o.Identity))
+		}
+	}
+	numbers := map[uint32]uint32{}
+	var from, to uint32
+	result, _ := main.Query(ctx, `SELECT old, coalesce(to_regtype(name)::oid, 0) FROM unnest($1::oid[], $2::text[]) t (old, name)`, old, names)
+	_, err := pgx.ForEachRow(result, []any{&from, &to}, func() error {
+		numbers[from] = to
+		return nil
+	})
+	return numbers, err
+}
+
+func relationOIDs(users *schema.Catalog) map[schema.Name]uint32 {
+	oids := map[schema.Name]uint32{}
+	for _, t := range users.Tables {
+		oids[t.Name] = t.OID
+		for _, p := range t.Partitions {
+			oids[p.Name] = p.OID
+		}
+	}
+	for _, v := range users.Views {
+		oids[v.Name] = v.OID
+	}
+	for _, s := range users.Sequences {
+		oids[s.Name] = s.OID
+	}
+	return oids
+}

@@ -1,0 +1,60 @@
+package pgcatalog
+
+// lookup is a function whose answers about the user's objects are facts.
+type lookup struct{ Name, Arguments, Passed, Result, Question string }
+
+func plainLookup(name, result, question string) lookup {
+	return lookup{name, "oid", "$1", result, "'" + question + "'"}
+}
+
+func definition(name string) lookup {
+	return lookup{name, "oid, bool = false", "$1, $2", "text", "'definition ' || $2"}
+}
+
+// alias is a type such as regclass, whose values are spelled as names.
+type alias struct{ Type, Question, Noun, Code string }
+
+// named is a catalog in which objects are found by schema and name.
+type named struct{ Alias, Table, Prefix string }
+
+// standIns is what sql/tables.sql and sql/functions.sql are filled with.
+var standIns = struct {
+	Schema, Common, Role string
+	Tables               []table
+	Lookups              []lookup
+	Aliases              []alias
+	Named                []named
+	Unspelled            []string
+}{
+	Unspelled: []string{"anyelement", "oid", "int2", "int4", "int8", "text", "varchar", "oid[]", "int4[]", "int8[]", "text[]"},
+	Lookups: []lookup{
+		definition("pg_get_viewdef"),
+		definition("pg_get_constraintdef"),
+		definition("pg_get_triggerdef"),
+		definition("pg_get_ruledef"),
+		{"pg_get_indexdef", "oid, int = 0, bool = false", "$1, $2, $3", "text", "'definition ' || $2 || ' ' || $3"},
+		{"pg_get_function_arg_default", "oid, int", "$1, $2", "text", "'default ' || $2"},
+		{"pg_relation_is_updatable", "regclass, bool", "$1, $2", "int", "'updatable ' || $2"},
+		{"pg_column_is_updatable", "regclass, int2, bool", "$1, $2, $3", "bool", "'updatable ' || $2 || ' ' || $3"},
+		plainLookup("pg_table_is_visible", "bool", "visible"),
+		plainLookup("pg_type_is_visible", "bool", "visible"),
+		plainLookup("pg_function_is_visible", "bool", "visible"),
+		plainLookup("pg_get_functiondef", "text", "definition"),
+		plainLookup("pg_get_function_arguments", "text", "arguments"),
+		plainLookup("pg_get_function_identity_arguments", "text", "identity"),
+		plainLookup("pg_get_function_result", "text", "result"),
+		plainLookup("pg_get_function_sqlbody", "text", "body"),
+		plainLookup("pg_get_partkeydef", "text", "partition key"),
+		plainLookup("pg_get_partition_constraintdef", "text", "partition constraint"),
+		plainLookup("pg_get_statisticsobjdef", "text", "definition"),
+		plainLookup("pg_get_statisticsobjdef_columns", "text", "columns"),
+	},
+	Aliases: []alias{
+		{"regclass", "name", "relation", "42P01"},
+		{"regtype", "name", "type", "42704"},
+		{"regproc", "name", "function", "42883"},
+		{"regprocedure", "signature", "function", "42883"},
+		{"regnamespace", "name", "schema", "3F000"},
+	},
+	Named: []named{{"regclass", "pg_class", "rel"}, {"regtype", "pg_type", "typ"}, {"regproc", "pg_proc", "pro"}},
+}

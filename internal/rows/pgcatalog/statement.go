@@ -1,0 +1,132 @@
+package pgcatalog
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+)
+
+// replaced lists the functions of sql/functions.sql that are not lookups.
+var replaced = strings.Fields(`pg_get_expr format_type current_schemas current_schema obj_description col_description
+	pg_get_serial_sequence to_regclass to_regtype to_regproc to_regprocedure to_regnamespace`)
+
+// takeRelations lists the functions whose first argument, a regclass, may be written as a string.
+var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size pg_relation_is_publishable`)
+
+// followPartitions lists the functions of sql/functions.sql that take a relation in the same way.
+var followPartitions = strings.Fields(`pg_partition_tree pg_partition_root pg_partition_ancestors`)
+
+// readsNames matches the other functions that would look any object up in the real catalogs.
+var readsNames = regexp.MustCompile(`^(reg(class|type|proc|procedure|namespace)(in|out)|pg_filenode_relation)$`)
+
+// privileges gives the number of arguments with which each function asks about the current role.
+var privileges = map[string]int{
+	"has_table_privilege": 2, "has_any_column_privilege": 2, "has_column_privilege": 3, "has_sequence_privilege": 2,
+	"has_schema_privilege": 2, "has_function_privilege": 2, "has_type_privilege": 2,
+}
+
+// Expression is the hook for calls and casts.
+func (c *Catalogs) Expression(t *rewrite.Translation, node *pg.Node) (bool, error) {
+	replacement, err := statement{c, t}.expression(node)
+	if replacement != nil {
+		node.Node = replacement.Node
+	}
+	return replacement != nil, err
+}
+
+// statement is one statement that is being pointed at a copy.
+type statement struct {
+	*Catalogs
+	*rewrite.Translation
+}
+
+// expression returns what stands for a call or a cast, or nil if it needs no change.
+func (s statement) expression(node *pg.Node) (*pg.Node, error) {
+	if cast := node.GetTypeCast(); cast != nil {
+		return s.cast(cast)
+	}
+	if node.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA {
+		return s.call("current_schema")
+	}
+	if node.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_CATALOG {
+		return function("tine_run", "current_catalog"), nil
+	}
+	call := node.GetFuncCall()
+	switch name := builtin(call.GetFuncname()); {
+	case name == "_pg_truetypid", name == "_pg_truetypmod":
+		return function(commonSchema, name, call.Args...), s.install(s.Context)
+	case slices.Contains(replaced, name), slices.ContainsFunc(standIns.Lookups, func(l lookup) bool { return l.Name == name }):
+		return s.call(name, call.Args...)
+	case name == "current_database":
+		return function("tine_run", name, call.Args...), nil
+	case len(call.GetArgs()) == 0:
+	case name == "pg_describe_object", name == "pg_get_object_address", strings.HasPrefix(name, "pg_identify_object"), readsNames.MatchString(name):
+		return nil, &pgconn.PgError{Code: "0A000", Message: "function " + name + " is not supported in a branch"}
+	case privileges[name] == len(call.Args):
+		return function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1)), nil // the branch owns all that it sees
+	case slices.Contains(takeRelations, name):
+		relation, err := s.call("regclass", call.Args[0])
+		if s.store.Host() != branch.MainHost {
+			relation = function("tine_run", "copy_of", relation)
+		}
+		return function("pg_catalog", name, append([]*pg.Node{relation}, call.Args[1:]...)...), err
+	case slices.Contains(followPartitions, name):
+		relation, err := s.call("regclass", call.Args[0])
+		if err != nil {
+			return nil, err
+		}
+		return s.call(name, relation)
+	case name == rewrite.Spell:
+		return s.call("spell", call.Args...)
+	case isAlias(name):
+		return s.call(name, call.Args...)
+	}
+	return nil, nil
+}
+
+func (s statement) cast(cast *pg.TypeCast) (*pg.Node, error) {
+	switch name := builtin(cast.TypeName.Names); {
+	case isAlias(name) && len(cast.TypeName.ArrayBounds) > 0:
+		texts := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("pg_catalog"), pg.MakeStrNode("text")}, ArrayBounds: cast.TypeName.ArrayBounds, Typemod: -1}
+		return s.call(name+"_array", &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: cast.Arg, TypeName: texts}}})
+	case isAlias(name) && !s.namesTheSystem(cast.Arg):
+		return s.call(name, cast.Arg)
+	}
+	return nil, nil
+}
+
+// namesTheSystem reports whether node is the name of a relation in pg_catalog.
+func (s statement) namesTheSystem(node *pg.Node) bool {
+	name := strings.TrimPrefix(node.GetAConst().GetSval().GetSval(), "pg_catalog.")
+	return strings.HasPrefix(name, "pg_") && s.Resolve(&pg.RangeVar{Schemaname: "pg_catalog", Relname: name}).System
+}
+
+func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
+	own, err := s.copyFor(s.Translation)
+	return function(own, name, arguments...), err
+}
+
+func isAlias(name string) bool {
+	return slices.ContainsFunc(standIns.Aliases, func(a alias) bool { return a.Type == name })
+}
+
+// builtin returns the last part of a name that may be PostgreSQL's own.
+func builtin(names []*pg.Node) string {
+	if len(names) == 0 {
+		return ""
+	}
+	if space := names[0].GetString_().GetSval(); len(names) > 1 && space != "pg_catalog" && space != "information_schema" {
+		return ""
+	}
+	return names[len(names)-1].GetString_().GetSval()
+}
+
+func function(space, name string, arguments ...*pg.Node) *pg.Node {
+	return pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(space), pg.MakeStrNode(name)}, arguments, -1)
+}

@@ -1,0 +1,169 @@
+package rewrite
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+// Tine's own SQLSTATEs. No exception handler in a branch can catch their class.
+const (
+	// CodeRetry means that a statement lost a race for a row: undo it and run it again.
+	CodeRetry        = "TN001"
+	CodeDiscarded    = rowstore.CodeDiscarded
+	codeOutdated     = "TN003" // its detail is the branch's schema generation
+	codeRefused      = "TN004" // the client sees sqlstate.Unsupported
+	codeUntranslated = "TN005" // its detail is the text of an EXECUTE
+	// CodeCommits is a notice that a procedure is about to commit.
+	CodeCommits  = "TN006"
+	codeOwnClass = "TN000"
+)
+
+func unsupported(format string, args ...any) *pgconn.PgError {
+	return sqlstate.Errorf(sqlstate.Unsupported, format+" is not supported in a branch", args...)
+}
+
+// A translation gives up by panicking with an error, as go/parser does.
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// attempt runs fn, and returns the error with which it gave up.
+func attempt(fn func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case error:
+			if known, ok := errors.AsType[*pgconn.PgError](cause); ok {
+				cause = known
+			}
+			err = cause
+		default:
+			panic(cause)
+		}
+	}()
+	fn()
+	return nil
+}
+
+var (
+	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
+	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
+	missingCall   = regexp.MustCompile(`^function \w+\.(.+?)\(`)
+	missingField  = regexp.MustCompile(`^column reference "(.+)" is ambiguous$`)
+	word          = regexp.MustCompile(`^("[^"]+"|'[^']*'|[\pL\d_$.]+|[^\s\pL\d]+)`)
+)
+
+// Translate makes an error or notice speak of the client's statement, which may be nil.
+func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
+	switch e.Code {
+	case CodeRetry, codeOutdated:
+		e.Code, e.Detail = sqlstate.Serialization, ""
+	case codeRefused, codeUntranslated:
+		e.Code, e.Detail = sqlstate.Unsupported, ""
+	case sqlstate.UndefinedFunction:
+		if m := missingCall.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
+			e.Code, e.Message, e.Hint = sqlstate.UndefinedColumn, fmt.Sprintf(`column "%s" does not exist`, m[1]), ""
+		} else if s != nil && !strings.Contains(s.original, "pg_catalog") {
+			e.Message = strings.Replace(e.Message, "function pg_catalog.", "function ", 1)
+		}
+	case sqlstate.AmbiguousColumn:
+		if m := missingField.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
+			e.Code, e.Message = sqlstate.Unsupported, unsupported("calling function %s as a field", m[1]).Message
+			e.Hint = "Write the call with brackets."
+		}
+	}
+	if strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.alter(") {
+		e.Routine = "" // it speaks for PostgreSQL, not for a function of the user's
+	}
+	if e.Routine != "exec_stmt_raise" {
+		e.Message = generatedName.ReplaceAllString(e.Message, "")
+		if s != nil && s.target != "" {
+			e.Message = writerName.ReplaceAllLiteralString(e.Message, `"`+s.target+`"`)
+		}
+	}
+	e.Where = clientFrames(e.Where)
+	e.InternalQuery, e.InternalPosition = "", 0
+	if e.Position > 0 && s != nil && s.original != "" && s.original != s.SQL {
+		e.Position = s.position(int(e.Position))
+	}
+}
+
+// withOriginal puts the text that sql was rewritten from in a comment, after its first word.
+func withOriginal(sql, original string) string {
+	first, rest, _ := strings.Cut(sql, " ")
+	return fmt.Sprintf("%s /*tine %x*/ %s", first, original, rest)
+}
+
+var (
+	rewrittenFrame   = regexp.MustCompile(`^SQL statement "\S+ /\*tine ([0-9a-f]*)\*/`)
+	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\],[^)]*\)`)
+)
+
+// clientFrames keeps the lines of a context that are about the user's own functions.
+func clientFrames(where string) string {
+	var kept []string
+	for line := range strings.SplitSeq(where, "\n") {
+		if name, ok := strings.CutPrefix(line, "PL/pgSQL function "); ok && !generatedFunction.MatchString(name) {
+			kept = append(kept, triggerArguments.ReplaceAllString(generatedName.ReplaceAllString(line, ""), "()"))
+		} else if m := rewrittenFrame.FindStringSubmatch(line); m != nil {
+			original, _ := hex.DecodeString(m[1])
+			kept = append(kept, `SQL statement "`+string(original)+`"`)
+		} else if strings.HasPrefix(line, "COPY ") || strings.HasPrefix(line, "unnamed portal") {
+			kept = append(kept, line)
+		}
+	}
+	return strings.Join(kept, "\n")
+}
+
+var generatedFunction = regexp.MustCompile(`^(tine_run|tine|tine_rows|tine_g_[0-9a-f]+_[0-9a-f]+)\.`)
+
+// position finds the word at a position of SQL in the original. It returns zero if it is not there.
+func (s *Statement) position(position int) int32 {
+	runes := []rune(s.SQL)
+	if position > len(runes) {
+		return 0
+	}
+	found := word.FindString(string(runes[position-1:]))
+	pattern := regexp.QuoteMeta(found)
+	if found != "" && regexp.MustCompile(`^\w.*\w$|^\w$`).MatchString(found) {
+		pattern = `\b` + pattern + `\b`
+	}
+	occurrence, err := regexp.Compile("(?i)" + pattern)
+	if err != nil || found == "" {
+		return 0
+	}
+	matches := occurrence.FindAllStringIndex(s.original, -1)
+	if len(matches) == 0 {
+		return 0
+	}
+	n := min(len(occurrence.FindAllStringIndex(string(runes[:position-1]), -1)), len(matches)-1)
+	return int32(utf8.RuneCountInString(s.original[:matches[n][0]]) + 1)
+}
+
+// errorParts returns the SQLSTATE and message with which generated code raises
+// err. It gives up on an error that is not about the SQL, which may not recur.
+func errorParts(err error) (code, message string) {
+	known, ok := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case !ok || known.Severity != "":
+		panic(err)
+	case known.Code == sqlstate.Unsupported:
+		return codeRefused, known.Message
+	}
+	return known.Code, known.Message
+}

@@ -1,0 +1,194 @@
+// Package rewrite turns a branch's SQL into SQL over the objects of package views.
+//
+// It is also the branch's boundary. All text that runs as the branch role passes
+// through it, the bodies of functions included, and it lets through only the
+// relations and functions that it knows. Behind it, the role has no rights on
+// the user's tables or on the side tables.
+package rewrite
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// The statements that open and close a branch's transaction.
+const (
+	// BindSQL takes Branch.Token, and must precede a statement with NeedsContext.
+	BindSQL = views.BindSQL
+	// BindSessionSQL is BindSQL for a statement with Commits. It lasts until it is given an empty token.
+	BindSessionSQL = views.BindSessionSQL
+	// CatchUpSQL takes a new lock. Until then, a transaction does not hear of overloads that Tine has since created.
+	CatchUpSQL = "SELECT pg_catalog.pg_relation_size('pg_catalog.pg_seclabel')"
+	// ScansSQL takes "on" or "off". Before PostgreSQL 18, a scan that is planned while they are off is never parallel.
+	ScansSQL = "SELECT pg_catalog.set_config('enable_seqscan', $1, true) IS NULL"
+	// CommitSQL takes Branch.Token too, and fails if the branch was discarded while the transaction wrote to it.
+	CommitSQL = "SELECT tine_run.may_commit($1)"
+)
+
+// DefaultMaxBytes is how much a branch may write to rows, unless Options says otherwise.
+const DefaultMaxBytes = 10 << 30
+
+// cacheBytes bounds the text of the statements that a node remembers.
+const cacheBytes = 32 << 20
+
+// Options configure a Rewriter.
+type Options struct {
+	MaxBytes int64
+	Hooks    Hooks
+}
+
+// Rewriter serves all the branches of one node.
+type Rewriter struct {
+	store   *rowstore.Store
+	runtime *views.Runtime
+	options Options
+
+	spaces     *otter.Cache[spaceKey, *space]
+	statements *otter.Cache[statementKey, *Statement]
+	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
+
+}
+
+type spaceKey struct{ generation, searchPath string }
+
+// space is a views.Space, with what is needed to resolve names in it.
+type space struct {
+	*views.Space
+	environment *views.Environment
+	path        []string
+	names       *names
+	// keepsState is set once any function copied here may leave state in its session.
+	keepsState atomic.Bool
+	dropped    atomic.Bool
+	notes      sync.Map
+}
+
+type statementKey struct {
+	space        *space
+	sql, temp    string
+	noArgs       bool
+	serializable bool
+	given        paramSet // see Statement.optional
+	oids         bool
+}
+
+// New does no I/O.
+func New(store *rowstore.Store, options Options) *Rewriter {
+	if options.MaxBytes == 0 {
+		options.MaxBytes = DefaultMaxBytes
+	}
+	return &Rewriter{
+		store: store, runtime: views.NewRuntime(store), options: options,
+		spaces: otter.Must(&otter.Options[spaceKey, *space]{MaximumSize: 256}),
+		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
+			MaximumWeight: cacheBytes / 4,
+			Weigher:       func(key shapeKey, _ []bool) uint32 { return uint32(len(key.text) + 256) },
+		}),
+		statements: otter.Must(&otter.Options[statementKey, *Statement]{
+			MaximumWeight: cacheBytes,
+			Weigher:       func(key statementKey, s *Statement) uint32 { return uint32(len(key.sql) + len(s.SQL) + 256) },
+		}),
+	}
+}
+
+// ConnConfig returns the settings with which to log in as the branch role, once Open has succeeded.
+func (r *Rewriter) ConnConfig() *pgconn.Config { return r.runtime.ConnConfig() }
+
+func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPath string) (*space, error) {
+	load := func(ctx context.Context, _ spaceKey) (*space, error) {
+		environment, err := r.runtime.Environment(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("listing the server's functions: %w", err)
+		}
+		if err := r.runtime.Admit(ctx, catalog); err != nil {
+			return nil, err
+		}
+		if searchPath == "" {
+			searchPath = environment.SearchPath
+		}
+		path := parsePath(searchPath, environment.User)
+		// A schema that does not exist makes no difference, and no new space.
+		existing := slices.DeleteFunc(slices.Clone(path), func(name string) bool {
+			return !strings.HasPrefix(name, "pg_") && name != "information_schema" &&
+				!slices.ContainsFunc(catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
+		})
+		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, path: path, names: indexNames(catalog, environment)}, nil
+	}
+	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath}, otter.LoaderFunc[spaceKey, *space](load))
+}
+
+// forget makes the next statements in a space check that their objects exist.
+func (r *Rewriter) forget(s *space, searchPath string) {
+	if s.dropped.CompareAndSwap(false, true) {
+		r.spaces.Invalidate(spaceKey{s.Catalog.Generation, searchPath})
+	}
+}
+
+// Channel names the real channel behind one of a branch's, as tine_run.pg_notify does.
+func Channel(id branch.ID, name string) string {
+	sum := sha256.Sum256([]byte(name))
+	return fmt.Sprintf("%d_%x", id, sum[:16])
+}
+
+// A Statement runs in place of a client's. It is shared, and never changes.
+type Statement struct {
+	// SQL names its schema generation and no branch, so all branches can share its plan.
+	SQL string
+	// Params is the number of the client's parameters. Branch.Args gives any that follow.
+	Params int
+	Tag    string // replaces the command in the server's tag
+
+	// ExecuteTag is, for PREPARE, the Tag of its EXECUTE.
+	ExecuteTag string
+
+	// Spelled gives, for each result that may come as text in place of a regclass or the like, that type's OID.
+	Spelled []uint32
+
+	NeedsContext bool
+	Scans        bool // it should be bound between two runs of ScansSQL
+	Short        bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like
+	Writes       bool
+	Retryable    bool // it may raise CodeRetry
+	Calls        bool // it names copies of the user's functions, so CatchUpSQL must precede its parsing in an open transaction
+	Commits      bool // it may end transactions by itself
+	Opaque       bool // it may leave state in the session
+	CreatesTemp  []string
+
+	literals   []string // lifted out of the text, as the first parameters
+	original   string
+	optional   paramSet // parameters that switch a condition off by being NULL
+	modifies   string   // the command that a snapshot refuses
+	target     string   // the table that it writes
+	inline     bool
+	tempOIDs   bool // it may make a temporary table that holds OIDs
+	readsTable bool
+	schemaless bool     // it is the same under any schema
+	final      bool     // it cannot be run again, so the schema must be confirmed first
+	fieldCalls []string // fields that have the names of the user's functions
+}
+
+// ReadsTable reports whether the statement names a versioned table.
+func (s *Statement) ReadsTable() bool { return s.readsTable }
+
+// CommandTag returns the tag that the client is told, given the server's.
+func (s *Statement) CommandTag(server []byte) []byte {
+	tag := []byte(s.Tag)
+	switch s.Tag {
+	case "MERGE", "SELECT":
+		return append(tag, server[max(0, strings.LastIndexByte(string(server), ' ')):]...)
+	}
+	return tag
+}

@@ -1,0 +1,141 @@
+package rowstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// agreed returns the source's lineage as far as the target has received it.
+func agreed(plan *branch.Merge) (layers lineage) {
+	for _, cut := range plan.Layers {
+		if received := plan.Received[cut.Branch]; received != nil && received.Covers(cut) {
+			layers = append(layers, layer{cut.Branch, cut})
+		} else if received != nil {
+			layers = append(layers, layer{cut.Branch, received})
+		}
+	}
+	return append(layers, lineageOf(plan.Target, plan.Base)...)
+}
+
+func (st *staging) altering() bool { return st.ours.Generation != st.agreed.Generation }
+
+// exclude takes the source's changes to a table out of the merge: to its rows, and to its definition.
+func (st *staging) exclude(name string) error {
+	known := slices.Concat(st.ours.Tables, st.agreed.Tables)
+	i := slices.IndexFunc(known, func(t *schema.Table) bool { return t.Is(name) })
+	if i < 0 {
+		return branch.ErrInvalid.Withf("cannot leave out %q: the branch has no such table", name)
+	}
+	table, ours := known[i], *st.ours
+	st.excluded[table.Serial()] = true
+	ours.Tables = slices.DeleteFunc(slices.Clone(ours.Tables), func(t *schema.Table) bool { return t == table })
+	ours.Sequences = slices.DeleteFunc(slices.Clone(ours.Sequences), func(s *schema.Sequence) bool { return s.OwnerTable != nil && *s.OwnerTable == table.Name })
+	if was := schema.Counterpart(st.agreed.Tables, table); was != nil {
+		ours.Tables = append(ours.Tables, was)
+		for _, sequence := range st.agreed.Sequences {
+			if sequence.OwnerTable != nil && *sequence.OwnerTable == was.Name {
+				ours.Sequences = append(ours.Sequences, sequence)
+			}
+		}
+	}
+	st.ours = &ours
+	return nil
+}
+
+// alter changes the target's schema around the landing of the rows.
+func (st *staging) alter(ctx context.Context, land func() error) error {
+	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow()}
+	merged := m.Run(st.found)
+	st.Schema, st.Conflicts = len(m.Changes), m.Conflicts
+	for _, table := range merged.Tables {
+		if theirs := schema.Counterpart(st.found.Tables, table); table.Private && (theirs == nil || !theirs.Continues(table)) {
+			st.whole[table.Serial()] = table.Family
+		}
+	}
+	if !m.ToBranch {
+		if err := st.vetCode(ctx, merged); err != nil {
+			return err
+		}
+	}
+	if !m.ToBranch && st.plan.ID != 0 && len(st.Conflicts) == 0 {
+		if err := st.copyDropped(ctx, merged); err != nil || len(st.Conflicts) > 0 {
+			return err
+		}
+		if err := st.lockAltered(ctx, m.Changes); err != nil {
+			return err
+		}
+	}
+	if err := st.checkLosses(ctx, merged); err != nil {
+		return err
+	}
+	if m.ToBranch && len(st.Conflicts) == 0 {
+		return st.alterBranch(ctx, m, merged, land)
+	}
+	// Main's tables are altered only for a merge that may well succeed.
+	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	st.Changes = 0
+	if st.plan.ID != 0 {
+		return st.report(branch.Schema, st.alterMain(ctx, m, merged, land))
+	}
+	return st.rehearse(ctx, func() error {
+		if err := st.lockAltered(ctx, m.Changes); err != nil {
+			return err
+		}
+		return st.report(branch.Schema, st.alterMain(ctx, m, merged, land))
+	})
+}
+
+// preview reports the keys that both sides changed, and counts ours, while the target has its old schema.
+func (st *staging) preview(ctx context.Context) error {
+	if err := st.pair(ctx); err != nil {
+		return err
+	}
+	for _, l := range st.landings {
+		l.uncast = true
+	}
+	if err := st.checkKeys(ctx); err != nil {
+		return err
+	}
+	for _, table := range st.written {
+		count, err := one[int](ctx, st.conn, "SELECT count(*) FROM ("+render("ours", newLanding(st.plan, table, nil, tableAt{Table: table}))+") ours")
+		if st.Changes += count; err != nil {
+			return err
+		}
+	}
+	return st.describeConflicts(ctx)
+}
+
+// targetWrite identifies the target's latest change to a table's rows that the source has not seen, if there is one.
+func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
+	write, err := one[string](ctx, st.conn, render("target wrote", newLanding(st.plan, theirs, nil, tableAt{theirs, st.target})))
+	base, agreed := schema.Counterpart(st.base.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
+	if st.target.IsMainNow() && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
+		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
+	}
+	return write, err
+}
+
+// checkLosses reports the tables whose rows the merge would discard although the target has changed them.
+func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) error {
+	for _, theirs := range st.found.Tables {
+		table := schema.Counterpart(merged.Tables, theirs)
+		_, whole := st.whole[theirs.Serial()]
+		if table != nil && !whole && !slices.ContainsFunc(theirs.Partitions, func(p schema.Partition) bool { return table.Partition(p.Name) == nil }) {
+			continue
+		}
+		write, err := st.targetWrite(ctx, theirs)
+		if err != nil {
+			return err
+		} else if write != "" {
+			st.tableConflict(theirs, "the source drops or rewrites rows of this table, and the target has written to it", write, branch.Ours)
+		}
+	}
+	return nil
+}

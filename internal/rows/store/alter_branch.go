@@ -1,0 +1,125 @@
+package rowstore
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// mustEvaluate reports whether the user's expression must be evaluated on the rows of a
+// branch's table. Only its own sessions can run the branch's functions.
+func (st *staging) mustEvaluate(ctx context.Context, table *schema.Table, expression string) (bool, error) {
+	if pure, err := ddl.Pure(ctx, st.conn, st.theirs, expression); err != nil || pure {
+		return pure, err
+	}
+	write, err := st.targetWrite(ctx, table)
+	altered := !reflect.DeepEqual(schema.Counterpart(st.found.Tables, table), schema.Counterpart(st.agreed.Tables, table))
+	if err == nil && (write != "" || altered) {
+		err = branch.ErrUnsupported.Withf("both branches have changed %s, and a constraint on it calls a function that a merge between branches cannot run; merge into main, or leave the table out", table.Display())
+	}
+	return false, err
+}
+
+func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
+	if st.found.Generation != st.agreed.Generation { // the two sides' changes may not fit together
+		err := st.store.Inspect(ctx, merged, func(*pgx.Conn) error { return nil })
+		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
+			return err
+		}
+	}
+	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged); err != nil {
+		return err
+	}
+	sources, _ := layersOf(st.plan.Layers).arrays()
+	if _, err := st.conn.Exec(ctx, script("adopt_schema"), st.plan.Target.Branch, merged.Generation, sources); err != nil {
+		return err
+	}
+	for _, view := range m.Refreshed(merged) {
+		if view.Rows == nil {
+			continue
+		}
+		l := newLanding(st.plan, view.Rows, nil, tableAt{view.Rows, st.target})
+		if _, err := st.conn.Exec(ctx, render("write versions", l)); err != nil {
+			return err
+		}
+	}
+	st.theirs = merged
+	if err := land(); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	return st.validateBranch(ctx)
+}
+
+// checkDomains refuses a merge into a branch if one side has changed a domain, and the other has written to a table that uses it.
+func (st *staging) checkDomains(ctx context.Context) (err error) {
+	for _, table := range st.theirs.Tables {
+		var write string
+		if st.target.IsMainNow() { // whose own domains see every row
+			return nil
+		} else if ddl.Unchecked(table, st.found, st.theirs) {
+			write, err = st.targetWrite(ctx, table)
+		}
+		if err == nil && (write != "" || schema.Counterpart(st.written, table) != nil && ddl.Unchecked(table, st.ours, st.theirs)) {
+			err = branch.ErrUnsupported.Withf("one branch has changed a domain of %s, and the other has written to that table; merge into main, or leave the table out", table.Display())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// validateBranch holds the rows that the target wrote to the source's new constraints.
+func (st *staging) validateBranch(ctx context.Context) error {
+	var read []*schema.Table
+	rows := func(name schema.Name) string {
+		table := st.theirs.Table(name)
+		read = append(read, table)
+		query := "(" + render("plain rows", tableAt{table, st.target}) + ")"
+		if partition := table.Partition(name); partition != nil && partition.Constraint != "" {
+			return "(SELECT * FROM " + query + " t WHERE " + partition.Constraint + ")"
+		}
+		return query
+	}
+	if _, err := st.conn.Exec(ctx, `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on`); err != nil {
+		return err
+	}
+	for _, table := range st.theirs.Tables {
+		was := schema.Counterpart(st.found.Tables, table)
+		if was == nil {
+			was = &schema.Table{}
+		}
+		read = nil
+		steps, needed := ddl.Validations(st.theirs, was, table, rows), false
+		for _, table := range slices.Compact(read) {
+			write, err := st.targetWrite(ctx, table)
+			if needed = needed || write != ""; err != nil {
+				return err
+			}
+		}
+		for i, step := range ddl.Validations(st.theirs, was, table, schema.Name.SQL) {
+			if !needed || step.Fail == nil {
+				continue
+			}
+			if needed, err := st.mustEvaluate(ctx, table, step.SQL); err != nil {
+				return err
+			} else if !needed {
+				continue
+			}
+			broken, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+ddl.Realize(st.theirs, steps[i].SQL)+")")
+			if broken {
+				err = step.Fail
+			}
+			if err != nil {
+				return st.report(branch.Schema, err)
+			}
+		}
+	}
+	return nil
+}

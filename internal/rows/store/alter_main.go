@@ -1,0 +1,184 @@
+package rowstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// lockAltered locks main's tables that the merge will alter or drop. Branches give way to a real merge, as to any DDL.
+func (st *staging) lockAltered(ctx context.Context, changes []branch.Change) error {
+	statements := []string{`SET LOCAL application_name = 'tine schema change'`, `SET LOCAL lock_timeout = '3s'`}
+	if st.plan.ID == 0 {
+		statements = nil // a dry run ends nobody's transaction
+	}
+	for _, table := range st.altered(changes) {
+		statements = append(statements, "LOCK TABLE "+table.SQL())
+	}
+	return st.exec(ctx, statements)
+}
+
+// copyDropped copies, for main's forks, the columns that the merge will drop. That is slow, and so comes before any lock.
+func (st *staging) copyDropped(ctx context.Context, merged *schema.Catalog) error {
+	var statements []string
+	for _, theirs := range st.found.Tables {
+		table := schema.Counterpart(merged.Tables, theirs)
+		for _, c := range columnsOf(theirs) {
+			if _, whole := st.whole[theirs.Serial()]; table != nil && !whole && table.ColumnByID(theirs.ColumnID(c)) == nil {
+				statements = append(statements, fmt.Sprintf(`SELECT tine.copy_column(t, '%[2]s') FROM tine.tables t WHERE id = %[1]d AND tine.can_keep(t, '%[2]s')`, theirs.ID, c.Field))
+			}
+		}
+	}
+	if statements == nil {
+		return nil
+	}
+	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	st.Changes = 0
+	return st.exec(ctx, statements)
+}
+
+// altered returns the target's tables that these changes, or our rows, replace or alter.
+func (st *staging) altered(changes []branch.Change) []*schema.Table {
+	return slices.DeleteFunc(slices.Clone(st.found.Tables), func(theirs *schema.Table) bool {
+		ours := schema.Counterpart(st.ours.Tables, theirs)
+		if ours == nil {
+			return schema.Counterpart(st.agreed.Tables, theirs) == nil
+		}
+		_, whole := st.whole[ours.Serial()]
+		return !whole && !slices.ContainsFunc(changes, func(c branch.Change) bool { return c.Table == ours.Display() })
+	})
+}
+
+func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
+	var altered, widened []uint32
+	for _, table := range st.altered(m.Changes) {
+		altered = append(altered, table.OID)
+		if _, whole := st.whole[table.Serial()]; !whole {
+			widened = append(widened, table.OID)
+		}
+	}
+	var owner string
+	err := st.conn.QueryRow(ctx, `SELECT tine.schema_owner($1) FROM set_config('tine.widened', coalesce($2::oid[], '{}')::text, true)`, altered, widened).Scan(&owner)
+	if err != nil {
+		return err
+	}
+	if renames := ddl.RenameSchemas(st.found, merged); renames != nil {
+		if err := st.change(ctx, owner, renames); err != nil {
+			return err
+		}
+		merged = m.Run(st.theirs)
+	}
+	if err := st.change(ctx, owner, ddl.Clear(st.theirs, merged)); err != nil {
+		return err
+	}
+	if merged = m.Run(st.theirs); len(m.Conflicts) > 0 {
+		st.Conflicts = m.Conflicts
+		return nil
+	}
+	emptied := slices.DeleteFunc(slices.Clone(st.theirs.Tables), func(t *schema.Table) bool { return st.whole[t.Serial()] == 0 })
+	migration := ddl.Build(st.theirs, merged, emptied)
+	if err := st.change(ctx, owner, migration.Before); err != nil {
+		return err
+	}
+	if err := st.tie(ctx, merged, st.whole); err != nil {
+		return err
+	}
+	if err := land(); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	if err := st.change(ctx, owner, migration.After); err != nil {
+		return err
+	}
+	if err := st.tie(ctx, merged, nil); err != nil {
+		return err
+	}
+	var refreshes []string
+	for _, view := range m.Refreshed(merged) {
+		refreshes = append(refreshes, "REFRESH MATERIALIZED VIEW "+view.SQL()+map[bool]string{true: " WITH NO DATA"}[view.Unfilled])
+	}
+	if err := st.change(ctx, owner, refreshes); err != nil {
+		return err
+	}
+	return st.grant(ctx, owner, merged.Grants)
+}
+
+// grant repeats the source's grants and changes of owner. One on a relation runs as its owner, since another's would only draw a warning.
+func (st *staging) grant(ctx context.Context, owner string, grants []schema.Grant) error {
+	st.bringsCode = false // a stand-in would hand the table back to its old owner
+	for _, g := range grants {
+		statement, oid := ddl.SpellGrant(st.theirs, g)
+		if statement == "" || st.excluded[g.Serial] {
+			continue
+		}
+		grantor, err := one[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
+		if err != nil {
+			return err
+		}
+		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
+			return err
+		}
+	}
+	return st.closeCells(ctx)
+}
+
+// change runs DDL on main as an engineer would, so that the event triggers follow it.
+func (st *staging) change(ctx context.Context, owner string, statements []string) error {
+	if len(statements) == 0 {
+		return nil
+	}
+	for _, statement := range statements {
+		if _, err := st.confine(ctx, owner, kindDDL, statement); err != nil {
+			return err
+		}
+	}
+	if err := st.closeCells(ctx); err != nil {
+		return err
+	}
+	return st.describeMain(ctx)
+}
+
+func (st *staging) describeMain(ctx context.Context) (err error) {
+	st.theirs, err = one[*schema.Catalog](ctx, st.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
+	return err
+}
+
+// tie records which of main's objects are those of merged.
+func (st *staging) tie(ctx context.Context, merged *schema.Catalog, families map[uint32]int64) error {
+	for oid, origin := range ddl.Origins(st.theirs, merged, families) {
+		if _, err := st.conn.Exec(ctx, `SELECT tine.set_origin($1, $2)`, oid, origin); err != nil {
+			return err
+		}
+	}
+	return st.describeMain(ctx)
+}
+
+const codeUnsafeLabel = "55P04"
+
+// refuseLabels reports the source's new enum labels. PostgreSQL lets no transaction use
+// a label that it has added, and one committed ahead would outlast a merge that failed.
+func (st *staging) refuseLabels() error {
+	for _, ours := range st.ours.Types {
+		theirs := schema.Counterpart(st.found.Types, ours)
+		if theirs == nil {
+			continue
+		}
+		if statements := strings.Join(ddl.NewLabels(theirs, ours), "; "); statements != "" {
+			st.Conflicts = append(st.Conflicts, branch.Conflict{
+				ID: branch.ConflictID(branch.Schema, "", theirs.Display(), statements), Store: branch.Schema, Kind: branch.Constraint, Key: "type " + theirs.Display(),
+				Detail: "PostgreSQL cannot add an enum label and use it in one transaction; run this on main, then merge again: " + statements,
+				Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
+			})
+		}
+	}
+	if len(st.Conflicts) == 0 {
+		return branch.ErrUnsupported.Withf("the merge uses an enum label that it cannot add")
+	}
+	return nil
+}

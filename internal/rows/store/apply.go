@@ -1,0 +1,147 @@
+package rowstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// lockTables keeps main's writers out of what row locks and history cannot protect.
+func (st *staging) lockTables(ctx context.Context) error {
+	if !st.target.IsMainNow() {
+		return nil
+	}
+	for _, l := range st.landings {
+		whole, err := st.needsWholeTable(ctx, l)
+		if err == nil && whole {
+			_, err = st.conn.Exec(ctx, "LOCK TABLE "+render("real table", l)+" IN EXCLUSIVE MODE")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// needsWholeTable reports whether main's writers must wait at the table. One
+// who waits at a row that is deleted and inserted anew would skip it; and a
+// merge's session does not recheck deferrable constraints.
+func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err error) {
+	if len(l.Theirs.Key) == 0 {
+		st.replace[l.Theirs.OID], err = one[bool](ctx, st.conn, render("has removals", l))
+	} else if len(l.Settable()) == 0 {
+		st.replace[l.Theirs.OID] = true
+	} else if !st.replace[l.Theirs.OID] && slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return c.Identity == "a" && c.Equal == "" }) {
+		var changed int
+		changed, err = st.write(ctx, l.owner, render("changes identity", l))
+		st.replace[l.Theirs.OID] = changed > 0
+	}
+	return st.replace[l.Theirs.OID] || slices.ContainsFunc(l.Theirs.Parts(), func(part schema.Partition) bool {
+		return slices.ContainsFunc(part.Indexes, func(index schema.Index) bool { return index.Deferrable })
+	}), err
+}
+
+func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
+	changes, err := one[int](ctx, st.conn, render("write versions", l))
+	st.Changes += changes
+	return err
+}
+
+func (st *staging) applyToMain(ctx context.Context, l *landing, began string) error {
+	keyed, replace := len(l.Theirs.Key) > 0, st.replace[l.Theirs.OID]
+	steps := []string{"insert"}
+	switch {
+	case keyed && replace:
+		steps = []string{"delete", "replace", "insert"}
+	case keyed:
+		steps = []string{"delete", "update", "insert"}
+	case replace:
+		steps = []string{"remove copies", "insert"}
+	}
+	silence, restore := silenceTriggers(l.Theirs.Table)
+	if err := st.exec(ctx, silence); err != nil {
+		return err
+	}
+	for _, step := range steps {
+		changes, err := st.write(ctx, l.owner, render(step, l))
+		if state := sqlState(err); step == "update" && (state == codeUnique || state == codeExclusion) {
+			st.replace[l.Theirs.OID] = true // rows are trading values
+			return errAgain
+		} else if step == "insert" && keyed && state == codeUnique && !st.raced {
+			st.raced = true // the checks will now see the row in the way, and name its key
+			return errAgain
+		} else if err != nil {
+			return err
+		}
+		st.Changes += changes
+	}
+	if err := st.exec(ctx, restore); err != nil || !keyed || st.plan.ID == 0 {
+		return err
+	}
+	raced, err := one[bool](ctx, st.conn, render("record origins", l), began)
+	if raced && !fault.Planted("skip-conflict-check") {
+		return branch.ErrBusy.Withf("a row of %s changed during the merge; try again", l.Theirs.Display())
+	}
+	return err
+}
+
+func (st *staging) exec(ctx context.Context, statements []string) error {
+	for _, statement := range statements {
+		if _, err := st.conn.Exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// silenceTriggers returns statements that turn off, and on again, the triggers
+// that would fire although the session has the role of a replica.
+func silenceTriggers(table *schema.Table) (silence, restore []string) {
+	for _, part := range table.Parts() {
+		for _, trigger := range part.Triggers {
+			if when, fires := map[string]string{"A": "ALWAYS", "R": "REPLICA"}[trigger.Enabled]; fires {
+				silence = append(silence, fmt.Sprintf("ALTER TABLE %s DISABLE TRIGGER %s", part.SQL(), schema.Quote(trigger.Name)))
+				restore = append(restore, fmt.Sprintf("ALTER TABLE %s ENABLE %s TRIGGER %s", part.SQL(), when, schema.Quote(trigger.Name)))
+			}
+		}
+	}
+	return silence, restore
+}
+
+const codeUnique, codeForeignKey, codeExclusion, codeDenied = "23505", "23503", "23P01", "42501"
+
+// violation turns the database's own refusal of a row or a schema change into a conflict.
+func violation(store branch.Store, err error) (branch.Conflict, bool) {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	classes := []string{"22", "23"}
+	if store == branch.Schema {
+		classes = append(classes, "0A", "2B", "3F", "42", "54", "P0")
+	}
+	if !ok || !slices.Contains(classes, refusal.Code[:2]) && refusal.Code != codeDenied {
+		return branch.Conflict{}, false
+	}
+	conflict := branch.Conflict{Store: store, Kind: branch.Constraint, Key: cmp.Or(refusal.ConstraintName, refusal.ColumnName), Detail: refusal.Message}
+	conflict.Base, conflict.Ours, conflict.Theirs = orNull(nil), orNull(nil), orNull(nil)
+	if refusal.TableName != "" {
+		conflict.Table = schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}.Display()
+	}
+	if refusal.Detail != "" {
+		conflict.Detail += ": " + refusal.Detail
+	}
+	switch refusal.Code {
+	case codeUnique:
+		conflict.Kind = branch.Unique
+	case codeForeignKey:
+		conflict.Kind = branch.ForeignKey
+	}
+	conflict.ID = branch.ConflictID(store, conflict.Table, conflict.Key, conflict.Detail)
+	return conflict, true
+}

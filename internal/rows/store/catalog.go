@@ -1,0 +1,144 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// querier is a pool, connection or transaction.
+type querier interface {
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+}
+
+func collect[T any](ctx context.Context, db querier, sql string, args ...any) ([]T, error) {
+	result, _ := db.Query(ctx, sql, args...)
+	return pgx.CollectRows(result, pgx.RowTo[T])
+}
+
+func one[T any](ctx context.Context, db querier, sql string, args ...any) (value T, err error) {
+	err = db.QueryRow(ctx, sql, args...).Scan(&value)
+	return value, err
+}
+
+// catalogs caches what never changes: the generation of a cut, and the schema of a generation.
+type catalogs struct {
+	generations  *otter.Cache[uint64, string] // by marker
+	byGeneration *otter.Cache[string, *schema.Catalog]
+}
+
+func newCatalogs() *catalogs {
+	return &catalogs{
+		generations:  otter.Must(&otter.Options[uint64, string]{MaximumSize: 100_000}),
+		byGeneration: otter.Must(&otter.Options[string, *schema.Catalog]{MaximumSize: 1024}),
+	}
+}
+
+// Catalog returns the schema that view inherits, or main's as it is now.
+func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog, error) {
+	layers := lineageOf(view, nil)
+	if view.Parent != nil {
+		layers = layers[1:]
+	}
+	for depth, v := 0, view; v.Database != nil; depth, v = depth+1, v.Parent {
+		if v.Database.Empty {
+			catalog, err := s.catalogSince(ctx, layers[:depth])
+			return catalog, classify("reading the schema", err)
+		}
+	}
+	catalog, err := s.catalogAt(ctx, layers)
+	return catalog, classify("reading the schema", err)
+}
+
+// emptyCatalog is the schema of a new database. No table records it.
+var emptyCatalog = &schema.Catalog{Generation: "0000000000000000", Schemas: []*schema.Namespace{{OID: 2200, Name: "public"}}}
+
+// catalogSince returns the schema of a lineage that began with an empty database.
+func (s *Store) catalogSince(ctx context.Context, layers lineage) (*schema.Catalog, error) {
+	branches, snapshots := layers.arrays()
+	generation, err := one[string](ctx, s.admin, `SELECT coalesce(tine.inherited_generation($1, $2::text[]::pg_snapshot[]), $3)`, branches, snapshots, emptyCatalog.Generation)
+	if err != nil {
+		return nil, err
+	}
+	return s.load(ctx, generation, "")
+}
+
+// catalogAt returns the schema of a whole lineage.
+func (s *Store) catalogAt(ctx context.Context, layers lineage) (_ *schema.Catalog, err error) {
+	var generation string
+	cut := layers[0].Cut
+	if cut != nil {
+		generation, _ = s.catalogs.generations.GetIfPresent(cut.Rows.Marker)
+	}
+	if generation == "" {
+		if generation, err = generationOf(ctx, s.admin, layers); err != nil {
+			return nil, err
+		}
+		if cut != nil {
+			s.catalogs.generations.Set(cut.Rows.Marker, generation)
+		}
+	}
+	return s.load(ctx, generation, layers.Main().snapshot())
+}
+
+// CatalogOf returns a generation that a branch has made, even in a transaction that is still open.
+func (s *Store) CatalogOf(ctx context.Context, generation string) (*schema.Catalog, error) {
+	catalog, err := s.load(ctx, generation, "")
+	return catalog, classify("reading the schema", err)
+}
+
+// load returns a generation. If it is one of main's that nobody has read yet, that is the one in snapshot.
+func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.Catalog, error) {
+	catalog, ok := s.catalogs.byGeneration.GetIfPresent(generation)
+	if ok {
+		return catalog, nil
+	} else if generation == emptyCatalog.Generation {
+		return emptyCatalog, nil
+	}
+	var parent *string
+	var delta *ddl.Delta
+	err := s.admin.QueryRow(ctx, `SELECT parent, changes FROM tine.generations WHERE generation = $1`, generation).Scan(&parent, &delta)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows) && snapshot == "":
+		return nil, branch.ErrDiscarded
+	case err != nil && !errors.Is(err, pgx.ErrNoRows):
+		return nil, err
+	case parent != nil:
+		if catalog, err = s.load(ctx, *parent, ""); err != nil {
+			return nil, err
+		}
+		catalog = delta.Apply(catalog)
+	default:
+		if catalog, err = one[*schema.Catalog](ctx, s.admin, script("catalog"), generation, snapshot); err != nil {
+			return nil, err
+		}
+	}
+	s.catalogs.byGeneration.Set(catalog.Generation, catalog)
+	return catalog, nil
+}
+
+// Alter prepares a schema change in a branch. A *pgconn.PgError is the statement's own fault.
+func (s *Store) Alter(ctx context.Context, request ddl.Request) (*ddl.Change, error) {
+	change, err := s.planner.Plan(ctx, request)
+	if err == nil {
+		s.catalogs.byGeneration.Set(change.Catalog.Generation, change.Catalog)
+	}
+	return change, err
+}
+
+// Inspect lends fn an empty copy of a catalog under the user's own names, in a transaction that is then rolled back.
+func (s *Store) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
+	return s.planner.Inspect(ctx, catalog, fn)
+}
+
+func generationOf(ctx context.Context, db querier, layers lineage) (string, error) {
+	branches, snapshots := layers.arrays()
+	return one[string](ctx, db, `SELECT tine.generation($1, $2::text[]::pg_snapshot[])`, branches, snapshots)
+}

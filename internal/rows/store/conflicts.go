@@ -1,0 +1,122 @@
+package rowstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+)
+
+// finding is a row of a rule's query.
+type finding struct {
+	Key      string
+	Identity string // of the target's version, or "parent" or "child"
+	Holder   []byte // the target's row that is in the way
+}
+
+// checkKeys reports the keys that both sides changed, unless the plan's choices settle them.
+func (st *staging) checkKeys(ctx context.Context) error {
+	for _, l := range st.landings {
+		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
+			continue
+		}
+		r := rule{kind: branch.BothChanged, query: render("contested", l), landing: l}
+		if len(l.Theirs.Key) == 0 {
+			r.detail = "the target no longer has this row"
+		}
+		if _, err := st.enforce(ctx, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkConstraints reports the rows that would break one. Taking theirs leaves
+// our row out, which may break another that had held.
+func (st *staging) checkConstraints(ctx context.Context) error {
+	contested := len(st.Conflicts)
+	for rules := st.rules(); len(rules) > 0; rules = rules[1:] {
+		r := rules[0]
+		if r.expression != "" && !st.target.IsMainNow() {
+			needed, err := st.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
+			if err != nil {
+				return err
+			} else if !needed {
+				continue
+			}
+			r.query = ddl.Realize(st.theirs, r.query)
+		}
+		skipped, err := st.enforce(ctx, r)
+		if err != nil {
+			return err
+		} else if skipped {
+			st.Conflicts = st.Conflicts[:contested]
+			return st.checkConstraints(ctx)
+		}
+	}
+	return nil
+}
+
+// enforce adds the conflicts with one rule, and reports whether a choice has left a row out.
+func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error) {
+	owner := r.owner()
+	if r.lock != "" {
+		if _, err := st.write(ctx, owner, r.lock); err != nil {
+			return false, err
+		}
+	}
+	findings, err := st.find(ctx, owner, fmt.Sprintf("SELECT * FROM (%s) findings ORDER BY 1 LIMIT %d", r.query, branch.MaxConflicts+len(st.choices)))
+	for _, found := range findings {
+		l := r.landing
+		if found.Identity == "parent" {
+			l = r.parent
+		}
+		conflict := branch.Conflict{Store: branch.Rows, Kind: r.kind, Table: l.Theirs.Display(), Key: found.Key, Detail: r.detail, Theirs: found.Holder}
+		conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, found.Key, r.detail+found.Identity+string(found.Holder))
+		reported := slices.ContainsFunc(st.Conflicts, func(c branch.Conflict) bool { return c.Table == conflict.Table && c.Key == conflict.Key })
+		switch choice := st.choices[conflict.ID]; {
+		case choice == branch.Theirs:
+			l.Skipped, skipped = append(l.Skipped, found.Key), true
+		case choice == branch.Ours && r.kind == branch.BothChanged:
+		case !reported && len(st.Conflicts) < branch.MaxConflicts:
+			st.Conflicts = append(st.Conflicts, conflict)
+		}
+	}
+	return skipped, err
+}
+
+// describeConflicts fills in the rows of each side.
+func (st *staging) describeConflicts(ctx context.Context) error {
+	for _, l := range st.landings {
+		var keys []string
+		conflicts := map[string]*branch.Conflict{}
+		for i, conflict := range st.Conflicts {
+			if conflict.Store == branch.Rows && conflict.Table == l.Theirs.Display() {
+				keys, conflicts[conflict.Key] = append(keys, conflict.Key), &st.Conflicts[i]
+			}
+		}
+		if len(keys) == 0 {
+			continue
+		}
+		var key string
+		var base, ours, theirs []byte
+		result, _ := st.conn.Query(ctx, render("sides", l), keys)
+		_, err := pgx.ForEachRow(result, []any{&key, &base, &ours, &theirs}, func() error {
+			conflict := conflicts[key]
+			conflict.Base, conflict.Ours = orNull(base), orNull(ours)
+			if conflict.Theirs == nil {
+				conflict.Theirs = orNull(theirs)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package rowstore
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// rule is something that the merged rows must keep to. Its query lists the keys that do not.
+type rule struct {
+	kind       branch.ConflictKind
+	detail     string
+	lock       string // runs first, if set
+	query      string
+	expression string   // the user's, if the query evaluates any
+	landing    *landing // whose keys the query lists
+	parent     *landing // or, for a foreign key, those that it marks as a parent's
+}
+
+// owner returns the role that the rule's queries run as, if not Tine's.
+func (r rule) owner() string { return cmp.Or(r.landing, r.parent).owner }
+
+type checkQuery struct {
+	Landing           *landing
+	Scope, Expression string
+}
+
+type indexQuery struct {
+	Landing *landing
+	Scope   string
+	Index   schema.Index
+}
+
+type foreignKeyQuery struct {
+	Child, Parent foreignKeyEnd
+	Operators     []string // between a parent's value and a child's
+	Equalities    []string // between two of the parent's
+}
+
+type foreignKeyEnd struct {
+	IsChild             bool
+	Rows                tableAt
+	Landing             *landing // nil if the merge does not write the table
+	Scope               string
+	Columns, Referenced []*schema.Column
+}
+
+// rules returns the target's constraints that the merge could break.
+func (st *staging) rules() (rules []rule) {
+	for _, l := range st.landings {
+		rules = append(rules, checkRules(l)...)
+		for _, part := range l.Theirs.Parts() {
+			for _, index := range part.Indexes {
+				rules = append(rules, indexRules(l, part, index)...)
+			}
+		}
+	}
+	for _, table := range st.theirs.Tables {
+		for _, part := range table.Parts() {
+			for _, key := range part.ForeignKeys {
+				rules = append(rules, st.foreignKeyRules(table, part, key)...)
+			}
+		}
+	}
+	return rules
+}
+
+// checks returns what each row of a table must satisfy by itself, and the name of each condition.
+func checks(table *schema.Table) (conditions []checkQuery, details []string) {
+	add := func(part schema.Partition, expression, detail string) {
+		conditions = append(conditions, checkQuery{Scope: cmp.Or(part.Constraint, "true"), Expression: expression})
+		details = append(details, detail)
+	}
+	for _, column := range table.Columns {
+		if column.NotNull {
+			add(schema.Partition{}, "num_nulls("+schema.Quote(column.Name)+") = 0", fmt.Sprintf("column %q must not be null", column.Name))
+		}
+	}
+	for _, part := range table.Parts() {
+		for _, check := range part.Checks {
+			add(part, check.Expression, fmt.Sprintf("violates check constraint %q", check.Name))
+		}
+		for _, key := range part.ForeignKeys {
+			if key.MatchFull {
+				add(part, fmt.Sprintf("num_nulls(%s) IN (0, %d)", join(key.Columns, ", ", schema.Quote), len(key.Columns)),
+					fmt.Sprintf("mixes null and other values in foreign key %q", key.Name))
+			}
+		}
+	}
+	return conditions, details
+}
+
+// checkRules leaves out the conditions that the source has enforced itself.
+func checkRules(l *landing) (rules []rule) {
+	enforced, _ := checks(l.Ours.Table)
+	conditions, details := checks(l.Theirs.Table)
+	for i, condition := range conditions {
+		if len(l.Added) > 0 || !slices.Contains(enforced, condition) {
+			condition.Landing = l
+			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, landing: l})
+		}
+	}
+	return rules
+}
+
+func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
+	query := indexQuery{l, fmt.Sprintf("(%s) AND (%s)", cmp.Or(part.Constraint, "true"), cmp.Or(index.Predicate, "true")), index}
+	isKey := len(l.Theirs.Key) > 0 && slices.EqualFunc(index.Keys, l.Theirs.KeyColumns(), func(key schema.IndexKey, c *schema.Column) bool {
+		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal
+	})
+	detail := fmt.Sprintf("collides with another row in %q", index.Name)
+	expression := index.Predicate + join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
+	switch {
+	case index.Constraint == "x" || index.Unique && index.Method != "btree":
+		if l.Theirs.Layers.IsMainNow() && !index.Deferrable {
+			return nil // main's own index checks it, and faster
+		}
+		return []rule{{kind: branch.Constraint, detail: detail, query: render("exclusion", query), expression: expression, landing: l}}
+	case index.Unique && !isKey:
+		return []rule{{kind: branch.Unique, detail: detail, query: render("unique", query), expression: expression, landing: l}}
+	}
+	return nil
+}
+
+func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, key schema.ForeignKey) []rule {
+	parent := st.theirs.Table(key.Parent)
+	if parent == nil {
+		return nil // an extension's table, which no branch writes and in which the source found its parents
+	}
+	query := foreignKeyQuery{
+		Child:     st.foreignKeyEnd(table, part.Name, key.Columns),
+		Parent:    st.foreignKeyEnd(parent, key.Parent, key.ParentColumns),
+		Operators: key.Operators,
+	}
+	if query.Child.Landing == nil && query.Parent.Landing == nil {
+		return nil
+	}
+	query.Child.IsChild = true
+	for _, column := range key.ParentColumns {
+		query.Equalities = append(query.Equalities, parent.Equality(column))
+	}
+	query.Child.Referenced, query.Parent.Referenced = query.Parent.Columns, query.Parent.Columns
+	r := rule{
+		kind: branch.ForeignKey, query: render("foreign key", query), landing: query.Child.Landing, parent: query.Parent.Landing,
+		detail: fmt.Sprintf("would leave a row of %s without its row of %s (foreign key %q)", part.Display(), key.Parent.Display(), key.Name),
+	}
+	if st.target.IsMainNow() && query.Parent.Landing != nil {
+		r.lock = render("lock parents", query)
+	}
+	return []rule{r}
+}
+
+func (st *staging) foreignKeyEnd(table *schema.Table, name schema.Name, columns []string) foreignKeyEnd {
+	end := foreignKeyEnd{Rows: tableAt{table, st.target}}
+	if partition := table.Partition(name); partition != nil {
+		end.Scope = partition.Constraint
+	}
+	for _, column := range columns {
+		end.Columns = append(end.Columns, table.Column(column))
+	}
+	if i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Theirs.Table == table }); i >= 0 {
+		end.Landing = st.landings[i]
+	}
+	return end
+}

@@ -1,0 +1,40 @@
+package rowstore
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Cut marks this instant of the database. The marker is a real, replicated
+// commit: after a crash PostgreSQL reuses transaction ids that never reached
+// its log, which would change what the snapshot means.
+func (s *Store) Cut(ctx context.Context) (branch.RowCut, error) { return s.CutOf(ctx, branch.Main) }
+
+// CutOf is a Cut through which one branch's forks will read. That branch no longer sets the sequences that they draw from.
+func (s *Store) CutOf(ctx context.Context, of branch.ID) (branch.RowCut, error) {
+	return s.mark(ctx, s.cuts, of)
+}
+
+// Horizon is a Cut through which no branch will read, so main keeps nothing for it.
+func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
+	return s.mark(ctx, s.cuts, 0)
+}
+
+func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, of branch.ID) (branch.RowCut, error) {
+	var cut branch.RowCut
+	var snapshot string
+	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
+		return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2)`, of != 0, of).Scan(&cut.Marker, &snapshot)
+	})
+	if err != nil {
+		return cut, classify("taking a cut of the database", err)
+	}
+	if cut.Host() != s.host {
+		return cut, branch.ErrUnavailable.Withf("the database of server %d numbers its cuts as server %d's; check its URL", s.host, cut.Host())
+	}
+	cut.Snapshot, err = branch.ParseSnapshot(snapshot)
+	return cut, err
+}

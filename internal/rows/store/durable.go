@@ -1,0 +1,95 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const warned = "warned"
+
+func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.SeverityUnlocalized == "WARNING" && notice.Routine == "SyncRepWaitForLSN" {
+		conn.CustomData()[warned] = notice.Message
+	}
+}
+
+// prepareConnection overrides a default that would skip the disk or the standbys.
+func (s *Store) prepareConnection(ctx context.Context, conn *pgx.Conn) error {
+	if err := s.checkMemory(ctx, conn); err != nil {
+		return err
+	}
+	_, err := conn.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply'`)
+	if err == nil {
+		conn.PgConn().CustomData()[databaseOID], err = one[uint32](ctx, conn, `SELECT oid FROM pg_database WHERE datname = current_database()`)
+	}
+	return err
+}
+
+// neverCancel keeps a connection from dialling again, as pgx does to cancel a statement that
+// it gives up on. That would end a commit's wait for a standby, and show a merge that a failover can take back.
+func neverCancel(_ context.Context, config *pgx.ConnConfig) error {
+	var connected atomic.Bool
+	dial := config.DialFunc
+	config.AfterConnect = func(context.Context, *pgconn.PgConn) error { connected.Store(true); return nil }
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if connected.Load() {
+			return nil, errors.ErrUnsupported
+		}
+		return dial(ctx, network, address)
+	}
+	return nil
+}
+
+// checkMemory refuses a database that has lost commits. It would hand out their
+// transaction ids again, and so change what every cut shows. No such loss
+// leaves a connection open, so it is enough to check new ones.
+func (s *Store) checkMemory(ctx context.Context, db querier) error {
+	if s.latest == nil {
+		return nil
+	}
+	cut := s.latest()
+	if cut.Marker == 0 {
+		return nil
+	}
+	remembers, err := remembers(ctx, db, cut)
+	if err == nil && !remembers {
+		return branch.ErrUnavailable.Withf("the database lacks cut marker %d, so it has been restored, rolled back or replaced, and branches would read wrong rows; "+
+			"bring back the server that has every commit, or give the branches up with 'tine abandon'", cut.Marker)
+	}
+	return err
+}
+
+// durably runs commit, and fails unless what it committed is replicated. A
+// commit whose wait for a standby is cancelled succeeds with only a warning.
+func durably(ctx context.Context, pool *pgxpool.Pool, commit func(*pgxpool.Conn) error) error {
+	return pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		delete(conn.Conn().PgConn().CustomData(), warned)
+		if err := commit(conn); err != nil {
+			return err
+		}
+		return Confirmed(conn.Conn())
+	})
+}
+
+// Confirmed fails if a commit on one of the Store's connections has gone on without its standby.
+func Confirmed(conn *pgx.Conn) error {
+	if warning, ok := conn.PgConn().CustomData()[warned]; ok {
+		return branch.ErrUnavailable.Withf("the database did not confirm a commit: %s", warning)
+	}
+	return nil
+}
+
+// PoolConfig returns the settings for more connections like the Store's own, which never cancel a statement.
+func (s *Store) PoolConfig() *pgxpool.Config {
+	config := s.admin.Config()
+	config.BeforeConnect = neverCancel
+	return config
+}

@@ -1,0 +1,94 @@
+package rowstore
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Export writes a branch's schema and rows as a script that psql loads into an empty database.
+func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) error {
+	out := bufio.NewWriter(w)
+	layers := lineageOf(view, nil)
+	err := pgx.BeginTxFunc(ctx, s.admin, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
+			return err
+		}
+		generation, err := generationOf(ctx, tx, layers)
+		if err != nil {
+			return err
+		}
+		catalog, err := s.load(ctx, generation, layers.Main().snapshot())
+		if err != nil {
+			return err
+		}
+		extensions, err := s.planner.Extensions(ctx)
+		if err != nil {
+			return err
+		}
+		if err := export(ctx, tx, catalog, layers, extensions, out); err != nil {
+			return err
+		}
+		// Last, so that it also sees a table that main rewrote while this snapshot was in use.
+		_, err = tx.Exec(ctx, `SELECT tine.check_open($1)`, view.Branch)
+		return err
+	})
+	if err != nil {
+		return classify("exporting the database", err)
+	}
+	return out.Flush()
+}
+
+func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, extensions []string, out *bufio.Writer) error {
+	write := func(statements ...string) {
+		for _, statement := range statements {
+			fmt.Fprintf(out, "%s;\n", statement)
+		}
+	}
+	fmt.Fprint(out, script("export_header"))
+	for _, name := range ddl.Omitted(catalog) {
+		fmt.Fprintf(out, "-- Left out: %q\n", name)
+	}
+	migration := ddl.Build(&schema.Catalog{}, catalog, nil)
+	write(slices.Concat(extensions, migration.Before)...)
+	for _, table := range catalog.Tables {
+		columns := slices.DeleteFunc(columnsOf(table), func(c *schema.Column) bool { return c.Generated != "" })
+		list := ""
+		if len(columns) > 0 {
+			list = " (" + names(columns) + ")"
+		}
+		write("COPY " + table.SQL() + list + " FROM stdin")
+		query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", names(columns), render("plain rows", tableAt{table, layers}))
+		if _, err := tx.Conn().PgConn().CopyTo(ctx, out, query); err != nil {
+			return err
+		}
+		fmt.Fprintln(out, `\.`)
+	}
+	write(migration.After...)
+	branches, snapshots := layers.arrays()
+	for _, sequence := range catalog.Sequences {
+		var last *int64
+		var called *bool
+		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.sequence_state(tine.position($1, $2, $3::text[]::pg_snapshot[]))`,
+			sequence.OID, branches, snapshots).Scan(&last, &called)
+		if err != nil {
+			return err
+		} else if last != nil {
+			write(fmt.Sprintf("SELECT setval(%s, %d, %t)", schema.Literal(sequence.SQL()), *last, *called))
+		}
+	}
+	for _, view := range catalog.Views {
+		if view.Kind == "m" {
+			write("REFRESH MATERIALIZED VIEW " + view.SQL())
+		}
+	}
+	return nil
+}

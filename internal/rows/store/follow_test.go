@@ -1,0 +1,152 @@
+package rowstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestForksOutliveMainsDDL(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "")
+	const setup = `
+		DROP SCHEMA IF EXISTS s, r CASCADE;
+		CREATE SCHEMA s;
+		CREATE TABLE s.t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (n * 2) STORED, note text) PARTITION BY RANGE (id);
+		CREATE TABLE s.low PARTITION OF s.t FOR VALUES FROM (0) TO (10);
+		CREATE TABLE s.high PARTITION OF s.t FOR VALUES FROM (10) TO (20);
+		CREATE TABLE s.spare (LIKE s.t INCLUDING GENERATED);
+		INSERT INTO s.t VALUES (1, 1, DEFAULT, 'a'), (11, 2, DEFAULT, 'b');
+		INSERT INTO s.spare VALUES (21, 3, DEFAULT, 'c')`
+	for _, ddl := range []string{
+		`TRUNCATE s.t, s.spare`,
+		`TRUNCATE s.low; INSERT INTO s.t VALUES (1, 5)`,
+		`DROP TABLE s.t, s.spare`,
+		`DROP TABLE s.high`,
+		`DROP SCHEMA s CASCADE`,
+		`DO $$ BEGIN EXECUTE 'DROP TABLE s.' || 't'; END $$`,
+		`UPDATE s.t SET note = 'z'; ALTER TABLE s.t DROP note; UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t DROP COLUMN IF EXISTS n CASCADE, DROP "note"; ALTER TABLE s.t RENAME id TO k; UPDATE s.t SET k = k + 1; ALTER TABLE s.t ADD n int`,
+		`ALTER TABLE s.t DROP note; TRUNCATE s.low; ALTER TABLE s.t DETACH PARTITION s.high`,
+		`ALTER TABLE s.t DROP note, DROP CONSTRAINT t_pkey; UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t ADD more int DEFAULT 1; UPDATE s.t SET note = 'z'; ALTER TABLE s.t DROP more; ALTER TABLE s.t DROP note`,
+		`ALTER TABLE s.t ALTER note TYPE int USING length(note); ALTER TABLE s.spare DROP n CASCADE`,
+		`ALTER TABLE s.t ADD noise float DEFAULT random(); UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t DROP CONSTRAINT t_pkey; INSERT INTO s.t VALUES (1, 5); ALTER TABLE s.spare ADD PRIMARY KEY (id)`,
+		`ALTER TABLE s.t DETACH PARTITION s.high; UPDATE s.high SET n = 9`,
+		`ALTER TABLE s.t ATTACH PARTITION s.spare FOR VALUES FROM (20) TO (30); UPDATE s.t SET n = 9`,
+		`ALTER TABLE s.t RENAME n TO m; ALTER SCHEMA s RENAME TO r; UPDATE r.t SET m = 9`,
+		`ALTER TABLE s.low DISABLE TRIGGER ALL; UPDATE s.t SET n = 9`,
+		`DROP TRIGGER tine_history ON s.spare; DELETE FROM s.spare`,
+		`SET LOCAL session_replication_role = replica; DELETE FROM s.t`,
+		`CLUSTER s.low USING low_pkey; UPDATE s.t SET n = 9`,
+	} {
+		w.sql(setup)
+		before := w.fork(main)
+		w.sql(ddl)
+		w.reclaim()
+		require.Equal(t, "(1,1,2,a) (11,2,4,b)", w.rows(before, "s.t"), ddl)
+		require.Equal(t, "(21,3,6,c)", w.rows(before, "s.spare"), ddl)
+		w.discard(before)
+		w.reclaim()
+		w.reclaim() // a dropped column's values go in the next round
+		require.Zero(t, w.versions(), ddl)
+	}
+}
+
+func TestDroppingAColumnKeepsOnlyItsUnusualValues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int, flag bool); INSERT INTO t SELECT n, n, n = 2 FROM generate_series(1, 1000) n`)
+	before, dropper := w.fork(main), w.fork(main)
+	want := w.rows(before, "t")
+	require.Contains(t, want, "(2,2,t) (20,20,f)")
+	w.alter(dropper, `ALTER TABLE t DROP flag`)
+	w.merge(dropper, main)
+	require.Equal(t, 1, w.versions())
+
+	after := w.fork(main)
+	w.sql(`UPDATE t SET n = 0 WHERE id < 3; DELETE FROM t WHERE id = 3`)
+	w.reclaim()
+	require.Equal(t, want, w.rows(before, "t"))
+	w.put(before, "t", "5, 55, true")
+	w.merge(before, main)
+	require.Equal(t, []string{"(5,55)"}, w.query(`SELECT t::text FROM t WHERE id = 5`))
+
+	w.discard(before)
+	w.discard(dropper)
+	// The table of its values outlasts other tests' transactions.
+	for deadline := time.Now().Add(5 * time.Minute); len(w.query(`SELECT relname::text FROM pg_class WHERE relname ~ '^k\d+_c3$'`)) > 0; w.reclaim() {
+		require.True(t, time.Now().Before(deadline), "the column's values were never dropped")
+	}
+	w.sql(`UPDATE t SET n = 7`)
+	require.Contains(t, w.rows(after, "t"), "(2,2) ")
+}
+
+func TestMainIsWrittenAndForkedWhileAColumnIsCopied(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a'), (2, 'b'), (3, 'b'), (4, 'c')`)
+	before, dropper := w.fork(main), connect(t, w.address)
+	_, err := dropper.Exec(t.Context(), `BEGIN; SET LOCAL tine.installing = on; SELECT tine.copy_column(t, 'c2') FROM tine.tables t; RESET tine.installing`)
+	require.NoError(t, err)
+	w.sql(`UPDATE t SET note = 'b' WHERE id = 1; UPDATE t SET note = NULL WHERE id = 2; DELETE FROM t WHERE id = 4; INSERT INTO t VALUES (5, 'e')`)
+	w.discard(before)
+	during := w.fork(main)
+	w.reclaim()
+	_, err = dropper.Exec(t.Context(), `ALTER TABLE t DROP note; COMMIT`)
+	require.NoError(t, err)
+	require.Equal(t, "(1,b) (2,) (3,b) (5,e)", w.rows(during, "t"))
+}
+
+func TestAWrongGuessOfADropLeavesTheColumnLive(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, note text); INSERT INTO t VALUES (1, 'a')`)
+	w.fork(main)
+	w.sql(`CREATE TEMP TABLE other (); ALTER TABLE other ADD n int; SELECT ' ALTER TABLE t DROP note'`)
+	w.sql(`UPDATE t SET note = 'b'`)
+	later := w.fork(main)
+	w.reclaim()
+	require.Equal(t, "(1,b)", w.rows(later, "t"))
+	require.Empty(t, w.query(`SELECT field FROM tine.kept`))
+}
+
+func TestWhatCannotBePreservedIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, awkwardSchema(t))
+	fork := w.fork(main)
+	statements := []string{
+		`ALTER TYPE mood RENAME VALUE 'low' TO 'down'`,
+		`ALTER TYPE mood RENAME TO temper`,
+		`ALTER TYPE pair DROP ATTRIBUTE b`,
+		`DROP TYPE pair CASCADE`,
+		`DROP DOMAIN positive CASCADE`,
+		`BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE log; COMMIT`,
+		`ALTER TABLE events DETACH PARTITION events_late CONCURRENTLY`,
+	}
+	for _, ddl := range statements {
+		_, err := w.conn.Exec(t.Context(), ddl)
+		require.ErrorContains(t, err, "forks", ddl)
+		w.sql(`ROLLBACK`)
+	}
+	w.discard(fork)
+	w.reclaim()
+	for _, ddl := range statements {
+		w.sql(ddl)
+	}
+}
+
+func TestComputedColumnsKeepTheirValues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "")
+	kind, change := "STORED", `UPDATE t SET n = 5`
+	if w.query(`SHOW server_version_num`)[0] >= "18" {
+		kind, change = "VIRTUAL", change+`; ALTER TABLE t ALTER twice SET EXPRESSION AS (n * 3)`
+	}
+	w.sql(`CREATE TABLE t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (n * 2) ` + kind + `); INSERT INTO t VALUES (1, 1)`)
+	a := w.fork(main)
+	w.sql(change)
+	w.put(a, "t", "2, 0, 0")
+	require.Equal(t, "(1,1,2) (2,0,0)", w.rows(a, "t"))
+	w.merge(a, main)
+	require.Equal(t, []string{"1", "2"}, w.query(`SELECT id::text FROM t ORDER BY id`))
+}

@@ -1,0 +1,167 @@
+package rowstore
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// format numbers the layout of Tine's tables. sql/upgrade has the step to each from the one before.
+const format = 2
+
+// installLock is the advisory lock of whoever is installing. See tine.lock_key.
+const installLock = -1<<62 + 1
+
+// Check returns what must change before Tine can be installed, one sentence each.
+func (s *Store) Check(ctx context.Context) ([]string, error) {
+	problems, err := collect[string](ctx, s.admin, script("check"))
+	return problems, classify("checking the database", err)
+}
+
+// Additions returns what Install would add to the database, one sentence each.
+func (s *Store) Additions(ctx context.Context) ([]string, error) {
+	additions, err := collect[string](ctx, s.admin, script("additions"))
+	return additions, classify("checking the database", err)
+}
+
+// Install adds Tine's schemas and triggers, or brings them up to date. It
+// copies no rows, locks one table at a time and only briefly, and resumes where
+// an earlier call stopped.
+func (s *Store) Install(ctx context.Context) error {
+	problems, err := s.Check(ctx)
+	if err != nil {
+		return err
+	}
+	if len(problems) > 0 {
+		return branch.ErrInvalid.Withf("the database is not ready for Tine: %s", strings.Join(problems, " "))
+	}
+	return classify("installing Tine in the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
+		ready, err := installFunctions(ctx, conn, s.owner())
+		if err != nil || ready {
+			return err
+		}
+		return adoptObjects(ctx, conn)
+	}))
+}
+
+// Uninstall removes everything that Tine has added, and with it the rows of
+// every branch. Like Install, it locks one table at a time and can be resumed.
+func (s *Store) Uninstall(ctx context.Context) error {
+	staged, err := s.Staged(ctx)
+	if err != nil {
+		return err
+	}
+	if len(staged) > 0 {
+		return branch.ErrBusy.Withf("merge %d has not finished; let a node finish it first", staged[0])
+	}
+	return classify("removing Tine from the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
+		statements, err := collect[string](ctx, conn, script("uninstall"))
+		for _, statement := range statements {
+			if err := patiently(ctx, conn, statement); err != nil {
+				return err
+			}
+		}
+		return err
+	}))
+}
+
+// exclusively runs fn on a connection of its own that holds the install lock,
+// and that gives up on any other lock before the application queues up behind it.
+func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error {
+	pooled, err := s.admin.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	conn := pooled.Hijack()
+	defer conn.Close(ctx)
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_lock(%d); SET lock_timeout = '100ms'`, installLock)); err != nil {
+		return err
+	}
+	return fn(conn)
+}
+
+func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready bool, err error) {
+	var functions string
+	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "history", "kept_columns", "branches", "cells", "sequences", "reclaim", "mirrors", "guess", "follow", "followers"} {
+		functions += script("install/" + name)
+	}
+	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(functions)))
+
+	var exists bool
+	if err := conn.QueryRow(ctx, `SELECT to_regclass('tine.state') IS NOT NULL`).Scan(&exists); err != nil {
+		return false, err
+	}
+	if exists {
+		var found int
+		var current, copied, ours bool
+		err := conn.QueryRow(ctx, `SELECT format, revision = $1, ready, home <> tableoid::int8, owner = $2 FROM tine.state`, revision, owner).
+			Scan(&found, &current, &ready, &copied, &ours)
+		if copied {
+			err = branch.ErrInvalid.Withf("the database was loaded from a dump that holds Tine's tables, which mean nothing outside their own database; detach it, then attach it again")
+		}
+		if err == nil && found == 0 {
+			err = branch.ErrInvalid.Withf("Tine is partly removed from this database; finish with tine detach")
+		} else if err == nil && found > format {
+			err = branch.ErrUnsupported.Withf("the database holds Tine's tables in format %d and this release reads format %d; run the release that wrote them", found, format)
+		} else if err == nil && !ours {
+			err = errOtherOwner
+		}
+		if err != nil || current && found == format {
+			return ready, err
+		}
+		for next := format; next > found; next-- {
+			functions = script(fmt.Sprint("upgrade/", next)) + functions
+		}
+	} else {
+		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions
+	}
+	return ready, patiently(ctx, conn, functions+fmt.Sprintf("UPDATE tine.state SET revision = '%s', format = %d", revision, format))
+}
+
+// adoptObjects describes what existed before the event triggers did.
+func adoptObjects(ctx context.Context, conn *pgx.Conn) error {
+	for {
+		statements, err := collect[string](ctx, conn, `
+			SELECT format('SELECT tine.refresh(%L, %s)', kind, object) FROM (
+				SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)
+				EXCEPT SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807') missing
+			ORDER BY object`)
+		if err != nil {
+			return err
+		}
+		if len(statements) == 0 {
+			return patiently(ctx, conn, `UPDATE tine.state SET ready = true`)
+		}
+		for _, statement := range statements {
+			if err := patiently(ctx, conn, statement); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// patiently runs sql as one transaction, again whenever it cannot get its locks.
+func patiently(ctx context.Context, conn *pgx.Conn, sql string) error {
+	for attempt := 1; ; attempt++ {
+		_, err := conn.Exec(ctx, sql)
+		if !errors.Is(classify("", err), branch.ErrBusy) {
+			return err
+		}
+		if attempt%20 == 0 {
+			slog.Info("waiting for a long transaction to release a table", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return errors.Join(err, ctx.Err())
+		case <-time.After(400 * time.Millisecond):
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package rowstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// landing is one table's part in a merge, and the argument of its templates.
+type landing struct {
+	Ours, Base, Theirs tableAt // Ours has only the layers below the target; Base may have no Table
+	Left               layer   // the target, when the source's lineage left it
+	Known, Received    lineage
+	Skipped            []string // keys that stay as the target has them
+
+	Shared []*schema.Column // the target's columns that the source has too
+	Added  []*schema.Column // and the others
+	source map[*schema.Column]*schema.Column
+
+	owner  string // whose rights its statements run with, if not Tine's
+	whole  bool   // our rows are all that the target's table is to hold
+	uncast bool   // the target does not have our types yet
+}
+
+func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *landing {
+	l := &landing{
+		Ours:     tableAt{ours, layersOf(plan.Layers)},
+		Base:     tableAt{base, lineageOf(plan.Target, plan.Base)},
+		Theirs:   theirs,
+		Left:     layer{plan.Target.Branch, plan.Base},
+		Known:    layersOf(slices.Collect(maps.Values(plan.Known))),
+		Received: layersOf(slices.Collect(maps.Values(plan.Received))),
+		source:   map[*schema.Column]*schema.Column{},
+	}
+	for _, column := range columnsOf(theirs.Table) {
+		if l.source[column] = ours.ColumnByID(theirs.ColumnID(column)); l.source[column] == nil {
+			l.Added = append(l.Added, column)
+		} else {
+			l.Shared = append(l.Shared, column)
+		}
+	}
+	return l
+}
+
+var varcharLength = regexp.MustCompile(`^(character varying)\(\d+\)`)
+
+// Value is SQL for a shared column's value in the source's version v.
+func (l *landing) Value(c *schema.Column) string {
+	value, stored := "("+l.source[c].FromVersion("v")+")", c.Stored
+	switch {
+	case l.uncast && c.Equal == "":
+		return value
+	case l.source[c].Stored != c.Stored: // not every pair of types has a cast
+		value += "::text"
+		stored = varcharLength.ReplaceAllString(stored, "$1") // a cast would cut a long value short, where a write refuses it
+	}
+	return value + "::" + stored + collate(c.Collation)
+}
+
+// Fill is SQL for an added column's value in our row o: what the target's row t has, or else its default.
+func (l *landing) Fill(c *schema.Column) string {
+	value := cmp.Or(c.Default, "NULL")
+	switch {
+	case !l.Theirs.Layers.IsMainNow(): // a branch's defaults can run only in the branch
+		value = cmp.Or(c.Missing, "NULL")
+	case c.Generated != "":
+		inputs := aliased(l.Shared, "o")
+		for _, other := range l.Added {
+			if other.Generated == "" {
+				inputs += ", " + l.Fill(other) + " AS " + schema.Quote(other.Name)
+			}
+		}
+		return fmt.Sprintf("(SELECT %s FROM (SELECT %s) tine_row)::%s", value, strings.TrimPrefix(inputs, ","), c.Stored)
+	case c.Identity != "":
+		value = "nextval(" + schema.Literal(c.Sequence.SQL()) + ")"
+	}
+	if len(l.Theirs.Key) == 0 {
+		return fmt.Sprintf("(%s)::%s", value, c.Stored)
+	}
+	return fmt.Sprintf("CASE WHEN t.tine_weight IS NULL AND NOT o.tine_deleted THEN (%s)::%s ELSE t.%s END", value, c.Stored, c.Field)
+}
+
+// KeyOf is SQL for the key of a row as users see it. Without one, that is the whole row.
+func (l *landing) KeyOf(row string) string {
+	if len(l.Theirs.Key) == 0 {
+		return asJSON(l.Shared, row) + "::text"
+	}
+	return asJSON(l.Theirs.KeyColumns(), row) + "::text"
+}
+
+// HasBase reports whether the rows that the source inherited can be found by key.
+func (l *landing) HasBase() bool {
+	return l.Base.Table != nil && len(l.Base.Key) > 0 && l.Base.Family == l.Ours.Family && len(l.Theirs.Key) > 0
+}
+
+// Writable returns the columns that an INSERT into main names.
+func (l *landing) Writable() []*schema.Column {
+	return slices.DeleteFunc(columnsOf(l.Theirs.Table), func(c *schema.Column) bool { return c.Generated != "" })
+}
+
+// Settable returns the columns that an UPDATE of main names.
+func (l *landing) Settable() []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(l.Shared), func(c *schema.Column) bool { return c.Generated != "" || c.Identity == "a" })
+}
+
+// Indexed returns a column by which the rows of a table without a key can be found, if there is one.
+func (l *landing) Indexed() *schema.Column {
+	for _, index := range l.Theirs.Indexes {
+		column := l.Theirs.Column(index.Keys[0].Column)
+		if column != nil && index.Keys[0].Operator == "OPERATOR(pg_catalog.=)" && index.Predicate == "" && !strings.HasSuffix(column.Stored, "]") {
+			return column
+		}
+	}
+	return nil
+}
+
+// written returns the tables of catalog that have versions in the plan's layers.
+func (s *Store) written(ctx context.Context, plan *branch.Merge, catalog *schema.Catalog) ([]*schema.Table, error) {
+	ids := make([]int64, len(catalog.Tables))
+	for i, table := range catalog.Tables {
+		ids[i] = table.ID
+	}
+	branches, _ := layersOf(plan.Layers).arrays()
+	ids, err := collect[int64](ctx, s.merges, `SELECT tine.written($1, $2)`, ids, branches)
+	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
+}

@@ -1,0 +1,181 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// mirroring brings one server's mirror of a branch up to a cut.
+//
+// A mirror holds a branch's versions as its home has them, transaction ids
+// included. Whether a cut sees a version follows from those ids and the cut's
+// snapshot alone, so reads and merges use a mirror just as they would the original.
+// A mirror through one cut serves every earlier cut that is still kept. It goes
+// when the branch is forgotten, and is not pruned before that.
+type mirroring struct {
+	home           *Store
+	tx             pgx.Tx // on the server that has the mirror
+	view           *branch.View
+	cut            *branch.Cut
+	since          branch.Snapshot
+	shareSequences func(context.Context) error
+}
+
+// Mirror makes a cut of view's branch readable here, durably, given that its
+// ancestors' are. It copies from home what has changed since the last call on any node.
+// It calls shareSequences if the branch may have new ones.
+func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut *branch.Cut, shareSequences func(context.Context) error) error {
+	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error {
+		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			return (&mirroring{home: home, tx: tx, view: view, cut: cut, shareSequences: shareSequences}).run(ctx, s)
+		})
+	})
+	if state := sqlState(err); state == codeUnique || state == sqlstate.UndefinedTable { // it raced another mirror's belongings, or a drop
+		return branch.ErrBusy.Withf("copying a branch between servers: %v; try again", err)
+	}
+	return classify("copying a branch between servers", err)
+}
+
+func (m *mirroring) run(ctx context.Context, s *Store) error {
+	through, err := one[string](ctx, m.tx, `SELECT tine.open_mirror($1)`, m.view.Branch)
+	if err != nil {
+		return err
+	}
+	if m.since, err = branch.ParseSnapshot(through); err != nil || m.since.Covers(m.cut.Rows.Snapshot) {
+		return err
+	}
+	fault.Point("mirror.opened")
+	id, until := m.view.Branch, m.cut.Rows.Snapshot.String()
+	var current, altered bool
+	var shipments []shipment
+	var batch pgx.Batch
+	batch.Queue(script("mirror_news"), id, through, until, m.cut.Rows.Marker).QueryRow(func(row pgx.Row) error { return row.Scan(&current, &altered) })
+	batch.Queue(`SELECT * FROM tine.written_between($1, $2::text::pg_snapshot, $3::text::pg_snapshot)`, id, through, until).Query(func(result pgx.Rows) (err error) {
+		shipments, err = pgx.CollectRows(result, func(row pgx.CollectableRow) (shipment, error) {
+			one := shipment{Branch: int64(id), Since: m.since, Until: m.cut.Rows.Snapshot}
+			return one, row.Scan(&one.Table, &one.Fields)
+		})
+		return err
+	})
+	if err := m.home.exports.SendBatch(ctx, &batch).Close(); err != nil {
+		return err
+	}
+	if !current {
+		return branch.ErrUnavailable.Withf("the server that answers for a branch's home lacks its cut %d", m.cut.Rows.Marker)
+	}
+	if altered {
+		if err := m.copySchema(ctx, s); err != nil {
+			return err
+		}
+	}
+	for _, one := range shipments {
+		if err := m.copyVersions(ctx, one); err != nil {
+			return err
+		}
+	}
+	fault.Point("mirror.copied")
+	_, err = m.tx.Exec(ctx, `UPDATE tine.mirrors SET through = $2::text::pg_snapshot WHERE branch = $1`, id, until)
+	return err
+}
+
+// copySchema copies the branch's generations and all that they name.
+func (m *mirroring) copySchema(ctx context.Context, s *Store) error {
+	if err := m.shareSequences(ctx); err != nil {
+		return err
+	}
+	layers := lineageOf(m.view, m.cut)
+	if _, err := s.catalogAt(ctx, lineage{layers.Main()}); err != nil { // which records the generation that they derive from
+		return err
+	}
+	owners, _ := layers.Branches().arrays()
+	have, err := collect[string](ctx, m.tx, `SELECT concat_ws(' ', name, branch) FROM tine.belongings WHERE branch = ANY ($1)`, owners)
+	if err != nil {
+		return err
+	}
+	err = durably(ctx, m.home.exports, func(conn *pgxpool.Conn) error {
+		_, err := conn.Exec(ctx, `SELECT tine.share_tables($1)`, owners)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	statements, err := collect[string](ctx, m.home.exports, script("mirror_schema"), m.view.Branch, m.cut.Rows.Snapshot.String(), owners, have)
+	for _, statement := range statements {
+		if _, err := m.tx.Exec(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// shipment is one table's part in a mirroring, and the argument of its templates.
+type shipment struct {
+	Table        *schema.Table
+	Fields       []string
+	Branch       int64
+	Since, Until branch.Snapshot
+}
+
+// Replaces reports whether the mirror may have versions of the keys that arrive.
+func (s shipment) Replaces() bool { return len(s.Table.Key) > 0 && s.Since.Xmax > 1 }
+
+// Into returns the branch as which the versions arrive. Those that replace others wait under an id that nothing else has.
+func (s shipment) Into() int64 {
+	if s.Replaces() {
+		return s.Branch + 1<<62
+	}
+	return s.Branch
+}
+
+func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
+	// Main may have added a column that only one of the servers has yet. The branch has never seen it.
+	fields, err := one[[]string](ctx, m.tx, `SELECT tine.version_fields($1)`, s.Table.ID)
+	if err != nil {
+		return err
+	}
+	s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields, field) })
+	receive := render("receive versions", s)
+	out := &chunks{send: func(rows *bytes.Buffer) error {
+		_, err := m.tx.Conn().PgConn().CopyFrom(ctx, rows, receive)
+		return err
+	}}
+	err = m.home.exports.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		_, err := conn.Conn().PgConn().CopyTo(ctx, out, render("ship versions", s))
+		return err
+	})
+	if err == nil {
+		err = out.send(&out.rows)
+	}
+	if err == nil && s.Replaces() {
+		_, err = m.tx.Exec(ctx, render("replace versions", s))
+	}
+	return err
+}
+
+// chunks passes on whole rows of a COPY in short statements, so that a stalled one can be told from a long one.
+type chunks struct {
+	rows bytes.Buffer
+	send func(*bytes.Buffer) error
+}
+
+func (c *chunks) Write(row []byte) (n int, err error) {
+	if n, _ = c.rows.Write(row); c.rows.Len() > 1<<20 {
+		err = c.send(&c.rows)
+	}
+	return n, err
+}
+
+// Guests lists the branches of which this server holds a mirror, a belonging or a shortcut.
+func (s *Store) Guests(ctx context.Context) ([]branch.ID, error) {
+	ids, err := collect[branch.ID](ctx, s.reclaim, `SELECT DISTINCT tine.guests()`)
+	return ids, classify("listing mirrors", err)
+}

@@ -1,0 +1,211 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// pruning is what one round of Prune has to examine.
+//
+// A version's fate changes only when the horizon passes its end, or when a cut
+// that it stayed for goes. So a round examines only what differs from the round
+// before, and only a Store's first round examines everything.
+type pruning struct {
+	// Main's history has the transaction ids of main's server.
+	epochs  epochs // of main's cuts
+	history []span // since the last round's horizon, and what stayed for a cut that has gone
+
+	// Versions have this server's.
+	horizon          branch.Snapshot
+	passed           []span                 // since the last round's
+	cuts             map[branch.ID][]string // snapshots
+	changed, retired []branch.ID
+}
+
+// sideTables is a row of tine.tables.
+type sideTables struct{ schema.Table }
+
+// Fields lists the fields that identify a row.
+func (t sideTables) Fields() string {
+	columns := t.KeyColumns()
+	if len(columns) == 0 {
+		columns = columnsOf(&t.Table)
+	}
+	return join(columns, ", ", func(c *schema.Column) string { return c.Field })
+}
+
+func (t sideTables) SameKey() string { return sameKey(&t.Table, "other", &t.Table, "h") }
+
+// Prune deletes the versions that ended before the horizon and that no kept cut sees.
+func (s *Store) Prune(ctx context.Context, keep *branch.Retention) error {
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
+	keep, err := s.holdBack(ctx, keep)
+	if err == nil {
+		err = s.prune(ctx, keep)
+	}
+	if sqlState(err) == sqlstate.UndefinedTable { // dropped meanwhile; the next round covers this one too
+		return nil
+	} else if err != nil {
+		return classify("pruning versions", err)
+	}
+	s.pruned = keep
+	return classify("pruning versions", errors.Join(s.drop(ctx, nil), s.whenFree(ctx, script("tidy"))))
+}
+
+// holdBack returns keep with a horizon that every row host has pulled.
+func (s *Store) holdBack(ctx context.Context, keep *branch.Retention) (*branch.Retention, error) {
+	horizon, err := one[string](ctx, s.reclaim, `SELECT tine.hold_back($1::text::pg_snapshot)::text`, keep.Horizon.Rows.Snapshot.String())
+	if err != nil {
+		return nil, err
+	}
+	held := *keep
+	held.Horizon.Rows.Snapshot, err = branch.ParseSnapshot(horizon)
+	return &held, err
+}
+
+func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
+	before, own := s.pruned, keep.On(s.host)
+	if before == nil || !keep.Horizon.Rows.Snapshot.Covers(before.Horizon.Rows.Snapshot) || !own.Horizon.Rows.Snapshot.Covers(before.Horizon.On(s.host).Snapshot) {
+		oldest, err := one[uint64](ctx, s.reclaim, `SELECT tine.oldest()::text::int8`)
+		if err != nil {
+			return err
+		}
+		start := branch.RowCut{Snapshot: branch.Snapshot{Xmin: oldest, Xmax: oldest}}
+		before = &branch.Retention{Horizon: branch.Horizon{Rows: start, Hosts: map[branch.HostID]branch.RowCut{s.host: start}}}
+	}
+	p := &pruning{}
+	p.planHistory(before, keep)
+	p.planVersions(before.On(s.host), own)
+	tables, err := collect[sideTables](ctx, s.reclaim, script("occupied"))
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		if err := s.pruneTable(ctx, p, table); err != nil {
+			return fmt.Errorf("%s: %w", table.Name.Name, err)
+		}
+	}
+	var markers []uint64
+	for _, cuts := range own.Cuts {
+		for _, cut := range cuts {
+			markers = append(markers, cut.Rows.Marker)
+		}
+	}
+	if _, err := s.reclaim.Exec(ctx, `SELECT tine.prune_markers($1, $2)`, own.Horizon.Rows.Marker, markers); err != nil {
+		return err
+	}
+	if err := s.whenFree(ctx, script("unused_positions"), p.horizon.String()); err != nil {
+		return err
+	}
+	if s.host != branch.MainHost { // which drops main's side tables as it follows main
+		return nil
+	}
+	return s.whenFree(ctx, script("obsolete"), p.epochs.starts, p.epochs.counts)
+}
+
+// released returns the cuts that were kept before and are no longer.
+func released(before, now []*branch.Cut) []*branch.Cut {
+	kept := map[uint64]bool{}
+	for _, cut := range now {
+		kept[cut.Rows.Marker] = true
+	}
+	return slices.DeleteFunc(slices.Clone(before), func(cut *branch.Cut) bool { return kept[cut.Rows.Marker] })
+}
+
+func (p *pruning) planHistory(before, keep *branch.Retention) {
+	horizon := keep.Horizon.Rows.Snapshot
+	var kept []branch.Snapshot
+	for _, cut := range keep.Cuts[branch.Main] {
+		kept = append(kept, cut.Rows.Snapshot)
+	}
+	p.epochs, p.history = newEpochs(kept, horizon), between(before.Horizon.Rows.Snapshot, horizon)
+	for _, cut := range released(before.Cuts[branch.Main], keep.Cuts[branch.Main]) {
+		next := horizon
+		for _, other := range kept {
+			if other.Covers(cut.Rows.Snapshot) && next.Covers(other) {
+				next = other
+			}
+		}
+		p.history = append(p.history, between(cut.Rows.Snapshot, next)...)
+	}
+}
+
+func (p *pruning) planVersions(before, keep *branch.Retention) {
+	p.horizon, p.cuts = keep.Horizon.Rows.Snapshot, map[branch.ID][]string{}
+	p.passed = between(before.Horizon.Rows.Snapshot, p.horizon)
+	for id, cuts := range keep.Cuts {
+		if id == branch.Main {
+			continue
+		}
+		for _, cut := range cuts {
+			p.cuts[id] = append(p.cuts[id], cut.Rows.Snapshot.String())
+		}
+		if len(released(before.Cuts[id], cuts)) > 0 || keep.Retired[id] && !before.Retired[id] {
+			p.changed = append(p.changed, id)
+			if keep.Retired[id] {
+				p.retired = append(p.retired, id)
+			}
+		}
+	}
+	for id := range before.Cuts {
+		if id != branch.Main && len(keep.Cuts[id]) == 0 && !keep.Retired[id] {
+			p.changed = append(p.changed, id)
+		}
+	}
+}
+
+func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) error {
+	var batch pgx.Batch
+	if len(p.changed) > 0 {
+		batch.Queue(render("prune branches", &table), p.horizon.String(), p.cuts, p.changed, p.retired)
+	}
+	if len(table.Key) > 0 {
+		for _, run := range batches(p.passed) {
+			batch.Queue(render("prune closed versions", &table), p.horizon.String(), p.cuts, run[0].low, run[len(run)-1].high)
+		}
+	}
+	for _, run := range batches(p.history) {
+		var lows, highs []int64
+		for _, s := range run {
+			lows, highs = append(lows, s.low), append(highs, s.high)
+		}
+		steps := []string{"prune history", "prune origins"}
+		if table.Private {
+			break
+		} else if len(table.Key) == 0 {
+			steps = []string{"prune ledger"}
+		}
+		for _, step := range steps {
+			batch.Queue(render(step, &table), lows, highs, p.epochs.starts, p.epochs.counts)
+		}
+	}
+	for _, query := range batch.QueuedQueries {
+		if _, err := s.reclaim.Exec(ctx, query.SQL, query.Arguments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// whenFree runs the statements that a query lists, and leaves any that would wait for a lock to a later round.
+func (s *Store) whenFree(ctx context.Context, query string, args ...any) error {
+	statements, err := collect[string](ctx, s.reclaim, query, args...)
+	for _, statement := range statements {
+		_, err := s.reclaim.Exec(ctx, statement)
+		if errors.Is(classify("", err), branch.ErrBusy) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", statement, err)
+		}
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package rowstore
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Another cluster would give its branches the same ids, and so read their rows.
+var errOtherOwner = branch.ErrInvalid.Withf("the database holds the branches of another Tine cluster, or of this one before it lost its state; " +
+	"restore that state, or give the branches up with 'tine abandon'")
+
+// owner names the cluster in the database, without giving its secret away.
+func (s *Store) owner() string { return fmt.Sprintf("%x", sha256.Sum256([]byte("owner "+s.secret))) }
+
+// Between reports whether the database has reached one cut, and whether it has
+// got as far as a later one, on this history or on another since a restore.
+func (s *Store) Between(ctx context.Context, from, to branch.RowCut) (reached, passed bool, err error) {
+	if reached, err = remembers(ctx, s.admin, from); reached {
+		passed, err = one[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.markers WHERE id >= $1)`, to.Marker)
+	}
+	return reached, passed, classify("checking the database's history", err)
+}
+
+// Span is the time in which a server was backed up.
+type Span struct{ From, To branch.RowCut }
+
+// ExpectRestored records that a row host must not be used until it is found to be from a backup.
+func (s *Store) ExpectRestored(ctx context.Context, backup string, host branch.HostID, span Span) error {
+	_, err := s.admin.Exec(ctx, `INSERT INTO tine.restored_hosts VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, host, backup, span)
+	return classify("recording a restore", err)
+}
+
+// CheckRestored fails if host is not what ExpectRestored has asked for. Otherwise it calls restart, unless a node has.
+func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() error) error {
+	return classify("checking a restore", pgx.BeginFunc(ctx, s.admin, func(tx pgx.Tx) error {
+		spans, err := collect[Span](ctx, tx, `UPDATE tine.restored_hosts SET checked = true WHERE host = $1 AND NOT checked RETURNING span`, host.host)
+		if err != nil || len(spans) == 0 {
+			return err
+		}
+		switch reached, passed, err := host.Between(ctx, spans[0].From, spans[0].To); {
+		case err != nil:
+			return err
+		case !reached || passed:
+			return branch.ErrUnavailable.Withf("it is not from the backup that the cluster was restored from; restore it too, or remove it with --lost")
+		}
+		return restart()
+	}))
+}
+
+func remembers(ctx context.Context, db querier, cut branch.RowCut) (bool, error) {
+	remembers, err := one[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
+	if state := sqlState(err); state == "3F000" || state == "42883" {
+		return false, nil
+	}
+	return remembers, err
+}
+
+// Abandon removes Tine from a database whose cluster is gone, and undoes its unfinished merges.
+func Abandon(ctx context.Context, url string) error {
+	conn, err := pgx.Connect(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if busy, err := one[bool](ctx, conn, `SELECT count(*) > 0 FROM pg_stat_activity
+		WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`, settings["application_name"]); err != nil {
+		return err
+	} else if busy {
+		return branch.ErrBusy.Withf("a node is connected to the database; stop every node first, or leave a working cluster with 'tine detach'")
+	}
+	s, err := Open(ctx, Config{URL: url})
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return s.Abandon(ctx)
+}
+
+// Abandon is Uninstall that first undoes every unfinished merge.
+func (s *Store) Abandon(ctx context.Context) error {
+	staged, err := s.Staged(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range staged {
+		if err := s.Abort(ctx, id); err != nil {
+			return err
+		}
+	}
+	return s.Uninstall(ctx)
+}

@@ -1,0 +1,64 @@
+package rowstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// setSequences returns the OIDs of the sequences that some layers have set.
+func (s *Store) setSequences(ctx context.Context, layers lineage) ([]uint32, error) {
+	branches, _ := layers.arrays()
+	return collect[uint32](ctx, s.merges, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
+}
+
+// advanceSequences moves the target's sequences past what the source may have drawn elsewhere. It moves none back.
+func (st *staging) advanceSequences(ctx context.Context) error {
+	sources, sourceCuts := lineageOf(st.plan.Source, st.plan.Layers[0]).arrays()
+	targets, targetCuts := st.target.arrays()
+	for _, ours := range st.ours.Sequences {
+		theirs, was := schema.Counterpart(st.theirs.Sequences, ours), schema.Counterpart(st.found.Sequences, ours)
+		owns := func(t *schema.Table) bool { return ours.OwnerTable != nil && t.Name == *ours.OwnerTable }
+		set := slices.Contains(st.set, ours.OID)
+		if theirs == nil || slices.ContainsFunc(st.ours.Tables, func(t *schema.Table) bool { return owns(t) && st.excluded[t.Serial()] }) ||
+			!set && ours.OID == theirs.OID && (st.target.IsMainNow() || !slices.ContainsFunc(st.written, owns)) {
+			continue
+		}
+		shape := theirs.Shape().SQL()
+		_, err := st.conn.Exec(ctx, `SELECT tine.catch_up($1, $2::text[]::pg_snapshot[], $3, $4, `+shape+`, tine.position($5, $6, $7::text[]::pg_snapshot[]), $8)`,
+			targets, targetCuts, theirs.OID, theirs.Name.Name, ours.OID, sources, sourceCuts, set && was != nil && was.Shape().SQL() != shape)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OwnSequences returns the OIDs of the sequences that the plan's source, or any of its ancestors short of main, has made or set.
+func (s *Store) OwnSequences(ctx context.Context, plan *branch.Merge) ([]uint32, error) {
+	layers := lineageOf(plan.Source, plan.Layers[0])
+	ours, err := s.catalogAt(ctx, layers)
+	if err != nil {
+		return nil, classify("merging rows", err)
+	}
+	own, err := s.setSequences(ctx, layers.Branches())
+	for _, sequence := range ours.Sequences {
+		if sequence.Real != nil {
+			own = append(own, sequence.OID)
+		}
+	}
+	slices.Sort(own)
+	return slices.Compact(own), classify("merging rows", err)
+}
+
+// Bequeath keeps for heir the sequences that this server keeps for some of its descendants.
+func (s *Store) Bequeath(ctx context.Context, owners []branch.ID, heir branch.ID) error {
+	return classify("merging rows", durably(ctx, s.merges, func(conn *pgxpool.Conn) error {
+		_, err := conn.Exec(ctx, script("bequeath"), owners, heir)
+		return err
+	}))
+}

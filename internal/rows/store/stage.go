@@ -1,0 +1,243 @@
+package rowstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// errAgain ends a try at staging that has learned something for the next.
+var errAgain = errors.New("staging must start again")
+
+// staging is the database's part in one merge.
+//
+// It checks without locking the rows that it will write, writes them, and then
+// looks in main's history for anyone who wrote the same keys in between. That
+// covers keys that do not exist yet, which cannot be locked. A branch has no
+// such history, and is locked as a whole instead.
+type staging struct {
+	store      *Store
+	plan       *branch.Merge
+	target     lineage
+	base, ours *schema.Catalog
+	agreed     *schema.Catalog // the latest of the source's that the target has taken in
+	written    []*schema.Table
+	set        []uint32        // the sequences that the source has set, by OID
+	excluded   map[uint32]bool // tables, by serial
+	choices    map[string]branch.Side
+
+	// What earlier tries have learned.
+	replace   map[uint32]bool // main's tables, by OID, whose rows cannot be updated in place
+	overtaken int             // how often the target's schema has changed under one
+	raced     bool            // an insert has met a row that the checks did not see
+
+	// The rest belongs to one try.
+	conn       *pgxpool.Conn
+	xid        uint64
+	found      *schema.Catalog  // the target's, at the start
+	theirs     *schema.Catalog  // and now
+	whole      map[uint32]int64 // by serial, the family of each of our tables that replaces the target's rows
+	landings   []*landing
+	cells      []cell
+	bringsCode bool // main may run what the source wrote
+	branch.Staging
+}
+
+// Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
+func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
+	st, err := s.newStaging(ctx, plan)
+	if err != nil || len(st.written) == 0 && len(st.set) == 0 && !st.altering() {
+		return branch.Staging{}, classify("merging rows", err)
+	}
+	for err = errAgain; errors.Is(err, errAgain); {
+		err = durably(ctx, s.merges, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
+	}
+	return st.Staging, classify("merging rows", err)
+}
+
+func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging, err error) {
+	st := &staging{store: s, plan: plan, target: lineageOf(plan.Target, nil), choices: map[string]branch.Side{}, excluded: map[uint32]bool{}, replace: map[uint32]bool{}}
+	for _, choice := range plan.Options.Choices {
+		st.choices[choice.Conflict] = choice.Take
+	}
+	if st.base, err = s.catalogAt(ctx, lineageOf(plan.Target, plan.Base)); err != nil {
+		return nil, err
+	}
+	if st.ours, err = s.catalogAt(ctx, lineageOf(plan.Source, plan.Layers[0])); err != nil {
+		return nil, err
+	}
+	if st.agreed = st.base; st.altering() {
+		if st.agreed, err = s.catalogAt(ctx, agreed(plan)); err != nil {
+			return nil, err
+		}
+	}
+	for _, exclusion := range plan.Options.Exclude {
+		if exclusion.Store == branch.Rows || exclusion.Store == branch.Schema {
+			if err := st.exclude(exclusion.Name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if st.set, err = s.setSequences(ctx, layersOf(plan.Layers)); err != nil {
+		return nil, err
+	}
+	st.written, err = s.written(ctx, plan, st.ours)
+	st.written = slices.DeleteFunc(st.written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
+	return st, err
+}
+
+func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
+	st.conn, st.whole, st.cells, st.Staging = conn, map[uint32]int64{}, nil, branch.Staging{}
+	if err := st.begin(ctx); err != nil {
+		_, failed := conn.Exec(ctx, "ROLLBACK")
+		return errors.Join(err, failed)
+	}
+	err := st.run(ctx)
+	if err == nil && len(st.Conflicts) == 0 {
+		// The locks that the transaction now holds keep the schema from changing under it.
+		if err = st.checkSchema(ctx); err == nil && st.plan.ID != 0 {
+			_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+transactionName(conn, st.plan.ID))
+			return err
+		}
+	}
+	if _, failed := conn.Exec(ctx, "ROLLBACK"); failed != nil {
+		return errors.Join(err, failed)
+	}
+	switch {
+	case sqlState(err) == codeUnsafeLabel:
+		return st.refuseLabels()
+	case (sqlState(err) != "" || len(st.Conflicts) > 0) && errors.Is(st.checkSchema(ctx), errAgain):
+		return errAgain
+	}
+	return err
+}
+
+// begin reads the target's schema. A merge that main's DDL keeps overtaking holds that DDL off first.
+func (st *staging) begin(ctx context.Context) (err error) {
+	begin := "BEGIN"
+	if st.overtaken >= 2 && st.target.IsMainNow() {
+		begin += "; SELECT pg_advisory_xact_lock(tine.schema_lock())"
+	}
+	if _, err = st.conn.Exec(ctx, begin); err == nil {
+		st.found, err = st.store.catalogAt(ctx, st.target)
+	}
+	st.theirs = st.found
+	return err
+}
+
+// checkSchema returns errAgain if anyone else has changed the target's schema.
+func (st *staging) checkSchema(ctx context.Context) error {
+	layers := slices.Clone(st.target)
+	others := branch.Snapshot{Xmin: st.xid, Xmax: 1<<63 - 1, Running: []uint64{st.xid}}
+	layers[0].Cut = &branch.Cut{Rows: branch.RowCut{Snapshot: others}}
+	generation, err := generationOf(ctx, st.conn, layers)
+	if err == nil && generation != st.found.Generation {
+		st.overtaken++
+		return errAgain
+	}
+	return err
+}
+
+func (st *staging) run(ctx context.Context) error {
+	var began string
+	err := st.conn.QueryRow(ctx, `SELECT pg_current_xact_id()::text::int8, pg_current_snapshot()::text`).Scan(&st.xid, &began)
+	if err == nil && !st.target.IsMainNow() {
+		_, err = st.conn.Exec(ctx, `SELECT pg_advisory_xact_lock(tine.lock_key($1))`, st.plan.Target.Branch)
+	}
+	if err != nil {
+		return err
+	}
+	if st.altering() {
+		err = st.alter(ctx, func() error { return st.land(ctx, began) })
+	} else {
+		err = st.land(ctx, began)
+	}
+	if err != nil || len(st.Conflicts) > 0 || st.plan.ID == 0 {
+		return err
+	}
+	return st.report(branch.Schema, st.advanceSequences(ctx))
+}
+
+// land checks the source's rows and writes them.
+func (st *staging) land(ctx context.Context, began string) error {
+	for _, step := range []func(context.Context) error{st.pair, st.checkDomains, st.findOwners, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts} {
+		if err := step(ctx); err != nil {
+			return st.report(branch.Rows, err)
+		}
+	}
+	for _, l := range st.landings {
+		var err error
+		switch {
+		case len(st.Conflicts) > 0:
+			return nil
+		case st.target.IsMainNow():
+			err = st.applyToMain(ctx, l, began)
+		default:
+			err = st.applyToBranch(ctx, l)
+		}
+		if err = st.report(branch.Rows, err); err != nil {
+			return err
+		}
+	}
+	if len(st.Conflicts) > 0 {
+		return nil
+	}
+	return st.closeCells(ctx)
+}
+
+// report adds err to the conflicts if it is the database's refusal of the merge, and returns it otherwise.
+func (st *staging) report(store branch.Store, err error) error {
+	if conflict, ok := violation(store, err); ok {
+		st.Conflicts = append(st.Conflicts, conflict)
+		return nil
+	}
+	return err
+}
+
+// pair finds the target's table for each one that the source wrote.
+func (st *staging) pair(ctx context.Context) error {
+	st.landings = nil
+	for _, ours := range st.written {
+		theirs := schema.Counterpart(st.theirs.Tables, ours)
+		_, whole := st.whole[ours.Serial()]
+		switch {
+		case theirs != nil && theirs.Continues(ours):
+			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target})
+			l.whole = whole
+			st.landings = append(st.landings, l)
+			continue
+		case whole, schema.Counterpart(st.agreed.Tables, ours) == nil:
+			continue // it is yet to be made, or a choice has left it out
+		}
+		news, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, tableAt{Table: ours}))+")")
+		if err != nil {
+			return err
+		}
+		detail, identity := "the target has dropped this table", ""
+		if theirs != nil {
+			detail, identity = "the target has changed this table's key or converted a column's values", fmt.Sprint(theirs.Family)
+		}
+		if news {
+			st.tableConflict(ours, detail+", so the rows written to it cannot land", identity, branch.Theirs)
+		}
+	}
+	return nil
+}
+
+// tableConflict reports a conflict over a whole table, unless the plan chooses the one side that can be taken.
+func (st *staging) tableConflict(table *schema.Table, detail, identity string, possible branch.Side) {
+	id := branch.ConflictID(branch.Schema, table.Display(), detail, identity)
+	if st.choices[id] != possible {
+		st.Conflicts = append(st.Conflicts, branch.Conflict{
+			ID: id, Store: branch.Schema, Kind: branch.BothChanged, Table: table.Display(), Key: "table " + table.Display(),
+			Detail: fmt.Sprintf("%s; take %s, or leave the table out", detail, possible),
+			Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
+		})
+	}
+}

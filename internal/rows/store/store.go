@@ -1,0 +1,221 @@
+// Package rowstore keeps the versions of a PostgreSQL database's rows, in that database.
+//
+// Main is the user's own tables. A trigger keeps what main overwrites in a
+// history table, and branches write to a versions table beside it. Versions are
+// stamped with transaction ids, and a cut is a snapshot that tells which of them it sees.
+package rowstore
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/primary"
+)
+
+// Config says which database a Store works on.
+type Config struct {
+	URL    string        // of a role that may create event triggers
+	Secret string        // the cluster's
+	Host   branch.HostID // which of the cluster's servers it is
+	// Latest, if set, returns the latest cut or horizon that the manifest has
+	// recorded. The Store connects only to a database that has it.
+	Latest func() branch.RowCut
+	// Discards, if set, counts the discards that this node knows of, in an order that all nodes agree on.
+	Discards func() int64
+	// Watches, if set, says whether this node looks after the server unasked. Without that, an idle Store soon has no connections.
+	Watches func() bool
+}
+
+// Store is one node's handle on the database. It holds no durable state of its own.
+type Store struct {
+	secret   string
+	host     branch.HostID
+	latest   func() branch.RowCut
+	discards func() int64
+	// Each kind of work has connections of its own, so that none can starve
+	// another. Decisions never queue behind the merges that wait for their locks.
+	admin, cuts, merges, decisions, reclaim, imports, exports *pgxpool.Pool
+
+	catalogs  *catalogs
+	planner   *ddl.Planner
+	rehearsal time.Duration // how long a dry run may hold main's tables for DDL
+
+	dropping sync.Mutex
+	pruning  sync.Mutex
+	pruned   *branch.Retention // of the last Prune that finished
+
+	stop       context.CancelFunc
+	closed     <-chan struct{}
+	background sync.WaitGroup
+}
+
+// settings make a session independent of the database's and the role's defaults.
+var settings = map[string]string{
+	"application_name":                    "tine",
+	"search_path":                         "pg_catalog,pg_temp",
+	"default_transaction_isolation":       "read committed",
+	"default_transaction_read_only":       "off",
+	"statement_timeout":                   "0",
+	"idle_in_transaction_session_timeout": "30s",
+	"standard_conforming_strings":         "on",
+	"DateStyle":                           "ISO",
+	"IntervalStyle":                       "postgres",
+	"TimeZone":                            "UTC",
+	"extra_float_digits":                  "3",
+	"lock_timeout":                        "0",
+	"bytea_output":                        "hex",
+	"client_encoding":                     "UTF8",
+	"constraint_exclusion":                "off", // the planner would call functions of the user's constraints
+	"jit":                                 "off",
+	"tine.installing":                     "on",
+}
+
+// The statistics of side tables are never current, and must not tempt the
+// planner away from indexes: merges and reclaim cost what was written.
+var (
+	reclaimSettings = map[string]string{"lock_timeout": "200ms", "enable_seqscan": "off", "enable_mergejoin": "off"}
+	mirrorSettings  = map[string]string{
+		"lock_timeout": "2s", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
+		"lc_monetary": "C", "array_nulls": "on", "xmloption": "content", // rows travel as text
+	}
+	mergeSettings = map[string]string{
+		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
+		"session_replication_role": "replica", // the user's triggers ran in the branch
+	}
+)
+
+// Open prepares a Store. It connects when first used.
+func Open(ctx context.Context, config Config) (*Store, error) {
+	base, err := pgxpool.ParseConfig(config.URL)
+	if err != nil {
+		return nil, branch.ErrInvalid.Withf("the database URL is not valid: %v", err)
+	}
+	maps.Copy(base.ConnConfig.RuntimeParams, settings)
+	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	base.ConnConfig.OnNotice = noteWarning
+	follower := primary.Follow(&base.ConnConfig.Config)
+
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), rehearsal: defaultRehearsal, stop: stop, closed: ctx.Done()}
+	if config.Watches != nil {
+		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second
+	}
+	base.AfterConnect = s.prepareConnection
+	for _, p := range []struct {
+		pool     **pgxpool.Pool
+		size     int32
+		settings map[string]string
+	}{
+		{&s.admin, 8, nil},
+		{&s.cuts, 8, map[string]string{"lock_timeout": "1s"}},
+		{&s.decisions, 4, nil},
+		{&s.merges, 8, mergeSettings},
+		{&s.reclaim, 2, reclaimSettings},
+		{&s.imports, 4, mirrorSettings},
+		{&s.exports, 4, mirrorSettings},
+	} {
+		config := base.Copy()
+		config.MaxConns = p.size
+		maps.Copy(config.ConnConfig.RuntimeParams, p.settings)
+		if p.settings["enable_seqscan"] != "" {
+			config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec // its statements are made for one use
+		}
+		if p.pool == &s.decisions {
+			config.BeforeConnect = neverCancel
+		}
+		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
+			stop()
+			return nil, err
+		}
+	}
+	s.background.Go(func() { follower.Run(ctx) })
+	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
+	s.planner = ddl.New(ddl.Config{Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
+	s.background.Go(func() { s.giveWay(ctx, config.Watches) })
+	return s, nil
+}
+
+// Close ends the Store's connections.
+func (s *Store) Close() {
+	s.stop()
+	s.background.Wait()
+	s.planner.Close()
+	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports} {
+		pool.Close()
+	}
+}
+
+// Database returns the name of the database.
+func (s *Store) Database() string {
+	config := s.Config()
+	if config.Database == "" {
+		return config.User
+	}
+	return config.Database
+}
+
+// Pool returns connections with Tine's own rights. Main's event triggers ignore their DDL.
+func (s *Store) Pool() *pgxpool.Pool { return s.admin }
+
+// Config returns a copy of the URL's settings, without those that Tine adds for itself.
+func (s *Store) Config() *pgx.ConnConfig {
+	config := s.admin.Config().ConnConfig
+	for name := range settings {
+		delete(config.RuntimeParams, name)
+	}
+	config.OnNotice = nil
+	config.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
+			return err
+		}
+		return s.checkMemory(ctx, s.cuts) // conn's own role may not read Tine's tables
+	}
+	return config
+}
+
+// Host says which of the cluster's servers the Store works on.
+func (s *Store) Host() branch.HostID { return s.host }
+
+// Closed returns a channel that is closed when the Store is.
+func (s *Store) Closed() <-chan struct{} { return s.closed }
+
+// Secret returns the cluster's secret.
+func (s *Store) Secret() string { return s.secret }
+
+// CodeDiscarded is the SQLSTATE of a read or write that met a fence.
+const CodeDiscarded = "TN002"
+
+func sqlState(err error) string {
+	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return pgErr.Code
+	}
+	return ""
+}
+
+// classify gives an error from the database the code that callers act on.
+func classify(doing string, err error) error {
+	if _, ok := errors.AsType[*branch.Error](err); ok || err == nil {
+		return err
+	}
+	switch state := sqlState(err); {
+	case state == CodeDiscarded:
+		return branch.ErrDiscarded
+	case state == "55P03", state == "40P01", state == "40001":
+		return branch.ErrBusy.Withf("%s: %v; try again", doing, err)
+	case state == "", state == "25006", state[:2] == "08", state[:2] == "53", state[:2] == "57":
+		return fmt.Errorf("%w: %w", branch.ErrUnavailable.Withf("%s", doing), err)
+	}
+	return fmt.Errorf("%s: %w", doing, err)
+}

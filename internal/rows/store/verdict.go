@@ -1,0 +1,53 @@
+package rowstore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const databaseOID = "database"
+
+// transactionName returns a merge's prepared transaction as a literal. The databases of a server share one list of them.
+func transactionName(conn *pgxpool.Conn, id branch.MergeID) string {
+	return fmt.Sprintf("'tine:%d:%d'", conn.Conn().PgConn().CustomData()[databaseOID], id)
+}
+
+// Commit shows what Stage prepared, if anything, and returns once that is replicated.
+func (s *Store) Commit(ctx context.Context, id branch.MergeID) error {
+	return classify("committing a merge", s.resolve(ctx, "COMMIT", id))
+}
+
+// Abort undoes what Stage prepared, if anything, and returns once that is replicated.
+func (s *Store) Abort(ctx context.Context, id branch.MergeID) error {
+	return classify("undoing a merge", s.resolve(ctx, "ROLLBACK", id))
+}
+
+func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) error {
+	for {
+		err := durably(ctx, s.decisions, func(conn *pgxpool.Conn) error {
+			_, err := conn.Exec(ctx, verb+" PREPARED "+transactionName(conn, id))
+			return err
+		})
+		switch sqlState(err) {
+		case "42704": // Resolved already, though perhaps unreplicated. A later commit carries it along.
+			_, err = s.mark(ctx, s.decisions, 0)
+			return err
+		case "55000": // Another node is resolving it.
+			time.Sleep(5 * time.Millisecond)
+		default:
+			return err
+		}
+	}
+}
+
+// Staged lists the merges that have a prepared transaction.
+func (s *Store) Staged(ctx context.Context) ([]branch.MergeID, error) {
+	ids, err := collect[branch.MergeID](ctx, s.decisions, `
+		SELECT split_part(gid, ':', 3)::int8 FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^tine:\d+:\d+$'`)
+	return ids, classify("listing staged merges", err)
+}
