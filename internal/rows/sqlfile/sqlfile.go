@@ -25,3 +25,16 @@ func Render(templates *template.Template, name string, data any) string {
 	}
 	return text.String()
 }
+
+// ReadDir returns the files of sql/NAME as one script, in the order of their names.
+func ReadDir(files embed.FS, name string) string {
+	entries, err := files.ReadDir("sql/" + name)
+	if err != nil {
+		panic(err)
+	}
+	var script strings.Builder
+	for _, entry := range entries {
+		script.WriteString(Read(files, name+"/"+strings.TrimSuffix(entry.Name(), ".sql")))
+	}
+	return script.String()
+}

@@ -12,10 +12,11 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
 
-// format numbers the layout of Tine's tables. sql/upgrade has the step to each from the one before.
-const format = 2
+// format numbers the layout of Tine's tables. sql/upgrade has the steps to each from the one before.
+const format = 3
 
 // installLock is the advisory lock of whoever is installing. See tine.lock_key.
 const installLock = -1<<62 + 1
@@ -118,7 +119,7 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 			return ready, err
 		}
 		for next := format; next > found; next-- {
-			functions = script(fmt.Sprint("upgrade/", next)) + functions
+			functions = sqlfile.ReadDir(scripts, fmt.Sprint("upgrade/", next)) + functions
 		}
 	} else {
 		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions
