@@ -42,6 +42,7 @@ type Config struct {
 type Door struct {
 	config    Config
 	main      *pool
+	keyring   keyring
 	greetings greetings
 	functions functions
 	sightings sightings
@@ -85,6 +86,7 @@ func New(config Config) *Door {
 	config.Limits = config.Limits.withDefaults()
 	d := &Door{
 		config:   config,
+		keyring:  newKeyring(),
 		homes:    map[*rowstore.Store]*home{},
 		tenants:  map[branch.ID]*tenant{},
 		sessions: map[uint32]*session{},

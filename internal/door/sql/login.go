@@ -3,7 +3,6 @@ package sqldoor
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"strings"
@@ -126,13 +125,16 @@ func (s *session) readParameters(minorVersion int, fields *wire.Fields) (map[str
 func (s *session) authenticate(ctx context.Context, user string) (branch.Access, error) {
 	access, err := s.door.config.Directory.Open(ctx, user)
 	if errors.Is(err, branch.ErrDenied) {
-		access.Secret = rand.Text()
+		access.Secret = string(s.door.keyring.pepper)
 	} else if err != nil {
 		return access, err
 	}
 
-	var exchange scram
-	body, err := s.ask(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	exchange := scram{salt: s.door.keyring.salt(user)}
+	if err := s.pose(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}); err != nil {
+		return access, err
+	}
+	body, err := s.answer()
 	if err != nil {
 		return access, err
 	}
@@ -142,10 +144,17 @@ func (s *session) authenticate(ctx context.Context, user string) (branch.Access,
 	if !ok || mechanism != scramMechanism {
 		return access, sqlstate.Errorf(sqlstate.ProtocolViolation, "malformed SCRAM message")
 	}
-	if body, err = s.ask(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+	if err := s.pose(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
 		return access, err
 	}
-	proof, ok := exchange.verify(string(body), access.Secret)
+	keys, err := s.door.keyring.keysOf(ctx, user, access.Secret) // while the client derives its own
+	if err != nil {
+		return access, err
+	}
+	if body, err = s.answer(); err != nil {
+		return access, err
+	}
+	proof, ok := exchange.verify(string(body), keys)
 	if !ok {
 		return access, sqlstate.Hinted(sqlstate.Errorf(sqlstate.WrongPassword, "password authentication failed for user %q", user),
 			"`tine env BRANCH` prints a branch's credentials.")
@@ -155,11 +164,15 @@ func (s *session) authenticate(ctx context.Context, user string) (branch.Access,
 	return access, nil
 }
 
-func (s *session) ask(question pgproto3.BackendMessage) ([]byte, error) {
+func (s *session) pose(question pgproto3.BackendMessage) error {
 	s.client.Send(question)
 	if s.client.Flush() != nil {
-		return nil, errClientGone
+		return errClientGone
 	}
+	return nil
+}
+
+func (s *session) answer() ([]byte, error) {
 	kind, body, err := s.client.Next(maxLoginPacket)
 	if err != nil || kind != 'p' {
 		return nil, errClientGone
