@@ -50,7 +50,7 @@ func init() {
 	}
 	branchFlag(cmd, &request.Into, "into", "the ancestor to merge into (default the nearest live one)")
 	cmd.Flags().BoolVar(&request.DryRun, "dry-run", false, "report the outcome, and change nothing")
-	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX; repeatable")
+	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 	cmd.Flags().Var(&choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
 	requestIDFlag(cmd, &request.RequestID)
 	jsonFlag(cmd)

@@ -49,6 +49,7 @@ type MergeOptions struct {
 }
 
 // Exclusion leaves a table, a file or directory, or an object key prefix out of a merge.
+// The name of files or objects may be a glob.
 type Exclusion struct {
 	Store Store  `json:"store"`
 	Name  string `json:"name"`

@@ -43,8 +43,12 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 		replaced[i] = txn.Get(index.Files, record.Key)
 	}
 	records = renumber(records, replaced)
-	for _, record := range records {
+	// The tree is judged only once it is whole: a subdirectory's times lie among its parent's entries.
+	for i, record := range records {
 		txn.Land(index.Files, record.Key, record.Entry, record.Origin)
+		if isDir(replaced[i].Entry) && !isDir(record.Entry) {
+			dropTimes(txn, Path(record.Key))
+		}
 	}
 	now := time.Now().UnixNano()
 	var conflicts []branch.Conflict
@@ -56,9 +60,6 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 				Store: branch.Files, Kind: branch.TreeShape, Key: path, Detail: detail,
 				Base: Describe(theirs), Ours: Describe(ours), Theirs: Describe(theirs),
 			})
-		}
-		if isDir(theirs) && !isDir(ours) {
-			dropTimes(txn, path)
 		}
 		if dir, _ := filewire.Split(path); path != "" && inode(ours) != inode(theirs) && isDir(get(txn, dir)) {
 			txn.Put(index.Files, timesKey(dir), &index.Entry{Modified: now, Changed: now})

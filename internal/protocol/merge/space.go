@@ -31,10 +31,7 @@ func Files(t *tree.Tree) Space {
 	return Space{
 		id: index.Files, store: branch.Files,
 		mergeable: tree.Mergeable, name: tree.Path, describe: tree.Describe, same: t.Same, land: tree.Land,
-		under: func(path, dir string) bool {
-			dir = strings.Trim(strings.TrimPrefix(dir, "./"), "/")
-			return dir == "" || dir == "." || path == dir || strings.HasPrefix(path, dir+"/")
-		},
+		under: underPath,
 	}
 }
 
@@ -74,11 +71,8 @@ func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) ([]i
 	}
 	slices.SortStableFunc(records, func(a, b index.Record) int { return strings.Compare(a.Key, b.Key) })
 	records = slices.CompactFunc(records, func(a, b index.Record) bool { return a.Key == b.Key })
-	return slices.DeleteFunc(records, func(r index.Record) bool {
-		return !space.mergeable(r.Key) || slices.ContainsFunc(plan.Options.Exclude, func(x branch.Exclusion) bool {
-			return x.Store == space.store && space.under(space.name(r.Key), x.Name)
-		})
-	}), nil
+	records = slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) })
+	return space.exclude(records, plan.Options.Exclude)
 }
 
 // bases returns what the source inherited from the target at each record's key.

@@ -1,0 +1,91 @@
+package merge
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// An exclusion of files or objects is taken both literally and as a glob, so a
+// name that holds a bracket needs no escaping. A glob with no slash matches at
+// any depth, as in .gitignore. A literal name counts from the root.
+
+// exclude drops the records that the exclusions name. It refuses an exclusion that
+// leaves nothing out and looks like a mistake, since that would land what was meant to stay.
+func (s Space) exclude(records []index.Record, exclusions []branch.Exclusion) ([]index.Record, error) {
+	kept := slices.Clone(records)
+	for _, x := range exclusions {
+		if x.Store != s.store {
+			continue
+		}
+		glob := globOf(x.Name)
+		excluded := func(r index.Record) bool {
+			name := s.name(r.Key)
+			return s.under(name, x.Name) || glob != "" && underGlob(name, glob)
+		}
+		if slices.ContainsFunc(records, excluded) {
+			kept = slices.DeleteFunc(kept, excluded)
+		} else if err := s.checkIdle(records, x.Name); err != nil {
+			return nil, err
+		}
+	}
+	return kept, nil
+}
+
+// checkIdle judges an exclusion that matches none of the records.
+func (s Space) checkIdle(records []index.Record, exclusion string) error {
+	if !doublestar.ValidatePattern(exclusion) {
+		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s, and is not a valid glob", exclusion, s.store)
+	}
+	bare := strings.TrimSuffix(exclusion, "/")
+	if strings.Contains(bare, "/") {
+		return nil
+	}
+	for _, record := range records {
+		if name := s.name(record.Key); record.Entry != nil && underGlob(name, "**/"+bare) {
+			return branch.ErrInvalid.Withf("the exclusion %q counts from the root, and would let %q land; write %q for any depth, or %q for the root alone",
+				exclusion, name, "**/"+exclusion, "./"+exclusion)
+		}
+	}
+	return nil
+}
+
+// globOf returns the pattern that an exclusion stands for, or "" if it is only a name.
+func globOf(exclusion string) string {
+	glob := strings.TrimSuffix(exclusion, "/")
+	switch {
+	case !doublestar.ValidatePattern(glob):
+		return ""
+	case strings.HasPrefix(glob, "./"):
+		return fromRoot(glob)
+	case !strings.ContainsAny(glob, `*?[{\`):
+		return ""
+	case !strings.Contains(glob, "/"):
+		return "**/" + glob
+	}
+	return fromRoot(glob)
+}
+
+// underGlob reports whether a valid glob matches a name, or a directory above it.
+func underGlob(name, glob string) bool {
+	for !doublestar.MatchUnvalidated(glob, name) {
+		slash := strings.LastIndexByte(name, '/')
+		if slash < 0 {
+			return false
+		}
+		name = name[:slash]
+	}
+	return true
+}
+
+func underPath(name, dir string) bool {
+	dir = fromRoot(dir)
+	return dir == "" || name == dir || strings.HasPrefix(name, dir+"/")
+}
+
+func fromRoot(name string) string { return path.Clean("/" + name)[1:] }
