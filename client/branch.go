@@ -85,9 +85,14 @@ func (b Branch) Env() []string {
 		"PGPASSWORD=" + b.Credentials.Secret,
 		"PGDATABASE=" + b.Doors.Database,
 		"PGSSLMODE=" + b.sslMode(),
+		// A service or a numeric address would outrank those. With these, naming a service is an error.
+		"PGSERVICEFILE=" + os.DevNull,
+		"PGSYSCONFDIR=" + os.DevNull,
+		"PGHOSTADDR=",
 		"DATABASE_URL=" + b.DatabaseURL(),
 		"AWS_ENDPOINT_URL=" + b.S3Endpoint(),
-		"AWS_ENDPOINT_URL_S3=" + b.S3Endpoint(), // outranks the line above, if the caller had it set
+		"AWS_ENDPOINT_URL_S3=" + b.S3Endpoint(),     // outranks the line above, if the caller had it set
+		"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=false", // or a config file could turn both off
 		"AWS_REGION=" + b.Doors.Region,
 		"AWS_DEFAULT_REGION=" + b.Doors.Region,
 		"AWS_ACCESS_KEY_ID=" + b.Credentials.User,
@@ -135,16 +140,25 @@ func BranchFromEnv() (b Branch, ok bool) {
 	return b, b.Name != "" && b.Credentials.User != ""
 }
 
-// WithoutAdmin returns environ less the admin token, the node's settings, and
-// the variables that would send a client somewhere other than Env says.
+// Overriding names the variables that would keep a stock client from following Env. Unset them.
+func Overriding() []string {
+	return []string{"PGSERVICE", "AWS_SESSION_TOKEN", "AWS_SECURITY_TOKEN", "AWS_PROFILE", "AWS_DEFAULT_PROFILE"}
+}
+
+// WithoutAdmin returns environ less the Overriding variables, and those that may hold or
+// locate the operator's credentials. Of Tine's own it keeps only the cluster's address.
 func WithoutAdmin(environ []string) []string {
+	credentials := []string{
+		"PGHOSTADDR", "PGPASSFILE", "PGSERVICEFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLPASSWORD",
+		"AWS_SHARED_CREDENTIALS_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN",
+	}
+	dropped := append(credentials, Overriding()...)
 	return slices.DeleteFunc(slices.Clone(environ), func(entry string) bool {
-		switch name, _, _ := strings.Cut(entry, "="); name {
-		case "TINE_TOKEN", "TINE_DATABASE", "TINE_FILES", "TINE_OBJECTS", "TINE_POSTGRES_PASSWORD",
-			"PGHOSTADDR", "PGSERVICE", "AWS_SESSION_TOKEN", "AWS_PROFILE":
-			return true
+		name, _, _ := strings.Cut(entry, "=")
+		if strings.HasPrefix(name, "TINE_") {
+			return name != "TINE_URL" && name != "TINE_DEV_DIR"
 		}
-		return false
+		return strings.HasPrefix(name, "AWS_CONTAINER_") || slices.Contains(dropped, name)
 	})
 }
 

@@ -3,10 +3,12 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/shell"
 )
 
@@ -27,7 +29,14 @@ func init() {
 				name, value, _ := strings.Cut(entry, "=")
 				variables[name] = value
 			}
-			return report(cmd, variables, func(w io.Writer) { fmt.Fprint(w, shell.Exports(b.Env())) })
+			return report(cmd, variables, func(w io.Writer) {
+				fmt.Fprint(w, shell.Exports(b.Env()))
+				for _, name := range client.Overriding() {
+					if _, set := os.LookupEnv(name); set {
+						fmt.Fprintln(w, "unset", name)
+					}
+				}
+			})
 		},
 	}
 	jsonFlag(cmd)

@@ -89,6 +89,21 @@ func TestEnvPointsPsqlAtTheBranch(t *testing.T) {
 	require.NotContains(t, shared.Tine(t, "env", "main"), shared.Plan.Token)
 }
 
+func TestInheritedSettingsNeverLeadToMain(t *testing.T) {
+	out := shell(t, `
+		fork=$(tine fork) services=$(mktemp)
+		trap 'rm "$services"' EXIT
+		tine env "$fork" >"$services.env"
+		eval "$(tine env main)"
+		main=$PGUSER
+		printf '[real]\nhost=%s\nport=%s\nuser=%s\npassword=%s\n' "$PGHOST" "$PGPORT" "$PGUSER" "$PGPASSWORD" >"$services"
+		export PGSERVICEFILE=$services PGSERVICE=real TINE_HOST_DATABASE=hush TINE_LATER_SETTING=hush PGPASSFILE=hush
+		(. "$services.env"; rm "$services.env"; psql -Xqc SELECT 2>/dev/null || echo refused)
+		(eval "$(tine env "$fork")"; psql -XAtc '\echo :USER' | grep -cvx "$main")
+		tine run "$fork" -- env | grep -c hush || true`)
+	require.Equal(t, "refused\n1\n0\n", out)
+}
+
 func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 	taken := shared.Fork(t, "main").Name
 	before := asJSON[api.ListReply](t, "list")
