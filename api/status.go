@@ -21,12 +21,14 @@ type Status struct {
 
 // NodeStatus is one node, as the answering node sees it.
 type NodeStatus struct {
-	Name     string `json:"name"`
-	Address  string `json:"address"`
-	Up       bool   `json:"up"`
-	Draining bool   `json:"draining,omitempty"`
-	Groups   int    `json:"groups"` // Raft groups that it holds a copy of
-	Leads    int    `json:"leads"`
+	Name     string   `json:"name"`
+	Address  string   `json:"address"`
+	Up       bool     `json:"up"`
+	Draining bool     `json:"draining,omitempty"`
+	Aside    bool     `json:"aside,omitempty"` // it leaves its work to nodes that lack less
+	Lacks    []string `json:"lacks,omitempty"` // the stores that it cannot reach
+	Groups   int      `json:"groups"`          // Raft groups that it holds a copy of
+	Leads    int      `json:"leads"`
 }
 
 // StoreStatus is one of the user's stores, and what Tine holds in it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,6 +42,9 @@ func printStatus(w io.Writer, status api.Status) {
 		}
 		if n.Draining {
 			state += ", draining"
+		}
+		if n.Up && len(n.Lacks) > 0 {
+			state += ", without " + strings.Join(n.Lacks, ", ")
 		}
 		return []any{n.Name, n.Address, state, n.Groups, n.Leads}
 	})

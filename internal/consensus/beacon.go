@@ -19,11 +19,12 @@ const (
 // beacon is what every node keeps telling every other. It travels with Raft's
 // messages, so it arrives when they would.
 type beacon struct {
-	_      struct{} `cbor:",toarray"`
-	Sender stamp
-	Name   NodeName
-	Addr   string
-	Copies []status
+	_       struct{} `cbor:",toarray"`
+	Sender  stamp
+	Name    NodeName
+	Addr    string
+	Copies  []status
+	Fitness Fitness
 }
 
 // status is what one copy knows of its group.
@@ -43,15 +44,16 @@ func (s *status) leads() bool { return s.Replica != 0 && s.Lead == s.Replica }
 // sighting is a node's last beacon.
 type sighting struct {
 	beacon
-	at    int64 // the tick at which it came
-	since int64 // from which the node has been up without a break
+	at     int64 // the tick at which it came
+	since  int64 // from which the node has been up without a break
+	turned int64 // at which it last stood aside, or came back
 }
 
 func (h *Host) sendBeacons(all bool) {
 	if !h.admitted.Load() || h.log.stalled() {
 		return
 	}
-	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr}
+	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr, Fitness: h.Fitness()}
 	for _, g := range h.groups() {
 		s, at := *g.status.Load(), g.position()
 		if s.Applied = at.Index; s.leads() {
@@ -95,11 +97,14 @@ func (h *Host) receiveBeacon(body []byte) {
 
 func (p *peers) note(b beacon) {
 	now := p.host.now()
-	s := &sighting{b, now, now}
+	s := &sighting{b, now, now, now}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if last := p.heard[b.Sender.Node]; last != nil && last.Sender.Boot == b.Sender.Boot && now-last.at <= freshTicks {
 		s.since = last.since
+		if last.Fitness.Aside == b.Fitness.Aside {
+			s.turned = last.turned
+		}
 	}
 	p.heard[b.Sender.Node], p.addrs[b.Name] = s, b.Addr
 }

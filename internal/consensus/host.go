@@ -33,7 +33,8 @@ type Config struct {
 	Server   *rpc.Server
 	Security rpc.Security
 	Groups   []GroupSpec
-	Info     []byte // published to all nodes
+	Info     []byte  // published to all nodes
+	Fitness  Fitness // until SetFitness
 	// Restore, if set, is called at a start on an empty disk. A cluster that is
 	// then founded begins with that state.
 	Restore func() (Backup, error)
@@ -71,6 +72,7 @@ type Host struct {
 	witness     witness
 	admitted    atomic.Bool
 	stopping    atomic.Bool
+	fitness     atomic.Pointer[Fitness]
 	backup      Backup
 	obstacle    atomic.Pointer[error]
 	complaints  sync.Map
@@ -96,6 +98,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.fitness.Store(&config.Fitness)
 	if err := h.open(); err != nil {
 		h.Close()
 		return nil, err

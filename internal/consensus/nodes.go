@@ -17,10 +17,14 @@ type NodeInfo struct {
 	Info     []byte
 	Up       bool
 	Draining bool
+	Fitness  Fitness
 	Groups   []GroupID // in which it votes
 	Leads    []GroupID
 	id       nodeID
 }
+
+// Serving reports whether the node is up and does not stand aside.
+func (n NodeInfo) Serving() bool { return n.Up && !n.Fitness.Aside }
 
 // Roster returns the cluster's nodes in order of name, without their groups;
 // none until this one has joined.
@@ -29,7 +33,7 @@ func (h *Host) Roster() []NodeInfo {
 	nodes := make([]NodeInfo, 0, len(reg.Nodes))
 	for _, name := range slices.Sorted(maps.Keys(reg.Nodes)) {
 		node := reg.Nodes[name]
-		nodes = append(nodes, NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: h.upAt(node), Draining: node.Draining, id: node.ID})
+		nodes = append(nodes, NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: h.upAt(node), Draining: node.Draining, Fitness: h.peers.fitness(node.ID), id: node.ID})
 	}
 	return nodes
 }
@@ -67,7 +71,7 @@ func (h *Host) Leader(id GroupID) (NodeInfo, bool) {
 	}
 	name := h.peers.sighting(leader).Name
 	node, ok := h.registry().Nodes[name]
-	return NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: true, Draining: node.Draining, id: node.ID}, ok && h.upAt(node)
+	return NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: true, Draining: node.Draining, Fitness: h.peers.fitness(node.ID), id: node.ID}, ok && h.upAt(node)
 }
 
 // Client returns the host's connection to a node. Do not close it.

@@ -14,6 +14,7 @@ type health int
 const (
 	healthUp     health = iota
 	healthSilent        // keeps its copies, and gets no new ones
+	healthAside         // likewise, unless a group has no other kind of voter
 	healthDead
 )
 
@@ -85,6 +86,10 @@ func (p *planner) repair(group GroupID) {
 		if to := p.emptiest(voters); to != 0 && p.unfit(id) {
 			p.move(voters, i, to)
 		}
+	}
+	stranded := !slices.ContainsFunc(voters, func(id nodeID) bool { return p.health(id) != healthAside })
+	if to := p.emptiest(voters); to != 0 && stranded {
+		p.move(voters, 0, to)
 	}
 	p.Voters[group] = voters
 }

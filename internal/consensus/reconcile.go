@@ -66,6 +66,8 @@ func (h *Host) plan(ctx context.Context) {
 
 func (h *Host) health(id nodeID) health {
 	switch {
+	case h.peers.up(id) && h.longAside(id):
+		return healthAside
 	case h.peers.up(id):
 		return healthUp
 	case h.peers.silence(id) > int64(h.config.DeadAfter/tickInterval):
@@ -144,21 +146,22 @@ func (r *replica) nextStep() func() {
 }
 
 // handOver passes leadership to the preferred node or, if this one is being
-// emptied, to any that will do.
+// emptied or stands aside, to any that will do.
 func (r *replica) handOver(reg *registry, now members, caughtUp func(replicaID) bool) func() {
 	voters := reg.Voters[r.group.ID()]
 	if r.freeze != nil { // its image is still being read
 		return nil
 	}
-	if slices.Contains(voters, r.id.node()) && !reg.Nodes[r.host.config.Name].Draining {
+	aside := r.host.Fitness().Aside
+	if slices.Contains(voters, r.id.node()) && !reg.Nodes[r.host.config.Name].Draining && !aside {
 		voters = voters[:1]
 	}
 	for _, node := range voters {
 		id, seen := now.on(node), r.host.peers.sighting(node)
-		if id == r.id {
+		if id == r.id && !aside {
 			break
 		}
-		if now.votes(id) && caughtUp(id) && r.now-seen.since >= steadyTicks &&
+		if id != r.id && now.votes(id) && caughtUp(id) && !seen.Fitness.Aside && r.now-seen.since >= steadyTicks &&
 			r.host.peers.statusOf(node, r.group.ID()).Applied+maxApplyLag >= r.group.Applied() {
 			return func() { r.raft.TransferLeader(uint64(id)) }
 		}

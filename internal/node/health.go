@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/pprof"
@@ -31,7 +32,8 @@ func (n *node) serveControl() (stop func()) {
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if err := n.obstacle(); err != nil {
+		watched := r.URL.Path == "/metrics" && n.open.Load() // a node that stands aside is worth watching
+		if err := n.obstacle(); err != nil && !watched {
 			control.Unavailable(w, err)
 		} else {
 			serving.ServeHTTP(w, r)
@@ -55,12 +57,15 @@ func controlOp(r *http.Request) string {
 
 var errClosed = errors.New("the node is stopping, or waiting for the manifest or a store; its log says which")
 
-// obstacle says why the node's doors are not open, if they are not.
+// obstacle says why the node takes no calls, if it takes none.
 func (n *node) obstacle() error {
-	if n.open.Load() {
-		return nil
+	if !n.open.Load() {
+		return cmp.Or(n.host.Standing(), errClosed)
 	}
-	return cmp.Or(n.host.Standing(), errClosed)
+	if fitness := n.host.Fitness(); fitness.Aside {
+		return fmt.Errorf("the node stands aside for others, because it cannot reach %s", strings.Join(fitness.Lacks, " or "))
+	}
+	return nil
 }
 
 // healthy means that this node is caught up with a quorum of the manifest.

@@ -121,7 +121,11 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.openDoors(); err != nil {
 		return err
 	}
+	n.host.SetFitness(consensus.Fitness{})
 	n.open.Store(true)
+	var watching sync.WaitGroup
+	watching.Go(func() { n.watchFitness(ctx) })
+	n.onStop(watching.Wait)
 	slog.Info("serving", "node", n.config.Name, "control", n.advertised.Control)
 	return nil
 }
@@ -138,7 +142,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	groups := append(n.index.Groups(), n.manifest.Group())
 	n.host, err = consensus.Start(ctx, consensus.Config{
 		Name: consensus.NodeName(n.config.Name), Dir: n.config.Dir, Addr: n.advertised.Peer, Peers: founders,
-		Server: n.peers, Security: security, Info: codec.Marshal(n.advertised),
+		Server: n.peers, Security: security, Info: codec.Marshal(n.advertised), Fitness: starting,
 		Groups: groups, Restore: n.restorer(ctx, groups), CacheBytes: n.config.MemoryBytes / 8,
 	})
 	if err != nil {

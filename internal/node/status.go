@@ -52,6 +52,7 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 	for _, peer := range n.host.Nodes() {
 		status.Nodes = append(status.Nodes, api.NodeStatus{
 			Name: string(peer.Name), Address: peer.Addr, Up: peer.Up, Draining: peer.Draining, Groups: len(peer.Groups), Leads: len(peer.Leads),
+			Aside: peer.Fitness.Aside, Lacks: peer.Fitness.Lacks,
 		})
 	}
 	n.manifest.Read(func(s *manifest.State) {
@@ -91,7 +92,7 @@ func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus
 }
 
 // doors lists this node's doors, then those of a few others for a client to move
-// to. Nodes that are drained or down come last.
+// to. Nodes that are drained, down or standing aside come last.
 func (n *node) doors() (doors api.Doors, fitting int) {
 	const most = 3
 	doors = api.Doors{Database: n.rows.Database(), Bucket: n.config.Bucket, Region: n.config.Region, TLS: n.tls != nil}
@@ -101,7 +102,7 @@ func (n *node) doors() (doors api.Doors, fitting int) {
 	for _, fit := range []bool{true, false} {
 		for _, peer := range peers {
 			a := n.advertised
-			if len(doors.SQL) < most && fit == (peer.Up && !peer.Draining) && (peer.Name == n.host.Name() || codec.Unmarshal(peer.Info, &a) == nil) {
+			if len(doors.SQL) < most && fit == (peer.Serving() && !peer.Draining) && (peer.Name == n.host.Name() || codec.Unmarshal(peer.Info, &a) == nil) {
 				doors.SQL, doors.S3, doors.File = append(doors.SQL, a.SQL), append(doors.S3, a.S3), append(doors.File, a.File)
 			}
 		}
@@ -126,7 +127,7 @@ func (n *node) nearest(b manifest.Branch, doors api.Doors, fitting int) api.Near
 // is forwarded. Where that would leave some nodes without work, it deals out doors in turn.
 func (n *node) nearestShard(b manifest.Branch, doors api.Doors, fitting int) api.Nearest {
 	var a Addresses
-	if leader, ok := n.host.Leader(index.GroupOf(b.Shard)); ok && b.ID != branch.Main && !leader.Draining &&
+	if leader, ok := n.host.Leader(index.GroupOf(b.Shard)); ok && b.ID != branch.Main && leader.Serving() && !leader.Draining &&
 		n.host.Size() <= n.config.Shards && codec.Unmarshal(leader.Info, &a) == nil {
 		return api.Nearest{SQL: a.SQL, S3: a.S3, File: a.File}
 	}

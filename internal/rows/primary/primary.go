@@ -17,9 +17,13 @@ import (
 const (
 	checkEvery   = 500 * time.Millisecond
 	checkTimeout = 2 * time.Second
+	lostAfter    = time.Second // of failed checks
 )
 
-var errNotPrimary = errors.New("another server is the primary")
+var (
+	errNotPrimary = errors.New("another server is the primary")
+	errGivenUp    = errors.New("this node cannot reach the database, and others can")
+)
 
 // Follower dials for a process's connections. A primary whose machine has gone
 // silent closes none of them, and delays every new one by a timeout. So once
@@ -33,6 +37,8 @@ type Follower struct {
 	primary string // its address; empty while it does not answer
 	open    map[*conn]struct{}
 	dialed  time.Time
+	lost    time.Time // since when no primary has answered; zero while one does
+	givenUp bool      // connections are refused until then
 }
 
 type server struct {
@@ -78,11 +84,14 @@ func (f *Follower) Run(ctx context.Context) {
 				}
 				last = address
 				f.settle(address)
+			} else {
+				f.miss()
 			}
 		} else if probe.Ping(check) != nil {
 			_ = probe.Close(check)
 			probe = nil
 			f.settle("")
+			f.miss()
 		}
 		cancel()
 		select {
@@ -95,10 +104,40 @@ func (f *Follower) Run(ctx context.Context) {
 	}
 }
 
+func (f *Follower) miss() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lost.IsZero() {
+		f.lost = time.Now()
+	}
+}
+
+// Lost reports whether no primary answers.
+func (f *Follower) Lost() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.lost.IsZero() && time.Since(f.lost) > lostAfter
+}
+
+// GiveUp cuts every connection and refuses new ones until a primary answers again, so that
+// work fails at once where it would hang. It does nothing if one has answered meanwhile.
+func (f *Follower) GiveUp() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lost.IsZero() {
+		return
+	}
+	f.givenUp = true
+	for c := range f.open {
+		_ = c.Conn.Close()
+	}
+	clear(f.open)
+}
+
 func (f *Follower) idle() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return len(f.open) == 0 && time.Since(f.dialed) > 5*checkTimeout
+	return !f.givenUp && len(f.open) == 0 && time.Since(f.dialed) > 5*checkTimeout
 }
 
 // find tries every server at once, and returns a connection to the primary or nil.
@@ -127,6 +166,9 @@ func (f *Follower) settle(primary string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.primary = primary
+	if primary != "" {
+		f.lost, f.givenUp = time.Time{}, false
+	}
 	for c := range f.open {
 		if !f.allows(c.RemoteAddr().Network(), c.RemoteAddr().String()) {
 			_ = c.Conn.Close()
@@ -158,7 +200,11 @@ func (f *Follower) connect(ctx context.Context, network, address string) (net.Co
 	f.mu.Lock()
 	f.dialed = time.Now()
 	hopeless := len(f.servers) > 1 && !f.allows(network, address)
+	givenUp := f.givenUp
 	f.mu.Unlock()
+	if givenUp {
+		return nil, errGivenUp
+	}
 	if hopeless {
 		return nil, errNotPrimary
 	}

@@ -48,6 +48,7 @@ type Store struct {
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim, imports, exports *pgxpool.Pool
 
+	follower  *primary.Follower
 	catalogs  *catalogs
 	planner   *ddl.Planner
 	rehearsal time.Duration // how long a dry run may hold main's tables for DDL
@@ -140,6 +141,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 			return nil, err
 		}
 	}
+	s.follower = follower
 	s.background.Go(func() { follower.Run(ctx) })
 	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
 	s.planner = ddl.New(ddl.Config{Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
@@ -187,6 +189,12 @@ func (s *Store) Config() *pgx.ConnConfig {
 
 // Host says which of the cluster's servers the Store works on.
 func (s *Store) Host() branch.HostID { return s.host }
+
+// Lost reports whether this node cannot reach the server.
+func (s *Store) Lost() bool { return s.follower.Lost() }
+
+// GiveUp fails the work that waits for a server that is Lost, and all further work until it answers.
+func (s *Store) GiveUp() { s.follower.GiveUp() }
 
 // Closed returns a channel that is closed when the Store is.
 func (s *Store) Closed() <-chan struct{} { return s.closed }

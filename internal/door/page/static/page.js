@@ -79,7 +79,7 @@ function draw(status, activity) {
   const cores = rates.record(activity);
   fill($('nodes'), ['Name', 'State', '#Groups', '#Leads', '#Cores', '#Memory', '#Up for'], status.nodes.flatMap(node => {
     const own = said.get(node.name) ?? {}, known = own.uptime_seconds > 0;
-    const state = !node.up ? badge('bad', 'down') : own.problem ? badge('warn', 'not serving') : node.draining ? badge('warn', 'drained') : badge('good', 'up');
+    const state = !node.up ? badge('bad', 'down') : own.problem || node.aside ? badge('warn', 'not serving') : node.draining ? badge('warn', 'drained') : badge('good', 'up');
     const row = [
       el('span', node.name, ' ', el('span.quiet', node.address)), state, node.groups, node.leads,
       cores.has(node.name) ? rounded(cores.get(node.name)) : '', known ? bytes(own.memory_bytes) : '', known ? span(own.uptime_seconds) : '',

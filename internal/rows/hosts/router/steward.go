@@ -61,12 +61,12 @@ func formTeams(nodes []consensus.NodeInfo, machines map[branch.HostID]string) te
 			members[id] = []int{turn % len(nodes)}
 		}
 		for _, i := range members[id] {
-			if nodes[i].Up {
+			if nodes[i].Serving() {
 				formed[id] = append(formed[id], nodes[i])
 			}
 		}
 		for step := 1; formed[id] == nil && step < len(nodes); step++ {
-			if next := nodes[(members[id][0]+step)%len(nodes)]; next.Up {
+			if next := nodes[(members[id][0]+step)%len(nodes)]; next.Serving() {
 				formed[id] = append(formed[id], next)
 			}
 		}

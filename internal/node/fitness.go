@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// A node that cannot reach a store which another node can reach stands aside: it leads
+// nothing, is offered to no client, refuses control calls, and drops its connections to a
+// database that it has lost. When every node lacks the same store they all carry on, because
+// the other stores still work and a handover would mend nothing.
+
+const (
+	lackDatabase = "the database"
+	lackTree     = "the file tree"
+	lackBucket   = "the bucket"
+
+	fitnessEvery = 100 * time.Millisecond
+	// worseFor is how long a node must be worse off than another. Nodes notice one outage at slightly different times.
+	worseFor = 1500 * time.Millisecond
+
+	blobProbeEvery, blobProbeTimeout = 2 * time.Second, 3 * time.Second
+)
+
+// starting is the fitness of a node whose doors have yet to open.
+var starting = consensus.Fitness{Lacks: []string{lackDatabase, lackTree, lackBucket}, Aside: true}
+
+// watchFitness keeps the other nodes told of this one's fitness, until ctx ends.
+func (n *node) watchFitness(ctx context.Context) {
+	var treeLost, bucketLost atomic.Bool
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	probes.Go(func() { probeBlobs(ctx, n.blobs[index.Files], &treeLost) })
+	probes.Go(func() { probeBlobs(ctx, n.blobs[index.Objects], &bucketLost) })
+
+	level := time.Now() // when this node was last no worse off than any other
+	for retry.Sleep(ctx, fitnessEvery) {
+		var now consensus.Fitness
+		for name, lost := range map[string]bool{lackDatabase: n.rows.Lost(), lackTree: treeLost.Load(), lackBucket: bucketLost.Load()} {
+			if lost {
+				now.Lacks = append(now.Lacks, name)
+			}
+		}
+		slices.Sort(now.Lacks)
+		if !n.outdone(now) {
+			level = time.Now()
+		}
+		now.Aside = time.Since(level) > worseFor
+		n.announce(now)
+	}
+}
+
+// outdone reports whether another node that is up lacks less.
+func (n *node) outdone(own consensus.Fitness) bool {
+	return len(own.Lacks) > 0 && slices.ContainsFunc(n.host.Roster(), func(peer consensus.NodeInfo) bool {
+		return peer.Name != n.host.Name() && peer.Serving() && len(peer.Fitness.Lacks) < len(own.Lacks)
+	})
+}
+
+func (n *node) announce(now consensus.Fitness) {
+	was := n.host.Fitness()
+	n.host.SetFitness(now)
+	switch {
+	case now.Aside && !was.Aside:
+		slog.Warn("standing aside for the other nodes", "unreachable", strings.Join(now.Lacks, ", "))
+	case was.Aside && !now.Aside:
+		slog.Info("serving again")
+	}
+	if now.Aside && slices.Contains(now.Lacks, lackDatabase) {
+		n.rows.GiveUp()
+	}
+}
+
+// probeBlobs notes whether a store has failed two probes in a row, until ctx ends.
+func probeBlobs(ctx context.Context, store *blob.Store, lost *atomic.Bool) {
+	failed := false
+	for retry.Sleep(ctx, blobProbeEvery) {
+		probing, cancel := context.WithTimeout(ctx, blobProbeTimeout)
+		err := store.Probe(probing)
+		cancel()
+		lost.Store(failed && err != nil)
+		failed = err != nil
+	}
+}
