@@ -52,6 +52,9 @@ func (st *staging) findOwners(ctx context.Context) error {
 
 // vetCode reports the source's code that no cell could hold, and notes whether it brings any other.
 func (st *staging) vetCode(ctx context.Context, merged *schema.Catalog) error {
+	if _, err := st.conn.Exec(ctx, `SELECT tine.follow_upgrade()`); err != nil {
+		return err
+	}
 	result, _ := st.conn.Query(ctx, `SELECT * FROM tine.ambient_calls()`)
 	ambient, err := pgx.CollectRows(result, pgx.RowToStructByPos[ddl.AmbientCall])
 	if err != nil {

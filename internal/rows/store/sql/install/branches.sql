@@ -76,5 +76,5 @@ CREATE OR REPLACE FUNCTION tine.set_origin(object int8, origin jsonb) RETURNS vo
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM tine.put_object(kind, o.object, description || jsonb_build_object('origin', origin))
-    FROM tine.objects o WHERE o.object = set_origin.object AND to_xid = '9223372036854775807';
+    FROM tine.objects o WHERE description -> 'oid' = to_jsonb(set_origin.object) AND to_xid = '9223372036854775807';
 END $$;

@@ -42,7 +42,8 @@ END $$;
 -- The user's functions that PostgreSQL calls for whoever uses an object, and that object.
 CREATE OR REPLACE FUNCTION tine.ambient_calls() RETURNS TABLE (function oid, caller text)
 LANGUAGE sql STABLE AS $$
-    SELECT refobjid, pg_describe_object(classid, objid, 0) FROM pg_depend
+    SELECT (description ->> 'oid')::oid, pg_describe_object(classid, objid, 0) FROM pg_depend
+    JOIN tine.objects ON (kind, object, to_xid) = ('function', refobjid::int8, '9223372036854775807')
     WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND deptype = 'n' AND (
         classid = ANY ('{pg_operator, pg_cast, pg_amproc, pg_event_trigger, pg_statistic_ext}'::regclass[])
         OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))

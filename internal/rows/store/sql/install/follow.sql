@@ -76,6 +76,9 @@ BEGIN
     IF current.description ? 'origin' THEN
         description := jsonb_build_object('origin', current.description -> 'origin') || description;
     END IF;
+    IF kind IN ('function', 'schema') AND current.id IS NOT NULL THEN -- see tine.follow_upgrade
+        description := description || jsonb_build_object('oid', current.description -> 'oid');
+    END IF;
     IF current.description = description THEN
         RETURN;
     ELSIF current.from_xid = pg_current_xact_id() THEN
@@ -181,6 +184,7 @@ CREATE OR REPLACE FUNCTION tine.before_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     PERFORM tine.admit_ddl();
+    PERFORM tine.follow_upgrade() WHERE pg_catalog.textne(TG_TAG, 'DROP INDEX'); -- which may allow no earlier write
     IF (pg_catalog.starts_with(TG_TAG, 'DROP') OR pg_catalog.texteq(TG_TAG, 'ALTER TABLE')) AND tine.enter() THEN
         PERFORM tine.prepare_for(TG_TAG, pg_catalog.current_schemas(true));
         PERFORM tine.leave();
@@ -258,6 +262,7 @@ BEGIN
         RETURN;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    PERFORM tine.follow_upgrade();
     touched := ARRAY(SELECT tine.touched(TG_TAG));
 
     IF TG_TAG !~ '^CREATE' THEN

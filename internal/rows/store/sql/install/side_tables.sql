@@ -183,7 +183,7 @@ DECLARE
 BEGIN
     SELECT * INTO before FROM tine.tables WHERE former = t.relation AND retired = pg_current_xact_id() ORDER BY id DESC LIMIT 1;
     UPDATE tine.tables SET former = NULL WHERE former = t.relation;
-    IF before.key IS DISTINCT FROM t.key THEN
+    IF before.id IS NULL OR tine.key_meaning(before.columns, before.key) <> tine.key_meaning(t.columns, t.key) THEN
         RETURN NULL;
     END IF;
     IF t.key <> '{}' THEN

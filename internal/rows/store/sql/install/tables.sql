@@ -36,6 +36,10 @@ CREATE TABLE tine.objects (
     UNIQUE (to_xid, kind, object)
 );
 
+-- The server whose OIDs tine.objects has. See tine.follow_upgrade.
+CREATE TABLE tine.server (identifier int8 NOT NULL);
+INSERT INTO tine.server SELECT system_identifier FROM pg_control_system();
+
 -- Whole schemas. One of main's lists its objects; one of a branch's says how it differs from its parent.
 CREATE TABLE tine.generations (
     generation text PRIMARY KEY,
