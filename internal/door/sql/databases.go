@@ -63,6 +63,9 @@ func (d *Door) openDatabase(ctx context.Context, owner branch.Access, name strin
 
 // planDatabase carries out CREATE DATABASE or DROP DATABASE, which belong to no transaction.
 func (s *session) planDatabase(st *statement) *rewrite.Statement {
+	if !rewrite.Parses(st.Text) { // which also keeps the parser within its stack
+		return s.rewrite(st.Text)
+	}
 	tree, err := pg.Parse(st.Text)
 	if err != nil || s.door.config.Databases == nil {
 		return s.rewrite(st.Text) // for the error

@@ -38,6 +38,7 @@ const (
 	DuplicateDatabase  = "42P04"
 	DuplicateStatement = "42P05"
 	InvalidReference   = "42P10"
+	InvalidDefinition  = "42P17"
 	TooManyConnections = "53300"
 	ConfigurationLimit = "53400"
 	TooComplex         = "54001"

@@ -11,6 +11,7 @@ import (
 // A Read says how a statement reads a keyed table. Key counts before Order, Order before Few, and Few before Whole.
 type Read struct {
 	Params int      // the statement's own parameters, which those of Lineage.Args follow
+	Mark   string   // of the statement, for Gate
 	Key    []string // expressions that the columns of the key must equal
 	Few    bool     // an index will find just a few rows
 	Order  *Order
@@ -60,7 +61,7 @@ func (l Lineage) Args(generation string) []string {
 // Source reads the lineage from the parameters.
 func (r Read) Source() source {
 	param := func(n int, kind string) string { return fmt.Sprintf("$%d::pg_catalog.%s", r.Params+n, kind) }
-	s := source{Gate: "true", Branch: param(1, "int8"), Branches: param(2, "int8[]"), Snapshots: param(3, "pg_snapshot[]"), Cut: param(4, "pg_snapshot")}
+	s := source{Sealed: true, Gate: "true", Branch: param(1, "int8"), Branches: param(2, "int8[]"), Snapshots: param(3, "pg_snapshot[]"), Cut: param(4, "pg_snapshot")}
 	s.Horizon = "pg_catalog.pg_snapshot_xmin(" + s.Cut + ")"
 	s.Age = "pg_catalog.age(" + s.Horizon + "::pg_catalog.xid)"
 	return s
@@ -70,7 +71,9 @@ func (r Read) Source() source {
 // As a subquery, it is evaluated once and before any row is read.
 // It also takes ACCESS SHARE on the tables.
 func (r Read) Gate(tables ...*schema.Table) string {
-	s, locks := r.Source(), ""
+	s := r.Source()
+	// A function could run the prepared statement by its name, and give it another lineage.
+	locks := fmt.Sprintf("(pg_catalog.starts_with(pg_catalog.current_query(), '%s') OR tine_run.unsealed()) AND ", r.Mark)
 	for _, t := range tables {
 		locks += fmt.Sprintf("(pg_catalog.pg_try_advisory_xact_lock_shared(tine_run.table_key(%[1]s, %[2]d, 1)) OR tine_run.join_readers(%[1]s, %[2]d)) AND ", s.Branch, t.ID)
 	}

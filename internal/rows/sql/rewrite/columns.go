@@ -14,21 +14,6 @@ import (
 // maxColumns is PostgreSQL's limit. Nested stars could otherwise double a list without end.
 const maxColumns = 1664
 
-// nameOf returns the name by which a query knows an item of its FROM clause.
-func nameOf(item *pg.Node) string {
-	switch v := item.Node.(type) {
-	case *pg.Node_RangeVar:
-		return aliasOf(v.RangeVar)
-	case *pg.Node_RangeSubselect:
-		return v.RangeSubselect.Alias.GetAliasname()
-	case *pg.Node_RangeTableSample:
-		return nameOf(v.RangeTableSample.Relation)
-	case *pg.Node_RangeFunction:
-		return cmp.Or(v.RangeFunction.Alias.GetAliasname(), columnName(v.RangeFunction.Functions[0].GetList().Items[0]))
-	}
-	return item.GetJoinExpr().GetAlias().GetAliasname()
-}
-
 func (t *Translation) itemColumns(item *pg.Node) (names []string, ok bool) {
 	var alias *pg.Alias
 	switch v := item.Node.(type) {
@@ -128,91 +113,6 @@ func expandStars(targets []*pg.Node, alias string, names []string, alone bool) (
 		}
 	}
 	return expanded
-}
-
-// joins returns the joins of a FROM clause, inner ones first.
-func joins(from ...*pg.Node) []*pg.Node {
-	var found []*pg.Node
-	for _, item := range from {
-		if join := item.GetJoinExpr(); join != nil {
-			found = append(append(found, joins(join.Larg, join.Rarg)...), item)
-		}
-	}
-	return found
-}
-
-// columnName is the name that PostgreSQL gives a result column with no AS.
-func columnName(e *pg.Node) string {
-	name, _ := figureName(e)
-	return cmp.Or(name, "?column?")
-}
-
-func figureName(e *pg.Node) (name string, firm bool) {
-	lastField := func(fields []*pg.Node) string {
-		parts := nameParts(fields)
-		slices.Reverse(parts)
-		return cmp.Or(parts...)
-	}
-	switch v := e.GetNode().(type) {
-	case *pg.Node_ColumnRef:
-		return lastField(v.ColumnRef.Fields), true
-	case *pg.Node_AIndirection:
-		if name := lastField(v.AIndirection.Indirection); name != "" {
-			return name, true
-		}
-		return figureName(v.AIndirection.Arg)
-	case *pg.Node_FuncCall:
-		if lastField(v.FuncCall.Funcname) == Spell && len(v.FuncCall.Args) == 1 {
-			return figureName(v.FuncCall.Args[0])
-		}
-		return lastField(v.FuncCall.Funcname), true
-	case *pg.Node_TypeCast:
-		if name, firm := figureName(v.TypeCast.Arg); firm {
-			return name, true
-		}
-		return lastField(v.TypeCast.TypeName.Names), false
-	case *pg.Node_CollateClause:
-		return figureName(v.CollateClause.Arg)
-	case *pg.Node_CaseExpr:
-		if name, firm := figureName(v.CaseExpr.Defresult); firm {
-			return name, true
-		}
-		return "case", false
-	case *pg.Node_SubLink:
-		s := v.SubLink.Subselect.GetSelectStmt()
-		for s.Larg != nil {
-			s = s.Larg
-		}
-		if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.TargetList) > 0 {
-			return cmp.Or(s.TargetList[0].GetResTarget().Name, columnName(s.TargetList[0].GetResTarget().Val)), true
-		}
-		name = map[pg.SubLinkType]string{pg.SubLinkType_EXISTS_SUBLINK: "exists", pg.SubLinkType_ARRAY_SUBLINK: "array"}[v.SubLink.SubLinkType]
-	case *pg.Node_AExpr:
-		if v.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
-			name = "nullif"
-		}
-	case *pg.Node_AArrayExpr:
-		name = "array"
-	case *pg.Node_RowExpr:
-		name = "row"
-	case *pg.Node_CoalesceExpr:
-		name = "coalesce"
-	case *pg.Node_MergeSupportFunc:
-		name = "merge_action"
-	case *pg.Node_GroupingFunc:
-		name = "grouping"
-	case *pg.Node_MinMaxExpr:
-		name = keyword(v.MinMaxExpr.Op.String(), "IS_")
-	case *pg.Node_XmlExpr:
-		name = keyword(v.XmlExpr.Op.String(), "IS_")
-	case *pg.Node_SqlvalueFunction:
-		name = keyword(strings.TrimSuffix(v.SqlvalueFunction.Op.String(), "_N"), "SVFOP_")
-	}
-	return name, name != ""
-}
-
-func keyword(constant, prefix string) string {
-	return strings.ToLower(strings.TrimPrefix(constant, prefix))
 }
 
 // selfContained reports whether a subquery surely names no column of an enclosing query.

@@ -29,37 +29,6 @@ const (
 	codeOwnClass = "TN000"
 )
 
-func unsupported(format string, args ...any) *pgconn.PgError {
-	return sqlstate.Errorf(sqlstate.Unsupported, format+" is not supported in a branch", args...)
-}
-
-// A translation gives up by panicking with an error, as go/parser does.
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-// attempt runs fn, and returns the error with which it gave up.
-func attempt(fn func()) (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case error:
-			if known, ok := errors.AsType[*pgconn.PgError](cause); ok {
-				cause = known
-			}
-			err = cause
-		default:
-			panic(cause)
-		}
-	}()
-	fn()
-	return nil
-}
-
 var (
 	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
 	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)

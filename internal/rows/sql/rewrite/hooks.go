@@ -13,8 +13,6 @@ import (
 
 // Hooks extend the rewriter. What they return is trusted, and any may be nil.
 type Hooks struct {
-	// Utility handles a statement that the rewriter does not know, or returns nil.
-	Utility func(t *Translation, statement *pg.Node) (*Statement, error)
 	// Relation returns a query to read in place of a system relation, or "".
 	Relation func(t *Translation, name schema.Name) (string, error)
 	// Expression sees each call, operator and cast once its arguments are translated. It

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
+	"github.com/tinedb/tine/internal/rows/views"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
@@ -171,6 +172,15 @@ func (s *session) query(sql string, args ...string) ([][]string, error) {
 			return nil, failure
 		}
 	}
+}
+
+// plan returns the plan of a rewritten statement.
+func (s *session) plan(statement *Statement, args ...string) string {
+	s.t.Helper()
+	explain := &Statement{SQL: s.branch.rewriter.runtime.Seal(views.Mark(""), "EXPLAIN "+statement.SQL), NeedsContext: true}
+	found, err := s.send(explain, append(args, s.branch.Args(statement)...))
+	require.NoError(s.t, err)
+	return spell(found)
 }
 
 // outcome spells a statement's rows, or its SQLSTATE.

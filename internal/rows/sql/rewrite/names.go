@@ -45,6 +45,8 @@ type names struct {
 	wide         map[string]bool    // the names of columns that may overflow a float
 	// intervalFields is set if a column is like interval hour, which reads a literal 1 as an hour and a parameter as a second.
 	intervalFields bool
+
+	expansions expansions
 }
 
 var words = regexp.MustCompile(`\w+`)
@@ -102,21 +104,6 @@ func indexNames(catalog *schema.Catalog, environment *views.Environment) *names 
 	return n
 }
 
-var identifier = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,."]+`)
-
-// identifiers reads a list of names from the text of a setting or a regclass.
-func identifiers(text string) []string {
-	list := identifier.FindAllString(text, -1)
-	for i, name := range list {
-		if name[0] == '"' {
-			list[i] = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
-		} else {
-			list[i] = strings.ToLower(name)
-		}
-	}
-	return list
-}
-
 func parsePath(setting, user string) []string {
 	path := identifiers(setting)
 	if i := slices.Index(path, "$user"); i >= 0 {
@@ -139,6 +126,7 @@ func (t *Translation) schemasFor(name schema.Name) []string {
 
 // Resolve finds a relation as PostgreSQL would, in the branch's schema.
 func (t *Translation) Resolve(r *pg.RangeVar) Relation {
+	t.spend()
 	name := schema.Name{Schema: r.Schemaname, Name: r.Relname}
 	if name.Schema == "" {
 		for _, cte := range slices.Backward(t.ctes) {
@@ -184,6 +172,8 @@ func (t *Translation) existing(r *pg.RangeVar) Relation {
 		err.Position = t.position(r.Location)
 		panic(err)
 	}
+	names := t.space.names
+	names.expansions.check(relation.View, func(name schema.Name) *schema.View { return names.relations[name].View })
 	if p := relation.Partition; p != nil && len(p.Columns) > 0 && !slices.Equal(p.Columns, columnNames(relation.Table)) {
 		panic(sqlstate.Hinted(unsupported("naming a partition whose columns are in another order than its table's"), "Name the table."))
 	}
@@ -204,9 +194,6 @@ func point(r *pg.RangeVar, to schema.Name) {
 	}
 	r.Catalogname, r.Schemaname, r.Relname = "", to.Schema, to.Name
 }
-
-// aliasOf returns the name by which the rest of a query knows r.
-func aliasOf(r *pg.RangeVar) string { return cmp.Or(r.Alias.GetAliasname(), r.Relname) }
 
 // typeName points a table's row type, or a type that a branch has made or changed, at the branch's.
 func (t *Translation) typeName(n *pg.TypeName) {

@@ -283,9 +283,7 @@ func TestOptionalKeyUsesItsIndex(t *testing.T) {
 	require.Equal(t, "7", s.must(sql, "7"))
 	statement, err := s.branch.Rewrite(t.Context(), sql, s.scope)
 	require.NoError(t, err)
-	plan, err := s.send(&Statement{SQL: "EXPLAIN " + statement.SQL}, append([]string{"7"}, s.branch.Args(statement)...))
-	require.NoError(t, err)
-	require.Contains(t, spell(plan), "Index Cond: (id = ")
+	require.Contains(t, s.plan(statement, "7"), "Index Cond: (id = ")
 }
 
 func TestCommonStatementsAreNotGuarded(t *testing.T) {

@@ -60,12 +60,6 @@ func (t *Translation) scoped(m proto.Message, scope []inScope, visit func(*pg.No
 	})
 }
 
-// unwrap returns what a node holds.
-func unwrap(n *pg.Node) (inside proto.Message) {
-	eachChild(n, func(child proto.Message) { inside = child })
-	return inside
-}
-
 func (t *Translation) relationsOf(query proto.Message) (scope []inScope) {
 	var from []*pg.Node
 	var where **pg.Node

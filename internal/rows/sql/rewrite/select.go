@@ -60,19 +60,6 @@ func (t *Translation) with(w *pg.WithClause) (end func()) {
 	return func() { t.ctes = t.ctes[:outer] }
 }
 
-// leaves returns the items of a FROM clause that are not joins.
-func leaves(from ...*pg.Node) []*pg.Node {
-	var items []*pg.Node
-	for _, item := range from {
-		if join := item.GetJoinExpr(); join != nil {
-			items = append(items, leaves(join.Larg, join.Rarg)...)
-		} else {
-			items = append(items, item)
-		}
-	}
-	return items
-}
-
 // separateNamesakes gives aliases to tables of two schemas that share a name.
 func (t *Translation) separateNamesakes(from []*pg.Node) {
 	seen := map[string]*pg.RangeVar{}

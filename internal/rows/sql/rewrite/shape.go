@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,9 +18,19 @@ import (
 // maxParams leaves room for the lineage below the protocol's limit.
 const maxParams = 30000
 
+// namesGenerated matches text that could name an object of Tine's. Such a statement is never sealed,
+// so it cannot read other branches' versions even if the translation overlooks the name.
+var namesGenerated = regexp.MustCompile(`(?i)` + views.Prefix + `|u&"`)
+
+// mark tells the statement from others that the session has prepared.
+func (t *Translation) mark() string { return views.Mark(t.text) }
+
 // shape chooses how each table of a query is read, before the query is translated.
 // It returns what finishes the query afterwards, or nil.
 func (t *Translation) shape(statement *pg.Node) (finish func()) {
+	if namesGenerated.MatchString(t.text) {
+		return nil
+	}
 	s := statement.GetSelectStmt()
 	if s == nil {
 		return t.shapeWrite(statement)
@@ -39,7 +50,7 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 	t.ctes = nil
 
 	reads := map[*pg.Node]views.Read{}
-	gate := views.Read{Params: params}
+	gate := views.Read{Params: params, Mark: t.mark()}
 	var notes []*pg.Node
 	var tables []*schema.Table
 	for i, src := range sources {
@@ -109,7 +120,7 @@ func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
 		return nil
 	}
 	query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: r}}}, WhereClause: *where, TargetList: *returning}
-	sources, read := t.sources(query), views.Read{Params: countParams(n)}
+	sources, read := t.sources(query), views.Read{Params: countParams(n), Mark: t.mark()}
 	src := sources[0]
 	if src.table == nil || read.Params > maxParams || mayFoldAway(query) || !src.indexed(src.listed(sources)) {
 		return nil

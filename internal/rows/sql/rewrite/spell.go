@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // PostgreSQL prints a regclass and its kin from the real catalogs, which are
@@ -18,7 +19,7 @@ import (
 // does no harm, since Spell leaves other types as they are.
 
 // Spell is the function that the Expression hook must supply.
-const Spell = "tine_spell"
+const Spell = syntax.Spell
 
 // spelledTypes gives the OIDs of those types.
 var spelledTypes = map[string]uint32{

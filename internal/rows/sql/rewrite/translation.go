@@ -62,6 +62,7 @@ type shared struct {
 	hooks        Hooks
 	ask          func(sql string, args ...string) [][]string
 	doubt        doubt
+	lookups      int  // see spend
 	describing   bool // the statement will not run
 	private      bool // the result holds only for this session, now
 	calls        bool // it names a copy of a function
@@ -99,6 +100,9 @@ func (t *Translation) run(sql string) (*Statement, error) {
 		return nil, err
 	}
 	result := t.result
+	if result.inline {
+		result.SQL = t.branch.rewriter.runtime.Seal(t.mark(), result.SQL)
+	}
 	result.Calls = t.calls
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.runsCode && t.space.keepsState.Load()) && t.textNamesOID(sql)
 	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
@@ -141,12 +145,6 @@ func (t *Translation) translate(statement *pg.Node) {
 	if ddl.Handles(statement) {
 		t.alter()
 		return
-	}
-	if t.hooks.Utility != nil {
-		if result := must(t.hooks.Utility(t, statement)); result != nil {
-			t.result, t.private = *result, true
-			return
-		}
 	}
 	panic(unsupported("%s", commandOf(statement)))
 }

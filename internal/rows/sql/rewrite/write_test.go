@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -163,9 +164,9 @@ func TestDeepNestingIsRefused(t *testing.T) {
 		require.Equal(t, sqlstate.TooComplex, s.outcome("SELECT 1"+strings.Repeat(repeated, 100_000)), repeated)
 	}
 	// Just within the limit, each must be answered or refused without harm.
-	s.outcome("SELECT 1" + strings.Repeat(" + 1", maxDepth-20))
+	s.outcome("SELECT 1" + strings.Repeat(" + 1", syntax.MaxDepth-20))
 	for _, opening := range []string{"(SELECT ", "(SELECT 1 FROM parents WHERE true OR true AND NOT ", "abs(", "(SELECT 1, "} {
-		for _, n := range []int{maxDepth/bracketDepth - 90, 1400, 100_000} {
+		for _, n := range []int{syntax.MaxDepth/syntax.BracketDepth - 90, 1400, 100_000} {
 			s.outcome("SELECT " + strings.Repeat(opening, n) + "1" + strings.Repeat(")", n))
 		}
 	}

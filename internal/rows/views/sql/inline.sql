@@ -3,11 +3,16 @@ lineage as parameters, so they need no token, and each suits one shape of
 statement. A short statement's cost is mostly the setting up of its scans, so
 each form has as few as it can. */}}
 
-{{define "live"}}{{template "window" .With .Live}}{{end}}
-{{define "history"}}{{template "window" .With .History}}{{end}}
-{{define "versions"}}{{template "window" .With (printf "(SELECT ctid AS tine_place, * FROM %s) v" .Versions)}}{{end}}
-{{define "window"}}
-CREATE VIEW {{.Self}} AS SELECT * FROM {{.Arg}};
+{{/* These show every branch's versions, so only a sealed statement can be planned over them. See seal.go. */}}
+{{define "sealed live"}}{{template "sealed" .With (printf "%s r" .Live)}}{{end}}
+{{define "sealed history"}}{{template "sealed" .With (printf "%s r" .History)}}{{end}}
+{{define "sealed versions"}}{{template "sealed" .With (printf "(SELECT ctid AS tine_place, * FROM %s) r" .Versions)}}{{end}}
+{{define "sealed layers"}}
+CREATE VIEW {{.Self}} AS SELECT * FROM ({{template "all layers" .}}) r WHERE tine_run.sealed();
+GRANT SELECT ON {{.Self}} TO {{.Role}}
+{{end}}
+{{define "sealed"}}
+CREATE VIEW {{.Self}} AS SELECT * FROM {{.Arg}} WHERE tine_run.sealed();
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
@@ -16,29 +21,32 @@ A live row that has come this far with a recent xmin is rare, so its probe is a
 function, which costs nothing until it is called. */}}
 {{define "point"}}{{$c := .Arg.Source}}{{$key := .Arg.Matches .Keys}}
 SELECT {{list .All "@field AS @name"}} FROM (
-    (SELECT r.tine_deleted {{each .All ", @version AS @field"}} FROM {{.Need "versions"}} r
+    (SELECT r.tine_deleted {{each .All ", @version AS @field"}} FROM {{.Need "sealed versions"}} r
      WHERE {{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
 {{- if not .Private}}
     UNION ALL
-    SELECT false {{each .All ", @main"}} FROM {{.Need "history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
+    SELECT false {{each .All ", @main"}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
     UNION ALL
     SELECT NOT {{$c.Old "r"}} AND {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}) {{each .All ", @main"}}
-    FROM {{.Need "live"}} r WHERE {{$key}}
+    FROM {{.Need "sealed live"}} r WHERE {{$key}}
     LIMIT 1
 {{- end}}
 ) r WHERE NOT tine_deleted
 {{end}}
 
 {{define "changed"}}
-CREATE FUNCTION {{.Self}}({{list .Keys "tine_@field @type"}}, tine_cut pg_snapshot) RETURNS bool LANGUAGE plpgsql STABLE COST 1 AS $$
+CREATE FUNCTION {{.Self}}({{list .Keys "tine_@field @type"}}, tine_cut pg_snapshot) RETURNS bool {{template "definer"}} STABLE COST 1 AS $$
+DECLARE
+    tine_stack text;
 BEGIN
-    RETURN EXISTS (SELECT FROM {{.Need "history"}} h WHERE {{all .Keys "h.@field @equal tine_@field"}} AND {{.Variables.After "h"}});
+    GET DIAGNOSTICS tine_stack = PG_CONTEXT;
+    RETURN tine_run.outermost(tine_stack) AND EXISTS (SELECT FROM {{.History}} h WHERE {{all .Keys "h.@field @equal tine_@field"}} AND {{.Variables.After "h"}});
 END $$
 {{end}}
 
 {{/* A few rows, found by an index: each is probed for what would hide it. */}}
 {{define "few"}}
-SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "layers"}} u WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
+SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "sealed layers"}} u WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
 {{end}}
 
 {{define "visible"}}{{$c := .Arg.Source}}{{$u := .Arg.Row}}
@@ -50,14 +58,14 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- end}}
     WHEN 2 THEN {{$c.Sees $u}} END
 AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-    SELECT FROM {{.Need "versions"}} tine_s
+    SELECT FROM {{.Need "sealed versions"}} tine_s
     WHERE {{.Arg.Key .Keys "tine_s.@field @equal " " AND "}} AND {{$c.Sees "tine_s"}} AND tine_s.tine_branch > {{$u}}.tine_branch))
 {{end}}
 
 {{/* The same for a write by key. It goes straight to the nearest version, past any that the branch has closed. */}}
 {{define "nearest"}}{{$c := .Arg.Source}}{{$u := .Arg.Row}}
 NOT {{$u}}.tine_deleted AND {{$u}}.tine_place = coalesce((
-    SELECT r.tine_place FROM {{.Need "versions"}} r WHERE {{.Arg.Matches .Keys}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1), '(0,0)')
+    SELECT r.tine_place FROM {{.Need "sealed versions"}} r WHERE {{.Arg.Matches .Keys}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1), '(0,0)')
 {{- if not .Private}}
 AND CASE {{$u}}.tine_layer
     WHEN 0 THEN {{$c.Old $u}} OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}})
@@ -70,17 +78,17 @@ AND CASE {{$u}}.tine_layer
 its rows, which PostgreSQL can do by hashing, in several processes, and on disk if need be.
 The coalesce keeps it from reading main's rows in the order of their key, for a merge join. */}}
 {{define "whole"}}{{$c := .Arg.Source}}{{$same := all .Keys "s.@field @equal r.@field"}}
-{{- $written := printf "FROM %s s WHERE %s" (.Need "versions") ($c.Sees "s")}}
-SELECT {{list .All "@version AS @name"}} FROM {{.Need "versions"}} r
+{{- $written := printf "FROM %s s WHERE %s" (.Need "sealed versions") ($c.Sees "s")}}
+SELECT {{list .All "@version AS @name"}} FROM {{.Need "sealed versions"}} r
 WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS (SELECT {{$written}} AND {{$same}} AND s.tine_branch > r.tine_branch)
 {{- if not .Private}}
 UNION ALL
-SELECT {{list .All "@main"}} FROM {{.Need "history"}} r WHERE {{$c.Kept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
+SELECT {{list .All "@main"}} FROM {{.Need "sealed history"}} r WHERE {{$c.Kept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
 UNION ALL
-SELECT {{list .All "@main"}} FROM {{.Need "live"}} r WHERE NOT EXISTS (
+SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
     SELECT FROM (
         SELECT {{list .Keys "@field"}} {{$written}}
-        UNION ALL SELECT {{list .Keys "@field"}} FROM {{.Need "history"}} h WHERE {{$c.After "h"}}
+        UNION ALL SELECT {{list .Keys "@field"}} FROM {{.Need "sealed history"}} h WHERE {{$c.After "h"}}
     ) s WHERE {{all .Keys "s.@field @equal coalesce(r.@field, r.@field)"}})
 {{- end}}
 {{end}}
@@ -92,9 +100,9 @@ its first visible row. Main's first rows bound what the other layers can add. */
 {{define "first"}}{{$c := .Arg.Source}}{{$o := .Arg.Order}}
 WITH tine_first AS MATERIALIZED (
     SELECT * FROM (
-        SELECT {{list .All "@main AS @name"}} FROM {{.Need "live"}} r
+        SELECT {{list .All "@main AS @name"}} FROM {{.Need "sealed live"}} r
         WHERE ({{$c.Old "r"}} OR NOT {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}))
-          AND NOT EXISTS (SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
+          AND NOT EXISTS (SELECT FROM {{.Need "sealed versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
     ) {{$o.Alias}} WHERE {{$o.Where}} ORDER BY {{$o.By}} LIMIT {{$o.Count}}
 )
 SELECT * FROM tine_first

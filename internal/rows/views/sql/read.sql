@@ -1,7 +1,8 @@
 {{/* Every version of every row. Each arm is a bare table, so that PostgreSQL
-flattens the union and can use an index in each, in joins too. */}}
-{{define "layers"}}
-CREATE VIEW {{.Self}} AS
+flattens the union and can use an index in each, in joins too. The role
+has no right to it. */}}
+{{define "layers"}}CREATE VIEW {{.Self}} AS {{template "all layers" .}}{{end}}
+{{define "all layers"}}
 {{- if not .Private}}
 SELECT 0 AS tine_layer, {{template "main"}} AS tine_branch, NULL::xid8 AS tine_from, NULL::xid8 AS tine_to,
        false AS tine_deleted, tid '(0,0)' AS tine_place, tine_ctid, tine_xmin {{each .All ", @main AS @field"}}
@@ -12,8 +13,7 @@ UNION ALL
 {{- end}}
 SELECT 2 AS tine_layer, tine_branch, tine_from, tine_to, tine_deleted, ctid AS tine_place, ctid AS tine_ctid,
        NULL{{if .Private}}::xid{{end}} AS tine_xmin {{each .All ", @version AS @field"}}
-FROM {{.Versions}} r;
-GRANT SELECT ON {{.Self}} TO {{.Role}}
+FROM {{.Versions}} r
 {{end}}
 
 {{/* As a layer, main comes after every shortcut. */}}
@@ -38,20 +38,20 @@ planner chooses between probing the versions for each row and hashing them once.
 OFFSET 0 keeps it from hashing the history, which only recent rows need. Branch
 ids rise, so the nearer of two layers has the greater id. */}}
 {{define "keyed rows"}}{{$c := .Arg}}
-SELECT {{list .All "u.@field AS @name"}} {{template "place" .}} FROM {{.Need "layers"}} u
+SELECT {{list .All "u.@field AS @name"}} {{template "place" .}} FROM {{.Window $c "layers"}} u
 WHERE {{$c.Gate}} AND NOT u.tine_deleted
   AND CASE u.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN {{$c.Old "u"}} OR NOT EXISTS (
-        SELECT FROM {{.Need "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} OFFSET 0)
+        SELECT FROM {{.Window $c "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} OFFSET 0)
     WHEN 1 THEN {{$c.Kept "u"}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees "u"}} END
   AND CASE u.tine_layer
     WHEN 2 THEN u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-        SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch)
+        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch)
     ELSE NOT EXISTS (
-        SELECT FROM {{.Need "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}}) END
+        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}}) END
 {{end}}
 
 {{/* Without a key, each entry adds or removes one copy of a whole row. Rows that

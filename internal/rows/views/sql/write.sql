@@ -3,7 +3,7 @@ of their names. PL/pgSQL assigns rows by position, and ignores columns left over
 {{define "writer"}}{{$v := .Arg}}
 CREATE VIEW {{.Self}} AS
 {{if $v.Bare -}}
-SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine_to, tine_deleted, tine_place, tine_xmin FROM {{.Need "layers"}}
+SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine_to, tine_deleted, tine_place, tine_xmin FROM {{.Need "sealed layers"}}
 {{- else -}}
 SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{if $v.Placed}}{{.Need "placed"}}{{else}}{{.Row}}{{end}} tine_t
 {{- end}}
