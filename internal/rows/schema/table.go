@@ -158,28 +158,43 @@ func (t *Table) Continues(earlier *Table) bool {
 	return t.Family == earlier.Family || t.Origin != nil && t.Origin.As == t.Family && t.Origin.Family == earlier.Family
 }
 
-// FromMain returns the column's value, as its Stored type, in a row of Live or History.
-func (c *Column) FromMain(row string) string {
+// A Parser spells an expression that reads text as a value of a type.
+type Parser func(text, kind string) string
+
+// Cast is the Parser of a session whose settings are Tine's own.
+func Cast(text, kind string) string { return "(" + text + ")::" + kind }
+
+// FromMain is InMain for one of Tine's own sessions.
+func (c *Column) FromMain(row string) string { return c.InMain(row, Cast) }
+
+// FromVersion is InVersion for one of Tine's own sessions.
+func (c *Column) FromVersion(row string) string { return c.InVersion(row, Cast) }
+
+// InMain returns the column's value, as its Stored type, in a row of Live or History.
+func (c *Column) InMain(row string, parse Parser) string {
 	if c.Extra {
-		return c.otherwise(row, (*Column).FromMain)
+		return c.otherwise(row, parse, (*Column).InMain)
 	}
 	return row + "." + c.Field
 }
 
-// FromVersion returns the column's value, as its Stored type, in a row of Versions.
-func (c *Column) FromVersion(row string) string {
+// InVersion returns the column's value, as its Stored type, in a row of Versions.
+func (c *Column) InVersion(row string, parse Parser) string {
 	if c.Extra {
-		return c.cast(fmt.Sprintf("CASE WHEN %[1]s.tine_extra ? '%[2]s' THEN (%[1]s.tine_extra ->> '%[2]s')::%[3]s ELSE %[4]s END",
-			row, c.Field, c.Stored, c.otherwise(row, (*Column).FromVersion)))
+		return c.cast(fmt.Sprintf("CASE WHEN %s.tine_extra ? '%s' THEN %s ELSE %s END",
+			row, c.Field, parse(row+".tine_extra ->> '"+c.Field+"'", c.Stored), c.otherwise(row, parse, (*Column).InVersion)))
 	}
 	return row + "." + c.Field
 }
 
-func (c *Column) otherwise(row string, read func(*Column, string) string) string {
-	if c.Was != nil {
-		return c.cast(strings.Join(c.Convert, read(c.Was, row)))
+func (c *Column) otherwise(row string, parse Parser, read func(*Column, string, Parser) string) string {
+	switch {
+	case c.Was != nil:
+		return c.cast(strings.Join(c.Convert, read(c.Was, row, parse)))
+	case c.Missing != "":
+		return c.cast(parse(c.Missing, c.Stored))
 	}
-	return c.cast(cmp.Or(c.Missing, "NULL"))
+	return c.cast("NULL")
 }
 
 func (c *Column) cast(value string) string {

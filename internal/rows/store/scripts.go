@@ -65,7 +65,7 @@ func extras(table *schema.Table, row string) string {
 	var pairs []string
 	for _, c := range table.Columns {
 		if c.Extra {
-			pairs = append(pairs, fmt.Sprintf("'%[2]s', %[1]s.%[2]s::text", row, c.Field))
+			pairs = append(pairs, fmt.Sprintf("'%[2]s', CASE num_nulls(%[1]s.%[2]s) WHEN 0 THEN format('%%s', %[1]s.%[2]s) END", row, c.Field))
 		}
 	}
 	if pairs == nil {

@@ -80,6 +80,9 @@ var settings = map[string]string{
 	"client_encoding":                     "UTF8",
 	"constraint_exclusion":                "off", // the planner would call functions of the user's constraints
 	"jit":                                 "off",
+	"lc_monetary":                         "C",
+	"array_nulls":                         "on",
+	"xmloption":                           "content",
 	"tine.installing":                     "on",
 }
 
@@ -89,7 +92,6 @@ var (
 	reclaimSettings = map[string]string{"lock_timeout": "200ms", "enable_seqscan": "off", "enable_mergejoin": "off"}
 	mirrorSettings  = map[string]string{
 		"lock_timeout": "2s", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
-		"lc_monetary": "C", "array_nulls": "on", "xmloption": "content", // rows travel as text
 	}
 	mergeSettings = map[string]string{
 		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",

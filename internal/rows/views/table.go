@@ -3,7 +3,6 @@ package views
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -118,45 +117,6 @@ func (t table) Default(c schema.Column) string {
 	return t.Expression(c.Default, "")
 }
 
-// unhashable matches the types, PostgreSQL's and its extensions', that have a b-tree class but no hash class.
-var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg)\b`)
-
-func hashable(c *schema.Column) bool { return c == nil || !unhashable.MatchString(c.Stored) }
-
-// varies matches the types whose text depends on the session's settings.
-var varies = regexp.MustCompile(`^(date|time|interval|real|double|bytea)|range\b`)
-
-// Hash stands for a row in locks. Without a key, equal rows share one.
-func (t table) Hash(row string) string {
-	var values []string
-	for _, c := range t.Keys() {
-		if hashable(c) {
-			values = append(values, row+"."+schema.Quote(c.Name))
-		}
-	}
-	for _, c := range t.All() {
-		switch {
-		case len(t.Key) > 0, c.Stored == "money", strings.Contains(c.Stored, "."):
-		case varies.MatchString(c.Stored):
-			values = append(values, row+"."+schema.Quote(c.Name))
-		default:
-			values = append(values, row+"."+schema.Quote(c.Name)+"::text")
-		}
-	}
-	if len(values) == 0 {
-		return "2"
-	}
-	return "hash_record_extended(ROW(" + strings.Join(values, ", ") + "), 0)"
-}
-
-// same is true if two rows are one.
-func (t table) same(a, b string) string {
-	if len(t.Key) == 0 {
-		return fmt.Sprintf("ROW(%s)::text = %s::text", each(t.All(), a+".@name", ", "), b)
-	}
-	return each(t.Keys(), a+".@name @equal "+b+".@name", " AND ")
-}
-
 // parts returns the table, as a partition of itself, and its partitions.
 func (t table) parts() []schema.Partition {
 	whole := schema.Partition{Name: t.Name, Indexes: t.Indexes, Checks: t.Checks, ForeignKeys: t.ForeignKeys, Triggers: t.Table.Triggers}
@@ -225,7 +185,7 @@ func (t table) PutOff(event string, r rule) string {
 	if r.deferrable {
 		initially = fmt.Sprint(r.deferred)
 	}
-	return fmt.Sprintf("tine_run.put_off('%s', %s, %s, %s, tine_old::text, tine_new::text)",
+	return fmt.Sprintf("tine_run.put_off('%s', %s, %s, %s, tine_run.pack(tine_old), tine_run.pack(tine_new))",
 		t.Need("handler"), schema.Literal(event), schema.Literal(r.name), initially)
 }
 

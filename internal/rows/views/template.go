@@ -70,17 +70,9 @@ func each(columns []*schema.Column, pattern, separator string) string {
 			collate = " COLLATE " + c.Collation
 		}
 		parts[i] = strings.NewReplacer("@name", schema.Quote(c.Name), "@field", c.Field, "@type", c.Stored, "@equal", c.Equal,
-			"@main", c.FromMain("r")+collate, "@version", c.FromVersion("r")+collate).Replace(pattern)
+			"@main", c.InMain("r", unpacked)+collate, "@version", c.InVersion("r", unpacked)+collate).Replace(pattern)
 	}
 	return strings.Join(parts, separator)
-}
-
-// fresh calls a STABLE function on everything committed so far. It is for the
-// body of a VOLATILE function, where READ COMMITTED does that by itself.
-func fresh(result, function string, args ...string) string {
-	arguments := strings.Join(args, ", ")
-	return fmt.Sprintf("(CASE WHEN tine_run.read_committed() THEN %[1]s(%[2]s) ELSE tine_run.latest(format('SELECT %[1]s(%[3]s)', %[2]s))::%[4]s END)",
-		function, arguments, strings.Repeat(",%L", len(args))[1:], result)
 }
 
 // shown spells "(a, b)=(1, 2)", for the detail of an error.

@@ -19,7 +19,7 @@ END $$;
 
 -- The value that a new column has in the rows that were there before it, if they all have the same.
 CREATE OR REPLACE FUNCTION tine.missing(relation oid, field text) RETURNS text
-LANGUAGE plpgsql STABLE SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex AS $$
+LANGUAGE plpgsql STABLE SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' AS $$
 BEGIN
     RETURN (SELECT array_to_string(attmissingval, '') FROM pg_attribute
             WHERE attrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf) AND atthasmissing

@@ -22,7 +22,7 @@ type step struct {
 }
 
 const alterSettingsSQL = `SELECT name, pg_catalog.current_setting(name)
-	FROM pg_catalog.unnest('{TimeZone,DateStyle,IntervalStyle,check_function_bodies}'::text[]) name`
+	FROM pg_catalog.unnest('{TimeZone,DateStyle,IntervalStyle,lc_monetary,array_nulls,xmloption,check_function_bodies}'::text[]) name`
 
 // alter translates a schema change into one statement that takes all its steps.
 func (t *Translation) alter() {

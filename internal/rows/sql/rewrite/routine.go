@@ -152,9 +152,22 @@ func (x translator) Expression(sql, row string) string {
 		} else if c != nil { // the whole row
 			n.Node = expression(row).Node
 		}
-		return c == nil
+		return c == nil && !settleLiteral(n)
 	})
 	return deparseExpression(e)
+}
+
+// settleLiteral keeps a session's settings from changing what a constant of the schema means, and reports whether n is such a one.
+func settleLiteral(n *pg.Node) bool {
+	cast := n.GetTypeCast()
+	text := cast.GetArg().GetAConst().GetSval()
+	if name := qualified(cast.GetTypeName().GetNames()).Name; text == nil || name != "money" && name != "xml" && !strings.Contains(text.Sval, "NULL") {
+		return false
+	}
+	literal := cast.Arg
+	cast.Arg = expression("NULL")
+	n.Node = expression("tine_run.unpack($1, $2)", literal, clone(n)).Node
+	return true
 }
 
 // The bits of pg_trigger.tgtype.

@@ -31,15 +31,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
 	t.update(update, views.RepeatUpsert)
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
-	match := fmt.Sprintf("ROW(%s.*)::text = tine_p.tine_rival::text", self)
-	if len(table.Key) > 0 {
-		var terms []string
-		for _, c := range table.KeyColumns() {
-			terms = append(terms, fmt.Sprintf("%s.%s %s (tine_p.tine_rival).%[2]s", self, schema.Quote(c.Name), c.Equal))
-		}
-		match = strings.Join(terms, " AND ")
-	}
-	update.WhereClause = and(expression(match), update.WhereClause)
+	update.WhereClause = and(expression(t.builder.Same(table, self, "(tine_p.tine_rival)")), update.WhereClause)
 	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s", self, rowType)
 
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}

@@ -58,7 +58,7 @@ WHERE {{$c.Gate}} AND NOT u.tine_deleted
 nothing removes need no counting. */}}
 {{define "ledger rows"}}{{$c := .Context}}
 WITH entries AS NOT MATERIALIZED (
-    SELECT u.*, ROW({{list .All "u.@field"}})::text COLLATE "C" AS tine_row FROM {{.Need "layers"}} u
+    SELECT u.*, {{.Image "u.@field"}} AS tine_row FROM {{.Need "layers"}} u
     WHERE {{$c.Gate}} AND CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c.After "u"}} ELSE {{$c.Sees "u"}} END
 ), removed AS MATERIALIZED (
     SELECT tine_row, count(*) AS tine_copies FROM entries WHERE tine_deleted GROUP BY tine_row

@@ -27,7 +27,7 @@ DECLARE
     reads text := tine_run.recall('tine.reads');
     item text := hashint8extended(tbl, 0) # CASE WHEN length(reads) < 20000 THEN coalesce(key, 0) ELSE 0 END;
 BEGIN
-    RETURN reads = '' OR tine_run.recall('tine.latest') ^@ 'SELECT tine_g_' OR strpos(reads, ',' || item || ',') > 0
+    RETURN reads = '' OR tine_run.recall('tine.latest') ^@ 'SELECT tine_run.pack(tine_g_' OR strpos(reads, ',' || item || ',') > 0
         OR set_config('tine.reads', reads || item || ',', true) <> '';
 END $$;
 

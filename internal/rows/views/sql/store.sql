@@ -3,7 +3,7 @@ It may give the tine_place of the row that it read: the race is then lost if the
 has made another version since, and the result is false if this transaction has. */}}
 {{define "store"}}
 CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL) RETURNS bool {{template "definer"}}
-{{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3{{end}} AS $$
+{{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}} AS $$
 DECLARE
     tine_own int8 := tine_run.verified_branch();
     tine_kept {{.Row}};
@@ -18,7 +18,7 @@ BEGIN
     LOOP
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
         VALUES (tine_own, tine_gone,
-            {{if .Extras}}jsonb_object(ARRAY[{{list .Extras "'@field', tine_row.@name::text"}}]){{else}}NULL{{end}}
+            {{if .Extras}}jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]){{else}}NULL{{end}}
             {{each .Fields ", tine_row.@name"}})
         {{if .Key}}ON CONFLICT (tine_branch, {{list .Keys "@field"}}, tine_to) DO NOTHING{{end}};
         IF FOUND THEN
@@ -111,7 +111,7 @@ BEGIN
             SELECT * FROM removals WHERE tine_from = ANY (ARRAY(SELECT pg_snapshot_xip(tine_seen)))
             UNION ALL SELECT * FROM removals WHERE tine_from >= tine_next AND tine_from < tine_xact
             UNION ALL SELECT * FROM removals WHERE tine_from >= tine_next AND tine_from > tine_xact
-        ) r WHERE ROW({{list .All "@version"}})::text = tine_row::text);
+        ) r WHERE {{.Image "@version"}} = {{.Image "tine_row.@name"}});
 END $$
 {{end}}
 
@@ -128,7 +128,7 @@ CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS bool LANGUAGE plpgsql STABLE AS $$
 DECLARE
     tine_changed int8 := {{.Need "removals now"}}($1) - {{.Need "removals"}}($1);
 BEGIN
-    RETURN tine_changed = 0 OR tine_changed < (SELECT count(*) FROM {{.Row}} tine_t WHERE tine_t::text = $1::text);
+    RETURN tine_changed = 0 OR tine_changed < (SELECT count(*) FROM {{.Row}} tine_t WHERE {{.Image "tine_t.@name"}} = {{.Image "($1).@name"}});
 END $$
 {{end}}
 
@@ -136,7 +136,7 @@ END $$
 CREATE FUNCTION {{.Self}}({{.Row}}) RETURNS int8 {{template "definer"}} STABLE AS $$
 BEGIN
     RETURN (SELECT count(*) FROM {{.Versions}} r WHERE r.tine_branch = tine_run.branch() AND r.tine_deleted
-            AND r.tine_from = pg_current_xact_id_if_assigned() AND ROW({{list .All "@version"}})::text = $1::text);
+            AND r.tine_from = pg_current_xact_id_if_assigned() AND {{.Image "@version"}} = {{.Image "($1).@name"}});
 END $$
 {{end}}
 

@@ -23,7 +23,7 @@ DECLARE
 BEGIN
     IF {{.Need "claim"}}(tine_old, {{if .Key}}CASE TG_OP WHEN 'DELETE' THEN 4 ELSE 3 END{{else}}4{{end}}, 'w')
     {{- if and (not .Key) $v.Repeat}} AND {{.Need "copy left"}}(tine_old)
-    {{- if $v.Placed}} AND tine_run.first_visit(concat(OLD.ctid, tine_old, {{.Need "removals"}}(tine_old))){{end}}{{end}} THEN
+    {{- if $v.Placed}} AND tine_run.first_visit(concat(OLD.ctid, {{.Hash "tine_old"}}, ' ', {{.Need "removals"}}(tine_old))){{end}}{{end}} THEN
         RETURN CASE TG_OP WHEN 'DELETE' THEN OLD ELSE NEW END;
     END IF;
 {{- if eq $v.Repeat "skip"}}
@@ -81,7 +81,7 @@ BEGIN
     tine_done := {{.Need "put"}}(tine_old, tine_new);
 {{- if .KeepsRows $v}}
     INSERT INTO tine_run.events (depth, position, handler, name, rule, old_row, new_row)
-    VALUES (-pg_trigger_depth(), tine_run.next_position(), '{{.Self}}', tine_op, '', tine_old::text, tine_new::text);
+    VALUES (-pg_trigger_depth(), tine_run.next_position(), '{{.Self}}', tine_op, '', tine_run.pack(tine_old), tine_run.pack(tine_new));
 {{- end}}
 {{- range .Triggers $v "AFTER" true}}
     IF {{.Fires}} THEN
@@ -115,7 +115,7 @@ BEGIN
     WITH kept AS (
         DELETE FROM tine_run.events
         WHERE TG_WHEN = 'AFTER' AND (xact, depth, handler, name) = (pg_current_xact_id(), -pg_trigger_depth(), '{{.Self}}', tine_op) RETURNING *)
-    SELECT array_agg(old_row::{{.Row}} ORDER BY position), array_agg(new_row::{{.Row}} ORDER BY position)
+    SELECT array_agg(tine_run.unpack(old_row, tine_old) ORDER BY position), array_agg(tine_run.unpack(new_row, tine_new) ORDER BY position)
     INTO tine_old_rows, tine_new_rows FROM kept;
 {{- end}}
 {{- range .Triggers $v "BEFORE" false}}
@@ -239,8 +239,8 @@ END $$
 CREATE FUNCTION {{.Self}}(tine_event text, text, text) RETURNS void LANGUAGE plpgsql AS $$
 #variable_conflict use_column
 DECLARE
-    tine_old {{.Row}} := $2::{{.Row}};
-    tine_new {{.Row}} := $3::{{.Row}};
+    tine_old {{.Row}} := tine_run.unpack($2, NULL::{{.Row}});
+    tine_new {{.Row}} := tine_run.unpack($3, NULL::{{.Row}});
     tine_found {{.Row}};
     tine_op text := CASE WHEN $2 IS NULL THEN 'INSERT' WHEN $3 IS NULL THEN 'DELETE' ELSE 'UPDATE' END;
 BEGIN

@@ -232,7 +232,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.describe(kind text, object oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC
 SET extra_float_digits = 3 SET standard_conforming_strings = on SET quote_all_identifiers = off SET bytea_output = hex
-SET plan_cache_mode = force_generic_plan AS $$
+SET lc_monetary = 'C' SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN tine.describe_kind(kind, object) || jsonb_build_object('comment',
         obj_description(object, CASE kind WHEN 'function' THEN 'pg_proc' WHEN 'type' THEN 'pg_type' WHEN 'schema' THEN 'pg_namespace' ELSE 'pg_class' END::name));

@@ -1,0 +1,84 @@
+package views
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A session chooses how values print and how text is read, and some of its choices lose
+// information. So generated code makes text only through runtime_values.sql, and tells
+// whole rows apart by their binary form.
+
+// unsteady matches the types whose text a session may read in a way of its own. One with a schema may hold any of the others.
+var unsteady = regexp.MustCompile(`^(money|xml|reg)|[.\]]`)
+
+// unpacked reads text that tine_run.pack could have written.
+func unpacked(text, kind string) string {
+	if !unsteady.MatchString(kind) {
+		return schema.Cast(text, kind)
+	}
+	return fmt.Sprintf("tine_run.unpack(%s, NULL::%s)", text, kind)
+}
+
+// fresh calls a STABLE function on everything committed so far. It is for the
+// body of a VOLATILE function, where READ COMMITTED does that by itself.
+func fresh(result, function string, args ...string) string {
+	spelled := slices.Clone(args)
+	for i, arg := range args {
+		if spelled[i] = "'NULL'"; arg != "NULL" {
+			spelled[i] = "tine_run.as_sql(" + arg + ")"
+		}
+	}
+	query := fmt.Sprintf("format('SELECT tine_run.pack(%s(%s))', %s)", function, strings.Repeat(",%s", len(args))[1:], strings.Join(spelled, ", "))
+	return fmt.Sprintf("(CASE WHEN tine_run.read_committed() THEN %s(%s) ELSE %s END)", function, strings.Join(args, ", "), unpacked("tine_run.latest("+query+")", result))
+}
+
+// Image is the same for two rows of a table exactly if they hold the same values. pattern is as for each.
+func (t table) Image(pattern string) string {
+	values := make([]string, len(t.Columns))
+	for i, c := range t.All() {
+		if values[i] = each([]*schema.Column{c}, pattern, ""); !t.sends(c) {
+			values[i] = "tine_run.pack(" + values[i] + ")"
+		}
+	}
+	return "pg_catalog.record_send(ROW(" + strings.Join(values, ", ") + "))"
+}
+
+// sends reports whether a column surely has a binary form.
+func (t table) sends(c *schema.Column) bool {
+	if !strings.Contains(c.Stored, ".") {
+		return !strings.HasPrefix(c.Stored, "aclitem") && !strings.HasPrefix(c.Stored, "gtsvector")
+	}
+	return slices.ContainsFunc(t.b.Catalog.Types, func(e *schema.Type) bool { return e.Kind == "e" && e.Schema+"."+e.Name.Name == c.Stored })
+}
+
+// Same is true if two rows of a table are one: they have the same key or, without one, the same values.
+func (b *Builder) Same(t *schema.Table, one, other string) string { return b.table(t).same(one, other) }
+
+func (t table) same(a, b string) string {
+	if len(t.Key) > 0 {
+		return each(t.Keys(), a+".@name @equal "+b+".@name", " AND ")
+	}
+	return fmt.Sprintf("pg_catalog.num_nulls(%s) = 0 AND %s = %s", b, t.Image(a+".@name"), t.Image(b+".@name"))
+}
+
+// unhashable matches the types, PostgreSQL's and its extensions', that have a b-tree class but no hash class.
+var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg)\b`)
+
+func hashable(c *schema.Column) bool { return c == nil || !unhashable.MatchString(c.Stored) }
+
+// Hash stands for a row in locks. Without a key, equal rows share one.
+func (t table) Hash(row string) string {
+	values := t.Image(row + ".@name")
+	if len(t.Key) > 0 {
+		values = each(slices.DeleteFunc(t.Keys(), func(c *schema.Column) bool { return !hashable(c) }), row+".@name", ", ")
+	}
+	if values == "" {
+		return "2"
+	}
+	return "hash_record_extended(ROW(" + values + "), 0)"
+}
