@@ -63,7 +63,10 @@ func (r Read) Source() source {
 	param := func(n int, kind string) string { return fmt.Sprintf("$%d::pg_catalog.%s", r.Params+n, kind) }
 	s := source{Sealed: true, Gate: "true", Branch: param(1, "int8"), Branches: param(2, "int8[]"), Snapshots: param(3, "pg_snapshot[]"), Cut: param(4, "pg_snapshot")}
 	s.Horizon = "pg_catalog.pg_snapshot_xmin(" + s.Cut + ")"
-	s.Age = "pg_catalog.age(" + s.Horizon + "::pg_catalog.xid)"
+	s.Age = "tine_run.age_of(" + s.Horizon + ")"
+	if r.Key == nil { // a subquery costs more to set up, and is evaluated only once
+		s.Age = "(SELECT " + s.Age + ")"
+	}
 	return s
 }
 

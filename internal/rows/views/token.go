@@ -112,12 +112,12 @@ var fromToken = source{
 	Snapshots: "(SELECT tine_run.field(4)::pg_snapshot[])",
 	Cut:       "(SELECT tine_run.field(5)::pg_snapshot)",
 	Horizon:   "(SELECT pg_snapshot_xmin(tine_run.field(5)::pg_snapshot))",
-	Age:       "(SELECT age(pg_snapshot_xmin(tine_run.field(5)::pg_snapshot)::xid))",
+	Age:       "(SELECT tine_run.age_of(pg_snapshot_xmin(tine_run.field(5)::pg_snapshot)))",
 }
 
 var fromVariables = source{
 	Branch: "tine_own", Branches: "tine_branches", Snapshots: "tine_snapshots", Cut: "tine_cut",
-	Horizon: "pg_snapshot_xmin(tine_cut)", Age: "age(pg_snapshot_xmin(tine_cut)::xid)",
+	Horizon: "pg_snapshot_xmin(tine_cut)", Age: "tine_run.age_of(pg_snapshot_xmin(tine_cut))",
 }
 
 // Sees is true of a branch's version that is current in one of the lineage's layers.

@@ -142,6 +142,12 @@ BEGIN
 END $$;
 CREATE OR REPLACE TRIGGER answer BEFORE DELETE ON tine_run.spring EXECUTE FUNCTION tine_run.answer_latest();
 
+-- The age beyond which a row's xmin precedes a horizon. Ages have 32 bits, so none does once the horizon is 2^31 transactions old.
+CREATE OR REPLACE FUNCTION tine_run.age_of(horizon xid8) RETURNS int
+LANGUAGE sql STABLE PARALLEL RESTRICTED RETURN CASE
+    WHEN age(horizon::xid) >= 0 AND pg_snapshot_xmax(pg_current_snapshot())::text::int8 - horizon::text::int8 < 2147483648 THEN age(horizon::xid)
+    ELSE 2147483647 END;
+
 -- Whether a live row was written before a cut's oldest open transaction. On main's server the row
 -- has its own xmin, and on a row host the full id of main's transaction. Both forms are inlined.
 CREATE OR REPLACE FUNCTION tine_run.precedes(writer xid, horizon xid8, horizon_age int) RETURNS bool

@@ -5,7 +5,8 @@
 -- history row; any other is marked absent. So at most one history row of a key
 -- is visible in a cut, and it can tell by itself.
 
--- Whether this transaction wrote a visible row. Its xmin may be a savepoint's.
+-- False if this transaction did not write a visible row, whose xmin may be a savepoint's. True is only a hint:
+-- a frozen row keeps its xmin while those 32 bits come round again, and a rewrite stamps every row of a table.
 CREATE OR REPLACE FUNCTION tine.wrote(writer xid) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -30,10 +31,12 @@ LANGUAGE sql STABLE RETURN (
                       ELSE format(', %s.%I', source, name) END, '' ORDER BY ordinal)
     FROM tine.columns(columns));
 
--- AFTER triggers can fire out of order (one trigger may update a row whose own
--- event is still queued), so the body asks the old row, not the history, whether
--- this transaction wrote it. The writer's history row has the same xmin as the
--- row itself, which finds it near the end of the index even on a hot key.
+-- A row that seems to be this transaction's own, of a key that it has left no history for, is
+-- recorded under a doubt. Either the hint is wrong, or the event that made the row is still queued,
+-- as when one trigger updates a row of the statement that fired it. That event takes the record back.
+--
+-- The writer's history row has the same xmin as the row itself, which finds it near the end of
+-- the index even on a hot key. Only ids of the last 2^31 are sure to differ in those 32 bits.
 CREATE OR REPLACE FUNCTION tine.create_recorder(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -51,19 +54,28 @@ BEGIN
         $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'), tine.trigger_values(t.columns, 'NEW'));
     ELSE
         body := format($sql$
+            IF TG_OP <> 'DELETE' AND current_setting('tine.doubting', true) = 'on' THEN
+                DELETE FROM tine.doubts d WHERE (d.xact, d.file, d.place) = (pg_current_xact_id(), pg_relation_filenode(TG_RELID), NEW.ctid)
+                RETURNING d.entry INTO tine_entry;
+                IF FOUND THEN
+                    DELETE FROM tine_rows.h%1$s h WHERE %8$s AND h.tine_to = pg_current_xact_id() AND h.tine_order = tine_entry;
+                END IF;
+            END IF;
             IF TG_OP <> 'INSERT' THEN
                 IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) THEN
-                    -- Unless a rewrite of the table gave it that xmin.
-                    replaces := current_setting('tine.rewrote', true) = 'on';
-                    IF replaces THEN
-                        replaces := NOT EXISTS (SELECT FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to = pg_current_xact_id());
-                    END IF;
+                    doubted := true;
+                    replaces := NOT EXISTS (SELECT FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to = pg_current_xact_id());
                 END IF;
                 IF replaces THEN
                     INSERT INTO tine_rows.h%1$s (tine_from, tine_absent %2$s) VALUES (coalesce(
-                        (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.xmin = OLD.xmin ORDER BY h.tine_to DESC LIMIT 1),
+                        (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.xmin = OLD.xmin AND h.tine_to <> pg_current_xact_id()
+                         AND h.tine_to > greatest(pg_current_xact_id()::text::int8 - 2147483648, 0)::text::xid8 ORDER BY h.tine_to DESC LIMIT 1),
                         (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to <> pg_current_xact_id() ORDER BY h.tine_order DESC LIMIT 1),
                         '0'), false %3$s);
+                    IF doubted THEN
+                        INSERT INTO tine.doubts VALUES (pg_current_xact_id(), pg_relation_filenode(TG_RELID), OLD.ctid, currval('tine.history_order'));
+                        PERFORM set_config('tine.doubting', 'on', true);
+                    END IF;
                 END IF;
             END IF;
             IF TG_OP = 'INSERT' OR (TG_OP = 'UPDATE' AND NOT (%5$s)) THEN
@@ -71,7 +83,7 @@ BEGIN
             END IF;
         $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
             tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
-            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'));
+            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s', ' AND '));
     END IF;
     -- Without enable_seqscan, a plan made while the history was empty would scan it for ever.
     EXECUTE format($sql$
@@ -81,6 +93,8 @@ BEGIN
         #variable_conflict use_column
         DECLARE
             replaces bool := true;
+            doubted bool;
+            tine_entry int8;
         BEGIN
             IF starts_with(session_user, 'tine_branch') THEN
                 PERFORM tine.refuse_branch();
@@ -94,6 +108,9 @@ BEGIN
         END
     $sql$, t.id, body));
 END $$;
+
+-- Those of an earlier release.
+SELECT tine.create_recorder(t) FROM tine.tables t WHERE relation IS NOT NULL;
 
 -- Puts the triggers on a table that holds rows, or back after DISABLE TRIGGER ALL.
 CREATE OR REPLACE FUNCTION tine.watch(t tine.tables, leaf regclass) RETURNS void

@@ -89,6 +89,7 @@ BEGIN
     DELETE FROM tine.markers m USING tine.markers h
     WHERE h.id = horizon AND m.id < horizon AND pg_snapshot_xmax(m.snapshot) < pg_snapshot_xmax(h.snapshot)
       AND (m.id IN (SELECT unnest(kept))) IS NOT TRUE;
+    DELETE FROM tine.doubts;
     IF to_regclass('tine_run.shortcuts') IS NOT NULL THEN -- each is dropped like a branch, once its cut is gone
         WITH gone AS (DELETE FROM tine_run.shortcuts WHERE marker < 1::int8 << 62 AND marker NOT IN (SELECT id FROM tine.markers) RETURNING marker)
         INSERT INTO tine.lingering SELECT -marker FROM gone ON CONFLICT DO NOTHING;

@@ -128,6 +128,9 @@ CREATE TABLE tine.restored_hosts (host int2, backup text, span jsonb NOT NULL, c
 -- Orders the history of one key. Transaction ids do not: they are not in commit order.
 CREATE SEQUENCE tine.history_order;
 
+-- History rows, by tine_order, that their own transaction may yet take back. See tine.create_recorder.
+CREATE UNLOGGED TABLE tine.doubts (xact xid8, file oid, place tid, entry int8 NOT NULL, PRIMARY KEY (xact, file, place));
+
 -- The last transaction that changed main in a way that older snapshots cannot
 -- read past. It is a sequence so that those snapshots see it.
 CREATE SEQUENCE tine.last_rewrite;
