@@ -64,7 +64,7 @@ func (b *builder) build() Migration {
 	for _, table := range to.Tables {
 		for _, statement := range table.Trimmings {
 			if b.faithful { // one that names what Tine does not version must not keep the rest from loading
-				b.after("DO %s", schema.Literal("BEGIN EXECUTE "+schema.Literal(statement)+"; EXCEPTION WHEN syntax_error_or_access_rule_violation THEN END"))
+				b.after("%s", ifPossible(statement))
 			}
 		}
 	}

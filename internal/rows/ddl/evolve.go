@@ -21,6 +21,7 @@ type evolution struct {
 
 	next     *schema.Catalog
 	first    []Step // under the old generation
+	labels   []Step // before all others
 	trusted  []Step
 	rebuilds []rebuild
 	fills    []*schema.View
@@ -30,6 +31,9 @@ type evolution struct {
 func (e *evolution) run(ctx context.Context) (err error) {
 	if reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "") {
 		return nil
+	}
+	if err := e.checkLabelUse(ctx); err != nil {
+		return err
 	}
 	next := *e.Catalog
 	e.next = &next
@@ -126,7 +130,7 @@ func (e *evolution) schemas(ctx context.Context) error {
 }
 
 func evolveFunction(_ context.Context, next, original, _, _ *schema.Function) error {
-	if next.Language != "sql" && next.Language != "plpgsql" || original != nil && original.Language != next.Language && original.Language != "sql" && original.Language != "plpgsql" {
+	if !next.Interpreted() || original != nil && !original.Interpreted() {
 		return refuse("changing a function in a language other than SQL and PL/pgSQL is not supported")
 	}
 	return nil
@@ -196,17 +200,17 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 	if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
 		return err
 	}
-	create := Realize(e.next, next.Definition)
 	if next.Kind == "e" {
-		create = "CREATE TYPE " + next.Real.SQL() + " AS ENUM (" + literals(next.Labels) + ")"
+		return e.createEnum(ctx, next, original)
 	}
-	_, err = e.tx.Exec(ctx, create)
+	_, err = e.tx.Exec(ctx, Realize(e.next, next.Definition))
 	return err
 }
 
 // assemble registers the generations, and lists the steps that lead through them.
 func (e *evolution) assemble(ctx context.Context) error {
 	own, at := e.Own, e.Catalog
+	e.change.Steps = e.labels
 	enter := func(catalog *schema.Catalog, steps []Step) error {
 		if err := Register(ctx, e.tx, e.Branch, at, catalog); err != nil {
 			return err

@@ -103,6 +103,8 @@ func relevant(c *schema.Catalog, s *statement) *schema.Catalog {
 			reach(o)
 		} else if slices.ContainsFunc(takes, func(n schema.Name) bool { return couldBeGenerated(n.Name, words) }) {
 			chosen[o] = true
+		} else if f, ok := o.(*schema.Function); ok && f.Kind == kindImplicit {
+			chosen[o] = true
 		}
 	}
 	for round, grew := 0, s.reachesDependants; grew; round++ {

@@ -48,6 +48,8 @@ type Request struct {
 	Fresh    bool              // the database is one that the branch has created
 	Path     []string          // the schemas of search_path
 	Settings map[string]string // others that affect the statement, such as TimeZone
+	// Committed returns the branch's schema without the changes of the session's open transaction. It may be nil.
+	Committed func() (*schema.Catalog, error)
 }
 
 // Change is what the session must do, in its own transaction, for a statement to take effect.
@@ -90,9 +92,13 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 	if s.grant != nil && p.OnRowHost {
 		s.grant.roles = nil
 	}
+	loadable, err := p.loadable(ctx, r.Catalog)
+	if err != nil {
+		return nil, err
+	}
 	change := &Change{Catalog: r.Catalog}
-	t := &trial{loaded: relevant(r.Catalog, s), missing: map[*schema.Column]string{}, restarted: map[uint32]int64{}}
-	if err := p.Inspect(ctx, t.loaded, func(conn *pgx.Conn) error { return t.run(ctx, conn, r, s, change) }); err != nil {
+	t := &trial{loaded: relevant(loadable, s), missing: map[*schema.Column]string{}, restarted: map[uint32]int64{}}
+	if err := p.lend(ctx, t.loaded, func(conn *pgx.Conn) error { return t.run(ctx, conn, r, s, change) }); err != nil {
 		return nil, err
 	}
 	err = pgx.BeginFunc(ctx, p.Admin, func(tx pgx.Tx) error {
@@ -123,7 +129,7 @@ func (t *trial) run(ctx context.Context, conn *pgx.Conn, r Request, s *statement
 		if name.Name == "" || oid == &t.converted && len(s.using) == 0 {
 			continue
 		}
-		if err := conn.QueryRow(ctx, `SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)`, strings.TrimPrefix(name.SQL(), `"".`)).Scan(oid); err != nil {
+		if err := conn.QueryRow(ctx, `SELECT coalesce(pg_catalog.to_regclass($1)::oid, 0)`, asWritten(name)).Scan(oid); err != nil {
 			return err
 		}
 	}
@@ -143,6 +149,14 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 			return err
 		}
 	}
+	if s.absent != nil {
+		return t.dropAbsent(ctx, conn, s, change)
+	}
+	if s.concurrent.Name != "" {
+		if err := checkConcurrent(ctx, conn, r, s); err != nil {
+			return err
+		}
+	}
 	if s.extension != nil { // dumps repeat the comment that it comes with
 		same, err := conn.Exec(ctx, `SELECT FROM pg_catalog.pg_extension WHERE extname = $1 AND pg_catalog.obj_description(oid, 'pg_extension') = $2`,
 			s.extension.Object.GetString_().GetSval(), s.extension.Comment)
@@ -156,10 +170,7 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 	if err := conn.QueryRow(ctx, extensions).Scan(&before); err != nil {
 		return err
 	}
-	conn.PgConn().CustomData()[noticesKey] = &change.Notices
-	tag, err := conn.PgConn().ExecParams(ctx, s.sql, nil, nil, nil, nil).Close()
-	delete(conn.PgConn().CustomData(), noticesKey)
-	if change.Tag = tag.String(); err == nil {
+	if err = t.exec(ctx, conn, s.sql, change); err == nil {
 		err = conn.QueryRow(ctx, extensions).Scan(&after)
 	}
 	switch {
@@ -175,6 +186,15 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 		change.Notices = nil
 	}
 	return nil
+}
+
+// exec runs the user's statement, and gives the change its tag and notices.
+func (t *trial) exec(ctx context.Context, conn *pgx.Conn, sql string, change *Change) error {
+	conn.PgConn().CustomData()[noticesKey] = &change.Notices
+	defer delete(conn.PgConn().CustomData(), noticesKey)
+	tag, err := conn.PgConn().ExecParams(ctx, sql, nil, nil, nil, nil).Close()
+	change.Tag = tag.String()
+	return err
 }
 
 // readValues reads what descriptions leave out.

@@ -101,6 +101,15 @@ func (p *Planner) Extensions(ctx context.Context) ([]string, error) {
 
 // Inspect lends fn an empty copy of a catalog, in a transaction that it then rolls back.
 func (p *Planner) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
+	loadable, err := p.loadable(ctx, catalog)
+	if err != nil {
+		return err
+	}
+	return p.lend(ctx, loadable, fn)
+}
+
+// lend is Inspect for a catalog that is loadable.
+func (p *Planner) lend(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
 	extensions, err := p.Extensions(ctx)
 	if err != nil {
 		return err
@@ -129,16 +138,7 @@ func (p *Planner) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(
 }
 
 func load(ctx context.Context, conn *pgx.Conn, catalog *schema.Catalog) error {
-	loadable := *catalog
-	loadable.Functions = slices.Clone(catalog.Functions)
-	for i, f := range loadable.Functions {
-		if f.Language != "sql" && f.Language != "plpgsql" && f.Definition != "" {
-			stub := *f
-			stub.Definition = strings.Replace(strings.Split(withoutBody(f), "\nAS '")[0], " LANGUAGE "+f.Language, " LANGUAGE plpgsql", 1) + " AS 'BEGIN END'"
-			loadable.Functions[i] = &stub
-		}
-	}
-	migration := (&builder{from: &schema.Catalog{}, to: &loadable, faithful: true}).build()
+	migration := (&builder{from: &schema.Catalog{}, to: catalog, faithful: true}).build()
 	script := []string{"BEGIN", "LOCK tine.turn", "SET LOCAL check_function_bodies = off"}
 	if !hasSchema(catalog, "public") {
 		script = append(script, "DROP SCHEMA public CASCADE")

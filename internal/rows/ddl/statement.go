@@ -29,6 +29,8 @@ type statement struct {
 	mustBeNew                                 bool            // its extension
 	extension                                 *pg.CommentStmt // that it comments on
 	restarts                                  bool            // it sets a sequence
+	absent                                    *pg.DropStmt    // of what a branch can only find to be missing
+	concurrent                                schema.Name     // the relation that it changes CONCURRENTLY, as written
 }
 
 func refuse(format string, args ...any) *pgconn.PgError {
@@ -115,7 +117,10 @@ func (s *statement) admit(node *pg.Node) (err error) {
 		return permanent(create.Into.Rel)
 	case *pg.Node_RefreshMatViewStmt:
 		refresh := n.RefreshMatViewStmt
-		s.refreshed, s.withData = schema.Name{Schema: refresh.Relation.Schemaname, Name: refresh.Relation.Relname}, !refresh.SkipData
+		s.refreshed, s.withData = nameOf(refresh.Relation), !refresh.SkipData
+		if refresh.Concurrent && s.withData {
+			s.concurrent = s.refreshed
+		}
 		refresh.Concurrent, refresh.SkipData = refresh.Concurrent && refresh.SkipData, true
 	case *pg.Node_GrantStmt:
 		return s.admitGrant(n.GrantStmt)
@@ -127,7 +132,9 @@ func (s *statement) admit(node *pg.Node) (err error) {
 			return refuse("schemas named tine or tine_*, or created with an owner or contents, are not supported")
 		}
 	case *pg.Node_IndexStmt:
-		n.IndexStmt.Concurrent = false
+		if n.IndexStmt.Concurrent {
+			s.concurrent, n.IndexStmt.Concurrent = nameOf(n.IndexStmt.Relation), false
+		}
 	case *pg.Node_ViewStmt:
 		return permanent(n.ViewStmt.View)
 	case *pg.Node_CreateSeqStmt:
@@ -166,9 +173,15 @@ func (s *statement) admit(node *pg.Node) (err error) {
 		return oneOf("COMMENT", n.CommentStmt.Objtype, described, describedParts, []pg.ObjectType{pg.ObjectType_OBJECT_SCHEMA})
 	case *pg.Node_DropStmt:
 		drop := n.DropStmt
-		drop.Concurrent = false
 		s.reachesDependants, s.dropsSchemas = true, drop.RemoveType == pg.ObjectType_OBJECT_SCHEMA
 		s.cascades = drop.Behavior == pg.DropBehavior_DROP_CASCADE
+		if drop.Concurrent {
+			return s.admitConcurrentDrop(drop)
+		}
+		if slices.Contains(mirrored, drop.RemoveType) {
+			s.absent = drop
+			return nil
+		}
 		return oneOf("DROP", drop.RemoveType, described, describedParts, []pg.ObjectType{pg.ObjectType_OBJECT_SCHEMA})
 	}
 	return nil
@@ -196,7 +209,7 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 	if alter.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return oneOf("ALTER", alter.Objtype)
 	}
-	s.table = schema.Name{Schema: alter.Relation.Schemaname, Name: alter.Relation.Relname}
+	s.table = nameOf(alter.Relation)
 	for _, node := range alter.Cmds {
 		command := node.GetAlterTableCmd()
 		if !slices.Contains(alterations, command.Subtype) {

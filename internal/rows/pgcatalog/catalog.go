@@ -31,7 +31,7 @@ import (
 )
 
 // format is in the names of the schemas. Change it with the files in sql/.
-const format = "2"
+const format = "3"
 
 const commonSchema = "tine_catalog_" + format
 
@@ -69,7 +69,7 @@ func (c *Catalogs) install(ctx context.Context) error {
 			return err
 		}
 		err = createOnce(ctx, conn, commonSchema, func() error {
-			_, err := conn.Exec(ctx, render("common", map[string]any{"Schema": commonSchema, "Role": schema.Quote(c.role), "Tables": c.tables}))
+			_, err := conn.Exec(ctx, render("common", map[string]any{"Schema": commonSchema, "Role": schema.Quote(c.role), "Tables": c.tables, "Uncopied": uncopied}))
 			return err
 		})
 		if err == nil {
@@ -151,7 +151,7 @@ func (c *Catalogs) dumpMain(ctx context.Context, conn *pgx.Conn, users *schema.C
 	if err != nil {
 		return nil, err
 	}
-	d, err := c.takeDump(ctx, conn, path)
+	d, err := c.dumpAll(ctx, conn, path)
 	_, undone := conn.Exec(ctx, `ROLLBACK`)
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == sqlstate.LockNotAvailable {
 		err = errMainDiffers
@@ -161,17 +161,13 @@ func (c *Catalogs) dumpMain(ctx context.Context, conn *pgx.Conn, users *schema.C
 
 func (c *Catalogs) dumpScratch(ctx context.Context, main *pgx.Conn, users *schema.Catalog, path []string) (d *dump, err error) {
 	err = c.store.Inspect(ctx, users, func(conn *pgx.Conn) (err error) {
-		d, err = c.takeDump(ctx, conn, path)
+		d, err = c.dumpAll(ctx, conn, path)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := d.renumber(ctx, main, users); err != nil {
-		return nil, err
-	}
-	d.populate(users)
-	return d, nil
+	return d, c.complete(ctx, d, main, users, path)
 }
 
 var copyEscapes = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)

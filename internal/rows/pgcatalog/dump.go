@@ -27,28 +27,44 @@ type object struct {
 	OID      uint32
 	Catalog  string
 	Identity string // qualified, and quoted where needed
-	Schema   string // of a relation
+	Schema   string // of a relation, function or type
 	Name     string
+	Compiled bool // a description does not hold all of it: it is a function in C, an aggregate, an extension or the like
 }
+
+func (o object) key() string { return o.Catalog + o.Identity }
+
+func (o object) name() schema.Name { return schema.Name{Schema: o.Schema, Name: o.Name} }
 
 const usersSchemas = `nspname !~ '^(pg_|tine_|tine$|information_schema$)'`
 
-// takeDump reads conn, which must be in a transaction that is then rolled back.
-//
-// Names are spelled for the session's search path, where the user's functions
-// could stand in for ours. So every query is planned, as a cursor, before that path is set.
-func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, path []string) (*dump, error) {
+// identify lists the user's objects. conn must be in a transaction that is then rolled back.
+func identify(ctx context.Context, conn *pgx.Conn) ([]object, error) {
 	if _, err := conn.Exec(ctx, `SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL jit = off`); err != nil {
 		return nil, err
 	}
-	result, _ := conn.Query(ctx, render("identify", usersSchemas))
-	objects, err := pgx.CollectRows(result, pgx.RowToStructByPos[object])
+	result, _ := conn.Query(ctx, render("identify", map[string]any{"Schemas": usersSchemas, "Uncopied": uncopied}))
+	return pgx.CollectRows(result, pgx.RowToStructByPos[object])
+}
+
+func (c *Catalogs) dumpAll(ctx context.Context, conn *pgx.Conn, path []string) (*dump, error) {
+	objects, err := identify(ctx, conn)
 	if err != nil {
 		return nil, err
 	}
-	oids := make([]string, len(objects))
-	for i, o := range objects {
-		oids[i] = fmt.Sprint(o.OID)
+	return c.takeDump(ctx, conn, objects, path)
+}
+
+// takeDump reads what the catalogs say of objects that identify has just found.
+//
+// Names are spelled for the session's search path, where the user's functions
+// could stand in for ours. So every query is planned, as a cursor, before that path is set.
+func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, objects []object, path []string) (*dump, error) {
+	var oids []string
+	for _, o := range objects {
+		if _, real := uncopied[o.Catalog]; !real {
+			oids = append(oids, fmt.Sprint(o.OID))
+		}
 	}
 	known := [][]byte{[]byte("{" + strings.Join(oids, ",") + "}")}
 
@@ -79,24 +95,30 @@ func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, path []string) 
 	return d, nil
 }
 
-// renumber gives the objects of a scratch database OIDs that last. A type gets
-// the one that it has in results, a relation the one in the user's schema, and
-// anything else a hash of its name.
-func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog) error {
+// renumber gives the objects of a scratch database OIDs that last. A type gets the one that it has in results,
+// and a relation the one in the user's schema. What uncopied catalogs may refer to gets main's, and anything else a hash of its name.
+func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog, mains []object) error {
 	numbers, err := d.realTypes(ctx, main, users)
 	if err != nil {
 		return err
 	}
-	relations, taken := relationOIDs(users), map[uint32]bool{}
+	relations, taken, shared := relationOIDs(users), map[uint32]bool{}, map[string]uint32{}
 	for _, oid := range relations {
 		taken[oid] = true
 	}
+	for _, o := range mains {
+		if _, real := uncopied[o.Catalog]; real || o.Catalog == "pg_namespace" || o.Catalog == "pg_proc" || o.Compiled {
+			shared[o.key()] = o.OID
+		}
+	}
 	slices.SortFunc(d.objects, func(a, b object) int { return strings.Compare(a.Identity, b.Identity) })
 	for _, o := range d.objects {
-		if oid := relations[schema.Name{Schema: o.Schema, Name: o.Name}]; oid != 0 && o.Catalog == "pg_class" {
+		if oid := relations[o.name()]; oid != 0 && o.Catalog == "pg_class" {
+			numbers[o.OID] = oid
+		} else if oid := shared[o.key()]; oid != 0 {
 			numbers[o.OID] = oid
 		}
-		for hash := crc32.ChecksumIEEE([]byte(o.Catalog + o.Identity)); numbers[o.OID] == 0; hash++ {
+		for hash := crc32.ChecksumIEEE([]byte(o.key())); numbers[o.OID] == 0; hash++ {
 			if oid := 1<<30 | hash%(1<<30); !taken[oid] { // positive as an int4 too
 				numbers[o.OID], taken[oid] = oid, true
 			}

@@ -24,6 +24,7 @@ type table struct {
 	Name    string
 	Key     string // the column that says whose row it is
 	index   string // a second column that queries look up
+	Class   string // the column that says which catalog Key is of, if it may be any
 	of      string // the relation that its expressions refer to
 	columns []column
 }
@@ -50,8 +51,16 @@ var copied = []table{
 	{Name: "pg_proc", Key: "oid", of: "0"},
 	{Name: "pg_aggregate", Key: "aggfnoid"},
 	{Name: "pg_extension", Key: "oid"},
-	{Name: "pg_description", Key: "objoid"},
-	{Name: "pg_depend", Key: "objid", index: "refobjid"},
+	{Name: "pg_description", Key: "objoid", Class: "classoid"},
+	{Name: "pg_depend", Key: "objid", Class: "classid", index: "refobjid"},
+}
+
+// uncopied are the catalogs of objects that every branch shares with main, each with the column that holds an object's schema.
+var uncopied = map[string]string{
+	"pg_operator": "oprnamespace", "pg_opclass": "opcnamespace", "pg_opfamily": "opfnamespace", "pg_collation": "collnamespace",
+	"pg_conversion": "connamespace", "pg_ts_config": "cfgnamespace", "pg_ts_dict": "dictnamespace", "pg_ts_parser": "prsnamespace",
+	"pg_ts_template": "tmplnamespace", "pg_cast": "", "pg_am": "", "pg_amop": "", "pg_amproc": "", "pg_language": "", "pg_transform": "",
+	"pg_foreign_data_wrapper": "", "pg_foreign_server": "",
 }
 
 // describeTables learns the copied catalogs' columns, which vary with the server's version.

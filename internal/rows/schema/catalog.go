@@ -159,6 +159,9 @@ type Function struct {
 	Definition      string `json:"definition"` // CREATE OR REPLACE ...; empty for an aggregate
 }
 
+// Interpreted reports whether the function is in a language that Tine reads.
+func (f *Function) Interpreted() bool { return f.Language == "sql" || f.Language == "plpgsql" }
+
 // Sequence is a sequence. Its value is not versioned.
 type Sequence struct {
 	Object

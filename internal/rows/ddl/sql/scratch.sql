@@ -9,6 +9,11 @@ DECLARE
     routine regprocedure;
 BEGIN
     EXECUTE format('REVOKE ALL ON DATABASE %I FROM PUBLIC', current_database());
+    IF NOT EXISTS (SELECT FROM pg_foreign_server WHERE srvname = 'tine_nowhere') THEN
+        CREATE FOREIGN DATA WRAPPER tine_nowhere; -- with no handler, so its tables cannot be read
+        CREATE SERVER tine_nowhere FOREIGN DATA WRAPPER tine_nowhere;
+        GRANT USAGE ON FOREIGN SERVER tine_nowhere TO pg_database_owner;
+    END IF;
     -- A default is evaluated when its column is added, and must not see or stop another branch's statement.
     FOR routine IN SELECT oid FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND has_function_privilege('public', oid, 'EXECUTE')
         AND proname ~ '^pg_(stat_get_|terminate_backend|cancel_backend|(try_)?advisory_|logical_emit|lock_status|sleep)'

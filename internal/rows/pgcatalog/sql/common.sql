@@ -1,5 +1,5 @@
--- What every branch reads from the real catalogs: PostgreSQL's own objects, and
--- the session's temporary ones.
+-- What every branch reads from the real catalogs: PostgreSQL's own objects, the session's
+-- temporary ones, and the comments and dependencies of those whose catalogs are not copied.
 CREATE SCHEMA {{.Schema}};
 
 CREATE FUNCTION {{.Schema}}.temporary() RETURNS oid[] LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -17,7 +17,8 @@ RETURN object < 16384 AND object <> 2200 OR object = ANY ({{.Schema}}.temporary(
 {{range .Tables}}
 CREATE VIEW {{$.Schema}}.{{.Name}} WITH (security_barrier) AS
 SELECT {{.Shown}} FROM pg_catalog.{{.Name}}
-WHERE {{.Key}} < 16384 AND {{.Key}} <> 2200 OR {{.Key}} = ANY ((SELECT {{$.Schema}}.temporary())::oid[]);
+WHERE {{.Key}} < 16384 AND {{.Key}} <> 2200 OR {{.Key}} = ANY ((SELECT {{$.Schema}}.temporary())::oid[])
+{{- if .Class}} OR {{.Class}} = ANY (ARRAY[{{range $name, $_ := $.Uncopied}}'{{$name}}', {{end}}NULL]::regclass[]){{end}};
 {{end}}
 
 -- These take rows of the catalogs, whose copies are of other types.

@@ -1,7 +1,13 @@
 -- What PostgreSQL's functions answer about the objects in $1, under the search path of the moment.
-WITH known (oid) AS (SELECT unnest($1::oid[])),
+WITH RECURSIVE known (oid) AS (SELECT unnest($1::oid[])),
 styles (pretty) AS (VALUES (false), (true)),
 relations AS (SELECT pg_class.* FROM pg_class JOIN known USING (oid)),
+-- A branch cannot write these, and a scratch database cannot be asked about them.
+remote (oid) AS (
+    SELECT ftrelid FROM pg_foreign_table
+    UNION SELECT ev_class FROM remote JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = remote.oid
+    JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid
+),
 functions AS (SELECT pg_proc.* FROM pg_proc JOIN known USING (oid)),
 expressions (tree, relation) AS (
     SELECT adbin, adrelid FROM pg_attrdef JOIN known USING (oid)
@@ -15,13 +21,13 @@ facts (object, question, answer) AS (
         ('visible', pg_table_is_visible(oid)::text),
         ('partition key', pg_get_partkeydef(oid)),
         ('partition constraint', CASE WHEN relispartition AND relkind IN ('r', 'p') THEN pg_get_partition_constraintdef(oid) END),
-        ('updatable false', CASE WHEN relkind NOT IN ('i', 'I') THEN pg_relation_is_updatable(oid, false)::text END),
-        ('updatable true', CASE WHEN relkind NOT IN ('i', 'I') THEN pg_relation_is_updatable(oid, true)::text END)) f (question, answer)
+        ('updatable false', CASE WHEN oid IN (TABLE remote) THEN '0' WHEN relkind NOT IN ('i', 'I') THEN pg_relation_is_updatable(oid, false)::text END),
+        ('updatable true', CASE WHEN oid IN (TABLE remote) THEN '0' WHEN relkind NOT IN ('i', 'I') THEN pg_relation_is_updatable(oid, true)::text END)) f (question, answer)
     UNION ALL
     SELECT oid, 'definition ' || pretty, pg_get_viewdef(oid, pretty) FROM relations, styles WHERE relkind IN ('v', 'm')
     UNION ALL
-    SELECT oid, 'updatable ' || attnum || ' ' || pretty, pg_column_is_updatable(oid, attnum, pretty)::text
-    FROM relations JOIN pg_attribute ON attrelid = oid, styles WHERE relkind = 'v'
+    SELECT oid, 'updatable ' || attnum || ' ' || pretty, CASE WHEN oid IN (TABLE remote) THEN 'false' ELSE pg_column_is_updatable(oid, attnum, pretty)::text END
+    FROM relations JOIN pg_attribute ON attrelid = oid, styles WHERE relkind IN ('v', 'f')
     UNION ALL
     SELECT oid, 'definition ' || n || ' ' || pretty, pg_get_indexdef(oid, n, pretty)
     FROM relations, generate_series(0, relnatts) n, styles WHERE relkind IN ('i', 'I')

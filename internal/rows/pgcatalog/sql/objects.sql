@@ -7,7 +7,6 @@ UNION ALL TABLE relations
 UNION ALL TABLE types
 UNION ALL SELECT tableoid, oid FROM pg_proc WHERE pronamespace IN (SELECT oid FROM spaces)
 UNION ALL SELECT tableoid, oid FROM pg_constraint WHERE connamespace IN (SELECT oid FROM spaces)
-UNION ALL SELECT tableoid, oid FROM pg_extension WHERE extnamespace IN (SELECT oid FROM spaces)
 UNION ALL SELECT tableoid, oid FROM pg_statistic_ext WHERE stxnamespace IN (SELECT oid FROM spaces)
 UNION ALL SELECT tableoid, oid FROM pg_attrdef WHERE adrelid IN (SELECT oid FROM relations)
 UNION ALL SELECT tableoid, oid FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM relations)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // step is an element of the argument of tine_run.alter. Without SQL it is a notice.
@@ -31,7 +32,21 @@ func (t *Translation) alter() {
 	if t.describing || b.view.ReadOnly {
 		return
 	}
+	if alone := ddl.Alone(parse(t.text)); alone != "" && t.alters {
+		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot be executed from a function", alone))
+	} else if alone != "" && !t.idle {
+		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
+	}
 	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.text, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
+	request.Committed = func() (*schema.Catalog, error) {
+		generation, err := b.rewriter.runtime.Generation(t.Context, b.view.Branch)
+		if err != nil {
+			return nil, err
+		} else if generation == "" {
+			return b.rewriter.store.Catalog(t.Context, b.view)
+		}
+		return b.rewriter.store.CatalogOf(t.Context, generation)
+	}
 	for _, setting := range t.Ask(alterSettingsSQL) {
 		request.Settings[setting[0]] = setting[1]
 	}

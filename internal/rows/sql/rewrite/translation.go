@@ -64,6 +64,7 @@ type shared struct {
 	doubt        doubt
 	lookups      int  // see spend
 	describing   bool // the statement will not run
+	idle         bool // no transaction block is open
 	private      bool // the result holds only for this session, now
 	calls        bool // it names a copy of a function
 	namesObjects bool // the result depends on the catalog
@@ -72,7 +73,7 @@ type shared struct {
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	t := &Translation{
 		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs, serializable: scope.Serializable, oids: scope.OIDs,
-		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, describing: scope.Describing, doubt: doubt},
+		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, describing: scope.Describing, idle: scope.Idle, doubt: doubt},
 	}
 	t.builder = b.space.Builder(translator{t})
 	return t

@@ -3,3 +3,6 @@ CREATE TABLE parcels (id serial PRIMARY KEY, "order" bigint NOT NULL REFERENCES 
 CREATE INDEX ON parcels ("order");
 ALTER TABLE customers ADD joined date DEFAULT '2020-01-01';
 ALTER TABLE later RENAME TO sooner;
+ALTER TABLE shops ADD motto text DEFAULT 'hello';
+CREATE INDEX ON shops USING gist (motto gist_trgm_ops);
+CREATE VIEW outlooks AS SELECT joined, gladdest(mood) FROM customers GROUP BY joined;

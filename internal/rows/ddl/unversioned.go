@@ -1,0 +1,87 @@
+package ddl
+
+import (
+	"context"
+	_ "embed" // for the script
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Every branch uses main's aggregates, operators, casts, range types and text search objects, so no
+// description defines them. Described objects depend on them all the same, and a scratch database must have them.
+
+//go:embed sql/unversioned.sql
+var unversionedSQL string
+
+// unversioned is one row of that script.
+type unversioned struct{ Kind, Schema, Name, Arguments, Statement string }
+
+const (
+	kindAggregate = "aggregate"
+	kindForeign   = "foreign"
+	kindImplicit  = "implicit" // SQL can use it without a word that names it
+	kindMember    = "member"   // a relation that comes with its extension
+)
+
+// loadable returns a catalog that a role with no rights can build beside main's extensions.
+// Unversioned objects are among its functions, which are built from their text alone, after whatever that names.
+func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schema.Catalog, error) {
+	result, _ := p.Admin.Query(ctx, unversionedSQL)
+	all, err := pgx.CollectRows(result, pgx.RowToStructByPos[unversioned])
+	if err != nil {
+		return nil, err
+	}
+	c := *catalog
+	c.Functions = slices.Clone(c.Functions)
+	for i, f := range c.Functions {
+		if !f.Interpreted() && f.Definition != "" {
+			c.Functions[i] = &schema.Function{Object: f.Object, Arguments: f.Arguments, Definition: ifPossible(stub(f))}
+			c.Functions[i].Comment = ""
+		}
+	}
+	members := map[schema.Name]bool{}
+	for _, u := range all {
+		name := schema.Name{Schema: u.Schema, Name: u.Name}
+		f := &schema.Function{Object: schema.Object{Name: name}, Kind: u.Kind, Arguments: u.Arguments, Definition: ifPossible(u.Statement)}
+		switch u.Kind {
+		case kindMember:
+			members[name] = true
+		case kindAggregate:
+			if i := slices.IndexFunc(c.Functions, func(own *schema.Function) bool { return own.Kind == "a" && signature(own) == signature(f) }); i >= 0 {
+				f.OID, f.Origin, c.Functions[i] = c.Functions[i].OID, c.Functions[i].Origin, f
+			}
+		case kindForeign:
+			if slices.ContainsFunc(c.Views, func(v *schema.View) bool { return v.Kind == "f" && v.Name == name }) {
+				c.Functions = append(c.Functions, f)
+			}
+		default:
+			c.Functions = append(c.Functions, f)
+		}
+	}
+	c.Views = slices.DeleteFunc(slices.Clone(c.Views), func(v *schema.View) bool { return members[v.Name] })
+	c.Sequences = slices.DeleteFunc(slices.Clone(c.Sequences), func(s *schema.Sequence) bool { return members[s.Name] })
+	return &c, nil
+}
+
+var privilegedClauses = regexp.MustCompile(` LEAKPROOF\b| SUPPORT \S+`)
+
+// stub defines a function that has a compiled one's signature, and fails if it is called.
+func stub(f *schema.Function) string {
+	head, _, _ := strings.Cut(withoutBody(f), "\nAS '")
+	head, clauses, _ := strings.Cut(head, "\n LANGUAGE ")
+	_, clauses, _ = strings.Cut(clauses, "\n")
+	refusal := refuse("calling %s, which is written in %s, while the schema changes is not supported", f.Name.Name, f.Language)
+	body := "BEGIN RAISE feature_not_supported USING MESSAGE = " + schema.Literal(refusal.Message) + "; END"
+	return head + " LANGUAGE plpgsql " + privilegedClauses.ReplaceAllString(clauses, "") + " AS " + schema.Literal(body)
+}
+
+// ifPossible keeps a statement that cannot run in a scratch database from stopping the rest of a schema.
+func ifPossible(statement string) string {
+	return "DO " + schema.Literal("BEGIN EXECUTE "+schema.Literal(statement)+
+		"; EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR feature_not_supported THEN END")
+}
