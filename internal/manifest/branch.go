@@ -10,7 +10,7 @@ import (
 
 // Limits on the branch tree.
 const (
-	MaxDepth    = 1000
+	MaxDepth    = 10_000
 	MaxBranches = 1_000_000
 )
 
