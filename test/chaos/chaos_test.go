@@ -26,9 +26,7 @@ func TestMain(m *testing.M) {
 
 // chaos runs this program against a cluster of its own.
 func chaos(t *testing.T, args string) (result cluster.Result, out string) {
-	if os.Geteuid() != 0 {
-		t.Skip("SKIPPED: network namespaces and loop devices need root")
-	}
+	require.Zero(t, os.Geteuid(), "network namespaces and loop devices need root; run as root, or leave this package out of PACKAGES")
 	tine, err := cluster.Build(true)
 	require.NoError(t, err)
 	out = t.TempDir()
