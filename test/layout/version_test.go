@@ -1,0 +1,22 @@
+package layout_test
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+)
+
+func TestOneVersionEverywhere(t *testing.T) {
+	for file, pattern := range map[string]string{"CHANGELOG.md": `(?m)^## (.+)$`, "python/pyproject.toml": `(?m)^version = "(.+)"$`} {
+		text, err := os.ReadFile(filepath.Join(root, file))
+		require.NoError(t, err)
+		first := regexp.MustCompile(pattern).FindSubmatch(text)
+		require.NotNil(t, first, file)
+		require.Equal(t, api.Version, string(first[1]), file)
+	}
+}
