@@ -3,7 +3,7 @@ package branch
 import "context"
 
 // Database marks a hidden branch that stands for a database which its Owner has created with
-// CREATE DATABASE. Only its rows are used. It is never merged, and it ends with its Owner.
+// CREATE DATABASE, or inherited. Only its rows are used. It is never merged, and it ends with its Owner.
 type Database struct {
 	Owner ID     `cbor:"1,keyasint"`
 	Name  string `cbor:"2,keyasint"`

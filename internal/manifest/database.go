@@ -30,8 +30,14 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	case len(owner.databases) >= MaxDatabases || parent.Depth >= MaxDepth:
 		return Outcome{Err: branch.ErrLimit.Withf("a branch can create at most %d databases, and %d copies of copies; drop some", MaxDatabases, MaxDepth)}
 	}
-	s.addCut(w, c.Cut)
-	b := Branch{ID: s.NextBranch, Parent: parent.ID, Marker: c.Cut.Rows.Marker, Depth: parent.Depth + 1, ReadOnly: owner.ReadOnly, Database: &c.Database}
+	s.addDatabase(w, c.Database, c.Cut)
+	return Outcome{}
+}
+
+func (s *State) addDatabase(w consensus.Writer, database branch.Database, cut *branch.Cut) {
+	owner, parent := s.node(database.Owner), s.node(cut.Branch)
+	s.addCut(w, cut)
+	b := Branch{ID: s.NextBranch, Parent: parent.ID, Marker: cut.Rows.Marker, Depth: parent.Depth + 1, ReadOnly: owner.ReadOnly, Database: &database}
 	s.NextBranch++
 	b.Shard = branch.Home(b.ID, s.Shards)
 	home := &placement{State: s}
@@ -41,7 +47,6 @@ func (s *State) createDatabase(w consensus.Writer, c *CreateDatabase) Outcome {
 	home.place(&b)
 	s.link(b).save(w)
 	home.save(w, []Branch{b})
-	return Outcome{}
 }
 
 func (s *State) dropDatabase(w consensus.Writer, id branch.ID) {

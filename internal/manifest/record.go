@@ -11,8 +11,8 @@ import (
 )
 
 // format is the version of the records and commands that this code reads and writes.
-// A manifest of format 1 takes format 2 with its first row host.
-const format = 2
+// An older manifest takes it with the first thing that older code would get wrong: a row host (2), or an inherited database (3).
+const format = 3
 
 // A record's key is one of these bytes, then big-endian numbers.
 const (

@@ -90,6 +90,7 @@ type Command struct {
 
 	CreateDatabase *CreateDatabase `cbor:"20,keyasint,omitempty"`
 	DropDatabase   branch.ID       `cbor:"21,keyasint,omitempty"`
+	Inherit        *Inherit        `cbor:"22,keyasint,omitempty"` // is part of Fork
 }
 
 // Outcome is a command's result.
@@ -127,7 +128,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.Tick != nil:
 		s.tick(w, c.Tick)
 	case c.Fork != nil:
-		return s.fork(w, c.Fork)
+		return s.forkWithDatabases(w, c.Fork, c.Inherit)
 	case c.Renew != nil:
 		return s.renew(w, c.Renew)
 	case c.Discard != nil:

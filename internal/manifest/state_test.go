@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,11 +27,12 @@ type script struct {
 	now     uint64
 	ids     map[string]branch.ID
 	cuts    map[string]*branch.Cut
+	listed  map[string]*Inherit
 }
 
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{t: t, records: consensus.NewMemory(), state: NewState(), cuts: map[string]*branch.Cut{}}
+		s := &script{t: t, records: consensus.NewMemory(), state: NewState(), cuts: map[string]*branch.Cut{}, listed: map[string]*Inherit{}}
 		s.ids = map[string]branch.ID{branch.MainName: branch.Main}
 		s.apply(Command{Found: &Found{Secret: "secret", Shards: 2}})
 		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
@@ -88,10 +90,25 @@ func (s *script) run(line string) []string {
 		return nil
 	case "fork": // NAME FROM
 		c.Fork = &Fork{Name: strings.Trim(words[0], "_"), Cut: s.cut(words[1]), Count: max(1, int(number(option["count"]))), Life: ttl, Host: option["host"]}
+		c.Inherit = s.listed[option["listed"]]
 		if option["quiet"] != "" {
 			s.describe(s.apply(c))
 			return nil
 		}
+	case "create-database": // NAME OWNER
+		s.ids[words[0]] = s.state.NextBranch
+		c.CreateDatabase = &CreateDatabase{Database: branch.Database{Owner: s.ids[words[1]], Name: words[0], Empty: true}, Cut: s.cut(words[1])}
+	case "drop-database":
+		c.DropDatabase = s.ids[words[0]]
+	case "databases": // OWNER [as=NAME]: list them, and cut them for a later fork
+		inherit, names := &Inherit{Since: s.state.NextBranch}, []string{}
+		for _, view := range s.state.Databases(s.ids[words[0]]) {
+			cut := s.cut(words[0])
+			cut.Branch = view.Branch
+			inherit.Cuts, names = append(inherit.Cuts, cut), append(names, fmt.Sprintf("%s(%d from %d)", view.Database.Name, view.Branch, view.Parent.Branch))
+		}
+		s.listed[cmp.Or(option["as"], "_")] = inherit
+		return []string{fmt.Sprint(words[0], " has ", names)}
 	case "add-host": // NAME URL
 		c.AddHost = &Host{Name: words[0], URL: words[1]}
 	case "well", "unwell":

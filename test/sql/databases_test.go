@@ -2,6 +2,8 @@ package sql
 
 import (
 	"net/url"
+	"strconv"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -49,11 +51,10 @@ func TestABranchHasDatabasesOfItsOwn(t *testing.T) {
 	require.ElementsMatch(t, []string{first, "postgres", "Odd | one", "clone", "copy"}, odd.column(list))
 	require.ElementsMatch(t, []string{first, "postgres"}, open(sibling, first).column(list))
 	missing(sibling, "clone")
-	missing(shared.Fork(t, fork.Name), "clone")
 	open(sibling, first).must(`CREATE DATABASE clone`)
 	branches, err := shared.Client.List(t.Context(), api.ListRequest{})
 	require.NoError(t, err)
-	require.Len(t, branches.Branches, 4)
+	require.Len(t, branches.Branches, 3)
 
 	for sql, want := range map[string]string{
 		`CREATE DATABASE clone`:                "error 42P04 [I]",
@@ -77,4 +78,60 @@ func TestABranchHasDatabasesOfItsOwn(t *testing.T) {
 
 	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{fork.Name}}))
 	require.Contains(t, clone.outcome(`TABLE people`)+clone.said, "branch discarded")
+}
+
+func TestAForkInheritsDatabases(t *testing.T) {
+	prepare(t, people)
+	parent := shared.Fork(t, "main")
+	open := func(b client.Branch) *session { return connect(t, databaseURL(t, b, "tests")) }
+	connect(t, parent.DatabaseURL()).must(`CREATE DATABASE tests`)
+	open(parent).must(`CREATE TABLE runs (id serial PRIMARY KEY, name text); INSERT INTO runs (name) VALUES ('prepared')`)
+	a, b := shared.Fork(t, parent.Name), shared.Fork(t, parent.Name)
+	open(parent).must(`SELECT setval('runs_id_seq', 1, false); DELETE FROM runs`)
+	open(a).must(`INSERT INTO runs (name) VALUES ('a'); ALTER TABLE runs ADD passed bool`)
+	heir := shared.Fork(t, a.Name)
+	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{parent.Name, a.Name}}))
+
+	require.Equal(t, []string{"(1,prepared)"}, open(b.Via(1)).column(`SELECT runs FROM runs`))
+	require.Equal(t, []string{"(1,prepared,)", "(2,a,)"}, open(heir.Via(2)).column(`SELECT runs FROM runs ORDER BY id`))
+	require.Contains(t, open(heir).outcome(`TABLE people`), "42P01")
+	connect(t, b.DatabaseURL()).must(`DROP DATABASE tests (FORCE)`)
+	require.Len(t, open(heir).column(`TABLE runs`), 2)
+}
+
+// A writer counts in the first database and then in another, so at any instant the first is level or one ahead.
+func TestAForkShowsAllDatabasesAtOneInstant(t *testing.T) {
+	const counter = `CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)`
+	prepare(t, counter)
+	parent := shared.Fork(t, "main")
+	first := connect(t, parent.DatabaseURL())
+	first.must(`CREATE DATABASE other`)
+	other := connect(t, databaseURL(t, parent, "other"))
+	other.must(counter)
+	done := make(chan struct{})
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer close(done)
+	writer.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			default:
+				first.must(`UPDATE counter SET n = n + 1`)
+				other.must(`UPDATE counter SET n = n + 1`)
+			}
+		}
+	})
+	count := func(url string) int {
+		s := connect(t, url)
+		defer s.close()
+		n, err := strconv.Atoi(s.column(`SELECT n FROM counter`)[0])
+		require.NoError(t, err)
+		return n
+	}
+	for range 20 {
+		fork := shared.Fork(t, parent.Name)
+		require.Contains(t, []int{0, 1}, count(fork.DatabaseURL())-count(databaseURL(t, fork, "other")))
+	}
 }

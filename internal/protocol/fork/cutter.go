@@ -21,6 +21,8 @@ const cutTimeout = 5 * time.Second
 type Rows interface {
 	// Cut marks an instant on a branch's home.
 	Cut(context.Context, *branch.View) (branch.RowCut, error)
+	// TwinCuts returns cuts of other branches of that home at the same instant, in the order of their ids.
+	TwinCuts(context.Context, branch.RowCut, []branch.ID) ([]*branch.Cut, error)
 }
 
 // Cutter takes cuts. Every request for a cut of one branch goes to the leader of

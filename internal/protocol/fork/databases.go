@@ -37,3 +37,25 @@ func (d Databases) Drop(ctx context.Context, id branch.ID) error {
 	_, err := d.manifest.Do(ctx, manifest.Command{DropDatabase: id})
 	return err
 }
+
+// takeWithDatabases returns a cut of a branch, and what makes its forks inherit its databases as of the same instant.
+// They share its home, so one snapshot is a cut of them all. If this node's list of them is stale, the manifest says so.
+func (c *Cutter) takeWithDatabases(ctx context.Context, owner *branch.View) (*branch.Cut, *manifest.Inherit, error) {
+	if owner.Branch == branch.Main { // which has no others
+		cut, err := c.Take(ctx, owner)
+		return cut, nil, err
+	}
+	inherit := &manifest.Inherit{}
+	var databases []branch.ID
+	c.manifest.Read(func(s *manifest.State) {
+		inherit.Since = s.NextBranch
+		for _, view := range s.Databases(owner.Branch) {
+			databases = append(databases, view.Branch)
+		}
+	})
+	cut, err := c.Take(ctx, owner)
+	if err == nil && databases != nil {
+		inherit.Cuts, err = c.rows.TwinCuts(ctx, cut.Rows, databases)
+	}
+	return cut, inherit, err
+}

@@ -12,15 +12,16 @@ import (
 // Nothing is copied, and nothing of the new branches is put in any store.
 func (c *Cutter) Fork(ctx context.Context, request *manifest.Request, from string, spec manifest.Fork) ([]manifest.Branch, error) {
 	outcome, err := retry.WhileBusy(ctx, func() (manifest.Outcome, error) {
+		var inherit *manifest.Inherit
 		parent, err := c.manifest.Lookup(ctx, from)
 		if err == nil {
-			spec.Cut, err = c.Take(ctx, parent)
+			spec.Cut, inherit, err = c.takeWithDatabases(ctx, parent)
 		}
 		if err != nil {
 			return c.manifest.Earlier(ctx, request, err)
 		}
 		fault.Point("fork.cut")
-		return c.manifest.Do(ctx, manifest.Command{Request: request, Fork: &spec})
+		return c.manifest.Do(ctx, manifest.Command{Request: request, Fork: &spec, Inherit: inherit})
 	})
 	fault.Point("fork.committed")
 	return outcome.Branches, err
