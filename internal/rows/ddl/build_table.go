@@ -94,7 +94,7 @@ func (b *builder) column(t *schema.Table, was, c *schema.Column, emptied bool) *
 		b.before("%s DROP EXPRESSION", alter)
 		now.Default, now.Generated = "", ""
 	}
-	if columnType(was) != columnType(c) {
+	if columnType(was) != columnType(c) || emptied && c.Converted != "" {
 		if plainDefault(&now) != "" {
 			b.before("%s DROP DEFAULT", alter)
 			now.Default = ""

@@ -183,6 +183,10 @@ func (e *evolution) carryColumn(r rebuild, c, original, before *schema.Column, n
 	if converts {
 		r.values[c.Name] = using
 	}
+	c.Converted = original.Converted
+	if converts && !e.casts[before.Name] {
+		c.Converted = newField()
+	}
 	retyped := !e.renames && (declared(c) != before.Type || c.Collation != before.Collation)
 	if recomputed || converts && !e.casts[before.Name] || retyped && !widens(before.Type, declared(c)) {
 		return false

@@ -55,8 +55,9 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	tables := objects("table", m.table)
 	tables.holdsRows, tables.divisible = true, true
 	tables.rebuilt = func(base, ours *schema.Table) bool { return base.Family != ours.Family }
+	tables.storage = columnIDs
 	if m.ToBranch {
-		tables.storage = func(t *schema.Table) string { return fmt.Sprint(t.ID, storageOf(t.Columns...)) }
+		tables.storage = func(t *schema.Table) string { return fmt.Sprint(t.ID, columnIDs(t), storageOf(t.Columns...)) }
 	}
 	merged.Tables = mergeList(m, tables, m.Base.Tables, m.Ours.Tables, m.Theirs.Tables, current.Tables)
 	for i, table := range merged.Tables {
@@ -65,6 +66,10 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 		}
 	}
 	m.checkLabels(merged)
+	m.checkNames(m.Ours, merged)
+	if m.ToBranch { // main's own definitions follow a rename
+		m.checkNames(m.Theirs, merged)
+	}
 	m.grants(merged)
 	return merged
 }

@@ -14,7 +14,7 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		return nil, false
 	}
 	rebuilt := ours.Family != base.Family
-	if rebuilt && define(theirs) != define(base) || m.ToBranch && theirs.Family != base.Family {
+	if rebuilt && Altered(base, theirs) || m.ToBranch && theirs.Family != base.Family {
 		return nil, false
 	}
 	stored := current
@@ -44,6 +44,11 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		}
 		return identified
 	})
+	for i, c := range merged.Columns {
+		if was := base.ColumnByID(c.ID); !m.ToBranch && was != nil && was.Converted == c.Converted {
+			merged.Columns[i].Converted = "" // main has those values already
+		}
+	}
 	merged.Key = nil
 	for _, key := range stored.KeyColumns() {
 		if c := merged.ColumnByID(stored.ColumnID(key)); c != nil {

@@ -126,6 +126,8 @@ type Column struct {
 	// The rest is set only by a branch's schema changes.
 	ID       string `json:"id,omitempty"`       // see Table.ColumnID
 	Declared string `json:"declared,omitempty"` // Type as the user wrote it, where Type names a Real one
+	// Converted is new each time that a USING clause replaces the values, which the type may not show.
+	Converted string `json:"converted,omitempty"`
 	// Extra marks a column that the side tables lack. Versions hold its text in
 	// tine_extra under Field. Rows without it read as Was, with Convert's parts
 	// around each use of that value, or else as the literal Missing.

@@ -2,7 +2,6 @@ package rowstore
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -10,8 +9,8 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// agreed returns the source's lineage as far as the target has received it.
-func agreed(plan *branch.Merge) (layers lineage) {
+// agreedLayers returns the source's lineage as far as the target has received it.
+func agreedLayers(plan *branch.Merge) (layers lineage) {
 	for _, cut := range plan.Layers {
 		if received := plan.Received[cut.Branch]; received != nil && received.Covers(cut) {
 			layers = append(layers, layer{cut.Branch, cut})
@@ -110,32 +109,4 @@ func (st *staging) preview(ctx context.Context) error {
 		}
 	}
 	return st.describeConflicts(ctx)
-}
-
-// targetWrite identifies the target's latest change to a table's rows that the source has not seen, if there is one.
-func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
-	write, err := one[string](ctx, st.conn, render("target wrote", newLanding(st.plan, theirs, nil, tableAt{theirs, st.target})))
-	base, agreed := schema.Counterpart(st.base.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
-	if st.target.IsMainNow() && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
-		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
-	}
-	return write, err
-}
-
-// checkLosses reports the tables whose rows the merge would discard although the target has changed them.
-func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) error {
-	for _, theirs := range st.found.Tables {
-		table := schema.Counterpart(merged.Tables, theirs)
-		_, whole := st.whole[theirs.Serial()]
-		if table != nil && !whole && !slices.ContainsFunc(theirs.Partitions, func(p schema.Partition) bool { return table.Partition(p.Name) == nil }) {
-			continue
-		}
-		write, err := st.targetWrite(ctx, theirs)
-		if err != nil {
-			return err
-		} else if write != "" {
-			st.tableConflict(theirs, "the source drops or rewrites rows of this table, and the target has written to it", write, branch.Ours)
-		}
-	}
-	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -55,40 +54,70 @@ func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
 	return err
 }
 
-func (st *staging) applyToMain(ctx context.Context, l *landing, began string) error {
+// steps returns the templates that write a landing to main, in order. Those that are to be nested hold no second write.
+func (st *staging) steps(l *landing, nested bool) []string {
 	keyed, replace := len(l.Theirs.Key) > 0, st.replace[l.Theirs.OID]
-	steps := []string{"insert"}
 	switch {
+	case keyed && replace && nested:
+		return []string{"delete all", "insert all"}
 	case keyed && replace:
-		steps = []string{"delete", "replace", "insert"}
+		return []string{"delete", "replace", "insert"}
 	case keyed:
-		steps = []string{"delete", "update", "insert"}
+		return []string{"delete", "update", "insert"}
 	case replace:
-		steps = []string{"remove copies", "insert"}
+		return []string{"remove copies", "insert"}
 	}
-	silence, restore := silenceTriggers(l.Theirs.Table)
-	if err := st.exec(ctx, silence); err != nil {
+	return []string{"insert"}
+}
+
+func (st *staging) applyToMain(ctx context.Context, l *landing, began string) error {
+	before := switchTriggers(l.silenced, "D")
+	if len(l.fired) > 0 {
+		st.fired, before = l, append(before, "SET CONSTRAINTS ALL IMMEDIATE") // a cell cannot defer a trigger
+	}
+	if err := st.exec(ctx, before); err != nil {
 		return err
 	}
-	for _, step := range steps {
-		changes, err := st.write(ctx, l.owner, render(step, l))
-		if state := sqlState(err); step == "update" && (state == codeUnique || state == codeExclusion) {
-			st.replace[l.Theirs.OID] = true // rows are trading values
-			return errAgain
-		} else if step == "insert" && keyed && state == codeUnique && !st.raced {
-			st.raced = true // the checks will now see the row in the way, and name its key
-			return errAgain
-		} else if err != nil {
+	for _, step := range st.steps(l, false) {
+		if err := st.applyStep(ctx, l, step); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
-		st.Changes += changes
 	}
-	if err := st.exec(ctx, restore); err != nil || !keyed || st.plan.ID == 0 {
+	if err := st.exec(ctx, switchTriggers(l.silenced, "")); err != nil || len(l.Theirs.Key) == 0 || st.plan.ID == 0 {
 		return err
 	}
 	raced, err := one[bool](ctx, st.conn, render("record origins", l), began)
 	if raced && !fault.Planted("skip-conflict-check") {
 		return branch.ErrBusy.Withf("a row of %s changed during the merge; try again", l.Theirs.Display())
+	}
+	return err
+}
+
+func (st *staging) applyStep(ctx context.Context, l *landing, step string) error {
+	if step == "update" && st.fired != nil && !l.whole {
+		overwrites, err := one[bool](ctx, st.conn, render("overwrites a trigger", l))
+		if err != nil {
+			return err
+		} else if overwrites {
+			st.Conflicts = append(st.Conflicts, firingConflict(st.fired, "a trigger changes a row of "+l.Theirs.Display()+" that the source has written"))
+			return nil
+		}
+	}
+	changes, err := st.write(ctx, l.owner, render(step, l))
+	st.Changes += changes
+	refusal := refusalBy(err)
+	switch {
+	case refusal == nil:
+		return err
+	case len(l.fired) > 0 && !l.holds(refusal):
+		st.Conflicts = append(st.Conflicts, firingConflict(l, refusal.Message))
+		return nil
+	case step == "update" && (refusal.Code == codeUnique || refusal.Code == codeExclusion):
+		st.replace[l.Theirs.OID] = true // rows are trading values
+		return errAgain
+	case step == "insert" && len(l.Theirs.Key) > 0 && refusal.Code == codeUnique && !st.raced:
+		st.raced = true // the checks will now see the row in the way, and name its key
+		return errAgain
 	}
 	return err
 }
@@ -100,20 +129,6 @@ func (st *staging) exec(ctx context.Context, statements []string) error {
 		}
 	}
 	return nil
-}
-
-// silenceTriggers returns statements that turn off, and on again, the triggers
-// that would fire although the session has the role of a replica.
-func silenceTriggers(table *schema.Table) (silence, restore []string) {
-	for _, part := range table.Parts() {
-		for _, trigger := range part.Triggers {
-			if when, fires := map[string]string{"A": "ALWAYS", "R": "REPLICA"}[trigger.Enabled]; fires {
-				silence = append(silence, fmt.Sprintf("ALTER TABLE %s DISABLE TRIGGER %s", part.SQL(), schema.Quote(trigger.Name)))
-				restore = append(restore, fmt.Sprintf("ALTER TABLE %s ENABLE %s TRIGGER %s", part.SQL(), when, schema.Quote(trigger.Name)))
-			}
-		}
-	}
-	return silence, restore
 }
 
 const codeUnique, codeForeignKey, codeExclusion, codeDenied = "23505", "23503", "23P01", "42501"

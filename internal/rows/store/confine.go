@@ -33,6 +33,7 @@ const (
 func (st *staging) findOwners(ctx context.Context) error {
 	inert := true
 	for _, l := range st.landings {
+		inert = inert && len(l.fired)+len(l.checked) == 0
 		if inert && st.target.IsMainNow() {
 			var err error
 			if inert, err = ddl.Inert(ctx, st.conn, st.theirs, l.Theirs.Table, l.Added); err != nil {

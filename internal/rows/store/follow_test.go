@@ -70,6 +70,8 @@ func TestDroppingAColumnKeepsOnlyItsUnusualValues(t *testing.T) {
 	w.reclaim()
 	require.Equal(t, want, w.rows(before, "t"))
 	w.put(before, "t", "5, 55, true")
+	w.refused(before, main, "both_changed t column flag")
+	w.put(before, "t", "5, 55, false")
 	w.merge(before, main)
 	require.Equal(t, []string{"(5,55)"}, w.query(`SELECT t::text FROM t WHERE id = 5`))
 

@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -23,6 +26,9 @@ type landing struct {
 	Shared []*schema.Column // the target's columns that the source has too
 	Added  []*schema.Column // and the others
 	source map[*schema.Column]*schema.Column
+
+	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
+	fired, silenced, checked []ddl.Trigger
 
 	owner  string // whose rights its statements run with, if not Tine's
 	whole  bool   // our rows are all that the target's table is to hold
@@ -119,6 +125,12 @@ func (l *landing) Indexed() *schema.Column {
 		}
 	}
 	return nil
+}
+
+// holds reports whether an error is about the target's table or one of its partitions.
+func (l *landing) holds(refusal *pgconn.PgError) bool {
+	name := schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}
+	return l.Theirs.Name == name || l.Theirs.Partition(name) != nil
 }
 
 // written returns the tables of catalog that have versions in the plan's layers.

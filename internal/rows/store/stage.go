@@ -44,6 +44,7 @@ type staging struct {
 	theirs     *schema.Catalog  // and now
 	whole      map[uint32]int64 // by serial, the family of each of our tables that replaces the target's rows
 	landings   []*landing
+	fired      *landing // the latest whose triggers have fired
 	cells      []cell
 	bringsCode bool // main may run what the source wrote
 	branch.Staging
@@ -73,7 +74,7 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 		return nil, err
 	}
 	if st.agreed = st.base; st.altering() {
-		if st.agreed, err = s.catalogAt(ctx, agreed(plan)); err != nil {
+		if st.agreed, err = s.catalogAt(ctx, agreedLayers(plan)); err != nil {
 			return nil, err
 		}
 	}
@@ -93,7 +94,7 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 }
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
-	st.conn, st.whole, st.cells, st.Staging = conn, map[uint32]int64{}, nil, branch.Staging{}
+	st.conn, st.whole, st.cells, st.fired, st.Staging = conn, map[uint32]int64{}, nil, nil, branch.Staging{}
 	if err := st.begin(ctx); err != nil {
 		_, failed := conn.Exec(ctx, "ROLLBACK")
 		return errors.Join(err, failed)
@@ -102,8 +103,7 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	if err == nil && len(st.Conflicts) == 0 {
 		// The locks that the transaction now holds keep the schema from changing under it.
 		if err = st.checkSchema(ctx); err == nil && st.plan.ID != 0 {
-			_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+transactionName(conn, st.plan.ID))
-			return err
+			return st.prepare(ctx)
 		}
 	}
 	if _, failed := conn.Exec(ctx, "ROLLBACK"); failed != nil {
@@ -114,6 +114,16 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 		return st.refuseLabels()
 	case (sqlState(err) != "" || len(st.Conflicts) > 0) && errors.Is(st.checkSchema(ctx), errAgain):
 		return errAgain
+	}
+	return err
+}
+
+// prepare ends the transaction. PostgreSQL cannot prepare one in which a trigger has sent a notification.
+func (st *staging) prepare(ctx context.Context) error {
+	_, err := st.conn.Exec(ctx, "PREPARE TRANSACTION "+transactionName(st.conn, st.plan.ID))
+	if refusal := refusalBy(err); refusal != nil && st.fired != nil {
+		st.Conflicts = append(st.Conflicts, firingConflict(st.fired, refusal.Message))
+		return nil
 	}
 	return err
 }
@@ -155,7 +165,7 @@ func (st *staging) run(ctx context.Context) error {
 	}
 	if st.altering() {
 		err = st.alter(ctx, func() error { return st.land(ctx, began) })
-	} else {
+	} else if err = st.checkLosses(ctx, st.found); err == nil {
 		err = st.land(ctx, began)
 	}
 	if err != nil || len(st.Conflicts) > 0 || st.plan.ID == 0 {
@@ -166,7 +176,11 @@ func (st *staging) run(ctx context.Context) error {
 
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context, began string) error {
-	for _, step := range []func(context.Context) error{st.pair, st.checkDomains, st.findOwners, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts} {
+	steps := []func(context.Context) error{
+		st.pair, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts, st.checkTriggerEvents,
+		func(ctx context.Context) error { return st.checkConstraintTriggers(ctx, began) },
+	}
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return st.report(branch.Rows, err)
 		}
@@ -215,7 +229,7 @@ func (st *staging) pair(ctx context.Context) error {
 		case whole, schema.Counterpart(st.agreed.Tables, ours) == nil:
 			continue // it is yet to be made, or a choice has left it out
 		}
-		news, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, tableAt{Table: ours}))+")")
+		news, err := st.sourceWrote(ctx, ours)
 		if err != nil {
 			return err
 		}
@@ -232,12 +246,19 @@ func (st *staging) pair(ctx context.Context) error {
 
 // tableConflict reports a conflict over a whole table, unless the plan chooses the one side that can be taken.
 func (st *staging) tableConflict(table *schema.Table, detail, identity string, possible branch.Side) {
-	id := branch.ConflictID(branch.Schema, table.Display(), detail, identity)
-	if st.choices[id] != possible {
-		st.Conflicts = append(st.Conflicts, branch.Conflict{
-			ID: id, Store: branch.Schema, Kind: branch.BothChanged, Table: table.Display(), Key: "table " + table.Display(),
-			Detail: fmt.Sprintf("%s; take %s, or leave the table out", detail, possible),
-			Base:   orNull(nil), Ours: orNull(nil), Theirs: orNull(nil),
-		})
+	st.schemaConflict(table, "table "+table.Display(), detail, identity, possible)
+}
+
+// schemaConflict does the same for any part of a table.
+func (st *staging) schemaConflict(table *schema.Table, part, detail, identity string, possible branch.Side) {
+	conflict := bareConflict(branch.Schema, branch.BothChanged, table.Display(), part, fmt.Sprintf("%s; take %s, or leave the table out", detail, possible))
+	conflict.ID = branch.ConflictID(branch.Schema, table.Display(), part+": "+detail, identity)
+	if st.choices[conflict.ID] != possible {
+		st.Conflicts = append(st.Conflicts, conflict)
 	}
+}
+
+// bareConflict returns one that has no rows or definitions to show.
+func bareConflict(store branch.Store, kind branch.ConflictKind, table, key, detail string) branch.Conflict {
+	return branch.Conflict{Store: store, Kind: kind, Table: table, Key: key, Detail: detail, Base: orNull(nil), Ours: orNull(nil), Theirs: orNull(nil)}
 }

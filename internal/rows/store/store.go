@@ -95,6 +95,7 @@ var (
 	}
 	mergeSettings = map[string]string{
 		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
+		"array_nulls": "on", "xmloption": "content", // a branch's added columns are text
 		"session_replication_role": "replica", // the user's triggers ran in the branch
 	}
 )

@@ -22,6 +22,36 @@ FROM ({{template "ours" .}}) n WHERE NOT n.tine_deleted AND {{template "real key
 {{template "insert into main" .}} FROM ({{template "news" .}}) n WHERE NOT n.tine_deleted {{if .Theirs.Key}}AND NOT n.tine_existed{{end}}
 {{end}}
 
+{{define "delete all"}}
+DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}}) n WHERE {{template "real key" .}}
+{{end}}
+
+{{define "insert all"}}{{template "insert into main" .}} FROM ({{template "news" .}}) n WHERE NOT n.tine_deleted{{end}}
+
+{{/* Several writes as one statement. Each ends in a WHERE clause, which makes it wait for the one before. */}}
+{{define "in order"}}
+WITH {{$last := 0}}{{range $i, $write := .}}{{if $i}}, {{end}}tine_step{{$i}} AS (
+    {{$write}} {{if $i}}AND (SELECT count(*) FROM tine_step{{$last}}) >= 0{{end}} RETURNING 1){{$last = $i}}
+{{- end}}
+SELECT count(*) FROM tine_step{{$last}}
+{{end}}
+
+{{/* The kinds of write that land, as ddl.Events. A ledger does not know which of its changes were updates. */}}
+{{define "events"}}
+{{- if .Theirs.Key}}
+SELECT coalesce(bit_or(CASE WHEN t.tine_weight IS NULL THEN CASE WHEN NOT o.tine_deleted THEN 4 END WHEN o.tine_deleted THEN 8 ELSE 16 END), 0)
+FROM ({{template "ours" .}}) o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
+{{- else}}
+SELECT CASE events WHEN 12 THEN 28 ELSE events END
+FROM (SELECT coalesce(bit_or(CASE WHEN tine_deleted THEN 8 ELSE 4 END), 0) FROM ({{template "ours" .}}) o) found (events)
+{{- end}}{{end}}
+
+{{/* Whether a trigger that the merge has fired has changed a row that is still to land. */}}
+{{define "overwrites a trigger"}}
+SELECT EXISTS (SELECT FROM ({{template "ours" .}}) o WHERE NOT o.tine_deleted AND EXISTS (
+    SELECT FROM {{.Theirs.History}} h WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND tine_to = pg_current_xact_id() OFFSET 0))
+{{end}}
+
 {{/* A row, if a column changes that no UPDATE may set. */}}
 {{define "changes identity"}}
 SELECT FROM ({{template "news" .}}) n WHERE tine_existed AND NOT tine_deleted

@@ -111,19 +111,33 @@ wanted AS (
 (SELECT copies FROM wanted) ? {{digest (columns .Theirs.Table) "t"}}
 {{- end}}
 
-{{/* The target's latest transaction on the table that the source has not taken in, if any. */}}
-{{define "target wrote"}}
-SELECT coalesce((
+{{/* The keys that the target has written and the source has not taken in, and the transactions that did. */}}
+{{define "target writes"}}
 {{- if not .Theirs.Layers.IsMainNow}}
-    SELECT tine_from FROM {{.Theirs.Versions}} t
-    WHERE tine_branch = {{.Left.Branch}} AND tine_to = '9223372036854775807'
-      AND NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+SELECT tine_from AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.Versions}} t
+WHERE tine_branch = {{.Left.Branch}} AND tine_to = '9223372036854775807'
+  AND NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- else}}
-    SELECT tine_to FROM {{.Theirs.History}} h WHERE {{.Left.Misses "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
-    {{- if .Theirs.Key}} AND NOT EXISTS (
-        SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "h"}}
-          AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}})
-    {{- end}}
-{{- end}}
-    ORDER BY 1 DESC LIMIT 1)::text, '')
+SELECT tine_to AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
+WHERE {{.Left.Misses "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
+{{- if .Theirs.Key}} AND NOT EXISTS (
+    SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "h"}}
+      AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}} OFFSET 0)
+{{- end}}{{end}}{{end}}
+
+{{/* How many rows have a value that one side gave them, and a hash of those. The argument is a columnQuery.
+     In a ledger, a value that one row loses and another gains belongs to a row whose other columns changed. */}}
+{{define "written values"}}
+WITH {{if .Keys}}keys AS (SELECT DISTINCT {{range $i, $c := .After.Rows.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}} FROM ({{.Keys}}) k),{{end}}
+net AS (
+    SELECT identity, value, sum(weight) AS weight FROM (
+    {{- range $i, $side := .Sides}}{{if $i}} UNION ALL{{end}}
+        SELECT {{digest .Identity "t"}} AS identity, t.{{.Column.Field}}::text COLLATE "C" AS value, {{if not $i}}-{{end}}tine_weight AS weight
+        FROM {{if $.Keys}}keys k, LATERAL {{end}}(SELECT * FROM ({{template "rows" .Rows}}) t
+            {{- if $.Keys}} WHERE {{same .Rows.Table "t" $.After.Rows.Table "k"}} LIMIT 1{{end}}) t
+    {{- end}}) both_sides GROUP BY 1, 2 HAVING sum(weight) <> 0
+)
+SELECT count(*), coalesce(sum(hashtextextended(concat(identity, value), 0))::text, '') FROM (
+    SELECT *, bool_or(weight < 0) OVER (PARTITION BY identity) AS replaces, sum(weight) OVER (PARTITION BY value) > 0 AS gained FROM net) changes
+WHERE weight > 0 AND (replaces OR value IS NOT NULL AND value IS DISTINCT FROM ({{.Blank}})::text COLLATE "C" AND ({{.Keyed}} OR gained))
 {{end}}

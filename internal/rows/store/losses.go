@@ -1,0 +1,202 @@
+package rowstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A value that one side wrote must not vanish because the other dropped its
+// table or column, nor be stranded because the other gave that name to a
+// replacement, which was filled before the write. Each is a conflict.
+
+// checkLosses reports such values. It runs while the target has its old schema.
+func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) error {
+	if st.found.Generation == st.agreed.Generation && !st.altering() {
+		return nil
+	}
+	for _, theirs := range st.found.Tables {
+		table := schema.Counterpart(merged.Tables, theirs)
+		if _, whole := st.whole[theirs.Serial()]; table == nil || whole || dropsPartition(theirs, table) {
+			write, err := st.targetWrite(ctx, theirs)
+			if err != nil {
+				return err
+			} else if write != "" {
+				st.tableConflict(theirs, "the source drops or rewrites rows of this table, and the target has written to it", write, branch.Ours)
+				continue
+			}
+		}
+		agreed, ours := schema.Counterpart(st.agreed.Tables, theirs), schema.Counterpart(st.ours.Tables, theirs)
+		if table == nil || agreed == nil || ours == nil {
+			continue
+		}
+		if err := st.checkSwap(ctx, agreed, ours, theirs); err != nil {
+			return err
+		}
+		if err := st.checkColumns(ctx, agreed, ours, theirs, table); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func dropsPartition(from, to *schema.Table) bool {
+	return slices.ContainsFunc(from.Partitions, func(p schema.Partition) bool {
+		next := to.Partition(p.Name)
+		return next == nil || next.Bound != p.Bound
+	})
+}
+
+// checkSwap reports a table that one side has swapped for another, if the other side has changed it.
+func (st *staging) checkSwap(ctx context.Context, agreed, ours, theirs *schema.Table) error {
+	if ddl.Displaced(agreed, st.found) {
+		wrote, err := st.sourceWrote(ctx, ours)
+		if err != nil {
+			return err
+		} else if wrote || ddl.Altered(agreed, ours) {
+			detail := fmt.Sprintf("the target has renamed this table to %s and given its name to another, which would miss the source's changes", theirs.Display())
+			st.tableConflict(ours, detail, "", branch.Ours)
+		}
+	}
+	if ddl.Displaced(agreed, st.ours) {
+		write, err := st.targetWrite(ctx, theirs)
+		if err != nil {
+			return err
+		} else if write != "" || ddl.Altered(agreed, theirs) {
+			detail := fmt.Sprintf("the source renames this table to %s and gives its name to another, which would miss the target's changes", ours.Display())
+			st.tableConflict(theirs, detail, write, branch.Ours)
+		}
+	}
+	return nil
+}
+
+// checkColumns reports the columns that one side has dropped or swapped for another, if the other side has written to them.
+func (st *staging) checkColumns(ctx context.Context, agreed, ours, theirs, merged *schema.Table) error {
+	source := writer{tableAt{ours, lineageOf(st.plan.Source, st.plan.Layers[0])}, st.ours, "source"}
+	target := writer{tableAt{theirs, st.target}, st.found, "target"}
+	for _, c := range columnsOf(agreed) {
+		id := agreed.ColumnID(c)
+		swapped := func(t *schema.Table) bool { return t.Column(c.Name) != nil && t.ColumnID(t.Column(c.Name)) != id }
+		var err error
+		switch {
+		case !theirs.Continues(ours) && theirs.ColumnByID(id) == nil:
+			// None of our rows can land.
+		case theirs.ColumnByID(id) == nil:
+			err = st.checkColumn(ctx, agreed, c, source, "the target has dropped this column", branch.Theirs)
+		case merged.ColumnByID(id) == nil:
+			err = st.checkColumn(ctx, agreed, c, target, "the source drops this column", branch.Ours)
+		case swapped(theirs):
+			err = st.checkColumn(ctx, agreed, c, source, "the target has renamed this column and given its name to another", branch.Ours)
+		case swapped(merged):
+			err = st.checkColumn(ctx, agreed, c, target, "the source renames this column and gives its name to another", branch.Ours)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writer is a table as one side of the merge has it.
+type writer struct {
+	tableAt
+	catalog *schema.Catalog
+	side    string
+}
+
+// columnQuery is the argument of the template "written values".
+type columnQuery struct {
+	Before, After columnAt
+	Keyed         bool   // the rows of both are identified by one key
+	Keys          string // a query for the only keys that can differ, if they are known
+	Blank         string // what the column holds in a new row that does not set it
+}
+
+// Sides returns the earlier one first.
+func (q columnQuery) Sides() []columnAt { return []columnAt{q.Before, q.After} }
+
+type columnAt struct {
+	Rows     tableAt
+	Column   *schema.Column
+	Identity []*schema.Column
+}
+
+// checkColumn reports a column of agreed if one side has written to it, unless the plan chooses the side that can be taken.
+func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *schema.Column, w writer, detail string, possible branch.Side) error {
+	c := w.ColumnByID(agreed.ColumnID(was))
+	if c == nil || c.Generated != "" {
+		return nil
+	}
+	query := compareColumn(tableAt{agreed, agreedLayers(st.plan)}, was, w.tableAt, c)
+	l := newLanding(st.plan, w.Table, nil, w.tableAt)
+	var wrote bool
+	var err error
+	if w.side == "source" {
+		query.Keys = render("versions", l)
+		wrote, err = st.sourceWrote(ctx, w.Table)
+	} else {
+		var write string
+		query.Keys = render("target writes", l)
+		write, err = st.targetWrite(ctx, w.Table)
+		wrote = write != ""
+	}
+	if err != nil || !wrote {
+		return err
+	}
+	if !query.Keyed || !w.Continues(agreed) {
+		query.Keys = ""
+	}
+	alone := &schema.Table{Columns: []schema.Column{*c}}
+	inert, err := ddl.Inert(ctx, st.conn, w.catalog, alone, columnsOf(alone))
+	if err != nil {
+		return err
+	} else if inert && c.Default != "" {
+		query.Blank = fmt.Sprintf("(%s)::%s", ddl.Realize(w.catalog, c.Default), c.Stored)
+	}
+	var rows int
+	var identity string
+	if err := st.conn.QueryRow(ctx, render("written values", query)).Scan(&rows, &identity); err != nil || rows == 0 {
+		return err
+	}
+	detail = fmt.Sprintf("%s, and the %s has written to it", detail, w.side)
+	st.schemaConflict(w.Table, "column "+was.Name, detail, identity, possible)
+	return nil
+}
+
+// compareColumn identifies rows by the key that two generations of a table share, or else by all the other columns that they share.
+func compareColumn(before tableAt, was *schema.Column, after tableAt, c *schema.Column) columnQuery {
+	query := columnQuery{Before: columnAt{Rows: before, Column: was}, After: columnAt{Rows: after, Column: c}, Blank: "NULL"}
+	query.Keyed = len(after.Key) > 0 && slices.EqualFunc(before.KeyColumns(), after.KeyColumns(), func(a, b *schema.Column) bool {
+		return before.ColumnID(a) == after.ColumnID(b)
+	})
+	for _, other := range columnsOf(after.Table) {
+		earlier := before.ColumnByID(after.ColumnID(other))
+		if earlier != nil && other != c && other.Generated == "" && (!query.Keyed || slices.Contains(after.Key, other.Name)) {
+			query.Before.Identity, query.After.Identity = append(query.Before.Identity, earlier), append(query.After.Identity, other)
+		}
+	}
+	return query
+}
+
+// sourceWrote reports whether the source has rows of one of its tables that the target has not received.
+func (st *staging) sourceWrote(ctx context.Context, ours *schema.Table) (bool, error) {
+	if schema.Counterpart(st.written, ours) == nil {
+		return false, nil
+	}
+	return one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, tableAt{Table: ours}))+")")
+}
+
+// targetWrite identifies the target's latest change to a table's rows that the source has not seen, if there is one.
+func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
+	writes := render("target writes", newLanding(st.plan, theirs, nil, tableAt{theirs, st.target}))
+	write, err := one[string](ctx, st.conn, "SELECT coalesce((SELECT tine_xid FROM ("+writes+") w ORDER BY 1 DESC LIMIT 1)::text, '')")
+	base, agreed := schema.Counterpart(st.base.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
+	if st.target.IsMainNow() && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
+		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
+	}
+	return write, err
+}

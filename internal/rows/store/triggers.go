@@ -1,0 +1,196 @@
+package rowstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Each of the target's triggers must see each write once. Those that ran in the
+// source stay silent, since their effects are among its rows. Of the others,
+// main fires the ones that it would fire for a replicated write, and any that
+// is left is a conflict. A constraint trigger judged only the source's rows, so
+// main runs it again on the merged ones, and takes back whatever it wrote.
+
+// sortTriggers decides what becomes of each trigger of the tables that the merge writes.
+func (st *staging) sortTriggers(ctx context.Context) error {
+	for _, l := range st.landings {
+		triggers, err := ddl.Triggers(st.theirs, l.Theirs.Table, st.agreed, st.ours)
+		if err != nil {
+			return err
+		}
+		var events ddl.Events
+		if slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return !g.Ran || g.Constraint }) {
+			if events, err = one[ddl.Events](ctx, st.conn, render("events", l)); err != nil {
+				return err
+			}
+		}
+		for _, g := range triggers {
+			if err := st.sortTrigger(ctx, l, g, g.Events&events != 0); err != nil {
+				return err
+			}
+		}
+	}
+	// What a trigger writes must come after the rows that would overwrite it.
+	slices.SortStableFunc(st.landings, func(a, b *landing) int { return min(len(a.fired), 1) - min(len(b.fired), 1) })
+	return nil
+}
+
+func (st *staging) sortTrigger(ctx context.Context, l *landing, g ddl.Trigger, concerned bool) error {
+	toMain, replicated := st.target.IsMainNow(), g.Enabled != "O"
+	if toMain && replicated && concerned && (g.Enabled == "R" || !g.Known) && st.choices[firingConflict(l, "").ID] != branch.Ours {
+		l.fired = append(l.fired, g)
+		return nil
+	} else if toMain && replicated {
+		l.silenced = append(l.silenced, g)
+	}
+	switch {
+	case !concerned || g.Enabled == "R":
+	case g.Constraint:
+		return st.sortConstraintTrigger(ctx, l, g)
+	case !g.Ran && (g.Known || !toMain || !replicated):
+		st.schemaConflict(l.Theirs.Table, "trigger "+g.Name, "the target has added or changed this trigger, which has not seen the source's rows", g.Definition, branch.Ours)
+	}
+	return nil
+}
+
+// sortConstraintTrigger has a constraint trigger checked, unless it has run in the source on all the rows that it can read.
+func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.Trigger) error {
+	reads, stale := g.Reads(st.theirs), !g.Ran
+	if st.target.IsMainNow() { // no writer may pass the same check at the same time, as the trigger's own locks will be let go
+		locked := slices.DeleteFunc(slices.Clone(reads), func(t *schema.Table) bool {
+			triggers, _ := ddl.Triggers(st.theirs, t)
+			return !slices.ContainsFunc(triggers, func(other ddl.Trigger) bool { return other.Constraint })
+		})
+		if _, err := st.conn.Exec(ctx, "LOCK TABLE "+join(append(locked, l.Theirs.Table), ", ", (*schema.Table).SQL)+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
+			return err
+		}
+	}
+	for ; !stale && len(reads) > 0; reads = reads[1:] {
+		write, err := st.targetWrite(ctx, reads[0])
+		if err != nil {
+			return err
+		}
+		stale = write != ""
+	}
+	if stale && st.target.IsMainNow() {
+		l.checked = append(l.checked, g)
+	} else if stale {
+		st.refuseTrigger(l, g.Name, "the target has changed this constraint trigger or rows that it reads, and only main can run it again; merge into main, or leave the table out")
+	}
+	return nil
+}
+
+func (st *staging) refuseTrigger(l *landing, name, detail string) {
+	conflict := bareConflict(branch.Rows, branch.Constraint, l.Theirs.Display(), "trigger "+name, detail)
+	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, detail)
+	st.Conflicts = append(st.Conflicts, conflict)
+}
+
+// firingConflict says that the triggers which main would fire cannot run. Taking ours lands the rows without them.
+func firingConflict(l *landing, reason string) branch.Conflict {
+	detail := "main's replication triggers cannot see the source's rows: " + reason + "; take ours to land them unseen, or leave the table out"
+	conflict := bareConflict(branch.Schema, branch.BothChanged, l.Theirs.Display(), "triggers", detail)
+	conflict.ID = branch.ConflictID(branch.Schema, conflict.Table, conflict.Key, "")
+	return conflict
+}
+
+// checkTriggerEvents reports the triggers that would miss an update, because it lands as a delete and an insert.
+func (st *staging) checkTriggerEvents(context.Context) error {
+	for _, l := range st.landings {
+		if !st.replace[l.Theirs.OID] || l.whole {
+			continue
+		}
+		const reason = "updates must land as deletes and inserts"
+		misses := func(g ddl.Trigger) bool { return g.Events&(ddl.Inserts|ddl.Updates) == ddl.Updates }
+		if len(l.fired) > 0 && (len(l.Theirs.Key) > 0 || slices.ContainsFunc(l.fired, misses)) {
+			st.Conflicts = append(st.Conflicts, firingConflict(l, reason))
+		}
+		if i := slices.IndexFunc(l.checked, misses); i >= 0 {
+			st.refuseTrigger(l, l.checked[i].Name, "this constraint trigger cannot be checked, because "+reason)
+		}
+	}
+	return nil
+}
+
+// checkConstraintTriggers lands the rows with those triggers on, and takes it all back.
+// Their tables are written last and in one statement, so that each trigger sees the whole result.
+func (st *staging) checkConstraintTriggers(ctx context.Context, began string) error {
+	var checked []*landing
+	var enable, writes []string
+	for _, l := range st.landings {
+		if len(l.checked) > 0 {
+			checked = append(checked, l)
+			enable = slices.Concat(enable, switchTriggers(slices.Concat(l.silenced, l.fired), "D"), switchTriggers(l.checked, "A"))
+			for _, step := range st.steps(l, true) {
+				writes = append(writes, render(step, l))
+			}
+		}
+	}
+	if checked == nil || len(st.Conflicts) > 0 {
+		return nil
+	}
+	changes, cells := st.Changes, slices.Clone(st.cells)
+	if _, err := st.conn.Exec(ctx, "SAVEPOINT trial; SET CONSTRAINTS ALL IMMEDIATE"); err != nil {
+		return err
+	}
+	for _, l := range st.landings {
+		if len(l.checked) == 0 {
+			if err := st.applyToMain(ctx, l, began); err != nil || len(st.Conflicts) > 0 {
+				return err
+			}
+		}
+	}
+	if err := st.exec(ctx, enable); err != nil {
+		return err
+	}
+	_, err := st.write(ctx, checked[0].owner, render("in order", writes))
+	if refusal := refusalBy(err); refusal != nil && (refusal.Code == codeUnique || refusal.Code == codeExclusion) {
+		if i := slices.IndexFunc(checked, func(l *landing) bool { return l.holds(refusal) && !st.replace[l.Theirs.OID] && len(l.Theirs.Key) > 0 }); i >= 0 {
+			st.replace[checked[i].Theirs.OID] = true // rows may be trading values
+			return errAgain
+		}
+	}
+	if refusal := refusalBy(err); refusal != nil {
+		var names []string
+		for _, l := range checked {
+			for _, g := range l.checked {
+				names = append(names, g.Name)
+			}
+		}
+		st.refuseTrigger(checked[0], strings.Join(names, " or "), refusal.Message)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	st.Changes, st.cells = changes, cells
+	_, err = st.conn.Exec(ctx, "ROLLBACK TO trial; RELEASE trial")
+	return err
+}
+
+// refusalBy returns the error that a trigger may have raised, unless it is one that could pass or that the merge handles itself.
+func refusalBy(err error) *pgconn.PgError {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || slices.Contains([]string{"08", "40", "53", "57", "58", "TN"}, refusal.Code[:2]) || slices.Contains([]string{"55P03", codeUnsafeLabel}, refusal.Code) {
+		return nil
+	}
+	return refusal
+}
+
+// switchTriggers returns statements that give triggers a pg_trigger.tgenabled, or their own again if that is empty.
+func switchTriggers(triggers []ddl.Trigger, enabled string) (statements []string) {
+	for _, g := range triggers {
+		verb := map[string]string{"D": "DISABLE", "A": "ENABLE ALWAYS", "R": "ENABLE REPLICA"}[cmp.Or(enabled, g.Enabled)]
+		statements = append(statements, fmt.Sprintf("ALTER TABLE %s %s TRIGGER %s", g.On.SQL(), verb, schema.Quote(g.Name)))
+	}
+	return statements
+}
