@@ -77,15 +77,44 @@ func TestRandomMigrations(t *testing.T) {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			inBothShapes(t, setup, func(r *run) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
+				valid := 0
 				for range *statements / 4 {
-					if !r.step(sqltext.Statement{Text: g.expand(random, "{statement}")}) {
+					// One in eight is taken as it comes, so that errors are compared too.
+					text, redraw := g.expand(random, "{statement}"), random.IntN(8) > 0
+					for tries := 0; redraw && tries < 50 && !r.accepts(text); tries++ {
+						text = g.expand(random, "{statement}")
+					}
+					if r.accepts(text) {
+						valid++
+					}
+					if !r.step(sqltext.Statement{Text: text}) {
 						return
 					}
 				}
+				require.Greater(r.t, valid, *statements/4*3/4, "too few statements succeed")
 				r.step(sqltext.Statement{Text: "COMMIT"})
 			})
 		})
 	}
+}
+
+// accepts reports whether a statement would succeed next on the plain database, and leaves no trace of it.
+func (r *run) accepts(sql string) bool {
+	if r.plain[0] == nil {
+		r.plain[0] = connect(r.t, r.plainURL)
+	}
+	s, begin, undo := r.plain[0], "BEGIN", "ROLLBACK"
+	switch {
+	case sql == "COMMIT", sql == "ROLLBACK":
+		return true
+	case s.TxStatus() == 'E', sql == "BEGIN":
+		return s.TxStatus() != 'E'
+	case s.TxStatus() == 'T':
+		begin, undo = "SAVEPOINT trial", "ROLLBACK TO trial; RELEASE trial"
+	}
+	s.must(begin)
+	defer s.must(undo)
+	return !strings.HasPrefix(s.outcome(sql), "error")
 }
 
 // grammar lists the alternatives of each rule. An alternative names a rule as {rule}.

@@ -198,5 +198,13 @@ func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (strin
 	if st.target.IsMainNow() && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
 		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
 	}
+	if err != nil || write == "" || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(agreedLayers(st.plan)) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
+		return write, err
+	}
+	// Main's ledger does not say which entries the source's own merges made, so only the rows can tell.
+	differs, err := one[bool](ctx, st.conn, render("ledgers differ", []tableAt{{agreed, agreedLayers(st.plan)}, {theirs, st.target}}))
+	if !differs {
+		write = ""
+	}
 	return write, err
 }

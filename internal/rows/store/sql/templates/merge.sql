@@ -141,3 +141,11 @@ SELECT count(*), coalesce(sum(hashtextextended(concat(identity, value), 0))::tex
     SELECT *, bool_or(weight < 0) OVER (PARTITION BY identity) AS replaces, sum(weight) OVER (PARTITION BY value) > 0 AS gained FROM net) changes
 WHERE weight > 0 AND (replaces OR value IS NOT NULL AND value IS DISTINCT FROM ({{.Blank}})::text COLLATE "C" AND ({{.Keyed}} OR gained))
 {{end}}
+
+{{/* Whether two tableAts with the same columns hold different rows. */}}
+{{define "ledgers differ"}}
+SELECT EXISTS (SELECT FROM (
+{{- range $i, $side := .}}{{if $i}} UNION ALL{{end}}
+    SELECT {{digest (columns .Table) "t"}} AS digest, {{if $i}}-{{end}}tine_weight AS weight FROM ({{template "rows" .}}) t
+{{- end}}) both_sides GROUP BY digest HAVING sum(weight) <> 0)
+{{end}}
