@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"strings"
@@ -78,11 +79,27 @@ func sized(get func([]byte) (int, error)) (string, error) {
 	}
 }
 
-func setAttributes(path string, values map[string]string) (err error) {
-	for name, value := range values {
-		err = errors.Join(err, attributeError(path, unix.Lsetxattr(path, name, []byte(value), 0)))
+func setAttributes(path string, item Item) error {
+	if len(item.Meta) == 0 {
+		return nil
+	}
+	found, err := attributes(path)
+	for name, value := range item.Meta {
+		if old, ok := found[name]; ok && old == value {
+			continue
+		}
+		failure := unix.Lsetxattr(path, name, []byte(value), 0)
+		if failure != nil && item.KeepAttributes {
+			return fmt.Errorf("%q would lose its attribute %s: %w", item.Path, name, failure)
+		}
+		err = errors.Join(err, attributeError(path, failure))
 	}
 	return err
+}
+
+// dropInheritedACL takes from a new file the rights that the directory in which it is built gave it.
+func dropInheritedACL(path string) error {
+	return attributeError(path, unix.Lremovexattr(path, "system.posix_acl_access"))
 }
 
 // dropAttributes removes those of the user's attributes that kept lacks.

@@ -54,12 +54,12 @@ func (d *dir) openParent(path string) (*os.File, string, error) {
 	return at, names[len(names)-1], err
 }
 
-// fileTag leaves out ctime, which renaming or linking a file changes.
+// fileTag ends in the file's ctime, which every change moves and no program can set.
 func fileTag(stat *unix.Stat_t) string {
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 		return dirTag
 	}
-	return fmt.Sprintf("%x-%x-%x", stat.Size, stat.Mtim.Nano(), stat.Ino)
+	return fmt.Sprintf("%x-%x-%x%s%x", stat.Size, stat.Mtim.Nano(), stat.Ino, changeMark, stat.Ctim.Nano())
 }
 
 var modeBits = map[uint32]fs.FileMode{unix.S_ISUID: fs.ModeSetuid, unix.S_ISGID: fs.ModeSetgid, unix.S_ISVTX: fs.ModeSticky}

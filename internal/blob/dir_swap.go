@@ -93,11 +93,12 @@ func openForWriting(path string) bool {
 }
 
 // check returns ErrChanged unless the file at path is the old one, and will stay so.
-func (s swap) check(path string) error {
+// Moving a file changes its ctime, so one that has been moved is known by its identity.
+func (s swap) check(path string, moved bool) error {
 	if s.Old != "" && openForWriting(path) {
 		return fmt.Errorf("%q is open for writing, and so is being %w", s.Path, ErrChanged)
 	}
-	if tag, err := tagOf(path); err != nil || tag != s.Old {
+	if tag, err := tagOf(path); err != nil || Identity(tag) != Identity(s.Old) || !moved && tag != s.Old {
 		return cmp.Or(err, errChanged(s.Path))
 	}
 	return nil
@@ -119,7 +120,7 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 	target := inside(parent, filepath.Base(s.Path))
 	fault.Point("blob.replacing")
 	defer takeTurn(parent)()
-	err := s.check(target)
+	err := s.check(target, false)
 	if err != nil {
 		return err
 	}
@@ -153,7 +154,7 @@ func (s swap) run(target, aside, temp string) error {
 		switch err := renameFlags(aside, target, unix.RENAME_EXCHANGE); {
 		case err == nil:
 			fault.Point("blob.swapped")
-			if err = s.check(aside); err != nil {
+			if err = s.check(aside, true); err != nil {
 				err = cmp.Or(renameFlags(aside, target, unix.RENAME_EXCHANGE), err)
 			}
 			return err
@@ -169,7 +170,7 @@ func (s swap) run(target, aside, temp string) error {
 		return err
 	}
 	fault.Point("blob.swapped")
-	err := s.check(aside)
+	err := s.check(aside, true)
 	if err == nil && s.New != "" {
 		err = moveIfFree(temp, target)
 	}
@@ -185,7 +186,7 @@ func (d *dir) clearAside(s swap, aside string) error {
 	tag, err := tagOf(aside)
 	switch {
 	case err != nil:
-	case tag == "" || tag == s.Old || tag == s.New:
+	case tag == "" || Identity(tag) == Identity(s.Old) || Identity(tag) == Identity(s.New):
 		err = os.Remove(aside)
 	default:
 		suffix := keptInfix + aside[len(aside)-8:]

@@ -32,6 +32,9 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 	if old == dirTag {
 		return "", errChanged(item.Path)
 	}
+	if item.LinkOf != nil && item.LinkOf.Tag == old { // it is that link already
+		return old, swap{Path: item.Path, Old: old}.check(inside(parent, name), false)
+	}
 	temp := filepath.Join(d.root, Reserved, tempPrefix(item.Path)+rand.Text())
 	defer os.Remove(temp)
 	if err := d.makeDirs(filepath.Dir(temp)); err != nil {
@@ -49,6 +52,9 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 	tag := fileTag(&built)
 	if err := d.swap(parent, swap{Path: item.Path, Old: old, New: tag}, temp); err != nil {
 		return "", err
+	}
+	if moved, _ := tagOf(inside(parent, name)); Identity(moved) == Identity(tag) {
+		tag = moved
 	}
 	return tag, parent.Sync()
 }
@@ -79,10 +85,10 @@ func (d *dir) link(file *Original, temp string) bool {
 		return false
 	}
 	defer parent.Close()
-	if os.Link(inside(parent, name), temp) != nil {
+	if tag, _ := tagOf(inside(parent, name)); tag != file.Tag || os.Link(inside(parent, name), temp) != nil {
 		return false
 	}
-	if tag, _ := tagOf(temp); tag == file.Tag {
+	if tag, _ := tagOf(temp); Identity(tag) == Identity(file.Tag) {
 		return true
 	}
 	_ = os.Remove(temp) // or build fails
@@ -105,17 +111,20 @@ func replaceDir(parent *os.File, name string, item Item, old string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(ownIfAllowed(made.Chown(int(item.UID), int(item.GID))),
-		dropAttributes(inside(parent, name), item.Meta), setAttributes(inside(parent, name), item.Meta),
+	return errors.Join(ownIfAllowed(item, made.Chown(int(item.UID), int(item.GID))),
+		dropAttributes(inside(parent, name), item.Meta), setAttributes(inside(parent, name), item),
 		made.Chmod(item.Mode), made.Sync(), made.Close(), parent.Sync())
 }
 
-// ownIfAllowed lets a node that does not run as root keep the files it writes.
-func ownIfAllowed(chownErr error) error {
-	if errors.Is(chownErr, fs.ErrPermission) {
-		return nil
+// ownIfAllowed lets a node that does not run as root keep the files it writes, unless they have an owner to lose.
+func ownIfAllowed(item Item, chownErr error) error {
+	switch {
+	case !errors.Is(chownErr, fs.ErrPermission):
+		return chownErr
+	case item.KeepOwner:
+		return fmt.Errorf("%q would lose its owner, %d:%d; give the node CAP_CHOWN and CAP_FOWNER: %w", item.Path, item.UID, item.GID, fs.ErrPermission)
 	}
-	return chownErr
+	return nil
 }
 
 // build makes item, a file or a symbolic link, at path.
@@ -123,11 +132,11 @@ func build(path string, item Item, contents io.ReaderAt) error {
 	describe := func() error {
 		modified := unix.NsecToTimespec(item.Modified.UnixNano())
 		return errors.Join(
-			ownIfAllowed(os.Lchown(path, int(item.UID), int(item.GID))),
+			ownIfAllowed(item, os.Lchown(path, int(item.UID), int(item.GID))),
 			unix.UtimesNanoAt(unix.AT_FDCWD, path, []unix.Timespec{modified, modified}, unix.AT_SYMLINK_NOFOLLOW))
 	}
 	if item.Mode.Type() == fs.ModeSymlink {
-		return cmp.Or(os.Symlink(item.Target, path), describe(), setAttributes(path, item.Meta))
+		return cmp.Or(os.Symlink(item.Target, path), describe(), setAttributes(path, item))
 	}
 	if !item.Mode.IsRegular() {
 		return branch.ErrUnsupported.Withf("%q is not a file, a directory or a symbolic link", item.Path)
@@ -144,7 +153,7 @@ func build(path string, item Item, contents io.ReaderAt) error {
 		item = Unprivileged(item) // or it would run as the node's user
 	}
 	// A change of owner clears privileges, and one of mode may bar the way to attributes.
-	return errors.Join(err, setAttributes(path, item.Meta), file.Chmod(item.Mode), file.Sync(), file.Close())
+	return errors.Join(err, dropInheritedACL(path), setAttributes(path, item), file.Chmod(item.Mode), file.Sync(), file.Close())
 }
 
 func (d *dir) Remove(_ context.Context, path, old string) error {

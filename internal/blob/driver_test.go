@@ -83,7 +83,7 @@ func testPlain(t *testing.T, driver blob.Driver) {
 		require.Equal(t, contents[blob.MaxSize-50:][:100], got)
 	}
 	readsBack()
-	require.NoError(t, store.Preserve(ctx, extents))
+	require.NoError(t, store.Preserve(ctx, extents, nil))
 	second, err := replace(first.Tag, []byte("second"))
 	require.NoError(t, err)
 	readsBack()

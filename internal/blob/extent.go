@@ -15,7 +15,7 @@ type Extent struct {
 // If write-back has replaced it, its bytes are in the blob that the extent names.
 type Original struct {
 	Path string `cbor:"1,keyasint"`
-	Tag  string `cbor:"2,keyasint"` // an ETag, or size, time and inode; reads are conditional on it
+	Tag  string `cbor:"2,keyasint"` // an ETag, or size, times and inode; reads are conditional on it
 }
 
 // Hole reports whether the extent is stored nowhere.

@@ -32,8 +32,13 @@ func Adopt(item Item) []Extent {
 // Preserve copies the pieces of originals that extents point into to their
 // blobs, so that the extents, and any cut from the same ones, stay readable once
 // the real paths change. It may be repeated, before or after that change. It
-// returns ErrChanged if a piece is neither at its path nor preserved.
-func (s *Store) Preserve(ctx context.Context, extents []Extent) error {
+// returns ErrChanged if a piece is neither at its path nor preserved. The copies
+// are encrypted as the original, whose Meta is given, is.
+func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]string) error {
+	driver := s.driver
+	if bucket, ok := driver.(encrypting); ok {
+		driver = bucket.encryptingAs(meta)
+	}
 	done := map[ID]bool{}
 	for _, e := range extents {
 		if e.Original == nil || done[e.Blob] {
@@ -47,7 +52,7 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent) error {
 			return err
 		}
 		stored, _ := readFrames(make([]byte, 0, storedSize(size)), &contents)
-		if err := s.put(ctx, e.Blob, stored); err != nil {
+		if err := s.put(ctx, driver, e.Blob, stored); err != nil {
 			return err
 		}
 	}
@@ -61,18 +66,39 @@ func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, error) {
 	if plain == nil {
 		return nil, fmt.Errorf("%q was adopted from a store other than this one", e.Original.Path)
 	}
-	contents, err := plain.ReadOriginal(ctx, *e.Original, e.Offset, e.Length)
-	if !errors.Is(err, ErrChanged) {
-		return verbatim(contents), err
+	original := *e.Original
+	if tag, ok := s.retags.GetIfPresent(original); ok {
+		original.Tag = tag
 	}
-	preserved, err := s.fetchBlob(ctx, e.Blob, e.Offset%MaxSize, e.Length)
-	if errors.Is(err, ErrMissing) {
-		if s.OnChanged != nil {
-			s.OnChanged(e.Original.Path)
+	for {
+		contents, err := plain.ReadOriginal(ctx, original, e.Offset, e.Length)
+		if !errors.Is(err, ErrChanged) {
+			return verbatim(contents), err
 		}
-		return nil, fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", e.Original.Path, ErrChanged)
+		tag, retagErr := "", ErrChanged
+		preserved, err := s.fetchPreserved(ctx, e)
+		if errors.Is(err, ErrMissing) && s.Retag != nil {
+			tag, retagErr = s.Retag(ctx, e)
+			preserved, err = s.fetchPreserved(ctx, e) // write-back may have come in between
+		}
+		switch {
+		case !errors.Is(err, ErrMissing):
+			return preserved, err
+		case retagErr == nil && tag != original.Tag:
+			original.Tag = tag
+			s.retags.Set(*e.Original, tag)
+			continue
+		case retagErr != nil && !errors.Is(retagErr, ErrChanged):
+			return nil, retagErr
+		case s.OnChanged != nil:
+			s.OnChanged(original.Path)
+		}
+		return nil, fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", original.Path, ErrChanged)
 	}
-	return preserved, err
+}
+
+func (s *Store) fetchPreserved(ctx context.Context, e Extent) (piece, error) {
+	return s.fetchBlob(ctx, e.Blob, e.Offset%MaxSize, e.Length)
 }
 
 // ReaderAt returns the contents that extents make up, for Plain.Replace. Each

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"strings"
 	"time"
 )
 
@@ -15,10 +16,19 @@ var ErrChanged = errors.New("changed outside Tine")
 
 func errChanged(path string) error { return fmt.Errorf("%q was %w", path, ErrChanged) }
 
+const changeMark = "@"
+
+// Identity is the part of a file's tag that renaming or linking it leaves alone: its size,
+// modification time and inode. Releases before 0.3.0 stored only that. An object's is its whole tag.
+func Identity(tag string) string {
+	identity, _, _ := strings.Cut(tag, changeMark)
+	return identity
+}
+
 // Item is a file, directory, symbolic link or object at its real path.
 type Item struct {
 	Path     string // relative to the tree's root, or an object key
-	Tag      string // changes when the contents do; never empty
+	Tag      string // changes when the contents do, and may when they do not; never empty
 	Size     int64
 	Modified time.Time
 
@@ -30,6 +40,8 @@ type Item struct {
 	Target        string
 	// LinkOf asks Replace for a hard link of that file. If there can be none, it makes a copy.
 	LinkOf *Original
+	// KeepOwner and KeepAttributes make Replace fail if it may not set them, where it would go on without.
+	KeepOwner, KeepAttributes bool
 
 	// Meta holds a file's extended attributes, or an object's headers under their
 	// lower-case names. Walk leaves an object's out.

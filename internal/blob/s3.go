@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
@@ -71,11 +74,23 @@ func tuneTransport(t *http.Transport) {
 func newS3Bucket(settings aws.Config, name string) *s3Bucket {
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = o.BaseEndpoint != nil
+		o.Retryer = patientRetryer()
 		// Blobs carry their own checksums, and not every S3 server knows the newer ones.
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
 	return &s3Bucket{client: client, name: &name, maxWhole: 5 << 30}
+}
+
+// patientRetryer slows down under throttling. The SDK's own gives up after three
+// tries, and makes none once enough calls have failed.
+func patientRetryer() aws.Retryer {
+	return retry.NewStandard(func(o *retry.StandardOptions) {
+		o.MaxAttempts, o.RateLimiter = 8, ratelimit.None
+		o.Backoff = retry.BackoffDelayerFunc(func(attempt int, _ error) (time.Duration, error) {
+			return rand.N(min(25*time.Millisecond<<attempt, 2*time.Second)), nil
+		})
+	})
 }
 
 func objectKey(id ID) *string { return aws.String(KeyPrefix + string(id)) }

@@ -20,25 +20,10 @@ import (
 )
 
 const (
-	metaPrefix = "x-amz-meta-"
-	maxParts   = 10000
+	maxParts = 10000
 	// pastReserved sorts after every key that Tine writes under KeyPrefix.
 	pastReserved = KeyPrefix + "\U0010FFFF"
 )
-
-// ObjectHeader reports whether an object keeps the header, named in lower
-// case, and gives it back to readers.
-func ObjectHeader(name string) bool {
-	switch name {
-	case "cache-control", "content-disposition", "content-encoding", "content-language", "content-type",
-		"expires", "x-amz-storage-class", "x-amz-website-redirect-location":
-		return true
-	}
-	return strings.HasPrefix(name, metaPrefix)
-}
-
-// TagsMeta is the name under which an object's Meta holds its tags, as a URL query.
-const TagsMeta = "x-amz-tagging"
 
 // objects yields the objects under prefix whose keys follow after.
 func (b *s3Bucket) objects(ctx context.Context, prefix, after string) iter.Seq2[types.Object, error] {
@@ -114,7 +99,7 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (Item, error) {
 	}
 	meta := map[string]string{}
 	for name, values := range rawResponse(out).Header {
-		if name = strings.ToLower(name); ObjectHeader(name) {
+		if name = strings.ToLower(name); ObjectHeader(name) || ProtectionHeader(name) {
 			meta[name] = strings.Join(values, ",")
 		}
 	}
@@ -166,17 +151,19 @@ func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents 
 	if old == "" {
 		ifMatch, ifNoneMatch = nil, aws.String("*")
 	}
-	headers := func(o *s3.Options) {
-		for name, value := range item.Meta {
-			if ObjectHeader(name) || name == TagsMeta {
-				o.APIOptions = append(o.APIOptions, smithyhttp.SetHeaderValue(name, value))
-			}
-		}
+	described, err := b.headersFor(ctx, item, old != "")
+	if err != nil {
+		return "", changed(item.Path, err)
+	}
+	headers := withHeaders(described)
+	var checksum types.ChecksumAlgorithm
+	if described[lockMode] != "" || described[legalHold] != "" { // S3 locks nothing that came without one
+		checksum = types.ChecksumAlgorithmCrc32
 	}
 	if item.Size <= b.maxWhole {
 		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: b.name, Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
-			Body: newSection(contents, 0, item.Size), ContentLength: &item.Size,
+			Body: newSection(contents, 0, item.Size), ContentLength: &item.Size, ChecksumAlgorithm: checksum,
 		}, headers)
 		if err != nil {
 			return "", changed(item.Path, err)
@@ -184,11 +171,11 @@ func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents 
 		return unquote(out.ETag), nil
 	}
 
-	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &item.Path}, headers)
+	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &item.Path, ChecksumAlgorithm: checksum}, headers)
 	if err != nil {
 		return "", err
 	}
-	parts, err := b.uploadParts(ctx, item, upload.UploadId, contents)
+	parts, err := b.uploadParts(ctx, item, upload.UploadId, checksum, contents)
 	if err == nil {
 		var out *s3.CompleteMultipartUploadOutput
 		out, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
@@ -205,19 +192,19 @@ func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents 
 	return "", errors.Join(changed(item.Path, err), abortErr)
 }
 
-func (b *s3Bucket) uploadParts(ctx context.Context, item Item, upload *string, contents io.ReaderAt) ([]types.CompletedPart, error) {
+func (b *s3Bucket) uploadParts(ctx context.Context, item Item, upload *string, checksum types.ChecksumAlgorithm, contents io.ReaderAt) ([]types.CompletedPart, error) {
 	var parts []types.CompletedPart
 	partSize := max(MaxSize, item.Size/maxParts+1)
 	for off := int64(0); off < item.Size; off += partSize {
 		number, size := int32(len(parts)+1), min(partSize, item.Size-off)
 		out, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: b.name, Key: &item.Path, UploadId: upload, PartNumber: &number,
-			Body: newSection(contents, off, size), ContentLength: &size,
+			Body: newSection(contents, off, size), ContentLength: &size, ChecksumAlgorithm: checksum,
 		})
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, types.CompletedPart{ETag: out.ETag, PartNumber: &number})
+		parts = append(parts, types.CompletedPart{ETag: out.ETag, PartNumber: &number, ChecksumCRC32: out.ChecksumCRC32})
 	}
 	return parts, nil
 }

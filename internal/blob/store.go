@@ -20,6 +20,7 @@ import (
 const (
 	defaultCacheBytes = 64 << 20
 	maxCachedSize     = 4 * frameSize
+	maxRetags         = 1 << 15
 	cacheOverhead     = 160 // bytes of bookkeeping for each cached blob
 
 	// A writer fills a buffer of leanSize, and moves on to one of MaxSize if
@@ -34,9 +35,15 @@ const (
 type Store struct {
 	// OnChanged, if set before use, is told of each original that a read finds changed. It must not wait.
 	OnChanged func(path string)
+	// Retag, if set before use, is asked about an original whose tag has moved. If the path
+	// provably still holds the same bytes it returns the new tag, and otherwise ErrChanged.
+	Retag func(context.Context, Extent) (string, error)
+	// Guard, if set before use, returns an error while the driver is not looking at the cluster's store.
+	Guard func(context.Context) error
 
 	driver  Driver
 	cache   *otter.Cache[span, []byte] // verified
+	retags  *otter.Cache[Original, string]
 	buffers *semaphore.Weighted
 	ahead   *semaphore.Weighted
 }
@@ -57,6 +64,7 @@ func NewStore(driver Driver) *Store {
 			Executor:      func(upkeep func()) { upkeep() }, // waking a goroutine costs more
 			Weigher:       func(_ span, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
 		}),
+		retags:  otter.Must(&otter.Options[Original, string]{MaximumSize: maxRetags}),
 		buffers: semaphore.NewWeighted(fullBuffers),
 		ahead:   semaphore.NewWeighted(aheadBuffers),
 	}
@@ -95,9 +103,9 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 		if release != nil {
 			puts.Go(func() error {
 				defer release()
-				return s.put(ctx, id, stored)
+				return s.put(ctx, s.driver, id, stored)
 			})
-		} else if putErr := s.put(ctx, id, stored); putErr != nil {
+		} else if putErr := s.put(ctx, s.driver, id, stored); putErr != nil {
 			err = putErr
 		}
 		if err == nil {
@@ -139,10 +147,16 @@ func (s *Store) nextBlob(r io.Reader) (stored []byte, release func(), err error)
 	return stored, release, err
 }
 
-func (s *Store) put(ctx context.Context, id ID, stored []byte) error {
+func (s *Store) put(ctx context.Context, driver Driver, id ID, stored []byte) error {
 	seal(id, stored)
-	if err := s.driver.Put(ctx, id, stored); err != nil {
+	if err := s.guard(ctx); err != nil {
+		return err
+	}
+	if err := driver.Put(ctx, id, stored); err != nil {
 		return fmt.Errorf("storing blob %s: %w", id, err)
+	}
+	if err := s.guard(ctx); err != nil { // a tree can be unmounted at any time
+		return err
 	}
 	if len(stored) <= maxCachedSize {
 		s.cache.Set(span{id: id}, stored)
@@ -161,10 +175,16 @@ func (s *Store) Delete(ctx context.Context, ids []ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
+	if err := s.guard(ctx); err != nil {
+		return err
+	}
 	return s.driver.Delete(ctx, ids)
 }
 
 // List yields, oldest first, the blobs with from <= Created < to, to the millisecond.
 func (s *Store) List(ctx context.Context, from, to time.Time) iter.Seq2[ID, error] {
+	if err := s.guard(ctx); err != nil {
+		return func(yield func(ID, error) bool) { yield("", err) }
+	}
 	return s.driver.List(ctx, FirstID(from), FirstID(to))
 }

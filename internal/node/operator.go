@@ -45,6 +45,11 @@ func (n *node) Remove(ctx context.Context, r api.NodeRequest) error {
 func (n *node) Backup(ctx context.Context, r api.BackupRequest) (api.BackupReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if r.Step == api.BackupFreeze {
+		if err := n.plain.Digested(ctx); err != nil {
+			return api.BackupReply{}, err
+		}
+	}
 	return backup.Step(ctx, n.host, n.router, r)
 }
 

@@ -22,9 +22,9 @@ func TestOnThreeNodes(t *testing.T) {
 	for i := range 20 {
 		s.writeFile(fmt.Sprint("src/", i), "original")
 	}
+	ctx, originals := t.Context(), s.files(s.tree)
 	c := cluster.Start(t, cluster.Options{Faults: true, Flags: []string{"--node-flag=--files=" + s.tree}})
 	s.bin, s.client, s.database = c.Bin, c.Client, c.Plan.DatabaseURL()
-	ctx, originals := t.Context(), s.files(s.tree)
 	s.sql("CREATE TABLE orders (id serial PRIMARY KEY, item text); INSERT INTO orders (item) VALUES ('tea')")
 	fork := c.Fork(t, "main")
 

@@ -61,7 +61,7 @@ func (c *call) copyObject(asked map[string]string, condition bucket.Condition) e
 		if name == blob.TagsMeta {
 			return newTags
 		}
-		return newHeaders || name == storageClassHeader || name == "x-amz-website-redirect-location"
+		return newHeaders && blob.ObjectHeader(name) || name == storageClassHeader || name == "x-amz-website-redirect-location"
 	}
 	return c.usingSource(func(source index.Record) (err error) {
 		if source.Key == c.key && !newHeaders && algorithm == nil && c.Header.Get(storageClassHeader) == "" {

@@ -3,6 +3,7 @@ package bucket
 import (
 	"fmt"
 	"maps"
+	"net/url"
 	"strings"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
@@ -19,6 +20,8 @@ const (
 	metaDefault   = ":crc64"  // of a part of an upload that did not
 	metaUpload    = ":upload" // the id of the upload that made it
 	metaFull      = ":full"   // of an upload: its checksum is to cover the contents, not the parts
+	// metaEncryption is how an attached object was encrypted, as a URL query of headers. Its copies are written back alike.
+	metaEncryption = ":encryption"
 )
 
 // DefaultContentType is that of an object whose Meta has none.
@@ -38,9 +41,34 @@ func Described(meta map[string]string) map[string]string {
 	return out
 }
 
+// Adopted returns the Meta of an entry for a real object with those headers.
+func Adopted(headers map[string]string) map[string]string {
+	meta, encryption := Described(headers), url.Values{}
+	for name, value := range blob.Encryption(headers) {
+		encryption.Set(name, value)
+	}
+	if len(encryption) > 0 {
+		meta[metaEncryption] = encryption.Encode()
+	}
+	return meta
+}
+
+// Headers is the inverse of Adopted.
+func Headers(meta map[string]string) map[string]string {
+	headers := Described(meta)
+	encryption, _ := url.ParseQuery(meta[metaEncryption]) // Adopted wrote it
+	for name := range encryption {
+		headers[name] = encryption.Get(name)
+	}
+	return headers
+}
+
 // Redescribed returns a copy of meta with other headers and tags.
 func Redescribed(meta, described map[string]string) map[string]string {
 	out := Described(described)
+	if encryption := described[metaEncryption]; encryption != "" {
+		out[metaEncryption] = encryption
+	}
 	for name, value := range meta {
 		if strings.HasPrefix(name, ":") && name != metaUpload {
 			out[name] = value

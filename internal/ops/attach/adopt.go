@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,11 +59,14 @@ func (m *mirror) adoptAll(ctx context.Context) error {
 	if m.attached.Store(from.done); err != nil || from.done {
 		return err
 	}
-	if taken := checkUnused(ctx, m.blobs); taken != nil {
+	if taken := checkUnused(ctx, m.blobs.Unguarded()); taken != nil {
 		if now, err := m.listing(ctx); err != nil || now.done { // then the blobs are our own
 			return err
 		}
 		return fmt.Errorf("%s: %w", m.store(), taken)
+	}
+	if err := m.present(ctx); err != nil {
+		return err
 	}
 	if err = m.list(ctx, from); errors.Is(err, errListed) {
 		return nil
@@ -116,6 +120,9 @@ func (m *mirror) list(ctx context.Context, reached listing) error {
 	if err := send(0); err != nil {
 		return err
 	}
+	if err := m.present(ctx); err != nil {
+		return err
+	}
 	return m.finish(ctx, reached)
 }
 
@@ -153,12 +160,17 @@ func (m *mirror) adoptBatch(ctx context.Context, items []blob.Item, cursor listi
 		}
 		size = pageSize // headers can be large
 	}
+	// Writing back one name of a file moves the tag of the others, so their digests cannot wait.
+	digests, err := m.digestEach(ctx, slices.DeleteFunc(slices.Clone(items), func(item blob.Item) bool { return item.Links < 2 || item.Mode.IsDir() }))
+	if err != nil {
+		return err
+	}
 	for items := range slices.Chunk(items, max(size, 1)) {
 		err := m.whileListing(ctx, cursor, func(txn index.Txn) {
 			m.writing.Lock() // a shard takes blob ids fastest when each batch's follow the last's
 			defer m.writing.Unlock()
 			for i := range items {
-				entry, record := m.adopted(&items[i], blob.Adopt(items[i]))
+				entry, record := m.adopted(&items[i], blob.Adopt(items[i]), digests[items[i].Path])
 				m.join(txn, &items[i], entry, record)
 				txn.Put(m.space, m.mainKey(items[i].Path), entry)
 				txn.Put(m.space.Ledger(), m.key(placed, items[i].Path), record)
@@ -172,20 +184,40 @@ func (m *mirror) adoptBatch(ctx context.Context, items []blob.Item, cursor listi
 }
 
 // withHeaders asks for what a listing of objects leaves out, and drops those that have gone.
+// It goes on for as long as the bucket answers for some, so throttling slows it and does not undo it.
 func (m *mirror) withHeaders(ctx context.Context, items []blob.Item) ([]blob.Item, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(storeCalls)
-	for i := range items {
-		group.Go(func() error {
-			found, err := m.look(ctx, items[i].Path)
-			if items[i] = (blob.Item{}); found != nil {
-				items[i] = *found
+	found, answered := make([]*blob.Item, len(items)), make([]bool, len(items))
+	for {
+		var group errgroup.Group
+		var progress, failures atomic.Int64
+		group.SetLimit(storeCalls)
+		for i := range items {
+			if answered[i] || failures.Load() >= storeCalls {
+				continue
 			}
-			return err
-		})
+			group.Go(func() (err error) {
+				if found[i], err = m.look(ctx, items[i].Path); err != nil {
+					failures.Add(1)
+					return fmt.Errorf("%q: %w", items[i].Path, err)
+				}
+				answered[i] = true
+				progress.Add(1)
+				return nil
+			})
+		}
+		if err := group.Wait(); err == nil {
+			break
+		} else if progress.Load() == 0 {
+			return nil, err
+		}
 	}
-	err := group.Wait()
-	return slices.DeleteFunc(items, func(item blob.Item) bool { return item.Path == "" }), err
+	items = items[:0]
+	for _, item := range found {
+		if item != nil {
+			items = append(items, *item)
+		}
+	}
+	return items, nil
 }
 
 // finish starts write-back at a version that was read before the store was found

@@ -46,9 +46,8 @@ type Stores struct {
 func New(x *index.Index, stores map[index.Space]*blob.Store) *Stores {
 	s := &Stores{index: x}
 	for _, space := range []index.Space{index.Files, index.Objects} {
-		if plain := stores[space].Plain(); plain != nil {
-			m := &mirror{index: x, space: space, blobs: stores[space], plain: plain, reported: make(chan string, stepPaths)}
-			s.mirrors, m.blobs.OnChanged = append(s.mirrors, m), m.report
+		if stores[space].Plain() != nil {
+			s.mirrors = append(s.mirrors, newMirror(x, space, stores[space]))
 		}
 	}
 	return s
@@ -81,6 +80,7 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		})
 		jobs.Go(func() { m.examineReported(ctx) })
 		afterwards("write back", followPause, m.follow)
+		afterwards("digest", followPause, m.digestAll)
 		afterwards("retry", retryPause, m.retry)
 		afterwards("audit", auditPause, m.audit)
 	}

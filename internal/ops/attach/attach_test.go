@@ -82,7 +82,7 @@ func newSite(t testing.TB, originals contents) *site {
 	s.driver = &flaky{Driver: driver, Plain: driver.(blob.Plain)}
 	store := blob.NewStore(s.driver)
 	store.SetCacheBytes(0)
-	s.mirror = &mirror{index: s.cluster.Index(0), space: index.Files, blobs: store, plain: s.driver}
+	s.mirror = newMirror(s.cluster.Index(0), index.Files, store)
 	s.tree = tree.New(s.index, store)
 	for name, text := range originals {
 		s.outside(name, text)
@@ -93,6 +93,7 @@ func newSite(t testing.TB, originals contents) *site {
 func attached(t testing.TB, originals contents) *site {
 	s := newSite(t, originals)
 	require.NoError(t, s.adoptAll(t.Context()))
+	require.NoError(t, s.digestAll(t.Context()))
 	return s
 }
 
@@ -197,6 +198,7 @@ func (s *site) diverged() (paths []string) {
 	require.NoError(s, err)
 	require.Zero(s, status.Pending)
 	for _, p := range status.Paths {
+		s.Log(p.Path, p.Reason)
 		paths = append(paths, p.Path+map[bool]string{true: " unwritten"}[p.Unwritten])
 	}
 	return paths
@@ -227,13 +229,15 @@ func TestAttachCopiesNothing(t *testing.T) {
 	require.NoError(t, s.adoptAll(t.Context()))
 	s.shows(mainView, want)
 	require.Empty(t, s.diverged())
-	require.NoDirExists(t, filepath.Join(s.root, blob.Reserved))
+	for id, err := range s.blobs.List(t.Context(), time.Time{}, blob.EndOfTime) {
+		require.Fail(t, "contents were stored", "%s %v", id, err)
+	}
 }
 
 func TestStoreOfAnotherClusterIsRefused(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, nil)
-	_, err := s.blobs.Write(t.Context(), 7, strings.NewReader("theirs"))
+	_, err := s.blobs.Unguarded().Write(t.Context(), 7, strings.NewReader("theirs"))
 	require.NoError(t, err)
 	require.ErrorIs(t, s.adoptAll(t.Context()), errTaken)
 }
@@ -396,7 +400,7 @@ func TestTwoNodesWriteBackAtOnce(t *testing.T) {
 			s.scramble(random)
 			var both sync.WaitGroup
 			for range 2 {
-				m := &mirror{index: s.index, space: s.space, blobs: s.blobs, plain: s.plain}
+				m := newMirror(s.index, s.space, blob.NewStore(s.driver))
 				both.Go(func() { assert.NoError(s, m.follow(s.Context())) })
 			}
 			both.Wait()

@@ -42,6 +42,9 @@ func (m *mirror) examineReported(ctx context.Context) {
 // on the paths in which they differ. Either may have moved on since, so these
 // are only suspects. A directory precedes its entries.
 func (m *mirror) compare(ctx context.Context, rest time.Duration, suspect func(names []string) error) error {
+	if err := m.present(ctx); err != nil {
+		return err
+	}
 	nextItem, stop := iter.Pull2(m.plain.Walk(ctx, ""))
 	defer stop()
 	nextRecord, stop := iter.Pull2(m.records(ctx, placed, ""))
@@ -58,7 +61,7 @@ func (m *mirror) compare(ctx context.Context, rest time.Duration, suspect func(n
 		switch {
 		case !inStore:
 			names = append(names, m.name(record.Key))
-		case inLedger && !alike(record.Entry, sighting(&item)), !inLedger && blob.Storable(item.Mode):
+		case inLedger && !m.asListed(record.Entry, &item), !inLedger && blob.Storable(item.Mode):
 			names = append(names, item.Path)
 		}
 		if inStore {

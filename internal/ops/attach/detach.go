@@ -57,6 +57,9 @@ func (s *Stores) leave(ctx context.Context, forks Forks) error {
 	if err := s.Ready(ctx); err != nil {
 		return err
 	}
+	if err := s.Present(ctx); err != nil {
+		return err
+	}
 	frozen, err := retry.WhileBusy(ctx, func() (branch.Version, error) { return s.index.Freeze(ctx) })
 	if err != nil {
 		return err

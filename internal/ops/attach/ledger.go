@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,25 +29,35 @@ type mirror struct {
 
 	reported chan string // paths that a read on this node found changed
 	attached atomic.Bool
-	writing  sync.Mutex // keeps this node's jobs off each other's paths
-	retried  string     // the last mark that was tried again
+	digests  digests
+	digested atomic.Bool
+	marker   atomic.Pointer[blob.ID]
+	marked   atomic.Bool // the marker has been seen in the store
+	writing  sync.Mutex  // keeps this node's jobs off each other's paths
+	retried  string      // the last mark that was tried again
+}
+
+func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
+	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
+	blobs.OnChanged, blobs.Retag, blobs.Guard = m.report, m.retag, m.present
+	return m
 }
 
 // kind is the first byte of a ledger key. A path follows, in the order of a walk.
 type kind string
 
 const (
-	// placed is what Tine last saw at a path: its tag in ETag, its mode and owner,
-	// the file's number in main, and the extents of an original. The record's origin, or else its own stamp,
-	// is that of the version of main that the path holds.
+	// placed is what Tine last saw at a path: its tag in ETag, its mode, owner and time, a hash of
+	// its attributes in Changed, a file's digest in Target, the file's number in main, and the extents of an
+	// original. The record's origin, or else its own stamp, is that of the version of main that the path holds.
 	placed kind = "p"
 	// intent is the entry that write-back may be putting at a path, or gone.
 	intent kind = "i"
 	// mark says in Target why a path is not as main has it.
 	mark kind = "m"
-	// linked is by tag, not by path. Of a real file with several names, it has one in Target, and the device in Inode.
+	// linked is by identity, not by path. Of a real file with several names, it has one in Target, and the device in Inode.
 	linked kind = "l"
-	// state has two keys, with which the first listing keeps its place.
+	// state has the keys with which the first listing and the digests keep their places, and the marker.
 	state kind = "s"
 )
 
@@ -182,8 +193,11 @@ func (p *path) written() bool {
 	if p.wanted() == nil || p.placed.Entry == nil {
 		return p.wanted() == nil && p.placed.Entry == nil
 	}
-	return cmp.Or(p.placed.Origin, p.placed.Stamp) == p.main.Stamp
+	return p.holding() == p.main.Stamp
 }
+
+// holding returns the stamp of the version of main that the path holds.
+func (p *path) holding() index.Stamp { return cmp.Or(p.placed.Origin, p.placed.Stamp) }
 
 // look returns what is at a real path, or nil.
 func (m *mirror) look(ctx context.Context, name string) (*blob.Item, error) {
@@ -194,34 +208,18 @@ func (m *mirror) look(ctx context.Context, name string) (*blob.Item, error) {
 	return &item, err
 }
 
-// sighting returns the placed record of an item that is not an original.
-func sighting(item *blob.Item) *index.Entry {
-	if item == nil {
-		return nil
-	}
-	return &index.Entry{ETag: item.Tag, Mode: item.Mode, UID: item.UID, GID: item.GID}
-}
-
-// alike compares two placed records.
-func alike(a, b *index.Entry) bool {
-	if a == nil || b == nil {
-		return a == b
-	}
-	return a.ETag == b.ETag && a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID
-}
-
 // adopted returns main's entry for an item that lies in extents, and its placed record.
-func (m *mirror) adopted(item *blob.Item, extents []blob.Extent) (entry, record *index.Entry) {
+func (m *mirror) adopted(item *blob.Item, extents []blob.Extent, digest string) (entry, record *index.Entry) {
 	entry = &index.Entry{Size: item.Size, Modified: item.Modified.UnixNano(), Extents: extents}
 	if m.space == index.Files {
 		entry.Mode, entry.UID, entry.GID, entry.Inode, entry.Changed = item.Mode, item.UID, item.GID, filewire.NewInode(), entry.Modified
 		entry.Target, entry.Size = item.Target, item.Size+int64(len(item.Target))
 		entry.Meta, entry.Vouched = item.Meta, blob.Privileged(*item)
 	} else {
-		entry.ETag, entry.Meta = item.Tag, bucket.Described(item.Meta)
+		entry.ETag, entry.Meta = item.Tag, bucket.Adopted(item.Meta)
 	}
-	record = sighting(item)
-	record.Extents, record.Inode = extents, entry.Inode
+	record = m.sighting(item)
+	record.Extents, record.Inode, record.Target = extents, entry.Inode, digest
 	return entry, record
 }
 
@@ -230,9 +228,10 @@ func (m *mirror) itemOf(name string, e *index.Entry) blob.Item {
 	item := blob.Item{
 		Path: name, Size: blob.Size(e.Extents), Modified: time.Unix(0, e.Modified),
 		Mode: e.Mode, UID: e.UID, GID: e.GID, Target: e.Target, Meta: e.Meta,
+		KeepAttributes: true, KeepOwner: slices.ContainsFunc(e.Extents, func(e blob.Extent) bool { return e.Original != nil }),
 	}
 	if m.space == index.Objects {
-		item.Meta = bucket.Described(e.Meta)
+		item.Meta = bucket.Headers(e.Meta)
 	}
 	return item
 }

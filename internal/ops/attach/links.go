@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"context"
 	"slices"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -11,28 +12,72 @@ import (
 // A change to a file with hard links is a change to each of its paths. The first
 // to be written back gets the contents, and the others are linked to it.
 
+// link is a real path that holds a file, with its placed record.
+type link struct {
+	name   string
+	placed *index.Entry
+}
+
+// linkTo returns the link as it is now, or nil if it no longer holds the file. Each new name moves its tag.
+func (m *mirror) linkTo(ctx context.Context, l *link) *blob.Original {
+	if l == nil {
+		return nil
+	}
+	item, err := m.look(ctx, l.name)
+	if err != nil || m.outsideChange(ctx, l.placed, item) != nil {
+		return nil
+	}
+	return &blob.Original{Path: l.name, Tag: item.Tag}
+}
+
 // writtenLink returns a real path that already holds main's version of a file with several.
-func (m *mirror) writtenLink(r index.Reader, entry *index.Entry) *blob.Original {
+func (m *mirror) writtenLink(r index.Reader, entry *index.Entry) *link {
 	for _, name := range entry.Links {
 		if p := m.load(r, name); p.written() && p.placed.Entry != nil {
-			return &blob.Original{Path: name, Tag: p.placed.Entry.ETag}
+			return &link{name, p.placed.Entry}
 		}
 	}
 	return nil
 }
 
-// byFile puts together the jobs that write the hard links of one file, and keeps their order.
+// byFile puts together, in their order, the jobs that touch one file: by the names
+// that it is to have, or by those that it has. Each of them moves the tag that the others check.
 func byFile(jobs []*job) (files [][]*job) {
-	at := map[string]int{}
-	for _, j := range jobs {
-		file := j.name
-		if entry := j.wanted(); entry != nil && len(entry.Links) > 0 {
-			file = entry.Links[0]
+	leader := make([]int, len(jobs))
+	leaderOf := func(i int) int {
+		for leader[i] != i {
+			i = leader[i]
 		}
-		if _, seen := at[file]; !seen {
-			at[file], files = len(files), append(files, nil)
+		return i
+	}
+	first := map[string]int{}
+	for i, j := range jobs {
+		leader[i] = i
+		for _, file := range j.touches() {
+			if other, seen := first[file]; seen {
+				leader[leaderOf(i)] = leaderOf(other)
+			} else {
+				first[file] = i
+			}
 		}
-		files[at[file]] = append(files[at[file]], j)
+	}
+	files = make([][]*job, len(jobs))
+	for i, j := range jobs {
+		files[leaderOf(i)] = append(files[leaderOf(i)], j)
+	}
+	return slices.DeleteFunc(files, func(file []*job) bool { return file == nil })
+}
+
+// touches names the files of a job: the one that it writes, the one that it replaces, and the one that it links to.
+func (j *job) touches() (files []string) {
+	if entry := j.wanted(); entry != nil && len(entry.Links) > 0 {
+		files = append(files, "/"+entry.Links[0])
+	}
+	if old := j.placed.Entry; old != nil && old.Target != "" {
+		files = append(files, blob.Identity(old.ETag))
+	}
+	if j.linkOf != nil {
+		files = append(files, blob.Identity(j.linkOf.placed.ETag))
 	}
 	return files
 }
@@ -51,7 +96,7 @@ func (m *mirror) sameFile(r index.Reader, anyName, tag, but string) (names []*pa
 		if name == but {
 			continue
 		}
-		if p.placed.Entry == nil || p.placed.Entry.ETag != tag || !p.written() || p.intent.Entry != nil {
+		if p.placed.Entry == nil || blob.Identity(p.placed.Entry.ETag) != blob.Identity(tag) || !p.written() || p.intent.Entry != nil {
 			return nil
 		}
 		names = append(names, p)
@@ -65,11 +110,12 @@ func (m *mirror) join(txn index.Txn, item *blob.Item, entry, record *index.Entry
 		return
 	}
 	var others []*path
-	if known := txn.Get(m.space.Ledger(), string(linked)+item.Tag).Entry; known != nil && known.Inode == item.Device {
+	key := string(linked) + blob.Identity(item.Tag)
+	if known := txn.Get(m.space.Ledger(), key).Entry; known != nil && known.Inode == item.Device {
 		others = m.sameFile(txn, known.Target, item.Tag, item.Path)
 	}
-	if len(others) == 0 || len(others) == tree.MaxLinks || !alike(others[0].placed.Entry, record) {
-		txn.Put(m.space.Ledger(), string(linked)+item.Tag, &index.Entry{Target: item.Path, Inode: item.Device})
+	if len(others) == 0 || len(others) == tree.MaxLinks || !sameFace(others[0].placed.Entry, record) || others[0].placed.Entry.Target != record.Target {
+		txn.Put(m.space.Ledger(), key, &index.Entry{Target: item.Path, Inode: item.Device})
 		return
 	}
 	entry.Inode, entry.Changed = others[0].main.Entry.Inode, others[0].main.Entry.Changed
@@ -81,7 +127,7 @@ func (m *mirror) part(txn index.Txn, p *path) {
 	if p.placed.Entry == nil || !p.written() {
 		return
 	}
-	key := string(linked) + p.placed.Entry.ETag
+	key := string(linked) + blob.Identity(p.placed.Entry.ETag)
 	known, others := txn.Get(m.space.Ledger(), key).Entry, m.sameFile(txn, p.name, p.placed.Entry.ETag, p.name)
 	if len(others) > 0 {
 		m.relink(txn, others)

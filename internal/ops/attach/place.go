@@ -12,8 +12,6 @@ import (
 )
 
 var (
-	errAdded   = errors.New("added outside Tine")
-	errRemoved = errors.New("removed outside Tine")
 	// errUnchanged ends a job that says nothing about whether the path is as it should be.
 	errUnchanged = errors.New("unchanged")
 )
@@ -21,36 +19,57 @@ var (
 // noVersion is the origin of a path that holds a write of Tine's, and must be written again.
 var noVersion = index.Stamp{Branch: branch.Main}
 
-// outsideChange says how an item differs from what the ledger expects, if it does.
-func outsideChange(expected *index.Entry, item *blob.Item) error {
-	switch {
-	case alike(expected, sighting(item)):
-		return nil
-	case item == nil:
-		return errRemoved
-	case expected == nil:
-		return errAdded
-	}
-	return blob.ErrChanged
-}
-
+// examine also renews the record of a path that has only got another tag.
 func (m *mirror) examine(ctx context.Context, j *job) error {
 	item, err := m.look(ctx, j.name)
-	return cmp.Or(err, outsideChange(j.placed.Entry, item))
+	if err != nil {
+		return err
+	}
+	old := j.placed.Entry
+	if err := m.outsideChange(ctx, old, item); err != nil || item == nil {
+		return err
+	}
+	if now := m.sighting(item); now.ETag != old.ETag || now.Modified != old.Modified || now.Changed != old.Changed {
+		now.Extents, now.Inode, now.Target = old.Extents, old.Inode, old.Target
+		if now.Target == "" {
+			if now.Target, err = m.digest(ctx, item); err != nil {
+				return err
+			}
+		}
+		j.place(now, j.holding())
+	}
+	return nil
 }
 
 // settle finds out what became of an intent whose outcome was never recorded.
 func (m *mirror) settle(ctx context.Context, j *job) error {
 	interrupted := m.plain.Interrupt(ctx, j.name)
 	item, err := m.look(ctx, j.name)
-	if err = cmp.Or(interrupted, err); err == nil && outsideChange(j.placed.Entry, item) != nil {
-		var done bool
-		if done, err = m.holds(ctx, item, j.intent.Entry); done {
-			j.place(item, noVersion)
-		}
+	if err = cmp.Or(interrupted, err); err == nil {
+		err = m.claim(ctx, j, item)
 	}
 	j.unsure = err != nil
 	return cmp.Or(err, errUnchanged)
+}
+
+// claim records an item as Tine's own write, if it is not what the ledger has and is what the job intended.
+func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
+	if err := m.outsideChange(ctx, j.placed.Entry, item); !isOutside(err) {
+		return err
+	}
+	if done, err := m.holds(ctx, item, j.intent.Entry); !done {
+		return err
+	}
+	record := m.sighting(item)
+	if record != nil {
+		digest, err := m.digestOfEntry(ctx, j.intent.Entry)
+		if err != nil {
+			return err
+		}
+		record.Target = digest
+	}
+	j.place(record, noVersion)
+	return nil
 }
 
 // failed settles a change that returned an error, since it may have been made all the same.
@@ -81,17 +100,34 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	if err != nil || item == nil {
 		return blob.Item{}, err
 	}
-	if changed := outsideChange(j.placed.Entry, item); changed != nil {
+	old := j.placed.Entry
+	switch changed := m.outsideChange(ctx, old, item); {
+	case changed == nil, errors.Is(changed, errRelabeled) && m.keepsAttributes(j):
+	case !isOutside(changed), old != nil && blob.Identity(old.ETag) == blob.Identity(item.Tag):
+		return blob.Item{}, changed
+	default: // another node may have written it a moment ago
 		if same, err := m.holds(ctx, item, j.intent.Entry); !same {
 			return blob.Item{}, cmp.Or(err, changed)
 		}
 	}
-	if old := j.placed.Entry; old != nil && old.ETag == item.Tag && !fault.Planted("skip-preserve") {
-		err = m.blobs.Preserve(ctx, old.Extents)
+	if old == nil || old.Extents == nil || fault.Planted("skip-preserve") {
+		return *item, nil
+	}
+	intact, err := m.sameContents(ctx, old, item)
+	if intact {
+		err = m.blobs.Preserve(ctx, old.Extents, item.Meta)
 		fault.Point("attach.preserved")
 	}
 	return *item, err
 }
+
+// edits reports whether the job writes a later version of the file that is at the path.
+func (m *mirror) edits(j *job) bool {
+	return m.space == index.Files && j.placed.Entry != nil && j.placed.Entry.Inode == j.intent.Entry.Inode && j.intent.Entry.Size != gone.Size
+}
+
+// keepsAttributes reports whether the job leaves the path the attributes that it has, whoever set them.
+func (m *mirror) keepsAttributes(j *job) bool { return m.edits(j) && !j.intent.Entry.Relabeled }
 
 func (m *mirror) remove(ctx context.Context, j *job) error {
 	old, err := m.clear(ctx, j)
@@ -113,25 +149,37 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	}
 	entry := j.intent.Entry
 	item := m.itemOf(j.name, entry)
-	if m.space == index.Files && old.Tag != "" && j.placed.Entry != nil && j.placed.Entry.Inode == entry.Inode {
-		item.Meta = old.Meta // an edited file keeps even the attributes that it was given since it was adopted
-		if entry.Relabeled {
-			item.Meta = blob.Relabel(old.Meta, entry.Meta)
-		}
+	switch {
+	case old.Tag == "":
+	case m.space == index.Objects:
+		item.Meta = blob.ProtectedAs(item.Meta, old.Meta)
+	case m.keepsAttributes(j):
+		item.Meta = old.Meta
+	case m.edits(j):
+		item.Meta = blob.Relabel(old.Meta, entry.Meta)
 	}
 	if !entry.Vouched {
 		item = blob.Unprivileged(item)
 	}
-	item.LinkOf = j.linkOf
+	item.KeepOwner = item.KeepOwner || old.Tag != "" && old.UID == item.UID && old.GID == item.GID
+	digest, err := m.digestOfEntry(ctx, entry)
+	if err != nil {
+		return err
+	}
+	item.LinkOf = m.linkTo(ctx, j.linkOf)
 	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); err != nil {
 		return m.failed(ctx, j, err)
 	}
-	if m.space == index.Files { // which may not have let Tine set the owner
-		if found, err := m.plain.Stat(ctx, j.name); err == nil && found.Tag == item.Tag {
-			item = found
-		}
+	// The store may not have let Tine set the owner, and adds attributes of its own.
+	record := m.sighting(&item)
+	record.Changed = 0
+	if found, err := m.plain.Stat(ctx, j.name); err == nil && found.Tag == item.Tag {
+		record = m.sighting(&found)
 	}
-	j.place(&item, j.intent.Origin)
-	j.now.Inode = entry.Inode
+	if old.Tag != "" && m.keepsAttributes(j) && !sameAttributes(j.placed.Entry, m.sighting(&old)) {
+		record.Changed = j.placed.Entry.Changed // main still lacks them
+	}
+	record.Inode, record.Target = entry.Inode, digest
+	j.place(record, j.intent.Origin)
 	return nil
 }

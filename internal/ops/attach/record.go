@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -15,13 +14,13 @@ type job struct {
 	now    *index.Entry // the path's placed record, if moved
 	origin index.Stamp
 	moved  bool
-	linkOf *blob.Original // another path of the same file, already written
-	unsure bool           // the path may have been changed, or yet be
+	linkOf *link // another path of the same file, already written
+	unsure bool  // the path may have been changed, or yet be
 	err    error
 }
 
-func (j *job) place(item *blob.Item, origin index.Stamp) {
-	j.now, j.origin, j.moved, j.unsure = sighting(item), origin, true, false
+func (j *job) place(record *index.Entry, origin index.Stamp) {
+	j.now, j.origin, j.moved, j.unsure = record, origin, true, false
 }
 
 // record commits what the jobs did. If another node has recorded a path
@@ -49,7 +48,7 @@ func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version
 			if err != nil {
 				return err
 			}
-			if j.placed = theirs; alike(sighting(item), j.now) {
+			if j.placed = theirs; alike(m.sighting(item), j.now) {
 				jobs = append(jobs, j)
 			}
 		}

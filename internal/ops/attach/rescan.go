@@ -74,6 +74,9 @@ type finding struct {
 	*path
 	item *blob.Item
 	why  error // it is to be adopted; nil if it is not
+
+	digest string
+	intact bool // it has the contents that the ledger knew
 }
 
 var errLost = errors.New("made from an original that was changed outside Tine")
@@ -87,7 +90,7 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 				return nil, err
 			}
 			findings = slices.DeleteFunc(findings, func(f finding) bool {
-				if !last && isDir(f.placed.Entry) && !isDir(sighting(f.item)) {
+				if !last && isDir(f.placed.Entry) && !isDir(r.sighting(f.item)) {
 					later = append(later, f.name)
 					return true
 				}
@@ -132,16 +135,34 @@ func (r *rescan) find(ctx context.Context, names []string) ([]finding, error) {
 	var group errgroup.Group
 	group.SetLimit(storeCalls)
 	for i := range findings {
-		group.Go(func() (err error) {
-			f := &findings[i]
-			f.item, err = r.look(ctx, f.name)
-			if f.why = outsideChange(f.placed.Entry, f.item); f.why == nil && !f.written() && r.lost(ctx, f.main.Entry) {
-				f.why = errLost
-			}
-			return err
-		})
+		group.Go(func() error { return r.judge(ctx, &findings[i]) })
 	}
-	return findings, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return findings, r.present(ctx)
+}
+
+func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
+	if f.item, err = r.look(ctx, f.name); err != nil {
+		return err
+	}
+	switch why := r.outsideChange(ctx, f.placed.Entry, f.item); {
+	case isOutside(why):
+		f.why = why
+	case why != nil:
+		return why
+	case !f.written() && r.lost(ctx, f.main.Entry):
+		f.why = errLost
+	}
+	if f.why == nil || f.item == nil || r.dryRun {
+		return nil
+	}
+	if f.digest, err = r.digest(ctx, f.item); err != nil || f.placed.Entry == nil {
+		return err
+	}
+	f.intact, err = r.sameContents(ctx, f.placed.Entry, f.item)
+	return err
 }
 
 // lost reports whether an entry, such as that of a renamed file, can never be read again.
@@ -167,14 +188,14 @@ func (r *rescan) commit(ctx context.Context, findings []finding) (adopted []find
 				return moved
 			})
 			for _, f := range calm {
-				now := r.load(txn, f.name)
-				if err := r.take(txn, now, f.item); errors.Is(err, branch.ErrNotFound) {
+				f.path = r.load(txn, f.name)
+				if err := r.take(txn, f); errors.Is(err, branch.ErrNotFound) {
 					busy = append(busy, f.name)
 					continue
 				} else if err != nil {
 					return err
 				}
-				adopted = append(adopted, finding{now, f.item, f.why})
+				adopted = append(adopted, f)
 			}
 			return nil
 		})
@@ -191,17 +212,18 @@ func (r *rescan) commit(ctx context.Context, findings []finding) (adopted []find
 
 // take makes an item, or nothing, main's version of a path. It returns
 // ErrNotFound if the ledger does not know the item's directory.
-func (r *rescan) take(txn index.Txn, p *path, item *blob.Item) error {
+func (r *rescan) take(txn index.Txn, f finding) error {
+	p, item := f.path, f.item
 	if p.main.Entry != nil && !p.written() && p.main.Stamp.From > r.kept {
 		return errContested
 	}
 	var entry, record *index.Entry
 	if item != nil {
 		extents := blob.Adopt(*item)
-		if old := p.placed.Entry; old != nil && old.ETag == item.Tag && old.Extents != nil {
+		if old := p.placed.Entry; f.intact && old.Extents != nil {
 			extents = old.Extents // earlier versions point into these, and only what the ledger lists is preserved
 		}
-		entry, record = r.adopted(item, extents)
+		entry, record = r.adopted(item, extents, f.digest)
 	}
 	if r.space == index.Objects {
 		txn.Put(r.space, p.name, entry)
@@ -222,7 +244,7 @@ func (r *rescan) takeFile(txn index.Txn, p *path, item *blob.Item, entry, record
 		if !isDir(parent.main.Entry) { // main has removed it, and write-back could not
 			above := r.itemOf(dir, parent.placed.Entry)
 			above.Tag, above.Modified = parent.placed.Entry.ETag, time.Now()
-			if err := r.take(txn, parent, &above); err != nil {
+			if err := r.take(txn, finding{path: parent, item: &above}); err != nil {
 				return err
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/fault"
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -127,8 +126,7 @@ func (m *mirror) work(ctx context.Context, names []string, through branch.Versio
 		for step := range slices.Chunk(order, stepPaths) {
 			jobs, err := m.begin(ctx, pass, step)
 			if err == nil && len(jobs) > 0 {
-				m.runAll(ctx, pass, jobs)
-				err = m.record(ctx, jobs, through)
+				err = m.runStep(ctx, pass, jobs, through)
 			}
 			if err != nil {
 				return err
@@ -136,6 +134,18 @@ func (m *mirror) work(ctx context.Context, names []string, through branch.Versio
 		}
 	}
 	return nil
+}
+
+// runStep neither acts on nor believes a directory that is not the tree.
+func (m *mirror) runStep(ctx context.Context, pass pass, jobs []*job, through branch.Version) error {
+	if err := m.present(ctx); err != nil {
+		return err
+	}
+	m.runAll(ctx, pass, jobs)
+	if err := m.present(ctx); err != nil {
+		return err
+	}
+	return m.record(ctx, jobs, through)
 }
 
 // begin commits the intents, which also keep the contents that are to be copied.
@@ -173,11 +183,15 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 		group.SetLimit(atOnce)
 		for _, file := range byFile(jobs) {
 			group.Go(func() error {
-				var written *blob.Original
+				written := map[string]*link{} // by the file's first name
 				for _, j := range file {
-					j.linkOf = cmp.Or(written, j.linkOf)
+					first := j.name
+					if entry := j.wanted(); entry != nil {
+						first = tree.PathsOf(j.name, entry)[0]
+					}
+					j.linkOf = cmp.Or(written[first], j.linkOf)
 					if j.err = pass.run(m, ctx, j); j.err == nil && j.now != nil {
-						written = &blob.Original{Path: j.name, Tag: j.now.ETag}
+						written[first] = &link{j.name, j.now}
 					}
 				}
 				return nil
