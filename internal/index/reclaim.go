@@ -48,8 +48,8 @@ func (x *Index) Versions(ctx context.Context) (map[branch.ShardID]branch.Version
 	return versions, nil
 }
 
-// Usage counts every version but main's current ones, and the sizes of their
-// entries. Contents that several versions share are counted for each.
+// Usage counts every version but main's current ones, and the sizes of the blobs
+// that they keep. One that several versions share is counted once.
 func (x *Index) Usage(ctx context.Context) (map[Space]branch.Usage, error) {
 	statuses, err := x.statuses(ctx)
 	if err != nil {

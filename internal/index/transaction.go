@@ -95,7 +95,7 @@ func (t *transaction) prepare(c *shard.Commit) error {
 	for i, w := range t.writes {
 		v := shard.Version{Key: w.key, OriginBranch: w.record.Origin.Branch, OriginFrom: w.record.Origin.From}
 		if entry := w.record.Entry; entry != nil {
-			v.Size, v.Blobs, v.Data = entry.Size, blobsOf(entry), codec.Marshal(entry)
+			v.Blobs, v.Data = blobsOf(entry), codec.Marshal(entry)
 			c.Bytes += int64(len(v.Key) + len(v.Data))
 		}
 		c.Writes[i] = v

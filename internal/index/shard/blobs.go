@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -99,40 +98,39 @@ func (s State) closed(id, firstOpen blob.ID) bool {
 	return id < firstOpen || s.has(spent.text(string(id)))
 }
 
-func (s State) references(id blob.ID) uint64 {
-	stored, _ := s.KV.Get(refKey(id))
-	n, _ := binary.Uvarint(stored)
-	return n
-}
-
-// refer counts the references of new versions. An upload that sorts after all
-// that its branch has committed has none yet, which saves looking.
-func (s *step) refer(b *Branch, versions []Version, uploads []blob.ID) {
-	counts, newest := make(map[blob.ID]uint64, len(uploads)), b.Newest
+// refer counts the references of new versions, which may be main's current ones. An
+// upload that sorts after all that its branch has committed has none yet, which saves looking.
+func (s *step) refer(b *Branch, versions []Version, uploads []blob.ID, current bool) {
+	type update struct{ old, now ref }
+	updates, newest := make(map[blob.ID]update, len(uploads)), b.Newest
 	for _, id := range uploads {
 		if id > newest {
-			counts[id], b.Newest = 0, max(b.Newest, id)
+			updates[id], b.Newest = update{}, max(b.Newest, id)
 		}
 	}
-	for _, v := range versions {
-		for _, id := range v.Blobs {
-			if _, known := counts[id]; !known {
-				counts[id] = s.references(id)
+	for i := range versions {
+		for _, id := range versions[i].Blobs {
+			u, known := updates[id]
+			if !known {
+				u.old = s.ref(id)
+				u.now = u.old
 			}
-			counts[id]++
+			u.now.add(s.Home, id, &versions[i], current)
+			updates[id] = u
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(counts)) {
-		s.w.Set(refKey(id), binary.AppendUvarint(nil, counts[id]))
+	for _, id := range slices.Sorted(maps.Keys(updates)) {
+		s.setRef(id, updates[id].old, updates[id].now)
 	}
 }
 
 func (s *step) unrefer(space byte, id blob.ID) {
-	if n := s.references(id); n > 1 {
-		s.w.Set(refKey(id), binary.AppendUvarint(nil, n-1))
+	old := s.ref(id)
+	now := old
+	now.versions = max(old.versions, 1) - 1
+	if s.setRef(id, old, now); now.versions > 0 {
 		return
 	}
-	s.w.Delete(refKey(id))
 	s.w.Set(suspects.text(string(id)), codec.Marshal(Suspect{Space: space, Since: s.now}))
 	s.meta.Suspected = s.now
 	if owner, ok := load[Branch](s.State, branches.of(id.Owner())); ok && !owner.Fenced && id >= s.meta.firstOpen() {

@@ -28,7 +28,7 @@ const (
 	kept     table = 'k' // branch, cut → nothing
 	pins     table = 'p' // branch, cut, to, key → nothing
 	unpinned table = 'u' // branch, cut → where its sweep stopped, until its pins are gone
-	refs     table = 'r' // owner, blob → the number of versions that point into it
+	refs     table = 'r' // owner, blob → ref
 	spent    table = 'x' // blob → nothing: committed once, and since released
 	suspects table = 'g' // blob → suspicion
 )

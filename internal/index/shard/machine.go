@@ -97,7 +97,7 @@ type Meta struct {
 	Acquitted branch.Version `cbor:"7,keyasint,omitempty"`
 	// Listed is, by space, the Unix millisecond before which no upload is left over.
 	Listed [Spaces]int64 `cbor:"8,keyasint"`
-	// Usage counts, by space, every version but main's current ones.
+	// Usage counts, by space, every version but main's current ones, and the blobs that only those keep.
 	Usage [Spaces]branch.Usage `cbor:"9,keyasint"`
 	// Suspected is the latest version at which a blob lost its last reference.
 	Suspected branch.Version `cbor:"11,keyasint,omitempty"`

@@ -58,7 +58,7 @@ func (s *step) stage(b *Branch, c *Commit) error {
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
-	s.refer(b, c.Writes, c.Uploads)
+	s.refer(b, c.Writes, c.Uploads, false)
 	s.unstage(c.Branch, b)
 	keys := keysOf(c.Writes)
 	slices.Sort(keys)

@@ -31,7 +31,7 @@ type Version struct {
 	From         branch.Version // zero until it is committed
 	OriginBranch branch.ID
 	OriginFrom   branch.Version
-	Size         int64
+	Size         int64     // counted in Usage; zero since 0.3.0, which meters blobs instead
 	Blobs        []blob.ID // without repeats; reads leave it out
 	Data         []byte    // empty for a deletion
 }
@@ -65,6 +65,19 @@ func parse(stored []byte) (v Version, blobs []byte) {
 		From: branch.Version(fields[0]), OriginBranch: branch.ID(fields[1]), OriginFrom: branch.Version(fields[2]),
 		Size: int64(fields[3]), Data: stored[:fields[4]],
 	}, stored[fields[4]:]
+}
+
+// eachBlob yields the blobs that parse left encoded.
+func eachBlob(blobs []byte) iter.Seq[blob.ID] {
+	return func(yield func(blob.ID) bool) {
+		for len(blobs) > 0 {
+			n, width := binary.Uvarint(blobs)
+			if !yield(blob.ID(blobs[width : width+int(n)])) {
+				return
+			}
+			blobs = blobs[width+int(n):]
+		}
+	}
 }
 
 // Get returns the branch's own version of key as of at, which must be intact.
@@ -134,8 +147,11 @@ func (s State) stored(id branch.ID, versions []Version, wrote *filter) [][]byte 
 func (s *step) put(id branch.ID, v Version, stored []byte) {
 	if stored != nil {
 		s.w.Set(historyKey(id, v.Key, s.now), stored)
-		if old, _ := parse(stored); id == branch.Main && !old.Deleted() {
+		if old, blobs := parse(stored); id == branch.Main && !old.Deleted() {
 			s.count(v.Key[0], 1, old.Size)
+			for id := range eachBlob(blobs) {
+				s.supersede(id)
+			}
 		}
 	}
 	v.From = s.now
@@ -148,10 +164,8 @@ func (s *step) put(id branch.ID, v Version, stored []byte) {
 // erase deletes the version stored under key.
 func (s *step) erase(space byte, key, stored []byte) {
 	v, blobs := parse(stored)
-	for len(blobs) > 0 {
-		n, width := binary.Uvarint(blobs)
-		s.unrefer(space, blob.ID(blobs[width:width+int(n)]))
-		blobs = blobs[width+int(n):]
+	for id := range eachBlob(blobs) {
+		s.unrefer(space, id)
 	}
 	s.count(space, -1, -v.Size)
 	s.w.Delete(key)
