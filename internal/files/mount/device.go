@@ -26,7 +26,7 @@ var (
 
 // device is one mount's connection to the kernel.
 //
-// One goroutine waits for requests in Go's poller, so an idle mount holds no thread
+// One goroutine waits for requests at the process's bell, so an idle mount holds no thread
 // and no buffer. A request that has to wait does so inside away, which starts another
 // goroutine to take its place. Each request is read and begun under one hold of the
 // file system's lock, so they begin in the order in which the kernel queued them.
@@ -51,7 +51,7 @@ func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func
 		EnableLocks:          true,
 		DisableReadDirPlus:   true,
 		EnableSymlinkCaching: true,
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
 	err := unix.SetNonblock(fd, true)
@@ -64,7 +64,10 @@ func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func
 	return d, nil
 }
 
-func (d *device) close() { _, _ = d.queue.bell.Close(), d.file.Close() }
+func (d *device) close() {
+	d.queue.leave()
+	_ = d.file.Close()
+}
 
 // serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {

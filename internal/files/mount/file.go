@@ -21,6 +21,15 @@ func (m *fileSystem) newHandle(kind uint64) uint64 {
 	return m.lastID<<1 | kind
 }
 
+// appendFlags has the kernel pass on each append in one request. Through the page
+// cache it would cut one at a page's edge, and a commit could fall between the halves.
+func appendFlags(openFlags uint32) uint32 {
+	if openFlags&syscall.O_APPEND != 0 {
+		return fuse.FOPEN_DIRECT_IO
+	}
+	return 0
+}
+
 func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return m.status(m.open(m.nodes[in.NodeId], in, out))
 }
@@ -38,7 +47,7 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 		if err := m.writable(); err != nil {
 			return err
 		}
-		out.Fh = m.newHandle(writeHandle)
+		out.Fh, out.OpenFlags = m.newHandle(writeHandle), appendFlags(in.Flags)
 		n.writers++
 	}
 	n.opens++

@@ -135,19 +135,19 @@ func (m *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	if s := m.streaks[in.Pid]; exclusive && s != nil {
 		s.open = n
 	}
-	m.created(n, since, out)
+	m.created(n, since, in, out)
 	return fuse.OK
 }
 
 // created opens a file that was made after that version.
-func (m *fileSystem) created(n *node, since branch.Version, out *fuse.CreateOut) {
+func (m *fileSystem) created(n *node, since branch.Version, in *fuse.CreateIn, out *fuse.CreateOut) {
 	n.used = true
 	n.opens++
 	n.writers++
 	if m.opened[n], n.since = true, since; !m.cache.Current(n.asked) {
 		m.trackIn(trackSoon)
 	}
-	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE
+	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE|appendFlags(in.Flags)
 	m.introduce(n, n.asked, &out.EntryOut)
 }
 

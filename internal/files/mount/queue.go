@@ -1,9 +1,9 @@
 package mount
 
 import (
-	"errors"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,33 +22,33 @@ var lookers atomic.Int32
 
 // queue is the kernel's queue of one mount's requests.
 type queue struct {
-	fuse  syscall.RawConn
-	bell  *os.File // an epoll, which reports the device once each time that it is asked to
-	rung  syscall.RawConn
-	brisk atomic.Bool // the last request came hard on the one before
+	fuse    syscall.RawConn
+	bell    *bell
+	rung    chan struct{}
+	waiting sync.Mutex  // one ring wakes one goroutine
+	brisk   atomic.Bool // the last request came hard on the one before
 }
 
 func newQueue(device *os.File) (*queue, error) {
-	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	bell, err := processBell()
 	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+		return nil, err
 	}
-	err = unix.SetNonblock(fd, true)
-	q := &queue{bell: os.NewFile(uintptr(fd), "epoll")}
-	q.fuse, _ = device.SyscallConn() // neither file is nil
-	q.rung, _ = q.bell.SyscallConn()
-	if err = errors.Join(err, q.arm(uintptr(fd), unix.EPOLL_CTL_ADD)); err != nil {
-		return nil, errors.Join(err, q.bell.Close())
-	}
-	return q, nil
+	q := &queue{bell: bell, rung: make(chan struct{}, 1)}
+	q.fuse, _ = device.SyscallConn() // the file is not nil
+	return q, q.control(func(fd uintptr) unix.Errno {
+		bell.waiters.Store(int32(fd), q.rung)
+		return bell.arm(unix.EPOLL_CTL_ADD, fd)
+	})
 }
 
-func (q *queue) arm(bell uintptr, op uintptr) error {
-	return q.control(func(fd uintptr) unix.Errno {
-		event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-		_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, bell, op, fd, uintptr(unsafe.Pointer(&event)), 0, 0)
-		return errno
+// leave comes before the device is closed, and its descriptor given to another.
+func (q *queue) leave() {
+	_ = q.control(func(fd uintptr) unix.Errno {
+		q.bell.waiters.Delete(int32(fd))
+		return q.bell.arm(unix.EPOLL_CTL_DEL, fd)
 	})
+	wake(q.rung)
 }
 
 func (q *queue) control(call func(fd uintptr) unix.Errno) error {
@@ -78,20 +78,16 @@ func (q *queue) await(take func() bool) error {
 	if q.brisk.Load() && q.look(start, take) {
 		return nil
 	}
+	q.waiting.Lock()
+	defer q.waiting.Unlock()
 	for {
-		armed := false
-		var armErr error
-		err := q.rung.Read(func(bell uintptr) bool {
-			var event unix.EpollEvent
-			if !armed {
-				armed, armErr = true, q.arm(bell, unix.EPOLL_CTL_MOD)
-			}
-			n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, bell, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0)
-			return n == 1 || armErr != nil
-		})
-		if err = errors.Join(err, armErr); err != nil || take() {
-			q.brisk.Store(time.Since(start) < 2*patienceForNext)
+		if err := q.control(func(fd uintptr) unix.Errno { return q.bell.arm(unix.EPOLL_CTL_MOD, fd) }); err != nil {
 			return err
+		}
+		<-q.rung
+		if take() {
+			q.brisk.Store(time.Since(start) < 2*patienceForNext)
+			return nil
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -16,8 +17,25 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 )
 
-// linger is how long the shared mount process stays with nothing to serve.
-const linger = 5 * time.Second
+const (
+	// linger is how long the shared mount process stays with nothing to serve.
+	linger = 5 * time.Second
+	// maxReserve is how many descriptors are kept from mounts: for those that are
+	// arriving, for connections to the cluster, and for files that have no name.
+	maxReserve = 1024
+)
+
+// server is the shared mount process. A mount takes one of its descriptors, and a second while it arrives.
+type server struct {
+	*Host
+	listener *net.UnixListener
+	limit    int64         // on descriptors
+	capacity int64         // in mounts
+	arriving chan struct{} // bounds them
+	serving  atomic.Int64
+	spare    *os.File // given up to tell a caller that there is no other
+	tenants  tenants
+}
 
 // ServeShared serves the mounts that arrive on the socket that Mount passed to
 // this process. It returns once it has had none for a while, or ctx has ended.
@@ -31,23 +49,44 @@ func (h *Host) ServeShared(ctx context.Context) error {
 	_ = socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 
+	var files unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
+		return err
+	}
+	s := &server{Host: h, listener: listener, limit: int64(files.Cur)}
+	reserve := min(s.limit/2, maxReserve)
+	s.capacity, s.arriving = s.limit-reserve, make(chan struct{}, max(reserve/4, 1))
+	if s.spare, err = os.Open(os.DevNull); err != nil {
+		return err
+	}
+	go s.tenants.watch(ctx)
+	s.run(ctx)
+	return nil
+}
+
+func (s *server) run(ctx context.Context) {
 	var mounts sync.WaitGroup
-	var serving atomic.Int64
 	for {
-		idle := serving.Load() == 0
-		_ = listener.SetDeadline(time.Now().Add(linger))
-		conn, err := listener.AcceptUnix()
-		switch {
-		case err == nil:
-			serving.Add(1)
+		s.arriving <- struct{}{}
+		idle := s.serving.Load() == 0
+		_ = s.listener.SetDeadline(time.Now().Add(linger))
+		conn, err := s.listener.AcceptUnix()
+		if err == nil {
+			full := s.serving.Add(1) > s.capacity
 			mounts.Go(func() {
-				defer serving.Add(-1)
-				h.serveHanded(ctx, conn)
+				defer s.serving.Add(-1)
+				s.serveHanded(ctx, conn, full)
 			})
+			continue
+		}
+		<-s.arriving
+		switch {
 		case ctx.Err() != nil || idle && errors.Is(err, os.ErrDeadlineExceeded):
-			_ = listener.Close()
+			_ = s.listener.Close()
 			mounts.Wait()
-			return nil
+			return
+		case errors.Is(err, unix.EMFILE):
+			s.turnAway(ctx)
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			slog.Error("cannot accept a mount", "error", err)
 			retry.Sleep(ctx, time.Second)
@@ -55,42 +94,73 @@ func (h *Host) ServeShared(ctx context.Context) error {
 	}
 }
 
-func (h *Host) serveHanded(ctx context.Context, conn *net.UnixConn) {
-	defer conn.Close()
-	if checkPeer(conn) != nil {
-		return
+// turnAway refuses the next caller when open files have used up the reserve as well.
+func (s *server) turnAway(ctx context.Context) {
+	const moment = 50 * time.Millisecond
+	_ = s.spare.Close()
+	_ = s.listener.SetDeadline(time.Now().Add(moment))
+	if conn, err := s.listener.AcceptUnix(); err == nil {
+		s.refuse(conn)
+		_ = conn.Close()
+	} else {
+		retry.Sleep(ctx, moment)
 	}
-	r, m, err := h.accept(ctx, conn)
+	s.spare, _ = os.Open(os.DevNull) // or the next turn tries again
+}
+
+func (s *server) refuse(conn *net.UnixConn) {
+	_ = conn.SetDeadline(time.Now().Add(time.Second))
+	_, _ = conn.Read(make([]byte, 1)) // an unread request would reset the connection
+	respond(conn, fmt.Errorf("the mount process is at its limit of %d open files; unmount some branches, or raise the hard limit ('ulimit -Hn') before the first mount", s.limit))
+}
+
+func respond(conn *net.UnixConn, err error) {
 	answer := reply{PID: os.Getpid()}
 	if err != nil {
 		answer.Error = err.Error()
 	}
 	_ = json.NewEncoder(conn).Encode(answer) // a caller that has gone unmounts
-	if err != nil {
+}
+
+func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool) {
+	t, m := s.receive(ctx, conn, full)
+	_ = conn.Close()
+	<-s.arriving
+	if m == nil {
 		return
 	}
 	defer context.AfterFunc(ctx, m.abandon)()
-	if r.Temporary {
-		go func() {
-			if _, err := conn.Read(make([]byte, 1)); err != nil && !errors.Is(err, net.ErrClosed) && detach(r.Dir) == nil {
-				_ = unix.Rmdir(r.Dir)
-			}
-		}()
-	} else {
-		_ = conn.Close()
+	if t.Temporary {
+		defer s.tenants.add(t)()
 	}
 	m.serve()
 }
 
-func (h *Host) accept(ctx context.Context, conn *net.UnixConn) (r Request, m *fileSystem, err error) {
+// receive answers a caller, and returns its mount if that is now to be served.
+func (s *server) receive(ctx context.Context, conn *net.UnixConn, full bool) (t *tenant, m *fileSystem) {
+	pid, err := checkPeer(conn)
+	if err != nil {
+		return nil, nil
+	}
+	if full {
+		s.refuse(conn)
+		return nil, nil
+	}
+	t = &tenant{pid: pid}
+	m, err = s.accept(ctx, conn, &t.handed)
+	respond(conn, err)
+	return t, m
+}
+
+func (h *Host) accept(ctx context.Context, conn *net.UnixConn, r *handed) (*fileSystem, error) {
 	message := make([]byte, maxMessage)
+	_ = conn.SetReadDeadline(time.Now().Add(answerWait))
 	n, fd, err := receiveDevice(conn, message)
 	if err != nil {
-		return r, nil, err
+		return nil, err
 	}
-	if err := json.Unmarshal(message[:n], &r); err != nil {
-		return r, nil, errors.Join(err, unix.Close(fd))
+	if err := json.Unmarshal(message[:n], r); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
 	}
-	m, err = h.open(ctx, r.session(), fd)
-	return r, m, err
+	return h.open(ctx, r.session(), fd)
 }

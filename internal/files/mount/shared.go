@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -25,15 +26,22 @@ const ServerCommand = "mount-server"
 const (
 	socketType = "unixpacket"
 	maxMessage = 64 << 10
-	patience   = 10 * time.Second
+	maxPause   = 200 * time.Millisecond
+	maxStarts  = 20 // of a mount process that keeps dying
+	// answerWait outlasts the minute for which the mount process tries to reach the cluster.
+	answerWait = 90 * time.Second
 )
 
 // Mounted is a branch that the shared mount process serves.
 type Mounted struct {
 	Dir string `json:"dir"`
 	PID int    `json:"pid"` // of the mount process
+}
 
-	conn *net.UnixConn
+// handed is the message that comes with a mount's device.
+type handed struct {
+	Request
+	Device uint64 // the number of its file system
 }
 
 // Mount mounts a branch, and hands it to the process that serves all of this
@@ -50,9 +58,13 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 		return nil, err
 	}
 	defer unix.Close(fd)
-	for deadline := time.Now().Add(patience); ; {
-		mounted, err := handOver(ctx, addr, r, fd)
-		if errors.Is(err, unix.ECONNREFUSED) {
+	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mount process did not answer"))
+	defer cancel()
+	message := handed{r, deviceAt(r.Dir)}
+	for pause, starts := time.Millisecond, 0; ; pause = min(pause+pause/4, maxPause) {
+		mounted, err := handOver(ctx, addr, message, fd)
+		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {
+			starts++
 			if err = startServer(addr, program, env); err == nil || errors.Is(err, unix.EADDRINUSE) {
 				err = unix.EAGAIN
 			}
@@ -62,21 +74,14 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 		}
 		// The process may be starting, swamped, or leaving for want of work.
 		again := errors.Is(err, unix.EAGAIN) || errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE)
-		if !again || ctx.Err() != nil || time.Now().After(deadline) {
-			return nil, errors.Join(fmt.Errorf("mounting %s: %w", r.Branch, err), detach(r.Dir))
+		if !again || !retry.Sleep(ctx, pause) {
+			return nil, errors.Join(fmt.Errorf("mounting %s: %w", r.Branch, cmp.Or(context.Cause(ctx), err)), detach(r.Dir))
 		}
-		retry.Sleep(ctx, time.Millisecond)
 	}
 }
 
 // Close unmounts the branch.
-func (m *Mounted) Close() error {
-	if m.conn != nil {
-		_, _ = m.conn.Write([]byte{0}) // the caller has not died
-		_ = m.conn.Close()
-	}
-	return detach(m.Dir)
-}
+func (m *Mounted) Close() error { return detach(m.Dir) }
 
 // socketOf names an abstract socket, which leaves nothing behind when its process dies.
 func socketOf(program string, r Request) (*net.UnixAddr, error) {
@@ -115,18 +120,14 @@ type reply struct {
 	Error string
 }
 
-func handOver(ctx context.Context, addr *net.UnixAddr, r Request, fd int) (mounted *Mounted, err error) {
+func handOver(ctx context.Context, addr *net.UnixAddr, r handed, fd int) (*Mounted, error) {
 	conn, err := net.DialUnix(socketType, nil, addr)
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		if mounted == nil || mounted.conn == nil {
-			_ = conn.Close()
-		}
-	}()
+	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := checkPeer(conn); err != nil {
+	if _, err := checkPeer(conn); err != nil {
 		return nil, err
 	}
 	message, err := json.Marshal(r)
@@ -148,24 +149,24 @@ func handOver(ctx context.Context, addr *net.UnixAddr, r Request, fd int) (mount
 	if answer.Error != "" {
 		return nil, errors.New(answer.Error)
 	}
-	if mounted = (&Mounted{Dir: r.Dir, PID: answer.PID}); r.Temporary {
-		mounted.conn = conn
-	}
-	return mounted, nil
+	return &Mounted{Dir: r.Dir, PID: answer.PID}, nil
 }
 
 // checkPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.
-func checkPeer(conn *net.UnixConn) error {
+func checkPeer(conn *net.UnixConn) (pid int, err error) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	var peer *unix.Ucred
 	if closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) }); closed != nil {
-		return closed
+		return 0, closed
 	}
-	if err == nil && int(peer.Uid) != os.Geteuid() {
-		return fmt.Errorf("user %d holds the mount process's socket; use 'tine mount --foreground'", peer.Uid)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	if int(peer.Uid) != os.Geteuid() {
+		return 0, fmt.Errorf("user %d holds the mount process's socket; use 'tine mount --foreground'", peer.Uid)
+	}
+	return int(peer.Pid), nil
 }
