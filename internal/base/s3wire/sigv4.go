@@ -50,7 +50,8 @@ func Authenticate(r *http.Request, secrets Secrets) (*Request, error) {
 	req := &Request{Request: r, Query: query}
 	switch authorization := r.Header.Get("Authorization"); {
 	case authorization != "":
-		return req, req.checkHeader(authorization, secrets)
+		err = req.checkHeader(authorization, secrets)
+		req.hoist()
 	case query.Has("X-Amz-Algorithm"):
 		err = req.checkPresigned(secrets)
 		req.hoist()

@@ -1,11 +1,13 @@
 package s3wire
 
 import (
+	"bytes"
 	"encoding/xml"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -93,8 +95,9 @@ func (d *Document) SendStatus(w http.ResponseWriter, status int) {
 	_, _ = w.Write(d.body) // a client that has gone needs no answer
 }
 
-// ReadXML decodes a body once all of it has arrived and been checked.
-func ReadXML(body io.Reader, into any) error {
+// ReadXML decodes a body once all of it has arrived and been checked. It refuses an
+// element whose path below the root, such as "Object/Key", is not known.
+func ReadXML(body io.Reader, into any, known func(path string) bool) error {
 	text, err := io.ReadAll(io.LimitReader(body, maxDocument))
 	if err != nil {
 		return err
@@ -105,7 +108,28 @@ func ReadXML(body io.Reader, into any) error {
 	if err := xml.Unmarshal(text, into); err != nil {
 		return MalformedXML.Withf("%s: %v", MalformedXML.Message, err)
 	}
-	return nil
+	return checkElements(text, known)
+}
+
+func checkElements(text []byte, known func(path string) bool) error {
+	var open []string
+	for decoder := xml.NewDecoder(bytes.NewReader(text)); ; {
+		token, err := decoder.Token()
+		if err != nil {
+			return MalformedXML.Withf("%s: %v", MalformedXML.Message, err)
+		}
+		switch token := token.(type) {
+		case xml.StartElement:
+			open = append(open, token.Name.Local)
+			if path := strings.Join(open[1:], "/"); len(open) > 1 && !known(path) {
+				return NotImplemented.Withf("the element %s is not supported", path)
+			}
+		case xml.EndElement:
+			if open = open[:len(open)-1]; len(open) == 0 {
+				return nil
+			}
+		}
+	}
 }
 
 // Delete is the body of DeleteObjects.
@@ -113,7 +137,8 @@ type Delete struct {
 	XMLName xml.Name `xml:"Delete"`
 	Quiet   bool
 	Objects []struct {
-		Key, ETag string
-		VersionID string `xml:"VersionId"`
+		Key, ETag              string
+		Size, LastModifiedTime string
+		VersionID              string `xml:"VersionId"`
 	} `xml:"Object"`
 }

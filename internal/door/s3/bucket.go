@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
@@ -17,8 +19,15 @@ func addOwner(doc *s3wire.Document, element string) *s3wire.Document {
 }
 
 func (c *call) listBuckets() error {
-	doc := addOwner(s3wire.NewDocument("ListAllMyBucketsResult"), "Owner").Open("Buckets").Open("Bucket")
-	return c.send(doc.Text("Name", c.config.Name).Time("CreationDate", time.Unix(0, 0)).Text("BucketRegion", c.config.Region))
+	if limit, err := c.number("max-buckets", 1, 1); err != nil || limit == 0 || c.Query.Get("continuation-token") != "" {
+		return s3wire.InvalidArgument.Withf("max-buckets must be at least 1, and the list of buckets has no later page")
+	}
+	prefix, region := c.Query.Get("prefix"), cmp.Or(c.Query.Get("bucket-region"), c.config.Region)
+	doc := addOwner(s3wire.NewDocument("ListAllMyBucketsResult"), "Owner").Optional("Prefix", prefix).Open("Buckets")
+	if strings.HasPrefix(c.config.Name, prefix) && region == c.config.Region {
+		doc.Open("Bucket").Text("Name", c.config.Name).Time("CreationDate", time.Unix(0, 0)).Text("BucketRegion", region)
+	}
+	return c.send(doc)
 }
 
 func (c *call) headBucket() error {
@@ -26,8 +35,21 @@ func (c *call) headBucket() error {
 	return nil
 }
 
+// createBucket succeeds only if the bucket that exists is the one that is asked for.
 func (c *call) createBucket() error {
-	if c.config.Region != firstRegion {
+	if lock := c.Header.Get("X-Amz-Bucket-Object-Lock-Enabled"); lock != "" && !strings.EqualFold(lock, "false") {
+		return s3wire.NotImplemented.Withf("object lock is not supported")
+	}
+	if ownership := c.Header.Get("X-Amz-Object-Ownership"); ownership != "" && ownership != "BucketOwnerEnforced" {
+		return s3wire.NotImplemented.Withf("ACLs are not supported, so object ownership can only be BucketOwnerEnforced")
+	}
+	var asked struct{ LocationConstraint string }
+	if c.ContentLength != 0 {
+		if err := c.readXML(&asked); err != nil {
+			return err
+		}
+	}
+	if c.config.Region != firstRegion || cmp.Or(asked.LocationConstraint, firstRegion) != firstRegion {
 		return s3wire.BucketAlreadyOwnedByYou
 	}
 	c.w.Header().Set("Location", "/"+c.config.Name)

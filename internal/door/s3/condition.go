@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -67,6 +68,28 @@ func ifMatch(list string) bucket.Condition {
 		}
 		return nil
 	}
+}
+
+// deleteCondition is ifMatch, and that the object, if there is one, has a size and a time. Each may be empty.
+func deleteCondition(list, size, date string) (bucket.Condition, error) {
+	match := ifMatch(list)
+	if size == "" && date == "" {
+		return match, nil
+	}
+	length, sizeErr := strconv.ParseInt(size, 10, 64)
+	at, timeErr := http.ParseTime(date)
+	if size != "" && sizeErr != nil || date != "" && timeErr != nil {
+		return nil, s3wire.InvalidArgument.Withf("a condition's size must be a whole number, and its time an HTTP date")
+	}
+	return func(current *index.Entry) error {
+		switch {
+		case current != nil && (size != "" && current.Size != length || date != "" && !modified(current).Equal(at)):
+			return s3wire.PreconditionFailed
+		case match != nil:
+			return match(current)
+		}
+		return nil
+	}, nil
 }
 
 func ifAbsent(current *index.Entry) error {

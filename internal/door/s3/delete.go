@@ -13,7 +13,11 @@ import (
 const maxDeletions = 1000
 
 func (c *call) deleteObject() error {
-	refusals, err := c.bucket.Delete(c.ctx, c.view, []bucket.Deletion{{Key: c.key, Condition: ifMatch(c.Header.Get("If-Match"))}})
+	condition, err := deleteCondition(c.Header.Get("If-Match"), c.Header.Get("X-Amz-If-Match-Size"), c.Header.Get("X-Amz-If-Match-Last-Modified-Time"))
+	if err != nil {
+		return err
+	}
+	refusals, err := c.bucket.Delete(c.ctx, c.view, []bucket.Deletion{{Key: c.key, Condition: condition}})
 	if err := cmp.Or(err, refusals[0]); err != nil {
 		return err
 	}
@@ -30,7 +34,11 @@ func (c *call) deleteObjects() error {
 	}
 	deletions := make([]bucket.Deletion, len(request.Objects))
 	for i, object := range request.Objects {
-		deletions[i] = bucket.Deletion{Key: object.Key, Condition: ifMatch(object.ETag)}
+		condition, err := deleteCondition(object.ETag, object.Size, object.LastModifiedTime)
+		if err != nil {
+			return err
+		}
+		deletions[i] = bucket.Deletion{Key: object.Key, Condition: condition}
 		if err := checkVersion(object.VersionID); err != nil {
 			deletions[i].Condition = func(*index.Entry) error { return err }
 		}

@@ -50,6 +50,8 @@ type call struct {
 	w    http.ResponseWriter
 	view *branch.View
 	key  string
+
+	operation *operation
 }
 
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -86,9 +88,11 @@ func (c *call) serve(r *http.Request) (err error) {
 	}
 	switch {
 	case name == "" && key == "" && r.Method == http.MethodGet:
-		return c.listBuckets()
+		return c.route(serviceRoutes)
+	case name == c.config.Name && key == "":
+		return c.route(bucketRoutes)
 	case name == c.config.Name:
-		return c.route()
+		return c.route(objectRoutes)
 	case key == "" && r.Method == http.MethodPut:
 		return s3wire.AccessDenied.Withf("a branch has one bucket, %q, and cannot create another", c.config.Name)
 	}
@@ -160,7 +164,7 @@ func (c *call) readXML(into any) error {
 			return err
 		}
 	}
-	return s3wire.ReadXML(body, into)
+	return s3wire.ReadXML(body, into, c.operation.takesElement)
 }
 
 func (c *call) noContent() error {

@@ -12,6 +12,9 @@ import (
 	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
+// formUpload is PutObject with its headers in fields, and no conditions.
+var formUpload = op("PostObject", nil, describing, checksums)
+
 func isForm(r *http.Request) bool {
 	return r.Method == http.MethodPost && r.URL.RawQuery == "" && strings.HasPrefix(r.Header.Get("Content-Type"), "multipart/form-data")
 }
@@ -21,7 +24,7 @@ func (c *call) postObject(r *http.Request) (err error) {
 	if c.Request, err = s3wire.AuthenticateForm(r, c.config.Name, c.open); err != nil {
 		return err
 	}
-	c.key = c.Header.Get("Key")
+	c.key, c.operation = c.Header.Get("Key"), formUpload
 	c.Header.Set("X-Amz-Acl", c.Header.Get("Acl"))
 	if c.Header.Get("Tagging") != "" {
 		return s3wire.NotImplemented.Withf("a form cannot set tags; add them afterwards, or PUT the object with %s", blob.TagsMeta)

@@ -97,9 +97,6 @@ func (c *call) beginObjects(root, after string) (*listing, bucket.Page, error) {
 }
 
 func (c *call) listObjects() error {
-	if c.Query.Get("list-type") == "2" {
-		return c.listObjectsV2()
-	}
 	l, page, err := c.beginObjects("ListBucketResult", c.Query.Get("marker"))
 	if err != nil {
 		return err
@@ -114,6 +111,9 @@ func (c *call) listObjects() error {
 }
 
 func (c *call) listObjectsV2() error {
+	if c.Query.Get("list-type") != "2" {
+		return s3wire.InvalidArgument.Withf("list-type can only be 2")
+	}
 	after, token := c.Query.Get("start-after"), c.Query.Get("continuation-token")
 	if token != "" {
 		last, err := base64.RawURLEncoding.DecodeString(token)

@@ -132,6 +132,9 @@ func (c *call) completeUpload() error {
 			return s3wire.InvalidRequest.Withf("the parts make %d bytes, not %s", object.Size, size)
 		}
 		sum := bucket.ChecksumOf(object)
+		if kind := c.Header.Get("X-Amz-Checksum-Type"); kind != "" && kind != sum.Type() {
+			return s3wire.BadDigest.Withf("the upload's checksum is of type %s, not %s", sum.Type(), kind)
+		}
 		bare, _, _ := strings.Cut(sum.Value, "-")
 		if algorithm != nil && (algorithm != sum.Algorithm || wantSum != sum.Value && wantSum != bare) {
 			return s3wire.BadDigest.Withf("%s is not the checksum of the upload", algorithm.Header())

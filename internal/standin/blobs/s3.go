@@ -159,7 +159,7 @@ func (s *server) deleteObjects(w http.ResponseWriter, r *s3wire.Request) error {
 		return err
 	}
 	var request s3wire.Delete
-	if err := s3wire.ReadXML(body, &request); err != nil {
+	if err := s3wire.ReadXML(body, &request, func(string) bool { return true }); err != nil {
 		return err
 	}
 	ids := make([]blob.ID, len(request.Objects))
