@@ -31,7 +31,17 @@ func (c *Cluster) Branch(t testing.TB, name string) client.Branch {
 // Fork forks a branch, and discards the fork when the test ends. Row hosts take turns, so children seldom share their parent's.
 func (c *Cluster) Fork(t testing.TB, from string) client.Branch {
 	t.Helper()
-	request := api.ForkRequest{From: from}
+	return c.branch(t, api.ForkRequest{From: from})
+}
+
+// Snapshot is Fork for a branch that cannot be written.
+func (c *Cluster) Snapshot(t testing.TB, from string) client.Branch {
+	t.Helper()
+	return c.branch(t, api.ForkRequest{From: from, Snapshot: true})
+}
+
+func (c *Cluster) branch(t testing.TB, request api.ForkRequest) client.Branch {
+	t.Helper()
 	if hosts := int64(c.options.RowHosts); hosts > 0 {
 		request.Host = fmt.Sprint("host", 1+c.forks.Add(1)%hosts)
 	}

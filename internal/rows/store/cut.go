@@ -14,20 +14,21 @@ import (
 func (s *Store) Cut(ctx context.Context) (branch.RowCut, error) { return s.CutOf(ctx, branch.Main) }
 
 // CutOf is a Cut through which one branch's forks will read. That branch no longer sets the sequences that they draw from.
-func (s *Store) CutOf(ctx context.Context, of branch.ID) (branch.RowCut, error) {
-	return s.mark(ctx, s.cuts, of)
+// Its ancestors short of main follow it.
+func (s *Store) CutOf(ctx context.Context, lineage ...branch.ID) (branch.RowCut, error) {
+	return s.mark(ctx, s.cuts, lineage...)
 }
 
 // Horizon is a Cut through which no branch will read, so main keeps nothing for it.
 func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
-	return s.mark(ctx, s.cuts, 0)
+	return s.mark(ctx, s.cuts)
 }
 
-func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, of branch.ID) (branch.RowCut, error) {
+func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, lineage ...branch.ID) (branch.RowCut, error) {
 	var cut branch.RowCut
 	var snapshot string
 	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
-		return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2)`, of != 0, of).Scan(&cut.Marker, &snapshot)
+		return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2)`, lineage != nil, lineage).Scan(&cut.Marker, &snapshot)
 	})
 	if err != nil {
 		return cut, classify("taking a cut of the database", err)

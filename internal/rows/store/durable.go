@@ -21,14 +21,31 @@ func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 	}
 }
 
-// prepareConnection overrides a default that would skip the disk or the standbys.
+// prepareConnection checks the database, and overrides the defaults that settings cannot.
 func (s *Store) prepareConnection(ctx context.Context, conn *pgx.Conn) error {
 	if err := s.checkMemory(ctx, conn); err != nil {
 		return err
 	}
-	_, err := conn.Exec(ctx, `SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply'`)
+	_, err := conn.Exec(ctx, script("connection"))
 	if err == nil {
 		conn.PgConn().CustomData()[databaseOID], err = one[uint32](ctx, conn, `SELECT oid FROM pg_database WHERE datname = current_database()`)
+	}
+	return err
+}
+
+// prepareReader prepares a connection that takes cuts, or reads through them.
+func (s *Store) prepareReader(ctx context.Context, conn *pgx.Conn) error {
+	if err := s.prepareConnection(ctx, conn); err != nil {
+		return err
+	}
+	return outliveCrash(ctx, conn)
+}
+
+// outliveCrash keeps cuts from showing an unlogged table that a crash has emptied. See crashes.sql.
+func outliveCrash(ctx context.Context, db querier) error {
+	_, err := one[bool](ctx, db, `SELECT tine.outlive_crash() IS NULL`)
+	if notInstalled(err) {
+		return nil
 	}
 	return err
 }
@@ -90,6 +107,6 @@ func Confirmed(conn *pgx.Conn) error {
 // PoolConfig returns the settings for more connections like the Store's own, which never cancel a statement.
 func (s *Store) PoolConfig() *pgxpool.Config {
 	config := s.admin.Config()
-	config.BeforeConnect = neverCancel
+	config.BeforeConnect, config.AfterConnect = neverCancel, s.prepareReader
 	return config
 }

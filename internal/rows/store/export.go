@@ -18,6 +18,9 @@ import (
 func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) error {
 	out := bufio.NewWriter(w)
 	layers := lineageOf(view, nil)
+	if err := outliveCrash(ctx, s.admin); err != nil {
+		return classify("exporting the database", err)
+	}
 	err := pgx.BeginTxFunc(ctx, s.admin, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
 			return err
@@ -34,7 +37,7 @@ func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) erro
 		if err != nil {
 			return err
 		}
-		if err := export(ctx, tx, catalog, layers, extensions, out); err != nil {
+		if err := export(ctx, tx, catalog, layers, MarkersOf(view), extensions, out); err != nil {
 			return err
 		}
 		// Last, so that it also sees a table that main rewrote while this snapshot was in use.
@@ -47,7 +50,7 @@ func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) erro
 	return out.Flush()
 }
 
-func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, extensions []string, out *bufio.Writer) error {
+func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, markers Markers, extensions []string, out *bufio.Writer) error {
 	write := func(statements ...string) {
 		for _, statement := range statements {
 			fmt.Fprintf(out, "%s;\n", statement)
@@ -77,8 +80,8 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 	for _, sequence := range catalog.Sequences {
 		var last *int64
 		var called *bool
-		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.sequence_state(tine.position($1, $2, $3::text[]::pg_snapshot[]))`,
-			sequence.OID, branches, snapshots).Scan(&last, &called)
+		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.state_in(tine.position($1, $2, $3::text[]::pg_snapshot[]), $4, $5)`,
+			sequence.OID, branches, snapshots, markers.Main, markers.Still).Scan(&last, &called)
 		if err != nil {
 			return err
 		} else if last != nil {

@@ -91,7 +91,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 
 func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready bool, err error) {
 	var functions string
-	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "identities", "history", "kept_columns", "branches", "cells", "sequences", "reclaim", "mirrors", "guess", "follow", "followers"} {
+	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "identities", "history", "kept_columns", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "guess", "follow", "crashes", "followers"} {
 		functions += script("install/" + name)
 	}
 	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(functions)))

@@ -103,6 +103,9 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if _, err := s.reclaim.Exec(ctx, `SELECT tine.prune_markers($1, $2)`, own.Horizon.Rows.Marker, markers); err != nil {
 		return err
 	}
+	if err := s.pruneReadings(ctx, keep); err != nil {
+		return err
+	}
 	if err := s.whenFree(ctx, script("unused_positions"), p.horizon.String()); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Another cluster would give its branches the same ids, and so read their rows.
@@ -54,10 +55,16 @@ func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() e
 
 func remembers(ctx context.Context, db querier, cut branch.RowCut) (bool, error) {
 	remembers, err := one[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
-	if state := sqlState(err); state == "3F000" || state == "42883" {
+	if notInstalled(err) {
 		return false, nil
 	}
 	return remembers, err
+}
+
+// notInstalled reports whether a call failed for want of one of Tine's functions.
+func notInstalled(err error) bool {
+	state := sqlState(err)
+	return state == sqlstate.UndefinedSchema || state == sqlstate.UndefinedFunction
 }
 
 // Abandon removes Tine from a database whose cluster is gone, and undoes its unfinished merges.

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -50,6 +51,7 @@ type Store struct {
 
 	follower  *primary.Follower
 	catalogs  *catalogs
+	readings  *otter.Cache[uint64, struct{}] // the markers of other servers whose readings this one is known to have
 	planner   *ddl.Planner
 	rehearsal time.Duration // how long a dry run may hold main's tables for DDL
 
@@ -83,6 +85,11 @@ var settings = map[string]string{
 	"lc_monetary":                         "C",
 	"array_nulls":                         "on",
 	"xmloption":                           "content",
+	"quote_all_identifiers":               "off",
+	"transform_null_equals":               "off",
+	"client_min_messages":                 "notice", // a warning says that a commit is on no standby
+	"idle_session_timeout":                "0",
+	"plpgsql.extra_errors":                "none",
 	"tine.installing":                     "on",
 }
 
@@ -113,6 +120,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), rehearsal: defaultRehearsal, stop: stop, closed: ctx.Done()}
+	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
 	if config.Watches != nil {
 		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second
 	}
@@ -138,6 +146,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		}
 		if p.pool == &s.decisions {
 			config.BeforeConnect = neverCancel
+		}
+		if p.pool != &s.decisions && p.pool != &s.admin { // which must be able to end a prepared merge that is in the way
+			config.AfterConnect = s.prepareReader
 		}
 		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
 			stop()
@@ -185,7 +196,10 @@ func (s *Store) Config() *pgx.ConnConfig {
 		if err := pgconn.ValidateConnectTargetSessionAttrsPrimary(ctx, conn); err != nil {
 			return err
 		}
-		return s.checkMemory(ctx, s.cuts) // conn's own role may not read Tine's tables
+		if err := s.checkMemory(ctx, s.cuts); err != nil { // conn's own role may not read Tine's tables
+			return err
+		}
+		return outliveCrash(ctx, s.cuts)
 	}
 	return config
 }

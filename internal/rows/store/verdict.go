@@ -35,7 +35,7 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 		})
 		switch sqlState(err) {
 		case "42704": // Resolved already, though perhaps unreplicated. A later commit carries it along.
-			_, err = s.mark(ctx, s.decisions, 0)
+			_, err = s.mark(ctx, s.decisions)
 			return err
 		case "55000": // Another node is resolving it.
 			time.Sleep(5 * time.Millisecond)

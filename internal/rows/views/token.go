@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // BindSQL gives the current transaction the branch of the token in $1. A second
@@ -29,6 +30,7 @@ type Lineage struct {
 	Branches  string // itself and its ancestors short of main, nearest first
 	Snapshots string // the cut of each of those
 	Cut       string // of main
+	Markers   rowstore.Markers
 	Database  string // its name, if a branch has created it
 	Discards  int64  // a value of Store.Discards after which the branch was seen to be live
 }
@@ -41,6 +43,7 @@ func LineageOf(view *branch.View) Lineage {
 		root = root.Parent
 	}
 	l := Lineage{Branch: fmt.Sprint(view.Branch), Branches: layers.branches(), Snapshots: layers.snapshots(), Cut: root.Cut.Rows.Snapshot.String()}
+	l.Markers = rowstore.MarkersOf(view)
 	if view.Database != nil {
 		l.Database = view.Database.Name
 	}
@@ -82,9 +85,10 @@ func (l layerList) array(element func(layer) string) string {
 
 // Token signs a branch's context. Its fields, as tine_run.field numbers them, are
 // the signature, the four of the lineage, the branch's own schema generation if
-// it has one, the bytes that it may write, which are zero for a snapshot, and its Discards.
+// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, and its two Markers.
 func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
 	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes, l.Discards)
+	body += fmt.Sprintf("|%d|%d", l.Markers.Main, l.Markers.Still)
 	body += "|" + hex.EncodeToString([]byte(l.Database)) // always the last
 	signature := sha256.Sum256(append([]byte(body), r.key...))
 	return hex.EncodeToString(signature[:]) + body

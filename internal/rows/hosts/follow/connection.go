@@ -14,13 +14,10 @@ import (
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
-// Rows travel as text, which both ends must spell alike. Plans are kept,
+// Rows travel as text, under the Store's settings on both ends. Plans are kept,
 // and one made while a table was empty must still use its indexes.
 var settings = map[string]string{
 	"application_name": "tine follower",
-	"lc_monetary":      "C",
-	"array_nulls":      "on",
-	"xmloption":        "content",
 	"plan_cache_mode":  "force_generic_plan",
 	"enable_seqscan":   "off",
 	"enable_hashjoin":  "off",

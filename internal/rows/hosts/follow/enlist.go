@@ -150,7 +150,7 @@ func Restart(ctx context.Context, main, host *rowstore.Store) error {
 
 // Dismiss makes main forget a host, and keep nothing more for it.
 func Dismiss(ctx context.Context, main *rowstore.Store, host branch.HostID) error {
-	_, err := main.Pool().Exec(ctx, `DELETE FROM tine.followers WHERE host = $1`, host)
+	_, err := main.Pool().Exec(ctx, `WITH pulls AS (DELETE FROM tine.pulls WHERE host = $1) DELETE FROM tine.followers WHERE host = $1`, host)
 	for more := true; err == nil && more; {
 		more, err = retry.WhileBusy(ctx, func() (more bool, err error) {
 			if err = main.Pool().QueryRow(ctx, `SELECT tine.hush()`).Scan(&more); failedWith(err, sqlstate.LockNotAvailable) {

@@ -123,7 +123,7 @@ func TestEveryCutIsTheSameOnAHost(t *testing.T) {
 	}
 }
 
-// A crash takes back commits that were visible, reuses their ids, and empties unlogged tables.
+// A crash takes back commits that were visible, and reuses their ids.
 func TestEitherServerMayCrash(t *testing.T) {
 	t.Parallel()
 	var servers [2]*postgres.Server
@@ -141,7 +141,7 @@ func TestEitherServerMayCrash(t *testing.T) {
 		start(i)
 		t.Cleanup(func() { servers[i].Crash() })
 	}
-	w := worldAt(t, configs[0].URL(), configs[1].URL(), busySchema+`; CREATE UNLOGGED TABLE cache (id serial PRIMARY KEY)`)
+	w := worldAt(t, configs[0].URL(), configs[1].URL(), busySchema+`; CREATE TABLE cache (id serial PRIMARY KEY)`)
 	w.join()
 	w.write(2)
 	for round := range max(4, *rounds/6) {
@@ -151,7 +151,6 @@ func TestEitherServerMayCrash(t *testing.T) {
 		servers[round%2].Crash()
 		start(round % 2)
 		w.main, w.host, w.onMain = open(t, w.mainURL, 0), open(t, w.hostURL, 1), dial(t, w.mainURL)
-		w.reach(w.fork().Cut.Rows) // until now the host has unlogged rows that main has lost
 		w.check()
 	}
 }

@@ -6,9 +6,10 @@
 // main's own transaction ids, so every cut of main that its snapshot covers
 // shows the same rows on the host as on main.
 //
-// Three rules make that safe under any failure:
+// Four rules make that safe under any failure:
 //   - A snapshot counts only after a replicated commit on main in the same
 //     transaction, so no failover changes what it means.
+//   - That commit records the snapshot, so a main that has lost it knows the host for a stranger.
 //   - The host commits the rows and the snapshot together.
 //   - Main prunes no history that the host's floor does not see, and the floor
 //     rises only to a snapshot that the host has durably committed.
@@ -47,6 +48,8 @@ type Follower struct {
 	plain      *pgx.ConnConfig // for main, with none of Tine's settings
 	share      Share
 
+	mainStore, hostStore *rowstore.Store
+
 	mu      sync.Mutex
 	served  *branch.Snapshot
 	wanted  *branch.Snapshot // the latest that Reach waits for
@@ -62,6 +65,7 @@ type Follower struct {
 	hot       []int64 // the tables that pulls have lately found written
 	advanced  time.Time
 	sequences sequences
+	carried   uint64 // the last of main's cuts whose readings this node has pulled
 
 	stop       context.CancelFunc
 	background sync.WaitGroup
@@ -79,6 +83,7 @@ func Open(ctx context.Context, main, host *rowstore.Store, share Share) *Followe
 		main:  connect(ctx, main, onMain),
 		host:  connect(ctx, host, onHost),
 
+		mainStore: main, hostStore: host,
 		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share,
 	}
 	f.background.Go(func() { f.takeTurns(ctx) })
@@ -113,7 +118,7 @@ func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
 		}
 		f.mu.Unlock()
 		if held {
-			return nil
+			return f.admit(ctx, cut)
 		}
 		select {
 		case <-moved:

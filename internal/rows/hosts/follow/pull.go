@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -32,8 +33,8 @@ type sight struct {
 	snapshot *branch.Snapshot
 	floor    *branch.Snapshot // of this host, in tine.followers
 	altered  bool             // its schema, since the host's
-	life     int64
-	written  []int64 // tables, since the last pull
+	vouched  bool             // for what the host has
+	written  []int64          // tables, since the last pull
 }
 
 var errAgain = errors.New("the pull must start again")
@@ -81,6 +82,7 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 		return err
 	}
 	t.sequences.note(a.moved, a.lasts)
+	t.carried = a.newest
 	return nil
 }
 
@@ -123,17 +125,14 @@ func (t *turn) settle(ctx context.Context) (*sight, error) {
 			t.hot = nil
 			return nil, err
 		}
+		if !s.vouched {
+			return nil, errStranded
+		}
 		if s.floor == nil || t.pulled != nil && !t.pulled.Covers(*s.floor) {
 			if err := t.rejoin(ctx); err != nil {
 				return nil, err
 			}
 			continue
-		}
-		if t.pulled != nil && !s.snapshot.Covers(*t.pulled) {
-			return nil, branch.ErrUnavailable.Withf("main has lost commits that the row host has")
-		}
-		if emptied := t.tables.outlived(s.life); emptied != nil {
-			return nil, t.spoil(ctx, emptied)
 		}
 		if s.altered {
 			if err := t.alter(ctx); err != nil {
@@ -169,10 +168,10 @@ func (t *turn) look(ctx context.Context, search bool) (*sight, error) {
 		t.main.PgConn().CustomData()["planned"] = time.Now()
 		batch.Queue(`DISCARD PLANS`) // main's tables grow, and their statistics come late
 	}
-	batch.Queue(`SELECT pg_current_snapshot()::text, floor::text, (SELECT coalesce(min(began), 0) FROM tine.lives),
+	batch.Queue(`SELECT pg_current_snapshot()::text, floor::text, tine.vouches($1, $3::text::pg_snapshot),
 		$2::text IS NULL OR EXISTS (SELECT FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $2::pg_snapshot))
-		FROM tine.followers WHERE host = $1`, t.id, text(t.described)).
-		QueryRow(func(row pgx.Row) error { return row.Scan(into(&s.snapshot), into(&s.floor), &s.life, &s.altered) })
+		FROM tine.followers WHERE host = $1`, t.id, text(t.described), text(cmp.Or(t.pulled, t.served))).
+		QueryRow(func(row pgx.Row) error { return row.Scan(into(&s.snapshot), into(&s.floor), &s.vouched, &s.altered) })
 	if search {
 		batch.Queue(t.tables.written, text(t.pulled)).QueryRow(func(row pgx.Row) error { return row.Scan(&s.written) })
 	}
@@ -213,6 +212,7 @@ type applier struct {
 	bytes  int
 	moved  []uint32 // sequences
 	lasts  []*int64
+	newest uint64  // of main's cuts
 	astray []int64 // tables found to differ from main's
 }
 
@@ -238,6 +238,15 @@ func (a *applier) fetch(ctx context.Context, written []int64) error {
 		}
 		return err
 	})
+	batch.Queue(script("main/readings"), a.carried).QueryRow(func(row pgx.Row) error {
+		var draws json.RawMessage
+		err := row.Scan(&a.newest, &draws)
+		if draws != nil {
+			a.batch.Queue(`INSERT INTO tine.draws SELECT * FROM jsonb_populate_recordset(NULL::tine.draws, $1) ON CONFLICT DO NOTHING`, draws)
+		}
+		return err
+	})
+	batch.Queue(`INSERT INTO tine.pulls VALUES ($1, pg_current_snapshot())`, a.id)
 	return a.main.SendBatch(ctx, &batch).Close()
 }
 

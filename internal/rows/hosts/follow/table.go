@@ -14,8 +14,8 @@ import (
 type table struct {
 	ID                 int64
 	Key, Live, History []field
-	Life               int64 // if it is unlogged, main's tine.life when it was described
-	Announced          bool  `json:"-"`
+	Lost               bool // its live rows; see crashes.sql
+	Announced          bool `json:"-"`
 
 	copied     *branch.Snapshot // nil while it needs a copy
 	indexed    bool
@@ -74,14 +74,4 @@ func (set *tables) whole() bool {
 		}
 	}
 	return true
-}
-
-// outlived returns the unlogged tables that were copied before main's server last crashed.
-func (set *tables) outlived(life int64) (ids []int64) {
-	for id, t := range set.copied {
-		if t.Life != 0 && t.Life != life {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

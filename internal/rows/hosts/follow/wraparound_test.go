@@ -1,7 +1,6 @@
 package follow
 
 import (
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,38 +8,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/standin/postgres"
-	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
-
-// ownMain is a world whose main is on a server that the test may stop.
-type ownMain struct {
-	*world
-	config postgres.Config
-	server *postgres.Server
-}
-
-func newOwnMain(t *testing.T, database, setup string) *ownMain {
-	config, err := postgrestest.Config(filepath.Join(t.TempDir(), "postgres"))
-	require.NoError(t, err)
-	config.Database = database
-	w := &ownMain{config: config}
-	w.server, err = postgres.Start(t.Context(), config)
-	require.NoError(t, err)
-	t.Cleanup(func() { w.server.Crash() })
-	w.world = worldAt(t, config.URL(), newDatabase(t, hostURL, database), setup)
-	w.join()
-	return w
-}
-
-// restart starts main's server, which has stopped, and a node.
-func (w *ownMain) restart() {
-	w.Close()
-	var err error
-	w.server, err = postgres.Start(w.Context(), w.config)
-	require.NoError(w, err)
-	w.main, w.onMain = open(w, w.mainURL, branch.MainHost), dial(w, w.mainURL)
-	w.Follower = w.node()
-}
 
 func (w *ownMain) skipTo(steps ...uint64) {
 	w.server.Shutdown()

@@ -81,6 +81,9 @@ func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) boo
 	if err == nil && steward {
 		err = follow.Enlist(ctx, r.main.Store, s.Store)
 	}
+	if err == nil {
+		err = follow.Vet(ctx, r.main.Store, s.Store)
+	}
 	if s.note(host.Name, follow.Status{}, err); err != nil {
 		r.publish(ctx, host.ID, false)
 		retry.Sleep(ctx, probeEvery)

@@ -7,6 +7,7 @@ package router
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -61,7 +62,16 @@ func (r *Router) Reach(ctx context.Context, view *branch.View) (*rowstore.Store,
 	if err != nil {
 		return nil, err
 	}
-	return home.Store, nil
+	if still := rowstore.Still(view); still != nil && still.Rows.Host() != view.Host {
+		err = home.NeedReadings(ctx, still.Rows, func() (json.RawMessage, error) {
+			origin, err := r.server(ctx, still.Rows.Host())
+			if err != nil {
+				return nil, err
+			}
+			return origin.Readings(ctx, still.Rows)
+		})
+	}
+	return home.Store, err
 }
 
 func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.View, cut *branch.Cut) (*server, error) {

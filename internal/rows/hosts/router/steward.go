@@ -127,15 +127,20 @@ func viaSteward[Req, Resp any](
 }
 
 type cutRequest struct {
-	Host   branch.HostID
-	Branch branch.ID
+	Host      branch.HostID
+	Branch    branch.ID
+	Ancestors []branch.ID // short of main
 }
 
 const cutMethod rpc.Method[cutRequest, branch.RowCut] = "rows.cut"
 
 // Cut marks this instant on a branch's home.
 func (r *Router) Cut(ctx context.Context, view *branch.View) (branch.RowCut, error) {
-	cut, err := viaSteward(ctx, r, view.Host, cutMethod, &cutRequest{view.Host, view.Branch}, r.cut)
+	request := &cutRequest{Host: view.Host, Branch: view.Branch}
+	if view.Parent != nil {
+		request.Ancestors = lineage(view.Parent)
+	}
+	cut, err := viaSteward(ctx, r, view.Host, cutMethod, request, r.cut)
 	return *cut, err
 }
 
@@ -143,7 +148,7 @@ func (r *Router) cut(ctx context.Context, request *cutRequest) (*branch.RowCut, 
 	var cut branch.RowCut
 	home, err := r.server(ctx, request.Host)
 	if err == nil {
-		cut, err = home.CutOf(ctx, request.Branch)
+		cut, err = home.CutOf(ctx, append([]branch.ID{request.Branch}, request.Ancestors...)...)
 	}
 	return &cut, err
 }

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -54,10 +55,29 @@ func (t *Translation) standIn(function string, s *schema.Sequence, rest string) 
 		if bound = &shape.Max; shape.Increment < 0 {
 			bound = &shape.Min
 		}
-		return fmt.Sprintf("tine_run.nextval(%d::oid, %s, '%d', %s, %s)", s.OID, schema.Literal(s.Name.Name), shape.Increment, within(shape, ceiling), within(shape, bound))
+		return fmt.Sprintf("tine_run.nextval(%s, '{%s}', %s, %s)", s.Arguments(), strings.Join(t.fedBy(s), ","), within(shape, ceiling), within(shape, bound))
 	default:
 		return fmt.Sprintf("tine_run.%s(%d::oid)", function, s.OID)
 	}
+}
+
+// fedBy lists the inherited integer columns that take their defaults from a sequence: the id of each one's side tables, then its field.
+func (t *Translation) fedBy(s *schema.Sequence) (columns []string) {
+	for _, table := range t.Catalog.Tables {
+		for _, c := range table.Columns {
+			integer := c.Stored == "bigint" || c.Stored == "integer" || c.Stored == "smallint"
+			if integer && !c.Extra && s.Real == nil && (c.Sequence != nil && *c.Sequence == s.Name || drawsFrom(c.Default, s.Name)) {
+				columns = append(columns, fmt.Sprint(table.ID), c.Field)
+			}
+		}
+	}
+	return columns
+}
+
+// drawsFrom reports whether a deparsed default is just the next value of a sequence.
+func drawsFrom(expression string, sequence schema.Name) bool {
+	name, ok := strings.CutPrefix(strings.TrimSuffix(expression, "'::regclass)"), "nextval('")
+	return ok && qualified(nameNodes(identifiers(strings.ReplaceAll(name, "''", "'"))...)) == sequence
 }
 
 // within spells a limit, or NULL if no branch could ever draw that far.

@@ -28,6 +28,7 @@ END $$;
 -- Logged, because an unlogged sequence can be corrupt on a standby that was promoted soon after its creation.
 DO $$ BEGIN
     EXECUTE (SELECT string_agg(format('CREATE SEQUENCE IF NOT EXISTS tine_run.tally%s', n), ';') FROM generate_series(0, 63) n);
+    EXECUTE (SELECT string_agg(format('CREATE SEQUENCE IF NOT EXISTS tine_run.peak%s', n), ';') FROM generate_series(0, 60) n);
 END $$;
 
 -- Counts a draw, unless the branch has had its allowance of a sequence that it shares.
@@ -53,8 +54,72 @@ BEGIN
     RETURN setval(tally, state) > 0;
 END $$;
 
--- ceiling ends branches' share of the sequence as described, and bound any position. Each is NULL if it is out of reach.
-CREATE OR REPLACE FUNCTION tine_run.nextval(sequence oid, name name, increment int8, ceiling int8, bound int8) RETURNS int8
+-- Gives the branch a position after the last key that it may hold, unless another of its transactions just has.
+CREATE OR REPLACE FUNCTION tine_run.go_on_alone(sequence oid, name name, shape int8[], inherited jsonb, held int8) RETURNS oid
+LANGUAGE plpgsql AS $$
+DECLARE
+    branch int8 := tine_run.begin_write();
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('tine position ' || branch, sequence::int8));
+    IF tine_run.position(sequence) = sequence THEN
+        PERFORM tine.put_position(branch, sequence, name, shape, coalesce(held, (inherited ->> 0)::int8, shape[CASE WHEN shape[1] > 0 THEN 2 ELSE 3 END]), held IS NOT NULL);
+    END IF;
+    RETURN tine_run.position(sequence);
+END $$;
+
+-- Draws from one of main's sequences, which main may have set back, reshaped or dropped since the branch's cut.
+-- The branch shares it for as long as it gives keys beyond those that the branch holds.
+--
+-- Finding those takes a query, so it is done only on suspicion. setval leaves no trace but a key that has been seen before:
+-- by the cut, by the session, or by a peak, which holds the furthest key that branches have drawn above a 16-bit tag of its sequence.
+CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[]) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    inherited CONSTANT jsonb := tine.reading(tine_run.field(9)::int8, sequence);
+    file CONSTANT int8 := inherited ->> 2;
+    direction CONSTANT numeric := sign(shape[1]::numeric);
+    peak regclass;
+    furthest int8;
+    latest int8; -- that the session has drawn
+    held int8;
+    value int8;
+BEGIN
+    IF inherited IS NULL THEN
+        RETURN tine.draw(sequence);
+    END IF;
+    latest := tine_run.drawn() ->> sequence::text;
+    IF tine.sequence_file(sequence) = file THEN
+        peak := 'tine_run.peak' || sequence::int8 % 61;
+        furthest := pg_sequence_last_value(peak);
+        furthest := CASE WHEN furthest & 65535 = file & 65535 THEN furthest >> 16 END;
+        value := tine.draw(sequence);
+        held := direction * greatest(CASE WHEN (inherited ->> 1)::bool THEN direction * (inherited ->> 0)::int8 END, direction * latest);
+        IF tine.sequence_file(sequence) IS DISTINCT FROM file THEN -- the draw waited for a restart
+            furthest := NULL;
+        ELSIF (direction * value > greatest(direction * held, furthest)) IS NOT FALSE THEN
+            furthest := CASE WHEN direction * value BETWEEN 1 AND 1::int8 << 46 THEN setval(peak, (abs(value) << 16) | (file & 65535)) END;
+            RETURN value;
+        ELSIF shape[4] = 1 OR tine.was_set_aside(sequence, shape[1], coalesce(held, value)) THEN
+            RETURN value;
+        END IF;
+    ELSIF tine.sequence_file(sequence) IS NOT NULL AND (tine.sequence_options(sequence)).seqincrement = shape[1] THEN
+        BEGIN
+            value := tine.draw(sequence);
+        EXCEPTION WHEN sequence_generator_limit_exceeded THEN
+            NULL;
+        END;
+    END IF;
+    held := tine.last_held(inherited, shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
+    IF value BETWEEN shape[2] AND shape[3] AND ((value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
+        RETURN value;
+    END IF;
+    sequence := tine_run.go_on_alone(sequence, name, shape, inherited, held);
+    RETURN tine.draw(sequence);
+END $$;
+
+-- columns are as tine.last_held takes them. ceiling ends branches' share of the sequence as described,
+-- and bound any position. Each is NULL if it is out of reach.
+CREATE OR REPLACE FUNCTION tine_run.nextval(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8) RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     source oid := tine_run.position(sequence);
@@ -68,9 +133,9 @@ BEGIN
     ELSIF bound IS NOT NULL AND (source <> sequence OR ceiling IS NULL) THEN
         ceiling := (SELECT bound FROM tine.sequences s WHERE s.sequence = source AND owner IS DISTINCT FROM tine_run.branch());
     END IF;
-    IF ceiling IS NOT NULL THEN
-        remaining := (ceiling - tine.last_drawn(source)::numeric) / increment;
-        IF remaining <= 0 AND ceiling IS DISTINCT FROM bound THEN
+    IF ceiling IS NOT NULL AND (ceiling = bound OR tine.sequence_file(source) IS NOT NULL) THEN
+        remaining := (ceiling - tine.last_drawn(source)::numeric) / shape[1];
+        IF remaining <= 0 AND ceiling IS DISTINCT FROM bound AND (tine.sequence_options(source)).seqincrement = shape[1] THEN
             RAISE 'nextval: branches have used their share of sequence "%"', name
             USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
         ELSIF NOT tine_run.allow_draw(source, greatest(remaining / 64, 1000)) THEN
@@ -78,7 +143,7 @@ BEGIN
             USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Set the sequence with setval, which gives the branch one of its own.';
         END IF;
     END IF;
-    value := tine.draw(source);
+    value := CASE source WHEN sequence THEN tine_run.draw_inherited(sequence, name, shape, columns) ELSE tine.draw(source) END;
     RETURN CASE WHEN tine_run.note_drawn(jsonb_build_object(sequence, value::text, 'last', value::text)) THEN value END;
 END $$;
 
@@ -110,7 +175,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     branch int8 := tine_run.begin_write();
     source oid := tine_run.position(sequence);
-    now record := tine.sequence_state(source);
+    now record := tine.state_in(source, tine_run.field(9)::int8, 0);
     s pg_sequence := tine.sequence_options(source);
 BEGIN
     IF value IS NULL THEN
@@ -122,7 +187,9 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.sequence_state(sequence oid, OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ SELECT * FROM tine.sequence_state(tine_run.position(sequence)) $$;
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT * FROM tine.state_in(tine_run.position(sequence), tine_run.field(9)::int8, tine_run.field(10)::int8)
+$$;
 
 CREATE OR REPLACE FUNCTION tine_run.pg_sequence_last_value(sequence oid) RETURNS int8
 LANGUAGE sql RETURN (SELECT last_value FROM tine_run.sequence_state(sequence) WHERE is_called);
@@ -145,3 +212,4 @@ CREATE OR REPLACE FUNCTION tine_run.lastval() RETURNS int8
 LANGUAGE sql RETURN tine_run.currval(0);
 
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, int8, bool), tine_run.setval(oid, int8, int8, bool), tine_run.draw_past CASCADE; -- of format 1
+DROP FUNCTION IF EXISTS tine_run.nextval(oid, name, int8, int8, int8) CASCADE; -- of format 2

@@ -65,7 +65,7 @@ DELETE FROM tine_main.t{{.ID}} WHERE ctid = ANY (ARRAY(
 {{end}}
 
 {{define "copy live"}}
-COPY (SELECT {{if .Key}}0{{else}}{{template "digest" (list .Live "@")}}{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}}) TO STDOUT
+COPY (SELECT {{if .Key}}0{{else}}{{template "digest" (list .Live "@")}}{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}} {{if .Lost}}WHERE false{{end}}) TO STDOUT
 {{end}}
 
 {{define "finish copy"}}

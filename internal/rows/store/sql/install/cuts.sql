@@ -4,12 +4,18 @@
 CREATE OR REPLACE FUNCTION tine.lock_key(branch int8) RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN -4611686018427387904 - branch;
 
-CREATE OR REPLACE FUNCTION tine.cut(read bool, branch int8 DEFAULT NULL, OUT marker int8, OUT snapshot text)
+-- lineage is the branch and its ancestors.
+CREATE OR REPLACE FUNCTION tine.cut(read bool, lineage int8[] DEFAULT NULL, OUT marker int8, OUT snapshot text)
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.lock_key(0)) WHERE read;
-    INSERT INTO tine.markers AS m (snapshot, read, branch) SELECT pg_current_snapshot(), cut.read, cut.branch FROM tine.state WHERE ready
-    RETURNING m.id, m.snapshot::text INTO marker, snapshot;
+    WITH marked AS (
+        INSERT INTO tine.markers AS m (snapshot, read, branch) SELECT pg_current_snapshot(), cut.read, lineage[1] FROM tine.state WHERE ready
+        RETURNING m.id, m.snapshot
+    ), drawn AS (
+        INSERT INTO tine.draws SELECT id, tine.readings(lineage) FROM marked WHERE cut.read
+    )
+    SELECT m.id, m.snapshot::text INTO marker, snapshot FROM marked m;
     IF NOT FOUND THEN
         RAISE 'Tine is still adopting the tables of this database' USING ERRCODE = 'lock_not_available';
     END IF;
@@ -53,7 +59,11 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.note_rewrite() RETURNS int8
-LANGUAGE sql RETURN setval('tine.last_rewrite', pg_current_xact_id()::text::int8);
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.note_losses();
+    RETURN setval('tine.last_rewrite', pg_current_xact_id()::text::int8);
+END $$;
 
 CREATE OR REPLACE FUNCTION tine.fenced(branch int8) RETURNS bool
 LANGUAGE sql STABLE PARALLEL SAFE RETURN EXISTS (SELECT FROM tine.fences WHERE span @> branch);

@@ -113,17 +113,20 @@ CREATE OR REPLACE FUNCTION tine.covers(later pg_snapshot, earlier pg_snapshot) R
 LANGUAGE sql IMMUTABLE STRICT RETURN pg_snapshot_xmax(later) >= pg_snapshot_xmax(earlier)
     AND NOT EXISTS (SELECT FROM pg_snapshot_xip(later) running WHERE pg_visible_in_snapshot(running, earlier));
 
--- A number that changes whenever a crash or a failover empties the unlogged tables, which leaves no history.
-CREATE OR REPLACE FUNCTION tine.life() RETURNS int8
-LANGUAGE sql AS $$
-    INSERT INTO tine.lives SELECT extract(epoch FROM clock_timestamp()) * 1e6 WHERE NOT EXISTS (SELECT FROM tine.lives);
-    SELECT min(began) FROM tine.lives;
-$$;
+-- Whether what a host has pulled is in this database's past. If main has been restored, it has used those
+-- transaction ids again, and the host would take its own copy to cover cuts that it does not.
+CREATE OR REPLACE FUNCTION tine.vouches(host int, pulled pg_snapshot) RETURNS bool
+LANGUAGE sql STABLE RETURN pulled IS NULL
+    OR EXISTS (SELECT FROM tine.pulls p WHERE p.host = $1 AND (snapshot::text = pulled::text) IS NOT FALSE)
+    OR EXISTS (SELECT FROM tine.followers f WHERE f.host = $1 AND tine.covers(floor, pulled));
 
 CREATE OR REPLACE FUNCTION tine.raise_floor(host int, pulled pg_snapshot, well bool) RETURNS void
 LANGUAGE sql AS $$
     UPDATE tine.followers f SET floor = CASE WHEN tine.covers(pulled, floor) THEN pulled ELSE floor END, heard = now()
-    WHERE f.host = $1 AND (well OR NOT tine.covers(floor, pulled))
+    WHERE f.host = $1 AND (well OR NOT tine.covers(floor, pulled)) AND tine.vouches($1, pulled);
+    DELETE FROM tine.pulls p WHERE p.host = $1 AND (snapshot IS NULL OR NOT tine.covers(snapshot, pulled))
+       AND EXISTS (SELECT FROM tine.pulls later WHERE later.host = $1 AND later.snapshot::text = pulled::text)
+       AND EXISTS (SELECT FROM tine.followers f WHERE f.host = $1 AND tine.covers(floor, pulled))
 $$;
 
 -- Draws up to size keys in a row for a host, and no more than branches' share. Sequence 0 gives OIDs.

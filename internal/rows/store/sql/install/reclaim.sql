@@ -86,9 +86,13 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.prune_markers(horizon int8, kept int8[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    DELETE FROM tine.markers m USING tine.markers h
-    WHERE h.id = horizon AND m.id < horizon AND pg_snapshot_xmax(m.snapshot) < pg_snapshot_xmax(h.snapshot)
-      AND (m.id IN (SELECT unnest(kept))) IS NOT TRUE;
+    WITH gone AS (
+        DELETE FROM tine.markers m USING tine.markers h
+        WHERE h.id = horizon AND m.id < horizon AND pg_snapshot_xmax(m.snapshot) < pg_snapshot_xmax(h.snapshot)
+          AND (m.id IN (SELECT unnest(kept))) IS NOT TRUE
+        RETURNING m.id
+    )
+    DELETE FROM tine.draws WHERE marker = ANY (ARRAY(TABLE gone));
     DELETE FROM tine.doubts;
     IF to_regclass('tine_run.shortcuts') IS NOT NULL THEN -- each is dropped like a branch, once its cut is gone
         WITH gone AS (DELETE FROM tine_run.shortcuts WHERE marker < 1::int8 << 62 AND marker NOT IN (SELECT id FROM tine.markers) RETURNING marker)

@@ -166,5 +166,17 @@ CREATE INDEX ON tine.writes (tine_to);
 -- Setting it gives a transaction something to commit.
 CREATE SEQUENCE tine.confirmations;
 
--- See tine.life. An unlogged sequence would not do: a promoted standby can find one corrupt.
+-- See crashes.sql. An unlogged sequence would not do: a promoted standby can find one corrupt.
 CREATE UNLOGGED TABLE tine.lives (began int8 NOT NULL);
+INSERT INTO tine.lives VALUES (0);
+
+-- Side tables whose live rows a crash has taken. See crashes.sql.
+CREATE TABLE tine.losses (id int8 PRIMARY KEY);
+
+-- Where sequences stood at each cut of this server's, and at other servers' cuts that branches here read. See draws.sql.
+CREATE TABLE tine.draws (marker int8 PRIMARY KEY, readings jsonb NOT NULL);
+CREATE INDEX ON tine.annexes (branch);
+CREATE INDEX ON tine.positions (branch);
+
+-- The snapshots that row hosts have pulled, from their floors on. NULL stands for any, until a host of format 2 has pulled again.
+CREATE TABLE tine.pulls (host int NOT NULL, snapshot pg_snapshot);

@@ -118,6 +118,34 @@ BEGIN
     RETURN (SELECT last_value FROM tine.sequence_state(sequence) WHERE is_called);
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.sequence_file(sequence oid) RETURNS int8
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(options ->> 'file', '0') FROM tine.borrowed b WHERE b.sequence = $1
+            AND EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'sequence', $1::int8)));
+END $$;
+
+-- Main renews a block that is older than the cut only if it still stands at the block's end.
+CREATE OR REPLACE FUNCTION tine.was_set_aside(sequence oid, increment int8, held int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN pg_sequence_last_value(to_regclass(tine.block('last', sequence, increment))) = held
+       AND pg_sequence_last_value(to_regclass(tine.block('until', sequence, increment))) <= pg_snapshot_xmax(tine_run.field(5)::pg_snapshot)::text::int8;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.read_sequences(sequences oid[]) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    local oid[] := ARRAY(SELECT sequence FROM tine.sequences s WHERE sequence = ANY ($1));
+BEGIN
+    RETURN coalesce(tine.read_local(local), '{}') || coalesce((
+        SELECT jsonb_object_agg(sequence, CASE
+            WHEN EXISTS (SELECT FROM tine.blocks k WHERE k.sequence = b.sequence)
+            THEN (SELECT jsonb_build_array(s.last_value, s.is_called, options -> 'file') FROM tine.sequence_state(sequence) s)
+            ELSE jsonb_build_array(last_value, is_called, options -> 'file') END)
+        FROM tine.borrowed b WHERE sequence = ANY (sequences) AND sequence <> ALL (local)), '{}');
+END $$;
+
 -- Takes rows of sequences.sql.
 CREATE OR REPLACE FUNCTION tine.borrow(states jsonb) RETURNS void
 LANGUAGE sql AS $$

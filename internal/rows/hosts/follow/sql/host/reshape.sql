@@ -69,6 +69,9 @@ BEGIN
 
     DELETE FROM tine.tables t WHERE t.id = id;
     INSERT INTO tine.tables OVERRIDING SYSTEM VALUE SELECT * FROM jsonb_populate_record(NULL::tine.tables, layout -> 'entry' || '{"relation": null}');
+    IF layout -> 'lost' = 'true' THEN
+        PERFORM tine.refuse_reads(id);
+    END IF;
     INSERT INTO tine.copies AS c VALUES (id, layout) ON CONFLICT ON CONSTRAINT copies_pkey DO UPDATE SET
         layout = layout, indexed = c.indexed AND was -> 'indexes' = layout -> 'indexes',
         snapshot = CASE WHEN NOT unrecorded AND tine.still_copied(was, layout) THEN c.snapshot END;

@@ -1,6 +1,6 @@
 -- The state of sequences $1 (NULL: those of main's schema), and the last value of each, unless that is the one in $2.
 SELECT array_agg(sequence), array_agg(CASE WHEN is_called THEN last_value END), jsonb_agg(jsonb_build_object(
-    'sequence', sequence, 'increment', seqincrement, 'options', options, 'last_value', last_value, 'is_called', is_called,
+    'sequence', sequence, 'increment', seqincrement, 'options', to_jsonb(options) || jsonb_build_object('file', tine.sequence_file(sequence)), 'last_value', last_value, 'is_called', is_called,
     'seen', pg_snapshot_xmax(pg_current_snapshot())))
 FROM (
     SELECT sequence FROM unnest(

@@ -1,0 +1,81 @@
+package rowstore
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Markers are the cuts that say where a branch's sequences stand. See draws.sql.
+type Markers struct {
+	Main  uint64 // its cut of main
+	Still uint64 // the cut that it shows, if it is a snapshot
+}
+
+// MarkersOf returns a view's. Main has none.
+func MarkersOf(view *branch.View) (markers Markers) {
+	if still := Still(view); still != nil {
+		markers.Still = still.Rows.Marker
+	}
+	for _, cut := range view.Ancestors() {
+		markers.Main = cut.Rows.Marker
+	}
+	return markers
+}
+
+// Still returns the cut that a snapshot shows, which for a snapshot of another is that one's. A fork has none.
+func Still(view *branch.View) (cut *branch.Cut) {
+	for ; view.ReadOnly; view = view.Parent {
+		cut = view.Cut
+	}
+	return cut
+}
+
+// Readings returns where the sequences stood at one of this server's cuts.
+func (s *Store) Readings(ctx context.Context, cut branch.RowCut) (json.RawMessage, error) {
+	readings, err := one[json.RawMessage](ctx, s.admin, `SELECT coalesce((SELECT readings FROM tine.draws WHERE marker = $1), '{}')`, cut.Marker)
+	return readings, classify("reading a cut's sequences", err)
+}
+
+// NeedReadings makes sure that this server has the Readings of another's cut, and calls fetch if it has not.
+func (s *Store) NeedReadings(ctx context.Context, cut branch.RowCut, fetch func() (json.RawMessage, error)) error {
+	if _, ok := s.readings.GetIfPresent(cut.Marker); ok {
+		return nil
+	}
+	held, err := one[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.draws WHERE marker = $1)`, cut.Marker)
+	if err == nil && !held {
+		var readings json.RawMessage
+		if readings, err = fetch(); err != nil {
+			return err
+		}
+		_, err = s.admin.Exec(ctx, `INSERT INTO tine.draws VALUES ($1, $2) ON CONFLICT DO NOTHING`, cut.Marker, readings)
+	}
+	if err == nil {
+		s.readings.Set(cut.Marker, struct{}{})
+	}
+	return classify("copying a cut's sequences", err)
+}
+
+// pruneReadings deletes those of other servers' cuts that are no longer kept. This server's go with their markers.
+func (s *Store) pruneReadings(ctx context.Context, keep *branch.Retention) error {
+	var firsts, horizons, kept []uint64
+	for _, horizon := range append(slices.Collect(maps.Values(keep.Horizon.Hosts)), keep.Horizon.Rows) {
+		if horizon.Host() != s.host {
+			firsts, horizons = append(firsts, horizon.Host().Markers()), append(horizons, horizon.Marker)
+		}
+	}
+	if firsts == nil {
+		return nil
+	}
+	for _, cuts := range keep.Cuts {
+		for _, cut := range cuts {
+			kept = append(kept, cut.Rows.Marker)
+		}
+	}
+	_, err := s.reclaim.Exec(ctx, `DELETE FROM tine.draws USING unnest($1::int8[], $2::int8[]) server (first, horizon)
+		WHERE marker >= first AND marker < horizon AND (marker IN (SELECT unnest($3::int8[]))) IS NOT TRUE`, firsts, horizons, kept)
+	return err
+}

@@ -1,0 +1,80 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/client"
+)
+
+func snapshotOf(t *testing.T, parent string) *session {
+	return connect(t, shared.Snapshot(t, parent).DatabaseURL())
+}
+
+func insertInto(t *testing.T, b client.Branch, table string) string {
+	return connect(t, b.DatabaseURL()).column(`INSERT INTO ` + table + ` DEFAULT VALUES RETURNING id`)[0]
+}
+
+func TestForksOutliveWhatMainDoesToASequence(t *testing.T) {
+	for name, ddl := range map[string]string{
+		"truncate": `TRUNCATE tickets RESTART IDENTITY`,
+		"restart":  `DELETE FROM tickets; ALTER SEQUENCE tickets_id_seq RESTART`,
+		"setval":   `DELETE FROM tickets; SELECT setval('tickets_id_seq', 1, false)`,
+		"reverse":  `DELETE FROM tickets; ALTER SEQUENCE tickets_id_seq INCREMENT -1 RESTART 1`,
+		"recreate": `DROP TABLE tickets; CREATE TABLE tickets (id serial PRIMARY KEY)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets SELECT FROM generate_series(1, 3)`)
+			idle, busy := shared.Fork(t, "main"), shared.Fork(t, "main")
+			drawn := requireNext(t, 4, insertInto(t, busy, "tickets"))
+			main := connect(t, shared.Plan.DatabaseURL())
+			main.must(ddl)
+			require.Equal(t, "1", insertInto(t, shared.Fork(t, "main"), "tickets"), "a new fork follows main")
+
+			child := shared.Fork(t, busy.Name)
+			requireNext(t, 4, insertInto(t, idle, "tickets"))
+			requireNext(t, drawn+1, insertInto(t, child, "tickets"))
+			drawn = requireNext(t, drawn+1, insertInto(t, busy, "tickets"))
+			requireNext(t, drawn+1, insertInto(t, busy, "tickets"))
+		})
+	}
+}
+
+func TestForksStillShareASequenceThatMainHasWidened(t *testing.T) {
+	prepare(t, `CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets DEFAULT VALUES`)
+	a, b := shared.Fork(t, "main"), shared.Fork(t, "main")
+	connect(t, shared.Plan.DatabaseURL()).must(`ALTER SEQUENCE tickets_id_seq AS bigint`)
+	require.NotEqual(t, insertInto(t, a, "tickets"), insertInto(t, b, "tickets"))
+	lands(t, a)
+	lands(t, b)
+}
+
+func TestASnapshotKeepsItsSequences(t *testing.T) {
+	prepare(t, `CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets DEFAULT VALUES; CREATE SEQUENCE unused; SELECT setval('unused', 70, false)`)
+	fork := shared.Fork(t, "main")
+	ofMain := shared.Snapshot(t, "main")
+	change(t, fork, `CREATE SEQUENCE own START 5; SELECT nextval('own')`)
+	drawn := insertInto(t, fork, "tickets")
+	ofFork := snapshotOf(t, fork.Name)
+	change(t, fork, `SELECT nextval('own'), nextval('tickets_id_seq'), nextval('unused')`)
+	connect(t, shared.Plan.DatabaseURL()).must(`INSERT INTO tickets DEFAULT VALUES; DROP SEQUENCE unused`)
+
+	const state = `SELECT concat_ws(' ', t.last_value, t.is_called, u.last_value, u.is_called) FROM tickets_id_seq t, unused u`
+	require.Equal(t, []string{"1 t 70 f"}, connect(t, ofMain.DatabaseURL()).column(state))
+	require.Equal(t, []string{"1 t 70 f"}, snapshotOf(t, ofMain.Name).column(state))
+	require.Equal(t, []string{drawn + " t 70 f"}, ofFork.column(state))
+	require.Equal(t, []string{"5"}, ofFork.column(`SELECT last_value FROM own`))
+}
+
+func TestAForkDoesNotWaitForALockedSequence(t *testing.T) {
+	prepare(t, `CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets SELECT FROM generate_series(1, 3); CREATE SEQUENCE other`)
+	main := connect(t, shared.Plan.DatabaseURL())
+	main.must(`BEGIN; ALTER SEQUENCE tickets_id_seq RESTART; ALTER SEQUENCE tickets_id_seq RENAME TO numbers`)
+	fork, snapshot := shared.Fork(t, "main"), shared.Snapshot(t, "main")
+	main.must(`COMMIT`)
+	s := connect(t, snapshot.DatabaseURL())
+	require.Contains(t, s.outcome(`SELECT last_value FROM tickets_id_seq`), "0A000")
+	require.Equal(t, []string{"1"}, s.column(`SELECT last_value FROM other`))
+	requireNext(t, 4, insertInto(t, fork, "tickets"))
+}
