@@ -87,7 +87,7 @@ func linksOf(o object) links {
 // relevant returns the part of a catalog that a statement can read or change,
 // so that its cost does not grow with the schema.
 func relevant(c *schema.Catalog, s *statement) *schema.Catalog {
-	words := wordsOf(s.sql)
+	words := wordsOf(s.sql + " " + s.temporary)
 	all := objectsOf(c)
 	chosen := map[object]bool{}
 	reached := map[schema.Name]bool{} // by the statement itself, or by what it does to dependants

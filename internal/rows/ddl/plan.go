@@ -48,6 +48,8 @@ type Request struct {
 	Fresh    bool              // the database is one that the branch has created
 	Path     []string          // the schemas of search_path
 	Settings map[string]string // others that affect the statement, such as TimeZone
+	// Temporary makes empty tables like the session's temporary relations that SQL may name.
+	Temporary []string
 	// Committed returns the branch's schema without the changes of the session's open transaction. It may be nil.
 	Committed func() (*schema.Catalog, error)
 }
@@ -92,6 +94,7 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 	if s.grant != nil && p.OnRowHost {
 		s.grant.roles = nil
 	}
+	s.temporary = unrealize(r.Catalog, strings.Join(r.Temporary, ";"))
 	loadable, err := p.loadable(ctx, r.Catalog)
 	if err != nil {
 		return nil, err
@@ -120,6 +123,9 @@ func (t *trial) run(ctx context.Context, conn *pgx.Conn, r Request, s *statement
 		names, values = append(names, name), append(values, value)
 	}
 	if _, err := conn.Exec(ctx, `SELECT set_config(name, value, true) FROM unnest($1::text[], $2::text[]) s (name, value)`, names, values); err != nil {
+		return err
+	}
+	if err := makeTemporary(ctx, conn, s.temporary); err != nil {
 		return err
 	}
 	if err := t.execute(ctx, conn, r, s, change); err != nil {
@@ -165,17 +171,19 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 		}
 		return err
 	}
-	const extensions = `SELECT pg_catalog.concat(ARRAY(SELECT (extname, extnamespace::pg_catalog.regnamespace) FROM pg_catalog.pg_extension ORDER BY 1))`
 	var before, after string
-	if err := conn.QueryRow(ctx, extensions).Scan(&before); err != nil {
+	var temporary [2]int
+	if err := conn.QueryRow(ctx, undescribedSQL).Scan(&before, &temporary[0]); err != nil {
 		return err
 	}
 	if err = t.exec(ctx, conn, s.sql, change); err == nil {
-		err = conn.QueryRow(ctx, extensions).Scan(&after)
+		err = conn.QueryRow(ctx, undescribedSQL).Scan(&after, &temporary[1])
 	}
 	switch {
 	case err != nil:
 		return err
+	case temporary[0] != temporary[1]:
+		return refuse("this kind of temporary object is not supported")
 	case len(after) > len(before) && change.Tag == "CREATE EXTENSION", after != before && s.renames:
 		refusal := refuse("adding or moving an extension is not supported")
 		refusal.Hint = "All branches share main's extensions. Create it on main, then fork."

@@ -25,6 +25,8 @@ var (
 	describeAllSQL string
 	//go:embed sql/extensions.sql
 	extensionsSQL string
+	//go:embed sql/undescribed.sql
+	undescribedSQL string
 )
 
 // scratchDatabases bounds the schema changes that are being planned at once, on all nodes together.

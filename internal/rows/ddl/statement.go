@@ -14,8 +14,9 @@ import (
 
 // statement is one schema change, and what its text says beyond its outcome.
 type statement struct {
-	sql  string // as the scratch database runs it
-	path []string
+	sql       string // as the scratch database runs it
+	path      []string
+	temporary string // what makes the temporary relations that it may name
 
 	reachesDependants, cascades, dropsSchemas bool
 	renames                                   bool              // it changes names, and nothing else

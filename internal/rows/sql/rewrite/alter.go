@@ -32,12 +32,18 @@ func (t *Translation) alter() {
 	if t.describing || b.view.ReadOnly {
 		return
 	}
-	if alone := ddl.Alone(parse(t.text)); alone != "" && t.alters {
+	statement := parse(t.text)
+	if alone := ddl.Alone(statement); alone != "" && t.alters {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot be executed from a function", alone))
 	} else if alone != "" && !t.idle {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
 	}
 	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.text, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
+	request.Temporary = t.tempSources(statement)
+	dropsTemp := t.splitDrop(statement)
+	if dropsTemp != "" {
+		request.SQL, t.result.Opaque = deparse(statement), true
+	}
 	request.Committed = func() (*schema.Catalog, error) {
 		generation, err := b.rewriter.runtime.Generation(t.Context, b.view.Branch)
 		if err != nil {
@@ -56,6 +62,9 @@ func (t *Translation) alter() {
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}
+	if dropsTemp != "" {
+		steps = append(steps, step{SQL: dropsTemp})
+	}
 	later := *b // the branch as each step finds it
 	for _, s := range change.Steps {
 		next := step{SQL: s.SQL, Counts: s.Counts, Moves: s.Moves}
@@ -68,7 +77,7 @@ func (t *Translation) alter() {
 		if s.Catalog == nil {
 			next.Signature = b.rewriter.runtime.Sign(b.lineage, s.SQL)
 		} else {
-			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, NoArgs: true, Ask: t.ask}, confirmed))
+			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, Temp: t.temp, NoArgs: true, Ask: t.ask}, confirmed))
 			next.SQL, t.result.Opaque = statement.SQL, t.result.Opaque || statement.Opaque
 		}
 		if s.Fail != nil {

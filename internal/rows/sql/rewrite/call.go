@@ -25,6 +25,9 @@ var (
 
 // functions returns the user's functions that a name may mean.
 func (t *Translation) functions(name schema.Name) (found []*schema.Function) {
+	if name.Schema == "pg_temp" {
+		return t.tempFunctions(name.Name)
+	}
 	for _, in := range t.schemasFor(name) {
 		found = append(found, t.space.names.functions[schema.Name{Schema: in, Name: name.Name}]...)
 	}

@@ -56,6 +56,8 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 
 // routine returns a function's definition, with its body translated.
 func (t *Translation) routine(f *schema.Function, self schema.Name, tables views.Transitions) *pg.Node {
+	defer func(was bool) { t.inSharedCopy = was }(t.inSharedCopy)
+	t.inSharedCopy = !isTemporary(f)
 	definition := parse(f.Definition)
 	s := definition.GetCreateFunctionStmt()
 	s.Funcname = nameNodes(self.Schema, self.Name)

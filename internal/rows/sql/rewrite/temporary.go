@@ -26,13 +26,31 @@ func (t *Translation) temporary(n *pg.Node) bool {
 	isTemp := func(r *pg.RangeVar) bool { return r != nil && t.Resolve(r).Temp }
 	switch v := n.Node.(type) {
 	case *pg.Node_CreateStmt:
-		s := v.CreateStmt
-		if !t.createsTemp(s.Relation) {
+		if !t.createsTemp(v.CreateStmt.Relation) {
 			return false
 		}
-		t.temp = append(slices.Clip(t.temp), s.Relation.Relname)
-		s.TableElts = t.expandLike(s.TableElts)
-		eachChild(s, t.walk)
+		t.createTempTable(n)
+	case *pg.Node_CompositeTypeStmt:
+		if !t.createsTemp(v.CompositeTypeStmt.Typevar) {
+			return false
+		}
+		t.walkAll(v.CompositeTypeStmt.Coldeflist)
+	case *pg.Node_CreateFunctionStmt:
+		return t.createTempFunction(n)
+	case *pg.Node_CreateTrigStmt:
+		if !isTemp(v.CreateTrigStmt.Relation) {
+			return false
+		}
+		t.createTempTrigger(v.CreateTrigStmt)
+		return t.alterTemp(n)
+	case *pg.Node_AlterSeqStmt:
+		return isTemp(v.AlterSeqStmt.Sequence) && t.alterTemp(n)
+	case *pg.Node_AlterObjectSchemaStmt:
+		return isTemp(v.AlterObjectSchemaStmt.Relation) && t.alterTemp(n)
+	case *pg.Node_CommentStmt:
+		return t.pointAtTemp(v.CommentStmt.Objtype, v.CommentStmt.Object)
+	case *pg.Node_GrantStmt:
+		return t.grantOnTemp(v.GrantStmt)
 	case *pg.Node_CreateSeqStmt:
 		return t.createsTemp(v.CreateSeqStmt.Sequence)
 	case *pg.Node_CreateTableAsStmt:
@@ -42,6 +60,9 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		}
 		t.query(s.Query)
 	case *pg.Node_ViewStmt:
+		if v.ViewStmt.View.Schemaname == "" && t.readsTemp(v.ViewStmt.Query) {
+			v.ViewStmt.View.Relpersistence = "t"
+		}
 		if !t.createsTemp(v.ViewStmt.View) {
 			return false
 		}
@@ -64,81 +85,95 @@ func (t *Translation) temporary(n *pg.Node) bool {
 	return true
 }
 
+func (t *Translation) createTempTable(n *pg.Node) {
+	s := n.GetCreateStmt()
+	if slices.ContainsFunc(s.InhRelations, func(n *pg.Node) bool { return !t.existing(n.GetRangeVar()).Temp }) {
+		panic(unsupported("a temporary table that inherits from one that is not"))
+	}
+	elements, indexes := t.expandLike(s.TableElts)
+	t.temp = append(slices.Clip(t.temp), s.Relation.Relname)
+	s.TableElts = slices.DeleteFunc(slices.Clone(elements), func(n *pg.Node) bool { return n.GetTableLikeClause() != nil }) // which are translated
+	eachChild(s, t.walk)
+	if s.TableElts = elements; indexes == nil {
+		return
+	} else if s.IfNotExists {
+		panic(unsupported("CREATE TEMP TABLE IF NOT EXISTS with another table's indexes"))
+	}
+	statements := []string{deparse(n)}
+	for _, index := range indexes {
+		index.GetIndexStmt().Idxname, index.GetIndexStmt().Relation = "", s.Relation
+		t.walk(index)
+		statements = append(statements, deparse(index))
+	}
+	t.block(n, "CREATE TABLE", statements)
+}
+
 func (t *Translation) alterTemp(n *pg.Node) bool {
 	t.result.Writes = true
 	t.walk(n)
 	return true
 }
 
-func (t *Translation) dropTemp(s *pg.DropStmt) bool {
-	kinds := []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_INDEX}
-	if !slices.Contains(kinds, s.RemoveType) ||
-		slices.ContainsFunc(s.Objects, func(n *pg.Node) bool { return !t.resolve(qualified(n.GetList().GetItems())).Temp }) {
+// isTemp reports whether a name is that of a temporary relation which is known to exist.
+func (t *Translation) isTemp(name schema.Name) bool {
+	return t.resolve(name).Temp && (name.Schema != "" || slices.Contains(t.temp, name.Name))
+}
+
+// readsTemp reports whether a query names a temporary relation, which makes a view of it temporary.
+func (t *Translation) readsTemp(query *pg.Node) bool {
+	return contains(query, func(n *pg.Node) bool {
+		r := n.GetRangeVar()
+		return r != nil && t.isTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname}) &&
+			!contains(query, func(n *pg.Node) bool { return n.GetCommonTableExpr().GetCtename() == r.Relname })
+	})
+}
+
+var (
+	relationKinds = []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_INDEX}
+	partKinds     = []pg.ObjectType{pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT, pg.ObjectType_OBJECT_TRIGGER}
+	routineKinds  = []pg.ObjectType{pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE}
+)
+
+// pointAtTemp reports whether DROP or COMMENT names a temporary relation or a part of one, and if so qualifies the name.
+func (t *Translation) pointAtTemp(kind pg.ObjectType, object *pg.Node) bool {
+	names, parts := &[]*pg.Node{}, 0
+	switch {
+	case kind == pg.ObjectType_OBJECT_TYPE:
+		if names = &object.GetTypeName().Names; !t.isTemp(qualified(*names)) {
+			return false
+		}
+	case slices.Contains(partKinds, kind):
+		names, parts = &object.GetList().Items, 1
+	case slices.Contains(relationKinds, kind):
+		names = &object.GetList().Items
+	}
+	end := len(*names) - parts
+	if end <= 0 || !t.resolve(qualified((*names)[:end])).Temp {
 		return false
 	}
-	for _, n := range s.Objects {
-		n.GetList().Items = nameNodes("pg_temp", qualified(n.GetList().Items).Name)
-	}
+	*names = append(nameNodes("pg_temp"), (*names)[end-1:]...)
 	t.result.Writes, t.result.Opaque = true, true
 	return true
 }
 
-// The bits of TableLikeClause.Options.
-const (
-	likeConstraints = 1 << 2
-	likeDefaults    = 1 << 3
-	likeGenerated   = 1 << 4
-	likeIdentity    = 1 << 5
-	likeIndexes     = 1 << 6
-)
-
-// expandLike spells out each LIKE of a versioned table, from the branch's description of it.
-func (t *Translation) expandLike(elements []*pg.Node) (expanded []*pg.Node) {
-	for _, element := range elements {
-		like := element.GetTableLikeClause()
-		if like == nil || t.existing(like.Relation).Table == nil {
-			expanded = append(expanded, element)
-			continue
-		}
-		for _, definition := range likeElements(t.existing(like.Relation).Table, like.Options) {
-			expanded = append(expanded, parse("CREATE TABLE t ("+definition+")").GetCreateStmt().TableElts...)
-		}
+func (t *Translation) dropTemp(s *pg.DropStmt) bool {
+	if slices.Contains(routineKinds, s.RemoveType) {
+		return t.dropTempFunctions(s)
 	}
-	return expanded
+	return !slices.ContainsFunc(s.Objects, func(n *pg.Node) bool { return !t.pointAtTemp(s.RemoveType, n) })
 }
 
-func likeElements(table *schema.Table, options uint32) (definitions []string) {
-	for _, c := range table.Columns {
-		definition := schema.Quote(c.Name) + " " + c.Type
-		if c.Collation != "" {
-			definition += " COLLATE " + c.Collation
-		}
-		if c.NotNull {
-			definition += " NOT NULL"
-		}
-		switch {
-		case c.Generated != "" && options&likeGenerated != 0:
-			definition += " GENERATED ALWAYS AS (" + c.Default + ") STORED"
-		case c.Identity != "" && options&likeIdentity != 0:
-			definition += " GENERATED " + map[string]string{"a": "ALWAYS", "d": "BY DEFAULT"}[c.Identity] + " AS IDENTITY"
-		case c.Generated == "" && c.Default != "" && options&likeDefaults != 0:
-			definition += " DEFAULT (" + c.Default + ")"
-		}
-		definitions = append(definitions, definition)
-	}
-	for _, check := range table.Checks {
-		if options&likeConstraints != 0 {
-			definitions = append(definitions, "CONSTRAINT "+schema.Quote(check.Name)+" "+check.Definition)
+func (t *Translation) grantOnTemp(s *pg.GrantStmt) bool {
+	temporary := 0
+	for _, n := range s.Objects {
+		if r := n.GetRangeVar(); r != nil && t.isTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname}) {
+			r.Schemaname = "pg_temp"
+			temporary++
 		}
 	}
-	for _, index := range table.Indexes {
-		switch {
-		case options&likeIndexes == 0:
-		case index.Constraint != "":
-			definitions = append(definitions, index.Definition)
-		case index.Unique:
-			panic(unsupported("LIKE ... INCLUDING INDEXES of a table with a unique index that is no constraint"))
-		}
+	if temporary > 0 && temporary < len(s.Objects) {
+		panic(unsupported("one GRANT on both temporary and other tables"))
 	}
-	return definitions
+	t.result.Writes = t.result.Writes || temporary > 0
+	return temporary > 0
 }

@@ -62,12 +62,14 @@ type shared struct {
 	hooks        Hooks
 	ask          func(sql string, args ...string) [][]string
 	doubt        doubt
-	lookups      int  // see spend
-	describing   bool // the statement will not run
-	idle         bool // no transaction block is open
-	private      bool // the result holds only for this session, now
-	calls        bool // it names a copy of a function
-	namesObjects bool // the result depends on the catalog
+	lookups      int        // see spend
+	describing   bool       // the statement will not run
+	holders      [][]string // of the session's temporary functions, once asked for
+	inSharedCopy bool       // the routine being copied serves other sessions too
+	idle         bool       // no transaction block is open
+	private      bool       // the result holds only for this session, now
+	calls        bool       // it names a copy of a function
+	namesObjects bool       // the result depends on the catalog
 }
 
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {

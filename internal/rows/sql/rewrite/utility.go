@@ -104,7 +104,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 	case *pg.Node_CallStmt:
 		call := &pg.Node{Node: &pg.Node_FuncCall{FuncCall: v.CallStmt.Funccall}}
 		t.walk(call)
-		v.CallStmt.Funccall, t.result.Commits = call.GetFuncCall(), t.space.names.commits
+		v.CallStmt.Funccall, t.result.Commits = call.GetFuncCall(), t.result.Commits || t.space.names.commits
 	case *pg.Node_DoStmt:
 		t.do(v.DoStmt)
 		t.result.Commits = t.space.names.commits || endsTransaction.MatchString(t.text)
@@ -118,13 +118,22 @@ func (t *Translation) utility(n *pg.Node) bool {
 		t.setConstraints(n)
 	case *pg.Node_VacuumStmt: // versions have no statistics or storage of their own
 		for _, item := range v.VacuumStmt.Rels {
-			t.existing(item.GetVacuumRelation().Relation)
+			t.checkVacuumed(item.GetVacuumRelation())
 		}
 		t.perform(n, map[bool]string{true: "VACUUM", false: "ANALYZE"}[v.VacuumStmt.IsVacuumcmd])
 	default:
 		return t.temporary(n)
 	}
 	return true
+}
+
+func (t *Translation) checkVacuumed(item *pg.VacuumRelation) {
+	table := t.existing(item.Relation).Table
+	for _, name := range nameParts(item.VaCols) {
+		if table != nil && table.Column(name) == nil {
+			panic(sqlstate.Errorf(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, item.Relation.Relname))
+		}
+	}
 }
 
 // The bits of DeclareCursorStmt.Options. With neither, a cursor scrolls if its plan
@@ -136,9 +145,18 @@ const (
 
 // perform replaces a statement by one that evaluates expressions and returns nothing.
 func (t *Translation) perform(n *pg.Node, tag string, expressions ...string) {
+	statements := make([]string, len(expressions))
+	for i, e := range expressions {
+		statements[i] = "PERFORM " + e
+	}
+	t.block(n, tag, statements)
+}
+
+// block replaces a statement by one that runs statements of PL/pgSQL.
+func (t *Translation) block(n *pg.Node, tag string, statements []string) {
 	body := "BEGIN "
-	for _, e := range expressions {
-		body += "PERFORM " + e + "; "
+	for _, statement := range statements {
+		body += statement + "; "
 	}
 	n.Node, t.result.Tag = parse("DO "+schema.Literal(body+"END")).Node, tag
 }
@@ -184,6 +202,7 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 func (t *Translation) truncate(n *pg.Node) {
 	s := n.GetTruncateStmt()
 	var relations []Relation
+	temporary := &pg.TruncateStmt{RestartSeqs: s.RestartSeqs, Behavior: s.Behavior}
 	for _, item := range s.Relations {
 		r := item.GetRangeVar()
 		if relation := t.existing(r); relation.Table != nil && relation.Table.Inherited && r.Inh {
@@ -192,13 +211,12 @@ func (t *Translation) truncate(n *pg.Node) {
 			}
 		} else if relation = t.target(r, "TRUNCATE"); relation.Table != nil {
 			relations = append(relations, relation)
+		} else {
+			temporary.Relations = append(temporary.Relations, item)
 		}
 	}
-	switch {
-	case len(relations) == 0:
+	if len(relations) == 0 {
 		return
-	case len(relations) < len(s.Relations):
-		panic(unsupported("TRUNCATE of temporary and other tables together"))
 	}
 	var steps []string
 	for i := 0; i < len(relations); i++ {
@@ -220,7 +238,14 @@ func (t *Translation) truncate(n *pg.Node) {
 		steps = append(steps, t.builder.Truncate(relation.Table, relation.Partition).SQL()+"()")
 	}
 	t.noteWrite("TRUNCATE TABLE")
-	t.perform(n, "TRUNCATE TABLE", steps...)
+	var statements []string
+	for _, step := range steps {
+		statements = append(statements, "PERFORM "+step)
+	}
+	if temporary.Relations != nil {
+		statements = append(statements, deparse(&pg.Node{Node: &pg.Node_TruncateStmt{TruncateStmt: temporary}}))
+	}
+	t.block(n, "TRUNCATE TABLE", statements)
 }
 
 func refersTo(child, parent *schema.Table) bool {

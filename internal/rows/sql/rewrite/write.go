@@ -48,7 +48,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	t.ctes = ctes
 	switch table := relation.Table; {
 	case relation.Temp:
-		t.result.Writes = true
+		t.result.Writes, t.result.Retryable = true, true // it may have triggers
 		point(r, relation.Name)
 		return relation
 	case relation.System:
