@@ -25,6 +25,8 @@ require (
 
 require github.com/bmatcuk/doublestar/v4 v4.10.7
 
+require github.com/lib/pq v1.12.3
+
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect
 	github.com/HdrHistogram/hdrhistogram-go v1.4.0

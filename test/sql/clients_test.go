@@ -1,8 +1,9 @@
 package sql
 
 import (
-	"cmp"
+	"context"
 	"flag"
+	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
@@ -20,13 +21,13 @@ import (
 var siblings = flag.Int("siblings", min(16, 2*runtime.NumCPU()), "how many forks run each application at once")
 
 // command runs a stock client against the database at a URL.
-func command(t *testing.T, databaseURL string, args ...string) (string, error) {
+func command(ctx context.Context, databaseURL string, args ...string) (string, error) {
 	u, err := url.Parse(databaseURL)
 	if err != nil {
 		return "", err
 	}
 	password, _ := u.User.Password()
-	cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Env = append(client.WithoutAdmin(os.Environ()), "PGHOST="+u.Hostname(), "PGPORT="+u.Port(), "PGUSER="+u.User.Username(),
 		"PGPASSWORD="+password, "PGDATABASE="+u.Path[1:], "PGSSLMODE=disable",
 		"PYTHONDONTWRITEBYTECODE=1")
@@ -36,9 +37,27 @@ func command(t *testing.T, databaseURL string, args ...string) (string, error) {
 
 func succeed(t *testing.T, databaseURL string, args ...string) string {
 	t.Helper()
-	output, err := command(t, databaseURL, args...)
+	output, err := command(t.Context(), databaseURL, args...)
 	require.NoError(t, err, output)
 	return output
+}
+
+// furnished is what a production database has besides its tables.
+const furnished = `CREATE EXTENSION pg_stat_statements; CREATE EXTENSION pg_trgm;
+	CREATE FUNCTION longer(text, text) RETURNS text LANGUAGE sql IMMUTABLE STRICT RETURN CASE WHEN length($2) > length($1) THEN $2 ELSE $1 END;
+	CREATE AGGREGATE longest(text) (SFUNC = longer, STYPE = text)`
+
+// An application migrates the database at a URL, and tests itself there.
+type application func(ctx context.Context, url string) error
+
+func shell(script string) application {
+	return func(ctx context.Context, url string) error {
+		output, err := command(ctx, url, "sh", "-c", script)
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	}
 }
 
 // TestApplications has each application migrate and test itself on plain
@@ -49,18 +68,22 @@ func TestApplications(t *testing.T) {
 	// The first fork, and plain PostgreSQL, do more where that would be slow for all.
 	for name, app := range map[string]struct {
 		setup      []string
-		run, first string
+		run, first application
 	}{
-		"django":        {strings.Fields(manage + "migrate shop 0001"), manage + "test shop", manage + "migrate && " + manage + "test shop --parallel 2"},
-		"sqlalchemy":    {authors, "python3 testdata/apps/alchemy.py", ""},
-		"node-postgres": {authors, "node testdata/apps/client.js", ""},
+		"django":        {strings.Fields(manage + "migrate shop 0001"), shell(manage + "test shop"), shell(manage + "migrate && " + manage + "test shop --parallel 2")},
+		"sqlalchemy":    {authors, shell("python3 testdata/apps/alchemy.py"), nil},
+		"node-postgres": {authors, shell("node testdata/apps/client.js"), nil},
+		"libpq":         {authors, libpqApplication, nil},
+		"asyncpg":       {authors, shell("/usr/bin/python3 testdata/apps/asyncpg_app.py"), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			plain, main := prepare(t, ""), shared.Branch(t, "main")
+			plain, main := prepare(t, furnished), shared.Branch(t, "main")
 			succeed(t, plain, app.setup...)
 			succeed(t, main.DatabaseURL(), app.setup...)
-			first := cmp.Or(app.first, app.run)
-			succeed(t, plain, "sh", "-c", first)
+			if app.first == nil {
+				app.first = app.run
+			}
+			require.NoError(t, app.first(t.Context(), plain))
 
 			var forks []client.Branch
 			for range *siblings {
@@ -68,14 +91,11 @@ func TestApplications(t *testing.T) {
 			}
 			var running sync.WaitGroup
 			for i, fork := range forks {
-				script := app.run
+				run := app.run
 				if i == 0 {
-					script = first
+					run = app.first
 				}
-				running.Go(func() {
-					output, err := command(t, fork.Via(i).DatabaseURL(), "sh", "-c", script)
-					assert.NoError(t, err, output)
-				})
+				running.Go(func() { assert.NoError(t, run(t.Context(), fork.Via(i).DatabaseURL())) })
 			}
 			if running.Wait(); t.Failed() {
 				return

@@ -33,7 +33,7 @@ func TestIntrospection(t *testing.T) {
 			{"psql", "-XA", "--file=testdata/introspection/commands.psql"},
 			{"pg_dump", "--schema-only", "--no-owner", "--no-privileges"},
 		} {
-			output, err := command(t, forkURL, args...)
+			output, err := command(t.Context(), forkURL, args...)
 			if assert.NoError(t, err, output) {
 				same(t, fork, args[0], local.ReplaceAllString(succeed(t, plainURL, args...), ""), local.ReplaceAllString(output, ""))
 			}

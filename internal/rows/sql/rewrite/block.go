@@ -35,7 +35,7 @@ func (t *Translation) do(s *pg.DoStmt) {
 		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
 			body := t.nested(t.Path)
 			body.temp, body.alters, body.ownBlock = t.temp, t.alters, t.text != ""
-			option.Arg = pg.MakeStrNode(body.plpgsql(text))
+			option.Arg = pg.MakeStrNode(body.plpgsql(ddl.Recheck(t.Catalog, text)))
 		} else if text != "plpgsql" {
 			panic(unsupported("DO in language %s", text))
 		}

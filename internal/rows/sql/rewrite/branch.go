@@ -36,6 +36,8 @@ type Branch struct {
 	tempOIDs   bool   // a temporary table may hold OIDs
 	altering   bool   // the open transaction may have changed the schema
 
+	tempUsers map[tempUser]*schema.Catalog // see temporary_age.go
+
 	space        *space // of catalog and searchPath
 	searchPath   string
 	translations translations
@@ -147,6 +149,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		if err == errUnsure { // the space was dropped
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
+	}
+	if err == nil && len(b.tempUsers) > 0 && !statement.schemaless {
+		err = b.checkTempUsers(sql, statement, scope.Temp)
 	}
 	switch {
 	case err != nil:

@@ -42,6 +42,7 @@ func (t *Translation) temporary(n *pg.Node) bool {
 			return false
 		}
 		t.createTempTrigger(v.CreateTrigStmt)
+		t.noteTempUser(tempUser{v.CreateTrigStmt.Relation.Relname, v.CreateTrigStmt.Trigname})
 		return t.alterTemp(n)
 	case *pg.Node_AlterSeqStmt:
 		return isTemp(v.AlterSeqStmt.Sequence) && t.alterTemp(n)
@@ -67,6 +68,7 @@ func (t *Translation) temporary(n *pg.Node) bool {
 			return false
 		}
 		t.selection(v.ViewStmt.Query.GetSelectStmt(), true)
+		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname})
 	case *pg.Node_IndexStmt:
 		return isTemp(v.IndexStmt.Relation) && t.alterTemp(n)
 	case *pg.Node_AlterTableStmt:
@@ -160,7 +162,14 @@ func (t *Translation) dropTemp(s *pg.DropStmt) bool {
 	if slices.Contains(routineKinds, s.RemoveType) {
 		return t.dropTempFunctions(s)
 	}
-	return !slices.ContainsFunc(s.Objects, func(n *pg.Node) bool { return !t.pointAtTemp(s.RemoveType, n) })
+	if slices.ContainsFunc(s.Objects, func(n *pg.Node) bool { return !t.pointAtTemp(s.RemoveType, n) }) {
+		return false
+	}
+	if names := nameParts(s.Objects[0].GetList().GetItems()); s.RemoveType == pg.ObjectType_OBJECT_TRIGGER && !t.describing && !t.inRoutine {
+		delete(t.branch.tempUsers, tempUser{names[1], names[2]})
+		t.private = true
+	}
+	return true
 }
 
 func (t *Translation) grantOnTemp(s *pg.GrantStmt) bool {

@@ -295,7 +295,7 @@ func (t *Translation) node(n *pg.Node) bool {
 
 func (t *Translation) hooked(n *pg.Node) bool {
 	done := t.hooks.Expression != nil && must(t.hooks.Expression(t, n))
-	t.usesToken, t.namesObjects = t.usesToken || done, t.namesObjects || done
+	t.usesToken, t.namesObjects, t.calls = t.usesToken || done, t.namesObjects || done, t.calls || done
 	return done
 }
 

@@ -10,7 +10,7 @@ async function main() {
     ALTER TABLE authors ADD fans int NOT NULL DEFAULT 0;
     CREATE TABLE IF NOT EXISTS posts (id serial PRIMARY KEY, author int REFERENCES authors, body jsonb, at timestamptz)`);
   assert.deepStrictEqual(
-    await rows(`SELECT table_name, count(*)::int AS n FROM information_schema.columns WHERE table_schema = 'public' GROUP BY 1 ORDER BY 1`),
+    await rows(`SELECT table_name, count(*)::int AS n FROM information_schema.columns WHERE table_schema = 'public' AND table_name !~ '^pg_' GROUP BY 1 ORDER BY 1`),
     [{ table_name: 'authors', n: 3 }, { table_name: 'posts', n: 4 }]);
 
   const post = { id: 1, author: 1, body: { tags: ['a'] }, at: new Date(1e12) };

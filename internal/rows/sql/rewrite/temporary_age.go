@@ -1,0 +1,65 @@
+package rewrite
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// A temporary view or trigger is translated once, and PostgreSQL keeps the result. That stays right
+// only while what it was translated for stays as it was, so the session refuses to use it after that.
+
+// tempUser names a temporary view, or a trigger of a temporary table.
+type tempUser struct{ relation, trigger string }
+
+// noteTempUser records the schema for which a view or trigger is being translated.
+func (t *Translation) noteTempUser(user tempUser) {
+	if t.inRoutine || t.describing || !t.calls && !t.result.readsTable && !t.runsCode {
+		return
+	}
+	if t.branch.tempUsers == nil {
+		t.branch.tempUsers = map[tempUser]*schema.Catalog{}
+	}
+	t.branch.tempUsers[user], t.private = t.Catalog, true
+}
+
+// checkTempUsers refuses a statement that may reach an outdated view or trigger.
+func (b *Branch) checkTempUsers(sql string, statement *Statement, temp []string) error {
+	maps.DeleteFunc(b.tempUsers, func(user tempUser, _ *schema.Catalog) bool {
+		return !slices.Contains(temp, user.relation) && !slices.Contains(statement.CreatesTemp, user.relation)
+	})
+	for user, made := range b.tempUsers {
+		writes := user.trigger != ""
+		if made == b.catalog || writes && !statement.Writes || parse(sql).GetDropStmt() != nil || !namesRelation(sql, user.relation) || extends(b.catalog, made, writes) {
+			continue
+		}
+		return sqlstate.Hinted(unsupported("using a temporary view or trigger of %s after the schema has changed under it", user.relation), "Create it again.")
+	}
+	return nil
+}
+
+func namesRelation(sql, name string) bool {
+	return strings.Contains(sql, schema.Quote(name)) || slices.Contains(words.FindAllString(strings.ToLower(sql), -1), name)
+}
+
+// extends reports whether what was translated for an earlier schema means the same in a later one.
+func extends(later, earlier *schema.Catalog, writes bool) bool {
+	return allKept(later.Views, earlier.Views) && allKept(later.Functions, earlier.Functions) && allKept(later.Types, earlier.Types) &&
+		!slices.ContainsFunc(earlier.Tables, func(was *schema.Table) bool {
+			now := schema.Counterpart(later.Tables, was)
+			if now == nil || writes {
+				return !reflect.DeepEqual(now, was)
+			}
+			return now.ID != was.ID || slices.ContainsFunc(was.Columns, func(c schema.Column) bool {
+				return !slices.ContainsFunc(now.Columns, func(kept schema.Column) bool { return kept.Field == c.Field })
+			})
+		})
+}
+
+func allKept[T schema.Described](later, earlier []T) bool {
+	return !slices.ContainsFunc(earlier, func(was T) bool { return !reflect.DeepEqual(schema.Counterpart(later, was), was) })
+}
