@@ -48,6 +48,11 @@ type foreignKeyEnd struct {
 	Columns, Referenced []*schema.Column
 }
 
+// IsBranchsKey reports whether the end is the key of a table whose rows are in side tables.
+func (e foreignKeyEnd) IsBranchsKey() bool {
+	return !e.Rows.Layers.IsMainNow() && slices.Equal(e.Columns, e.Rows.KeyColumns())
+}
+
 // rules returns the target's constraints that the merge could break.
 func (st *staging) rules() (rules []rule) {
 	for _, l := range st.landings {

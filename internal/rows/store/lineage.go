@@ -104,3 +104,12 @@ type tableAt struct {
 	*schema.Table
 	Layers lineage
 }
+
+// lookup is a search for the row that has the key of one of another generation of the table.
+type lookup struct {
+	Rows tableAt
+	Of   *schema.Table
+}
+
+// KeyedAs returns a lookup in the table.
+func (t tableAt) KeyedAs(of *schema.Table) lookup { return lookup{t, of} }

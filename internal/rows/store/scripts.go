@@ -18,7 +18,7 @@ func script(name string) string { return sqlfile.Read(scripts, name) }
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"aliased": aliased, "collate": collate, "columns": columnsOf, "digest": digest, "extras": extras, "json": asJSON,
-	"named": named, "names": names, "numbered": numbered, "quote": schema.Quote, "same": sameKey, "texts": texts,
+	"named": named, "names": names, "numbered": numbered, "quote": schema.Quote, "same": sameKey, "within": withinKey, "historyOrder": historyOrder, "texts": texts,
 }).ParseFS(scripts, "sql/templates/*.sql"))
 
 func render(name string, data any) string { return sqlfile.Render(templates, name, data) }
@@ -82,6 +82,28 @@ func sameKey(a *schema.Table, aRow string, b *schema.Table, bRow string) string 
 		terms = append(terms, fmt.Sprintf("%s.%s %s %s.%s", aRow, c.Field, c.Equal, bRow, others[i].Field))
 	}
 	return strings.Join(terms, " AND ")
+}
+
+// A search by key must use the key's index, though the statistics of side tables are never current, and
+// often make another look as cheap. So it asks for an order that only that index has, and may not sort.
+
+// withinKey is sameKey for a row h of a's history. Its last column is a range, since PostgreSQL leaves an equal one out of an order.
+func withinKey(a *schema.Table, b *schema.Table, bRow string) string {
+	same := sameKey(a, "h", b, bRow)
+	last, other := a.KeyColumns()[len(a.Key)-1], b.KeyColumns()[len(a.Key)-1]
+	namespace, ordinary := strings.CutSuffix(last.Equal, ".=)")
+	if !ordinary {
+		return same
+	}
+	compare := func(operator string) string {
+		return fmt.Sprintf("h.%s %s.%s) %s.%s", last.Field, namespace, operator, bRow, other.Field)
+	}
+	return strings.TrimSuffix(same, compare("=")) + compare(">=") + " AND " + compare("<=")
+}
+
+// historyOrder goes with withinKey.
+func historyOrder(t *schema.Table) string {
+	return "ORDER BY h." + t.Column(t.Key[len(t.Key)-1]).Field + ", h.tine_to"
 }
 
 func collate(collation string) string {

@@ -102,7 +102,7 @@ var (
 	}
 	mergeSettings = map[string]string{
 		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
-		"array_nulls": "on", "xmloption": "content", // a branch's added columns are text
+		"enable_sort": "off", "enable_incremental_sort": "off", "max_parallel_workers_per_gather": "0", // see withinKey
 		"session_replication_role": "replica", // the user's triggers ran in the branch
 	}
 )

@@ -10,12 +10,12 @@ SELECT {{range $i, $c := .Writable}}{{if $i}}, {{end}}n.{{.Field}}{{end}}
 {{end}}
 
 {{define "delete"}}
-DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}}) n WHERE n.tine_deleted AND {{template "real key" .}}
+DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}} OFFSET 0) n WHERE n.tine_deleted AND {{template "real key" .}}
 {{end}}
 
 {{define "update"}}
 UPDATE {{template "real table" .}} tine_row SET {{range $i, $c := .Settable}}{{if $i}}, {{end}}{{quote .Name}} = n.{{.Field}}{{end}}
-FROM ({{template "ours" .}}) n WHERE NOT n.tine_deleted AND {{template "real key" .}}
+FROM ({{template "ours" .}} OFFSET 0) n WHERE NOT n.tine_deleted AND {{template "real key" .}}
 {{end}}
 
 {{define "insert"}}
@@ -23,7 +23,7 @@ FROM ({{template "ours" .}}) n WHERE NOT n.tine_deleted AND {{template "real key
 {{end}}
 
 {{define "delete all"}}
-DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}}) n WHERE {{template "real key" .}}
+DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}} OFFSET 0) n WHERE {{template "real key" .}}
 {{end}}
 
 {{define "insert all"}}{{template "insert into main" .}} FROM ({{template "news" .}}) n WHERE NOT n.tine_deleted{{end}}
@@ -46,10 +46,13 @@ SELECT CASE events WHEN 12 THEN 28 ELSE events END
 FROM (SELECT coalesce(bit_or(CASE WHEN tine_deleted THEN 8 ELSE 4 END), 0) FROM ({{template "ours" .}}) o) found (events)
 {{- end}}{{end}}
 
+{{/* Not an equality, which would take tine_to out of the order. */}}
+{{define "own history"}}tine_to BETWEEN pg_current_xact_id() AND pg_current_xact_id(){{end}}
+
 {{/* Whether a trigger that the merge has fired has changed a row that is still to land. */}}
 {{define "overwrites a trigger"}}
 SELECT EXISTS (SELECT FROM ({{template "ours" .}}) o WHERE NOT o.tine_deleted AND EXISTS (
-    SELECT FROM {{.Theirs.History}} h WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND tine_to = pg_current_xact_id() OFFSET 0))
+    SELECT {{template "their history" .}} AND {{template "own history"}} {{template "in key order" .}}))
 {{end}}
 
 {{/* A row, if a column changes that no UPDATE may set. */}}
@@ -84,8 +87,8 @@ WHERE found.copy <= ((SELECT copies FROM wanted) ->> found.digest)::int8 AND tin
 WITH o AS ({{template "ours" .}}), recorded AS (
     INSERT INTO {{.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}})
     SELECT coalesce(
-        (SELECT max(tine_order) FROM {{.Theirs.History}} h WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND tine_to = pg_current_xact_id()),
-        (SELECT max(tine_order) FROM {{.Theirs.History}} h WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}}), 0),
+        (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" .}} AND {{template "own history"}} {{template "in key order" .}}) h),
+        (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" .}} {{template "in key order" .}}) h), 0),
         tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}}
     FROM o
     ON CONFLICT ({{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}}) DO UPDATE
@@ -93,9 +96,8 @@ WITH o AS ({{template "ours" .}}), recorded AS (
       = (excluded.tine_xid, excluded.tine_after, excluded.tine_origin_branch, excluded.tine_origin_from)
 )
 SELECT EXISTS (SELECT FROM o WHERE EXISTS (
-    SELECT FROM {{.Theirs.History}} h
-    WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND tine_to >= pg_snapshot_xmin($1::text::pg_snapshot)
-      AND NOT pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND tine_to <> pg_current_xact_id() OFFSET 0))
+    SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin($1::text::pg_snapshot)
+      AND NOT pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND tine_to <> pg_current_xact_id() {{template "in key order" .}}))
 {{end}}
 
 {{/* Into a branch. A ledger takes every entry, so that each keeps its origin. */}}
@@ -103,8 +105,8 @@ SELECT EXISTS (SELECT FROM o WHERE EXISTS (
 WITH o AS ({{template "versions" .}}), n AS ({{template "complete" .}}),
 {{- if .Theirs.Key}}
 closed AS (
-    UPDATE {{.Theirs.Versions}} t SET tine_to = pg_current_xact_id() FROM n
-    WHERE t.tine_branch = {{.Left.Branch}} AND {{same .Theirs.Table "t" .Theirs.Table "n"}} AND t.tine_to = '9223372036854775807' RETURNING 1),
+    UPDATE {{.Theirs.Versions}} SET tine_to = pg_current_xact_id()
+    WHERE ctid = ANY (ARRAY(SELECT t.tine_ctid FROM n o, LATERAL ({{template "their version" .}}) t)) RETURNING 1),
 {{- end}}
 written AS (
     INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_deleted, tine_extra

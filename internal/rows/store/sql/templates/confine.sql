@@ -15,6 +15,7 @@ BEGIN
     ELSIF current_setting('tine.statement_kind') = 'ddl' THEN
         SET LOCAL enable_seqscan = on;
         SET LOCAL enable_hashjoin = on;
+        SET LOCAL enable_sort = on;
         SET LOCAL check_function_bodies = off;
     END IF;
     EXECUTE current_setting('tine.statement');

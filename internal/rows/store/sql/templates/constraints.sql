@@ -57,9 +57,14 @@ SELECT tine_key, CASE WHEN is_child THEN 'child' ELSE 'parent' END, NULL::json F
 ) tine_new
 WHERE CASE WHEN is_child <> (weight > 0) OR parents > 0 THEN false
 WHEN parents + (SELECT coalesce(sum(tine_weight), 0) FROM (
+{{- if .Parent.IsBranchsKey}}
+    SELECT tine_weight FROM (SELECT {{range $i, $c := .Parent.Columns}}{{if $i}}, {{end}}tine_new.k{{$i}} AS {{.Field}}{{end}}) o,
+        LATERAL ({{template "row by key" .Parent.Rows.KeyedAs .Parent.Rows.Table}}) d WHERE {{template "in scope" .Parent}}
+{{- else}}
     SELECT tine_weight FROM ({{template "rows" .Parent.Rows}}) d WHERE {{template "in scope" .Parent}}
     {{- range $i, $c := .Parent.Columns}} AND d.{{.Field}} {{index $.Equalities $i}} tine_new.k{{$i}}{{end}}
-    {{if .Parent.Rows.Layers.IsMainNow}}FOR KEY SHARE{{end}}) found) > 0 THEN false
+    {{if .Parent.Rows.Layers.IsMainNow}}FOR KEY SHARE{{end}}
+{{- end}}) found) > 0 THEN false
 ELSE children + (
     SELECT coalesce(sum(tine_weight), 0) FROM ({{template "rows" .Child.Rows}}) d WHERE {{template "in scope" .Child}}
     {{- range $i, $c := .Child.Columns}} AND tine_new.k{{$i}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{end}}) > 0 END

@@ -34,11 +34,22 @@ FROM o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
 
 {{define "news"}}WITH o AS NOT MATERIALIZED ({{template "ours" .}}) {{template "complete" .}}{{end}}
 
-{{define "their row"}}SELECT * FROM ({{template "rows" .Theirs}}) t WHERE {{same .Theirs.Table "t" .Theirs.Table "o"}} LIMIT 1{{end}}
+{{define "their row"}}{{template "row by key" .Theirs.KeyedAs .Theirs.Table}}{{end}}
+
+{{/* The history of the key of row o, up to the end of a WHERE clause that "in key order" must follow. */}}
+{{define "their history"}}FROM {{.Theirs.History}} h WHERE {{within .Theirs.Table .Theirs.Table "o"}}{{end}}
+
+{{define "in key order"}}{{historyOrder .Theirs.Table}} OFFSET 0{{end}}
+
+{{/* The target branch's own current version of the key of row o. */}}
+{{define "their version"}}
+SELECT t.ctid AS tine_ctid, * FROM {{.Theirs.Versions}} t
+WHERE tine_branch = {{.Left.Branch}} AND {{same .Theirs.Table "t" .Theirs.Table "o"}} AND tine_to >= '9223372036854775807' ORDER BY tine_to LIMIT 1
+{{end}}
 
 {{define "base row"}}
 {{- if .HasBase}}(
-    SELECT {{json (columns .Base.Table) "b"}} FROM ({{template "rows" .Base}}) b WHERE {{same .Base.Table "b" .Theirs.Table "o"}} LIMIT 1)
+    SELECT {{json (columns .Base.Table) "b"}} FROM ({{template "row by key" .Base.KeyedAs .Theirs.Table}}) b)
 {{- else if .Theirs.Key}}NULL::json
 {{- else}}CASE WHEN o.tine_deleted THEN {{json .Shared "o"}} END{{end}}
 {{- end}}
@@ -84,17 +95,15 @@ SELECT min(tine_key), '', NULL::json FROM (
 {{- else if .Theirs.Layers.IsMainNow}}
 SELECT {{.KeyOf "o"}}, coalesce(m.tine_xid, h.tine_to)::text, NULL::json FROM ({{template "ours" .}}) o
 LEFT JOIN LATERAL (
-    SELECT tine_to, tine_order FROM {{.Theirs.History}} h
-    WHERE {{same .Theirs.Table "h" .Theirs.Table "o"}} AND {{.Left.Misses "h.tine_to"}} AND h.tine_to IS DISTINCT FROM pg_current_xact_id_if_assigned()
+    SELECT * FROM (SELECT tine_to, tine_order {{template "their history" .}}
+        AND {{.Left.Misses "h.tine_to"}} AND h.tine_to IS DISTINCT FROM pg_current_xact_id_if_assigned() {{template "in key order" .}}) h
     ORDER BY tine_order DESC LIMIT 1) h ON true
 LEFT JOIN LATERAL (
     SELECT * FROM {{.Theirs.Origins}} m
     WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND NOT {{.Left.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0) LIMIT 1) m ON true
 WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}}
 {{- else}}
-SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL (
-    SELECT * FROM {{.Theirs.Versions}} t
-    WHERE tine_branch = {{.Left.Branch}} AND {{same .Theirs.Table "t" .Theirs.Table "o"}} AND tine_to = '9223372036854775807' LIMIT 1) t
+SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "their version" .}}) t
 WHERE NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- end}}{{end}}
 
@@ -133,8 +142,7 @@ net AS (
     SELECT identity, value, sum(weight) AS weight FROM (
     {{- range $i, $side := .Sides}}{{if $i}} UNION ALL{{end}}
         SELECT {{digest .Identity "t"}} AS identity, t.{{.Column.Field}}::text COLLATE "C" AS value, {{if not $i}}-{{end}}tine_weight AS weight
-        FROM {{if $.Keys}}keys k, LATERAL {{end}}(SELECT * FROM ({{template "rows" .Rows}}) t
-            {{- if $.Keys}} WHERE {{same .Rows.Table "t" $.After.Rows.Table "k"}} LIMIT 1{{end}}) t
+        FROM {{if $.Keys}}keys o, LATERAL ({{template "row by key" .Rows.KeyedAs $.After.Rows.Table}}){{else}}({{template "rows" .Rows}}){{end}} t
     {{- end}}) both_sides GROUP BY 1, 2 HAVING sum(weight) <> 0
 )
 SELECT count(*), coalesce(sum(hashtextextended(concat(identity, value), 0))::text, '') FROM (
