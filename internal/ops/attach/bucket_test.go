@@ -1,0 +1,143 @@
+package attach
+
+import (
+	"crypto/md5"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/index/indextest"
+	"github.com/tinedb/tine/internal/objects/bucket"
+)
+
+// fakeBucket keeps the headers with which each object was put, as S3 keeps its settings.
+type fakeBucket struct {
+	sync.Mutex
+	objects   map[string]fakeObject
+	throttles func() bool
+}
+
+type fakeObject struct {
+	text   string
+	header http.Header
+}
+
+func (o fakeObject) etag() string { return fmt.Sprintf(`"%x"`, md5.Sum([]byte(o.text))) }
+
+func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	b.Lock()
+	defer b.Unlock()
+	key, query := strings.TrimPrefix(r.URL.Path[len("/real"):], "/"), r.URL.Query()
+	object, exists := b.objects[key]
+	refuse := func(status int, code string) {
+		w.WriteHeader(status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	}
+	switch match := r.Header.Get("If-Match"); {
+	case r.Method == http.MethodHead && b.throttles != nil && b.throttles():
+		refuse(http.StatusServiceUnavailable, "SlowDown")
+	case key == "":
+		fmt.Fprint(w, "<ListBucketResult>")
+		for _, key := range slices.Sorted(maps.Keys(b.objects)) {
+			if key > query.Get("start-after") && strings.HasPrefix(key, query.Get("prefix")) {
+				fmt.Fprintf(w, "<Contents><Key>%s</Key><ETag>%s</ETag></Contents>", key, b.objects[key].etag())
+			}
+		}
+		fmt.Fprint(w, "</ListBucketResult>")
+	case match != "" && match != object.etag(), exists && r.Header.Get("If-None-Match") != "":
+		refuse(http.StatusPreconditionFailed, "PreconditionFailed")
+	case r.Method == http.MethodPut:
+		maps.DeleteFunc(r.Header, func(name string, _ []string) bool { return !strings.HasPrefix(name, "X-Amz-") })
+		b.objects[key] = fakeObject{string(body), r.Header}
+		w.Header().Set("ETag", b.objects[key].etag())
+	case !exists:
+		refuse(http.StatusNotFound, "NoSuchKey")
+	case r.Method == http.MethodDelete:
+		delete(b.objects, key)
+	case query.Has("acl"):
+		const grant = "<Grant><Grantee>%s</Grantee><Permission>%s</Permission></Grant>"
+		fmt.Fprintf(w, "<AccessControlPolicy><Owner><ID>me</ID></Owner><AccessControlList>"+grant, "<ID>me</ID>", "FULL_CONTROL")
+		if object.header.Get("X-Amz-Grant-Read") != "" {
+			fmt.Fprintf(w, grant, "<URI>everyone</URI>", "READ")
+		}
+		fmt.Fprint(w, "</AccessControlList></AccessControlPolicy>")
+	default:
+		maps.Copy(w.Header(), object.header)
+		w.Header().Set("ETag", object.etag())
+		w.Header().Set("Content-Type", bucket.DefaultContentType)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(object.text))
+	}
+}
+
+func attachedBucket(t *testing.T, outer *fakeBucket) *mirror {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	server := httptest.NewServer(outer)
+	t.Cleanup(server.Close)
+	driver, err := blob.OpenS3(t.Context(), blob.S3Config{Bucket: "real", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"})
+	require.NoError(t, err)
+	m := newMirror(indextest.Start(t, 1, index.Config{Shards: 1}).Index(0), index.Objects, blob.NewStore(driver))
+	require.NoError(t, m.adoptAll(t.Context()))
+	return m
+}
+
+func TestThrottledBucketIsAttachedInOneGo(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	outer := &fakeBucket{objects: map[string]fakeObject{}, throttles: func() bool { return random.IntN(10) < 3 }}
+	for i := range 600 {
+		outer.objects[fmt.Sprint(i)] = fakeObject{}
+	}
+	status, err := attachedBucket(t, outer).status(t.Context())
+	require.NoError(t, err)
+	require.True(t, status.Attached)
+	require.EqualValues(t, 600, status.Adopted)
+}
+
+func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
+	encrypted := http.Header{"X-Amz-Server-Side-Encryption": {"aws:kms"}, "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id": {"payroll"}}
+	protected := http.Header{
+		"X-Amz-Object-Lock-Mode": {"COMPLIANCE"}, "X-Amz-Object-Lock-Retain-Until-Date": {"2200-01-01T00:00:00Z"},
+		"X-Amz-Object-Lock-Legal-Hold": {"ON"}, "X-Amz-Grant-Read": {`uri="everyone"`},
+	}
+	maps.Copy(protected, encrypted)
+	outer := &fakeBucket{objects: map[string]fakeObject{"secret": {"old", protected}, "relabeled": {"old", http.Header{}}}}
+	m, ctx := attachedBucket(t, outer), t.Context()
+	outer.Lock()
+	outer.objects["relabeled"].header.Set("X-Amz-Meta-Set", "outside")
+	outer.Unlock()
+
+	objects := bucket.New(m.index, m.blobs)
+	source, err := objects.Get(ctx, mainView, "secret")
+	require.NoError(t, err)
+	require.NoError(t, objects.Copy(ctx, mainView, source, "copy", source.Entry, nil))
+	for _, key := range []string{"secret", "relabeled", "fresh"} {
+		entry, err := objects.Store(ctx, mainView, strings.NewReader("new"))
+		require.NoError(t, err)
+		require.NoError(t, objects.Put(ctx, mainView, key, entry, nil))
+	}
+	require.NoError(t, m.follow(ctx))
+
+	outer.Lock()
+	defer outer.Unlock()
+	require.Equal(t, "new", outer.objects["secret"].text)
+	require.Equal(t, "old", outer.objects["relabeled"].text, "an outside change to its headers is not overwritten")
+	preserved := blob.KeyPrefix + string(source.Entry.Extents[0].Blob)
+	for key, want := range map[string]http.Header{"secret": protected, "copy": encrypted, preserved: encrypted, "fresh": nil} {
+		require.Contains(t, outer.objects, key)
+		for name := range protected {
+			require.Equal(t, want[name], outer.objects[key].header[name], "%s of %s", name, key)
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package files
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/files/mount"
+)
+
+// Each close commits whatever the mount's other writers have sent so far.
+func TestAppendsAcrossPagesStayWhole(t *testing.T) {
+	const writers, lines, length = 8, 60, 70_001
+	b := fork(t, "main")
+	dirs := []string{mounted(t, b), mounted(t, b)}
+	var appending sync.WaitGroup
+	for writer := range writers {
+		appending.Go(func() {
+			line := append(bytes.Repeat([]byte{byte('a' + writer)}, length-1), '\n')
+			for range lines {
+				file, err := os.OpenFile(dirs[writer%2]+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+				if assert.NoError(t, err) {
+					_, err = file.Write(line)
+					assert.NoError(t, err)
+					assert.NoError(t, file.Close())
+				}
+			}
+		})
+	}
+	appending.Wait()
+	log := read(t, dirs[0]+"/log")
+	require.Equal(t, writers*lines*length, len(log))
+	for i, line := range strings.Fields(log) {
+		require.True(t, len(line) == length-1 && strings.Trim(line, line[:1]) == "", "line %d is torn", i)
+	}
+}
+
+func TestAppendsShowInOtherDescriptorsAndMappings(t *testing.T) {
+	path := mounted(t, fork(t, "main")) + "/log"
+	write(t, path, "one ")
+	reader, appender := open(t, path, os.O_RDONLY), open(t, path, os.O_RDWR|os.O_APPEND)
+	text := make([]byte, 8)
+	_, err := reader.ReadAt(text[:4], 0)
+	require.NoError(t, err)
+	_, err = appender.WriteString("two ")
+	require.NoError(t, err)
+	_, err = reader.ReadAt(text, 0)
+	require.NoError(t, err)
+	require.Equal(t, "one two ", string(text))
+	mapped, err := unix.Mmap(int(appender.Fd()), 0, 8, unix.PROT_READ, unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	require.Equal(t, "one two ", string(mapped))
+	require.NoError(t, unix.Munmap(mapped))
+}
+
+func TestMountProcessRefusesWhatItHasNoDescriptorFor(t *testing.T) {
+	const limit = 64
+	b := fork(t, "main")
+	program := filepath.Join(t.TempDir(), "tine") // another program gets a mount process of its own
+	require.NoError(t, os.WriteFile(program, fmt.Appendf(nil, "#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", limit, shared.Bin), 0o755))
+	for n := 0; ; n++ {
+		dir := t.TempDir()
+		m, err := mount.Mount(t.Context(), program, os.Environ(), mount.Request{Branch: b.Name, Credentials: b.Credentials, Doors: b.Doors, Dir: dir, Temporary: true})
+		if err != nil {
+			require.ErrorContains(t, err, "limit of 64 open files")
+			require.Equal(t, limit/2, n, "a mount takes one of the half that is not held in reserve")
+			require.NoError(t, os.Remove(dir), "nothing is left mounted")
+			return
+		}
+		t.Cleanup(func() { require.NoError(t, m.Close()) })
+		write(t, fmt.Sprint(dir, "/", n), "works")
+	}
+}
