@@ -78,3 +78,16 @@ func TestAForkDoesNotWaitForALockedSequence(t *testing.T) {
 	require.Equal(t, []string{"1"}, s.column(`SELECT last_value FROM other`))
 	requireNext(t, 4, insertInto(t, fork, "tickets"))
 }
+
+func TestForksListOnlyTheLabelsOfTheirInstant(t *testing.T) {
+	prepare(t, `CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE boxes (id int PRIMARY KEY, size size); INSERT INTO boxes VALUES (1, 'small');
+		CREATE VIEW sizes AS SELECT unnest(enum_range(NULL::size)) AS size`)
+	const labels = `SELECT concat_ws(' ', enum_range(size), enum_range(size, NULL), enum_range(NULL, size), enum_first(size), enum_last(size), (SELECT count(*) FROM sizes)) FROM boxes`
+	before := snapshotOf(t, "main")
+	want := []string{"{small,large} {small,large} {small} small large 2"}
+	require.Equal(t, want, before.column(labels))
+	main := connect(t, shared.Plan.DatabaseURL())
+	main.must(`ALTER TYPE size ADD VALUE 'tiny' BEFORE 'small'; ALTER TYPE size ADD VALUE 'medium' AFTER 'small'; ALTER TYPE size ADD VALUE 'huge'`)
+	require.Equal(t, main.column(labels), snapshotOf(t, "main").column(labels))
+	require.Equal(t, want, before.column(labels))
+}

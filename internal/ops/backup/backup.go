@@ -99,6 +99,9 @@ func Open(ctx context.Context, path string, groups []consensus.GroupID, database
 	case passed:
 		return backup, branch.ErrInvalid.Withf("the database is newer than %s; %s", path, remedy)
 	}
+	if err := database.AcceptRecovery(ctx); err != nil {
+		return backup, err
+	}
 	for host := range from { // which is checked before its first use, since it may be elsewhere now, or lost
 		if host != branch.MainHost {
 			if err := database.ExpectRestored(ctx, first.ID, host, rowstore.Span{From: from[host], To: to[host]}); err != nil {

@@ -2,6 +2,8 @@ package rowstore
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -144,4 +146,43 @@ func TestCrashAndRestore(t *testing.T) {
 	require.ErrorContains(t, err, "has been restored")
 	_, err = pgx.ConnectConfig(t.Context(), w.Config())
 	require.ErrorContains(t, err, "has been restored")
+}
+
+func TestAPromotionThatMayHaveLostCommitsIsRefused(t *testing.T) {
+	t.Parallel()
+	server := newServer(t)
+	w := worldAt(t, server.URL(), shop)
+	a := w.fork(main)
+	promote := func(settings map[string]string) error {
+		require.NoError(t, os.WriteFile(filepath.Join(server.Dir, "data", "recovery.signal"), nil, 0o644))
+		maps.Copy(server.Settings, settings)
+		server.Settings["restore_command"], server.Settings["hot_standby"] = "cp ../later/pg_wal/%f %p", "off"
+		server.start(t)
+		w.conn, w.Store = connect(t, w.address), open(t, w.address)
+		_, err := w.Cut(t.Context())
+		return err
+	}
+	server.Crash()
+	err := promote(nil)
+	require.ErrorIs(t, err, branch.ErrUnavailable)
+	require.ErrorContains(t, err, "no synchronous standby")
+	_, err = pgx.ConnectConfig(t.Context(), w.Config())
+	require.ErrorContains(t, err, "no synchronous standby")
+	w.sql(`SELECT tine.accept_recovery()`)
+	w.fork(a)
+
+	w.sql(`UPDATE tine.timeline SET synchronous = true`)
+	server.Crash()
+	require.NoError(t, promote(nil))
+
+	w.sql(`UPDATE tine.timeline SET synchronous = true`)
+	server.Shutdown()
+	data := filepath.Join(server.Dir, "data")
+	require.NoError(t, exec.Command("cp", "-a", data, data+".backup").Run())
+	server.start(t)
+	w.conn = connect(t, w.address)
+	w.sql(`SELECT pg_create_restore_point('early')`)
+	server.Shutdown()
+	require.NoError(t, errors.Join(os.Rename(data, filepath.Join(server.Dir, "later")), os.Rename(data+".backup", data)))
+	require.ErrorContains(t, promote(map[string]string{"recovery_target_name": "early", "recovery_target_action": "promote"}), "an earlier point")
 }

@@ -27,6 +27,15 @@ func (s *Store) Between(ctx context.Context, from, to branch.RowCut) (reached, p
 	return reached, passed, classify("checking the database's history", err)
 }
 
+// AcceptRecovery lets nodes use a database that has been recovered to the point of a backup.
+func (s *Store) AcceptRecovery(ctx context.Context) error {
+	_, err := s.admin.Exec(ctx, `SELECT tine.accept_recovery()`)
+	if notInstalled(err) { // the backup is of an earlier release
+		return nil
+	}
+	return classify("recording a restore", err)
+}
+
 // Span is the time in which a server was backed up.
 type Span struct{ From, To branch.RowCut }
 
@@ -48,6 +57,9 @@ func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() e
 			return err
 		case !reached || passed:
 			return branch.ErrUnavailable.Withf("it is not from the backup that the cluster was restored from; restore it too, or remove it with --lost")
+		}
+		if err := host.AcceptRecovery(ctx); err != nil {
+			return err
 		}
 		return restart()
 	}))

@@ -81,6 +81,8 @@ func (t *Translation) call(n *pg.Node) {
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); strings.EqualFold(setting, isolationSetting) {
 			f.Funcname, f.Args = nameNodes("tine_run", "isolation"), nil
 		}
+	case enumFunctions[name.Name] != "" && len(own) == 0:
+		t.callEnum(f, name.Name)
 	case name.Name == "setseed":
 		t.noteState()
 	}

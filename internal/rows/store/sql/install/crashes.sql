@@ -31,6 +31,39 @@ BEGIN
          FROM pg_attribute WHERE attrelid = live AND attnum > 0));
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.current_timeline() RETURNS text
+LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
+
+-- Takes the database as it now is to have every commit. An operator calls this, and reclaim keeps what it notes current.
+CREATE OR REPLACE FUNCTION tine.accept_recovery() RETURNS void
+LANGUAGE sql AS $$
+    UPDATE tine.timeline t SET (id, synchronous) = (now.id, now.synchronous)
+    FROM (SELECT tine.current_timeline(), current_setting('synchronous_standby_names') <> '') now (id, synchronous)
+    WHERE (t.id, t.synchronous) <> (now.id, now.synchronous)
+$$;
+SELECT tine.accept_recovery() FROM tine.timeline WHERE id = '';
+
+-- A cut proves only the commits before it. Those after it are sure to have outlived a promotion
+-- only if each waited for a standby, and the recovery was not told to stop early.
+CREATE OR REPLACE FUNCTION tine.check_recovery() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    was CONSTANT tine.timeline := (SELECT t FROM tine.timeline t);
+    stopped_early bool;
+BEGIN
+    IF was.id = tine.current_timeline() THEN
+        RETURN;
+    END IF;
+    SELECT bool_or(fields[3] <> 'no recovery target specified') INTO stopped_early
+    FROM string_to_table(pg_read_file(format('pg_wal/%s.history', tine.current_timeline()), 0, 1 << 24, true), E'\n') line, string_to_array(line, E'\t') fields
+    WHERE CASE WHEN cardinality(fields) = 3 THEN fields[1]::int8 >= ('x' || was.id)::bit(32)::int8 END;
+    IF stopped_early OR NOT was.synchronous THEN
+        RAISE 'the database %, so it may lack acknowledged commits; bring back the server that has them, or go on without them by running SELECT tine.accept_recovery() on it',
+            CASE WHEN stopped_early THEN 'has been recovered to an earlier point' ELSE 'has failed over with no synchronous standby' END
+        USING ERRCODE = 'cannot_connect_now';
+    END IF;
+END $$;
+
 -- Must succeed before a new connection reads through any cut, or takes one.
 CREATE OR REPLACE FUNCTION tine.outlive_crash() RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '2s' SET enable_seqscan = on AS $$
@@ -44,7 +77,8 @@ BEGIN
     IF EXISTS (SELECT FROM tine.lives) THEN
         RETURN;
     END IF;
-    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock()), tine.note_losses();
+    PERFORM tine.check_recovery();
+    PERFORM tine.accept_recovery(), pg_advisory_xact_lock_shared(tine.schema_lock()), tine.note_losses();
     INSERT INTO tine.lives VALUES (extract(epoch FROM now()) * 1e6);
     FOR t IN SELECT * FROM tine.tables WHERE id IN (TABLE tine.losses) ORDER BY id LOOP
         IF t.relation IS NOT NULL THEN

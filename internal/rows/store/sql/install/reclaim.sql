@@ -94,6 +94,7 @@ BEGIN
     )
     DELETE FROM tine.draws WHERE marker = ANY (ARRAY(TABLE gone));
     DELETE FROM tine.doubts;
+    PERFORM tine.accept_recovery();
     IF to_regclass('tine_run.shortcuts') IS NOT NULL THEN -- each is dropped like a branch, once its cut is gone
         WITH gone AS (DELETE FROM tine_run.shortcuts WHERE marker < 1::int8 << 62 AND marker NOT IN (SELECT id FROM tine.markers) RETURNING marker)
         INSERT INTO tine.lingering SELECT -marker FROM gone ON CONFLICT DO NOTHING;

@@ -173,6 +173,10 @@ INSERT INTO tine.lives VALUES (0);
 -- Side tables whose live rows a crash has taken. See crashes.sql.
 CREATE TABLE tine.losses (id int8 PRIMARY KEY);
 
+-- The write-ahead log's timeline, and whether commits on it waited for a standby. See tine.check_recovery.
+CREATE TABLE tine.timeline (id text NOT NULL, synchronous bool NOT NULL);
+INSERT INTO tine.timeline VALUES ('', false);
+
 -- Where sequences stood at each cut of this server's, and at other servers' cuts that branches here read. See draws.sql.
 CREATE TABLE tine.draws (marker int8 PRIMARY KEY, readings jsonb NOT NULL);
 CREATE INDEX ON tine.annexes (branch);
