@@ -1,0 +1,26 @@
+# Sequences at a cut
+
+## The problem
+
+Branches [draw from main's sequences](generated-keys.md), which have no versions. A snapshot's `last_value` moved with every sibling's insert. After `TRUNCATE … RESTART IDENTITY` on main, an
+earlier fork drew keys that it already held, and after `DROP TABLE` it could draw none.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| Keep the value from the event trigger, before the DDL | `setval` fires no trigger, and Django calls it after every fixture. It does nothing for snapshots. |
+| A shadow of each sequence that never goes back | A fork made after a restart should draw 1. That needs a shadow for each restart, and row hosts would have to follow them. |
+| A versioned row for each draw | A write for every generated key, to be mirrored and reclaimed. |
+| **Each cut notes where the sequences stand** | Kept. A cut costs a little for each sequence. |
+
+A fork goes on sharing the sequence while its keys are beyond all that it holds, so widening one on main still lets siblings merge. Otherwise it takes a position of its own, as after its own `setval`.
+
+## What went wrong on the way
+
+- The cut's value is not enough. A fork holds 1 to 3 and draws 4; main sets the sequence back, and three draws later it gives 4 again. The first test found that. The fork's own keys are in its versions, but a query for
+  each draw is too dear, so 61 registers remember the furthest key that branches have drawn, and only a key below that is checked. Two sequences that share a register can still miss it; the insert then fails on its key.
+- A row host may go on using a block that main lent before the cut, so a sound key can be below the cut's value. So can one from a session's `CACHE`.
+- Reading a sequence waits for a transaction that has altered it, and a cut must not. It gives up after a millisecond and notes that it does not know. A snapshot then refuses, and a fork searches the table.
