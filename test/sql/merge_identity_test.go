@@ -95,6 +95,8 @@ func TestMergesGoByIdentity(t *testing.T) {
 			setup: `CREATE TABLE days (day int PRIMARY KEY) PARTITION BY RANGE (day); CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (9)`,
 			ours:  `DROP TABLE early; CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (5)`, theirs: `INSERT INTO days VALUES (1)`,
 			conflict: "schema both_changed table days"},
+		{name: "a policy needs the column", mainOnly: true, ours: `ALTER TABLE stock DROP shelf`, theirs: `CREATE POLICY own ON stock USING (shelf = 7)`,
+			conflict: "schema both_changed table stock", query: `SELECT polname FROM pg_policy`, want: "(own)"},
 		{name: "key ignores padding", setup: users, ours: `INSERT INTO users VALUES ('al ', 2)`, theirs: `ALTER TABLE users ALTER name TYPE bpchar`,
 			conflict: "schema both_changed table users", query: `TABLE users`, want: "(al,1)"},
 		{name: "key ignores case", mainOnly: true, setup: users + `CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false)`,
@@ -113,6 +115,17 @@ func TestAMergedConversionStopsEarlierForks(t *testing.T) {
 		lines, _ := conflictsOf(t, earlier, branch.MergeOptions{})
 		require.Equal(t, []string{"schema both_changed table people"}, lines)
 	})
+}
+
+func TestMergedValuesFollowTheTargetsLabels(t *testing.T) {
+	prepare(t, people)
+	target := shared.Fork(t, "main")
+	fork := shared.Fork(t, target.Name)
+	change(t, fork, `INSERT INTO people VALUES (3, 'cy', 20, 'guest')`)
+	change(t, target, `ALTER TYPE role RENAME VALUE 'guest' TO 'visitor'`)
+	change(t, target, `ALTER TYPE role ADD VALUE 'guest'`)
+	lands(t, fork)
+	require.Equal(t, []string{"visitor"}, connect(t, target.DatabaseURL()).column(`SELECT DISTINCT role FROM people WHERE id <> 2`))
 }
 
 func TestTriggersSeeEachMergedWriteOnce(t *testing.T) {
@@ -137,6 +150,10 @@ func TestTriggersSeeEachMergedWriteOnce(t *testing.T) {
 		{name: "changed later", setup: always, ours: writes, theirs: becomes(`UPDATE tally SET n = n + 1`), conflict: "schema both_changed trigger watch"},
 		{name: "writes a merged row", mainOnly: true, ours: writes + `UPDATE tally SET n = 10`, theirs: becomes(`UPDATE tally SET n = n + 1`) + always,
 			query: `TABLE tally`, want: "(1,13)"},
+		{name: "source retypes a column", mainOnly: true, ours: writes + `ALTER TABLE stock ALTER shelf TYPE bigint`, theirs: always, query: `TABLE seen`, want: all},
+		{name: "source converts a column", ours: `ALTER TABLE stock ALTER price TYPE int USING -price`, query: `SELECT count(*) FROM seen`, want: "(0)",
+			setup: `CREATE TRIGGER watch AFTER TRUNCATE ON stock EXECUTE FUNCTION note(); ALTER TABLE stock ENABLE ALWAYS TRIGGER watch`},
+		{name: "rule", mainOnly: true, ours: writes, theirs: `CREATE RULE copy AS ON INSERT TO stock DO INSERT INTO seen VALUES ('', NEW.id)`, conflict: "schema both_changed rules"},
 		{name: "fails", mainOnly: true, ours: writes, theirs: becomes(`RAISE 'no'`) + always, conflict: "schema both_changed triggers", take: branch.Ours},
 		{name: "notifies", mainOnly: true, ours: writes, theirs: becomes(`NOTIFY news`) + always, conflict: "schema both_changed triggers", take: branch.Ours},
 	})
@@ -158,6 +175,7 @@ func TestConstraintTriggersHoldThroughAMerge(t *testing.T) {
 		{name: "both add", setup: deferred, ours: `INSERT INTO stock VALUES (3, 7)`, theirs: `INSERT INTO stock VALUES (4, 7)`, conflict: broken},
 		{name: "another table", setup: immediate, ours: `UPDATE stock SET shelf = 7 WHERE id = 2`, theirs: `UPDATE shelves SET room = 1`, conflict: broken},
 		{name: "added later", ours: `INSERT INTO stock VALUES (3, 7), (4, 7)`, theirs: deferred, conflict: broken},
+		{name: "added by the source", ours: deferred + `INSERT INTO stock VALUES (3, 7)`, theirs: `INSERT INTO stock VALUES (4, 7)`, conflict: broken},
 		{name: "unrelated writes", setup: immediate, ours: `INSERT INTO stock VALUES (3, 7)`, theirs: `INSERT INTO apart VALUES (1)`, query: `TABLE checks`, want: "(3)"},
 		{name: "only the whole result fits", setup: immediate, betweenBranches: broken, theirs: `UPDATE shelves SET room = 3 WHERE id = 8`,
 			ours:  `INSERT INTO shelves VALUES (9, 1); INSERT INTO stock VALUES (3, 9); DELETE FROM stock WHERE id = 1; INSERT INTO stock VALUES (4, 7); UPDATE stock SET shelf = 7 WHERE id = 2`,

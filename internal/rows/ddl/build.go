@@ -43,6 +43,7 @@ func (b *builder) build() Migration {
 	for _, o := range inOrder(objectsOf(to)) {
 		created = b.object(o, created)
 	}
+	created = b.earlyTriggers(created)
 	for _, sequence := range to.Sequences {
 		b.finishSequence(sequence)
 	}
@@ -152,7 +153,7 @@ func (b *builder) dropParts() (created []part) {
 			}); i >= 0 {
 				next = created[i]
 			}
-			if next.body != p.body || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.retypes(p.on) {
+			if next.body != p.body || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
 				dropped = append(dropped, p)
 				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
 			} else if stays[next.id()] = true; next.name != p.name {

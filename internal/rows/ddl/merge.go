@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -66,6 +67,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 		}
 	}
 	m.checkLabels(merged)
+	m.checkTrimmings(current)
 	m.checkNames(m.Ours, merged)
 	if m.ToBranch { // main's own definitions follow a rename
 		m.checkNames(m.Theirs, merged)
@@ -236,6 +238,20 @@ func (m *Merge) checkLabels(merged *schema.Catalog) {
 		theirs := schema.Counterpart(m.Theirs.Types, enum)
 		if !m.ToBranch && theirs != nil && slices.ContainsFunc(theirs.Labels, func(label string) bool { return !slices.Contains(enum.Labels, label) }) {
 			m.conflict("", "type "+enum.Display(), "main's forks share its enums, so a merge cannot rename or remove a label", "", define(enum), define(theirs), false, false)
+		}
+	}
+}
+
+// checkTrimmings reports the tables whose policies or statistics the target has changed, if Clear's cascades have taken any.
+func (m *Merge) checkTrimmings(current *schema.Catalog) {
+	for _, theirs := range m.Theirs.Tables {
+		if current == m.Theirs || len(theirs.Trimmings) == 0 {
+			continue
+		}
+		base, now := cmp.Or(schema.Counterpart(m.Base.Tables, theirs), &schema.Table{}), schema.Counterpart(current.Tables, theirs)
+		if now != nil && len(now.Trimmings) < len(theirs.Trimmings) && !slices.Equal(base.Trimmings, theirs.Trimmings) {
+			m.conflict(theirs.Display(), "table "+theirs.Display(), "one of its policies or statistics depends on something that the source drops",
+				strings.Join(base.Trimmings, ";\n"), "", strings.Join(theirs.Trimmings, ";\n"), false, false)
 		}
 	}
 }

@@ -128,3 +128,23 @@ func (g Trigger) Reads(c *schema.Catalog) []*schema.Table {
 		return !words["execute"] && !slices.ContainsFunc(t.Parts(), func(p schema.Partition) bool { return words[p.Name.Name] })
 	})
 }
+
+// disturbs reports whether a table's triggers must be out of the way of a Migration: of a change of type, or of its own TRUNCATE.
+func (b *builder) disturbs(name schema.Name) bool {
+	return b.retypes(name) || slices.Contains(b.emptied, b.from.Table(name))
+}
+
+// earlyTriggers creates, ahead of a merge's rows, the triggers that may have to see them. It returns the other parts.
+func (b *builder) earlyTriggers(created []part) []part {
+	return slices.DeleteFunc(created, func(p part) bool {
+		if p.kind != kindTrigger || len(b.was) == 0 {
+			return false
+		}
+		table := b.from.Table(p.on)
+		early := strings.HasPrefix(p.create, "CREATE CONSTRAINT ") || table != nil && slices.ContainsFunc(partsOf(table), func(old part) bool { return old.id() == p.id() })
+		if early {
+			b.before("%s", p.create)
+		}
+		return early
+	})
+}

@@ -64,10 +64,28 @@ func (l *landing) Value(c *schema.Column) string {
 	case l.uncast && c.Equal == "":
 		return value
 	case l.source[c].Stored != c.Stored: // not every pair of types has a cast
+		if relabelled := relabel(c, l.source[c], value); relabelled != "" {
+			value = fmt.Sprintf("coalesce(%s::text, %s::text)", relabelled, value) // a label that the target lacks must fail, not vanish
+		}
 		value += "::text"
 		stored = varcharLength.ReplaceAllString(stored, "$1") // a cast would cut a long value short, where a write refuses it
 	}
 	return value + "::" + stored + collate(c.Collation)
+}
+
+// relabel returns SQL that takes a value of column from through the changes that a target branch
+// has since made to its enum, which give c. It is empty if there are none.
+func relabel(c, from *schema.Column, value string) string {
+	if c.Was == nil || strings.Join(c.Convert, "") == "" {
+		return ""
+	}
+	if c.Was.Field != from.Field {
+		value = relabel(c.Was, from, value)
+	}
+	if value == "" {
+		return ""
+	}
+	return "(" + strings.Join(c.Convert, value) + ")::" + c.Stored
 }
 
 // Fill is SQL for an added column's value in our row o: what the target's row t has, or else its default.

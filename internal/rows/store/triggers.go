@@ -28,6 +28,13 @@ func (st *staging) sortTriggers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if l.Theirs.HasRules && !l.Ours.HasRules {
+			if wrote, err := st.sourceWrote(ctx, l.Ours.Table); err != nil {
+				return err
+			} else if wrote {
+				st.schemaConflict(l.Theirs.Table, "rules", "the target has given this table rules, which have not seen the source's rows", "", branch.Ours)
+			}
+		}
 		var events ddl.Events
 		if slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return !g.Ran || g.Constraint }) {
 			if events, err = one[ddl.Events](ctx, st.conn, render("events", l)); err != nil {
