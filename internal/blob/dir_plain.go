@@ -100,6 +100,8 @@ func statAt(parent *os.File, name, path string) (Item, error) {
 	return item, err
 }
 
+func (*dir) Mounted() bool { return true }
+
 func (d *dir) Stat(_ context.Context, path string) (Item, error) {
 	parent, name, err := d.openParent(path)
 	if err != nil {
@@ -166,7 +168,7 @@ func (d *dir) ReadOriginal(_ context.Context, original Original, off, n int64) (
 		parent.Close()
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errChanged(original.Path)
+		return nil, Changed(original.Path)
 	} else if err != nil {
 		return nil, err
 	}
@@ -178,7 +180,7 @@ func (d *dir) ReadOriginal(_ context.Context, original Original, off, n int64) (
 		return nil, err
 	}
 	if fileTag(&stat) != original.Tag {
-		return nil, errChanged(original.Path)
+		return nil, Changed(original.Path)
 	}
 	return contents, readErr
 }

@@ -99,7 +99,7 @@ func (s swap) check(path string, moved bool) error {
 		return fmt.Errorf("%q is open for writing, and so is being %w", s.Path, ErrChanged)
 	}
 	if tag, err := tagOf(path); err != nil || Identity(tag) != Identity(s.Old) || !moved && tag != s.Old {
-		return cmp.Or(err, errChanged(s.Path))
+		return cmp.Or(err, Changed(s.Path))
 	}
 	return nil
 }
@@ -141,7 +141,7 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 		}
 	}
 	if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
-		return errChanged(s.Path)
+		return Changed(s.Path)
 	}
 	return err
 }

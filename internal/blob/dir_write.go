@@ -21,7 +21,7 @@ import (
 func (d *dir) Replace(_ context.Context, item Item, old string, contents io.ReaderAt) (string, error) {
 	parent, name, err := d.openParent(item.Path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", errChanged(filepath.Dir(item.Path))
+		return "", Changed(filepath.Dir(item.Path))
 	} else if err != nil {
 		return "", err
 	}
@@ -30,7 +30,7 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 		return dirTag, replaceDir(parent, name, item, old)
 	}
 	if old == dirTag {
-		return "", errChanged(item.Path)
+		return "", Changed(item.Path)
 	}
 	if item.LinkOf != nil && item.LinkOf.Tag == old { // it is that link already
 		return old, swap{Path: item.Path, Old: old}.check(inside(parent, name), false)
@@ -101,7 +101,7 @@ func replaceDir(parent *os.File, name string, item Item, old string) error {
 	case err != nil:
 		return err
 	case tag != old || tag != "" && tag != dirTag:
-		return errChanged(item.Path)
+		return Changed(item.Path)
 	case tag == "":
 		if err := unix.Mkdirat(int(parent.Fd()), name, 0o700); err != nil {
 			return &fs.PathError{Op: "mkdir", Path: item.Path, Err: err}
@@ -122,7 +122,7 @@ func ownIfAllowed(item Item, chownErr error) error {
 	case !errors.Is(chownErr, fs.ErrPermission):
 		return chownErr
 	case item.KeepOwner:
-		return fmt.Errorf("%q would lose its owner, %d:%d; give the node CAP_CHOWN and CAP_FOWNER: %w", item.Path, item.UID, item.GID, fs.ErrPermission)
+		return fmt.Errorf("%q would lose its owner, %d:%d; give the node CAP_CHOWN, CAP_FOWNER and CAP_DAC_OVERRIDE: %w", item.Path, item.UID, item.GID, fs.ErrPermission)
 	}
 	return nil
 }
@@ -145,7 +145,7 @@ func build(path string, item Item, contents io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	if _, err := io.CopyN(file, newSection(contents, 0, item.Size), item.Size); err != nil {
+	if _, err := io.CopyN(file, NewSection(contents, 0, item.Size), item.Size); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	var stat unix.Stat_t
@@ -168,12 +168,12 @@ func (d *dir) Remove(_ context.Context, path, old string) error {
 	case err != nil || tag == "":
 		return err
 	case tag != old:
-		return errChanged(path)
+		return Changed(path)
 	case tag != dirTag:
 		return cmp.Or(d.swap(parent, swap{Path: path, Old: old}, ""), parent.Sync())
 	}
 	if err := unix.Unlinkat(int(parent.Fd()), name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) {
-		return errChanged(path)
+		return Changed(path)
 	} else if err != nil {
 		return &fs.PathError{Op: "remove", Path: path, Err: err}
 	}

@@ -1,7 +1,8 @@
 // Package blob keeps the contents of files and objects in the user's own stores.
 //
 // A Store cuts contents into immutable, checksummed blobs and hands them to a
-// Driver: a directory, an S3 bucket, or a replicated set of stand-in servers.
+// Driver: a directory or, from package drivers, an S3 bucket or a replicated set of
+// stand-in servers. Those are apart so that clients, which need only this package, link no SDK.
 package blob
 
 import (

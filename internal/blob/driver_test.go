@@ -12,11 +12,12 @@ import (
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 func TestDirDriver(t *testing.T) {
 	t.Parallel()
-	driver, err := blob.Open(t.Context(), t.TempDir())
+	driver, err := drivers.Open(t.Context(), t.TempDir())
 	require.NoError(t, err)
 	blobtest.Conform(t, driver)
 	testPlain(t, driver)
@@ -28,7 +29,7 @@ func (r readerAt) ReadAt(p []byte, off int64) (int, error) { return r(p, off) }
 
 func TestInterruptedReplaceLeavesNothing(t *testing.T) {
 	root := t.TempDir()
-	driver, err := blob.Open(t.Context(), root)
+	driver, err := drivers.Open(t.Context(), root)
 	require.NoError(t, err)
 	plain := blob.NewStore(driver).Plain()
 	_, err = plain.Replace(t.Context(), blob.Item{Path: "f", Size: 1, Mode: 0o644}, "", readerAt(func(p []byte, _ int64) (int, error) {
@@ -44,7 +45,7 @@ func TestInterruptedReplaceLeavesNothing(t *testing.T) {
 func TestS3Driver(t *testing.T) {
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	config, _ := blobtest.Seaweed(t)
-	driver, err := blob.OpenS3(t.Context(), config)
+	driver, err := drivers.OpenS3(t.Context(), config)
 	require.NoError(t, err)
 	blobtest.Conform(t, driver)
 	testPlain(t, driver)

@@ -27,9 +27,9 @@ const (
 // The headers that protect a real object. No branch can set or see them, so write-back has to keep them.
 const (
 	encryptionHeader = "x-amz-server-side-encryption"
-	lockMode         = "x-amz-object-lock-mode"
-	lockUntil        = "x-amz-object-lock-retain-until-date"
-	legalHold        = "x-amz-object-lock-legal-hold"
+	LockMode         = "x-amz-object-lock-mode"
+	LockUntil        = "x-amz-object-lock-retain-until-date"
+	LegalHold        = "x-amz-object-lock-legal-hold"
 )
 
 // ProtectionHeader reports whether a header says how an object is encrypted or locked.
@@ -63,7 +63,7 @@ func ProtectedAs(meta, replaced map[string]string) map[string]string {
 	return out
 }
 
-// encrypting is a driver that can store blobs under the encryption that an object's headers name.
-type encrypting interface {
-	encryptingAs(meta map[string]string) Driver
+// Encrypting is a driver that can store blobs under the encryption that an object's headers name.
+type Encrypting interface {
+	EncryptingAs(meta map[string]string) Driver
 }

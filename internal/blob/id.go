@@ -42,6 +42,9 @@ var EndOfTime = time.UnixMilli(lastMilli)
 // Next sorts after id, and before every later ID.
 func (id ID) Next() ID { return id + "!" }
 
+// Stamp is the start of id, without its owner and size. It sorts just before id.
+func (id ID) Stamp() ID { return id[:min(len(id), randomEnd)] }
+
 // FirstID sorts before every blob created in or after t's millisecond, and after all others.
 func FirstID(t time.Time) ID {
 	return ID(fmt.Sprintf("%s%011x", formatVersion, min(max(t.UnixMilli(), 0), lastMilli)))

@@ -1,22 +1,18 @@
 package blob
 
 import (
-	"bytes"
 	"context"
 	"errors"
 )
 
 // A marker is a blob by which a cluster knows its store from any other, such as the
-// empty directory under a tree that is not mounted. It is dated at the end of time,
-// so no collector lists it.
+// empty directory under a tree that is not mounted. It is a note, so no collector lists it.
 
 const markerText = "This file tells Tine that the store is mounted.\n"
 
 // Mark stores a new marker.
 func (s *Store) Mark(ctx context.Context) (ID, error) {
-	id := newID(FirstNote, 0, int64(len(markerText)))
-	stored, _ := readFrames(make([]byte, 0, id.StoredSize()), bytes.NewReader([]byte(markerText)))
-	seal(id, stored)
+	id, stored := NewNote([]byte(markerText))
 	return id, s.driver.Put(ctx, id, stored)
 }
 

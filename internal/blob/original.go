@@ -36,8 +36,8 @@ func Adopt(item Item) []Extent {
 // are encrypted as the original, whose Meta is given, is.
 func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]string) error {
 	driver := s.driver
-	if bucket, ok := driver.(encrypting); ok {
-		driver = bucket.encryptingAs(meta)
+	if bucket, ok := driver.(Encrypting); ok {
+		driver = bucket.EncryptingAs(meta)
 	}
 	done := map[ID]bool{}
 	for _, e := range extents {

@@ -14,7 +14,8 @@ import (
 // ErrChanged means that a real path does not hold what a condition named.
 var ErrChanged = errors.New("changed outside Tine")
 
-func errChanged(path string) error { return fmt.Errorf("%q was %w", path, ErrChanged) }
+// Changed returns ErrChanged for a path.
+func Changed(path string) error { return fmt.Errorf("%q was %w", path, ErrChanged) }
 
 const changeMark = "@"
 
@@ -55,6 +56,9 @@ func Storable(mode fs.FileMode) bool { return mode.Type()&^(fs.ModeDir|fs.ModeSy
 // reserved prefix. No call follows a symbolic link. The directory and S3
 // drivers are Plain; a replicated set of stand-ins holds only blobs.
 type Plain interface {
+	// Mounted reports whether the store is a directory. One can be unmounted at any
+	// time, and its tags move when its contents do not.
+	Mounted() bool
 	// Walk yields the items after the given path, or all of them for "". Objects
 	// come in key order. Files come depth first, each directory before its
 	// entries and those in byte order.

@@ -121,14 +121,14 @@ func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (piece, erro
 		return nil, errors.Join(id.Check(), fmt.Errorf("bytes %d to %d are outside blob %s", off, off+n, id))
 	}
 	whole := storedSize(size)
-	if whole <= maxCachedSize {
-		stored, err := s.cached(span{id: id}, func() ([]byte, error) { return getVerified(ctx, s.driver, id, 0, whole) })
+	if whole <= SmallSize {
+		stored, err := s.cached(span{id: id}, func() ([]byte, error) { return GetVerified(ctx, s.driver, id, 0, whole) })
 		return func(w io.Writer) error { return writeContents(w, stored, off, n) }, err
 	}
 	frames := func() (piece, error) {
 		start := off / frameSize * storedFrame
 		end := min((off+n+frameSize-1)/frameSize*storedFrame, whole)
-		stored, err := getVerified(ctx, s.driver, id, start, end-start)
+		stored, err := GetVerified(ctx, s.driver, id, start, end-start)
 		return func(w io.Writer) error { return writeContents(w, stored, off%frameSize, n) }, err
 	}
 	if n >= frameSize {
@@ -155,7 +155,8 @@ func (s *Store) cached(key span, load func() ([]byte, error)) (data []byte, err 
 	return data, err
 }
 
-func getVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byte, error) {
+// GetVerified is a driver's Get, with the checksums checked.
+func GetVerified(ctx context.Context, driver Driver, id ID, off, n int64) ([]byte, error) {
 	stored, err := driver.Get(ctx, id, off, n)
 	if err != nil {
 		return nil, fmt.Errorf("reading blob %s: %w", id, err)

@@ -19,9 +19,10 @@ import (
 
 const (
 	defaultCacheBytes = 64 << 20
-	maxCachedSize     = 4 * frameSize
-	maxRetags         = 1 << 15
-	cacheOverhead     = 160 // bytes of bookkeeping for each cached blob
+	// SmallSize is the largest stored blob that is read and cached whole.
+	SmallSize     = 4 * frameSize
+	maxRetags     = 1 << 15
+	cacheOverhead = 160 // bytes of bookkeeping for each cached blob
 
 	// A writer fills a buffer of leanSize, and moves on to one of MaxSize if
 	// fewer than fullBuffers are in use. It never waits for one, so slow
@@ -158,7 +159,7 @@ func (s *Store) put(ctx context.Context, driver Driver, id ID, stored []byte) er
 	if err := s.guard(ctx); err != nil { // a tree can be unmounted at any time
 		return err
 	}
-	if len(stored) <= maxCachedSize {
+	if len(stored) <= SmallSize {
 		s.cache.Set(span{id: id}, stored)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -71,7 +72,7 @@ func TestOpenRefusesBadLocationsWithoutRepeatingSecrets(t *testing.T) {
 		"", "ftp://hunter2@x", "s3://key:hunter2@bucket/path", "s3://key:hunter2@bucket?endpont=x",
 		"standin+file://hunter2", "standin+tape://hunter2@127.0.0.1:1", "standin+s3://hunter2@127.0.0.1:1,127.0.0.1:1",
 	} {
-		_, err := blob.Open(t.Context(), location)
+		_, err := drivers.Open(t.Context(), location)
 		require.ErrorIs(t, err, branch.ErrInvalid, location)
 		require.NotContains(t, err.Error(), "hunter2")
 	}

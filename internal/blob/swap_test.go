@@ -3,8 +3,6 @@ package blob
 import (
 	"errors"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/tinedb/tine/internal/branch"
 )
 
 func original(t *testing.T) (d *dir, path, tag string) {
@@ -108,20 +104,4 @@ func TestOutsideWriteSurvivesACrashInTheSwap(t *testing.T) {
 	kept, _ := filepath.Glob(path + keptInfix + "*")
 	require.Len(t, kept, 1)
 	requireText(t, kept[0], "written outside")
-}
-
-func TestServerThatIgnoresConditionsIsRefused(t *testing.T) {
-	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodHead && !strings.Contains(r.URL.Path, KeyPrefix) {
-			t.Errorf("%s %s", r.Method, r.URL.Path)
-		}
-		w.Header().Set("ETag", `"old"`)
-	}))
-	defer server.Close()
-	driver, err := OpenS3(t.Context(), S3Config{Bucket: "plain", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"})
-	require.NoError(t, err)
-	_, err = driver.(Plain).Replace(t.Context(), Item{Path: "key", Size: 4}, "old", strings.NewReader("tine"))
-	require.ErrorIs(t, err, branch.ErrUnsupported)
-	require.ErrorIs(t, driver.(Plain).Remove(t.Context(), "key", "old"), branch.ErrUnsupported)
 }

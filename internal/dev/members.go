@@ -19,7 +19,7 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/child"
-	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/internal/standin/postgres"
 )
@@ -112,8 +112,8 @@ func (m members) nodes() []process {
 			Peers:    peers,
 			Token:    m.plan.Token,
 			Database: m.plan.DatabaseURL(),
-			Files:    blob.StandinURL("file", m.plan.StandinSecret, m.plan.Files),
-			Objects:  blob.StandinURL("s3", m.plan.StandinSecret, m.plan.Objects),
+			Files:    drivers.StandinURL("file", m.plan.StandinSecret, m.plan.Files),
+			Objects:  drivers.StandinURL("s3", m.plan.StandinSecret, m.plan.Objects),
 		}))
 	}
 	return nodes

@@ -33,8 +33,8 @@ type Config struct {
 	LogLevel  string            `toml:"log_level"`
 
 	Database string `toml:"database"` // a PostgreSQL URL
-	Files    string `toml:"files"`    // a blob.Open URL
-	Objects  string `toml:"objects"`  // a blob.Open URL
+	Files    string `toml:"files"`    // a drivers.Open URL
+	Objects  string `toml:"objects"`  // a drivers.Open URL
 	Bucket   string `toml:"bucket"`   // the name that S3 clients use
 	Region   string `toml:"region"`
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/files/tree"
@@ -166,7 +167,7 @@ func (n *node) openStores(ctx context.Context) error {
 	}
 	n.blobs = map[index.Space]*blob.Store{}
 	for space, url := range map[index.Space]string{index.Files: n.config.Files, index.Objects: n.config.Objects} {
-		driver, err := blob.Open(ctx, url)
+		driver, err := drivers.Open(ctx, url)
 		if err != nil {
 			return err
 		}

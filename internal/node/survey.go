@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/ops/attach"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -34,7 +35,7 @@ func Inspect(ctx context.Context, config Config, dryRun bool) (Survey, error) {
 		name     branch.Store
 		location string
 	}{{branch.Files, config.Files}, {branch.Objects, config.Objects}} {
-		driver, err := blob.Open(ctx, store.location)
+		driver, err := drivers.Open(ctx, store.location)
 		if err == nil {
 			survey.Stores[store.name], err = attach.Check(ctx, blob.NewStore(driver), dryRun)
 			_ = driver.Close()

@@ -23,8 +23,8 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/internal/base/freeport"
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 	"github.com/tinedb/tine/test/cluster"
 )
@@ -39,7 +39,7 @@ type site struct {
 	testing.TB
 	bin, config, faults string
 	database, tree      string
-	bucket              blob.S3Config
+	bucket              drivers.S3Config
 	s3                  *s3.Client
 	url                 string
 	client              *client.Client

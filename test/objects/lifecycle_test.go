@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/test/cluster"
 )
 
@@ -24,7 +25,7 @@ func discard(t *testing.T, b client.Branch) {
 
 // awaitBlobs waits until each server has sound blobs of just these sizes, of those made since a time.
 func awaitBlobs(t *testing.T, since time.Time, sizes ...int64) {
-	set, err := blob.OpenStandins("s3", shared.Plan.StandinSecret, shared.Plan.Objects)
+	set, err := drivers.OpenStandins("s3", shared.Plan.StandinSecret, shared.Plan.Objects)
 	require.NoError(t, err)
 	defer set.Close()
 	for i := range shared.Plan.Objects {

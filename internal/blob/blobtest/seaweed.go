@@ -19,7 +19,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/child"
 	"github.com/tinedb/tine/internal/base/freeport"
-	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 const seaweedUsers = `{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List", "Tagging"],
@@ -27,7 +27,7 @@ const seaweedUsers = `{"identities": [{"name": "test", "actions": ["Admin", "Rea
 
 // Seaweed runs SeaweedFS, a real S3 server, on loopback until the test ends,
 // and returns an empty bucket on it.
-func Seaweed(t testing.TB) (blob.S3Config, *s3.Client) {
+func Seaweed(t testing.TB) (drivers.S3Config, *s3.Client) {
 	t.Helper()
 	dir := t.TempDir()
 	users, logPath := filepath.Join(dir, "users.json"), filepath.Join(dir, "log")
@@ -54,7 +54,7 @@ func Seaweed(t testing.TB) (blob.S3Config, *s3.Client) {
 	require.NoError(t, err)
 	t.Cleanup(func() { server.Stop(syscall.SIGKILL, time.Second) })
 
-	config := blob.S3Config{Bucket: "plain", Endpoint: "http://" + address, Region: "us-east-1", AccessKey: "test", Secret: "test-secret"}
+	config := drivers.S3Config{Bucket: "plain", Endpoint: "http://" + address, Region: "us-east-1", AccessKey: "test", Secret: "test-secret"}
 	client := s3.New(s3.Options{
 		Region: config.Region, BaseEndpoint: &config.Endpoint, UsePathStyle: true,
 		Credentials: credentials.NewStaticCredentialsProvider(config.AccessKey, config.Secret, ""),

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -43,8 +44,8 @@ func CheckWrite(view *branch.View, key string) error {
 		return s3wire.KeyTooLong
 	case key == "" || !utf8.ValidString(key):
 		return s3wire.InvalidArgument.Withf("a key must be UTF-8, and not empty")
-	case strings.HasPrefix(key, blob.KeyPrefix):
-		return s3wire.AccessDenied.Withf("keys that start with %s are reserved", blob.KeyPrefix)
+	case strings.HasPrefix(key, drivers.KeyPrefix):
+		return s3wire.AccessDenied.Withf("keys that start with %s are reserved", drivers.KeyPrefix)
 	}
 	return nil
 }

@@ -71,3 +71,5 @@ func BenchmarkListing(b *testing.B) {
 	b.ResetTimer()
 	require.NoError(b, s.adoptAll(b.Context()))
 }
+
+func (*generated) Mounted() bool { return true }

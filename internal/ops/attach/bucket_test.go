@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/index/indextest"
 	"github.com/tinedb/tine/internal/objects/bucket"
@@ -86,7 +87,7 @@ func attachedBucket(t *testing.T, outer *fakeBucket) *mirror {
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	server := httptest.NewServer(outer)
 	t.Cleanup(server.Close)
-	driver, err := blob.OpenS3(t.Context(), blob.S3Config{Bucket: "real", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"})
+	driver, err := drivers.OpenS3(t.Context(), drivers.S3Config{Bucket: "real", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"})
 	require.NoError(t, err)
 	m := newMirror(indextest.Start(t, 1, index.Config{Shards: 1}).Index(0), index.Objects, blob.NewStore(driver))
 	require.NoError(t, m.adoptAll(t.Context()))
@@ -133,7 +134,7 @@ func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
 	defer outer.Unlock()
 	require.Equal(t, "new", outer.objects["secret"].text)
 	require.Equal(t, "old", outer.objects["relabeled"].text, "an outside change to its headers is not overwritten")
-	preserved := blob.KeyPrefix + string(source.Entry.Extents[0].Blob)
+	preserved := drivers.KeyPrefix + string(source.Entry.Extents[0].Blob)
 	for key, want := range map[string]http.Header{"secret": protected, "copy": encrypted, preserved: encrypted, "fresh": nil} {
 		require.Contains(t, outer.objects, key)
 		for name := range protected {

@@ -34,7 +34,7 @@ func newDigests() digests { return otter.Must(&otter.Options[string, string]{Max
 
 // digestOfEntry returns that of a file's contents or a link's target, and "" for anything else.
 func (m *mirror) digestOfEntry(ctx context.Context, entry *index.Entry) (string, error) {
-	if m.space != index.Files || entry.Mode.IsDir() {
+	if !m.plain.Mounted() || entry.Mode.IsDir() {
 		return "", nil
 	}
 	sum := sha256.New()
@@ -47,7 +47,7 @@ func (m *mirror) digestOfEntry(ctx context.Context, entry *index.Entry) (string,
 
 // digest returns that of a real file, or "" if it is changing or this node may not read it.
 func (m *mirror) digest(ctx context.Context, item *blob.Item) (string, error) {
-	if m.space != index.Files || item.Mode.IsDir() {
+	if !m.plain.Mounted() || item.Mode.IsDir() {
 		return "", nil
 	}
 	load := func(ctx context.Context, _ string) (string, error) {
@@ -128,7 +128,7 @@ func (m *mirror) retag(ctx context.Context, e blob.Extent) (string, error) {
 
 // digestAll gives a digest to each file that attach, or an earlier release, left without.
 func (m *mirror) digestAll(ctx context.Context) error {
-	if m.space != index.Files || m.digested.Load() {
+	if !m.plain.Mounted() || m.digested.Load() {
 		return nil
 	}
 	cursor, err := m.state(ctx, digestKey)
@@ -192,14 +192,16 @@ func (m *mirror) digestPage(ctx context.Context, names []string, cursor *index.E
 // Digested returns nil once a copy of the tree could be recognised, which a backup has to wait for.
 func (s *Stores) Digested(ctx context.Context) error {
 	for _, m := range s.mirrors {
-		if m.space != index.Files {
+		if !m.plain.Mounted() {
 			continue
 		}
 		cursor, err := m.state(ctx, digestKey)
-		if err == nil && (cursor == nil || cursor.Size != 1) {
-			err = branch.ErrBusy.Withf("the attached files are still being read, so that a restored copy of them will be recognised; try again later")
+		if err != nil {
+			return err
 		}
-		return err
+		if cursor == nil || cursor.Size != 1 {
+			return branch.ErrBusy.Withf("the attached files are still being read, so that a restored copy of them will be recognised; try again later")
+		}
 	}
 	return nil
 }

@@ -228,7 +228,7 @@ func (m *mirror) itemOf(name string, e *index.Entry) blob.Item {
 	item := blob.Item{
 		Path: name, Size: blob.Size(e.Extents), Modified: time.Unix(0, e.Modified),
 		Mode: e.Mode, UID: e.UID, GID: e.GID, Target: e.Target, Meta: e.Meta,
-		KeepAttributes: true, KeepOwner: slices.ContainsFunc(e.Extents, func(e blob.Extent) bool { return e.Original != nil }),
+		KeepAttributes: m.space == index.Files, KeepOwner: slices.ContainsFunc(e.Extents, func(e blob.Extent) bool { return e.Original != nil }),
 	}
 	if m.space == index.Objects {
 		item.Meta = bucket.Headers(e.Meta)

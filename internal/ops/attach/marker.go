@@ -26,7 +26,7 @@ func (s *Stores) Present(ctx context.Context) error {
 
 // present looks once in a bucket, which cannot be unmounted, and each time in a tree.
 func (m *mirror) present(ctx context.Context) error {
-	if m.space == index.Objects && m.marked.Load() {
+	if !m.plain.Mounted() && m.marked.Load() {
 		return nil
 	}
 	id := m.marker.Load()

@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 const (
@@ -100,7 +101,7 @@ func openEmpty(ctx context.Context, location string, makeDir bool) (blob.Plain, 
 			return nil, err
 		}
 	}
-	driver, err := blob.Open(ctx, location)
+	driver, err := drivers.Open(ctx, location)
 	if err != nil {
 		return nil, err
 	}

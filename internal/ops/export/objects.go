@@ -11,11 +11,12 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 // writeObjects copies a branch's objects to a bucket, or asFiles to a directory.
 func writeObjects(ctx context.Context, b client.Branch, to blob.Plain, asFiles bool, progress *Progress) error {
-	door, err := blob.OpenS3(ctx, blob.S3Config{
+	door, err := drivers.OpenS3(ctx, drivers.S3Config{
 		Bucket: b.Doors.Bucket, Endpoint: b.S3Endpoint(), Region: b.Doors.Region, AccessKey: b.Credentials.User, Secret: b.Credentials.Secret,
 	})
 	if err != nil {

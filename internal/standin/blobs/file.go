@@ -6,24 +6,25 @@ import (
 
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 )
 
 func (s *server) serveFiles(filer *rpc.Server) {
-	blob.FilerPut.Handle(filer, func(ctx context.Context, blobs *[]blob.Piece) (*struct{}, error) {
+	drivers.FilerPut.Handle(filer, func(ctx context.Context, blobs *[]drivers.Piece) (*struct{}, error) {
 		return &struct{}{}, s.put(ctx, *blobs...)
 	})
-	blob.FilerGet.Handle(filer, func(ctx context.Context, piece *blob.Piece) (*blob.Piece, error) {
+	drivers.FilerGet.Handle(filer, func(ctx context.Context, piece *drivers.Piece) (*drivers.Piece, error) {
 		stored, err := s.get(ctx, piece.ID, piece.Offset, piece.Length)
 		if errors.Is(err, blob.ErrMissing) {
 			return nil, branch.ErrNotFound
 		}
-		return &blob.Piece{Stored: stored}, err
+		return &drivers.Piece{Stored: stored}, err
 	})
-	blob.FilerDelete.Handle(filer, func(ctx context.Context, ids *[]blob.ID) (*struct{}, error) {
+	drivers.FilerDelete.Handle(filer, func(ctx context.Context, ids *[]blob.ID) (*struct{}, error) {
 		return &struct{}{}, s.delete(ctx, *ids)
 	})
-	blob.FilerList.Handle(filer, func(ctx context.Context, stretch *blob.Stretch) (*[]blob.ID, error) {
+	drivers.FilerList.Handle(filer, func(ctx context.Context, stretch *drivers.Stretch) (*[]blob.ID, error) {
 		ids, err := s.page(ctx, *stretch)
 		return &ids, err
 	})

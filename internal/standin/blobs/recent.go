@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 // recent remembers deleted blobs for as long as a put, or the same delete on
@@ -18,7 +19,7 @@ type recent struct {
 func (r *recent) add(ids []blob.ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.turned) > blob.CallTimeout {
+	if time.Since(r.turned) > drivers.CallTimeout {
 		r.young, r.old, r.turned = map[blob.ID]struct{}{}, r.young, time.Now()
 	}
 	for _, id := range ids {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 const (
@@ -70,7 +71,7 @@ func (s *server) fetch(ctx context.Context, id blob.ID) error {
 	case err != nil:
 		return err
 	}
-	return s.put(ctx, blob.Piece{ID: id, Stored: stored})
+	return s.put(ctx, drivers.Piece{ID: id, Stored: stored})
 }
 
 // settle finishes the deletes that this server holds notes of.

@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -29,7 +30,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) serveS3(w http.ResponseWriter, raw *http.Request) error {
 	r, err := s3wire.Authenticate(raw, func(accessKey string) (string, error) {
-		if accessKey != blob.StandinUser {
+		if accessKey != drivers.StandinUser {
 			return "", s3wire.InvalidAccessKeyID
 		}
 		return s.config.Secret, nil
@@ -39,26 +40,26 @@ func (s *server) serveS3(w http.ResponseWriter, raw *http.Request) error {
 	}
 	name, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	switch id := idOf(key); {
-	case name != blob.StandinBucket:
+	case name != drivers.StandinBucket:
 		return s3wire.NoSuchBucket
 	case r.Method == http.MethodPut && id.Valid():
 		return s.putObject(r, id)
 	case r.Method == http.MethodGet && id.Valid():
 		return s.getObject(w, r, id)
-	case r.Method == http.MethodGet && key == "" && r.Query.Get("list-type") == "2" && r.Query.Get("prefix") == blob.KeyPrefix:
+	case r.Method == http.MethodGet && key == "" && r.Query.Get("list-type") == "2" && r.Query.Get("prefix") == drivers.KeyPrefix:
 		return s.listObjects(w, r)
 	case r.Method == http.MethodPost && key == "" && r.Query.Has("delete"):
 		return s.deleteObjects(w, r)
-	case r.Method == http.MethodPost && key == "" && r.Query.Has(blob.StandinBatch):
+	case r.Method == http.MethodPost && key == "" && r.Query.Has(drivers.StandinBatch):
 		return s.putObjects(r)
-	case r.Method == http.MethodPost && key == "" && r.Query.Has(blob.StandinStretch):
+	case r.Method == http.MethodPost && key == "" && r.Query.Has(drivers.StandinStretch):
 		return s.listStretch(w, r)
 	}
-	return s3wire.NotImplemented.Withf("a stand-in only puts, gets, lists and deletes the blobs under %s", blob.KeyPrefix)
+	return s3wire.NotImplemented.Withf("a stand-in only puts, gets, lists and deletes the blobs under %s", drivers.KeyPrefix)
 }
 
 func idOf(key string) blob.ID {
-	if id, ok := strings.CutPrefix(key, blob.KeyPrefix); ok {
+	if id, ok := strings.CutPrefix(key, drivers.KeyPrefix); ok {
 		return blob.ID(id)
 	}
 	return ""
@@ -74,11 +75,11 @@ func (s *server) putObject(r *s3wire.Request, id blob.ID) error {
 	if err != nil && err != io.ErrUnexpectedEOF {
 		return err
 	}
-	return s.put(r.Context(), blob.Piece{ID: id, Stored: stored[:n]})
+	return s.put(r.Context(), drivers.Piece{ID: id, Stored: stored[:n]})
 }
 
 func (s *server) putObjects(r *s3wire.Request) error {
-	var blobs []blob.Piece
+	var blobs []drivers.Piece
 	if err := readCBOR(r, &blobs); err != nil {
 		return err
 	}
@@ -86,7 +87,7 @@ func (s *server) putObjects(r *s3wire.Request) error {
 }
 
 func (s *server) listStretch(w http.ResponseWriter, r *s3wire.Request) error {
-	var stretch blob.Stretch
+	var stretch drivers.Stretch
 	if err := readCBOR(r, &stretch); err != nil {
 		return err
 	}
@@ -138,16 +139,16 @@ func (s *server) getObject(w http.ResponseWriter, r *s3wire.Request, id blob.ID)
 
 func (s *server) listObjects(w http.ResponseWriter, r *s3wire.Request) error {
 	after := max(idOf(r.Query.Get("start-after")), blob.ID(r.Query.Get("continuation-token")))
-	ids, err := s.page(r.Context(), blob.Stretch{From: after.Next(), To: blob.EndID})
+	ids, err := s.page(r.Context(), drivers.Stretch{From: after.Next(), To: blob.EndID})
 	if err != nil {
 		return err
 	}
-	doc := s3wire.NewDocument("ListBucketResult").Bool("IsTruncated", len(ids) == blob.PageSize)
-	if len(ids) == blob.PageSize {
-		doc.Text("NextContinuationToken", string(ids[blob.PageSize-1]))
+	doc := s3wire.NewDocument("ListBucketResult").Bool("IsTruncated", len(ids) == drivers.PageSize)
+	if len(ids) == drivers.PageSize {
+		doc.Text("NextContinuationToken", string(ids[drivers.PageSize-1]))
 	}
 	for _, id := range ids {
-		doc.Open("Contents").Text("Key", blob.KeyPrefix+string(id)).Close()
+		doc.Open("Contents").Text("Key", drivers.KeyPrefix+string(id)).Close()
 	}
 	doc.Send(w)
 	return nil

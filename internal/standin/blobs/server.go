@@ -1,5 +1,5 @@
 // Package blobs holds the file and S3 stand-ins: servers that each keep a share
-// of a set's blobs on one disk, and repair it from the others. blob.Replicas is
+// of a set's blobs on one disk, and repair it from the others. drivers.Replicas is
 // their client. The two kinds differ only in the protocol that they speak.
 package blobs
 
@@ -16,6 +16,7 @@ import (
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/standin/pack"
 )
@@ -36,7 +37,7 @@ type server struct {
 	config  Config
 	self    int
 	disk    *pack.Disk
-	set     *blob.Replicas
+	set     *drivers.Replicas
 	deleted recent
 }
 
@@ -49,7 +50,7 @@ func Serve(ctx context.Context, l net.Listener, config Config) error {
 		return branch.ErrInvalid.Withf("the stand-in's own address, %s, is not among its peers", config.Self)
 	}
 	var err error
-	if s.set, err = blob.OpenStandins(config.Kind, config.Secret, config.Peers); err != nil {
+	if s.set, err = drivers.OpenStandins(config.Kind, config.Secret, config.Peers); err != nil {
 		return err
 	}
 	defer s.set.Close()
@@ -88,7 +89,7 @@ func Serve(ctx context.Context, l net.Listener, config Config) error {
 
 // put refuses a blob that was damaged on its way, and drops one that its own
 // delete has overtaken. Nothing can refer to a blob once it has been deleted.
-func (s *server) put(ctx context.Context, blobs ...blob.Piece) error {
+func (s *server) put(ctx context.Context, blobs ...drivers.Piece) error {
 	for _, b := range blobs {
 		if err := cmp.Or(b.ID.Check(), blob.Verify(b.ID, b.Stored)); err != nil {
 			return branch.ErrInvalid.Withf("%v", err)
@@ -122,7 +123,7 @@ func (s *server) delete(ctx context.Context, ids []blob.ID) error {
 	return s.disk.Delete(ctx, ids)
 }
 
-func (s *server) page(ctx context.Context, stretch blob.Stretch) ([]blob.ID, error) {
+func (s *server) page(ctx context.Context, stretch drivers.Stretch) ([]blob.ID, error) {
 	var ids []blob.ID
 	for id, err := range s.disk.List(ctx, stretch.From, stretch.To) {
 		if err != nil {
@@ -131,7 +132,7 @@ func (s *server) page(ctx context.Context, stretch blob.Stretch) ([]blob.ID, err
 		if stretch.For != nil && !s.set.Belongs(id, *stretch.For) {
 			continue
 		}
-		if ids = append(ids, id); len(ids) == blob.PageSize {
+		if ids = append(ids, id); len(ids) == drivers.PageSize {
 			break
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/standin/blobs"
 )
@@ -25,7 +26,7 @@ const secret = "a secret"
 
 // set is a running set of stand-ins, and a client of it.
 type set struct {
-	*blob.Replicas
+	*drivers.Replicas
 	t       testing.TB
 	configs []blobs.Config
 	stop    []func()
@@ -43,7 +44,7 @@ func startSet(t testing.TB, kind string, servers int, repairEvery time.Duration)
 	for i := range addrs {
 		s.start(i)
 	}
-	s.Replicas, err = blob.OpenStandins(kind, secret, addrs)
+	s.Replicas, err = drivers.OpenStandins(kind, secret, addrs)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() })
 	return s
@@ -226,7 +227,7 @@ func TestALargerSetKeepsThreeCopiesOfEachBlob(t *testing.T) {
 func TestTheWrongSecretOpensNothing(t *testing.T) {
 	eachKind(t, 1, never, func(t *testing.T, s *set) {
 		id := s.write()[0]
-		stranger, err := blob.OpenStandins(s.configs[0].Kind, "another", s.configs[0].Peers)
+		stranger, err := drivers.OpenStandins(s.configs[0].Kind, "another", s.configs[0].Peers)
 		require.NoError(t, err)
 		defer stranger.Close()
 		_, err = stranger.Get(t.Context(), id, 0, id.StoredSize())

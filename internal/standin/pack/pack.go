@@ -27,6 +27,7 @@ import (
 	"github.com/tinedb/tine/internal/base/durable"
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 const (
@@ -130,12 +131,12 @@ func (p place) kill() {
 
 // Put implements blob.Driver.
 func (d *Disk) Put(ctx context.Context, id blob.ID, stored []byte) error {
-	return d.PutAll(ctx, []blob.Piece{{ID: id, Stored: stored}})
+	return d.PutAll(ctx, []drivers.Piece{{ID: id, Stored: stored}})
 }
 
 // PutAll stores whole blobs. The small ones share one write.
-func (d *Disk) PutAll(ctx context.Context, blobs []blob.Piece) error {
-	small := make([]blob.Piece, 0, len(blobs))
+func (d *Disk) PutAll(ctx context.Context, blobs []drivers.Piece) error {
+	small := make([]drivers.Piece, 0, len(blobs))
 	for _, b := range blobs {
 		if int64(len(b.Stored)) != b.ID.StoredSize() {
 			return blob.Verify(b.ID, b.Stored)
@@ -159,7 +160,7 @@ func (d *Disk) PutAll(ctx context.Context, blobs []blob.Piece) error {
 
 // append joins the next batch. Whoever opens a batch commits it, as soon as the
 // one before is done.
-func (d *Disk) append(blobs []blob.Piece) error {
+func (d *Disk) append(blobs []drivers.Piece) error {
 	d.mu.Lock()
 	opener := d.next == nil
 	if opener {

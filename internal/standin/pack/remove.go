@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 // moveStep is how many blobs Compact puts in one batch.
@@ -66,14 +67,14 @@ func (d *Disk) compactOne(ctx context.Context, patience time.Duration) (bool, er
 		return false, nil
 	}
 	for ids := range slices.Chunk(live, moveStep) {
-		blobs := make([]blob.Piece, len(ids))
+		blobs := make([]drivers.Piece, len(ids))
 		for i, id := range ids {
 			got, err := d.Get(ctx, id, 0, id.StoredSize())
 			if err != nil {
 				return false, err
 			}
 			missing := make([]byte, id.StoredSize()-int64(len(got))) // if it was cut short, the scrub will mend it
-			blobs[i] = blob.Piece{ID: id, Stored: append(got, missing...)}
+			blobs[i] = drivers.Piece{ID: id, Stored: append(got, missing...)}
 		}
 		if err := d.append(blobs); err != nil {
 			return false, err

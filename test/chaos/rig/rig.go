@@ -22,7 +22,7 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/child"
-	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	h "github.com/tinedb/tine/test/chaos/history"
 )
 
@@ -155,8 +155,8 @@ func (r *Rig) plan() error {
 	}
 	r.DatabaseURL = r.main.url()
 	r.BlobURLs = []string{
-		blob.StandinURL("file", r.secret, addresses(r.files, storePort)),
-		blob.StandinURL("s3", r.secret, addresses(r.objects, storePort)),
+		drivers.StandinURL("file", r.secret, addresses(r.files, storePort)),
+		drivers.StandinURL("s3", r.secret, addresses(r.objects, storePort)),
 	}
 	if r.Directory {
 		r.BlobURLs[0] = r.tree()

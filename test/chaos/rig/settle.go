@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 )
 
 // settleTime is far above what any repair should need.
@@ -73,7 +74,7 @@ func (r *Rig) awaitCopies(ctx context.Context, role string) error {
 	if role == "objects" {
 		kind, servers = "s3", r.objects
 	}
-	set, err := blob.OpenStandins(kind, r.secret, addresses(servers, storePort))
+	set, err := drivers.OpenStandins(kind, r.secret, addresses(servers, storePort))
 	if err != nil {
 		return err
 	}

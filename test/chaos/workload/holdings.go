@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	h "github.com/tinedb/tine/test/chaos/history"
 )
 
@@ -80,7 +81,7 @@ func countBlobs(ctx context.Context, url string) (n int, err error) {
 		})
 		return n, err
 	}
-	store, err := blob.Open(ctx, url)
+	store, err := drivers.Open(ctx, url)
 	if err != nil {
 		return 0, err
 	}

@@ -1,10 +1,12 @@
-package blob
+// Package drivers keeps blobs on other machines: in an S3 bucket, or on replicated stand-in servers.
+package drivers
 
 import (
 	"context"
 	"net/url"
 	"strings"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -23,13 +25,13 @@ const (
 //	standin+s3://SECRET@HOST:PORT,...         replicated S3 stand-ins
 //
 // Errors never repeat location, which may hold a secret.
-func Open(ctx context.Context, location string) (Driver, error) {
+func Open(ctx context.Context, location string) (blob.Driver, error) {
 	scheme, rest, isURL := strings.Cut(location, "://")
 	switch {
 	case !isURL && location != "":
-		return OpenDir(location)
+		return blob.OpenDir(location)
 	case scheme == "file" && strings.HasPrefix(rest, "/"):
-		return OpenDir(rest)
+		return blob.OpenDir(rest)
 	case scheme == "s3":
 		config, err := parseS3(location)
 		if err != nil {

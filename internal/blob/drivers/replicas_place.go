@@ -1,16 +1,20 @@
-package blob
+package drivers
 
 import (
 	"context"
 	"hash/crc32"
 	"iter"
 	"slices"
+
+	"github.com/tinedb/tine/internal/blob"
 )
 
 // scores ranks the servers for one blob, by rendezvous hashing. The lowest is the best.
 type scores uint64
 
-func scoresOf(id ID) scores { return scores(crc32.Checksum([]byte(id), castagnoli)) << 32 }
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func scoresOf(id blob.ID) scores { return scores(crc32.Checksum([]byte(id), castagnoli)) << 32 }
 
 func (s scores) of(server int) uint64 {
 	x := uint64(s) | uint64(server) // the SplitMix64 finalizer
@@ -20,7 +24,7 @@ func (s scores) of(server int) uint64 {
 }
 
 // Places returns the servers that may hold a blob, best first.
-func (r *Replicas) Places(id ID) []int {
+func (r *Replicas) Places(id blob.ID) []int {
 	score, best := scoresOf(id), make([]int, 0, places+1)
 	for i := range r.members {
 		at := len(best)
@@ -34,7 +38,7 @@ func (r *Replicas) Places(id ID) []int {
 }
 
 // Belongs reports whether the i-th server should have a copy of the blob when all are up.
-func (r *Replicas) Belongs(id ID, i int) bool {
+func (r *Replicas) Belongs(id blob.ID, i int) bool {
 	score, better := scoresOf(id), 0
 	for other := 0; other < len(r.members) && better < Copies; other++ {
 		if score.of(other) < score.of(i) {
@@ -46,17 +50,17 @@ func (r *Replicas) Belongs(id ID, i int) bool {
 
 // Stretch asks a stand-in for its first few blobs in [From, To).
 type Stretch struct {
-	From, To ID
+	From, To blob.ID
 	For      *int // if set, only those that belong on this server
 }
 
 // Shared yields the i-th server's blobs in [from, to) that belong on another too.
-func (r *Replicas) Shared(ctx context.Context, i, other int, from, to ID) iter.Seq2[ID, error] {
+func (r *Replicas) Shared(ctx context.Context, i, other int, from, to blob.ID) iter.Seq2[blob.ID, error] {
 	return list(ctx, r.members[i].standin, Stretch{from, to, &other})
 }
 
-func list(ctx context.Context, server standin, all Stretch) iter.Seq2[ID, error] {
-	return func(yield func(ID, error) bool) {
+func list(ctx context.Context, server standin, all Stretch) iter.Seq2[blob.ID, error] {
+	return func(yield func(blob.ID, error) bool) {
 		for rest := all; ; {
 			page, err := server.page(ctx, &rest)
 			if err != nil {

@@ -1,4 +1,4 @@
-package blob
+package drivers
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/base/s3wire"
 	"github.com/tinedb/tine/internal/base/socket"
+	"github.com/tinedb/tine/internal/blob"
 )
 
 // s3Standin is the S3 driver for one stand-in. It makes its own PutObject and
@@ -66,7 +67,7 @@ func (s s3Standin) call(ctx context.Context, method, path string, header http.He
 	}
 }
 
-func (s s3Standin) Put(ctx context.Context, id ID, stored []byte) error {
+func (s s3Standin) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	return accepted(s.call(ctx, http.MethodPut, KeyPrefix+string(id), http.Header{}, stored, 0))
 }
 
@@ -76,8 +77,8 @@ const (
 	StandinStretch = "stretch" // lists a Stretch
 )
 
-func (s s3Standin) page(ctx context.Context, stretch *Stretch) (ids []ID, _ error) {
-	status, answer, err := s.call(ctx, http.MethodPost, "?"+StandinStretch, http.Header{}, codec.Marshal(stretch), MaxSize)
+func (s s3Standin) page(ctx context.Context, stretch *Stretch) (ids []blob.ID, _ error) {
+	status, answer, err := s.call(ctx, http.MethodPost, "?"+StandinStretch, http.Header{}, codec.Marshal(stretch), blob.MaxSize)
 	if err := accepted(status, answer, err); err != nil {
 		return nil, err
 	}
@@ -99,13 +100,13 @@ func accepted(status int, answer []byte, err error) error {
 	return err
 }
 
-func (s s3Standin) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+func (s s3Standin) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
 	status, answer, err := s.call(ctx, http.MethodGet, KeyPrefix+string(id), http.Header{"Range": {*byteRange(off, n)}}, nil, n)
 	switch {
 	case err != nil || status == http.StatusPartialContent:
 		return answer, err
 	case status == http.StatusNotFound:
-		return nil, ErrMissing
+		return nil, blob.ErrMissing
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		return nil, nil
 	}

@@ -1,7 +1,6 @@
-package blob
+package drivers
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -49,8 +49,8 @@ func (b *s3Bucket) objects(ctx context.Context, prefix, after string) iter.Seq2[
 	}
 }
 
-func (b *s3Bucket) Walk(ctx context.Context, after string) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
+func (b *s3Bucket) Walk(ctx context.Context, after string) iter.Seq2[blob.Item, error] {
+	return func(yield func(blob.Item, error) bool) {
 		for object, err := range b.objects(ctx, "", after) {
 			key := aws.ToString(object.Key)
 			if strings.HasPrefix(key, KeyPrefix) {
@@ -60,7 +60,7 @@ func (b *s3Bucket) Walk(ctx context.Context, after string) iter.Seq2[Item, error
 				b.Walk(ctx, pastReserved)(yield)
 				return
 			}
-			item := Item{Path: key, Tag: unquote(object.ETag), Size: aws.ToInt64(object.Size), Modified: aws.ToTime(object.LastModified)}
+			item := blob.Item{Path: key, Tag: unquote(object.ETag), Size: aws.ToInt64(object.Size), Modified: aws.ToTime(object.LastModified)}
 			if !yield(item, err) {
 				return
 			}
@@ -82,46 +82,46 @@ func checkKey(key string) error {
 // changed turns the ways in which S3 refuses a condition into ErrChanged.
 func changed(key string, err error) error {
 	if isCode(err, "PreconditionFailed", "NoSuchKey", "InvalidRange") {
-		return errChanged(key)
+		return blob.Changed(key)
 	}
 	return err
 }
 
-func (b *s3Bucket) Stat(ctx context.Context, key string) (Item, error) {
+func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 	if err := checkKey(key); err != nil {
-		return Item{}, err
+		return blob.Item{}, err
 	}
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
 	if isCode(err, "NotFound", "NoSuchKey") {
-		return Item{}, &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
+		return blob.Item{}, &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
 	} else if err != nil {
-		return Item{}, err
+		return blob.Item{}, err
 	}
 	meta := map[string]string{}
 	for name, values := range rawResponse(out).Header {
-		if name = strings.ToLower(name); ObjectHeader(name) || ProtectionHeader(name) {
+		if name = strings.ToLower(name); blob.ObjectHeader(name) || blob.ProtectionHeader(name) {
 			meta[name] = strings.Join(values, ",")
 		}
 	}
 	if aws.ToInt32(out.TagCount) > 0 {
 		tagging, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: b.name, Key: &key})
 		if err != nil {
-			return Item{}, err
+			return blob.Item{}, err
 		}
 		tags := url.Values{}
 		for _, tag := range tagging.TagSet {
 			tags.Set(aws.ToString(tag.Key), aws.ToString(tag.Value))
 		}
-		meta[TagsMeta] = tags.Encode()
+		meta[blob.TagsMeta] = tags.Encode()
 	}
-	return Item{Path: key, Tag: unquote(out.ETag), Size: aws.ToInt64(out.ContentLength), Modified: aws.ToTime(out.LastModified), Meta: meta}, nil
+	return blob.Item{Path: key, Tag: unquote(out.ETag), Size: aws.ToInt64(out.ContentLength), Modified: aws.ToTime(out.LastModified), Meta: meta}, nil
 }
 
 func rawResponse(out *s3.HeadObjectOutput) *smithyhttp.Response {
 	return awsmiddleware.GetRawResponse(out.ResultMetadata).(*smithyhttp.Response)
 }
 
-func (b *s3Bucket) ReadOriginal(ctx context.Context, original Original, off, n int64) ([]byte, error) {
+func (b *s3Bucket) ReadOriginal(ctx context.Context, original blob.Original, off, n int64) ([]byte, error) {
 	if err := checkKey(original.Path); err != nil {
 		return nil, err
 	}
@@ -133,14 +133,14 @@ func (b *s3Bucket) ReadOriginal(ctx context.Context, original Original, off, n i
 	}
 	defer out.Body.Close()
 	if unquote(out.ETag) != original.Tag || aws.ToInt64(out.ContentLength) != n {
-		return nil, errChanged(original.Path)
+		return nil, blob.Changed(original.Path)
 	}
 	contents := make([]byte, n)
 	_, err = io.ReadFull(out.Body, contents)
 	return contents, err
 }
 
-func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents io.ReaderAt) (string, error) {
+func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, contents io.ReaderAt) (string, error) {
 	if err := checkKey(item.Path); err != nil {
 		return "", err
 	}
@@ -157,13 +157,13 @@ func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents 
 	}
 	headers := withHeaders(described)
 	var checksum types.ChecksumAlgorithm
-	if described[lockMode] != "" || described[legalHold] != "" { // S3 locks nothing that came without one
+	if described[blob.LockMode] != "" || described[blob.LegalHold] != "" { // S3 locks nothing that came without one
 		checksum = types.ChecksumAlgorithmCrc32
 	}
 	if item.Size <= b.maxWhole {
 		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: b.name, Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
-			Body: newSection(contents, 0, item.Size), ContentLength: &item.Size, ChecksumAlgorithm: checksum,
+			Body: blob.NewSection(contents, 0, item.Size), ContentLength: &item.Size, ChecksumAlgorithm: checksum,
 		}, headers)
 		if err != nil {
 			return "", changed(item.Path, err)
@@ -192,14 +192,14 @@ func (b *s3Bucket) Replace(ctx context.Context, item Item, old string, contents 
 	return "", errors.Join(changed(item.Path, err), abortErr)
 }
 
-func (b *s3Bucket) uploadParts(ctx context.Context, item Item, upload *string, checksum types.ChecksumAlgorithm, contents io.ReaderAt) ([]types.CompletedPart, error) {
+func (b *s3Bucket) uploadParts(ctx context.Context, item blob.Item, upload *string, checksum types.ChecksumAlgorithm, contents io.ReaderAt) ([]types.CompletedPart, error) {
 	var parts []types.CompletedPart
-	partSize := max(MaxSize, item.Size/maxParts+1)
+	partSize := max(blob.MaxSize, item.Size/maxParts+1)
 	for off := int64(0); off < item.Size; off += partSize {
 		number, size := int32(len(parts)+1), min(partSize, item.Size-off)
 		out, err := b.client.UploadPart(ctx, &s3.UploadPartInput{
 			Bucket: b.name, Key: &item.Path, UploadId: upload, PartNumber: &number,
-			Body: newSection(contents, off, size), ContentLength: &size, ChecksumAlgorithm: checksum,
+			Body: blob.NewSection(contents, off, size), ContentLength: &size, ChecksumAlgorithm: checksum,
 		})
 		if err != nil {
 			return nil, err
@@ -207,27 +207,6 @@ func (b *s3Bucket) uploadParts(ctx context.Context, item Item, upload *string, c
 		parts = append(parts, types.CompletedPart{ETag: out.ETag, PartNumber: &number, ChecksumCRC32: out.ChecksumCRC32})
 	}
 	return parts, nil
-}
-
-// section reads part of some contents in large steps, and can be rewound for a retry.
-type section struct {
-	source *io.SectionReader
-	buffer *bufio.Reader
-}
-
-func newSection(contents io.ReaderAt, off, n int64) *section {
-	source := io.NewSectionReader(contents, off, n)
-	return &section{source, bufio.NewReaderSize(source, int(min(n, readSize)))}
-}
-
-func (s *section) Read(p []byte) (int, error) { return s.buffer.Read(p) }
-
-func (s *section) Seek(off int64, whence int) (int64, error) {
-	if whence == io.SeekCurrent {
-		off -= int64(s.buffer.Buffered())
-	}
-	s.buffer.Reset(s.source)
-	return s.source.Seek(off, whence)
 }
 
 func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
@@ -238,7 +217,7 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	case err != nil:
 		return err
 	case item.Tag != old:
-		return errChanged(key)
+		return blob.Changed(key)
 	}
 	if err := b.requireConditionalDeletes(ctx); err != nil {
 		return err
@@ -249,6 +228,8 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	}
 	return changed(key, err)
 }
+
+func (*s3Bucket) Mounted() bool { return false }
 
 // Interrupt has nothing to do: the bucket itself checks the tag as a put lands.
 func (*s3Bucket) Interrupt(context.Context, string) error { return nil }

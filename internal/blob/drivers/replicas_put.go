@@ -1,4 +1,4 @@
-package blob
+package drivers
 
 import (
 	"context"
@@ -6,18 +6,20 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tinedb/tine/internal/blob"
 )
 
 const (
 	// holdFor is the longest that a third copy waits for another blob to travel with.
 	holdFor       = 20 * time.Millisecond
-	maxBatched    = maxCachedSize // a larger blob gains nothing from company
+	maxBatched    = blob.SmallSize // a larger blob gains nothing from company
 	maxBatchBytes = 1 << 20
 )
 
 // Put returns once two servers have the blob. It sends two copies at once, and
 // lets the third follow: with that server's next blob, or when the two are late.
-func (r *Replicas) Put(ctx context.Context, id ID, stored []byte) error {
+func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	order, healthy := r.candidates(id, (*member).healthy)
 	copies := max(min(Copies, healthy), r.quorum())
 	if i := slices.IndexFunc(order[:copies], func(m *member) bool { return m.late.isSet() }); i >= 0 {

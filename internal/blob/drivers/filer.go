@@ -1,4 +1,4 @@
-package blob
+package drivers
 
 import (
 	"context"
@@ -6,23 +6,24 @@ import (
 	"iter"
 
 	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
 
 // The protocol of a file stand-in.
 const (
-	FilerPut    rpc.Method[[]Piece, struct{}] = "blob.put"
-	FilerGet    rpc.Method[Piece, Piece]      = "blob.get" // branch.ErrNotFound for a missing blob
-	FilerDelete rpc.Method[[]ID, struct{}]    = "blob.delete"
-	FilerList   rpc.Method[Stretch, []ID]     = "blob.list"
+	FilerPut    rpc.Method[[]Piece, struct{}]   = "blob.put"
+	FilerGet    rpc.Method[Piece, Piece]        = "blob.get" // branch.ErrNotFound for a missing blob
+	FilerDelete rpc.Method[[]blob.ID, struct{}] = "blob.delete"
+	FilerList   rpc.Method[Stretch, []blob.ID]  = "blob.list"
 )
 
 // Piece names some of a blob's stored bytes, or carries them.
 type Piece struct {
-	ID     ID     `cbor:"1,keyasint,omitempty"`
-	Offset int64  `cbor:"2,keyasint,omitempty"`
-	Length int64  `cbor:"3,keyasint,omitempty"`
-	Stored []byte `cbor:"4,keyasint,omitempty"`
+	ID     blob.ID `cbor:"1,keyasint,omitempty"`
+	Offset int64   `cbor:"2,keyasint,omitempty"`
+	Length int64   `cbor:"3,keyasint,omitempty"`
+	Stored []byte  `cbor:"4,keyasint,omitempty"`
 }
 
 // filer is the driver for one file stand-in.
@@ -35,7 +36,7 @@ func (f filer) carrying(n int64) *rpc.Client {
 	return f.client
 }
 
-func (f filer) Put(ctx context.Context, id ID, stored []byte) error {
+func (f filer) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	return f.PutAll(ctx, []Piece{{ID: id, Stored: stored}})
 }
 
@@ -48,26 +49,26 @@ func (f filer) PutAll(ctx context.Context, blobs []Piece) error {
 	return err
 }
 
-func (f filer) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+func (f filer) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
 	piece, err := FilerGet.Call(ctx, f.carrying(n), &Piece{ID: id, Offset: off, Length: n})
 	if errors.Is(err, branch.ErrNotFound) {
-		return nil, ErrMissing
+		return nil, blob.ErrMissing
 	} else if err != nil {
 		return nil, err
 	}
 	return piece.Stored, nil
 }
 
-func (f filer) Delete(ctx context.Context, ids []ID) error {
+func (f filer) Delete(ctx context.Context, ids []blob.ID) error {
 	_, err := FilerDelete.Call(ctx, f.client, &ids)
 	return err
 }
 
-func (f filer) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
+func (f filer) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID, error] {
 	return list(ctx, f, Stretch{From: from, To: to})
 }
 
-func (f filer) page(ctx context.Context, stretch *Stretch) ([]ID, error) {
+func (f filer) page(ctx context.Context, stretch *Stretch) ([]blob.ID, error) {
 	ids, err := FilerList.Call(ctx, f.client, stretch)
 	if err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package blob
+package drivers
 
 import (
 	"bytes"
@@ -24,10 +24,12 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+
+	"github.com/tinedb/tine/internal/blob"
 )
 
 // KeyPrefix comes before a blob's ID in its object key.
-const KeyPrefix = Reserved + "/"
+const KeyPrefix = blob.Reserved + "/"
 
 const maxDeleteBatch = 1000
 
@@ -48,7 +50,7 @@ type s3Bucket struct {
 }
 
 // OpenS3 returns the driver for a bucket on any S3 endpoint.
-func OpenS3(ctx context.Context, c S3Config) (Driver, error) {
+func OpenS3(ctx context.Context, c S3Config) (blob.Driver, error) {
 	options := []func(*config.LoadOptions) error{
 		config.WithRegion(c.Region), config.WithBaseEndpoint(c.Endpoint),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tuneTransport)),
@@ -93,7 +95,7 @@ func patientRetryer() aws.Retryer {
 	})
 }
 
-func objectKey(id ID) *string { return aws.String(KeyPrefix + string(id)) }
+func objectKey(id blob.ID) *string { return aws.String(KeyPrefix + string(id)) }
 
 func byteRange(off, n int64) *string { return aws.String(fmt.Sprintf("bytes=%d-%d", off, off+n-1)) }
 
@@ -103,16 +105,16 @@ func isCode(err error, codes ...string) bool {
 	return errors.As(err, &failure) && slices.Contains(codes, failure.ErrorCode())
 }
 
-func (b *s3Bucket) Put(ctx context.Context, id ID, stored []byte) error {
+func (b *s3Bucket) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)})
 	return err
 }
 
-func (b *s3Bucket) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+func (b *s3Bucket) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
 	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: b.name, Key: objectKey(id), Range: byteRange(off, n)})
 	switch {
 	case isCode(err, "NoSuchKey"):
-		return nil, ErrMissing
+		return nil, blob.ErrMissing
 	case isCode(err, "InvalidRange"):
 		return nil, nil
 	case err != nil:
@@ -124,7 +126,7 @@ func (b *s3Bucket) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 	return stored, err
 }
 
-func (b *s3Bucket) Delete(ctx context.Context, ids []ID) error {
+func (b *s3Bucket) Delete(ctx context.Context, ids []blob.ID) error {
 	for batch := range slices.Chunk(ids, maxDeleteBatch) {
 		objects := make([]types.ObjectIdentifier, len(batch))
 		for i, id := range batch {
@@ -148,11 +150,11 @@ func (b *s3Bucket) deleteObjects(ctx context.Context, objects []types.ObjectIden
 	return err
 }
 
-func (b *s3Bucket) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
-	return func(yield func(ID, error) bool) {
+func (b *s3Bucket) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID, error] {
+	return func(yield func(blob.ID, error) bool) {
 		// Listing starts after a key, so start just short of from.
-		for object, err := range b.objects(ctx, KeyPrefix, *objectKey(from[:min(len(from), randomEnd)])) {
-			id := ID(strings.TrimPrefix(aws.ToString(object.Key), KeyPrefix))
+		for object, err := range b.objects(ctx, KeyPrefix, *objectKey(from.Stamp())) {
+			id := blob.ID(strings.TrimPrefix(aws.ToString(object.Key), KeyPrefix))
 			if err != nil {
 				yield("", err)
 				return

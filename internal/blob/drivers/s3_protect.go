@@ -1,4 +1,4 @@
-package blob
+package drivers
 
 import (
 	"bytes"
@@ -12,22 +12,24 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/tinedb/tine/internal/blob"
 )
 
 // A put starts an object afresh, with the bucket's defaults. So whatever protected
 // the object that it replaces has to be asked for again.
 
 // headersFor returns the headers with which to put an item.
-func (b *s3Bucket) headersFor(ctx context.Context, item Item, replaces bool) (map[string]string, error) {
+func (b *s3Bucket) headersFor(ctx context.Context, item blob.Item, replaces bool) (map[string]string, error) {
 	headers := map[string]string{}
 	for name, value := range item.Meta {
-		if ObjectHeader(name) || ProtectionHeader(name) || name == TagsMeta {
+		if blob.ObjectHeader(name) || blob.ProtectionHeader(name) || name == blob.TagsMeta {
 			headers[name] = value
 		}
 	}
-	if until, err := time.Parse(time.RFC3339, headers[lockUntil]); err == nil && time.Now().After(until) {
-		delete(headers, lockMode) // S3 refuses a retention that has ended
-		delete(headers, lockUntil)
+	if until, err := time.Parse(time.RFC3339, headers[blob.LockUntil]); err == nil && time.Now().After(until) {
+		delete(headers, blob.LockMode) // S3 refuses a retention that has ended
+		delete(headers, blob.LockUntil)
 	}
 	if !replaces {
 		return headers, nil
@@ -88,11 +90,11 @@ type encryptedBucket struct {
 	headers map[string]string
 }
 
-func (b *s3Bucket) encryptingAs(meta map[string]string) Driver {
-	return encryptedBucket{b, Encryption(meta)}
+func (b *s3Bucket) EncryptingAs(meta map[string]string) blob.Driver {
+	return encryptedBucket{b, blob.Encryption(meta)}
 }
 
-func (b encryptedBucket) Put(ctx context.Context, id ID, stored []byte) error {
+func (b encryptedBucket) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)}, withHeaders(b.headers))
 	return err
 }

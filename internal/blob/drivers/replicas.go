@@ -1,4 +1,4 @@
-package blob
+package drivers
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -47,9 +48,9 @@ type Replicas struct {
 
 // standin is the driver for one server.
 type standin interface {
-	Driver
+	blob.Driver
 	PutAll(context.Context, []Piece) error
-	page(context.Context, *Stretch) ([]ID, error)
+	page(context.Context, *Stretch) ([]blob.ID, error)
 }
 
 type member struct {
@@ -105,10 +106,10 @@ func OpenStandins(kind, secret string, addrs []string) (*Replicas, error) {
 }
 
 // Member returns the driver for the i-th server alone.
-func (r *Replicas) Member(i int) Driver { return r.members[i].standin }
+func (r *Replicas) Member(i int) blob.Driver { return r.members[i].standin }
 
 // candidates is Places with the fit servers first, and how many those are.
-func (r *Replicas) candidates(id ID, fit func(*member) bool) ([]*member, int) {
+func (r *Replicas) candidates(id blob.ID, fit func(*member) bool) ([]*member, int) {
 	var healthy, others []*member
 	for _, i := range r.Places(id) {
 		if m := r.members[i]; fit(m) {
@@ -128,7 +129,7 @@ func unavailable(action string, failures []error) error {
 
 // Get asks one server, and the next whenever one fails, lacks the blob, has it
 // damaged or is late. It mends damaged copies in the background.
-func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error) {
+func (r *Replicas) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
 	type result struct {
 		stored []byte
 		err    error
@@ -148,10 +149,10 @@ func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 		m := order[started]
 		started++
 		go func() {
-			stored, err := getVerified(calls, m, id, off, n)
-			if errors.Is(err, ErrCorrupt) {
+			stored, err := blob.GetVerified(calls, m, id, off, n)
+			if errors.Is(err, blob.ErrCorrupt) {
 				r.mendSoon(id)
-			} else if err != nil && !errors.Is(err, ErrMissing) && !errors.Is(calls.Err(), context.Canceled) {
+			} else if err != nil && !errors.Is(err, blob.ErrMissing) && !errors.Is(calls.Err(), context.Canceled) {
 				err = m.failed(err)
 			}
 			results <- result{stored, err}
@@ -166,7 +167,7 @@ func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 		case got := <-results:
 			if answers++; got.err == nil {
 				return got.stored, nil
-			} else if !errors.Is(got.err, ErrMissing) {
+			} else if !errors.Is(got.err, blob.ErrMissing) {
 				failures = append(failures, got.err)
 			}
 		case <-hedge.C:
@@ -178,22 +179,22 @@ func (r *Replicas) Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 	}
 	switch {
 	case len(failures) == 0:
-		return nil, ErrMissing
-	case !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, ErrCorrupt) }):
+		return nil, blob.ErrMissing
+	case !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, blob.ErrCorrupt) }):
 		return nil, failures[0]
 	}
 	return nil, unavailable("read it", failures)
 }
 
 // getPromptly is Get when nothing goes wrong with a small read, which needs no goroutine. Otherwise it returns nil.
-func (r *Replicas) getPromptly(ctx context.Context, id ID, off, n int64) []byte {
+func (r *Replicas) getPromptly(ctx context.Context, id blob.ID, off, n int64) []byte {
 	if n > maxBatched {
 		return nil
 	}
 	order, _ := r.candidates(id, (*member).prompt)
 	soon, cancel := context.WithTimeout(ctx, readHedge)
 	defer cancel()
-	stored, err := getVerified(soon, order[0], id, off, n)
+	stored, err := blob.GetVerified(soon, order[0], id, off, n)
 	if err == nil {
 		return stored
 	}
@@ -204,7 +205,7 @@ func (r *Replicas) getPromptly(ctx context.Context, id ID, off, n int64) []byte 
 }
 
 // mendSoon mends one blob at a time. The servers' scrubs find any that it skips.
-func (r *Replicas) mendSoon(id ID) {
+func (r *Replicas) mendSoon(id blob.ID) {
 	if r.mending.Swap(true) {
 		return
 	}
@@ -217,7 +218,7 @@ func (r *Replicas) mendSoon(id ID) {
 }
 
 // Mend overwrites the damaged copies of a blob with a sound one.
-func (r *Replicas) Mend(ctx context.Context, id ID) error {
+func (r *Replicas) Mend(ctx context.Context, id blob.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	var sound []byte
@@ -227,14 +228,14 @@ func (r *Replicas) Mend(ctx context.Context, id ID) error {
 		if i >= healthy && sound != nil && damaged != nil {
 			break
 		}
-		if stored, err := getVerified(ctx, m, id, 0, id.StoredSize()); err == nil {
+		if stored, err := blob.GetVerified(ctx, m, id, 0, id.StoredSize()); err == nil {
 			sound = stored
-		} else if errors.Is(err, ErrCorrupt) {
+		} else if errors.Is(err, blob.ErrCorrupt) {
 			damaged = append(damaged, m)
 		}
 	}
 	if sound == nil && damaged != nil {
-		return fmt.Errorf("%w, and no sound copy answers", ErrCorrupt)
+		return fmt.Errorf("%w, and no sound copy answers", blob.ErrCorrupt)
 	}
 	var err error
 	for _, m := range damaged {
@@ -246,16 +247,16 @@ func (r *Replicas) Mend(ctx context.Context, id ID) error {
 
 // List merges the servers' lists. It can do without one, since every
 // acknowledged blob is on two.
-func (r *Replicas) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
-	return func(yield func(ID, error) bool) {
+func (r *Replicas) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID, error] {
+	return func(yield func(blob.ID, error) bool) {
 		var failures []error
-		heads := make([]ID, len(r.members)) // "" once a list has ended
+		heads := make([]blob.ID, len(r.members)) // "" once a list has ended
 		advance := make([]func(), len(r.members))
 		for i, m := range r.members {
 			calls, cancel := context.WithCancel(ctx)
 			defer cancel()
 			late := time.AfterFunc(CallTimeout, cancel)
-			next, stop := iter.Pull2(list(calls, m, Stretch{From: from, To: min(to, FirstNote)}))
+			next, stop := iter.Pull2(list(calls, m, Stretch{From: from, To: min(to, blob.FirstNote)}))
 			defer stop()
 			advance[i] = func() {
 				late.Reset(CallTimeout)
@@ -268,7 +269,7 @@ func (r *Replicas) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
 			advance[i]()
 		}
 		for len(failures) < r.quorum() {
-			var least ID
+			var least blob.ID
 			for _, head := range heads {
 				if least == "" || head != "" && head < least {
 					least = head
