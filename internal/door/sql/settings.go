@@ -11,6 +11,7 @@ import (
 	"unique"
 
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -67,6 +68,10 @@ func (s *session) startSettings(parameters map[string]string) error {
 		case s.branch != nil && (name == "role" || name == "session_authorization" || strings.HasPrefix(name, "tine.")):
 			return sqlstate.Errorf(sqlstate.Denied, "permission denied to set parameter %q in a branch", name)
 		}
+	}
+	if role, ok := values[rewrite.ReplicationRole]; ok && s.branch != nil {
+		delete(values, rewrite.ReplicationRole)
+		values[rewrite.BranchReplicationRole] = role
 	}
 	s.startup = newSettings(values)
 	s.settings, s.scope.SearchPath = s.startup, s.startup.searchPath()

@@ -178,7 +178,7 @@ type captured struct {
 // statement_timeout, say) the backend stays pinned, and it is tried again later.
 func (s *session) capture() bool {
 	b := s.backend
-	custom := slices.Concat(s.custom, slices.Collect(maps.Keys(s.settings.values)))
+	custom := slices.Concat(s.custom, []string{rewrite.BranchReplicationRole}, slices.Collect(maps.Keys(s.settings.values)))
 	custom = slices.DeleteFunc(custom, func(name string) bool { return !strings.Contains(name, ".") })
 	var rows [][]string
 	s.ownInto(&rows, captureSQL, encodeJSON(append(custom, "")), strconv.FormatBool(s.opaque), sqltext.CustomSettingPattern, s.tenant.pool.config.User)

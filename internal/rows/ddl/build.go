@@ -56,8 +56,10 @@ func (b *builder) build() Migration {
 		b.after("DROP INDEX %s", index)
 	}
 	for _, p := range created {
-		if p.key != nil {
+		if p.key != nil && b.faithful {
 			b.after("%s", p.create)
+		} else if p.key != nil {
+			b.after("%s", p.create+p.switches)
 		}
 	}
 	b.commentParts(fresh)
@@ -153,7 +155,7 @@ func (b *builder) dropParts() (created []part) {
 			}); i >= 0 {
 				next = created[i]
 			}
-			if next.body != p.body || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
+			if next.body != p.body || next.switches != p.switches || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
 				dropped = append(dropped, p)
 				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
 			} else if stays[next.id()] = true; next.name != p.name {
@@ -202,6 +204,9 @@ func (b *builder) object(o object, created []part) []part {
 	case *schema.View:
 		if old, _ := was.(*schema.View); createView(o) != "" && (old == nil || o.Kind == "v" && createView(old) != createView(o)) {
 			b.before("%s", createView(o))
+		}
+		if was == nil {
+			b.viewDefaults(o)
 		}
 	case *schema.Function:
 		if old, _ := was.(*schema.Function); o.Definition != "" && (old == nil || old.Definition != o.Definition) {

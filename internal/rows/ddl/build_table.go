@@ -36,6 +36,7 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 			b.before("%s", createPartition(&t.Partitions[i]))
 		}
 	}
+	b.partitionColumns(was, t)
 	if was != nil && !emptied {
 		return created
 	}
@@ -117,11 +118,7 @@ func (b *builder) column(t *schema.Table, was, c *schema.Column, emptied bool) *
 func (b *builder) finishColumn(t *schema.Table, was, c *schema.Column) {
 	alter := "ALTER TABLE " + t.SQL() + " ALTER COLUMN " + schema.Quote(c.Name)
 	if plainDefault(c) != plainDefault(was) {
-		if plainDefault(c) == "" {
-			b.after("%s DROP DEFAULT", alter)
-		} else {
-			b.after("%s SET DEFAULT %s", alter, c.Default)
-		}
+		b.after("%s", setDefault(alter, c))
 	}
 	if c.NotNull && !was.NotNull {
 		b.after("%s SET NOT NULL", alter)

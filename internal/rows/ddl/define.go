@@ -152,6 +152,7 @@ type part struct {
 	on         schema.Name
 	body       string // its definition, without its own name where that is possible
 	create     string
+	switches   string    // what follows create, where a superuser can run it
 	comments   [2]string // on it, and on the index behind a constraint
 	index      *schema.Index
 	check      *schema.Check
@@ -185,7 +186,9 @@ func (p part) commentTargets() [2]string {
 	return [2]string{fmt.Sprintf("%s %s ON %s", strings.ToUpper(p.kind), schema.Quote(p.name), p.on.SQL()), index}
 }
 
-func (p part) define() string { return p.create + clause(" -- ", p.comments[0]+p.comments[1]) }
+func (p part) define() string {
+	return p.create + p.switches + clause(" -- ", p.comments[0]+p.comments[1])
+}
 
 func constraint(on schema.Name, name, definition, comment string) part {
 	create := fmt.Sprintf("ALTER TABLE %s ADD CONSTRAINT %s %s", on.SQL(), schema.Quote(name), definition)
@@ -222,14 +225,11 @@ func partsOf(o object) (parts []part) {
 		}
 		for i, key := range h.ForeignKeys {
 			p := constraint(h.Name, key.Name, key.Definition, key.Comment)
-			p.key = &h.ForeignKeys[i]
+			p.key, p.switches = &h.ForeignKeys[i], keySwitches(h.Name, key)
 			parts = append(parts, p)
 		}
 		for _, trigger := range h.Triggers {
-			create := trigger.Definition
-			if state := map[string]string{"D": "DISABLE", "A": "ENABLE ALWAYS", "R": "ENABLE REPLICA"}[trigger.Enabled]; state != "" {
-				create += fmt.Sprintf(";\nALTER TABLE %s %s TRIGGER %s", h.SQL(), state, schema.Quote(trigger.Name))
-			}
+			create := trigger.Definition + triggerSwitches(h.Name, trigger)
 			parts = append(parts, part{kind: kindTrigger, name: trigger.Name, on: h.Name, body: create, create: create, comments: [2]string{trigger.Comment}})
 		}
 	}
@@ -247,7 +247,7 @@ func define(o object) string {
 		}
 		text = "CREATE TABLE " + o.SQL() + " (" + strings.Join(columns, ",") + "\n)" + clause(" PARTITION BY ", o.PartitionBy) + with(o.Options)
 		for i := range o.Partitions {
-			text += ";\n" + createPartition(&o.Partitions[i])
+			text += ";\n" + createPartition(&o.Partitions[i]) + defineOwn(o.Partitions[i].Name, o.Partitions[i].Own)
 		}
 	case *schema.View:
 		text = cmp.Or(createView(o), signature(o))

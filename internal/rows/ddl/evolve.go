@@ -215,7 +215,7 @@ func (e *evolution) assemble(ctx context.Context) error {
 		if err := Register(ctx, e.tx, e.Branch, at, catalog); err != nil {
 			return err
 		}
-		e.change.Steps = append(e.change.Steps, Step{SQL: fmt.Sprintf("SELECT tine.set_generation(%d, '%s', '%s')", e.Branch, own, catalog.Generation), Enters: catalog.Generation})
+		e.change.Steps = append(e.change.Steps, entering(e.Branch, own, catalog))
 		for _, step := range steps {
 			step.Catalog = catalog
 			e.change.Steps = append(e.change.Steps, step)

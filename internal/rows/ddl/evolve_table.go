@@ -42,6 +42,7 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	}
 	next.ID, next.Family, next.Private = original.ID, original.Family, original.Private
 	next.Indexes = stable(after.Indexes, before.Indexes, original.Indexes, func(i schema.Index) string { return i.Name })
+	carrySwitches(next, original, e.renames)
 	next.Checks = stable(after.Checks, before.Checks, original.Checks, func(c schema.Check) string { return c.Name })
 
 	r := rebuild{from: original, to: next, values: map[string]string{}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -59,6 +60,11 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 		return limit
 	}
 	return err
+}
+
+// entering moves a branch on from its own generation, which is empty if it has none.
+func entering(owner branch.ID, own string, catalog *schema.Catalog) Step {
+	return Step{SQL: fmt.Sprintf("SELECT tine.set_generation(%d, '%s', '%s')", owner, own, catalog.Generation), Enters: catalog.Generation}
 }
 
 // Apply returns the generation that the delta makes of parent.

@@ -91,7 +91,7 @@ func Commands(statement string) int {
 	case strings.HasPrefix(statement, "TRUNCATE "):
 		return 0
 	case createsTrigger.MatchString(statement):
-		return 2 // the second sets when it fires
+		return 1 + strings.Count(statement, ";\nALTER TABLE ") // the rest set when it fires
 	}
 	return 1
 }

@@ -126,6 +126,11 @@ func relevant(c *schema.Catalog, s *statement) *schema.Catalog {
 	schemas := map[string]bool{"public": true}
 	for o := range chosen {
 		schemas[o.Head().Schema] = true
+		if table, ok := o.(*schema.Table); ok {
+			for _, p := range table.Partitions {
+				schemas[p.Schema] = true
+			}
+		}
 	}
 	return &schema.Catalog{
 		Schemas: slices.DeleteFunc(slices.Clone(c.Schemas), func(n *schema.Namespace) bool {

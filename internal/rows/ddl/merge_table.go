@@ -64,13 +64,15 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		func(t *schema.Table) []schema.Index { return t.Indexes })
 	merged.Checks = pieces(m, all, byName(name, "constraint", func(c *schema.Check) (string, string) { return c.Name, c.Definition + clause(" -- ", c.Comment) }),
 		func(t *schema.Table) []schema.Check { return t.Checks })
-	merged.ForeignKeys = pieces(m, all, byName(name, "constraint", func(k *schema.ForeignKey) (string, string) { return k.Name, k.Definition + clause(" -- ", k.Comment) }),
+	merged.ForeignKeys = pieces(m, all, byName(name, "constraint", func(k *schema.ForeignKey) (string, string) {
+		return k.Name, k.Definition + keySwitches(merged.Name, *k) + clause(" -- ", k.Comment)
+	}),
 		func(t *schema.Table) []schema.ForeignKey { return t.ForeignKeys })
 	merged.Triggers = pieces(m, all, byName(name, "trigger", func(g *schema.Trigger) (string, string) {
 		return g.Name, partsOf(&schema.View{Object: merged.Object, Triggers: []schema.Trigger{*g}})[0].define()
 	}), func(t *schema.Table) []schema.Trigger { return t.Triggers })
 	merged.Partitions = pieces(m, all, byName(name, "partition", func(p *schema.Partition) (string, string) {
-		text := createPartition(p)
+		text := createPartition(p) + defineOwn(p.Name, p.Own)
 		for _, part := range partsOf(&schema.Table{Partitions: []schema.Partition{*p}}) {
 			text += ";\n" + part.define()
 		}

@@ -99,6 +99,11 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.switching != nil {
+		if change, err := p.planSwitches(ctx, r, s); change != nil || err != nil {
+			return change, err
+		}
+	}
 	change := &Change{Catalog: r.Catalog}
 	t := &trial{loaded: relevant(loadable, s), missing: map[*schema.Column]string{}, restarted: map[uint32]int64{}}
 	if err := p.lend(ctx, t.loaded, func(conn *pgx.Conn) error { return t.run(ctx, conn, r, s, change) }); err != nil {

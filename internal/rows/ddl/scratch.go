@@ -175,7 +175,7 @@ func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) er
 		return err
 	}
 	verb := map[bool]string{false: "CREATE", true: "ALTER"}[hasRole]
-	if _, err := admin.Exec(ctx, fmt.Sprintf("%s ROLE %s LOGIN PASSWORD %s", verb, role, schema.Literal(p.Password))); err != nil {
+	if _, err := admin.Exec(ctx, fmt.Sprintf(roleSQL, verb, role, schema.Literal(p.Password))); err != nil {
 		return err
 	}
 	if !hasDatabase {
@@ -201,6 +201,9 @@ func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) er
 	s.pool, err = pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
 	return err
 }
+
+// roleSQL lets the role create a fixture loader's function, which may have that setting.
+const roleSQL = "%s ROLE %s LOGIN PASSWORD %s; GRANT SET ON PARAMETER session_replication_role TO %[2]s"
 
 const noticesKey = "notices"
 

@@ -30,8 +30,9 @@ type statement struct {
 	mustBeNew                                 bool            // its extension
 	extension                                 *pg.CommentStmt // that it comments on
 	restarts                                  bool            // it sets a sequence
-	absent                                    *pg.DropStmt    // of what a branch can only find to be missing
-	concurrent                                schema.Name     // the relation that it changes CONCURRENTLY, as written
+	switching                                 *switching
+	absent                                    *pg.DropStmt // of what a branch can only find to be missing
+	concurrent                                schema.Name  // the relation that it changes CONCURRENTLY, as written
 }
 
 func refuse(format string, args ...any) *pgconn.PgError {
@@ -211,6 +212,9 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		return oneOf("ALTER", alter.Objtype)
 	}
 	s.table = nameOf(alter.Relation)
+	if s.admitSwitches(alter) {
+		return nil
+	}
 	for _, node := range alter.Cmds {
 		command := node.GetAlterTableCmd()
 		if !slices.Contains(alterations, command.Subtype) {

@@ -46,6 +46,12 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 		}
 	}
 	for _, p := range after.Partitions {
+		for _, own := range p.Own {
+			c := after.Column(own.Name)
+			if own.NotNull && !c.NotNull && (everything || was(c) == nil || !was(c).In(before.Partition(p.Name)).NotNull) {
+				v.expectNone(p.Name, "", containsNulls(after, c), "SELECT FROM %s t WHERE num_nulls(%s) = 1", v.rows(p.Name), schema.Quote(c.Name))
+			}
+		}
 		if before.Partition(p.Name) == nil && slices.ContainsFunc(before.Partitions, func(p schema.Partition) bool { return p.Bound == "DEFAULT" }) {
 			v.expectNone(after.Name, "", failure("23514", "updated partition constraint for the default partition of %q would be violated by some row", p.Parent.Name),
 				"SELECT FROM %s t", v.rows(p.Name))
@@ -110,14 +116,14 @@ func (v *validator) index(p part) {
 	var values, names, collisions []string
 	for i, key := range p.index.Keys {
 		names = append(names, fmt.Sprint("k", i))
-		values = append(values, fmt.Sprintf("(%s)%s AS k%d", key.Expression, clause(" COLLATE ", key.Collation), i))
+		values = append(values, fmt.Sprintf("%s%s AS k%d", key.Operand(key.Expression), clause(" COLLATE ", key.Collation), i))
 		collisions = append(collisions, fmt.Sprintf("a.k%d %s b.k%[1]d", i, key.Operator))
 	}
 	keys := fmt.Sprintf("SELECT row_number() OVER () AS n, %s FROM %s %s WHERE %s",
 		strings.Join(values, ", "), v.rows(p.on), schema.Quote(p.on.Name), cmp.Or(p.index.Predicate, "true"))
 	list := strings.Join(names, ", ")
 	switch {
-	case p.index.Constraint == "x" || p.index.Unique && p.index.Method != "btree":
+	case p.index.Excludes():
 		v.expectNone(p.on, p.name, failure("23P01", "could not create exclusion constraint %q", p.name),
 			"WITH keys AS (%s) SELECT FROM keys a JOIN keys b ON a.n < b.n AND %s", keys, strings.Join(collisions, " AND "))
 	case p.index.Unique:

@@ -139,7 +139,8 @@ type View struct {
 	Definition string    `json:"definition"` // the SELECT
 	Options    []string  `json:"options"`    // such as check_option=local
 	Triggers   []Trigger `json:"triggers"`
-	HasRules   bool      `json:"has_rules"` // besides its definition
+	HasRules   bool      `json:"has_rules"`          // besides its definition
+	Defaults   []Column  `json:"defaults,omitempty"` // the columns that have one, with no other fields
 
 	// A materialized view has a Layout, with its columns and indexes. Rows holds what a branch last filled it with.
 	Layout   *Table `json:"layout,omitempty"`

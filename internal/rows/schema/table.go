@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -35,6 +36,8 @@ type Table struct {
 	Inherits    []Name      `json:"inherits"`     // parents by INHERITS; Live holds only the table's own rows
 	Inherited   bool        `json:"inherited"`    // it has children by INHERITS
 	RowSecurity bool        `json:"row_security"`
+	// Refused says what it has that keeps a branch from reading or writing it exactly, if anything.
+	Refused string `json:"refused,omitempty"`
 	// Trimmings are the statements that make its policies and extended statistics, for the catalogs to show.
 	Trimmings []string `json:"trimmings,omitempty"`
 	HasRules  bool     `json:"has_rules"`
@@ -94,6 +97,29 @@ func (t *Table) Parts() []Partition {
 		Indexes: t.Indexes, Checks: t.Checks, ForeignKeys: t.ForeignKeys, Triggers: t.Triggers,
 	}
 	return append([]Partition{whole}, t.Partitions...)
+}
+
+// Subtree returns the one of Parts that has this name, and then all below it.
+func (t *Table) Subtree(name Name) (parts []Partition) {
+	for _, p := range t.Parts() {
+		if p.Name == name || slices.ContainsFunc(parts, func(above Partition) bool { return above.Name == p.Parent }) {
+			parts = append(parts, p)
+		}
+	}
+	return parts
+}
+
+// In returns a column as a partition has it. p may be nil.
+func (c Column) In(p *Partition) Column {
+	if p == nil {
+		return c
+	}
+	for _, own := range p.Own {
+		if own.Name == c.Name {
+			c.Default, c.DomainDefault, c.Identity, c.NotNull = own.Default, own.DomainDefault, own.Identity, own.NotNull
+		}
+	}
+	return c
 }
 
 // Partition finds a partition by name.
@@ -223,12 +249,24 @@ type Index struct {
 	IndexComment string `json:"index_comment,omitempty"`
 }
 
+// Excludes reports whether the index is an exclusion constraint, as a key WITHOUT OVERLAPS is too.
+func (i Index) Excludes() bool { return i.Constraint == "x" || i.Unique && i.Method != "btree" }
+
 // IndexKey is one key of an index.
 type IndexKey struct {
 	Column     string `json:"column"`     // empty for an expression
 	Expression string `json:"expression"` // the expression, or the quoted column
 	Collation  string `json:"collation"`
-	Operator   string `json:"operator"` // OPERATOR(...): equality, or an exclusion constraint's operator
+	Operator   string `json:"operator"`     // OPERATOR(...): equality, or an exclusion constraint's operator
+	As         string `json:"as,omitempty"` // the type that Operator takes, if the value's own has another equality
+}
+
+// Operand returns an expression of the key's type as its Operator must be given it.
+func (k IndexKey) Operand(expression string) string {
+	if expression = "(" + expression + ")"; k.As != "" {
+		return "(" + expression + "::" + k.As + ")"
+	}
+	return expression
 }
 
 // Check is a check constraint.
@@ -255,15 +293,18 @@ type ForeignKey struct {
 	Deferred   bool     `json:"deferred"`
 	Definition string   `json:"definition"` // what follows ADD CONSTRAINT name
 	Comment    string   `json:"comment,omitempty"`
+	Period     bool     `json:"period,omitempty"` // its last column is a range that parents must cover
+	Switches   Switches `json:"switches,omitempty"`
 }
 
 // Trigger is one of the user's triggers.
 type Trigger struct {
-	Name       string `json:"name"`
-	Function   Name   `json:"function"`
-	Enabled    string `json:"enabled"`    // pg_trigger.tgenabled: O, A, R or D
-	Definition string `json:"definition"` // the CREATE TRIGGER statement
-	Comment    string `json:"comment,omitempty"`
+	Name       string   `json:"name"`
+	Function   Name     `json:"function"`
+	Enabled    string   `json:"enabled"`    // pg_trigger.tgenabled: O, A, R or D
+	Definition string   `json:"definition"` // the CREATE TRIGGER statement
+	Comment    string   `json:"comment,omitempty"`
+	Switches   Switches `json:"switches,omitempty"`
 }
 
 // Partition is a partition at any level, with what it has beyond its parent.
@@ -276,6 +317,9 @@ type Partition struct {
 	PartitionBy string `json:"partition_by"` // empty for a leaf
 	// Columns are in the partition's own order, which may not be its table's.
 	Columns []string `json:"columns"`
+	// Own are the columns whose default, expression or NOT NULL is not the table's. They have no other fields.
+	Own     []Column `json:"own,omitempty"`
+	Refused string   `json:"refused,omitempty"` // as in Table
 
 	Indexes     []Index      `json:"indexes"`
 	Checks      []Check      `json:"checks"`

@@ -114,12 +114,12 @@ func checkRules(l *landing) (rules []rule) {
 func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 	query := indexQuery{l, fmt.Sprintf("(%s) AND (%s)", cmp.Or(part.Constraint, "true"), cmp.Or(index.Predicate, "true")), index}
 	isKey := len(l.Theirs.Key) > 0 && slices.EqualFunc(index.Keys, l.Theirs.KeyColumns(), func(key schema.IndexKey, c *schema.Column) bool {
-		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal
+		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal && key.As == ""
 	})
 	detail := fmt.Sprintf("collides with another row in %q", index.Name)
 	expression := index.Predicate + join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
 	switch {
-	case index.Constraint == "x" || index.Unique && index.Method != "btree":
+	case index.Excludes():
 		if l.Theirs.Layers.IsMainNow() && !index.Deferrable {
 			return nil // main's own index checks it, and faster
 		}

@@ -20,7 +20,7 @@ type foreignKey struct {
 // References are the foreign keys that the table holds.
 func (t table) References() []foreignKey {
 	var keys []foreignKey
-	for _, part := range t.parts() {
+	for _, part := range t.Parts() {
 		for _, key := range part.ForeignKeys {
 			parent := t.b.table(t.b.Catalog.Table(key.Parent))
 			if parent.Table != nil {
@@ -83,6 +83,22 @@ func (f foreignKey) Applies() string {
 		return ""
 	}
 	return "AND (" + f.Child.Expression(f.constraint, "tine_new") + ")"
+}
+
+// ChildEnabled is true if the key's trigger on the child fires for this change, and ParentEnabled likewise.
+func (f foreignKey) ChildEnabled() string {
+	return fmt.Sprintf("(CASE WHEN tine_had THEN %s ELSE %s END)",
+		f.Child.enabled(f.Switches, schema.ChildUpdate, "O", "tine_new"), f.Child.enabled(f.Switches, schema.ChildInsert, "O", "tine_new"))
+}
+
+func (f foreignKey) ParentEnabled() string {
+	return fmt.Sprintf("(CASE WHEN tine_has THEN %s ELSE %s END)",
+		f.Parent.enabled(f.Switches, schema.ParentUpdate, "O", "tine_old"), f.Parent.enabled(f.Switches, schema.ParentDelete, "O", "tine_old"))
+}
+
+// ActsOnNone reports whether an action has an effect even where there is no child: it fires statement triggers.
+func (f foreignKey) ActsOnNone() bool {
+	return strings.ContainsAny(f.OnDelete+f.OnUpdate, "cnd") && f.Child.HasStatementTriggers(Variant{Partition: f.Child.Partition(f.ChildName)})
 }
 
 // ChildUnchanged is false for a row that may have come from another partition.

@@ -44,8 +44,10 @@ func (r *Runtime) Admit(ctx context.Context, catalog *schema.Catalog) error {
 type Translator interface {
 	// Statement translates a query.
 	Statement(sql string) string
-	// Expression translates an expression, whose columns are fields of row.
-	Expression(sql, row string) string
+	// Expression translates one of the schema's. column spells each reference to a column or a row, given its parts; a star is empty.
+	Expression(sql string, column func(reference []string) string) string
+	// Call translates an expression that has no columns, under the session's search path.
+	Call(sql string) string
 	// Trigger reads the definition of one of a table's triggers.
 	Trigger(trigger schema.Trigger) Trigger
 	// TriggerFunction names a copy of a trigger function that takes TriggerParameters.

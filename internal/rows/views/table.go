@@ -60,14 +60,34 @@ func (t table) Need(kind string, arg ...identified) string {
 	return name.Schema + "." + name.Name
 }
 
-func (t table) With(arg any) table                { t.Arg = arg; return t }
-func (t table) WithPlace() table                  { t.Placed = true; return t }
-func (t table) Row() string                       { return t.Need("rows") }
-func (t table) Role() string                      { return t.b.Role() }
-func (t table) Variables() source                 { return fromVariables }
-func (t table) Statement(sql string) string       { return t.b.translator.Statement(sql) }
-func (t table) Expression(sql, row string) string { return t.b.translator.Expression(sql, row) }
-func (t table) Keys() []*schema.Column            { return t.KeyColumns() }
+func (t table) With(arg any) table          { t.Arg = arg; return t }
+func (t table) WithPlace() table            { t.Placed = true; return t }
+func (t table) Row() string                 { return t.Need("rows") }
+func (t table) Role() string                { return t.b.Role() }
+func (t table) Variables() source           { return fromVariables }
+func (t table) Statement(sql string) string { return t.b.translator.Statement(sql) }
+func (t table) Keys() []*schema.Column      { return t.KeyColumns() }
+
+// Expression translates one of a table's, whose columns are fields of row.
+func (b *Builder) Expression(t *schema.Table, sql, row string) string {
+	return b.table(t).Expression(sql, row)
+}
+
+func (t table) Expression(sql, row string) string {
+	return t.b.translator.Expression(sql, func(reference []string) string {
+		if len(reference) > 1 {
+			return row
+		}
+		return t.field(row, reference[0])
+	})
+}
+
+func (t table) field(row, name string) string {
+	if slices.Contains([]string{"tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"}, name) {
+		return "(CASE WHEN " + refusal("the system column "+name+", in a table's definition,") + " THEN " + row + "." + name + " END)"
+	}
+	return row + "." + schema.Quote(name)
+}
 
 // Context is the source of the general view, whose gate also locks the table and notes the read.
 func (t table) Context() source {
@@ -94,9 +114,38 @@ func (t table) Extras() []*schema.Column {
 	return slices.DeleteFunc(t.All(), func(c *schema.Column) bool { return !c.Extra })
 }
 
-// Required are the columns that are NOT NULL.
-func (t table) Required() []*schema.Column {
-	return slices.DeleteFunc(t.All(), func(c *schema.Column) bool { return !c.NotNull })
+// A requirement is a column's NOT NULL.
+type requirement struct{ Name, Broken string }
+
+// Required are the NOT NULL constraints of the table and its partitions, on tine_new.
+func (t table) Required() (required []requirement) {
+	for _, c := range t.Columns {
+		broken := t.field("tine_new", c.Name) + " IS NOT DISTINCT FROM NULL"
+		if c.NotNull {
+			required = append(required, requirement{c.Name, broken})
+			continue
+		}
+		for _, p := range t.Partitions {
+			if p.PartitionBy == "" && c.In(&p).NotNull {
+				required = append(required, requirement{c.Name, fmt.Sprintf("(%s AND %s = %s)", broken, t.HolderOID("tine_new"), partitionOID(p))})
+			}
+		}
+	}
+	return required
+}
+
+// Generate computes a generated column of tine_new, as the partition that holds it does.
+func (t table) Generate(c schema.Column) string {
+	cases := ""
+	for _, p := range t.Partitions {
+		if own := c.In(&p).Default; own != c.Default && p.PartitionBy == "" {
+			cases += fmt.Sprintf(" WHEN %s THEN %s", partitionOID(p), t.Expression(own, "tine_new"))
+		}
+	}
+	if cases == "" {
+		return t.Expression(c.Default, "tine_new")
+	}
+	return fmt.Sprintf("(CASE %s%s ELSE %s END)", t.HolderOID("tine_new"), cases, t.Expression(c.Default, "tine_new"))
 }
 
 func (t table) named(names []string) []*schema.Column {
@@ -117,20 +166,17 @@ func (t table) Default(c schema.Column) string {
 	return t.Expression(c.Default, "")
 }
 
-// parts returns the table, as a partition of itself, and its partitions.
-func (t table) parts() []schema.Partition {
-	whole := schema.Partition{Name: t.Name, Indexes: t.Indexes, Checks: t.Checks, ForeignKeys: t.ForeignKeys, Triggers: t.Table.Triggers}
-	return append([]schema.Partition{whole}, t.Partitions...)
-}
-
 // Holder is the name of the table or partition that a row belongs in, or NULL if there is none.
 func (t table) Holder(row string) string {
-	return t.holder(row, "text", func(p schema.Partition) string { return schema.Literal(p.Name.Name) })
+	return t.holder(row, "text", partitionName)
 }
 
 func (t table) HolderOID(row string) string {
-	return t.holder(row, "oid", func(p schema.Partition) string { return fmt.Sprintf("%d::oid", p.OID) })
+	return t.holder(row, "oid", partitionOID)
 }
+
+func partitionName(p schema.Partition) string { return schema.Literal(p.Name.Name) }
+func partitionOID(p schema.Partition) string  { return fmt.Sprintf("%d::oid", p.OID) }
 
 func (t table) holder(row, kind string, value func(schema.Partition) string) string {
 	if t.PartitionBy == "" {
@@ -148,7 +194,7 @@ func (t table) holder(row, kind string, value func(schema.Partition) string) str
 // Conditions are the check constraints, in the order in which PostgreSQL tests them.
 func (t table) Conditions() []schema.Check {
 	var checks []schema.Check
-	for _, part := range t.parts() {
+	for _, part := range t.Parts() {
 		for _, check := range part.Checks {
 			if part.Constraint != "" {
 				check.Expression = fmt.Sprintf("CASE WHEN %s THEN %s END", part.Constraint, check.Expression)
@@ -161,16 +207,23 @@ func (t table) Conditions() []schema.Check {
 }
 
 // probe is a query for a row, given a row of type Parameter as $1 and one of the table's own as $2.
-type probe struct{ Parameter, Query string }
+type probe struct {
+	Parameter, Query string
+	Except           string // if given, true of the one row, tine_found, to pass over
+}
 
-func (p probe) identity() string { return p.Parameter + p.Query }
+func (p probe) identity() string { return p.Parameter + p.Query + p.Except }
 
 func (t table) probe(given table, relation schema.Name, condition string) string {
+	return t.Need("probe", probe{Parameter: given.Row(), Query: t.query(relation, condition) + " LIMIT 1"})
+}
+
+func (t table) query(relation schema.Name, condition string) string {
 	only := ""
 	if t.Inherited {
 		only = "ONLY"
 	}
-	return t.Need("probe", probe{given.Row(), fmt.Sprintf("SELECT * FROM %s %s t WHERE %s LIMIT 1", only, relation.SQL(), condition)})
+	return fmt.Sprintf("SELECT * FROM %s %s t WHERE %s", only, relation.SQL(), condition)
 }
 
 // rule says when an event is due.
@@ -179,14 +232,25 @@ type rule struct {
 	deferrable, deferred bool
 }
 
+// Level is that of the statement for which the object being defined works. See runtime_statements.sql.
+func (t table) Level() string {
+	switch v, writes := t.Arg.(Variant); {
+	case !writes:
+		return "tine_level"
+	case v.Cascade:
+		return "pg_trigger_depth() - 1"
+	}
+	return "pg_trigger_depth()"
+}
+
 // PutOff queues an event for the table's handler, with the rows tine_old and tine_new.
 func (t table) PutOff(event string, r rule) string {
 	initially := "NULL"
 	if r.deferrable {
 		initially = fmt.Sprint(r.deferred)
 	}
-	return fmt.Sprintf("tine_run.put_off('%s', %s, %s, %s, tine_run.pack(tine_old), tine_run.pack(tine_new))",
-		t.Need("handler"), schema.Literal(event), schema.Literal(r.name), initially)
+	return fmt.Sprintf("tine_run.put_off(%s, '%s', %s, %s, %s, tine_run.pack(tine_old), tine_run.pack(tine_new))",
+		t.Level(), t.Need("handler"), schema.Literal(event), schema.Literal(r.name), initially)
 }
 
 func (t table) HasEvents() bool {

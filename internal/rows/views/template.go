@@ -34,6 +34,8 @@ func parseTemplates() (*template.Template, string) {
 		"list":    func(columns []*schema.Column, pattern string) string { return each(columns, pattern, ", ") },
 		"all":     func(columns []*schema.Column, pattern string) string { return each(columns, pattern, " AND ") },
 		"join":    strings.Join,
+		"words":   strings.Fields,
+		"refusal": refusal,
 		"fresh":   fresh,
 		"shown":   shownColumns,
 	})
@@ -73,6 +75,11 @@ func each(columns []*schema.Column, pattern, separator string) string {
 			"@main", c.InMain("r", unpacked)+collate, "@version", c.InVersion("r", unpacked)+collate).Replace(pattern)
 	}
 	return strings.Join(parts, separator)
+}
+
+// refusal is an expression that fails, because a branch cannot do what is named.
+func refusal(what string) string {
+	return "tine_run.refuse('TN004', " + schema.Literal(what+" is not supported in a branch") + ")"
 }
 
 // shown spells "(a, b)=(1, 2)", for the detail of an error.

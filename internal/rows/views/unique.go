@@ -18,7 +18,7 @@ type unique struct {
 
 func (t table) Uniques() []unique {
 	var uniques []unique
-	for _, part := range t.parts() {
+	for _, part := range t.Parts() {
 		for _, index := range part.Indexes {
 			if index.Unique || index.Constraint == "x" {
 				uniques = append(uniques, unique{index, t, part})
@@ -40,7 +40,7 @@ func (u unique) Rule() rule       { return rule{u.Name, u.Deferrable, u.Deferred
 func (u unique) IsKey() bool {
 	return u.Unique && u.Predicate == "" && u.part.Name == u.t.Name && slices.EqualFunc(u.Keys, u.t.Keys(),
 		func(k schema.IndexKey, c *schema.Column) bool {
-			return k.Column == c.Name && k.Collation == c.Collation && k.Operator == c.Equal
+			return k.Column == c.Name && k.Collation == c.Collation && k.Operator == c.Equal && k.As == ""
 		})
 }
 
@@ -54,9 +54,9 @@ func (u unique) values(row string) []string {
 
 func collated(key schema.IndexKey) string {
 	if key.Collation == "" || key.Collation == `"default"` {
-		return "(" + key.Expression + ")"
+		return key.Operand(key.Expression)
 	}
-	return fmt.Sprintf("((%s) COLLATE %s)", key.Expression, key.Collation)
+	return fmt.Sprintf("(%s COLLATE %s)", key.Operand(key.Expression), key.Collation)
 }
 
 func (u unique) covers(row string) string {
@@ -69,6 +69,14 @@ func (u unique) Applies() string {
 		return u.covers("tine_new")
 	}
 	return fmt.Sprintf("CASE WHEN %s THEN num_nulls(%s) = 0 END", u.covers("tine_new"), strings.Join(u.values("tine_new"), ", "))
+}
+
+// Span is the last key of an index WITHOUT OVERLAPS, which may not be empty.
+func (u unique) Span() string {
+	if !u.Unique || !u.Excludes() {
+		return ""
+	}
+	return u.Keys[len(u.Keys)-1].Column
 }
 
 // Changed is true unless tine_new has the entry that tine_old had.
@@ -90,7 +98,7 @@ func (u unique) Hash() string {
 	}
 	values := []string{schema.Literal(u.Name) + "::text"}
 	for i, value := range u.values("tine_new") {
-		if strings.HasSuffix(u.Keys[i].Operator, ".=)") && hashable(u.t.Column(u.Keys[i].Column)) {
+		if strings.HasSuffix(u.Keys[i].Operator, ".=)") && u.Keys[i].As == "" && hashable(u.t.Column(u.Keys[i].Column)) {
 			values = append(values, value)
 		}
 	}
@@ -121,14 +129,13 @@ func (u unique) Search() string {
 		if key.Column == "" {
 			given = fmt.Sprintf("(SELECT %s FROM (SELECT ($1).*) given)", key.Expression)
 		}
-		match := fmt.Sprintf("%s %s %s", collated(key), key.Operator, given)
+		match := fmt.Sprintf("%s %s %s", collated(key), key.Operator, key.Operand(given))
 		if u.NullsNotDistinct {
 			match = fmt.Sprintf("(%s OR (%s) IS NULL AND %s IS NULL)", match, key.Expression, given)
 		}
 		conditions = append(conditions, match)
 	}
-	conditions = append(conditions, "("+u.t.same("t", "($2)")+") IS NOT TRUE")
-	return u.t.probe(u.t, u.part.Name, strings.Join(conditions, " AND "))
+	return u.t.Need("probe", probe{u.t.Row(), u.t.query(u.part.Name, strings.Join(conditions, " AND ")) + " LIMIT 2", u.t.same("tine_found", "($2)")})
 }
 
 func (u unique) Shown() string {

@@ -1,10 +1,8 @@
 package views
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -66,16 +64,28 @@ func (b *Builder) Writer(t *schema.Table, v Variant) schema.Name {
 		v.InPlace = ""
 	}
 	for _, trigger := range b.table(t).triggers() {
-		watched = append(watched, trigger.Columns...)
+		watched = slices.Concat(watched, trigger.Columns, trigger.sources())
 	}
 	slices.Sort(watched)
-	v.Set = slices.DeleteFunc(slices.Compact(watched), func(name string) bool { return !slices.Contains(v.Set, name) })
+	updated := b.table(t).updated(v.Set)
+	v.Set = slices.DeleteFunc(slices.Compact(watched), func(name string) bool { return !slices.Contains(updated, name) })
 	return b.table(t).require("writer", v)
 }
+
+// TruncateStages are the arguments of Truncate's function, in order.
+var TruncateStages = []string{"BEFORE", "ROWS", "AFTER"}
 
 // Truncate names a function that empties a table, or one of its partitions.
 func (b *Builder) Truncate(t *schema.Table, partition *schema.Partition) schema.Name {
 	return b.table(t).require("truncate", Variant{Partition: partition})
+}
+
+// Defaults returns the statements that give a copy of a view the view's defaults.
+func (b *Builder) Defaults(view *schema.View, copied schema.Name) (sql string) {
+	for _, c := range view.Defaults {
+		sql += fmt.Sprintf("ALTER VIEW %s ALTER %s SET DEFAULT %s;\n", copied.SQL(), schema.Quote(c.Name), b.table(nil).Default(c))
+	}
+	return sql
 }
 
 // InsteadOf names a view of rows, which is a copy of view, with view's triggers.
@@ -83,113 +93,7 @@ func (b *Builder) InsteadOf(view *schema.View, rows schema.Name) schema.Name {
 	name := schema.Name{Schema: b.Name, Name: fmt.Sprint("instead", view.OID)}
 	b.Require(name, func() string {
 		t := b.table(&schema.Table{Object: view.Object, Triggers: view.Triggers})
-		return render("instead", map[string]any{"Self": name.Schema + "." + name.Name, "Row": rows.SQL(), "Role": b.Role(), "Triggers": t.triggers()})
+		return render("instead", map[string]any{"Self": name.Schema + "." + name.Name, "Row": rows.SQL(), "Role": b.Role(), "Triggers": t.triggers(), "Defaults": b.Defaults(view, name)})
 	})
 	return name
-}
-
-// Trigger is the definition of one of the user's triggers.
-type Trigger struct {
-	Timing               string // BEFORE, AFTER or INSTEAD OF
-	Row                  bool
-	Operations           []string
-	Columns              []string // of UPDATE OF
-	When                 string   // translated, over the rows tine_old and tine_new
-	Arguments            []string
-	Deferrable, Deferred bool
-	Tables               Transitions
-}
-
-// Transitions are the names, if any, under which a trigger reads a statement's rows.
-type Transitions struct{ Old, New string }
-
-// TriggerParameters stand in for the variables of a trigger function, given the row type.
-const TriggerParameters = "new %[1]s, old %[1]s, tg_op text, tg_name name, tg_when text, tg_level text, " +
-	"tg_relid oid, tg_table_schema name, tg_table_name name, tg_relname name, tg_nargs int, tg_argv text[], " +
-	"tg_old_rows %[1]s[], tg_new_rows %[1]s[]"
-
-type trigger struct {
-	Trigger
-	t        table
-	Name     string
-	function schema.Name
-	part     schema.Partition
-}
-
-func (t table) triggers() []trigger {
-	var triggers []trigger
-	for _, part := range t.parts() {
-		for _, definition := range part.Triggers {
-			if definition.Enabled == "O" || definition.Enabled == "A" {
-				triggers = append(triggers, trigger{t.b.translator.Trigger(definition), t, definition.Name, definition.Function, part})
-			}
-		}
-	}
-	slices.SortStableFunc(triggers, func(a, b trigger) int { return cmp.Compare(a.Name, b.Name) })
-	return triggers
-}
-
-// Triggers returns those of one timing and level that a statement can fire.
-func (t table) Triggers(v Variant, timing string, row bool) []trigger {
-	triggers := slices.DeleteFunc(t.triggers(), func(g trigger) bool {
-		return g.Timing != timing || g.Row != row || !row && g.part.Name != cmp.Or(v.relation(), t.Name)
-	})
-	for i, g := range triggers {
-		if len(g.Columns) > 0 && !slices.ContainsFunc(g.Columns, func(name string) bool { return slices.Contains(v.Set, name) }) {
-			triggers[i].Operations = slices.DeleteFunc(slices.Clone(g.Operations), func(op string) bool { return op == "UPDATE" })
-		}
-	}
-	return triggers
-}
-
-// MaySkipInserts reports whether a trigger could keep a row from being inserted.
-func (b *Builder) MaySkipInserts(t *schema.Table) bool {
-	return slices.ContainsFunc(b.table(t).Triggers(Variant{}, "BEFORE", true), func(g trigger) bool { return slices.Contains(g.Operations, "INSERT") })
-}
-
-// KeepsRows reports whether a trigger will want the rows that the statement has written.
-func (t table) KeepsRows(v Variant) bool {
-	return slices.ContainsFunc(t.Triggers(v, "AFTER", false), func(g trigger) bool { return g.Tables != Transitions{} })
-}
-
-func (t table) AfterRowTriggers() []trigger { return t.Triggers(Variant{}, "AFTER", true) }
-
-func (g trigger) Event() string { return "trigger " + g.Name + " on " + g.part.SQL() }
-func (g trigger) Rule() rule    { return rule{g.Name, g.Deferrable, g.Deferred} }
-
-// ofRow evaluates an expression on the row that decides which partition's triggers fire.
-func ofRow(expression func(row string) string) string {
-	return fmt.Sprintf("(CASE tine_op WHEN 'INSERT' THEN %s ELSE %s END)", expression("tine_new"), expression("tine_old"))
-}
-
-func (g trigger) Fires() string {
-	condition := fmt.Sprintf("tine_op = ANY ('{%s}')", strings.Join(g.Operations, ","))
-	if g.Row && g.part.Constraint != "" {
-		condition += " AND " + ofRow(func(row string) string { return g.t.Expression(g.part.Constraint, row) })
-	}
-	return fmt.Sprintf("(CASE WHEN %s THEN %s END)", condition, cmp.Or(g.When, "true"))
-}
-
-func (g trigger) Call() string { return g.CallAs(g.t.Row()) }
-
-func (g trigger) CallAs(row string) string {
-	level, holder, arguments := "STATEMENT", schema.Literal(g.part.Name.Name), "NULL"
-	if g.Row {
-		level, holder = "ROW", ofRow(g.t.Holder)
-	}
-	tables := "NULL, NULL"
-	if g.Tables != (Transitions{}) && !g.Row {
-		tables = "tine_old_rows, tine_new_rows"
-	}
-	if len(g.Arguments) > 0 {
-		escape := strings.NewReplacer(`\`, `\\`, `"`, `\"`)
-		quoted := make([]string, len(g.Arguments))
-		for i, argument := range g.Arguments {
-			quoted[i] = `"` + escape.Replace(argument) + `"`
-		}
-		arguments = schema.Literal(fmt.Sprintf("[0:%d]={%s}", len(quoted)-1, strings.Join(quoted, ",")))
-	}
-	return fmt.Sprintf("%s(tine_new, tine_old, tine_op, %s, '%s', '%s', %d::oid, %s, %s, %[7]s, %d, %s, %s)",
-		g.t.b.translator.TriggerFunction(g.function, row, g.Tables), schema.Literal(g.Name), g.Timing, level,
-		g.t.OID, schema.Literal(g.part.Schema), holder, len(g.Arguments), arguments, tables)
 }

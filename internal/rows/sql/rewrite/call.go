@@ -80,6 +80,8 @@ func (t *Translation) call(n *pg.Node) {
 	case name.Name == "current_setting":
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); strings.EqualFold(setting, isolationSetting) {
 			f.Funcname, f.Args = nameNodes("tine_run", "isolation"), nil
+		} else if strings.EqualFold(setting, ReplicationRole) {
+			f.Funcname, f.Args = nameNodes("tine_run", "replication_role"), nil
 		}
 	case enumFunctions[name.Name] != "" && len(own) == 0:
 		t.callEnum(f, name.Name)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // EXECUTE in a function runs text that exists only then, and that the rewriter
@@ -33,10 +34,11 @@ type translations struct {
 
 // dynamicSQL is what a statement has missed: the text of an EXECUTE, or else a piece of a block.
 type dynamicSQL struct {
-	Path   []string `json:"path"`
-	Temp   []string `json:"temp,omitempty"`
-	OIDs   bool     `json:"oids,omitempty"`
-	Alters bool     `json:"alters,omitempty"` // what follows it can follow a change of the schema
+	Path   []string          `json:"path"`
+	Temp   []string          `json:"temp,omitempty"`
+	OIDs   bool              `json:"oids,omitempty"`
+	Alters bool              `json:"alters,omitempty"` // what follows it can follow a change of the schema
+	Tables views.Transitions `json:"tables,omitzero"`
 
 	Text       string `json:"text,omitempty"`
 	Piece      int    `json:"piece,omitempty"`
@@ -46,7 +48,7 @@ type dynamicSQL struct {
 // lookup starts the call that finds the translation of a text.
 func (t *Translation) lookup(oids bool) string {
 	t.space.keepsState.Store(true)
-	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.temp, OIDs: oids, Alters: t.alters})))) + ", "
+	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.temp, OIDs: oids, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
 // dynamic translates EXECUTE, up to the first of ends.
@@ -110,6 +112,7 @@ func (t *Translation) executed(source string) (translated string) {
 	_ = json.Unmarshal([]byte(source), &wanted)
 	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
 	u.temp, u.alters, u.inRoutine, u.outermost = slices.Concat(t.temp, wanted.Temp), wanted.Alters, true, true
+	u.transitions = wanted.Tables
 	if u.oids = wanted.OIDs; known != nil {
 		u.temp = append(u.temp, known.temp...)
 		defer func() { known.temp = append(known.temp, u.result.CreatesTemp...) }()

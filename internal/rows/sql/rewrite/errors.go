@@ -80,7 +80,7 @@ func withOriginal(sql, original string) string {
 
 var (
 	rewrittenFrame   = regexp.MustCompile(`^SQL statement "\S+ /\*tine ([0-9a-f]*)\*/`)
-	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\],[^)]*\)`)
+	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
 )
 
 // clientFrames keeps the lines of a context that are about the user's own functions.

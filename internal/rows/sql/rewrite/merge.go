@@ -26,6 +26,9 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	m := &merging{Translation: t, MergeStmt: n.GetMergeStmt(), helpers: n.GetMergeStmt().WithClause}
 	t.noteWrite("MERGE")
 	t.refuseVersions(m.ReturningList, slices.DeleteFunc([]string{"old", "new"}, func(name string) bool { return name == nameOf(m.SourceRelation) || name == aliasOf(m.Relation) })...)
+	if name := aliasOf(m.Relation); name == nameOf(m.SourceRelation) {
+		panic(sqlstate.Errorf("42712", `name "%s" specified more than once`, name))
+	}
 	m.readSource()
 	var arms []*pg.Node
 	earlier := map[pg.MergeMatchKind][]*pg.Node{}

@@ -142,20 +142,28 @@ func sqlBody(parsed *pg.Node, quoted string) []*pg.Node {
 // translator serves package views.
 type translator struct{ t *Translation }
 
-func (x translator) Statement(sql string) string { return x.t.nested(nil).statementText(sql) }
+func (x translator) Statement(sql string) string {
+	t := x.t.nested(nil)
+	t.probing = true
+	return t.statementText(sql)
+}
 
-func (x translator) Expression(sql, row string) string {
+func (x translator) Expression(sql string, column func(reference []string) string) string {
 	e := expression(sql)
 	x.t.nested(nil).walk(e)
 	inspect(e, func(n *pg.Node) bool {
 		c := n.GetColumnRef()
-		if c != nil && len(c.Fields) == 1 {
-			n.Node = expression(row + "." + schema.Quote(qualified(c.Fields).Name)).Node
-		} else if c != nil { // the whole row
-			n.Node = expression(row).Node
+		if c != nil {
+			n.Node = expression(column(nameParts(c.Fields))).Node
 		}
 		return c == nil && !settleLiteral(n)
 	})
+	return deparseExpression(e)
+}
+
+func (x translator) Call(sql string) string {
+	e := expression(sql)
+	x.t.nested(x.t.Path).walk(e)
 	return deparseExpression(e)
 }
 
@@ -197,19 +205,10 @@ func (x translator) Trigger(trigger schema.Trigger) views.Trigger {
 		}
 	}
 	if s.WhenClause != nil {
-		x.t.nested(nil).walk(s.WhenClause)
-		inspect(s.WhenClause, func(n *pg.Node) bool {
-			if c := n.GetColumnRef(); c != nil {
-				c.Fields[0] = pg.MakeStrNode("tine_" + nameParts(c.Fields)[0])
-			}
-			return true
-		})
 		g.When = deparseExpression(s.WhenClause)
 	}
 	for _, n := range s.TransitionRels {
-		if transition := n.GetTriggerTransition(); s.Row {
-			g.When = refusal(unsupported("trigger %s, a row trigger with transition tables,", trigger.Name))
-		} else if transition.IsNew {
+		if transition := n.GetTriggerTransition(); transition.IsNew {
 			g.Tables.New = transition.Name
 		} else {
 			g.Tables.Old = transition.Name

@@ -112,11 +112,10 @@ func (t *Translation) relation(n *pg.Node) {
 	}
 	switch {
 	case relation.CTE != nil:
-	case r.Schemaname == "" && r.Relname == t.transitions.Old:
-		replace(n, parse("SELECT * FROM pg_catalog.unnest(tg_old_rows)"))
-	case r.Schemaname == "" && r.Relname == t.transitions.New:
-		replace(n, parse("SELECT * FROM pg_catalog.unnest(tg_new_rows)"))
+	case r.Schemaname == "" && t.transitions.Query(r.Relname) != "":
+		replace(n, parse(t.transitions.Query(r.Relname)))
 	case relation.Table != nil:
+		t.checkUsable(relation)
 		t.result.readsTable = true
 		if t.inline(n, relation.Table) {
 			return
@@ -183,7 +182,7 @@ func (t *Translation) partOf(relation Relation, descendants bool) string {
 	case constraint == "":
 		return ""
 	}
-	return fmt.Sprintf("SELECT * FROM %s tine_t WHERE %s", t.builder.Rows(table).SQL(), translator{t}.Expression(constraint, "tine_t"))
+	return fmt.Sprintf("SELECT * FROM %s tine_t WHERE %s", t.builder.Rows(table).SQL(), t.builder.Expression(relation.Table, constraint, "tine_t"))
 }
 
 // family returns a table and all that inherit from it.

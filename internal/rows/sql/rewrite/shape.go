@@ -130,7 +130,7 @@ func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
 	*returning = expanded
 	if contains(n, func(part *pg.Node) bool {
 		names := append(nameParts(part.GetColumnRef().GetFields()), part.GetResTarget().GetName())
-		return part.GetColumnRef() != nil && (isStar(part) || qualified(part.GetColumnRef().Fields).Name == src.alias) ||
+		return part.GetColumnRef() != nil && (isStar(part) || slices.Contains([]string{src.alias, "old", "new"}, qualified(part.GetColumnRef().Fields).Name)) ||
 			slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "tine_") })
 	}) {
 		return nil

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,7 +84,7 @@ func (t *Translation) arbiters(conflict *pg.OnConflictClause, relation Relation)
 		case len(infer.GetIndexElems()) > 0 && !infers(infer, index):
 		case index.Deferrable:
 			panic(sqlstate.Errorf(sqlstate.Prerequisite, "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters"))
-		case updates && index.Constraint == "x":
+		case updates && index.Excludes():
 			panic(sqlstate.Errorf(sqlstate.WrongObject, "ON CONFLICT DO UPDATE not supported with exclusion constraints"))
 		default:
 			names = append(names, index.Name)
@@ -101,18 +102,24 @@ func (t *Translation) arbiters(conflict *pg.OnConflictClause, relation Relation)
 func infers(infer *pg.InferClause, index schema.Index) bool {
 	var wanted, keys, given []string
 	for _, n := range infer.IndexElems {
-		if element := n.GetIndexElem(); element.Expr != nil {
-			wanted = append(wanted, outline(element.Expr))
-		} else {
-			wanted = append(wanted, outline(column(element.Name)))
+		element := n.GetIndexElem()
+		if len(element.Opclass) > 0 {
+			panic(unsupported("an operator class in ON CONFLICT"))
 		}
+		key := outline(cmp.Or(element.Expr, column(element.Name)))
+		if collation := qualified(element.Collation).Name; collation != "" && !slices.ContainsFunc(index.Keys, func(k schema.IndexKey) bool {
+			return k.Collation != "" && outline(expression(k.Expression)) == key && qualified(expression("x COLLATE "+k.Collation).GetCollateClause().Collname).Name == collation
+		}) {
+			return false
+		}
+		wanted = append(wanted, key)
 	}
 	for _, key := range index.Keys {
 		keys = append(keys, outline(expression(key.Expression)))
 	}
 	slices.Sort(wanted)
 	slices.Sort(keys)
-	if !index.Unique || !slices.Equal(slices.Compact(wanted), slices.Compact(keys)) {
+	if index.Excludes() || !slices.Equal(slices.Compact(wanted), slices.Compact(keys)) {
 		return false
 	}
 	for _, term := range conjuncts(infer.WhereClause) {

@@ -24,9 +24,9 @@ func (t *Translation) passes(n *pg.Node) bool {
 	case *pg.Node_VariableSetStmt:
 		t.checkSet(v.VariableSetStmt)
 		t.noteState()
-		return !t.namesIsolation(n)
+		return !t.namesIsolation(n) && !namesRole(n)
 	case *pg.Node_VariableShowStmt:
-		return !t.namesIsolation(n)
+		return !t.namesIsolation(n) && !namesRole(n)
 	case *pg.Node_DiscardStmt, *pg.Node_DeallocateStmt, *pg.Node_ClosePortalStmt:
 		return !t.inRoutine
 	}
@@ -49,6 +49,7 @@ func (t *Translation) checkSetting(name string) {
 }
 
 func (t *Translation) checkSet(s *pg.VariableSetStmt) {
+	redirectRole(s)
 	values := settingValues(s)
 	switch name := strings.ToLower(s.Name); {
 	case t.inRoutine && strings.Contains(name, "transaction") && contains(s, func(n *pg.Node) bool { return strings.EqualFold(n.GetAConst().GetSval().GetSval(), "serializable") }):
@@ -78,6 +79,10 @@ func settingValues(s *pg.VariableSetStmt) []string {
 func (t *Translation) utility(n *pg.Node) bool {
 	switch v := n.Node.(type) {
 	case *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt, *pg.Node_TransactionStmt:
+		if namesRole(n) {
+			t.passRole(n)
+			break
+		}
 		t.passForSerializable(n)
 		return !t.inRoutine
 	case *pg.Node_FetchStmt:
@@ -177,6 +182,8 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 		for _, c := range table.Columns {
 			if c.Generated != "" && slices.Contains(listed, c.Name) {
 				panic(sqlstate.Errorf(sqlstate.InvalidReference, `column "%s" is a generated column`, c.Name))
+			} else if c.Generated != "" && contains(pg.MakeListNode([]*pg.Node{s.WhereClause}), func(n *pg.Node) bool { return qualified(n.GetColumnRef().GetFields()).Name == c.Name }) {
+				panic(sqlstate.Errorf(sqlstate.InvalidReference, "generated columns are not supported in COPY FROM WHERE conditions"))
 			} else if c.Generated == "" && len(listed) == 0 {
 				s.Attlist = append(s.Attlist, pg.MakeStrNode(c.Name))
 			}
@@ -235,7 +242,11 @@ func (t *Translation) truncate(n *pg.Node) {
 			}
 			relations = append(relations, Relation{Name: child.Name, Table: child})
 		}
-		steps = append(steps, t.builder.Truncate(relation.Table, relation.Partition).SQL()+"()")
+	}
+	for _, stage := range views.TruncateStages {
+		for _, relation := range relations {
+			steps = append(steps, t.builder.Truncate(relation.Table, relation.Partition).SQL()+"('"+stage+"')")
+		}
 	}
 	t.noteWrite("TRUNCATE TABLE")
 	var statements []string

@@ -65,6 +65,13 @@ func base(view *schema.View) (*pg.SelectStmt, *pg.RangeVar) {
 
 // writtenColumns describes a relation's columns by the table columns that a write to them sets.
 func (t *Translation) writtenColumns(relation Relation, command string) *schema.Table {
+	if relation.Partition != nil {
+		own := &schema.Table{}
+		for _, c := range relation.Table.Columns {
+			own.Columns = append(own.Columns, c.In(relation.Partition))
+		}
+		return own
+	}
 	if relation.View == nil || t.hasInsteadTrigger(relation.View, command) {
 		return relation.Table
 	}
@@ -77,6 +84,9 @@ func (t *Translation) writtenColumns(relation Relation, command string) *schema.
 		var c schema.Column
 		if source := qualified(s.TargetList[i].GetResTarget().Val.GetColumnRef().GetFields()).Name; below != nil && below.Column(source) != nil {
 			c = *below.Column(source)
+		}
+		if c.Generated+c.Identity != "" && c.Identity != "d" && slices.ContainsFunc(relation.View.Defaults, func(d schema.Column) bool { return d.Name == name }) {
+			panic(unsupported("writing through view %s, which has a default for a generated column,", relation.Name.Name))
 		}
 		c.Name = name
 		table.Columns = append(table.Columns, c)
@@ -122,6 +132,6 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 		if i := slices.IndexFunc(view.Options, func(o string) bool { return strings.HasPrefix(o, "check_option=") }); i >= 0 {
 			options = "WITH (" + view.Options[i] + ")"
 		}
-		return createView(self, view, options, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role)
+		return createView(self, view, options, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role) + ";" + t.builder.Defaults(view, self)
 	})
 }

@@ -63,12 +63,26 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	case command != "INSERT" && command != "COPY FROM" && (table.Inherited && r.Inh || table.PartitionBy != "" && relation.Partition == nil && !r.Inh):
 		panic(unsupported("%s on a whole inheritance tree, or on ONLY a partitioned table,", command))
 	}
+	t.checkUsable(relation)
 	t.noteWrite(command)
 	t.result.target, t.result.readsTable, t.runsCode = r.Relname, true, true
 	if command != "INSERT" || relation.View != nil || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
 		t.result.Retryable = true
 	}
 	return relation
+}
+
+// checkUsable refuses a table whose rows a branch could not read and write as PostgreSQL would.
+func (t *Translation) checkUsable(relation Relation) {
+	reason := ""
+	if relation.Partition != nil {
+		reason = relation.Partition.Refused
+	} else if relation.Table != nil {
+		reason = relation.Table.Refused
+	}
+	if reason != "" && !t.probing {
+		panic(unsupported("using table %s, which has %s,", relation.Name.Name, reason))
+	}
 }
 
 func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command string, variant views.Variant) {
@@ -121,6 +135,16 @@ func (t *Translation) refuseVersions(returning []*pg.Node, names ...string) {
 		return len(n.GetColumnRef().GetFields()) > 0 && slices.Contains(names, nameParts(n.GetColumnRef().Fields)[0])
 	}) {
 		panic(unsupported("returning the old row of an upsert, or old and new in MERGE,"))
+	}
+}
+
+// refuseWholeVersions keeps PostgreSQL 18's old and new from showing the columns that a relation gains for ctid.
+func (t *Translation) refuseWholeVersions(r *pg.RangeVar, returning []*pg.Node) {
+	if t.placed[r] && t.space.environment.Version >= 180000 && contains(pg.MakeListNode(returning), func(n *pg.Node) bool {
+		parts := nameParts(n.GetColumnRef().GetFields())
+		return len(parts) > 0 && (parts[0] == "old" || parts[0] == "new") && (len(parts) == 1 || isStar(n))
+	}) {
+		panic(unsupported("returning the whole of old or new, beside ctid,"))
 	}
 }
 
@@ -199,6 +223,7 @@ func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 			panic(generatedError(c, `column "%s" can only be updated to DEFAULT`))
 		}
 	}
+	t.refuseWholeVersions(s.Relation, s.ReturningList)
 	s.FromClause = t.guardFrom(s.FromClause, s.WhereClause)
 	t.walkAll(s.FromClause, s.TargetList, s.ReturningList, []*pg.Node{s.WhereClause})
 	t.pointAtWriter(s.Relation, relation, "UPDATE", views.Variant{Set: targetNames(s.TargetList), Repeat: repeat})
@@ -206,6 +231,7 @@ func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 
 func (t *Translation) delete(s *pg.DeleteStmt, repeat views.Repeat) {
 	relation := t.target(s.Relation, "DELETE")
+	t.refuseWholeVersions(s.Relation, s.ReturningList)
 	s.UsingClause = t.guardFrom(s.UsingClause, s.WhereClause)
 	t.walkAll(s.UsingClause, s.ReturningList, []*pg.Node{s.WhereClause})
 	t.pointAtWriter(s.Relation, relation, "DELETE", views.Variant{Repeat: repeat})

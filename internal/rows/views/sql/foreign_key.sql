@@ -9,7 +9,9 @@ BEGIN
     IF tine_nulls > 0 THEN
         RETURN {{if $f.MatchFull}}tine_nulls = {{len $f.Columns}}{{else}}true{{end}};
     END IF;
-{{- if $f.ByKey}}
+{{- if $f.Period}}
+    RETURN {{refusal "writing a foreign key with PERIOD"}};
+{{- else if $f.ByKey}}
     {{$f.Pairs "tine_parent.@parent := tine_new.@child;" " "}}
     IF tine_run.lock_row({{$p.ID}}, {{$p.Hash "tine_parent"}}, 1, 'w') THEN
         tine_parent := {{$p.Need "find"}}(tine_parent);

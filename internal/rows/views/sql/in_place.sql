@@ -31,6 +31,6 @@ BEGIN
 END $$;
 CREATE TRIGGER "2 write" INSTEAD OF {{.Arg.InPlace}} ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_write();
 {{if .HasEvents}}
-CREATE TRIGGER "3 events" AFTER {{.Arg.InPlace}} ON {{.Self}} EXECUTE FUNCTION tine_run.end_statement();
+CREATE TRIGGER "4 events" AFTER {{.Arg.InPlace}} ON {{.Self}} EXECUTE FUNCTION tine_run.end_statement();
 {{end}}
 {{end}}

@@ -109,6 +109,9 @@ DECLARE
     tine_found {{.Row}};
 BEGIN
     FOR tine_found IN {{.Statement .Arg.Query}} LOOP
+    {{- with .Arg.Except}}
+        CONTINUE WHEN {{.}};
+    {{- end}}
         RETURN tine_found;
     END LOOP;
     RETURN NULL;

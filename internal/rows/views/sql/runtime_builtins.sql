@@ -11,6 +11,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF lower(name) ~ '^(tine\.|role$|session_authorization$|standard_conforming_strings$|client_encoding$)' THEN
         RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
+    ELSIF lower(name) = 'session_replication_role' THEN
+        RETURN tine_run.set_replication_role(value, is_local);
     ELSIF lower(name) = 'restrict_nonsystem_relation_kind' THEN
         RETURN value; -- pg_dump sets it, and it would shut out the views that stand for tables
     END IF;

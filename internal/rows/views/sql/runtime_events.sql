@@ -10,17 +10,17 @@ CREATE OR REPLACE FUNCTION tine_run.next_position() RETURNS int8
 LANGUAGE sql RETURN set_config('tine.events', (('0' || tine_run.recall('tine.events'))::int8 + 1)::text, true)::int8;
 
 -- by_default is NULL for what cannot be deferred.
-CREATE OR REPLACE FUNCTION tine_run.put_off(handler text, name text, rule text, by_default bool, old_row text, new_row text) RETURNS bool
+CREATE OR REPLACE FUNCTION tine_run.put_off(level int, handler text, name text, rule text, by_default bool, old_row text, new_row text) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     INSERT INTO tine_run.events (depth, position, handler, name, rule, old_row, new_row) VALUES (
-        CASE WHEN by_default IS NOT NULL AND tine_run.deferred(rule, by_default) THEN 0 ELSE pg_trigger_depth() END,
+        CASE WHEN by_default IS NOT NULL AND tine_run.deferred(rule, by_default) THEN 0 ELSE level END,
         tine_run.next_position(), handler, name, rule, old_row, new_row);
     RETURN true;
 END $$;
 
--- Handles the events from one depth to another, and those that they cause.
-CREATE OR REPLACE FUNCTION tine_run.drain(shallowest int, deepest int, rules text[]) RETURNS bool
+-- Handles the events from one depth to another that follow a position, and those that they cause.
+CREATE OR REPLACE FUNCTION tine_run.drain(shallowest int, deepest int, rules text[], floor int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
     event tine_run.events;
@@ -29,7 +29,7 @@ BEGIN
         FOR event IN
             WITH due AS (
                 DELETE FROM tine_run.events
-                WHERE xact = pg_current_xact_id() AND depth BETWEEN shallowest AND deepest
+                WHERE xact = pg_current_xact_id() AND depth BETWEEN shallowest AND deepest AND position > floor
                   AND (rules IS NULL OR depth > 0 OR rule = ANY (rules))
                 RETURNING *)
             SELECT * FROM due ORDER BY position
@@ -41,20 +41,11 @@ BEGIN
     RETURN true;
 END $$;
 
-CREATE OR REPLACE FUNCTION tine_run.end_statement() RETURNS trigger
-LANGUAGE plpgsql AS $$
-BEGIN
-    IF tine_run.recall('tine.events') <> '' THEN
-        PERFORM tine_run.drain(pg_trigger_depth(), 1000000, NULL);
-    END IF;
-    RETURN NULL;
-END $$;
-
 CREATE OR REPLACE FUNCTION tine_run.end_transaction() RETURNS trigger
 LANGUAGE plpgsql AS $$
 BEGIN
     IF tine_run.recall('tine.drained') <> 'after ' || tine_run.recall('tine.events') THEN
-        PERFORM tine_run.drain(0, 1000000, NULL);
+        PERFORM tine_run.drain(0, 1000000, NULL, 0);
         PERFORM set_config('tine.drained', 'after ' || tine_run.recall('tine.events'), true);
     END IF;
     RETURN NULL;
@@ -75,9 +66,29 @@ BEGIN
         CASE WHEN rules IS NOT NULL THEN nullif(tine_run.recall('tine.constraints'), '')::jsonb - rules END, '{}'))::text, true)
     FROM unnest(coalesce(rules, '{""}')) rule;
     IF NOT deferred AND pg_current_xact_id_if_assigned() IS NOT NULL AND current_setting('transaction_read_only') = 'off' THEN
-        PERFORM tine_run.drain(0, CASE pg_trigger_depth() WHEN 0 THEN 1000000 ELSE 0 END, rules);
+        PERFORM tine_run.drain(0, CASE pg_trigger_depth() WHEN 0 THEN 1000000 ELSE 0 END, rules, 0);
     END IF;
 END $$;
+
+-- The real session_replication_role would silence Tine's triggers too, so a branch sets this in its place. See rewrite.ReplicationRole.
+CREATE OR REPLACE FUNCTION tine_run.replication_role() RETURNS text
+LANGUAGE sql STABLE RETURN coalesce(nullif(lower(current_setting('tine_session.replication_role', true)), ''), 'origin');
+
+CREATE OR REPLACE FUNCTION tine_run.replica() RETURNS bool
+LANGUAGE sql STABLE RETURN tine_run.replication_role() = 'replica';
+
+CREATE OR REPLACE FUNCTION tine_run.set_replication_role(role text, is_local bool) RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF lower(role) NOT IN ('origin', 'replica', 'local') THEN
+        RAISE 'invalid value for parameter "session_replication_role": "%"', role USING ERRCODE = 'invalid_parameter_value';
+    END IF;
+    RETURN lower(coalesce(nullif(set_config('tine_session.replication_role', role, is_local), ''), 'origin'));
+END $$;
+
+-- Hands a row to whoever inserted it, and keeps nothing. See stock.sql.
+CREATE OR REPLACE FUNCTION tine_run.catch() RETURNS trigger
+LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('tine.caught', tine_run.pack(NEW), true); RETURN NULL; END $$;
 
 -- Accepts a row and keeps nothing, to give a rewritten statement its count and its RETURNING.
 CREATE OR REPLACE FUNCTION tine_run.echo() RETURNS trigger

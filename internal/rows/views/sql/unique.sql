@@ -31,7 +31,7 @@ END $$
         tine_done := tine_run.lost_race();
     END IF;
     {{- template "unique violation" .}}
-{{- else if and .Key (not $u.IsKey) (ne $u.Constraint "x")}}tine_done := {{.PutOff $u.Event $u.Rule}};
+{{- else if and .Key (not $u.IsKey) (not $u.Excludes)}}tine_done := {{.PutOff $u.Event $u.Rule}};
 {{- else}}
     RAISE 'in a branch, constraint "%" must hold after every row', {{literal $u.Name}}
     USING ERRCODE = 'TN004', HINT = 'Change the rows in an order that keeps them apart.';
@@ -48,7 +48,7 @@ END $$
 {{end}}
 
 {{define "unique violation"}}{{$u := .Arg}}
-{{- if eq $u.Constraint "x"}}
+{{- if $u.Excludes}}
     RAISE 'conflicting key value violates exclusion constraint "%"', {{literal $u.Name}} USING ERRCODE = 'exclusion_violation',
         DETAIL = 'Key ' || {{$u.Shown}} || ' conflicts with an existing key.',
 {{- else}}

@@ -8,7 +8,7 @@ SELECT {{list .All "@field AS @name"}}, tine_layer, tine_branch, tine_from, tine
 SELECT * {{if $v.Upsert}}, NULL::{{.Row}} AS tine_existing{{end}} FROM {{if $v.Placed}}{{.Need "placed"}}{{else}}{{.Row}}{{end}} tine_t
 {{- end}}
 {{with $v.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}} {{if $v.Barrier}}OFFSET 0{{end}};
-{{range .Columns}}{{$default := $.Default .}}{{if $default}}
+{{range .Columns}}{{$default := $.Default (.In $v.Partition)}}{{if $default}}
 ALTER VIEW {{$.Self}} ALTER {{quote .Name}} SET DEFAULT {{$default}};
 {{end}}{{end}}
 GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
@@ -52,13 +52,17 @@ BEGIN
     IF {{.Fires}} THEN
         tine_before := CASE WHEN tine_op <> 'INSERT' THEN {{$.Need "own"}}(tine_old) END;
     {{- range $.Columns}}{{if .Generated}}
-        IF tine_op <> 'DELETE' THEN tine_new.{{quote .Name}} := NULL; END IF;
+        IF tine_op = 'UPDATE' THEN tine_new.{{quote .Name}} := NULL; END IF;
     {{- end}}{{end}}
         tine_found := {{.Call}};
         IF tine_found IS NOT DISTINCT FROM NULL THEN
             RETURN NULL;
         ELSIF tine_op <> 'INSERT' AND tine_before IS DISTINCT FROM {{$.Need "own"}}(tine_old) THEN
             {{template "changed by a trigger"}}
+    {{- if and $.PartitionBy (or (not $v.Partition) $v.Partition.PartitionBy)}}
+        ELSIF tine_op = 'INSERT' AND {{$.HolderOID "tine_found"}} IS DISTINCT FROM {{$.HolderOID "tine_new"}} THEN
+            RAISE 'moving row to another partition during a BEFORE FOR EACH ROW trigger is not supported' USING ERRCODE = 'feature_not_supported';
+    {{- end}}
         ELSIF tine_op <> 'DELETE' THEN
             tine_new := tine_found;
         END IF;
@@ -78,10 +82,9 @@ BEGIN
     {{- end}}
     END IF;
 {{- end}}
-    tine_done := {{.Need "put"}}(tine_old, tine_new);
+    tine_done := {{.Need "put"}}(tine_old, tine_new, {{.Level}});
 {{- if .KeepsRows $v}}
-    INSERT INTO tine_run.events (depth, position, handler, name, rule, old_row, new_row)
-    VALUES (-pg_trigger_depth(), tine_run.next_position(), '{{.Self}}', tine_op, '', tine_run.pack(tine_old), tine_run.pack(tine_new));
+    tine_done := tine_run.put_off(-({{.Level}}), '', '{{.Subject $v}} ' || tine_op, '', NULL, tine_run.pack(tine_old), tine_run.pack(tine_new));
 {{- end}}
 {{- range .Triggers $v "AFTER" true}}
     IF {{.Fires}} THEN
@@ -98,43 +101,16 @@ BEGIN
 END $$;
 CREATE TRIGGER "2 write" INSTEAD OF INSERT OR UPDATE OR DELETE ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION {{.Self}}_write();
 
-{{if and .HasEvents (not $v.Cascade)}}
-CREATE TRIGGER "3 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION tine_run.end_statement();
-{{end}}
-
-{{if or (.Triggers $v "BEFORE" false) (.Triggers $v "AFTER" false)}}
-CREATE FUNCTION {{.Self}}_statement() RETURNS trigger LANGUAGE plpgsql AS $$
-DECLARE
-    tine_old {{.Row}};
-    tine_new {{.Row}};
-    tine_op text := TG_OP;
-    tine_old_rows {{.Row}}[];
-    tine_new_rows {{.Row}}[];
-BEGIN
-{{- if .KeepsRows $v}}
-    WITH kept AS (
-        DELETE FROM tine_run.events
-        WHERE TG_WHEN = 'AFTER' AND (xact, depth, handler, name) = (pg_current_xact_id(), -pg_trigger_depth(), '{{.Self}}', tine_op) RETURNING *)
-    SELECT array_agg(tine_run.unpack(old_row, tine_old) ORDER BY position), array_agg(tine_run.unpack(new_row, tine_new) ORDER BY position)
-    INTO tine_old_rows, tine_new_rows FROM kept;
-{{- end}}
-{{- range .Triggers $v "BEFORE" false}}
-    PERFORM {{.Call}} WHERE TG_WHEN = 'BEFORE' AND {{.Fires}};
-{{- end}}
-{{- range .Triggers $v "AFTER" false}}
-    PERFORM {{.Call}} WHERE TG_WHEN = 'AFTER' AND {{.Fires}};
-{{- end}}
-    RETURN NULL;
-END $$;
-CREATE TRIGGER "0 before" BEFORE INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION {{.Self}}_statement();
-CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION {{.Self}}_statement();
+{{if .HasStatementTriggers $v}}{{template "statement triggers" .}}{{end}}
+{{if and (or .HasEvents (.HasStatementTriggers $v)) (not $v.Cascade)}}
+CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION tine_run.end_statement();
 {{end}}
 {{end}}
 
 {{/* The constraints that a row meets or breaks by itself, in PostgreSQL's order. */}}
 {{define "check row"}}
 {{- range .Columns}}{{if .Generated}}
-        tine_new.{{quote .Name}} := {{$.Expression .Default "tine_new"}};
+        tine_new.{{quote .Name}} := {{$.Generate .}};
 {{- end}}{{if ne .Type .Stored}}
         tine_done := {{$.Expression (printf "%s::%s IS NULL" (quote .Name) .Type) "tine_new"}};
 {{- end}}{{end}}
@@ -156,9 +132,9 @@ CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE F
     {{- end}}
 {{- end}}
 {{- with .Required}}
-        IF {{range $i, $c := .}}{{if $i}} OR {{end}}tine_new.{{quote .Name}} IS NOT DISTINCT FROM NULL{{end}} THEN
+        IF {{range $i, $c := .}}{{if $i}} OR {{end}}{{.Broken}}{{end}} THEN
         {{- range .}}
-            IF tine_new.{{quote .Name}} IS NOT DISTINCT FROM NULL THEN
+            IF {{.Broken}} THEN
                 RAISE 'null value in column "%" of relation "%" violates not-null constraint', {{literal .Name}}, {{$.Holder "tine_new"}}
                 USING ERRCODE = 'not_null_violation', COLUMN = {{literal .Name}}, {{template "failing row" $}};
             END IF;
@@ -171,6 +147,11 @@ CREATE TRIGGER "4 after" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE F
             USING ERRCODE = 'check_violation', CONSTRAINT = {{literal .Name}}, {{template "failing row" $}};
         END IF;
 {{- end}}
+{{- range .Uniques}}{{with .Span}}
+        IF isempty(tine_new.{{quote .}}) THEN
+            RAISE 'empty WITHOUT OVERLAPS value found in column "%" in relation "%"', {{literal .}}, {{$.Holder "tine_new"}} USING ERRCODE = 'check_violation';
+        END IF;
+{{- end}}{{end}}
 {{- end}}
 
 {{define "changed by a trigger" -}}
@@ -186,7 +167,7 @@ DETAIL = 'Failing row contains (' || array_to_string(ARRAY[{{list .All "tine_run
 {{/* Replaces one row by another, either of which may be NULL, and sees to the
 constraints between rows. What holds at once needs no event. */}}
 {{define "put"}}
-CREATE FUNCTION {{.Self}}(tine_old {{.Row}}, tine_new {{.Row}}) RETURNS bool LANGUAGE plpgsql AS $$
+CREATE FUNCTION {{.Self}}(tine_old {{.Row}}, tine_new {{.Row}}, tine_level int) RETURNS bool LANGUAGE plpgsql AS $$
 DECLARE
     tine_had bool := tine_old IS DISTINCT FROM NULL;
     tine_has bool := tine_new IS DISTINCT FROM NULL;
@@ -221,7 +202,13 @@ END $$
 {{define "check foreign keys"}}
 {{- range .Referrers}}
     IF tine_had AND (NOT tine_has OR NOT {{.ParentUnchanged}}) AND tine_run.lock_row({{$.ID}}, {{$.Hash "tine_old"}}, 4, 'w') THEN
-        IF {{fresh .Child.Row .ChildOfParent "tine_old" "NULL"}} IS DISTINCT FROM NULL THEN
+    {{- if .Period}}
+        IF {{.ParentEnabled}} AND {{refusal "changing a row that a foreign key with PERIOD may need"}} THEN
+    {{- else if .ActsOnNone}}
+        IF num_nulls({{list .ParentColumns "tine_old.@name"}}) = 0 AND {{.ParentEnabled}} THEN
+    {{- else}}
+        IF {{fresh .Child.Row .ChildOfParent "tine_old" "NULL"}} IS DISTINCT FROM NULL AND {{.ParentEnabled}} THEN
+    {{- end}}
             tine_done := CASE WHEN tine_has THEN {{$.PutOff .ParentEvent (.ParentRule false)}}
                 ELSE {{$.PutOff .ParentEvent (.ParentRule true)}} END;
         END IF;
@@ -229,7 +216,9 @@ END $$
 {{- end}}
 {{- range .References}}
     IF tine_has AND (NOT tine_had OR NOT {{.ChildUnchanged}}) {{.Applies}} AND NOT {{$.Need "has parent" .}}(tine_new) THEN
-        tine_done := {{$.PutOff .ChildEvent .Rule}};
+        IF {{.ChildEnabled}} THEN
+            tine_done := {{$.PutOff .ChildEvent .Rule}};
+        END IF;
     END IF;
 {{- end}}
 {{- end}}
@@ -266,33 +255,11 @@ CREATE TRIGGER echo INSTEAD OF INSERT ON {{.Self}} FOR EACH ROW EXECUTE FUNCTION
 GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
 {{end}}
 
-{{define "truncate"}}
-CREATE FUNCTION {{.Self}}() RETURNS void LANGUAGE plpgsql AS $$
-#variable_conflict use_column
-DECLARE
-    tine_old {{.Row}};
-    tine_new {{.Row}};
-    tine_op text := 'TRUNCATE';
-BEGIN
-    PERFORM tine_run.held(), tine_run.lock_table({{.ID}}, 8, 'w');
-{{- range .Triggers .Arg "BEFORE" false}}
-    PERFORM {{.Call}} WHERE {{.Fires}};
-{{- end}}
-    IF NOT tine_run.read_committed() THEN -- rows that the snapshot lacks would stay
-        PERFORM {{.Need "claim"}}(tine_t, 4, 'w') FROM {{.Row}} tine_t;
-        PERFORM tine_run.lost_race() WHERE tine_run.latest('SELECT count(*) FROM {{.Row}}')::int8 <> (SELECT count(*) FROM {{.Row}});
-    END IF;
-    PERFORM {{.Need "store"}}(tine_t, true) FROM {{.Row}} tine_t {{with .Arg.Constraint}}WHERE {{$.Expression . "tine_t"}}{{end}};
-{{- range .Triggers .Arg "AFTER" false}}
-    PERFORM {{.Call}} WHERE {{.Fires}};
-{{- end}}
-END $$
-{{end}}
-
 {{/* A copy of one of the user's views, with its triggers. */}}
 {{define "instead"}}
 CREATE VIEW {{.Self}} AS SELECT * FROM {{.Row}};
 GRANT SELECT, INSERT, UPDATE, DELETE ON {{.Self}} TO {{.Role}};
+{{.Defaults}}
 {{range $i, $g := .Triggers}}
 CREATE FUNCTION {{$.Self}}_{{$i}}() RETURNS trigger LANGUAGE plpgsql AS $$
 DECLARE
@@ -302,6 +269,8 @@ DECLARE
 BEGIN
     IF {{.Fires}} THEN
         tine_new := {{.CallAs $.Row}};
+    ELSIF TG_OP = 'DELETE' THEN
+        tine_new := tine_old;
     END IF;
     IF TG_LEVEL = 'STATEMENT' OR tine_new IS NOT DISTINCT FROM NULL THEN
         RETURN NULL;

@@ -10,6 +10,10 @@ LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_depend WHERE classid = catalog
 CREATE OR REPLACE FUNCTION tine.name(namespace oid, name name) RETURNS jsonb
 LANGUAGE sql STABLE RETURN jsonb_build_object('schema', (pg_identify_object_as_address('pg_namespace'::regclass, namespace, 0)).object_names[1], 'name', name);
 
+-- A field that most descriptions leave out.
+CREATE OR REPLACE FUNCTION tine.given(key text, value jsonb) RETURNS jsonb
+LANGUAGE sql STABLE RETURN CASE WHEN value NOT IN ('null', 'false') THEN jsonb_build_object(key, value) ELSE '{}' END;
+
 CREATE OR REPLACE FUNCTION tine.relation_name(relation oid) RETURNS jsonb
 LANGUAGE sql STABLE STRICT RETURN (SELECT tine.name(relnamespace, relname) FROM pg_class WHERE oid = relation);
 
@@ -63,11 +67,67 @@ CREATE OR REPLACE VIEW tine.present (kind, object, schema) AS
     WHERE t.oid >= 16384 AND (typtype IN ('e', 'd') OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
       AND NOT tine.in_extension('pg_type', t.oid);
 
+-- Whether an operator class compares a type as the type itself does, and so as the side tables' indexes do.
+CREATE OR REPLACE FUNCTION tine.is_natural(opclass oid, type oid) RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    base oid := (SELECT nullif(typbasetype, 0) FROM pg_type WHERE oid = type);
+BEGIN
+    IF base IS NOT NULL OR type = 'varchar'::regtype THEN
+        RETURN tine.is_natural(opclass, coalesce(base, 'text'::regtype));
+    END IF;
+    RETURN tine.equality(opclass) = (
+        SELECT tine.equality(c.oid) FROM pg_opclass c JOIN pg_am a ON a.oid = opcmethod
+        WHERE amname = 'btree' AND opcdefault AND opcintype IN (type, (SELECT opcintype FROM pg_opclass WHERE oid = opclass))
+        ORDER BY opcintype = type DESC LIMIT 1);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.switch(event text, holder oid, enabled "char") RETURNS jsonb
+LANGUAGE sql STABLE RETURN jsonb_strip_nulls(jsonb_build_object(
+    'event', event, 'partition', (SELECT tine.relation_name(oid) FROM pg_class WHERE oid = holder AND relispartition), 'enabled', enabled));
+
+-- The triggers behind a foreign key, in the tables that hold rows at either end.
+CREATE OR REPLACE FUNCTION tine.key_triggers(key oid) RETURNS TABLE (event text, holder oid, name name, enabled "char")
+LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE copies (id) AS (SELECT key UNION ALL SELECT k.oid FROM copies JOIN pg_constraint k ON conparentid = id)
+    SELECT CASE WHEN proname = 'RI_FKey_check_ins' THEN 'insert' WHEN proname = 'RI_FKey_check_upd' THEN 'update'
+                WHEN proname ~ '_del$' THEN 'parent delete' ELSE 'parent update' END, tgrelid, tgname, tgenabled
+    FROM copies JOIN pg_trigger ON tgconstraint = id JOIN pg_proc p ON p.oid = tgfoid JOIN pg_class c ON c.oid = tgrelid WHERE relkind = 'r'
+$$;
+
+-- What a relation says of its columns' values. A partition may say otherwise than its table.
+CREATE OR REPLACE FUNCTION tine.column_rules(relation oid) RETURNS SETOF jsonb
+LANGUAGE sql STABLE AS $$
+    SELECT jsonb_build_object('name', attname, 'not_null', attnotnull, 'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0)),
+        'domain_default', adbin IS NULL AND typdefaultbin IS NOT NULL, 'generated', attgenerated, 'identity', attidentity)
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = relation AND adnum = attnum
+    WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+$$;
+
+-- Why a branch cannot use a table or partition, if it cannot.
+CREATE OR REPLACE FUNCTION tine.refused(relation oid) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT CASE
+        WHEN relrowsecurity AND relforcerowsecurity THEN 'forced row security'
+        WHEN relispartition AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation) THEN 'rules'
+        WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attgenerated = 'v') AND EXISTS (
+            WITH RECURSIVE below (child) AS (SELECT relation UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = child)
+            SELECT FROM below, tine.column_rules(relation) own, tine.column_rules(child) other
+            WHERE own ->> 'generated' = 'v' AND own -> 'name' = other -> 'name' AND own -> 'default' <> other -> 'default')
+        THEN 'a virtual column that a child computes in another way' END
+    FROM pg_class WHERE oid = relation);
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.describe_triggers(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT jsonb_agg(jsonb_build_object('name', tgname, 'function', tine.name(pronamespace, proname),
-                   'enabled', tgenabled, 'comment', obj_description(t.oid, 'pg_trigger'), 'definition', pg_get_triggerdef(t.oid)) ORDER BY tgname)
+                   'enabled', tgenabled, 'comment', obj_description(t.oid, 'pg_trigger'), 'definition', pg_get_triggerdef(t.oid))
+                   || tine.given('switches', (
+                       SELECT jsonb_agg(tine.switch(NULL, relid, copy.tgenabled) ORDER BY level, relid) FROM pg_partition_tree(relation)
+                       JOIN pg_trigger copy ON copy.tgrelid = relid AND copy.tgname = t.tgname AND copy.tgparentid <> 0 AND t.tgtype & 1 = 1
+                       WHERE copy.tgenabled <> t.tgenabled)) ORDER BY tgname)
             FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
             WHERE tgrelid = relation AND NOT tgisinternal AND tgparentid = 0 AND tgname NOT IN ('tine_history', 'tine_truncate'));
 END $$;
@@ -76,7 +136,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.describe_parts(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN tine.relation_name(relation) || jsonb_build_object(
+    RETURN tine.relation_name(relation) || tine.given('refused', to_jsonb(tine.refused(relation))) || jsonb_build_object(
         'oid', relation::int8,
         'partition_by', pg_get_partkeydef(relation),
         'triggers', tine.describe_triggers(relation),
@@ -91,7 +151,12 @@ BEGIN
                         'column', (tine.column_names(relation, ARRAY[indkey[n - 1]]))[1],
                         'expression', pg_get_indexdef(indexrelid, n, false),
                         'collation', nullif(indcollation[n - 1], 0)::regcollation,
-                        'operator', tine.operator(coalesce(k.conexclop[n], tine.equality(indclass[n - 1])))) ORDER BY n)
+                        'operator', tine.operator(coalesce(k.conexclop[n], tine.equality(indclass[n - 1]))))
+                        || tine.given('as', (
+                            SELECT to_jsonb(format_type(opcintype, -1)) FROM pg_opclass o JOIN pg_type t ON t.oid = opcintype, pg_attribute
+                            WHERE o.oid = indclass[n - 1] AND indisunique AND amname = 'btree' AND typtype <> 'p'
+                              AND (attrelid, attnum) = (CASE indkey[n - 1] WHEN 0 THEN indexrelid ELSE relation END, coalesce(nullif(indkey[n - 1], 0), n))
+                              AND CASE WHEN atttypid = opcintype AND opcdefault THEN false ELSE tine.is_natural(o.oid, atttypid) IS NOT TRUE END)) ORDER BY n)
                     FROM generate_series(1, indnkeyatts) n)) ORDER BY indexrelid)
             FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
             LEFT JOIN pg_constraint k ON conrelid = relation AND conindid = indexrelid AND contype IN ('p', 'u', 'x')
@@ -110,7 +175,10 @@ BEGIN
                 'operators', ARRAY(SELECT tine.operator(o) FROM unnest(conpfeqop) o),
                 'on_update', confupdtype, 'on_delete', confdeltype, 'set_columns', tine.column_names(relation, confdelsetcols),
                 'match_full', confmatchtype = 'f', 'deferrable', condeferrable, 'deferred', condeferred,
-                'definition', pg_get_constraintdef(k.oid), 'comment', obj_description(k.oid, 'pg_constraint')) ORDER BY k.oid)
+                'definition', pg_get_constraintdef(k.oid), 'comment', obj_description(k.oid, 'pg_constraint'))
+                || tine.given('period', to_jsonb(k) -> 'conperiod')
+                || tine.given('switches', (SELECT jsonb_agg(tine.switch(event, holder, enabled) ORDER BY holder, event) FROM tine.key_triggers(k.oid) WHERE enabled <> 'O'))
+                ORDER BY k.oid)
             FROM pg_constraint k WHERE conrelid = relation AND contype = 'f' AND conparentid = 0
               AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false'));
 END $$;
@@ -142,7 +210,8 @@ BEGIN
     FROM pg_index WHERE indrelid = relation AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL
       AND NOT EXISTS (
         SELECT FROM generate_series(0, indnkeyatts - 1) n JOIN pg_attribute ON attrelid = relation AND attnum = indkey[n]
-        WHERE NOT attnotnull OR attcollation <> indcollation[n] OR tine.equality(indclass[n]) IS NULL)
+        WHERE NOT attnotnull OR attcollation <> indcollation[n] OR tine.is_natural(indclass[n], atttypid) IS NOT TRUE
+           OR EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'n' AND conkey = ARRAY[attnum] AND NOT convalidated))
     ORDER BY indisprimary DESC, indexrelid LIMIT 1;
 
     RETURN (SELECT tine.describe_parts(relation) || jsonb_build_object(
@@ -159,17 +228,17 @@ BEGIN
                 'type', format_type(atttypid, atttypmod), 'stored', tine.base_type(atttypid, atttypmod),
                 'collation', nullif(attcollation, 0)::regcollation,
                 'equal', tine.operator(tine.equality(key_classes[array_position(key_columns, attnum)])),
-                'not_null', attnotnull, 'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0)),
-                'domain_default', adbin IS NULL AND typdefaultbin IS NOT NULL, 'generated', attgenerated, 'identity', attidentity, 'comment', col_description(relation, attnum),
+                'comment', col_description(relation, attnum),
                 'sequence', tine.relation_name(pg_get_serial_sequence(relation::regclass::text, attname)::regclass)
-            ) ORDER BY attnum), '[]')
-            FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = relation AND adnum = attnum
+            ) || rules ORDER BY attnum), '[]')
+            FROM tine.column_rules(relation) rules JOIN pg_attribute ON attname = (rules ->> 'name')::name
             WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
         'partitions', (
             SELECT jsonb_agg(tine.describe_parts(relid) || jsonb_build_object(
                 'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
                 'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-                'constraint', pg_get_partition_constraintdef(relid)) ORDER BY level, p.oid)
+                'constraint', pg_get_partition_constraintdef(relid))
+                || tine.given('own', (SELECT jsonb_agg(own) FROM tine.column_rules(relid) own WHERE own NOT IN (SELECT tine.column_rules(relation)))) ORDER BY level, p.oid)
             FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0))
     FROM pg_class WHERE oid = relation);
 END $$;
@@ -189,6 +258,7 @@ BEGIN
             'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = object AND ev_type <> '1'),
             'layout', CASE relkind WHEN 'm' THEN tine.describe_table(object) END,
             'definition', rtrim(pg_get_viewdef(object), ';'))
+            || tine.given('defaults', (SELECT jsonb_agg(c) FROM tine.column_rules(object) c WHERE relkind = 'v' AND c -> 'default' <> 'null'))
         FROM pg_class WHERE oid = object);
     WHEN 'function' THEN
         RETURN (SELECT tine.name(pronamespace, proname) || jsonb_build_object(

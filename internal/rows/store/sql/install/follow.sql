@@ -241,6 +241,10 @@ BEGIN
     SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
     WHERE tag = 'DROP INDEX' AND (kind, to_xid) = ('table', '9223372036854775807')
       AND to_regclass(format('%I.%I', description ->> 'schema', name #>> '{}')) IS NULL;
+    RETURN QUERY -- A foreign key is described with its child, and has triggers on its parent too.
+    SELECT coalesce(pg_partition_root(conrelid)::oid, conrelid) FROM pg_event_trigger_ddl_commands(), pg_constraint
+    WHERE tag = 'ALTER TABLE' AND confrelid IN (SELECT objid UNION SELECT relid FROM pg_partition_tree(objid)) AND EXISTS (
+        SELECT FROM pg_trigger t WHERE tgconstraint = pg_constraint.oid AND tine.wrote(t.xmin));
     RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
     SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
     WHERE (kind, to_xid) = ('table', '9223372036854775807')

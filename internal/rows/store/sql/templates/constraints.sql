@@ -8,7 +8,7 @@ WHERE tine_weight > 0 AND (SELECT ({{.Scope}}) AND NOT ({{.Expression}}) FROM ({
 
 {{define "index keys"}}
 SELECT tine_key, tine_weight, tine_keys.* FROM ({{template "delta" .Landing}}) d, LATERAL (
-    SELECT {{range $i, $k := .Index.Keys}}{{if $i}}, {{end}}({{.Expression}}){{collate .Collation}} AS k{{$i}}{{end}}
+    SELECT {{range $i, $k := .Index.Keys}}{{if $i}}, {{end}}{{.Operand .Expression}}{{collate .Collation}} AS k{{$i}}{{end}}
     FROM ({{named (columns .Landing.Theirs.Table) "d"}}) tine_row WHERE {{.Scope}} OFFSET 0) tine_keys
 {{- if not .Index.NullsNotDistinct}} WHERE num_nulls({{numbered "k" (len .Index.Keys)}}) = 0{{end}}
 {{end}}
@@ -16,7 +16,7 @@ SELECT tine_key, tine_weight, tine_keys.* FROM ({{template "delta" .Landing}}) d
 {{define "holders"}}
 FROM (SELECT tine_weight, {{aliased (columns .Landing.Theirs.Table) "t"}} FROM ({{template "rows" .Landing.Theirs}}) t) tine_row
 WHERE ({{.Scope}}) {{range $i, $k := .Index.Keys}}
-  AND (({{.Expression}}){{collate .Collation}} {{.Operator}} tine_new.k{{$i}}
+  AND ({{.Operand .Expression}}{{collate .Collation}} {{.Operator}} tine_new.k{{$i}}
        {{- if $.Index.NullsNotDistinct}} OR ({{.Expression}}) IS NULL AND tine_new.k{{$i}} IS NULL{{end}})
 {{- end}}{{end}}
 

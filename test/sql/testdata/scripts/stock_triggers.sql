@@ -1,0 +1,28 @@
+CREATE EXTENSION moddatetime;
+CREATE EXTENSION autoinc;
+CREATE EXTENSION insert_username;
+CREATE EXTENSION tcn;
+CREATE TABLE books (id int PRIMARY KEY, title text, blurb varchar(80), price int, language regconfig DEFAULT 'english', words tsvector, own tsvector);
+CREATE TRIGGER words BEFORE INSERT OR UPDATE ON books FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.english', title, blurb);
+CREATE TRIGGER own BEFORE INSERT OR UPDATE ON books FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger_column(own, language, title);
+INSERT INTO books VALUES (1, 'quiet rivers', NULL, 5);
+CREATE SEQUENCE tickets MINVALUE 0;
+CREATE TABLE jobs (id int, "it's" text, n int, twice int GENERATED ALWAYS AS (n * 2) STORED, changed timestamptz, who text, PRIMARY KEY (id, "it's"));
+CREATE TRIGGER a BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+CREATE TRIGGER b BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION moddatetime(changed);
+CREATE TRIGGER c BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION autoinc(id, tickets);
+CREATE TRIGGER d BEFORE INSERT ON jobs FOR EACH ROW EXECUTE FUNCTION insert_username(who);
+CREATE TRIGGER e AFTER INSERT OR UPDATE OR DELETE ON jobs FOR EACH ROW EXECUTE FUNCTION triggered_change_notification();
+-- fork
+INSERT INTO books VALUES (2, 'Running to the <b', 'hills> and back of the', 1, 'simple') RETURNING *;
+UPDATE books SET words = 'kept', price = 6 RETURNING *;
+UPDATE books SET blurb = 'flowing slowly' WHERE id = 1 RETURNING *;
+UPDATE books SET title = NULL, language = NULL;
+CREATE TABLE notes (body text, words tsvector);
+CREATE TRIGGER words BEFORE INSERT ON notes FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.simple', body);
+INSERT INTO notes VALUES ('Made Here') RETURNING words;
+LISTEN tcn;
+INSERT INTO jobs (id, "it's", n) VALUES (NULL, 'o''clock', 1), (0, 'b', 2), (50, 'c', 3) RETURNING id, who = current_user;
+UPDATE jobs SET n = 2 RETURNING id, changed = now();
+UPDATE jobs SET id = 51 WHERE id = 50;
+DELETE FROM jobs;
