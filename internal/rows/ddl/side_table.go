@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -53,9 +54,9 @@ func (e *evolution) fitSideTable(ctx context.Context, t, original *schema.Table,
 			statements = append(statements, "DROP INDEX IF EXISTS tine_rows."+name)
 		}
 	}
-	for name, fields := range wants {
+	for name, definition := range wants {
 		if had[name] == "" {
-			statements = append(statements, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s ON %s (tine_branch%s)", name, t.Versions(), fields))
+			statements = append(statements, fmt.Sprintf("CREATE INDEX IF NOT EXISTS %s ON %s %s", name, t.Versions(), definition))
 		}
 	}
 	if statements == nil {
@@ -65,7 +66,7 @@ func (e *evolution) fitSideTable(ctx context.Context, t, original *schema.Table,
 	return err
 }
 
-// mirrors returns the fields of each index that a table's versions should have, by its name.
+// mirrors returns the definition of each index that a table's versions should have, by its name.
 func mirrors(t *schema.Table) map[string]string {
 	const mostKeys = 31
 	indexes := map[string]string{}
@@ -78,11 +79,33 @@ func mirrors(t *schema.Table) map[string]string {
 			}
 			fields += ", " + c.Field
 		}
-		if fields != "" && index.Method == "btree" && (index.Predicate == "" || index.Unique) && !isKey(t, &index, t.Key) {
-			indexes[fmt.Sprintf("v%d_%.6x", t.ID, sha256.Sum256([]byte(fields)))] = fields
+		if fields != "" && index.Method == "btree" && (index.Predicate == "" || index.Unique && alwaysFits(t, &index)) && !isKey(t, &index, t.Key) {
+			indexes[fmt.Sprintf("v%d_%.6x", t.ID, sha256.Sum256([]byte(fields)))] = "(tine_branch" + fields + ")" + unlessByKey(t, &index)
 		}
 	}
 	return indexes
+}
+
+// unlessByKey returns the predicate that keeps a search by key off an index's mirror. See tine.mirror_predicate.
+func unlessByKey(t *schema.Table, index *schema.Index) string {
+	first := t.Column(index.Keys[0].Column)
+	switch {
+	case len(t.Key) == 0:
+		return ""
+	case slices.Contains(t.Key, first.Name) || index.NullsNotDistinct:
+		return " WHERE NOT tine_deleted"
+	}
+	return " WHERE " + first.Field + " IS NOT NULL"
+}
+
+var smallType = regexp.MustCompile(`^(smallint|integer|bigint|boolean|uuid|date|time[a-z0-9() ]*|character( varying)?\([1-2]?\d?\d\))$`)
+
+// alwaysFits reports whether a b-tree could hold the rows that a partial index leaves out.
+func alwaysFits(t *schema.Table, index *schema.Index) bool {
+	return !slices.ContainsFunc(index.Keys, func(key schema.IndexKey) bool {
+		c := t.Column(key.Column)
+		return c != nil && !smallType.MatchString(c.Stored)
+	})
 }
 
 // transition returns a generation in which rows can be moved without any

@@ -35,6 +35,12 @@ func TestForksOutliveMainsDDL(t *testing.T) {
 		`ALTER TABLE s.t ADD noise float DEFAULT random(); UPDATE s.t SET n = 9`,
 		`ALTER TABLE s.t DROP CONSTRAINT t_pkey; INSERT INTO s.t VALUES (1, 5); ALTER TABLE s.spare ADD PRIMARY KEY (id)`,
 		`ALTER TABLE s.t DETACH PARTITION s.high; UPDATE s.high SET n = 9`,
+		`ALTER TABLE s.t DETACH PARTITION s.high CONCURRENTLY`,
+		`ALTER/**/TABLE ONLY(s."spare")ALTER note SET DEFAULT $x$;--$$ $x$||E'\';'/* /* ; */ */, DROP n CASCADE; DROP TABLE U&"s".t`,
+		`BEGIN; DROP TABLE s.t; ROLLBACK; DROP TABLE s.spare`,
+		`CREATE FUNCTION s.f() RETURNS void LANGUAGE sql AS 'ALTER TABLE s.t DROP note; DROP TABLE s.spare'; SELECT s.f()`,
+		`SET LOCAL standard_conforming_strings = off; ALTER TABLE s.t ALTER n SET DEFAULT 1, DROP note`,
+		`ALTER TABLE s.spare ALTER note TYPE text USING 'z'`,
 		`ALTER TABLE s.t ATTACH PARTITION s.spare FOR VALUES FROM (20) TO (30); UPDATE s.t SET n = 9`,
 		`ALTER TABLE s.t RENAME n TO m; ALTER SCHEMA s RENAME TO r; UPDATE r.t SET m = 9`,
 		`ALTER TABLE s.low DISABLE TRIGGER ALL; UPDATE s.t SET n = 9`,
@@ -121,9 +127,7 @@ func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 		`ALTER TYPE mood RENAME TO temper`,
 		`ALTER TYPE pair DROP ATTRIBUTE b`,
 		`DROP TYPE pair CASCADE`,
-		`DROP DOMAIN positive CASCADE`,
 		`BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE log; COMMIT`,
-		`ALTER TABLE events DETACH PARTITION events_late CONCURRENTLY`,
 	}
 	for _, ddl := range statements {
 		_, err := w.conn.Exec(t.Context(), ddl)

@@ -91,10 +91,11 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 
 func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready bool, err error) {
 	var functions string
-	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "identities", "history", "kept_columns", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "guess", "follow", "crashes", "followers"} {
+	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "rehearse", "follow", "crashes", "followers", "conceal"} {
 		functions += script("install/" + name)
 	}
-	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(functions)))
+	first := script("install/publications")
+	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(first+functions)))
 
 	var exists bool
 	if err := conn.QueryRow(ctx, `SELECT to_regclass('tine.state') IS NOT NULL`).Scan(&exists); err != nil {
@@ -103,7 +104,7 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 	if exists {
 		var found int
 		var current, copied, ours bool
-		err := conn.QueryRow(ctx, `SELECT format, revision = $1, ready, home <> tableoid::int8, owner = $2 FROM tine.state`, revision, owner).
+		err := conn.QueryRow(ctx, `SELECT format, revision = $1 AND to_regclass('information_schema.tine_concealed') IS NOT NULL, ready, home <> tableoid::int8, owner = $2 FROM tine.state`, revision, owner).
 			Scan(&found, &current, &ready, &copied, &ours)
 		if copied {
 			err = branch.ErrInvalid.Withf("the database was loaded from a dump that holds Tine's tables, which mean nothing outside their own database; detach it, then attach it again")
@@ -124,7 +125,7 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 	} else {
 		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions
 	}
-	return ready, patiently(ctx, conn, functions+fmt.Sprintf("UPDATE tine.state SET revision = '%s', format = %d", revision, format))
+	return ready, patiently(ctx, conn, first+functions+fmt.Sprintf("UPDATE tine.state SET revision = '%s', format = %d", revision, format))
 }
 
 // adoptObjects describes what existed before the event triggers did.

@@ -52,5 +52,5 @@ WITH clauses (object, list) AS (
  WHERE tine.is_users(nspname) IS NOT FALSE AND NOT tine.in_extension(catalog, object) ORDER BY object)
 UNION ALL
 SELECT 'member', nspname, relname, '', '' FROM pg_extension e
-JOIN pg_depend ON refclassid = e.tableoid AND refobjid = e.oid AND deptype = 'e' AND classid = 'pg_class'::regclass
+JOIN ONLY pg_depend ON refclassid = e.tableoid AND refobjid = e.oid AND deptype = 'e' AND classid = 'pg_class'::regclass
 JOIN pg_class c ON c.oid = objid JOIN pg_namespace n ON n.oid = relnamespace

@@ -133,7 +133,7 @@ func installFunctions(ctx context.Context, tx pgx.Tx) error {
 	functions := script("host/turn") + script("host/furnish") + script("host/reshape") + script("host/keys")
 	tag, err := tx.Exec(ctx, `UPDATE tine.following SET functions = md5(s.revision || $1) FROM tine.state s WHERE functions <> md5(s.revision || $1)`, functions)
 	if err == nil && tag.RowsAffected() > 0 {
-		_, err = tx.Exec(ctx, functions+`REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC`)
+		_, err = tx.Exec(ctx, functions+`REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC; SELECT tine.conceal()`)
 	}
 	return err
 }

@@ -4,7 +4,7 @@ SELECT o.oid, o.catalog::regclass::text, identity, coalesce(nspname, ''), coales
 FROM (
     ({{template "objects.sql" .Schemas}})
     UNION SELECT tableoid, oid FROM pg_extension WHERE oid >= 16384
-    UNION SELECT classid, objid FROM pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e' AND objid >= 16384
+    UNION SELECT classid, objid FROM ONLY pg_depend WHERE refclassid = 'pg_extension'::regclass AND deptype = 'e' AND objid >= 16384
     {{- range $name, $_ := .Uncopied}}
     UNION SELECT tableoid, oid FROM {{$name}} WHERE oid >= 16384
     {{- end}}

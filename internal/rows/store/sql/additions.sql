@@ -6,10 +6,13 @@ WITH adopted AS (
 )
 SELECT unnest(ARRAY[
     'Schemas named tine and tine_*, for Tine''s functions, side tables and generated views.',
-    'Event triggers tine_before_ddl, tine_before_rewrite and tine_after_ddl, which follow schema changes.',
+    'Event triggers named tine_*, which follow schema changes.',
+    'A table information_schema.tine_concealed, which keeps all of this out of dumps.',
     'Login roles named tine_branch_*, with no rights on your tables, once a branch first runs SQL.',
     'Up to 8 empty databases named tine_scratch_*, once a branch first changes its schema.'])
 WHERE to_regclass('tine.state') IS NULL
+UNION ALL
+SELECT format('Your schemas in place of all tables in the publication %I, so that it carries nothing of Tine''s.', pubname) FROM pg_publication WHERE puballtables
 UNION ALL
 (SELECT CASE
     WHEN relispartition THEN format('Triggers tine_history and tine_truncate on %s.', oid::regclass)

@@ -1,9 +1,14 @@
+-- Ends the transactions of Tine's that have held a table for a second while main's DDL waited for it.
+-- One that only waits for the table too, ahead of the DDL, is left alone.
+WITH locks AS MATERIALIZED (
+    SELECT * FROM pg_locks WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'relation')
+)
 SELECT tine.signal(holder.pid, true)
-FROM pg_stat_activity waiter, unnest(pg_blocking_pids(waiter.pid)) blocking (pid)
+FROM locks wanted JOIN pg_stat_activity waiter USING (pid), unnest(pg_blocking_pids(wanted.pid)) blocking (pid)
 JOIN pg_stat_activity holder USING (pid)
-WHERE waiter.datname = current_database()
-  AND waiter.wait_event = 'relation'
-  AND waiter.query_start < now() - interval '1 second'
+WHERE NOT wanted.granted AND wanted.waitstart < clock_timestamp() - interval '1 second'
+  AND holder.pid IN (SELECT pid FROM locks held WHERE held.granted AND held.relation = wanted.relation)
   AND NOT starts_with(waiter.usename, 'tine_branch')
   AND waiter.application_name <> 'tine'
   AND (starts_with(holder.usename, 'tine_branch') OR holder.application_name IN ('tine follower', 'tine indexer')

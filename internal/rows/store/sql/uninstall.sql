@@ -10,13 +10,23 @@ SELECT statement FROM (
     UNION ALL
     SELECT 2, format('SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND usesysid = %s', oid) FROM roles
     UNION ALL
-    SELECT 3, format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger WHERE evtname IN ('tine_before_ddl', 'tine_before_rewrite', 'tine_after_ddl', 'tine_note_ddl', 'tine_after_removal')
+    SELECT 3, format('DROP EVENT TRIGGER %I', evtname) FROM pg_event_trigger WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = to_regnamespace('tine'))
     UNION ALL
     SELECT 4, format('DROP TRIGGER IF EXISTS %I ON %s', tgname, tgrelid::regclass)
     FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE pronamespace = to_regnamespace('tine_rows')
     UNION ALL
-    SELECT CASE WHEN nspname = 'tine' THEN 8 WHEN starts_with(nspname, 'tine_g_') THEN 5 ELSE 7 END, format('DROP SCHEMA IF EXISTS %I CASCADE', nspname)
-    FROM pg_namespace WHERE nspname ~ '^tine(_|$)' AND to_regclass('tine.state') IS NOT NULL
+    SELECT 4, 'DROP TABLE IF EXISTS information_schema.tine_concealed; SELECT tine.conceal_usage(false)' WHERE to_regproc('tine.conceal_usage') IS NOT NULL
+    UNION ALL
+    SELECT 8, CASE WHEN to_regproc('tine.widening') IS NULL THEN 'DROP SCHEMA tine CASCADE' ELSE $sql$DO $$
+        DECLARE
+            widening text := (SELECT string_agg(statement, '') FROM tine.widening() statement);
+        BEGIN
+            DROP SCHEMA tine CASCADE;
+            EXECUTE coalesce(widening, '');
+        END $$ $sql$ END WHERE to_regclass('tine.state') IS NOT NULL
+    UNION ALL
+    SELECT CASE WHEN starts_with(nspname, 'tine_g_') THEN 5 ELSE 7 END, format('DROP SCHEMA IF EXISTS %I CASCADE', nspname)
+    FROM pg_namespace WHERE starts_with(nspname, 'tine_') AND to_regclass('tine.state') IS NOT NULL
     UNION ALL
     SELECT 6, format('DROP TABLE IF EXISTS %s CASCADE', oid::regclass) FROM pg_class WHERE relnamespace = to_regnamespace('tine_rows') AND relkind = 'r'
     UNION ALL

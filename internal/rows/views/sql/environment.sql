@@ -15,14 +15,14 @@ SELECT jsonb_build_object(
                 SELECT proname, prokind IN ('a', 'w'), proretset, provolatile = 'v', prosecdef, pg_get_function_result(oid) ~ '\m(oid|reg(class|type|proc\w*|namespace|role))\M',
                        pronamespace = 'pg_catalog'::regnamespace FROM pg_proc
                 WHERE pronamespace = 'pg_catalog'::regnamespace OR pronamespace = 'information_schema'::regnamespace
-                   OR oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype IN ('e', 'i'))
+                   OR oid IN (SELECT objid FROM ONLY pg_depend WHERE classid = 'pg_proc'::regclass AND deptype IN ('e', 'i'))
             ) functions (name, aggregate, set, volatile, definer, gives_oid, core) GROUP BY name) named),
     'Operands', (
         SELECT jsonb_object_agg((pg_identify_object('pg_type'::regclass, type, 0)).identity, true)
         FROM (SELECT unnest(ARRAY[oprleft, oprright]), oprcode::oid FROM pg_operator WHERE oid >= 16384
               UNION SELECT castsource, castfunc FROM pg_cast WHERE oid >= 16384) operands (type, function)
         WHERE type >= 16384 AND function >= 16384
-          AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function AND deptype IN ('e', 'i'))),
+          AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE classid = 'pg_proc'::regclass AND objid = function AND deptype IN ('e', 'i'))),
     'Types', (SELECT jsonb_object_agg(typname, true) FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace),
     'Relations', (
         SELECT jsonb_object_agg(relname, nspname) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace

@@ -4,17 +4,21 @@ has no right to it. */}}
 {{define "layers"}}CREATE VIEW {{.Self}} AS {{template "all layers" .}}{{end}}
 {{define "all layers"}}
 {{- if not .Private}}
-SELECT 0 AS tine_layer, {{template "main"}} AS tine_branch, NULL::xid8 AS tine_from, NULL::xid8 AS tine_to,
-       false AS tine_deleted, tid '(0,0)' AS tine_place, tine_ctid, tine_xmin {{each .All ", @main AS @field"}}
+{{template "version layer" .}} WHERE false{{/* locks the versions first: see tine.exclude_readers */}}
+UNION ALL
+SELECT 0, {{template "main"}}, NULL, NULL, false, tid '(0,0)', tine_ctid, tine_xmin {{each .All ", @main"}}
 FROM {{.Live}} r
 UNION ALL
 SELECT 1, {{template "main"}}, tine_from, tine_to, tine_absent, tid '(0,0)', ctid, NULL {{each .All ", @main"}} FROM {{.History}} r
 UNION ALL
 {{- end}}
+{{template "version layer" .}}
+{{end}}
+{{define "version layer"}}
 SELECT 2 AS tine_layer, tine_branch, tine_from, tine_to, tine_deleted, ctid AS tine_place, ctid AS tine_ctid,
        NULL{{if .Private}}::xid{{end}} AS tine_xmin {{each .All ", @version AS @field"}}
 FROM {{.Versions}} r
-{{end}}
+{{- end}}
 
 {{/* As a layer, main comes after every shortcut. */}}
 {{define "main"}}'-9223372036854775807'::int8{{end}}

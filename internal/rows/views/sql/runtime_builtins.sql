@@ -81,7 +81,7 @@ DECLARE
     f pg_proc;
 BEGIN
     FOR f IN SELECT * FROM pg_proc WHERE proname = name AND prokind = 'f'
-        AND (pronamespace = 'pg_catalog'::regnamespace OR oid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))
+        AND (pronamespace = 'pg_catalog'::regnamespace OR oid IN (SELECT objid FROM ONLY pg_depend WHERE classid = 'pg_proc'::regclass AND deptype = 'e'))
     LOOP
         BEGIN
             EXECUTE format('DROP FUNCTION IF EXISTS %1$I.%2$I(%3$s); CREATE FUNCTION %1$I.%2$I(%4$s) RETURNS %5$s LANGUAGE sql %6$s AS %7$L',

@@ -1,7 +1,6 @@
 {{define "schema"}}
 CREATE SCHEMA {{.Name}};
 GRANT USAGE ON SCHEMA {{.Name}} TO {{.Role}};
-ALTER DEFAULT PRIVILEGES IN SCHEMA {{.Name}} GRANT EXECUTE ON ROUTINES TO {{.Role}};
 {{template "usage" .}}
 {{end}}
 

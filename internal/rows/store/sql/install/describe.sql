@@ -5,7 +5,11 @@ CREATE OR REPLACE FUNCTION tine.is_users(schema name) RETURNS bool
 LANGUAGE sql IMMUTABLE RETURN schema !~ '^(pg_|tine_|tine$|information_schema$)';
 
 CREATE OR REPLACE FUNCTION tine.in_extension(catalog regclass, object oid) RETURNS bool
-LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object AND deptype = 'e');
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM ONLY pg_depend WHERE classid = catalog AND objid = object AND deptype = 'e');
+
+-- Where pg_repack keeps the copy and the log of a table that it is rewriting. No branch has any part in that.
+CREATE OR REPLACE FUNCTION tine.scaffolding() RETURNS oid
+LANGUAGE sql STABLE RETURN (SELECT oid FROM pg_namespace WHERE nspname = 'repack' AND tine.in_extension(tableoid, oid));
 
 CREATE OR REPLACE FUNCTION tine.name(namespace oid, name name) RETURNS jsonb
 LANGUAGE sql STABLE RETURN jsonb_build_object('schema', (pg_identify_object_as_address('pg_namespace'::regclass, namespace, 0)).object_names[1], 'name', name);
@@ -57,7 +61,7 @@ CREATE OR REPLACE VIEW tine.present (kind, object, schema) AS
     SELECT 'schema', oid, nspname FROM pg_namespace
     UNION ALL
     SELECT tine.relation_kind(c), c.oid, nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT relispartition
+    WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') AND NOT relispartition AND n.oid IS DISTINCT FROM (SELECT tine.scaffolding())
     UNION ALL
     SELECT 'function', p.oid, nspname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
     WHERE p.oid >= 16384 AND NOT tine.in_extension('pg_proc', p.oid)
@@ -65,7 +69,7 @@ CREATE OR REPLACE VIEW tine.present (kind, object, schema) AS
     UNION ALL
     SELECT 'type', t.oid, nspname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
     WHERE t.oid >= 16384 AND (typtype IN ('e', 'd') OR (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c')
-      AND NOT tine.in_extension('pg_type', t.oid);
+      AND NOT tine.in_extension('pg_type', t.oid) AND n.oid IS DISTINCT FROM (SELECT tine.scaffolding());
 
 -- Whether an operator class compares a type as the type itself does, and so as the side tables' indexes do.
 CREATE OR REPLACE FUNCTION tine.is_natural(opclass oid, type oid) RETURNS bool
@@ -128,7 +132,7 @@ BEGIN
                        SELECT jsonb_agg(tine.switch(NULL, relid, copy.tgenabled) ORDER BY level, relid) FROM pg_partition_tree(relation)
                        JOIN pg_trigger copy ON copy.tgrelid = relid AND copy.tgname = t.tgname AND copy.tgparentid <> 0 AND t.tgtype & 1 = 1
                        WHERE copy.tgenabled <> t.tgenabled)) ORDER BY tgname)
-            FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+            FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid AND pronamespace IS DISTINCT FROM tine.scaffolding()
             WHERE tgrelid = relation AND NOT tgisinternal AND tgparentid = 0 AND tgname NOT IN ('tine_history', 'tine_truncate'));
 END $$;
 

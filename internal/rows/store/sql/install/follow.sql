@@ -1,5 +1,22 @@
 -- Following main's DDL, in the DDL's own transaction.
 
+-- Records a new partition's rows, which means writing them afresh. That must be no event for the user's triggers, rules,
+-- constraints or publications, so for a moment the catalog says that the table has none. Only this transaction can see it.
+CREATE OR REPLACE FUNCTION tine.take_in(t tine.tables, leaf oid) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    was pg_class := (SELECT c FROM pg_class c WHERE oid = leaf);
+BEGIN
+    IF t.created = pg_current_xact_id() OR pg_relation_size(leaf) = 0 THEN
+        RETURN;
+    END IF;
+    UPDATE pg_class SET relhastriggers = false, relhasrules = false, relchecks = 0, relrewrite = oid,
+        relreplident = CASE WHEN pg_get_replica_identity_index(oid) IS NULL THEN 'f' ELSE relreplident END WHERE oid = leaf;
+    PERFORM tine.record_leaf_added(t, leaf);
+    UPDATE pg_class SET (relhastriggers, relhasrules, relchecks, relrewrite, relreplident)
+        = (was.relhastriggers, was.relhasrules, was.relchecks, was.relrewrite, was.relreplident) WHERE oid = leaf;
+END $$;
+
 -- Brings a table's side tables and triggers in step with it, and returns what its description says of them.
 CREATE OR REPLACE FUNCTION tine.adopt(target oid, description jsonb) RETURNS jsonb
 LANGUAGE plpgsql AS $$
@@ -35,6 +52,7 @@ BEGIN
         nameless := t.columns @> '[{"name": null}]';
         t.columns := columns_now;
         IF added IS NOT NULL THEN
+            PERFORM tine.exclude_readers(t.id);
             EXECUTE format('ALTER TABLE tine_rows.h%1$s %2$s; ALTER TABLE tine_rows.v%1$s %2$s', t.id, added);
         END IF;
         PERFORM tine.create_live(t) WHERE added IS NOT NULL OR nameless;
@@ -54,7 +72,7 @@ BEGIN
             USING ERRCODE = 'feature_not_supported', HINT = 'Detach the foreign partition.';
         END IF;
         IF leaf <> ALL (t.leaves) THEN
-            PERFORM tine.record_leaf_added(t, leaf);
+            PERFORM tine.take_in(t, leaf);
         END IF;
         PERFORM tine.watch(t, leaf);
     END LOOP;
@@ -147,84 +165,85 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine schema', 0);
 CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
 LANGUAGE sql RETURN set_config('tine.installing', 'off', true);
 
--- Keeps what a statement is about to destroy. A wrong guess costs a needless
--- copy; a missed one is caught by the dependency of the live view, or afterwards.
-CREATE OR REPLACE FUNCTION tine.prepare_for(tag text, path name[]) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off AS $$
+-- What was kept for forks that are gone must not hold on to the user's types and functions.
+CREATE OR REPLACE FUNCTION tine.let_go() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off
+SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
-    threat record;
     schema name;
 BEGIN
-    IF tag IN ('ALTER TABLE', 'DROP TABLE', 'DROP SCHEMA') THEN
-        FOR threat IN SELECT * FROM tine.threatened(tag, path) ORDER BY dropped IS NOT NULL, pg_partition_root(threatened) <> threatened IS TRUE LOOP
-            PERFORM tine.retire(t) FROM tine.tables t
-            WHERE CASE WHEN relation = threat.threatened THEN threat.dropped IS NULL OR NOT tine.keep_columns(t, threat.dropped) END AND relation = threat.threatened;
-            PERFORM tine.unwatch(t, threat.threatened) FROM tine.tables t WHERE tag <> 'ALTER TABLE' AND threat.threatened = ANY (leaves);
-        END LOOP;
+    IF tine.any_cut() THEN
+        RETURN;
     END IF;
-    IF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM tine.running_statements() s WHERE s ~* '\mdetach\s+partition\s.*\sconcurrently\s*$')
-       AND tine.must_preserve('a partition') THEN
-        RAISE 'DETACH PARTITION CONCURRENTLY would hide rows that forks still read'
-        USING ERRCODE = 'feature_not_supported', HINT = 'Leave out CONCURRENTLY.';
-    END IF;
-    -- What was kept for forks that are gone must not hold on to the user's types and functions.
-    -- DROP INDEX CONCURRENTLY allows no earlier write.
-    IF tag <> 'DROP INDEX' AND NOT tine.any_cut() THEN
-        PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN retired <> pg_current_xact_id() THEN NOT tine.must_preserve(name) END;
-        PERFORM tine.retire(t) FROM tine.tables t
-        WHERE CASE WHEN relation IS NOT NULL AND columns @> '[{"name": null}]' THEN NOT tine.must_preserve(name) END;
-        FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP
-            EXECUTE format('DROP SCHEMA %I CASCADE', schema);
-        END LOOP;
-    END IF;
+    PERFORM tine.retire(t) FROM tine.tables t
+    WHERE CASE WHEN relation IS NOT NULL AND columns @> '[{"name": null}]' THEN NOT tine.must_preserve(name) END;
+    PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN retired <> pg_current_xact_id() THEN NOT tine.must_preserve(name) END;
+    FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP
+        EXECUTE format('DROP SCHEMA %I CASCADE', schema);
+    END LOOP;
 END $$;
 
 -- This one keeps the caller's search_path, to learn it, and so qualifies every name.
 CREATE OR REPLACE FUNCTION tine.before_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+    drops_index CONSTANT bool := pg_catalog.texteq(TG_TAG, 'DROP INDEX'); -- which may allow no earlier write
 BEGIN
     PERFORM tine.admit_ddl();
-    PERFORM tine.follow_upgrade() WHERE pg_catalog.textne(TG_TAG, 'DROP INDEX'); -- which may allow no earlier write
-    IF (pg_catalog.starts_with(TG_TAG, 'DROP') OR pg_catalog.texteq(TG_TAG, 'ALTER TABLE')) AND tine.enter() THEN
-        PERFORM tine.prepare_for(TG_TAG, pg_catalog.current_schemas(true));
+    PERFORM pg_catalog.set_config('tine.plan', '', true), pg_catalog.set_config('tine.findings', '', true);
+    IF tine.rehearsing() THEN
+        PERFORM tine.loosen();
+        RETURN;
+    END IF;
+    PERFORM tine.follow_upgrade() WHERE NOT drops_index;
+    IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER TABLE$|ALTER TYPE$)') AND tine.enter() THEN
+        PERFORM tine.let_go() WHERE NOT drops_index;
+        PERFORM pg_catalog.set_config('tine.plan', tine.plan_ddl(TG_TAG, pg_catalog.current_schemas(true),
+            NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)::pg_catalog.text, true);
+        UPDATE tine.cells SET statements = pg_catalog.int4pl(statements, 1); -- for the rehearsal
         PERFORM tine.leave();
     END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.before_rewrite() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 BEGIN
-    PERFORM set_config('tine.rewrote', 'on', true), tine.note_rewrite()
-    FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
+    PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
+    PERFORM tine.note_rewrite() FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
     UPDATE tine.tables SET former = NULL
     WHERE pg_event_trigger_table_rewrite_reason() & 4 = 4 -- a column's values are converted
       AND former <> ALL (coalesce(nullif(current_setting('tine.widened', true), ''), '{}')::oid[])
       AND former IN (pg_event_trigger_table_rewrite_oid(), pg_partition_root(pg_event_trigger_table_rewrite_oid()));
 END $$;
 
+-- Tells after_ddl that objects have gone. Their catalog rows no longer say what they were part of.
+CREATE OR REPLACE FUNCTION tine.after_drop() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM set_config('tine.dropped', 'on', true) FROM pg_event_trigger_dropped_objects() WHERE normal AND NOT original AND schema_name !~ '^tine(_|$)' LIMIT 1;
+END $$;
+
 -- The objects whose descriptions the finished command may have changed.
 CREATE OR REPLACE FUNCTION tine.touched(tag text) RETURNS SETOF oid
 LANGUAGE plpgsql AS $$
 BEGIN
-    -- Deparsed text anywhere may hold a name that changed.
-    IF tag ^@ 'ALTER' AND EXISTS (SELECT FROM tine.running_statements() s WHERE s ~* '\m(rename|set\s+schema)\M') THEN
-        RETURN QUERY SELECT object FROM tine.present;
-    END IF;
     RETURN QUERY
     WITH RECURSIVE named (object) AS (
         SELECT CASE classid
             WHEN 'pg_trigger'::regclass THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid)
             WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE oid = objid)
             WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid)
-            WHEN 'pg_constraint'::regclass THEN (SELECT conrelid FROM pg_constraint WHERE oid = objid)
+            WHEN 'pg_constraint'::regclass THEN (SELECT greatest(conrelid, contypid) FROM pg_constraint WHERE oid = objid)
             WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
             ELSE objid END
         FROM pg_event_trigger_ddl_commands()
         UNION
+        SELECT unnest(string_to_array(current_setting('tine.disturbed', true), ',')::oid[])
+        UNION
         -- A cascade names nothing, but locks what it changes.
         SELECT relation FROM pg_locks
-        WHERE (tag ^@ 'DROP' OR tag LIKE '% EXTENSION' OR tag = 'ALTER TABLE' AND EXISTS (
-                SELECT FROM tine.running_statements() s WHERE s ~* '\m(cascade|detach|inherit)\M'))
+        WHERE (tag ^@ 'DROP' OR tag LIKE '% EXTENSION' OR tag = 'ALTER TYPE' OR current_setting('tine.dropped', true) = 'on')
           AND pid = pg_backend_pid() AND mode IN ('AccessExclusiveLock', 'ShareUpdateExclusiveLock')
     ), family (object) AS (
         SELECT coalesce(indrelid, object) FROM named LEFT JOIN pg_index ON indexrelid = object
@@ -237,6 +256,18 @@ BEGIN
     UNION SELECT refobjid FROM family JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = object
         AND refclassid = 'pg_class'::regclass AND deptype = 'a';
 
+    RETURN QUERY -- A column takes its default from its domain.
+    WITH RECURSIVE users (catalog, object) AS (
+        SELECT classid, objid FROM pg_event_trigger_ddl_commands() WHERE tag IN ('ALTER DOMAIN', 'ALTER TYPE') AND classid = 'pg_type'::regclass
+        UNION
+        SELECT classid, objid FROM users JOIN pg_depend ON catalog = 'pg_type'::regclass AND (refclassid, refobjid) = (catalog, object)
+        WHERE classid IN ('pg_type'::regclass, 'pg_class'::regclass))
+    SELECT object FROM users;
+    RETURN QUERY -- A table that has left a parent, and a parent that has lost its last child.
+    SELECT oid FROM pg_class c WHERE tag = 'ALTER TABLE' AND relkind IN ('r', 'p') AND NOT relispartition
+      AND oid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())
+      AND NOT EXISTS (SELECT FROM tine.objects WHERE (to_xid, kind, object) = ('9223372036854775807', 'table', c.oid::int8)
+                      AND (description -> 'inherited' = 'false' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid)));
     RETURN QUERY -- DROP INDEX CONCURRENTLY has let go of its locks by now.
     SELECT object::oid FROM tine.objects, jsonb_path_query(description, '$.indexes[*].name') name
     WHERE tag = 'DROP INDEX' AND (kind, to_xid) = ('table', '9223372036854775807')
@@ -252,12 +283,49 @@ BEGIN
            OR tine.tables.id IN (SELECT id FROM tine.kept WHERE NOT dropped));
 END $$;
 
+-- The names in a description by which other objects' definitions can refer to it, each under something that a rename leaves alone.
+CREATE OR REPLACE FUNCTION tine.names_in(description jsonb) RETURNS TABLE (part text, name text)
+LANGUAGE sql IMMUTABLE AS $$
+    SELECT o ->> 'oid', concat(o -> 'schema', o -> 'name') FROM jsonb_path_query(jsonb_build_array(description, description -> 'partitions'), '$[*][*]') o
+    UNION ALL
+    SELECT coalesce(c ->> 'field', 'c' || n), coalesce(c -> 'name', c)::text FROM jsonb_path_query(description, '$.columns[*]') WITH ORDINALITY l (c, n)
+$$;
+
+-- Refreshes some objects, and says whether anything has another name now.
+CREATE OR REPLACE FUNCTION tine.refresh_all(objects oid[]) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    o record;
+    was jsonb;
+    now jsonb;
+    renamed bool := false;
+BEGIN
+    -- Partitioned tables first: a partition must leave its parent before it is adopted by itself.
+    FOR o IN SELECT kind, object FROM tine.present WHERE object = ANY (objects) AND tine.is_users(schema)
+        ORDER BY pg_partition_root(object) IS NULL, object
+    LOOP
+        was := tine.current_description(o.kind, o.object);
+        PERFORM tine.refresh(o.kind, o.object);
+        now := tine.current_description(o.kind, o.object);
+        renamed := renamed OR was <> now AND (o.kind = 'type' AND (now ->> 'kind' = 'c' OR NOT now -> 'labels' @> (was -> 'labels'))
+            OR EXISTS (SELECT FROM tine.names_in(was) w JOIN tine.names_in(now) n USING (part) WHERE w.name <> n.name)) IS TRUE;
+    END LOOP;
+    RETURN renamed IS TRUE;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.current_description(kind text, object oid) RETURNS jsonb
+LANGUAGE sql RETURN (SELECT description FROM tine.objects o WHERE (o.kind, o.object, to_xid) = ($1, $2::int8, '9223372036854775807'));
+
 CREATE OR REPLACE FUNCTION tine.after_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET constraint_exclusion = off
-SET plan_cache_mode = force_generic_plan AS $$
+SET plan_cache_mode = force_generic_plan
+SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
     touched oid[];
+    undescribed bool; -- the command may have renamed something that has no description
+    renamed bool;
 BEGIN
+    PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;
@@ -268,29 +336,40 @@ BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
     PERFORM tine.follow_upgrade();
     touched := ARRAY(SELECT tine.touched(TG_TAG));
+    undescribed := TG_TAG ~ '^ALTER (COLLATION|EXTENSION|OPERATOR|TEXT SEARCH)' OR TG_TAG = 'ALTER TYPE' AND EXISTS (
+        SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_type t ON classid = t.tableoid AND objid = t.oid WHERE typtype NOT IN ('e', 'd', 'c'));
+    PERFORM set_config('tine.disturbed', '', true), set_config('tine.dropped', '', true);
 
     IF TG_TAG !~ '^CREATE' THEN
         PERFORM tine.retire(t) FROM tine.tables t
         WHERE relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND NOT relispartition);
-        PERFORM tine.refuse_loss(name) FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
+        PERFORM CASE WHEN tine.must_preserve(name) THEN tine.refuse_loss(name) ELSE tine.drop_side_tables(id) END
+        FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
         PERFORM tine.put_object(kind, object, NULL) FROM (
             SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807'
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
-    -- Partitioned tables first: a partition must leave its parent before it is adopted by itself.
-    PERFORM tine.refresh(kind, object) FROM (
-        SELECT kind, object FROM tine.present WHERE object = ANY (touched) AND tine.is_users(schema)
-        ORDER BY pg_partition_root(object) IS NULL, object) changed;
+    renamed := tine.refresh_all(touched);
+    IF renamed OR undescribed THEN -- deparsed text anywhere may hold the old name
+        PERFORM tine.refresh_all(ARRAY(SELECT object FROM tine.present WHERE tine.is_users(schema)));
+    END IF;
     PERFORM tine.leave();
 END $$;
 
-DO $$ BEGIN
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_after_ddl') THEN
-        CREATE EVENT TRIGGER tine_before_ddl ON ddl_command_start EXECUTE FUNCTION tine.before_ddl();
-        CREATE EVENT TRIGGER tine_before_rewrite ON table_rewrite EXECUTE FUNCTION tine.before_rewrite();
-        CREATE EVENT TRIGGER tine_after_ddl ON ddl_command_end EXECUTE FUNCTION tine.after_ddl();
-        ALTER EVENT TRIGGER tine_before_ddl ENABLE ALWAYS;
-        ALTER EVENT TRIGGER tine_before_rewrite ENABLE ALWAYS;
-        ALTER EVENT TRIGGER tine_after_ddl ENABLE ALWAYS;
-    END IF;
+-- Triggers of one event fire in the order of their names.
+DO $$
+DECLARE
+    missing record;
+BEGIN
+    FOR missing IN SELECT * FROM (VALUES
+        ('tine_before_ddl', 'ddl_command_start', 'before_ddl'),
+        ('tine_before_ddl_2', 'ddl_command_start', 'rehearse_ddl'),
+        ('tine_before_ddl_3', 'ddl_command_start', 'preserve'),
+        ('tine_before_rewrite', 'table_rewrite', 'before_rewrite'),
+        ('tine_after_drop', 'sql_drop', 'after_drop'),
+        ('tine_after_ddl', 'ddl_command_end', 'after_ddl')
+    ) triggers (name, event, function) WHERE name NOT IN (SELECT evtname FROM pg_event_trigger)
+    LOOP
+        EXECUTE format('CREATE EVENT TRIGGER %1$I ON %2$I EXECUTE FUNCTION tine.%3$I(); ALTER EVENT TRIGGER %1$I ENABLE ALWAYS', missing.name, missing.event, missing.function);
+    END LOOP;
 END $$;

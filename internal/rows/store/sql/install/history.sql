@@ -112,17 +112,20 @@ END $$;
 -- Those of an earlier release.
 SELECT tine.create_recorder(t) FROM tine.tables t WHERE relation IS NOT NULL;
 
--- Puts the triggers on a table that holds rows, or back after DISABLE TRIGGER ALL.
+-- Puts the triggers on a table that holds rows, or back after DISABLE TRIGGER ALL. Each is made
+-- its own parent, so that pg_dump takes it for a partition's copy of another and leaves it out.
 CREATE OR REPLACE FUNCTION tine.watch(t tine.tables, leaf regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     IF (SELECT count(*) FROM pg_trigger WHERE tgrelid = leaf AND tgenabled = 'A'
         AND tgfoid = format('tine_rows.record%s', t.id)::regproc) < 2 THEN
+        UPDATE pg_trigger SET tgparentid = 0 WHERE tgrelid = leaf AND tgparentid = oid;
         EXECUTE format($sql$
             CREATE OR REPLACE TRIGGER tine_history AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION tine_rows.record%2$s();
             CREATE OR REPLACE TRIGGER tine_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION tine_rows.record%2$s();
             ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tine_history, ENABLE ALWAYS TRIGGER tine_truncate
         $sql$, leaf, t.id);
+        UPDATE pg_trigger SET tgparentid = oid WHERE tgrelid = leaf AND tgname IN ('tine_history', 'tine_truncate');
     END IF;
 END $$;
 
@@ -165,9 +168,9 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.unwatch(t tine.tables, leaf regclass) RETURNS void
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
     PERFORM tine.record_leaf_removed(t, leaf);
-    EXECUTE format('DROP TRIGGER tine_history ON %1$s; DROP TRIGGER tine_truncate ON %1$s', leaf);
+    EXECUTE format('DROP TRIGGER IF EXISTS tine_history ON %1$s; DROP TRIGGER IF EXISTS tine_truncate ON %1$s', leaf); -- DETACH drops them
     UPDATE tine.tables SET leaves = array_remove(leaves, leaf::oid) WHERE id = t.id;
 END $$;

@@ -66,12 +66,11 @@ BEGIN
         FROM jsonb_array_elements(earlier) c WHERE c ->> 'field' = ANY (fields)) every (c));
 END $$;
 
--- Frees the live view of the named columns, and of those that a cascade may take. Returns false if that cannot be done.
+-- Frees the live view of the named columns. Returns false if that cannot be done.
 CREATE OR REPLACE FUNCTION tine.keep_columns(t tine.tables, names name[]) RETURNS bool
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
-    fields text[] := ARRAY(SELECT field FROM tine.columns(t.columns) c WHERE c.name = ANY (names)
-        OR c.name IS NOT NULL AND generated <> '' AND EXISTS (SELECT FROM unnest(names) n WHERE strpos("default", quote_ident(n)) > 0));
+    fields text[] := ARRAY(SELECT field FROM tine.columns(t.columns) c WHERE c.name = ANY (names));
     key text := array_to_string(t.key, ', ');
     k tine.kept;
     changed text;
@@ -82,6 +81,7 @@ BEGIN
         RETURN false;
     END IF;
     PERFORM tine.copy_column(t, f) FROM unnest(fields) f;
+    PERFORM tine.exclude_readers(t.id);
     EXECUTE format('LOCK TABLE %s', t.relation::regclass);
     PERFORM tine.note_rewrite();
     SELECT * INTO STRICT t FROM tine.tables WHERE id = t.id AND relation IS NOT NULL; -- others may have altered it meanwhile

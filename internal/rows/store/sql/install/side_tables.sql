@@ -81,54 +81,6 @@ BEGIN
         (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass);
 END $$;
 
--- Gives the side tables an index for each of the user's b-trees, so that a
--- branch's query finds one in every layer. Versions get only plain columns:
--- an expression that main adds later must not fail on an earlier fork's rows.
-CREATE OR REPLACE FUNCTION tine.mirror_indexes(t tine.tables) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-    mirror record;
-BEGIN
-    FOR mirror IN
-        WITH source AS (
-            SELECT indexrelid, indexprs IS NULL AS plain, CASE
-                WHEN indexprs IS NULL THEN (
-                    SELECT string_agg(concat_ws(' ', 'c' || indkey[n], 'COLLATE ' || nullif(indcollation[n], 0)::regcollation,
-                        CASE WHEN NOT opcdefault THEN format('%s.%I', opcnamespace::regnamespace, opcname) END,
-                        CASE WHEN indoption[n] & 1 = 1 THEN 'DESC' END,
-                        CASE WHEN indoption[n] & 2 = 2 THEN 'NULLS FIRST' ELSE 'NULLS LAST' END), ', ' ORDER BY n)
-                    FROM generate_series(0, indnkeyatts - 1) n JOIN pg_opclass o ON o.oid = indclass[n])
-                ELSE '(' || pg_get_expr(indexprs, 'tine.fields'::regclass) || ')' END AS keys
-            FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
-            WHERE indrelid = t.relation AND indisvalid AND amname = 'btree'
-              AND ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> t.key
-              AND indnkeyatts < 32
-              AND (indpred IS NULL OR (indexprs IS NULL AND NOT EXISTS (
-                    SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0 AND NOT indisunique)))
-              AND (indexprs IS NULL OR (indnkeyatts = 1 AND NOT EXISTS (
-                    SELECT FROM pg_depend WHERE objid = indexrelid AND refclassid = 'pg_proc'::regclass)))
-        ), wanted (name, definition) AS (
-            SELECT format('h%s_i%s', t.id, indexrelid), format('tine_rows.h%s (%s)', t.id, keys) FROM source
-            UNION ALL
-            SELECT format('v%s_i%s', t.id, indexrelid), format('tine_rows.v%s (tine_branch, %s)', t.id, keys) FROM source WHERE plain
-        ), existing (name) AS (
-            SELECT relname::text FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-            WHERE indrelid IN (('tine_rows.h' || t.id)::regclass, ('tine_rows.v' || t.id)::regclass) AND relname ~ '_i\d+$'
-        )
-        SELECT name, definition FROM wanted FULL JOIN existing USING (name) WHERE wanted.name IS NULL OR existing.name IS NULL
-    LOOP
-        IF mirror.definition IS NULL THEN
-            EXECUTE format('DROP INDEX tine_rows.%I', mirror.name);
-            CONTINUE;
-        END IF;
-        BEGIN
-            EXECUTE format('CREATE INDEX %I ON %s', mirror.name, mirror.definition);
-        EXCEPTION WHEN data_exception OR program_limit_exceeded THEN
-            NULL; -- an old version that the index cannot hold; reads do without it
-        END;
-    END LOOP;
-END $$;
-
 CREATE OR REPLACE FUNCTION tine.drop_side_tables(id int8) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
@@ -159,6 +111,7 @@ BEGIN
         IF to_regclass('tine_rows.l' || t.id) IS NULL THEN
             PERFORM tine.refuse_loss(t.name);
         END IF;
+        PERFORM tine.exclude_readers(t.id);
         EXECUTE format('LOCK TABLE %s', t.relation::regclass);
     END IF;
     UPDATE tine.tables SET relation = NULL, former = relation, leaves = '{}',
@@ -203,5 +156,5 @@ LANGUAGE plpgsql AS $$
 BEGIN
     RAISE 'this statement would destroy data of % that forks still read', name
     USING ERRCODE = 'dependent_objects_still_exist',
-        HINT = 'Tine keeps the data for them when DROP TABLE, DROP SCHEMA or ALTER TABLE names it. For anything else, discard the forks first.';
+        HINT = 'Discard the forks that are older than this statement first.';
 END $$;

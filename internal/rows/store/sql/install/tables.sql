@@ -1,6 +1,5 @@
--- Tine's own tables. Changing them means a new format number.
+-- Tine's own tables. Changing them means a new format number. publications.sql has made the schema tine.
 
-CREATE SCHEMA tine;
 CREATE SCHEMA tine_rows;
 
 CREATE TABLE tine.state (

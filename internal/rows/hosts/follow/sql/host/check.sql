@@ -5,5 +5,5 @@ UNION ALL
 SELECT format('It must be empty, and holds %s: create a new database.', min(c.oid::regclass::text))
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 WHERE nspname !~ '^(pg_|tine_|tine$|information_schema$)' AND to_regclass('tine.following') IS NULL
-  AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e') AND relkind <> 'i'
+  AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e') AND relkind <> 'i'
 HAVING count(*) > 0

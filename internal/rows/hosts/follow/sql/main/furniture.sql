@@ -13,7 +13,7 @@ WITH RECURSIVE users AS (
     UNION ALL
     SELECT tableoid, oid, extnamespace, NULL, format('CREATE SCHEMA IF NOT EXISTS %2$s; CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %3$s',
             extname, CASE WHEN extnamespace = 11 THEN 'tine' ELSE extnamespace::regnamespace::text END, extnamespace::regnamespace),
-        (SELECT string_agg(format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', objid::regprocedure), '; ' ORDER BY objid) FROM pg_depend
+        (SELECT string_agg(format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', objid::regprocedure), '; ' ORDER BY objid) FROM ONLY pg_depend
          WHERE refclassid = e.tableoid AND refobjid = e.oid AND CASE WHEN classid = 'pg_proc'::regclass THEN NOT has_function_privilege('public', objid, 'EXECUTE') END)
     FROM pg_extension e
     UNION ALL
@@ -100,6 +100,6 @@ SELECT coalesce(jsonb_agg(jsonb_build_object(
         WHEN 'aggregate' THEN format('DROP ROUTINE %s CASCADE', identity)
         ELSE format('DROP %s %s CASCADE', type, identity) END) ORDER BY object), '[]')
 FROM (SELECT * FROM objects WHERE object >= 16384 AND home IN (TABLE users)
-      AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = catalog AND objid = object AND deptype IN ('e', 'i') AND refclassid <> 'pg_class'::regclass) OFFSET 0) own,
+      AND NOT EXISTS (SELECT FROM ONLY pg_depend WHERE classid = catalog AND objid = object AND deptype IN ('e', 'i') AND refclassid <> 'pg_class'::regclass) OFFSET 0) own,
      pg_identify_object(catalog, object, 0)
 WHERE identity IS NOT NULL

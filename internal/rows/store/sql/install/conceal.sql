@@ -1,0 +1,178 @@
+-- Keeping Tine out of dumps and out of logical decoding, and in pg_upgrade's copy.
+--
+-- pg_dump leaves out an object that pg_depend gives to an extension, and the grants that pg_init_privs says it began with.
+-- A real row of pg_depend would turn any cascade into a drop of that extension. So the rows are in a table that
+-- inherits from pg_depend: queries see them, and the server, which reads its catalogs without the planner, does not.
+-- A query of Tine's that must not take Tine's objects for an extension's reads ONLY pg_depend.
+
+-- Whether pg_upgrade has started this server, which it shuts to everyone else. That holds for as long as any plan.
+CREATE OR REPLACE FUNCTION tine.upgrading() RETURNS bool
+LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN current_setting('listen_addresses') = '' AND current_setting('unix_socket_permissions') = '0700';
+
+CREATE OR REPLACE FUNCTION tine.is_own(schema text) RETURNS bool
+LANGUAGE sql IMMUTABLE RETURN schema ~ '^tine(_|$)';
+
+-- Has pg_dump take the grants on the objects that this transaction has concealed for their first.
+CREATE OR REPLACE FUNCTION tine.conceal_grants() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    o record;
+BEGIN
+    FOR o IN SELECT classid, objid, acl FROM information_schema.tine_concealed, LATERAL (SELECT CASE classid
+            WHEN 'pg_class'::regclass THEN (SELECT relacl FROM pg_class WHERE oid = objid)
+            WHEN 'pg_proc'::regclass THEN (SELECT proacl FROM pg_proc WHERE oid = objid)
+            WHEN 'pg_type'::regclass THEN (SELECT typacl FROM pg_type WHERE oid = objid)
+            WHEN 'pg_namespace'::regclass THEN (SELECT nspacl FROM pg_namespace WHERE oid = objid) END OFFSET 0) a (acl)
+        WHERE made = pg_current_xact_id_if_assigned()
+          AND acl IS DISTINCT FROM (SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (objid, classid, 0))
+    LOOP
+        PERFORM tine.put_first_grants(o.classid, o.objid, 'e', o.acl);
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.put_first_grants(catalog oid, object oid, kind "char", acl aclitem[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    DELETE FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (object, catalog, 0);
+    INSERT INTO pg_init_privs SELECT object, catalog, 0, kind, acl WHERE acl IS NOT NULL;
+END $$;
+
+-- Does the same for the branch role's use of the user's schemas, or undoes it.
+CREATE OR REPLACE FUNCTION tine.conceal_usage(conceal bool) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.put_first_grants(catalog, object, coalesce(privtype, 'e'), wanted) FROM (
+        SELECT n.tableoid AS catalog, n.oid AS object, privtype, initprivs, CASE
+            WHEN privtype = 'i' OR privtype = 'e' AND tine.in_extension(n.tableoid, n.oid)
+            THEN ARRAY(SELECT item FROM unnest(initprivs) item WHERE item::text !~ '^tine_branch') || ours
+            WHEN ours <> '{}' THEN acldefault('n', nspowner) || ours END AS wanted
+        FROM pg_namespace n LEFT JOIN pg_init_privs ON (objoid, classoid, objsubid) = (n.oid, n.tableoid, 0),
+             LATERAL (SELECT ARRAY(SELECT item FROM unnest(nspacl) item WHERE conceal AND item::text ^@ 'tine_branch')) granted (ours)
+        WHERE NOT nspname ^@ 'tine_' AND tine.is_users(nspname) OFFSET 0) schemas
+    WHERE wanted IS DISTINCT FROM initprivs;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.conceal_objects(catalogs oid[], objects oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO information_schema.tine_concealed AS c
+    SELECT DISTINCT catalog, object, 0, e.tableoid, e.oid, 0, 'e'::"char" FROM unnest(catalogs, objects) o (catalog, object), pg_extension e WHERE extname = 'plpgsql'
+    ON CONFLICT (classid, objid) DO UPDATE SET made = DEFAULT;
+    -- Decoding skips the writes to what it takes for the scratch copy of a table's rewrite.
+    UPDATE pg_class SET relrewrite = oid WHERE oid = ANY (objects) AND relkind = 'r' AND relrewrite = 0 AND tine.is_own(relnamespace::regnamespace::text);
+    PERFORM tine.conceal_grants();
+END $$;
+
+-- Conceals all that exists. The table is where neither pg_dump nor pg_upgrade looks, so it is made again after an upgrade.
+-- Its constraint then lets the planner leave it out, and so pg_upgrade does copy the rest.
+CREATE OR REPLACE FUNCTION tine.conceal() RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning SET quote_all_identifiers = off AS $$
+BEGIN
+    GRANT EXECUTE ON FUNCTION tine.upgrading TO PUBLIC; -- whoever reads pg_depend calls it
+    CREATE TABLE IF NOT EXISTS information_schema.tine_concealed (
+        classid oid NOT NULL, objid oid NOT NULL, objsubid int NOT NULL,
+        refclassid oid NOT NULL, refobjid oid NOT NULL, refobjsubid int NOT NULL, deptype "char" NOT NULL,
+        made xid8 NOT NULL DEFAULT pg_current_xact_id(),
+        PRIMARY KEY (classid, objid),
+        CHECK (deptype <> 'e' OR NOT tine.upgrading())
+    ) INHERITS (pg_catalog.pg_depend);
+    IF to_regclass('information_schema.tine_concealed_made') IS NULL THEN
+        CREATE INDEX tine_concealed_made ON information_schema.tine_concealed (made);
+        UPDATE pg_class SET relrewrite = oid WHERE oid = 'information_schema.tine_concealed'::text::regclass;
+    END IF;
+    PERFORM tine.conceal_objects(array_agg(catalog), array_agg(object)) FROM (
+        SELECT tableoid, oid FROM pg_namespace WHERE tine.is_own(nspname)
+        UNION ALL
+        SELECT classid, objid FROM ONLY pg_depend JOIN pg_namespace n ON (refclassid, refobjid) = (n.tableoid, n.oid) WHERE tine.is_own(nspname)
+        UNION ALL
+        SELECT tableoid, oid FROM pg_event_trigger WHERE evtfoid IN (SELECT oid FROM pg_proc WHERE tine.is_own(pronamespace::regnamespace::text))
+    ) own (catalog, object);
+    UPDATE pg_trigger SET tgparentid = oid WHERE tgparentid = 0 AND tgname IN ('tine_history', 'tine_truncate')
+      AND tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'tine_rows'::regnamespace); -- see tine.watch
+    PERFORM tine.conceal_usage(true);
+    UPDATE tine.publications SET publication = oid FROM pg_publication WHERE pubname = name AND publication <> oid;
+END $$;
+
+-- Follows Tine's DDL and the user's.
+CREATE OR REPLACE FUNCTION tine.keep_concealed() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
+SET quote_all_identifiers = off SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+DECLARE
+    catalogs oid[];
+    objects oid[];
+    closed regprocedure;
+BEGIN
+    IF TG_EVENT = 'sql_drop' AND TG_TAG IN ('DROP PUBLICATION', 'DROP OWNED') THEN
+        DELETE FROM tine.publications WHERE name NOT IN (SELECT pubname FROM pg_publication);
+    ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
+        UPDATE tine.publications SET name = pubname FROM pg_publication WHERE oid = publication AND name <> pubname;
+    ELSIF TG_TAG IN ('CREATE PUBLICATION', 'CREATE SCHEMA', 'CREATE EXTENSION') THEN
+        PERFORM tine.narrow_publications() WHERE EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type <> 'schema' OR NOT tine.is_own(object_identity));
+    END IF;
+
+    IF to_regclass('information_schema.tine_concealed_made') IS NULL THEN
+        RETURN;
+    ELSIF TG_EVENT = 'sql_drop' THEN
+        DELETE FROM information_schema.tine_concealed c USING pg_event_trigger_dropped_objects() d
+        WHERE (c.classid, c.objid, 0) = (d.classid, d.objid, d.objsubid) AND NOT is_temporary;
+        RETURN;
+    END IF;
+    SELECT array_agg(classid), array_agg(objid) INTO catalogs, objects FROM pg_event_trigger_ddl_commands()
+    WHERE objsubid = 0 AND object_type NOT IN ('index', 'trigger') AND CASE object_type
+        WHEN 'schema' THEN tine.is_own(object_identity)
+        WHEN 'cast' THEN object_identity ~ '[( ]tine(_\w*)?\.'
+        WHEN 'event trigger' THEN false
+        ELSE tine.is_own(schema_name) END;
+    IF objects IS NOT NULL THEN
+        PERFORM tine.conceal_objects(catalogs, objects);
+        -- Generated functions are guarded by their schema, whatever default privileges the user has set.
+        FOR closed IN SELECT oid FROM pg_proc WHERE TG_TAG ^@ 'CREATE' AND oid = ANY (objects) AND proacl IS NOT NULL AND pronamespace::regnamespace::text ^@ 'tine_g_' LOOP
+            EXECUTE format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', closed);
+        END LOOP;
+    ELSIF TG_TAG IN ('GRANT', 'REVOKE') THEN
+        PERFORM tine.conceal_grants();
+    END IF;
+    IF objects IS NULL AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE lower(object_type) = 'schema') THEN
+        PERFORM tine.conceal_usage(true);
+    END IF;
+END $$;
+
+-- No dump has the triggers, pg_upgrade's included. Its new server gets them while it builds this index, before anyone can write.
+CREATE OR REPLACE FUNCTION tine.watch_again() RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    t tine.tables;
+BEGIN
+    FOR t.id, t.relation IN SELECT DISTINCT substr(relname, 2)::int8, refobjid
+        FROM pg_class l JOIN pg_rewrite r ON ev_class = l.oid JOIN ONLY pg_depend ON (classid, objid, refclassid) = (r.tableoid, r.oid, l.tableoid)
+        WHERE relnamespace = 'tine_rows'::regnamespace AND relname ~ '^l\d+$' AND refobjid <> l.oid
+          AND to_regproc('tine_rows.record' || substr(relname, 2)) IS NOT NULL
+    LOOP
+        PERFORM tine.watch(t, leaf) FROM unnest(tine.leaves(t.relation)) leaf;
+    END LOOP;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.when_upgraded() RETURNS bool
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    IF tine.upgrading() THEN
+        RETURN tine.watch_again();
+    END IF;
+    RETURN true;
+END $$;
+
+REVOKE ALL ON ALL FUNCTIONS IN SCHEMA tine FROM PUBLIC;
+
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_conceal') THEN
+        CREATE TABLE tine.upgrades (never bool);
+        CREATE INDEX ON tine.upgrades (never) WHERE tine.when_upgraded();
+        CREATE EVENT TRIGGER tine_conceal ON ddl_command_end EXECUTE FUNCTION tine.keep_concealed();
+        CREATE EVENT TRIGGER tine_conceal_drop ON sql_drop EXECUTE FUNCTION tine.keep_concealed();
+        ALTER EVENT TRIGGER tine_conceal ENABLE ALWAYS;
+        ALTER EVENT TRIGGER tine_conceal_drop ENABLE ALWAYS;
+    END IF;
+END $$;
+
+SELECT tine.conceal();

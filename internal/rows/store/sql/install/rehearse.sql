@@ -1,0 +1,167 @@
+-- Keeping what main's DDL is about to destroy.
+--
+-- Before a statement, an event trigger is told nothing; after it, the rows are gone. So a statement that may destroy any is
+-- first run in a subtransaction, as far as its changes to the catalogs, and rolled back. Three triggers take turns:
+-- before_ddl finds the statement, rehearse_ddl runs it with the caller's own rights, and preserve acts on what that showed.
+-- Whatever escapes is stopped by the dependencies of the live view, or by after_ddl.
+
+-- Whether the running DDL is a rehearsal. A statement that merely seems one is rolled back like one.
+CREATE OR REPLACE FUNCTION tine.rehearsing() RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    stack text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    RETURN pg_catalog.textregexeq(stack, 'rehearse_ddl"?[(][)]');
+END $$;
+
+-- Says what to do about each statement that may be running: whether to rehearse it, and which tables it will lock exclusively.
+CREATE OR REPLACE FUNCTION tine.plan_ddl(tag text, path name[], backslashes bool) RETURNS jsonb
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan
+SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+DECLARE
+    s record;
+    shape text;
+    named oid[];
+    converts bool;
+    concurrent bool;
+    plan jsonb := '[]';
+BEGIN
+    FOR s IN SELECT * FROM jsonb_to_recordset(tine.running_statements(tag, backslashes)) AS (statement text, words text[]) LOOP
+        shape := (SELECT string_agg(CASE WHEN word ^@ '"' THEN '"' ELSE word END, ' ' ORDER BY n) FROM unnest(s.words[3:]) WITH ORDINALITY w (word, n));
+        shape := ' ' || regexp_replace(shape, 'u & "( uescape '')?', '"', 'g') || ' ';
+        named := CASE WHEN tag IN ('ALTER TABLE', 'DROP TABLE', 'DROP INDEX') THEN ARRAY(SELECT r.named FROM tine.named_relations(s.words, path) r) END;
+        converts := shape ~ ' alter (column |attribute )?[^ ]+ (set data type|type|set expression) ';
+        concurrent := shape ~ '^ concurrently | detach partition .* concurrently $';
+        plan := plan || jsonb_build_object(
+            'rehearsal', CASE WHEN CASE tag
+                WHEN 'ALTER TABLE' THEN converts OR shape ~ ' drop (?!(not|default|constraint) |(identity|expression) (,|if |$))' OR shape ~ ' drop (identity|expression) '
+                WHEN 'DROP INDEX' THEN false
+                ELSE tag IN ('DROP TABLE', 'DROP OWNED') OR shape ~ ' cascade $' OR tag = 'ALTER TYPE' AND shape ~ ' cascade ' END THEN s.statement END,
+            'named', CASE WHEN array_position(named, NULL) IS NULL THEN named END,
+            'converts', converts,
+            -- These take only locks that let readers pass.
+            'exclusive', NOT concurrent AND (tag <> 'ALTER TABLE'
+                OR regexp_replace(shape, ' add (constraint [^ ]+ )?foreign key ', ' ', 'g') ~ ' (add|drop|alter(?! (column )?[^ ]+ set statistics )|rename|detach|schema) '),
+            'detached', CASE WHEN concurrent AND tag = 'ALTER TABLE' THEN ARRAY(SELECT r.named FROM tine.named_relations(s.words, path) r WHERE is_partition) END);
+    END LOOP;
+    RETURN plan;
+END $$;
+
+-- It is no definer, and keeps the caller's search_path.
+CREATE OR REPLACE FUNCTION tine.rehearse_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SET client_min_messages = error AS $$
+DECLARE
+    plan pg_catalog.text := pg_catalog.current_setting('tine.plan', true);
+    step pg_catalog.jsonb;
+    statement pg_catalog.text;
+    finding pg_catalog.text;
+    findings pg_catalog.jsonb := '[]';
+BEGIN
+    IF pg_catalog.starts_with(plan, '[') IS NOT TRUE THEN
+        RETURN;
+    END IF;
+    PERFORM pg_catalog.set_config('tine.plan', '', true);
+    FOR step IN SELECT pg_catalog.jsonb_array_elements(plan::pg_catalog.jsonb) LOOP
+        statement := pg_catalog.jsonb_object_field_text(step, 'rehearsal');
+        BEGIN
+            IF statement IS NOT NULL THEN
+                PERFORM pg_catalog.set_config('tine.step', step::pg_catalog.text, true);
+                EXECUTE statement;
+                RAISE SQLSTATE 'TN0R1' USING DETAIL = '[]';
+            END IF;
+        EXCEPTION WHEN SQLSTATE 'TN0R1' THEN
+            GET STACKED DIAGNOSTICS finding = PG_EXCEPTION_DETAIL;
+            step := pg_catalog.jsonb_set(step, '{losses}', finding::pg_catalog.jsonb);
+        WHEN OTHERS THEN
+            IF pg_catalog.int4eq(pg_catalog.jsonb_array_length(plan::pg_catalog.jsonb), 1) THEN
+                RAISE; -- the statement's own error, with no mention of Tine's views
+            END IF;
+        END;
+        findings := pg_catalog.jsonb_concat(findings, step);
+    END LOOP;
+    PERFORM pg_catalog.set_config('tine.findings', findings::pg_catalog.text, true);
+END $$;
+
+-- Lets a rehearsal ignore the live views, which it then neither trips over nor locks.
+CREATE OR REPLACE FUNCTION tine.loosen() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
+BEGIN
+    DELETE FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
+        SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
+        WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text)));
+END $$;
+
+-- Ends a rehearsal, with what the catalogs now say of the tables that it has locked.
+CREATE OR REPLACE FUNCTION tine.end_rehearsal() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    converts CONSTANT bool := current_setting('tine.step')::jsonb -> 'converts';
+    locked CONSTANT oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock');
+BEGIN
+    RAISE SQLSTATE 'TN0R1' USING DETAIL = (
+        SELECT coalesce(jsonb_agg(jsonb_build_object(
+            'id', t.id,
+            'whole', NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relation) OR converts AND EXISTS (
+                SELECT FROM pg_attribute WHERE attrelid = t.relation AND attnum > 0 AND tine.wrote(xmin)),
+            'columns', ARRAY(
+                SELECT c.name FROM tine.columns(t.columns) c JOIN pg_attribute ON attrelid = t.relation AND 'c' || attnum = field
+                WHERE attisdropped AND c.name IS NOT NULL),
+            'leaves', ARRAY(SELECT unnest(t.leaves) EXCEPT SELECT oid FROM pg_class WHERE oid = ANY (t.leaves))) ORDER BY t.id), '[]')
+        FROM tine.tables t WHERE relation = ANY (locked) OR leaves && locked);
+END $$;
+
+-- Waits for the branches that use a table, and holds up new ones. A branch locks the versions before it locks main's
+-- table, so DDL must too. If this transaction has locked main's table already, the branch is to lose the deadlock.
+CREATE OR REPLACE FUNCTION tine.exclude_readers(id int8) RETURNS void
+LANGUAGE plpgsql SET deadlock_timeout = '10s' AS $$
+BEGIN
+    EXECUTE format('LOCK TABLE tine_rows.v%s', id);
+END $$;
+
+-- Has after_ddl look at a table again, whatever the statement turns out to do.
+CREATE OR REPLACE FUNCTION tine.disturb(relation oid) RETURNS text
+LANGUAGE sql RETURN set_config('tine.disturbed', concat_ws(',', nullif(current_setting('tine.disturbed', true), ''), relation), true);
+
+CREATE OR REPLACE FUNCTION tine.preserve() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off
+SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+DECLARE
+    findings CONSTANT text := current_setting('tine.findings', true);
+    step record;
+    loss record;
+    t tine.tables;
+BEGIN
+    IF findings ^@ '[' IS NOT TRUE OR tine.rehearsing() THEN
+        RETURN;
+    END IF;
+    PERFORM set_config('tine.findings', '', true);
+    UPDATE tine.cells SET statements = statements - 1; -- see tine.before_ddl
+    IF NOT tine.enter() THEN
+        RETURN;
+    END IF;
+    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (losses jsonb, named oid[], exclusive bool, detached oid[]) LOOP
+        FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, columns name[], leaves oid[]) LOOP
+            SELECT * INTO t FROM tine.tables WHERE id = loss.id AND relation IS NOT NULL;
+            CONTINUE WHEN NOT FOUND;
+            PERFORM tine.disturb(t.relation);
+            IF loss.whole OR NOT tine.keep_columns(t, loss.columns) THEN
+                PERFORM tine.retire(t);
+            ELSIF loss.leaves <> '{}' THEN
+                PERFORM tine.exclude_readers(t.id);
+                PERFORM tine.unwatch(now, leaf) FROM tine.tables now, unnest(loss.leaves) leaf WHERE now.id = t.id AND leaf = ANY (now.leaves) AND leaf <> now.relation;
+            END IF;
+        END LOOP;
+        -- DETACH CONCURRENTLY hides the rows when its first transaction commits, which is this one.
+        IF array_position(step.detached, NULL) IS NOT NULL AND tine.must_preserve('a partition') THEN
+            RAISE 'Tine cannot tell which partition this statement would hide from the forks that read it'
+            USING ERRCODE = 'feature_not_supported', HINT = 'Leave out CONCURRENTLY.';
+        END IF;
+        PERFORM tine.unwatch(now, leaf) FROM tine.tables now, unnest(step.detached) leaf WHERE leaf = ANY (now.leaves) AND leaf <> now.relation;
+        PERFORM tine.exclude_readers(id) FROM (
+            SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;
+    END LOOP;
+    PERFORM tine.leave();
+END $$;
