@@ -44,6 +44,7 @@ ids rise, so the nearer of two layers has the greater id. */}}
 {{define "keyed rows"}}{{$c := .Arg}}
 SELECT {{list .All "u.@field AS @name"}} {{template "place" .}} FROM {{.Window $c "layers"}} u
 WHERE {{$c.Gate}} AND NOT u.tine_deleted
+  AND (true OR EXISTS (SELECT FROM {{.Window $c "versions"}} s)){{/* locks the versions before the history */}}
   AND CASE u.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN {{$c.Old "u"}} OR NOT EXISTS (

@@ -43,7 +43,8 @@ BEGIN
             -- These take only locks that let readers pass.
             'exclusive', NOT concurrent AND (tag <> 'ALTER TABLE'
                 OR regexp_replace(shape, ' add (constraint [^ ]+ )?foreign key ', ' ', 'g') ~ ' (add|drop|alter(?! (column )?[^ ]+ set statistics )|rename|detach|schema) '),
-            'detached', CASE WHEN concurrent AND tag = 'ALTER TABLE' THEN ARRAY(SELECT r.named FROM tine.named_relations(s.words, path) r WHERE is_partition) END);
+            'detached', CASE WHEN concurrent AND tag = 'ALTER TABLE' THEN ARRAY(
+                SELECT r.named FROM tine.named_relations(s.words, path) r WHERE is_partition AND (r.named IS NOT NULL OR '&' = ANY (s.words))) END);
     END LOOP;
     RETURN plan;
 END $$;
