@@ -24,6 +24,7 @@ func TestForksOutliveMainsDDL(t *testing.T) {
 		`TRUNCATE s.low; INSERT INTO s.t VALUES (1, 5)`,
 		`DROP TABLE s.t, s.spare`,
 		`DROP TABLE s.high`,
+		`BEGIN ISOLATION LEVEL SERIALIZABLE; TRUNCATE s.low; ALTER TABLE s.t DROP note; DROP TABLE s.spare; COMMIT`,
 		`DROP SCHEMA s CASCADE`,
 		`DO $$ BEGIN EXECUTE 'DROP TABLE s.' || 't'; END $$`,
 		`UPDATE s.t SET note = 'z'; ALTER TABLE s.t DROP note; UPDATE s.t SET n = 9`,
@@ -127,7 +128,6 @@ func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 		`ALTER TYPE mood RENAME TO temper`,
 		`ALTER TYPE pair DROP ATTRIBUTE b`,
 		`DROP TYPE pair CASCADE`,
-		`BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE log; COMMIT`,
 	}
 	for _, ddl := range statements {
 		_, err := w.conn.Exec(t.Context(), ddl)
@@ -139,6 +139,23 @@ func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 	for _, ddl := range statements {
 		w.sql(ddl)
 	}
+}
+
+func TestAnOldSnapshotCopiesNoTableThatHasChanged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)
+	old := connect(t, w.address)
+	_, err := old.Exec(t.Context(), `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`)
+	require.NoError(t, err)
+	w.sql(`INSERT INTO t VALUES (2)`)
+	fork := w.fork(main)
+	w.reclaim()
+	require.Zero(t, w.versions())
+	_, err = old.Exec(t.Context(), `TRUNCATE t`)
+	require.ErrorContains(t, err, "40001")
+	_, err = old.Exec(t.Context(), `ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t; COMMIT`)
+	require.NoError(t, err)
+	require.Equal(t, "(1) (2)", w.rows(fork, "t"))
 }
 
 func TestComputedColumnsKeepTheirValues(t *testing.T) {

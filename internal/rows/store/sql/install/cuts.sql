@@ -51,8 +51,7 @@ BEGIN
         END IF;
     END IF;
     IF NOT tine.read_committed() THEN
-        RAISE 'cannot keep the rows of % for the forks that read them at this isolation level', name
-        USING ERRCODE = 'feature_not_supported', HINT = 'Run the statement in a READ COMMITTED transaction.';
+        PERFORM tine.require_seen(t) FROM tine.tables t JOIN pg_class c ON c.oid = relation WHERE t.name = must_preserve.name;
     END IF;
     PERFORM tine.note_rewrite();
     RETURN true;

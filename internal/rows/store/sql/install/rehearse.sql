@@ -122,6 +122,31 @@ BEGIN
     EXECUTE format('LOCK TABLE tine_rows.v%s', id);
 END $$;
 
+-- A transaction with one snapshot can copy a table only if nobody has written it since. This keeps writers out, and
+-- asks the history by building an index on it, which reads the rows that the snapshot hides, deleted ones too.
+CREATE OR REPLACE FUNCTION tine.require_seen(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    rewriter xid8;
+BEGIN
+    EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', t.relation::regclass);
+    PERFORM FROM tine.tables WHERE id = t.id FOR UPDATE;
+    rewriter := pg_sequence_last_value('tine.last_rewrite')::text::xid8;
+    BEGIN
+        IF NOT pg_visible_in_snapshot(rewriter, pg_current_snapshot()) AND pg_xact_status(rewriter) = 'committed' THEN
+            RAISE division_by_zero;
+        END IF;
+        EXECUTE format('CREATE INDEX ON tine_rows.h%s ((tine_order / 0)) WHERE tine_to <> %L AND NOT pg_visible_in_snapshot(tine_to, %L)',
+            t.id, pg_current_xact_id(), pg_current_snapshot());
+        RAISE SQLSTATE 'TN000';
+    EXCEPTION WHEN SQLSTATE 'TN000' THEN
+        NULL;
+    WHEN division_by_zero THEN
+        RAISE 'could not serialize access due to a concurrent change of %', t.name USING ERRCODE = 'serialization_failure',
+            HINT = 'Forks need a copy of the table. Lock it before the first query of the transaction, or use READ COMMITTED.';
+    END;
+END $$;
+
 -- Has after_ddl look at a table again, whatever the statement turns out to do.
 CREATE OR REPLACE FUNCTION tine.disturb(relation oid) RETURNS text
 LANGUAGE sql RETURN set_config('tine.disturbed', concat_ws(',', nullif(current_setting('tine.disturbed', true), ''), relation), true);
