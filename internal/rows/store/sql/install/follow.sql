@@ -59,6 +59,10 @@ BEGIN
         PERFORM tine.create_recorder(t);
     END IF;
 
+    IF description ->> 'partition_by' IS NOT NULL AND pg_get_viewdef('tine_rows.l' || t.id) ~ 'tableoid <> ALL' THEN -- see tine.preserve
+        PERFORM tine.exclude_readers(t.id);
+        PERFORM tine.create_live(t);
+    END IF;
     FOR leaf IN SELECT unnest(t.leaves) EXCEPT SELECT unnest(leaves_now) LOOP
         IF EXISTS (SELECT FROM pg_class WHERE oid = leaf) THEN
             PERFORM tine.unwatch(t, leaf);

@@ -180,12 +180,16 @@ BEGIN
                 PERFORM tine.unwatch(now, leaf) FROM tine.tables now, unnest(loss.leaves) leaf WHERE now.id = t.id AND leaf = ANY (now.leaves) AND leaf <> now.relation;
             END IF;
         END LOOP;
-        -- DETACH CONCURRENTLY hides the rows when its first transaction commits, which is this one.
         IF array_position(step.detached, NULL) IS NOT NULL AND tine.must_preserve('a partition') THEN
             RAISE 'Tine cannot tell which partition this statement would hide from the forks that read it'
             USING ERRCODE = 'feature_not_supported', HINT = 'Leave out CONCURRENTLY.';
         END IF;
-        PERFORM tine.unwatch(now, leaf) FROM tine.tables now, unnest(step.detached) leaf WHERE leaf = ANY (now.leaves) AND leaf <> now.relation;
+        -- DETACH CONCURRENTLY takes the rows away when this transaction commits, yet a plan made about then may still read them.
+        FOR t IN SELECT * FROM tine.tables WHERE leaves && step.detached AND relation <> ALL (step.detached) LOOP
+            PERFORM tine.exclude_readers(t.id);
+            PERFORM tine.unwatch(t, leaf) FROM unnest(t.leaves) leaf WHERE leaf = ANY (step.detached);
+            PERFORM tine.create_live(t, step.detached);
+        END LOOP;
         PERFORM tine.exclude_readers(id) FROM (
             SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;
     END LOOP;

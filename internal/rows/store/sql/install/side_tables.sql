@@ -73,12 +73,12 @@ BEGIN
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION tine.create_live(t tine.tables) RETURNS void
+CREATE OR REPLACE FUNCTION tine.create_live(t tine.tables, hidden oid[] DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%s AS SELECT xmin AS tine_xmin, ctid AS tine_ctid %s FROM %s %s',
+    EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%s AS SELECT xmin AS tine_xmin, ctid AS tine_ctid %s FROM %s %s %s',
         t.id, tine.each(t.columns, ', %2$s::%3$s%4$s AS %1$s', ''),
-        (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass);
+        (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass, 'WHERE tableoid <> ALL (' || quote_literal(hidden) || ')');
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.drop_side_tables(id int8) RETURNS void
