@@ -90,6 +90,8 @@ its next request for 100 µs. 50,000 files, at a load of 35 to 135, the mount's 
 
 We expected the third to gain, since waking the caller is a quarter of a lookup's cost and needs no lock. It showed nothing on that machine, and was removed.
 
+That epoll has since become one for the whole process: see [mount-descriptors.md](mount-descriptors.md).
+
 On an idle machine, with 100,000 files, the warm `grep` then took 5.2 times the disk's time, where 0.1.0 took 12. The first `git status` did not gain:
 21 times the disk's, and 13 in a sibling whose listings were cached.
 

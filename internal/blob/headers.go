@@ -56,7 +56,7 @@ func ProtectedAs(meta, replaced map[string]string) map[string]string {
 		}
 	}
 	for name, value := range replaced {
-		if ProtectionHeader(name) && !(keepsOwn && strings.HasPrefix(name, encryptionHeader)) {
+		if ProtectionHeader(name) && (!keepsOwn || !strings.HasPrefix(name, encryptionHeader)) {
 			out[name] = value
 		}
 	}

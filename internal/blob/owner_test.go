@@ -30,3 +30,15 @@ func TestFileIsNotBuiltWithoutWhatItMustKeep(t *testing.T) {
 	}
 	require.NoError(t, build(filepath.Join(dir, "new"), Item{Mode: 0o644, UID: other}, strings.NewReader("")))
 }
+
+func TestBuiltFileInheritsNoACL(t *testing.T) {
+	// Version 2; then the owner, user 12345, the group, the mask and others.
+	const acl = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x02\x00\x07\x00\x39\x30\x00\x00" +
+		"\x04\x00\x00\x00\xff\xff\xff\xff" + "\x10\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff"
+	dir := t.TempDir()
+	require.NoError(t, unix.Setxattr(dir, "system.posix_acl_default", []byte(acl), 0))
+	require.NoError(t, build(filepath.Join(dir, "f"), Item{Mode: 0o640}, strings.NewReader("")))
+	found, err := attributes(filepath.Join(dir, "f"))
+	require.NoError(t, err)
+	require.NotContains(t, found, "system.posix_acl_access")
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/files/mount"
@@ -77,5 +78,45 @@ func TestMountProcessRefusesWhatItHasNoDescriptorFor(t *testing.T) {
 		}
 		t.Cleanup(func() { require.NoError(t, m.Close()) })
 		write(t, fmt.Sprint(dir, "/", n), "works")
+	}
+}
+
+// BenchmarkBurstOfMounts has 8,192 forks mounted at once, each of which reads a file.
+func BenchmarkBurstOfMounts(b *testing.B) {
+	const mounts = 8192
+	parent := fork(b, "main")
+	require.NoError(b, filesOf(parent).WriteFile(b.Context(), "f", []byte("text"), 0o644))
+	requests := make([]mount.Request, mounts)
+	var forking errgroup.Group
+	forking.SetLimit(256)
+	for i := range requests {
+		dir := b.TempDir()
+		forking.Go(func() error {
+			child := fork(b, parent.Name)
+			requests[i] = mount.Request{Branch: child.Name, Credentials: child.Credentials, Doors: parent.Doors, Dir: dir, Temporary: true}
+			return nil
+		})
+	}
+	require.NoError(b, forking.Wait())
+	for b.Loop() {
+		live := make([]*mount.Mounted, mounts)
+		var mounting errgroup.Group
+		for i, request := range requests {
+			mounting.Go(func() (err error) {
+				if live[i], err = mount.Mount(b.Context(), shared.Bin, os.Environ(), request); err == nil {
+					_, err = os.ReadFile(request.Dir + "/f")
+				}
+				return err
+			})
+		}
+		require.NoError(b, mounting.Wait())
+		b.StopTimer()
+		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", live[0].PID))
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(descriptors)), "descriptors")
+		for _, m := range live {
+			require.NoError(b, m.Close())
+		}
+		b.StartTimer()
 	}
 }
