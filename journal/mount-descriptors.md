@@ -1,0 +1,27 @@
+# One descriptor for a mount
+
+## Problem
+
+A mount held three of the shared process's descriptors: its device, an epoll of its own, and a connection whose end meant
+that `tine run` had died. Under a limit of 20,000, a burst of 8,192 stopped at 6,661. The next caller then waited
+in the socket's backlog for as long as the others lasted, because the process could not even accept it.
+
+## Choice
+
+| Was | Is | Costs |
+|---|---|---|
+| An epoll for each mount | One for the process, which still reports a device only when asked | A goroutine hand-off when an idle mount wakes; not measured. A busy mount does not sleep |
+| A connection for each caller | `kill(pid, 0)` four times a second. A pidfd is a descriptor too | A dead caller's mount stays until it is reaped, and for good if its pid is in a namespace that the process cannot see |
+
+The process counts its mounts, and refuses one while it still has descriptors to say so. Arrivals hold two each, so at most
+256 are let in at once. If open files use up the reserve too, it closes a spare descriptor to accept the caller and refuse it.
+
+`go test -tags faults ./test/files -run '^$' -bench BurstOfMounts -benchtime 1x` mounts 8,192 forks at once and reads a file in each.
+One run took 4.0 s and 8,207 descriptors, on 32 cores at a load of about 60.
+
+## Torn appends
+
+Lines appended from two mounts tore. The mount did commit each request at the true end of the file. But a buffered write that
+ends in a page which the kernel has not read comes as two requests, and another thread's `close` could commit between them.
+No request says that more of its `write` is to come, so waiting would be a guess. Descriptors with `O_APPEND` use
+direct I/O instead, where a write is one request up to the 1 MiB that FUSE allows.
