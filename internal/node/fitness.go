@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -40,8 +40,8 @@ func (n *node) watchFitness(ctx context.Context) {
 	var treeLost, bucketLost atomic.Bool
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	probes.Go(func() { probeBlobs(ctx, n.blobs[index.Files], &treeLost) })
-	probes.Go(func() { probeBlobs(ctx, n.blobs[index.Objects], &bucketLost) })
+	probes.Go(func() { watchStore(ctx, n.probeTree, &treeLost) })
+	probes.Go(func() { watchStore(ctx, n.blobs[index.Objects].Probe, &bucketLost) })
 
 	level := time.Now() // when this node was last no worse off than any other
 	for retry.Sleep(ctx, fitnessEvery) {
@@ -81,12 +81,17 @@ func (n *node) announce(now consensus.Fitness) {
 	}
 }
 
-// probeBlobs notes whether a store has failed two probes in a row, until ctx ends.
-func probeBlobs(ctx context.Context, store *blob.Store, lost *atomic.Bool) {
+// probeTree also fails on a tree that is not mounted, where reads find an empty directory.
+func (n *node) probeTree(ctx context.Context) error {
+	return errors.Join(n.blobs[index.Files].Probe(ctx), n.plain.Present(ctx))
+}
+
+// watchStore notes whether a store has failed two probes in a row, until ctx ends.
+func watchStore(ctx context.Context, probe func(context.Context) error, lost *atomic.Bool) {
 	failed := false
 	for retry.Sleep(ctx, blobProbeEvery) {
 		probing, cancel := context.WithTimeout(ctx, blobProbeTimeout)
-		err := store.Probe(probing)
+		err := probe(probing)
 		cancel()
 		lost.Store(failed && err != nil)
 		failed = err != nil

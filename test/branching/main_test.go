@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
@@ -178,11 +179,16 @@ func (s *site) readFiles(ctx context.Context, into contents) error {
 }
 
 func (s *site) readObjects(ctx context.Context, into contents) error {
-	listing, err := s.s3.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.Doors.Bucket, Prefix: new(s.path(""))})
-	if err != nil {
-		return err
+	var items []types.Object
+	pages := s3.NewListObjectsV2Paginator(s.s3, &s3.ListObjectsV2Input{Bucket: &s.Doors.Bucket, Prefix: new(s.path(""))})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return err
+		}
+		items = append(items, page.Contents...)
 	}
-	for _, item := range listing.Contents {
+	for _, item := range items {
 		object, err := s.s3.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.Doors.Bucket, Key: item.Key})
 		if err != nil {
 			return err

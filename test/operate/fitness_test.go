@@ -3,6 +3,7 @@ package operate_test
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -92,4 +93,18 @@ func TestNoNodeStandsAsideWhenAllLoseTheDatabase(t *testing.T) {
 	s.awaitServing()
 	s.tine("fork", "after")
 	require.Equal(t, "kept\n", s.tine("run", "after", "--", "cat", "file"))
+}
+
+func TestANodeWhoseTreeIsNotMountedHandsOver(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.createNotes()
+	s.tine("run", "main", "--", "sh", "-c", "echo kept > file")
+	s.stop(2)
+	s.start(2, "--files", t.TempDir())
+	await(t, "the node to miss its tree", func() bool {
+		_, why := get(t, s.url(2)+"/readyz", "")
+		return strings.Contains(why, "cannot reach the file tree")
+	})
+	s.standsAside(2)
 }
