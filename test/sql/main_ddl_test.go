@@ -45,6 +45,7 @@ var mainStatements = []string{
 	`ALTER TABLE t2 DETACH PARTITION @p`, `ALTER TABLE t2 DETACH PARTITION @p CONCURRENTLY`, `ALTER TABLE t2 ATTACH PARTITION @p FOR VALUES @bounds`,
 	`DROP TABLE @p`, `DROP TABLE IF EXISTS t3, t1`, `TRUNCATE @p`, `VACUUM FULL @t`, `ALTER TABLE @t DISABLE TRIGGER ALL`,
 	`ALTER TYPE mood ADD VALUE 'm@n'`, `ALTER TABLE @t ADD @C int; UPDATE @t SET @C = id; ALTER TABLE @t DROP @c`,
+	`BEGIN; TRUNCATE @t; ALTER TABLE @t ADD @c int; INSERT INTO @t (id) VALUES (@n); COMMIT`,
 	`BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE @t DROP COLUMN IF EXISTS @c; COMMIT`,
 }
 
@@ -124,4 +125,20 @@ func TestRandomDDLOnMain(t *testing.T) {
 			readers.Go(keepReading(t, shared.Fork(t, "main"), answers(plain), stop))
 		})
 	}
+}
+
+func TestForksKeepTheRulesOfTheirDomains(t *testing.T) {
+	plain := connect(t, prepare(t, `CREATE DOMAIN small AS int CHECK (VALUE < 10); CREATE DOMAIN "Odd" AS small NOT NULL CHECK (VALUE % 2 = 1);
+		CREATE TABLE t (id int PRIMARY KEY, n "Odd")`))
+	fork, main := connect(t, shared.Fork(t, "main").DatabaseURL()), connect(t, shared.Plan.DatabaseURL())
+	for i, ddl := range []string{
+		`ALTER DOMAIN small ADD CHECK (VALUE < 0) NOT VALID`, `ALTER DOMAIN small DROP CONSTRAINT small_check; ALTER DOMAIN "Odd" DROP NOT NULL`,
+		`ALTER DOMAIN "Odd" RENAME TO other`, `DROP DOMAIN small CASCADE`,
+	} {
+		main.must(ddl)
+		for _, value := range []string{"NULL", "2", "11", "12", "3"} {
+			agree(t, plain, fork, fmt.Sprintf(`INSERT INTO t VALUES (%d, %s)`, i, value))
+		}
+	}
+	agree(t, plain, fork, `SELECT id, n + 0 FROM t`)
 }

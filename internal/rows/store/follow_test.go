@@ -141,6 +141,22 @@ func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 	}
 }
 
+func TestTypesThatNoForkKnowsComeAndGo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, "")
+	w.fork(main)
+	for _, ddl := range []string{
+		`CREATE TYPE mood AS ENUM ('low'); CREATE TYPE pair AS (a int, b int); CREATE TABLE t (id int PRIMARY KEY, m mood, p pair)`,
+		`INSERT INTO t VALUES (1, 'low', '(1,2)')`,
+		`ALTER TYPE mood RENAME VALUE 'low' TO 'down'; ALTER TYPE mood RENAME TO temper; ALTER TYPE pair DROP ATTRIBUTE b`,
+		`ALTER TABLE t ALTER m TYPE text; DROP TYPE temper`,
+		`DROP TYPE pair CASCADE`,
+	} {
+		w.sql(ddl)
+	}
+	require.Equal(t, "(1,down)", w.rows(w.fork(main), "t"))
+}
+
 func TestAnOldSnapshotCopiesNoTableThatHasChanged(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`)

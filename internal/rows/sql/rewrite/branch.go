@@ -279,6 +279,9 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 			e.Code = CodeRetry
 		}
 		return false
+	case e.Code == "40P01" && behindMainsDDL(e.Detail):
+		e.Code = CodeRetry
+		return false
 	case e.Code == codeOutdated && strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.outdated("):
 		return e.Detail != b.generation && b.adopt(ctx, e.Detail) == nil
 	case !strings.HasPrefix(e.Code, "42") && e.Code != sqlstate.UndefinedSchema && !strings.HasPrefix(e.Code, "22") || b.space == nil:
@@ -291,4 +294,11 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 	// The statement may have failed in analysis, before it could check.
 	generation, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
 	return err == nil && generation != b.generation && b.adopt(ctx, generation) == nil
+}
+
+// behindMainsDDL reports whether the victim of a deadlock was waiting to read a table. Only a transaction
+// of main's that locked the table before it altered it gets there, and the next attempt queues behind it.
+func behindMainsDDL(detail string) bool {
+	own, _, _ := strings.Cut(detail, "\n")
+	return strings.Contains(own, "AccessShareLock")
 }

@@ -111,8 +111,15 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
 {{define "check row"}}
 {{- range .Columns}}{{if .Generated}}
         tine_new.{{quote .Name}} := {{$.Generate .}};
-{{- end}}{{if ne .Type .Stored}}
-        tine_done := {{$.Expression (printf "%s::%s IS NULL" (quote .Name) .Type) "tine_new"}};
+{{- end}}{{range $.DomainRules .}}
+        IF {{.Broken}} THEN
+        {{- if .Constraint}}
+            RAISE 'value for domain % violates check constraint "%"', {{literal .Domain.Display}}, {{literal .Constraint}}
+            USING ERRCODE = 'check_violation', CONSTRAINT = {{literal .Constraint}}, DATATYPE = {{literal .Domain.Name}};
+        {{- else}}
+            RAISE 'domain % does not allow null values', {{literal .Domain.Display}} USING ERRCODE = 'not_null_violation', DATATYPE = {{literal .Domain.Name}};
+        {{- end}}
+        END IF;
 {{- end}}{{end}}
 {{- with .Arg.Constraint}}
         IF ({{$.Expression . "tine_new"}}) IS FALSE THEN

@@ -113,6 +113,20 @@ BEGIN
     END IF;
 END $$;
 
+-- Whether a cut may see a transaction. If not, none can until this one ends.
+CREATE OR REPLACE FUNCTION tine.seen_by_cut(xid xid8) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    FOR locked IN 0 .. 1 LOOP
+        PERFORM pg_advisory_xact_lock(tine.lock_key(0)) WHERE locked = 1;
+        IF NOT tine.read_committed() OR EXISTS (SELECT FROM tine.followers) -- a row host remakes all its typed tables at once
+           OR EXISTS (SELECT FROM tine.markers WHERE read AND pg_visible_in_snapshot(xid, snapshot)) THEN
+            RETURN true;
+        END IF;
+    END LOOP;
+    RETURN false;
+END $$;
+
 -- Earlier forks use main's own enums and composite types, by name. So those may only grow.
 CREATE OR REPLACE FUNCTION tine.check_type_change(type oid, now jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -129,7 +143,9 @@ BEGIN
     IF (now -> 'schema', now -> 'name') <> (was.description -> 'schema', was.description -> 'name')
        OR NOT now -> 'labels' @> (was.description -> 'labels')
        OR now ->> 'kind' = 'c' AND now -> 'definition' <> was.description -> 'definition' THEN
-        PERFORM tine.refuse_loss('type ' || type::regtype) WHERE tine.must_preserve(type::regtype::text);
+        PERFORM tine.refuse_loss('type ' || type::regtype) WHERE CASE
+            WHEN EXISTS (SELECT FROM tine.objects WHERE (kind, object) = ('type', type::int8) AND tine.seen_by_cut(from_xid))
+            THEN tine.must_preserve(type::regtype::text) END;
     END IF;
 END $$;
 
@@ -170,13 +186,15 @@ CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
 LANGUAGE sql RETURN set_config('tine.installing', 'off', true);
 
 -- What was kept for forks that are gone must not hold on to the user's types and functions.
-CREATE OR REPLACE FUNCTION tine.let_go() RETURNS void
+CREATE OR REPLACE FUNCTION tine.let_go(tag text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off
 SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
     schema name;
 BEGIN
     IF tine.any_cut() THEN
+        PERFORM tine.drop_side_tables(id) FROM tine.tables
+        WHERE CASE WHEN tag IN ('DROP TYPE', 'ALTER TYPE', 'DROP COLLATION', 'DROP EXTENSION') AND retired IS NOT NULL THEN NOT tine.seen_by_cut(created) END;
         RETURN;
     END IF;
     PERFORM tine.retire(t) FROM tine.tables t
@@ -201,7 +219,7 @@ BEGIN
     END IF;
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
     IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER TABLE$|ALTER TYPE$)') AND tine.enter() THEN
-        PERFORM tine.let_go() WHERE NOT drops_index;
+        PERFORM tine.let_go(TG_TAG) WHERE NOT drops_index;
         PERFORM pg_catalog.set_config('tine.plan', tine.plan_ddl(TG_TAG, pg_catalog.current_schemas(true),
             NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)::pg_catalog.text, true);
         UPDATE tine.cells SET statements = pg_catalog.int4pl(statements, 1); -- for the rehearsal

@@ -193,5 +193,6 @@ BEGIN
         PERFORM tine.exclude_readers(id) FROM (
             SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;
     END LOOP;
+    PERFORM tine.let_go(TG_TAG) WHERE TG_TAG <> 'ALTER TABLE' AND findings::jsonb @? '$[*].losses[*]';
     PERFORM tine.leave();
 END $$;

@@ -1,0 +1,54 @@
+package views
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Main can alter, rename or drop a domain at any time. So a branch checks a
+// column against the domain's description, and does not cast to the domain.
+
+// A domainRule is one thing that a column's domain demands of tine_new.
+type domainRule struct {
+	Domain     schema.Name
+	Constraint string // empty for NOT NULL
+	Broken     string // an expression
+}
+
+const qualified = `(?:"(?:[^"]|"")+"|[^ ".]+)\.(?:"(?:[^"]|"")+"|[^ ".(\[]+)`
+
+var baseDomain = regexp.MustCompile(`^CREATE DOMAIN ` + qualified + ` (` + qualified + `)(?: |$)`)
+
+// DomainRules returns the rules of a column's domain, in the order in which PostgreSQL applies them.
+func (t table) DomainRules(c schema.Column) (rules []domainRule) {
+	value := t.field("tine_new", c.Name)
+	var outermost schema.Name
+	notNull := false
+	for name := c.Type; name != "" && name != c.Stored; {
+		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Real == nil && d.Name.Is(name) })
+		if i < 0 { // a branch's or an extension's, whose cast raises its own errors
+			cast := t.Expression(schema.Quote(c.Name)+"::"+name+" IS NULL", "tine_new")
+			rules = slices.Insert(rules, 0, domainRule{Broken: "(" + cast + ") IS NULL"})
+			break
+		}
+		domain := t.b.Catalog.Types[i]
+		if name == c.Type {
+			outermost = domain.Name
+		}
+		var own []domainRule
+		for _, check := range domain.Domain.Checks {
+			holds := t.b.translator.Expression(check.Expression, func([]string) string { return value })
+			own = append(own, domainRule{outermost, check.Name, "(" + holds + ") IS FALSE"})
+		}
+		rules, notNull, name = append(own, rules...), notNull || domain.Domain.NotNull, ""
+		if base := baseDomain.FindStringSubmatch(domain.Definition); base != nil {
+			name = base[1]
+		}
+	}
+	if notNull {
+		rules = slices.Insert(rules, 0, domainRule{Domain: outermost, Broken: "pg_catalog.num_nulls(" + value + ") = 1"})
+	}
+	return rules
+}
