@@ -2,8 +2,6 @@ package sqldoor
 
 import (
 	"context"
-	"encoding/binary"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +17,7 @@ import (
 // leaves no plan only if the session has failed.
 func (s *session) plan(c *call) {
 	st := c.statement
-	s.scope.Serializable, s.scope.OIDs = s.serial.lowered != "", declaresOID(st.types)
+	s.scope.Serializable, s.scope.Types = s.serial.lowered != "", st.types
 	s.scope.Describing, s.scope.Idle = c.values == nil, s.status == idle && (s.backend == nil || s.backend.synced)
 	if c.values != nil {
 		s.scope.Nulls = c.isNull
@@ -168,16 +166,4 @@ func (f *functions) list(d *Door) map[string]bool {
 		f.harmless[name] = true
 	}
 	return f.harmless
-}
-
-// oidTypes are oid, its common aliases, and their arrays.
-var oidTypes = []uint32{24, 26, 1008, 1028, 2202, 2205, 2206, 2207, 2210, 2211, 4089, 4090, 4096, 4097}
-
-func declaresOID(types string) bool {
-	for ; types != ""; types = types[4:] {
-		if slices.Contains(oidTypes, binary.BigEndian.Uint32([]byte(types[:4]))) {
-			return true
-		}
-	}
-	return false
 }

@@ -24,10 +24,9 @@ import (
 
 // Runtime is one node's handle on the branch role and the functions that generated objects call.
 type Runtime struct {
-	store       *rowstore.Store
-	key         []byte
-	installed   atomic.Bool
-	environment atomic.Pointer[Environment]
+	store     *rowstore.Store
+	key       []byte
+	installed atomic.Bool
 
 	shortcuts *otter.Cache[uint64, *shortcut] // by marker
 	building  atomic.Bool
@@ -114,44 +113,6 @@ func (r *Runtime) exclusively(ctx context.Context, name string, fn func(pgx.Tx) 
 		}
 		return fn(tx)
 	})
-}
-
-// Environment is what the server has besides the user's own objects.
-type Environment struct {
-	User       string            // whom "$user" stands for
-	Version    int               // as in server_version_num
-	SearchPath string            // main's default
-	Functions  map[string]Traits // those of PostgreSQL and its extensions
-	Types      map[string]bool   // PostgreSQL's
-	Operands   map[string]bool   // the user's types that have operators or casts of the user's
-	Relations  map[string]string // the system's, each with its schema
-
-	stamp string
-}
-
-// Traits hold for at least one function of a name.
-type Traits struct {
-	Aggregate, Set, Volatile, Definer bool
-	OID                               bool // all of that name return one
-	Core                              bool // all of that name are in pg_catalog
-}
-
-// Environment returns the server's environment, which it reads again only if that may have changed.
-func (r *Runtime) Environment(ctx context.Context) (*Environment, error) {
-	var stamp string
-	if err := r.store.Pool().QueryRow(ctx, file("environment_stamp")).Scan(&stamp); err != nil {
-		return nil, err
-	}
-	if known := r.environment.Load(); known != nil && known.stamp == stamp {
-		return known, nil
-	}
-	environment := new(Environment)
-	if err := r.store.Pool().QueryRow(ctx, file("environment")).Scan(environment); err != nil {
-		return nil, err
-	}
-	environment.stamp = stamp
-	r.environment.Store(environment)
-	return environment, nil
 }
 
 // UsersFunctions returns those of the names that a function of the user's has on the server now.

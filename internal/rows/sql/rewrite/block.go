@@ -77,7 +77,7 @@ func (t *Translation) under(generation string, path []string) *Translation {
 		b.space = must(b.rewriter.space(t.Context, b.catalog, b.searchPath))
 	}
 	u := b.translation(t.Context, Scope{Ask: t.ask, Temp: t.temp}, confirmed).nested(path)
-	u.temp, u.alters, u.oidVariables, u.variableTypes = t.temp, t.alters, t.oidVariables, t.variableTypes
+	u.temp, u.alters, u.variables = t.temp, t.alters, t.variables
 	return u
 }
 
@@ -96,7 +96,10 @@ func (t *Translation) changesSchema(text string, early bool) bool {
 	}
 	probe, temporary := t.nested(t.Path), false
 	probe.temp, probe.inRoutine = t.temp, true
-	err := attempt(func() { temporary = probe.statement(statement) })
+	err := attempt(func() {
+		probe.bind(statement)
+		temporary = probe.statement(statement)
+	})
 	t.temp = slices.Concat(t.temp, probe.result.CreatesTemp)
 	return err == nil && (!temporary || early && len(probe.result.CreatesTemp) == 0)
 }

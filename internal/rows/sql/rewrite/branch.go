@@ -53,9 +53,11 @@ type Scope struct {
 	Nulls        func(param int) bool // whether one of the client's parameters is NULL; nil while unknown
 	Idle         bool                 // no transaction is open
 	Discards     int64                // as in views.Lineage
-	OIDs         bool                 // a parameter is declared as an OID
+	Types        string               // the OIDs of the types that the client has declared for its parameters, as they are on the wire
 	// Ask runs a query in the session's own transaction. It returns nil on failure.
 	Ask func(sql string, args ...string) [][]string
+
+	tempOIDs bool
 }
 
 // doubt says how far a Branch's catalog can be trusted.
@@ -184,13 +186,13 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 			b.sign()
 		}
 	}
-	scope.OIDs = scope.OIDs || b.tempOIDs && len(scope.Temp) > 0
+	scope.tempOIDs = b.tempOIDs && len(scope.Temp) > 0
 	if b.translations.alterations != nil {
 		return b.translateAltering(ctx, sql, scope, doubt)
 	}
-	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, 0, scope.OIDs}
+	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, 0, scope.Types, scope.tempOIDs}
 	statement, ok := r.statements.GetIfPresent(key)
-	if !ok && !scope.NoArgs {
+	if !ok && !scope.NoArgs && scope.Types == "" {
 		statement, ok = b.withLiteralsLifted(ctx, key, scope, doubt)
 	}
 	if !ok {

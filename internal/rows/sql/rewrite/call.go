@@ -8,59 +8,31 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/policy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
-	"github.com/tinedb/tine/internal/rows/views"
 )
 
-var (
-	// refusedFunctions run SQL that the rewriter cannot see, or reach other sessions or what no branch versions.
-	refusedFunctions = regexp.MustCompile(`^(` + strings.Join([]string{
-		`(query|cursor|table|schema|database)_to_xml\w*`, `ts_stat`, `ts_rewrite`, `dblink\w*`, `crosstab\d*`, `connectby`, `xpath_table`,
-		`lo_\w+`, `loread`, `lowrite`, `pg_stat_get_(activity|backend_\w+|progress_info)`,
-		`pg_stat_statements\w*`, `pg_lock_status`, `pg_prepared_statement`, `pg_logical_emit_message`, `pg_export_snapshot`, `currtid2`,
-	}, "|") + `)$`)
-	// replacedFunctions have stand-ins of the same name in tine_run.
-	replacedFunctions = regexp.MustCompile(`^(set_config|pg_(cancel|terminate)_backend|pg_notify|lastval|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
-)
+// replacedFunctions have stand-ins of the same name in tine_run.
+var replacedFunctions = regexp.MustCompile(`^(set_config|pg_(cancel|terminate)_backend|pg_notify|lastval|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
 
 // functions returns the user's functions that a name may mean.
 func (t *Translation) functions(name schema.Name) (found []*schema.Function) {
-	if name.Schema == "pg_temp" {
-		return t.tempFunctions(name.Name)
-	}
-	for _, in := range t.schemasFor(name) {
-		found = append(found, t.space.names.functions[schema.Name{Schema: in, Name: name.Name}]...)
-	}
-	return found
-}
-
-func (t *Translation) traits(name schema.Name) views.Traits {
-	traits := t.space.environment.Functions[name.Name]
-	for _, f := range t.functions(name) {
-		traits.Aggregate = traits.Aggregate || f.Kind == "a" || f.Kind == "w"
-		traits.Set = traits.Set || strings.HasPrefix(f.Result, "SETOF ") || strings.HasPrefix(f.Result, "TABLE(")
-	}
-	return traits
-}
-
-// standsIn reports whether a built-in function must not run as it is.
-func (t *Translation) standsIn(name string) bool {
-	return refusedFunctions.MatchString(name) || replacedFunctions.MatchString(name) && name != "lastval" ||
-		t.space.environment.Functions[name].Definer || name == "nextval" || name == "currval"
+	return t.scope().OwnFunctions(name)
 }
 
 // call translates a call whose arguments have been translated.
 func (t *Translation) call(n *pg.Node) {
 	f := n.GetFuncCall()
 	name := qualified(f.Funcname)
-	traits, builtin := t.space.environment.Functions[name.Name]
-	own := t.functions(name)
+	builtins, own := t.space.environment.Builtins(name.Name), t.functions(name)
+	builtin := len(builtins) > 0
 	switch {
 	case reserved(name.Schema):
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	case len(own) > 0 && (!builtin || name.Schema != ""):
 		t.callOwn(f, own, false)
-	case slices.ContainsFunc(own, func(o *schema.Function) bool { return copyable(o) && takes(o, len(f.Args)) }) && !traits.Aggregate && !t.standsIn(name.Name):
+	case slices.ContainsFunc(own, func(o *schema.Function) bool { return copyable(o) && takes(o, len(f.Args)) }) && t.mayForward(name.Name):
 		t.callOwn(f, own, true)
 	case !builtin:
 		if !t.isType(name) {
@@ -68,8 +40,10 @@ func (t *Translation) call(n *pg.Node) {
 			err.Position = t.position(f.Location)
 			panic(sqlstate.Hinted(err, "No function matches the given name and argument types. You might need to add explicit type casts."))
 		}
-	case refusedFunctions.MatchString(name.Name), traits.Definer, t.space.names.privileged[name.Name]:
-		panic(unsupported("function %s", name.Name))
+	case slices.ContainsFunc(own, func(o *schema.Function) bool {
+		return copyable(o) && takes(o, len(f.Args)) && !policy.Plain(t.space.environment, o)
+	}):
+		panic(unsupported("function %s, which has the name of a built-in one,", name.Name))
 	case replacedFunctions.MatchString(name.Name):
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
 			t.checkSetting(setting)
@@ -90,9 +64,26 @@ func (t *Translation) call(n *pg.Node) {
 	}
 	// Main may have gained a function of that name, or kept one that the branch dropped.
 	// An unnest of several arrays is syntax, which PostgreSQL knows only by the bare name.
-	if len(f.Funcname) == 1 && traits.Core && (name.Name != "unnest" || len(f.Args) == 1) && !slices.ContainsFunc(own, func(o *schema.Function) bool { return takes(o, len(f.Args)) }) {
-		f.Funcname = nameNodes("pg_catalog", name.Name)
+	if home := t.homeOf(builtins); len(f.Funcname) == 1 && home != "" && (name.Name != "unnest" || len(f.Args) == 1) &&
+		!slices.ContainsFunc(own, func(o *schema.Function) bool { return takes(o, len(f.Args)) }) {
+		f.Funcname = nameNodes(home, name.Name)
 	}
+}
+
+// homeOf returns the schema of the search path that has all these functions, or "".
+func (t *Translation) homeOf(functions []*bind.Function) string {
+	if len(functions) == 0 || slices.ContainsFunc(functions, func(f *bind.Function) bool { return f.Schema != functions[0].Schema }) ||
+		functions[0].Schema != "pg_catalog" && !slices.Contains(t.Path, functions[0].Schema) {
+		return ""
+	}
+	return functions[0].Schema
+}
+
+// mayForward reports whether the built-in functions of a name can be called through wrappers, beside the user's copies.
+func (t *Translation) mayForward(name string) bool {
+	server := t.space.environment
+	return (policy.Free(server, name) || name == "lastval" || name == "setval") &&
+		!slices.ContainsFunc(server.Builtins(name), func(f *bind.Function) bool { return f.Kind != "f" })
 }
 
 // takes reports whether a function may take so many arguments.
@@ -103,8 +94,8 @@ func takes(f *schema.Function, count int) bool {
 
 // isType reports whether a call may be a cast.
 func (t *Translation) isType(name schema.Name) bool {
-	return t.space.environment.Types[name.Name] || slices.ContainsFunc(t.schemasFor(name), func(in string) bool {
-		return t.space.names.types[schema.Name{Schema: in, Name: name.Name}] != nil
+	return t.space.environment.HasType(name.Name) || slices.ContainsFunc(t.schemasFor(name), func(in string) bool {
+		return t.space.names.Types[schema.Name{Schema: in, Name: name.Name}] != nil
 	})
 }
 
@@ -116,8 +107,6 @@ func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, 
 	name := candidates[0].Name
 	if slices.ContainsFunc(candidates, copyable) {
 		name = t.routines(candidates, overloads)
-	} else if t.space.names.privileged[name.Name] {
-		panic(unsupported("function %s, which is written in %s,", name.Name, candidates[0].Language))
 	}
 	call.Funcname = nameNodes(name.Schema, name.Name)
 }

@@ -59,7 +59,7 @@ func (t *Translation) functionColumns(f *pg.RangeFunction) (names []string, ok b
 	}
 	if own := t.functions(qualified(f.Functions[0].GetList().Items[0].GetFuncCall().GetFuncname())); len(own) == 1 && !strings.ContainsAny(own[0].Result, "([") {
 		result := qualified(nameNodes(identifiers(strings.TrimPrefix(own[0].Result, "SETOF "))...))
-		if table := t.space.names.relations[result].Table; table != nil {
+		if table := t.space.names.Relations[result].Table; table != nil {
 			names = columnNames(table)
 		}
 	}
@@ -113,64 +113,4 @@ func expandStars(targets []*pg.Node, alias string, names []string, alone bool) (
 		}
 	}
 	return expanded
-}
-
-// selfContained reports whether a subquery surely names no column of an enclosing query.
-func (t *Translation) selfContained(s *pg.SelectStmt, relations, columns []string) bool {
-	if s.WithClause != nil {
-		return false
-	}
-	if s.Larg != nil && (!t.selfContained(s.Larg, relations, columns) || !t.selfContained(s.Rarg, relations, columns)) {
-		return false
-	}
-	relations, columns = slices.Clip(relations), slices.Clip(columns)
-	for _, item := range s.FromClause {
-		// What is inside a FROM item may not see its neighbours.
-		for _, leaf := range leaves(item) {
-			if leaf.GetRangeVar() == nil && !t.confined(leaf, relations, columns) {
-				return false
-			}
-		}
-		for _, n := range joins(item) {
-			inRelations, inColumns := t.visibleIn(n)
-			if n.GetJoinExpr().Alias != nil || !t.confined(n.GetJoinExpr().Quals, append(inRelations, relations...), append(inColumns, columns...)) {
-				return false
-			}
-		}
-	}
-	ownRelations, ownColumns := t.visibleIn(s.FromClause...)
-	relations, columns = append(relations, ownRelations...), append(columns, ownColumns...)
-	parts := slices.Concat(s.TargetList, s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
-		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitCount, s.LimitOffset})
-	return !slices.ContainsFunc(parts, func(part *pg.Node) bool { return !t.confined(part, relations, columns) })
-}
-
-func (t *Translation) visibleIn(from ...*pg.Node) (relations, columns []string) {
-	for _, item := range leaves(from...) {
-		relations = append(relations, nameOf(item))
-		if names, ok := t.itemColumns(item); ok {
-			columns = append(columns, names...)
-		}
-	}
-	return relations, columns
-}
-
-// confined reports whether a part of a query names only these relations and columns.
-func (t *Translation) confined(part *pg.Node, relations, columns []string) bool {
-	confined := true
-	inspect(part, func(n *pg.Node) bool {
-		if s := n.GetSelectStmt(); s != nil {
-			confined = confined && t.selfContained(s, relations, columns)
-			return false
-		}
-		switch parts := nameParts(n.GetColumnRef().GetFields()); len(parts) {
-		case 0:
-		case 1:
-			confined = confined && (parts[0] == "" || slices.Contains(columns, parts[0]))
-		default:
-			confined = confined && len(parts) == 2 && slices.Contains(relations, parts[0])
-		}
-		return confined
-	})
-	return confined
 }

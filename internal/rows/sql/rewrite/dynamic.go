@@ -36,7 +36,6 @@ type translations struct {
 type dynamicSQL struct {
 	Path   []string          `json:"path"`
 	Temp   []string          `json:"temp,omitempty"`
-	OIDs   bool              `json:"oids,omitempty"`
 	Alters bool              `json:"alters,omitempty"` // what follows it can follow a change of the schema
 	Tables views.Transitions `json:"tables,omitzero"`
 
@@ -46,15 +45,15 @@ type dynamicSQL struct {
 }
 
 // lookup starts the call that finds the translation of a text.
-func (t *Translation) lookup(oids bool) string {
+func (t *Translation) lookup() string {
 	t.space.keepsState.Store(true)
-	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.temp, OIDs: oids, Alters: t.alters, Tables: t.transitions})))) + ", "
+	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.temp, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
 // dynamic translates EXECUTE, up to the first of ends.
 func (p *program) dynamic(ends ...string) {
 	p.keep(1)
-	p.write(p.t.lookup(p.namesOID()) + "(")
+	p.write(p.t.lookup() + "(")
 	p.expression(append(ends, "into", "using")...)
 	p.write(")::pg_catalog.text)")
 	for p.at("into", "using") {
@@ -113,7 +112,7 @@ func (t *Translation) executed(source string) (translated string) {
 	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
 	u.temp, u.alters, u.inRoutine, u.outermost = slices.Concat(t.temp, wanted.Temp), wanted.Alters, true, true
 	u.transitions = wanted.Tables
-	if u.oids = wanted.OIDs; known != nil {
+	if known != nil {
 		u.temp = append(u.temp, known.temp...)
 		defer func() { known.temp = append(known.temp, u.result.CreatesTemp...) }()
 	}
@@ -137,7 +136,7 @@ func (t *Translation) executed(source string) (translated string) {
 			panic(unsupported("a schema change in a trigger, view or constraint"))
 		case len(texts) > 1: // each meets the schema that the last has left
 			for _, text := range texts {
-				translated += "EXECUTE " + u.lookup(wanted.OIDs) + schema.Literal(text) + ");"
+				translated += "EXECUTE " + u.lookup() + schema.Literal(text) + ");"
 			}
 			translated = "DO " + schema.Literal("BEGIN "+translated+" END")
 		case t.branch.view.ReadOnly:

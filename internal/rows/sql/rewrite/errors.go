@@ -33,7 +33,9 @@ var (
 	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
 	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
 	missingCall   = regexp.MustCompile(`^function \w+\.(.+?)\(`)
+	missingHome   = regexp.MustCompile(`^function (\w+\.)`)
 	missingField  = regexp.MustCompile(`^column reference "(.+)" is ambiguous$`)
+	fieldCheck    = regexp.MustCompile(`^("[^"]+"|\S+) FROM \(SELECT \(\S+\)\.\*\) tine_row\)`) // see field.asColumn
 	word          = regexp.MustCompile(`^("[^"]+"|'[^']*'|[\pL\d_$.]+|[^\s\pL\d]+)`)
 )
 
@@ -47,13 +49,15 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 	case sqlstate.UndefinedFunction:
 		if m := missingCall.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
 			e.Code, e.Message, e.Hint = sqlstate.UndefinedColumn, fmt.Sprintf(`column "%s" does not exist`, m[1]), ""
-		} else if s != nil && !strings.Contains(s.original, "pg_catalog") {
-			e.Message = strings.Replace(e.Message, "function pg_catalog.", "function ", 1)
+		} else if m := missingHome.FindStringSubmatch(e.Message); m != nil && s != nil && !strings.Contains(s.original, m[1]) {
+			e.Message = strings.Replace(e.Message, m[1], "", 1)
 		}
 	case sqlstate.AmbiguousColumn:
 		if m := missingField.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {
 			e.Code, e.Message = sqlstate.Unsupported, unsupported("calling function %s as a field", m[1]).Message
 			e.Hint = "Write the call with brackets."
+		} else if m != nil && s != nil && fieldCheck.MatchString(string([]rune(s.SQL)[min(max(int(e.Position)-1, 0), utf8.RuneCountInString(s.SQL)):])) {
+			e.Code, e.Message = sqlstate.UndefinedColumn, fmt.Sprintf(`column "%s" does not exist`, m[1])
 		}
 	}
 	if strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.alter(") {

@@ -110,9 +110,8 @@ func (t *Translation) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *rowLock
 	t.hideExtras(selectNode(s), func(other *pg.Node) bool { return other == item })
 	if relation.View != nil {
 		names, _ := t.itemColumns(item)
-		replace(item, definition(relation.View))
+		replace(item, t.include(definition(relation.View)))
 		item.GetRangeSubselect().Alias.Colnames = nameNodes(names...)
-		t.guarding, t.oids = true, t.oids || t.namesOID(item)
 	}
 	inner := item.GetRangeSubselect().Subquery.GetSelectStmt()
 	if t.checkLockable(inner, locks.command); inner.WithClause != nil {

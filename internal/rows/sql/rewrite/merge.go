@@ -90,22 +90,22 @@ func (m *merging) condition(when *pg.MergeWhenClause, earlier []*pg.Node) (from 
 	unmatched := func(in *pg.Node) *pg.Node {
 		test := expression("NOT EXISTS (SELECT)")
 		lookup := test.GetBoolExpr().Args[0].GetSubLink().Subselect.GetSelectStmt()
-		lookup.FromClause, lookup.WhereClause = []*pg.Node{clone(in)}, clone(m.JoinCondition)
+		lookup.FromClause, lookup.WhereClause = []*pg.Node{m.twin(in)}, m.twin(m.JoinCondition)
 		return test
 	}
-	switch from = []*pg.Node{clone(m.source)}; when.MatchKind {
+	switch from = []*pg.Node{m.twin(m.source)}; when.MatchKind {
 	case pg.MergeMatchKind_MERGE_WHEN_MATCHED:
-		where = clone(m.JoinCondition)
+		where = m.twin(m.JoinCondition)
 	case pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE:
 		from, where = nil, unmatched(m.source)
 	default:
 		where = unmatched(&pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.Relation}})
 	}
 	for _, condition := range earlier {
-		where = and(where, expression("coalesce($1, false) IS FALSE", clone(condition)))
+		where = and(where, expression("coalesce($1, false) IS FALSE", m.twin(condition)))
 	}
 	if when.Condition != nil {
-		where = and(where, clone(when.Condition))
+		where = and(where, m.twin(when.Condition))
 	}
 	return from, where
 }
@@ -159,7 +159,7 @@ func (m *merging) project(action, from, a, b string) *pg.Node {
 			s.TargetList = append(s.TargetList, results("%s.*, %s.*", source, written)...)
 			continue
 		}
-		result := clone(n)
+		result := m.twin(n)
 		keepName(result.GetResTarget(), func() {
 			inspect(result, func(part *pg.Node) bool {
 				if part.GetMergeSupportFunc() != nil {

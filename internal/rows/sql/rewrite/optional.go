@@ -36,7 +36,7 @@ func (t *Translation) withImplied(condition *pg.Node) *pg.Node {
 				continue
 			}
 			if t.isGiven(test.Arg) {
-				condition = and(condition, clone(other))
+				condition = and(condition, t.twin(other))
 			}
 		}
 	}

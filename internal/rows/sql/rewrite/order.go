@@ -19,9 +19,9 @@ func (t *Translation) order(s *pg.SelectStmt, src *source) *views.Order {
 		return nil
 	}
 	// The conditions are copied as they are, so they must need no translating.
-	if !t.safe(s.WhereClause) || contains(s.WhereClause, func(n *pg.Node) bool {
+	if !t.guards.Safe(s.WhereClause) || contains(s.WhereClause, func(n *pg.Node) bool {
 		return n.GetSubLink() != nil || n.GetFuncCall() != nil || n.GetAIndirection() != nil ||
-			n.GetColumnRef() != nil && src.columnOf(n, sources) == nil || n.GetTypeCast() != nil && !t.space.environment.Types[qualified(n.GetTypeCast().TypeName.Names).Name]
+			n.GetColumnRef() != nil && src.columnOf(n, sources) == nil || n.GetTypeCast() != nil && !t.space.environment.HasType(qualified(n.GetTypeCast().TypeName.Names).Name)
 	}) {
 		return nil
 	}

@@ -37,8 +37,8 @@ type token struct {
 
 func (t *Translation) plpgsql(body string) string {
 	p := &program{t: t, text: body}
-	if t.variableTypes == nil {
-		t.variableTypes = map[string]string{}
+	if t.variables == nil {
+		t.variables = newVariables()
 	}
 	scanned, err := pg.Scan(body)
 	if err != nil {
@@ -55,6 +55,7 @@ func (t *Translation) plpgsql(body string) string {
 		line, last = line+strings.Count(body[last:k.Start], "\n"), int(k.Start)
 		word := strings.ToLower(body[k.Start:k.End])
 		checkVariable(strings.TrimPrefix(word, `"`))
+		t.variables.first = t.variables.first || word == "use_variable"
 		p.tokens = append(p.tokens, token{word, int(k.Start), int(k.End), line})
 	}
 	for len(p.tokens) > 0 {
@@ -94,11 +95,6 @@ func (p *program) find(words ...string) int {
 		}
 	}
 	return len(p.tokens)
-}
-
-// namesOID looks at the rest of the statement.
-func (p *program) namesOID() bool {
-	return slices.ContainsFunc(p.tokens[:p.find()], func(k token) bool { return p.t.mayBeOID(k.word) })
 }
 
 // take removes n tokens, and returns their text.
@@ -167,7 +163,7 @@ func (p *program) expression(ends ...string) {
 func (p *program) sql() *Translation {
 	t := p.t.nested(p.t.Path)
 	t.inRoutine, t.temp, t.outermost, t.transitions, t.alters = true, p.t.temp, true, p.t.transitions, p.t.alters
-	t.oidVariables, t.variableTypes = p.t.oidVariables, p.t.variableTypes
+	t.variables = p.t.variables
 	return t
 }
 
@@ -349,7 +345,7 @@ func (p *program) noteFields() {
 		query := parse(p.text[p.tokens[0].start:p.tokens[p.find("loop")-1].end])
 		names, types := p.sql().speller(query).columns(query.GetSelectStmt())
 		for i, name := range names {
-			p.t.variableTypes[name] = cmp.Or(types[i], p.t.variableTypes[name])
+			p.t.variables.spelled[name] = cmp.Or(types[i], p.t.variables.spelled[name])
 		}
 	})
 }
@@ -379,7 +375,7 @@ func (p *program) embedded() {
 	}
 	text = strings.TrimSpace(text + p.take(p.find()))
 	if p.t.changesSchema(text, p.t.alters) {
-		p.write("EXECUTE " + p.t.lookup(false) + schema.Literal(text) + ")")
+		p.write("EXECUTE " + p.t.lookup() + schema.Literal(text) + ")")
 	} else {
 		p.write(p.piece(asStatement, func() string { return p.query(text) + " " + into }))
 	}
@@ -388,13 +384,11 @@ func (p *program) embedded() {
 func (p *program) declaration() {
 	name := strings.Trim(p.peek(0), `"`)
 	if kind := p.peek(1) + map[string]string{"[": "[]"}[p.peek(2)]; spelledTypes[kind] != 0 {
-		p.t.variableTypes[name] = kind
+		p.t.variables.spelled[name] = kind
 	} else if p.prints = slices.Contains(textTypes, p.peek(1)); p.prints {
 		p.texts = append(p.texts, name)
 	}
-	if p.namesOID() || p.peek(1) == "record" && p.t.textNamesOID(p.text) {
-		p.t.oidVariables = append(p.t.oidVariables, name)
-	}
+	p.t.variables.names = append(p.t.variables.names, identifiers(p.text[p.tokens[0].start:p.tokens[0].end])...)
 	p.keep(1)
 	p.keepIf("constant")
 	switch {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -54,6 +55,7 @@ type Options struct {
 type Rewriter struct {
 	store   *rowstore.Store
 	runtime *views.Runtime
+	servers bind.Servers
 	options Options
 
 	spaces     *otter.Cache[spaceKey, *space]
@@ -67,7 +69,7 @@ type spaceKey struct{ generation, searchPath string }
 // space is a views.Space, with what is needed to resolve names in it.
 type space struct {
 	*views.Space
-	environment *views.Environment
+	environment *bind.Server
 	path        []string
 	names       *names
 	// keepsState is set once any function copied here may leave state in its session.
@@ -82,7 +84,8 @@ type statementKey struct {
 	noArgs       bool
 	serializable bool
 	given        paramSet // see Statement.optional
-	oids         bool
+	types        string
+	tempOIDs     bool
 }
 
 // New does no I/O.
@@ -109,7 +112,7 @@ func (r *Rewriter) ConnConfig() *pgconn.Config { return r.runtime.ConnConfig() }
 
 func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPath string) (*space, error) {
 	load := func(ctx context.Context, _ spaceKey) (*space, error) {
-		environment, err := r.runtime.Environment(ctx)
+		environment, err := r.servers.Load(ctx, r.store.Pool())
 		if err != nil {
 			return nil, fmt.Errorf("listing the server's functions: %w", err)
 		}
@@ -165,6 +168,7 @@ type Statement struct {
 	Writes       bool
 	Retryable    bool // it may raise CodeRetry
 	Calls        bool // it names copies of the user's functions, so CatchUpSQL must precede its parsing in an open transaction
+	RunsCode     bool // it runs a view, function or trigger of the user's
 	Commits      bool // it may end transactions by itself
 	Opaque       bool // it may leave state in the session
 	CreatesTemp  []string

@@ -39,7 +39,7 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 		for _, f := range candidates {
 			if copyable(f) && !slices.Contains(signatures, f.Arguments) {
 				definition := t.routine(f, self, views.Transitions{})
-				t.nested(nil).walkAll(definition.GetCreateFunctionStmt().Parameters)
+				t.nested(nil).stored(pg.MakeListNode(definition.GetCreateFunctionStmt().Parameters))
 				if result := definition.GetCreateFunctionStmt().ReturnType; result != nil {
 					t.nested(nil).typeName(result)
 				}
@@ -93,11 +93,11 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 
 	inner := t.nested(path)
 	inner.inRoutine, inner.transitions, inner.alters = true, tables, t.alters
-	inner.variableTypes = map[string]string{}
+	inner.variables = newVariables()
 	for i, n := range s.Parameters {
-		if parameter := n.GetFunctionParameter(); t.mayBeOID(qualified(parameter.ArgType.Names).Name) {
-			inner.oidVariables = append(inner.oidVariables, fmt.Sprint("$", i+1), cmp.Or(parameter.Name, "$"))
-			inner.variableTypes[fmt.Sprint("$", i+1)], inner.variableTypes[cmp.Or(parameter.Name, "$")] = spelledType(parameter.ArgType), spelledType(parameter.ArgType)
+		parameter := n.GetFunctionParameter()
+		for _, name := range []string{fmt.Sprint("$", i+1), cmp.Or(parameter.Name, "$")} {
+			inner.variables.names, inner.variables.spelled[name] = append(inner.variables.names, name), spelledType(parameter.ArgType)
 		}
 	}
 	if f.Language == "plpgsql" {
@@ -150,7 +150,7 @@ func (x translator) Statement(sql string) string {
 
 func (x translator) Expression(sql string, column func(reference []string) string) string {
 	e := expression(sql)
-	x.t.nested(nil).walk(e)
+	x.t.nested(nil).stored(e)
 	inspect(e, func(n *pg.Node) bool {
 		c := n.GetColumnRef()
 		if c != nil {

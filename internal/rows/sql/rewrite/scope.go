@@ -75,7 +75,7 @@ func (t *Translation) relationsOf(query proto.Message) (scope []inScope) {
 	}
 	if write, ok := query.(writing); ok {
 		item := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: write.GetRelation()}}
-		scope = append(scope, inScope{item: item, name: nameOf(item), written: true})
+		scope = append(scope, inScope{item: item, name: nameOf(item), written: true, where: where})
 		if insert, ok := query.(*pg.InsertStmt); ok && insert.OnConflictClause != nil {
 			scope = append(scope, inScope{item: item, name: "excluded", written: true})
 		}

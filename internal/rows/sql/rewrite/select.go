@@ -21,7 +21,9 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	t.separateNamesakes(s.FromClause)
 	t.groupByKey(s)
 	locks := t.planLocks(s)
-	t.guardSelect(s, exposed && locks == nil)
+	if t.guarding {
+		t.guards.Select(s, exposed && locks == nil)
+	}
 	t.walkAll(s.FromClause)
 	t.walkAll(s.TargetList, s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
 		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})

@@ -152,7 +152,7 @@ func (t *Translation) sources(s *pg.SelectStmt) (sources []*source) {
 			join.Jointype != pg.JoinType_JOIN_INNER && join.Jointype != pg.JoinType_JOIN_LEFT
 	})
 	for _, item := range leaves(s.FromClause...) {
-		src := &source{item: item, alias: nameOf(item)}
+		src := &source{item: item, alias: nameOf(item), safe: t.guards.Safe}
 		if r := item.GetRangeVar(); r != nil && len(r.Alias.GetColnames()) == 0 && !usesWholeRow(s, src.alias) {
 			relation := t.Resolve(r)
 			if table := relation.Table; table != nil && len(table.Key) > 0 && relation.Partition == nil && !table.Inherited && r.Inh {

@@ -15,6 +15,7 @@ type source struct {
 	alias string
 	table *schema.Table // nil if it cannot be read inline
 	terms []*pg.Node    // conditions that every row of it in the result meets
+	safe  func(...*pg.Node) bool
 	few   bool
 }
 
@@ -104,7 +105,7 @@ func (src *source) pinned(sources []*source, position int) map[string]*pg.Node {
 	pinned := map[string]*pg.Node{}
 	for _, term := range src.terms {
 		e := term.GetAExpr()
-		if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || len(e.Name) != 1 || qualified(e.Name).Name != "=" {
+		if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || len(e.Name) != 1 || qualified(e.Name).Name != "=" || !src.safe(term) {
 			continue
 		}
 		for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
@@ -112,7 +113,7 @@ func (src *source) pinned(sources []*source, position int) map[string]*pg.Node {
 			if c == nil {
 				continue
 			}
-			if plainValue(sides[1], c) && (!wide(c) || sides[1].GetParamRef() == nil) {
+			if plainValue(sides[1], c) {
 				pinned[c.Name] = sides[1]
 			}
 			for _, earlier := range sources[:position] {

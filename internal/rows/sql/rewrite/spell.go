@@ -120,14 +120,17 @@ func (s speller) typeOf(e *pg.Node) string {
 	array := func(kind string) string {
 		return map[bool]string{true: strings.TrimSuffix(kind, "[]") + "[]"}[spelledTypes[kind] != 0]
 	}
+	if kind := s.boundType(e); kind != "" {
+		return kind
+	}
 	switch v := e.GetNode().(type) {
 	case *pg.Node_TypeCast:
 		return spelledType(v.TypeCast.TypeName)
 	case *pg.Node_ColumnRef:
 		name := qualified(v.ColumnRef.Fields).Name
-		return cmp.Or(s.types[name], s.variableTypes[name], s.space.names.spelled[name])
+		return cmp.Or(s.types[name], s.variables.typeOf(name), s.space.names.spelled[name])
 	case *pg.Node_ParamRef:
-		return s.variableTypes[fmt.Sprint("$", v.ParamRef.Number)]
+		return s.variables.typeOf(fmt.Sprint("$", v.ParamRef.Number))
 	case *pg.Node_AIndirection:
 		if subscript := v.AIndirection.Indirection[0].GetAIndices(); subscript != nil && !subscript.IsSlice {
 			return strings.TrimSuffix(s.typeOf(v.AIndirection.Arg), "[]")
@@ -167,6 +170,15 @@ func (s speller) typeOf(e *pg.Node) string {
 		}
 	}
 	return ""
+}
+
+// boundType is typeOf for what the binder knows. The system's own regproc columns, and pg_typeof, need no spelling as a rule.
+func (s speller) boundType(e *pg.Node) string {
+	if s.bound == nil || qualified(e.GetFuncCall().GetFuncname()).Name == "pg_typeof" {
+		return ""
+	}
+	kind := aliasOfOID(s.bound.Of(e).Type)
+	return map[bool]string{true: kind}[kind != "regproc"]
 }
 
 // spell makes e yield text, if it may be of those types.
@@ -236,6 +248,9 @@ func (t *Translation) castNames(call *pg.FuncCall) {
 func (t *Translation) spellResults(statement *pg.Node) {
 	query := cmp.Or(statement.GetPrepareStmt().GetQuery(), statement.GetDeclareCursorStmt().GetQuery(), statement.GetCopyStmt().GetQuery(), statement)
 	s, inner := t.speller(query), query.GetSelectStmt()
+	if write, ok := unwrap(query).(writing); ok {
+		s.spellReturning(write.GetReturningList())
+	}
 	if inner == nil || inner.IntoClause != nil {
 		return
 	}
@@ -258,4 +273,20 @@ func (t *Translation) spellResults(statement *pg.Node) {
 	}
 	inner.WithClause, outer.FromClause = nil, []*pg.Node{subquery(selectNode(inner), alias)}
 	query.Node = selectNode(outer).Node
+}
+
+// spellReturning spells what a write returns by name.
+func (s speller) spellReturning(list []*pg.Node) {
+	if slices.ContainsFunc(list, func(n *pg.Node) bool { return isStar(n.GetResTarget().Val) }) {
+		return
+	}
+	spelled := make([]uint32, len(list))
+	for i, n := range list {
+		result := n.GetResTarget()
+		spelled[i] = spelledTypes[s.typeOf(result.Val)]
+		keepName(result, func() { s.spell(result.Val) })
+	}
+	if slices.Max(append(spelled, 0)) != 0 {
+		s.result.Spelled = spelled
+	}
 }

@@ -13,7 +13,7 @@ func (t *Translation) createsTemp(r *pg.RangeVar) bool {
 	if r.Relpersistence != "t" && r.Schemaname != "pg_temp" {
 		return false
 	}
-	if _, hides := t.space.names.relations[t.resolve(schema.Name{Name: r.Relname}).Name]; hides && t.inRoutine {
+	if _, hides := t.space.names.Relations[t.resolve(schema.Name{Name: r.Relname}).Name]; hides && t.inRoutine {
 		panic(unsupported("a function's temporary table with the name of another table"))
 	}
 	t.result.CreatesTemp, t.result.Writes = append(t.result.CreatesTemp, r.Relname), true

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/guard"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -24,23 +26,25 @@ type Translation struct {
 	result       Statement
 	text         string   // what the locations in the tree refer to
 	temp         []string // the session's temporary relations
+	tempOIDs     bool     // one of those may have a regclass or the like
+	paramTypes   string   // see Scope.Types
 	noArgs       bool
 	serializable bool
 	given        paramSet // the optional parameters that are not NULL
 
 	// Where the statement stands.
-	inRoutine     bool
-	outermost     bool              // the routine is never inlined
-	ownBlock      bool              // the routine is the client's own DO block
-	alters        bool              // the statement may change the schema as it runs; see block.go
-	probing       bool              // it is a constraint's search, which no policy restricts
-	transitions   views.Transitions // of the trigger that the routine serves
-	variableTypes map[string]string // of those that are to be spelled
-	oidVariables  []string          // those that may hold an OID
+	inRoutine   bool
+	outermost   bool              // the routine is never inlined
+	ownBlock    bool              // the routine is the client's own DO block
+	alters      bool              // the statement may change the schema as it runs; see block.go
+	probing     bool              // it is a constraint's search, which no policy restricts
+	transitions views.Transitions // of the trigger that the routine serves
+	variables   *variables
 
 	// What is decided before the walk.
-	guarding bool                    // the statement may read versioned rows
-	oids     bool                    // it may compare with an OID
+	guarding bool // the statement may read versioned rows
+	bound    *bind.Result
+	guards   *guard.Guard
 	several  bool                    // it may write a table in more than one place
 	reads    map[*pg.Node]views.Read // the tables that are read inline
 	placed   map[*pg.RangeVar]bool   // the tables whose ctid is named
@@ -75,7 +79,8 @@ type shared struct {
 
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	t := &Translation{
-		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs, serializable: scope.Serializable, oids: scope.OIDs,
+		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs, serializable: scope.Serializable,
+		paramTypes: scope.Types, tempOIDs: scope.tempOIDs,
 		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, describing: scope.Describing, idle: scope.Idle, doubt: doubt},
 	}
 	t.builder = b.space.Builder(translator{t})
@@ -107,8 +112,9 @@ func (t *Translation) run(sql string) (*Statement, error) {
 	if result.inline {
 		result.SQL = t.branch.rewriter.runtime.Seal(t.mark(), result.SQL)
 	}
-	result.Calls = t.calls
-	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.runsCode && t.space.keepsState.Load()) && t.textNamesOID(sql)
+	result.Calls, result.RunsCode = t.calls, t.runsCode || t.calls
+	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.runsCode && t.space.keepsState.Load()) &&
+		(namesAlias.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
 	return &result, nil
 }
@@ -121,11 +127,13 @@ func (t *Translation) translate(statement *pg.Node) {
 		panic(errUnsure)
 	}
 	if t.hooks.Expression != nil {
+		t.bind(statement)
 		t.spellResults(statement)
 	}
 	s := statement.GetSelectStmt()
 	var finish func()
-	if t.prepare(statement); !t.noArgs && !t.oids && len(t.placed) == 0 {
+	t.prepare(statement)
+	if !t.noArgs && len(t.placed) == 0 {
 		finish = t.shape(statement)
 	}
 	if t.statement(statement) {
@@ -162,7 +170,8 @@ func (t *Translation) statementText(sql string) string {
 
 // inner translates a statement that is not the client's own.
 func (t *Translation) inner(statement *pg.Node) {
-	if t.prepare(statement); !t.passes(statement) && !t.statement(statement) {
+	t.prepare(statement)
+	if !t.passes(statement) && !t.statement(statement) {
 		panic(unsupported("%s inside a function", commandOf(statement)))
 	}
 }
@@ -175,38 +184,17 @@ func (t *Translation) statement(n *pg.Node) bool {
 		if into := n.GetSelectStmt().GetIntoClause(); into != nil && !t.createsTemp(into.Rel) {
 			return false
 		}
+		if ddl.Handles(n) {
+			t.admit()
+		}
 		t.query(n)
 		return true
 	}
-	return t.utility(n)
-}
-
-// prepare rewrites what is best seen in the statement as it was written.
-func (t *Translation) prepare(statement *pg.Node) {
-	t.settleFields(statement)
-	t.place(statement)
-	t.typeWrittenRows(statement)
-	if t.hooks.Expression != nil {
-		t.spellNames(statement)
+	known := t.utility(n)
+	if known && ddl.Handles(n) {
+		t.admit()
 	}
-	t.oids = t.oids || t.namesOID(statement)
-}
-
-// survey notes what must be known of the whole statement before any part is translated.
-func (t *Translation) survey(statement *pg.Node) {
-	writes := 0
-	inspect(statement, func(n *pg.Node) bool {
-		switch v := n.Node.(type) {
-		case *pg.Node_RangeVar:
-			t.guarding = t.guarding || !t.resolve(schema.Name{Schema: v.RangeVar.Schemaname, Name: v.RangeVar.Relname}).System
-		case *pg.Node_FuncCall:
-			t.guarding = t.guarding || len(t.functions(qualified(v.FuncCall.Funcname))) > 0
-		case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
-			writes++
-		}
-		return true
-	})
-	t.guarding, t.several = t.guarding || writes > 0, writes > 1
+	return known
 }
 
 // query translates a SELECT, or a statement that writes rows, at the top level.
@@ -273,7 +261,7 @@ func (t *Translation) node(n *pg.Node) bool {
 			break
 		}
 		eachChild(v.FuncCall, t.walk)
-		if !t.hooked(n) {
+		if !t.guards.Owns(v.FuncCall) && !t.hooked(n) {
 			t.call(n)
 		}
 	case *pg.Node_TypeCast:

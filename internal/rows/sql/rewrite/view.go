@@ -2,15 +2,14 @@ package rewrite
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -30,21 +29,14 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	t.runsCode = true
 	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
 		inner, query := t.nested(nil), definition(view)
-		inner.guarding = true
 		inner.prepare(query)
+		inner.survey(query)
 		inner.selection(query.GetSelectStmt(), true)
 		return createView(self, view, "", query, "SELECT", role)
 	})
 }
 
-// definition parses a view's query. PostgreSQL prints some CYCLE clauses in a form that its own grammar rejects.
-func definition(view *schema.View) (query *pg.Node) {
-	err := attempt(func() { query = parse(view.Definition) })
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Code == sqlstate.Syntax {
-		panic(sqlstate.Hinted(unsupported("the definition of view %s", view.Name.Name), "It has a CYCLE clause with its own mark values, or syntax that is new in PostgreSQL 18."))
-	}
-	return must(query, err)
-}
+var definition = bind.Definition
 
 func createView(self schema.Name, view *schema.View, options string, query *pg.Node, rights, role string) string {
 	columns := ""
@@ -121,8 +113,9 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 	sum := sha256.Sum256(fmt.Append(nil, command, variant))
 	return t.Require(fmt.Sprintf("writer%d_%x", view.OID, sum[:6]), func(self schema.Name, role string) string {
 		inner := t.nested(nil)
+		inner.prepare(selectNode(s))
 		// A guard would make it a join, which cannot be written through.
-		variant.Set, variant.Barrier = set, variant.Barrier || !inner.safe(s.WhereClause) || !inner.allSafe(s.TargetList...)
+		variant.Set, variant.Barrier = set, variant.Barrier || !inner.guards.Safe(s.WhereClause) || !inner.guards.Safe(s.TargetList...)
 		inner.pointAtWriter(r, inner.target(r, command), command, variant)
 		from := s.FromClause
 		s.FromClause = nil

@@ -145,3 +145,24 @@ func Unwrap(n *pg.Node) (inside proto.Message) {
 	EachChild(n, func(child proto.Message) { inside = child })
 	return inside
 }
+
+// Children returns the messages directly inside m, in the order of its fields.
+func Children(m proto.Message) (children []proto.Message) {
+	message := m.ProtoReflect()
+	if _, ok := m.(*pg.Node); ok {
+		EachChild(m, func(child proto.Message) { children = append(children, child) })
+		return children
+	}
+	for i, fields := 0, message.Descriptor().Fields(); i < fields.Len(); i++ {
+		switch field := fields.Get(i); {
+		case field.Kind() != protoreflect.MessageKind || !message.Has(field):
+		case field.IsList():
+			for j, list := 0, message.Get(field).List(); j < list.Len(); j++ {
+				children = append(children, list.Get(j).Message().Interface())
+			}
+		default:
+			children = append(children, message.Get(field).Message().Interface())
+		}
+	}
+	return children
+}

@@ -155,3 +155,14 @@ CREATE OR REPLACE FUNCTION tine_run.pg_terminate_backend(pid int, timeout int8 =
 LANGUAGE sql STRICT RETURN tine_run.refuse('TN004', 'signalling a session is not supported in a branch');
 CREATE OR REPLACE FUNCTION tine_run.pg_cancel_backend(pid int) RETURNS bool
 LANGUAGE sql STRICT RETURN tine_run.pg_terminate_backend(pid);
+
+-- Any number as it is, and an OID as a bigint. See number.go in package guard.
+DO $$
+DECLARE
+    kind text;
+BEGIN
+    FOR kind IN SELECT name || brackets FROM unnest('{int2,int4,int8,numeric,float4,float8,oid}'::text[]) name, unnest(ARRAY['', '[]']) brackets LOOP
+        EXECUTE format('CREATE OR REPLACE FUNCTION tine_run.number(%s) RETURNS %2$s LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN $1::%2$s',
+            kind, replace(kind, 'oid', 'int8'));
+    END LOOP;
+END $$;

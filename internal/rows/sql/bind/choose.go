@@ -1,0 +1,307 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// This file follows "Type Conversion" in PostgreSQL's manual.
+
+// A candidate is an operator, or a function with one number of arguments.
+type candidate struct {
+	schema   string
+	function *Function
+	args     []*Type // nil for one of the user's types
+}
+
+// choose returns the candidates that PostgreSQL may pick for these arguments. With all their types known, that is one.
+func (b *binder) choose(candidates []candidate, args []Value, operator bool) []candidate {
+	candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return !b.fits(c, args) })
+	unsure := slices.ContainsFunc(args, func(v Value) bool { return v.Opaque() || v.Type != nil && v.Type.Own && b.ownImplicit })
+	if unsure || slices.ContainsFunc(candidates, func(c candidate) bool { return takesOwn(c, args) }) {
+		return undominated(candidates, args)
+	}
+	assumed := slices.Clone(args)
+	if operator && len(args) == 2 && args[0].Untyped != args[1].Untyped {
+		assumed[0].Type = cmp.Or(args[0].Type, args[1].Type)
+		assumed[1].Type = assumed[0].Type
+	}
+	if i := slices.IndexFunc(candidates, func(c candidate) bool { return matches(c, assumed, false) == len(args) }); i >= 0 {
+		return candidates[i : i+1] // they are in the order of the search path
+	}
+	candidates = best(candidates, func(c candidate) int { return matches(c, args, false) })
+	candidates = best(candidates, func(c candidate) int { return matches(c, args, true) })
+	return byUntyped(candidates, args)
+}
+
+// takesOwn reports whether a candidate may be one that the user has made for the type of an argument.
+func takesOwn(c candidate, args []Value) bool {
+	for i, t := range c.args {
+		if t == nil && !args[i].Untyped {
+			return true
+		}
+	}
+	return false
+}
+
+func matches(c candidate, args []Value, orPreferred bool) (count int) {
+	for i, t := range c.args {
+		if given := args[i].Type; given != nil && t != nil && (given == t || orPreferred && t.Preferred && t.Category == given.Category) {
+			count++
+		}
+	}
+	return count
+}
+
+func best(candidates []candidate, score func(candidate) int) []candidate {
+	top := 0
+	for _, c := range candidates {
+		top = max(top, score(c))
+	}
+	return slices.DeleteFunc(candidates, func(c candidate) bool { return score(c) < top })
+}
+
+// undominated drops each candidate that loses to another whatever the arguments that are not known turn out to be.
+func undominated(candidates []candidate, args []Value) (kept []candidate) {
+	beats := func(better, worse candidate) bool {
+		for i, v := range args {
+			if better.args[i] != worse.args[i] && (v.Type == nil || better.args[i] != v.Type) || worse.args[i] == nil {
+				return false
+			}
+		}
+		return !slices.Equal(better.args, worse.args)
+	}
+	for _, c := range candidates {
+		if !slices.ContainsFunc(candidates, func(other candidate) bool { return beats(other, c) }) {
+			kept = append(kept, c)
+		}
+	}
+	return kept
+}
+
+// byUntyped prefers strings for untyped arguments, and then a category's preferred type.
+func byUntyped(candidates []candidate, args []Value) []candidate {
+	kept := slices.Clone(candidates)
+	for i, v := range args {
+		if !v.Untyped || len(candidates) < 2 {
+			continue
+		}
+		if slices.ContainsFunc(candidates, func(c candidate) bool { return c.args[i] == nil }) {
+			return candidates
+		}
+		category := candidates[0].args[i].Category
+		if slices.ContainsFunc(candidates, func(c candidate) bool { return c.args[i].Category == "S" }) {
+			category = "S"
+		} else if slices.ContainsFunc(candidates, func(c candidate) bool { return c.args[i].Category != category }) {
+			return candidates
+		}
+		preferred := slices.ContainsFunc(candidates, func(c candidate) bool { return c.args[i].Category == category && c.args[i].Preferred })
+		kept = slices.DeleteFunc(kept, func(c candidate) bool { return c.args[i].Category != category || preferred && !c.args[i].Preferred })
+	}
+	if len(kept) == 0 {
+		return candidates
+	}
+	return kept
+}
+
+func (b *binder) fits(c candidate, args []Value) bool {
+	for i, v := range args {
+		switch t := c.args[i]; {
+		case v.Type == nil:
+		case t == nil:
+			if !v.Own && !v.Type.Own && !b.ownImplicit {
+				return false
+			}
+		case !b.converts(v.Type, t):
+			return false
+		}
+	}
+	return true
+}
+
+// converts reports whether a value of one type may be passed as another.
+func (b *binder) converts(from, to *Type) bool {
+	if from == to || b.casts[[2]*Type{from, to}].implicit || from.Own && b.ownImplicit {
+		return true
+	}
+	if to.Kind != "p" {
+		return from.Is("record") && to.Kind == "c" || from.Element != nil && to.Element != nil && b.converts(from.Element, to.Element)
+	}
+	switch strings.Replace(to.Name.Name, "compatible", "", 1) {
+	case "any", "anyelement":
+		return true
+	case "anyarray":
+		return from.Category == "A"
+	case "anynonarray":
+		return from.Category != "A"
+	case "anyenum":
+		return from.Kind == "e"
+	case "anyrange":
+		return from.Kind == "r"
+	case "anymultirange":
+		return from.Kind == "m"
+	}
+	return to.Is("record") && from.Kind == "c"
+}
+
+// castsOf returns what makes a value of one type from another.
+func (b *binder) castsOf(v Value, to *Type) []*Function {
+	from := v.Type
+	switch c, listed := b.casts[[2]*Type{from, to}]; {
+	case v.Untyped, from != nil && from == to, to != nil && to.Kind == "p" && !strings.HasPrefix(to.Name.Name, "anycompatible"):
+		return nil
+	case listed && c.function == nil:
+		return nil
+	case listed:
+		return []*Function{c.function}
+	case from == nil && to != nil && to.Kind != "p":
+		return b.castsTo(to)
+	case from != nil && from.Own, to != nil && to.Own, to == nil && len(b.ownCasts) > 0:
+		return append(slices.Clip(b.ownCasts), Unknown)
+	}
+	return []*Function{Unknown}
+}
+
+// castsTo returns the functions of every implicit cast to a type.
+func (b *binder) castsTo(to *Type) (functions []*Function) {
+	if to.Element != nil {
+		return b.castsTo(to.Element)
+	}
+	if b.ownImplicit {
+		functions = append(slices.Clone(b.ownCasts), Unknown)
+	}
+	return append(functions, b.implicitTo[to]...)
+}
+
+// coerce notes that a context converts an expression, which has been bound. to is nil if it is not known.
+func (b *binder) coerce(n *pg.Node, to *Type) {
+	e := b.at(n)
+	e.Wanted = to
+	b.want(n, to)
+	b.addCasts(e, b.castsOf(e.Value, to))
+}
+
+func (b *binder) addCasts(e *Expression, casts []*Function) {
+	e.Casts = union(e.Casts, casts...)
+	b.result.Implied = union(b.result.Implied, casts...)
+}
+
+func union(set []*Function, more ...*Function) []*Function {
+	for _, f := range more {
+		if !slices.Contains(set, f) {
+			set = append(set, f)
+		}
+	}
+	return set
+}
+
+// common returns the type that CASE, UNION and the like give to values that stand side by side.
+func (b *binder) common(values ...Value) Value {
+	var result Value
+	for _, v := range values {
+		switch have := result.Type; {
+		case v.Untyped:
+		case v.Type == nil, have != nil && have.Category != v.Type.Category:
+			return Value{}
+		case have == nil:
+			result = v
+		case have != v.Type && !have.Preferred && b.converts(have, v.Type) && !b.converts(v.Type, have):
+			result = valueOf(v.Type)
+		default:
+			result.Own, result.Bounded = result.Own || v.Own, result.Bounded && v.Bounded
+			result.Fields = have.Fields
+		}
+	}
+	if result.Type == nil {
+		return b.core("text")
+	}
+	result.Bounded = result.Bounded && !slices.ContainsFunc(values, func(v Value) bool { return v.Untyped })
+	return result
+}
+
+// unify converts expressions, which have been bound, to their common type.
+func (b *binder) unify(nodes ...*pg.Node) Value {
+	values := make([]Value, len(nodes))
+	for i, n := range nodes {
+		values[i] = b.at(n).Value
+	}
+	result := b.common(values...)
+	for _, n := range nodes {
+		b.coerce(n, result.Type)
+	}
+	return result
+}
+
+// actual returns the type that a candidate's pseudo-type stands for, given its arguments, or nil.
+func (b *binder) actual(declared *Type, c candidate, args []Value) *Type {
+	if declared == nil || declared.Kind != "p" {
+		return declared
+	}
+	var element *Type
+	for i, t := range c.args {
+		switch given := args[i].Type; {
+		case given == nil || t == nil || t.Is("any"):
+		case t == declared && !strings.Contains(t.Name.Name, "compatible"):
+			return given
+		case t.Is("anyarray"):
+			element = given.Element
+		case t.Is("anyelement", "anynonarray", "anyenum"):
+			element = given
+		}
+	}
+	switch {
+	case declared.Is("anyarray"):
+		return element.Array()
+	case declared.Is("anyelement", "anynonarray", "anyenum"):
+		return element
+	}
+	return nil
+}
+
+// apply notes the casts of the arguments to the chosen candidates, and returns the result on which those agree.
+// A node is nil where the argument has none of its own, and its casts then count as e's.
+func (b *binder) apply(e *Expression, chosen []candidate, nodes []*pg.Node, args []Value) (result Value) {
+	if len(chosen) == 0 {
+		e.Runs = union(e.Runs, Unknown)
+	}
+	wanted := make([]*Type, len(args))
+	for n, c := range chosen {
+		e.Runs = union(e.Runs, c.function)
+		for i, v := range args {
+			casts := b.castsOf(v, c.args[i])
+			if nodes[i] == nil {
+				e.Runs, b.result.Implied = union(e.Runs, casts...), union(b.result.Implied, casts...)
+			} else {
+				b.addCasts(b.at(nodes[i]), casts)
+			}
+			if t := b.actual(c.args[i], c, args); n == 0 || t != wanted[i] {
+				wanted[i] = map[bool]*Type{true: t}[n == 0]
+			}
+		}
+		v := b.returned(c.function.result, b.outputs(c, args))
+		if v.Type != nil && v.Type.Kind == "p" && v.Fields == nil {
+			v = valueOf(b.actual(v.Type, c, args))
+		}
+		if n == 0 {
+			result = v
+		} else if v.Type != result.Type || v.Fields != nil {
+			result = Value{}
+		}
+	}
+	for i, n := range nodes {
+		b.at(n).Wanted = wanted[i]
+		b.want(n, wanted[i])
+	}
+	return result
+}
+
+func (b *binder) outputs(c candidate, args []Value) []Column {
+	out := slices.Clone(c.function.out)
+	for i := range out {
+		out[i].Value = valueOf(b.actual(out[i].Type, c, args))
+	}
+	return out
+}
