@@ -239,6 +239,8 @@ func (b *binder) unify(nodes ...*pg.Node) Value {
 func (b *binder) actual(declared *Type, c candidate, args []Value) *Type {
 	if declared == nil || declared.Kind != "p" {
 		return declared
+	} else if declared.Is("record") {
+		return nil
 	}
 	var element *Type
 	for i, t := range c.args {

@@ -307,7 +307,10 @@ func (b *binder) operation(x *pg.A_Expr, e *Expression, in *level) Value {
 		}
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		b.compare(e, name, x.Lexpr, x.Rexpr)
-		return valueOf(b.at(x.Lexpr).Wanted)
+		if wanted := b.at(x.Lexpr).Wanted; wanted != nil && wanted == left.Type {
+			return left
+		}
+		return Value{}
 	default:
 		if x.Lexpr == nil {
 			return b.operator(e, name, []*pg.Node{x.Rexpr}, []Value{right})

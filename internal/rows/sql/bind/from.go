@@ -224,7 +224,7 @@ func (b *binder) fromItem(n *pg.Node, in *level, earlier []*item) []*item {
 	}
 	inside := syntax.Unwrap(n) // XMLTABLE or JSON_TABLE
 	syntax.EachChild(inside, func(child proto.Message) { b.walk(child, in.showing(earlier)) })
-	it := &item{name: map[bool]string{true: "xmltable", false: "json_table"}[n.GetRangeTableFunc() != nil]}
+	it := &item{name: syntax.NameOf(n)}
 	return []*item{it.as(cmp.Or(n.GetRangeTableFunc().GetAlias(), n.GetJsonTable().GetAlias()))}
 }
 

@@ -130,6 +130,7 @@ func (b *binder) results(list []*pg.Node, in *level) []Column {
 		v := b.expression(target.Val, in)
 		if !syntax.IsStar(target.Val) {
 			results = append(results, Column{cmp.Or(target.Name, syntax.ColumnName(target.Val)), v})
+			known = known && (target.Name != "" || !namedByStar(target.Val))
 		} else if known = known && v.Fields != nil && len(results) <= maxColumns; known {
 			results = append(results, v.Fields...)
 		}
@@ -138,6 +139,17 @@ func (b *binder) results(list []*pg.Node, in *level) []Column {
 		return nil
 	}
 	return results
+}
+
+// namedByStar reports whether a result may take its name from a subquery's star.
+func namedByStar(e *pg.Node) bool {
+	return syntax.Contains(e, func(n *pg.Node) bool {
+		s := n.GetSubLink().GetSubselect().GetSelectStmt()
+		for s.GetLarg() != nil {
+			s = s.Larg
+		}
+		return n.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && len(s.TargetList) > 0 && syntax.IsStar(s.TargetList[0].GetResTarget().Val)
+	})
 }
 
 // A withQuery is a name that WITH defines.

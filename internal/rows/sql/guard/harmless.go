@@ -33,15 +33,17 @@ func symbols(list string) *regexp.Regexp {
 }
 
 var (
-	like  = symbols(`(text|name)(ic)?n?like`)
-	regex = symbols(`(text|name)(ic)?regex(eq|ne)`)
+	// Comparing these computes areas and lengths, which overflow, although some are marked LEAKPROOF.
+	shapes = symbols(`(circle|lseg|box)_\w+`)
+	like   = symbols(`(text|name)(ic)?n?like`)
+	regex  = symbols(`(text|name)(ic)?regex(eq|ne)`)
 	// These make a regular expression backtrack, so that its time and memory depend on the text.
 	backtracks = regexp.MustCompile(`\\[1-9]|\(\?|^\*\*\*`)
 )
 
 // isHarmless takes the function's operands, if it has any that matter.
 func (g *Guard) isHarmless(f *bind.Function, operands []*pg.Node) bool {
-	if f == bind.Print || f.Leakproof {
+	if f == bind.Print || f.Leakproof && !shapes.MatchString(f.Symbol) {
 		return true
 	}
 	vetted := harmless[f.Library]

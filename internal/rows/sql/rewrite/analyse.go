@@ -37,6 +37,7 @@ func (t *Translation) bind(statement *pg.Node) {
 // prepare takes a statement through the passes that come before its rewriting.
 // Those that spell out what it leaves unsaid change the tree, so it is bound again after them.
 func (t *Translation) prepare(statement *pg.Node) {
+	check(policy.Syntax(statement))
 	t.bind(statement)
 	t.settleFields(statement)
 	t.place(statement)
@@ -59,8 +60,12 @@ func (t *Translation) stored(e *pg.Node) {
 }
 
 func (t *Translation) admit() {
-	if err := policy.Functions(t.bound); err != nil {
-		panic(err)
+	check(policy.Functions(t.bound))
+}
+
+func check(refusal error) {
+	if refusal != nil {
+		panic(refusal)
 	}
 }
 

@@ -93,6 +93,9 @@ func (t *Translation) resolve(name schema.Name) Relation {
 
 // existing is Resolve for a relation that must exist.
 func (t *Translation) existing(r *pg.RangeVar) Relation {
+	if r.Catalogname != "" && r.Catalogname != t.database() {
+		panic(sqlstate.Errorf(sqlstate.Unsupported, `cross-database references are not implemented: "%s.%s.%s"`, r.Catalogname, r.Schemaname, r.Relname))
+	}
 	relation := t.Resolve(r)
 	if relation.Name.Name == "" {
 		err := sqlstate.Errorf(sqlstate.UndefinedTable, `relation "%s"`+" does not exist", strings.TrimPrefix(r.Schemaname+"."+r.Relname, "."))
@@ -104,6 +107,14 @@ func (t *Translation) existing(r *pg.RangeVar) Relation {
 		panic(sqlstate.Hinted(unsupported("naming a partition whose columns are in another order than its table's"), "Name the table."))
 	}
 	return relation
+}
+
+// database returns the name by which the session knows its database.
+func (t *Translation) database() string {
+	if created := t.Branch().Database; created != nil {
+		return created.Name
+	}
+	return t.branch.rewriter.store.Database()
 }
 
 func (t *Translation) position(location int32) int32 {

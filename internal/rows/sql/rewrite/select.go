@@ -154,7 +154,10 @@ func (t *Translation) sample(n *pg.Node) {
 	query := parse("SELECT * FROM t OFFSET 0").GetSelectStmt()
 	query.FromClause[0], query.WhereClause = clone(s.Relation), expression("100 * pg_catalog.random() < $1::pg_catalog.float4", s.Args[0])
 	query.FromClause[0].GetRangeVar().Alias = nil
+	percentage := clone(s.Args[0])
+	t.walk(percentage)
 	t.selection(query, false)
+	query.WhereClause = and(query.WhereClause, expression("(SELECT tine_run.is_percentage($1::pg_catalog.float4))", percentage))
 	replace(s.Relation, selectNode(query))
 	n.Node = s.Relation.Node
 }

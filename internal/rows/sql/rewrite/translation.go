@@ -274,8 +274,6 @@ func (t *Translation) node(n *pg.Node) bool {
 		t.hooked(n)
 	case *pg.Node_RangeTableSample:
 		t.sample(n)
-	case *pg.Node_CurrentOfExpr:
-		panic(unsupported("WHERE CURRENT OF"))
 	default:
 		return false
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -98,11 +97,4 @@ func checkDepth(sql string) {
 	if open[0].inner > MaxDepth {
 		panic(ErrTooDeep)
 	}
-}
-
-func checkMessageDepth(m proto.Message, room int) {
-	if room == 0 {
-		panic(ErrTooDeep)
-	}
-	EachChild(m, func(child proto.Message) { checkMessageDepth(child, room-1) })
 }

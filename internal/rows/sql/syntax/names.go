@@ -21,6 +21,10 @@ func NameOf(item *pg.Node) string {
 		return v.RangeSubselect.Alias.GetAliasname()
 	case *pg.Node_RangeTableSample:
 		return NameOf(v.RangeTableSample.Relation)
+	case *pg.Node_RangeTableFunc:
+		return cmp.Or(v.RangeTableFunc.Alias.GetAliasname(), "xmltable")
+	case *pg.Node_JsonTable:
+		return cmp.Or(v.JsonTable.Alias.GetAliasname(), "json_table")
 	case *pg.Node_RangeFunction:
 		return cmp.Or(v.RangeFunction.Alias.GetAliasname(), ColumnName(v.RangeFunction.Functions[0].GetList().Items[0]))
 	}
@@ -80,7 +84,9 @@ func figureName(e *pg.Node) (name string, firm bool) {
 		for s.Larg != nil {
 			s = s.Larg
 		}
-		if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.TargetList) > 0 {
+		if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.ValuesLists) > 0 {
+			return "column1", true
+		} else if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.TargetList) > 0 {
 			return cmp.Or(s.TargetList[0].GetResTarget().Name, ColumnName(s.TargetList[0].GetResTarget().Val)), true
 		}
 		name = map[pg.SubLinkType]string{pg.SubLinkType_EXISTS_SUBLINK: "exists", pg.SubLinkType_ARRAY_SUBLINK: "array"}[v.SubLink.SubLinkType]
@@ -101,7 +107,25 @@ func figureName(e *pg.Node) (name string, firm bool) {
 	case *pg.Node_MinMaxExpr:
 		name = Keyword(v.MinMaxExpr.Op.String(), "IS_")
 	case *pg.Node_XmlExpr:
-		name = Keyword(v.XmlExpr.Op.String(), "IS_")
+		name = map[bool]string{true: Keyword(v.XmlExpr.Op.String(), "IS_")}[v.XmlExpr.Op != pg.XmlExprOp_IS_DOCUMENT]
+	case *pg.Node_XmlSerialize:
+		name = "xmlserialize"
+	case *pg.Node_JsonParseExpr:
+		name = "json"
+	case *pg.Node_JsonScalarExpr:
+		name = "json_scalar"
+	case *pg.Node_JsonSerializeExpr:
+		name = "json_serialize"
+	case *pg.Node_JsonObjectConstructor:
+		name = "json_object"
+	case *pg.Node_JsonArrayConstructor, *pg.Node_JsonArrayQueryConstructor:
+		name = "json_array"
+	case *pg.Node_JsonObjectAgg:
+		name = "json_objectagg"
+	case *pg.Node_JsonArrayAgg:
+		name = "json_arrayagg"
+	case *pg.Node_JsonFuncExpr:
+		name = strings.TrimSuffix(Keyword(v.JsonFuncExpr.Op.String(), ""), "_op")
 	case *pg.Node_SqlvalueFunction:
 		name = Keyword(strings.TrimSuffix(v.SqlvalueFunction.Op.String(), "_N"), "SVFOP_")
 	}

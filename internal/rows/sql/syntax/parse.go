@@ -47,7 +47,7 @@ func ParseOne(statements []*pg.Node) *pg.Node {
 
 // Deparse prints a statement.
 func Deparse(statement *pg.Node) string {
-	checkMessageDepth(statement, maxMessageDepth)
+	defer unbracket(bracket(statement, maxMessageDepth, nil))
 	return Must(pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}}))
 }
 

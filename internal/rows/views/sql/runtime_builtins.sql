@@ -166,3 +166,14 @@ BEGIN
             kind, replace(kind, 'oid', 'int8'));
     END LOOP;
 END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.is_percentage(sample float4) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    IF sample IS NULL THEN
+        RAISE 'TABLESAMPLE parameter cannot be null' USING ERRCODE = 'invalid_tablesample_argument';
+    ELSIF sample NOT BETWEEN 0 AND 100 THEN
+        RAISE 'sample percentage must be between 0 and 100' USING ERRCODE = 'invalid_tablesample_argument';
+    END IF;
+    RETURN true;
+END $$;
