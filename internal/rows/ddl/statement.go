@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // statement is one schema change, and what its text says beyond its outcome.
@@ -87,7 +88,7 @@ func parse(sql string, path []string) (*statement, error) {
 		return nil, err
 	}
 	if tree.String() != before {
-		s.sql, err = pg.Deparse(tree)
+		s.sql, err = deparse(tree.Stmts[0].Stmt)
 	}
 	return s, err
 }
@@ -244,10 +245,9 @@ func isCast(column *pg.ColumnDef, name string) bool {
 	return written == plain
 }
 
-func deparse(node *pg.Node) (string, error) {
-	tree, _ := pg.Parse("") // for the parser's version
-	tree.Stmts = []*pg.RawStmt{{Stmt: node}}
-	return pg.Deparse(tree)
+func deparse(node *pg.Node) (sql string, err error) {
+	err = syntax.Attempt(func() { sql = syntax.Deparse(node) })
+	return sql, err
 }
 
 func deparseExpression(node *pg.Node) (string, error) {
