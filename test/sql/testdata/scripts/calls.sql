@@ -27,7 +27,7 @@ SELECT (at).total, (t.at).total + 1, (ARRAY[at])[1].total FROM t;
 INSERT INTO bill VALUES (1, 10) RETURNING bill.total, bill.owed;
 SELECT r.total, s.total FROM unnest(ARRAY[4]) r (total), (WITH w AS (SELECT 1 AS total) TABLE w) s GROUP BY r.total, s.total;
 WITH w AS (UPDATE bill SET id = id RETURNING *) SELECT w.total, count(*) FROM w GROUP BY total;
-WITH w AS (UPDATE t SET id = id RETURNING *) SELECT w.total FROM w /* @refused */;
+WITH w AS (UPDATE t SET id = id RETURNING *) SELECT w.total FROM w;
 -- So does a call of a function that overloads a built-in one.
 CREATE OR REPLACE FUNCTION round(float8, int) RETURNS numeric LANGUAGE sql AS 'SELECT round($1::numeric, $2) + count(*) FROM t';
 SELECT round(1.25::float8, 1), round(1.25, 1), round(n), round(1.5::float8) FROM t;

@@ -10,7 +10,7 @@ INSERT INTO t (n) VALUES (1);
 -- fork
 -- What docs/compatibility.md lists.
 SELECT * FROM walk ORDER BY n, seen;
-SELECT (ROW(1, 2)).twice /* @refused */;
+SELECT (ROW(1, 2)).twice;
 SELECT xmin FROM t /* @refused */;
 DELETE FROM t WHERE ctid = '(0,1)' /* @refused */;
 SELECT * FROM t TABLESAMPLE SYSTEM (50) REPEATABLE (1) /* @refused */;
