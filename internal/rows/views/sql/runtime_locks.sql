@@ -201,7 +201,7 @@ BEGIN
     first := NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory');
     PERFORM pg_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1));
     -- The statement's snapshot is from before the wait. These are the ones that the door can run again.
-    RETURN NOT tine_run.read_committed() OR current_query() !~ (CASE WHEN first THEN '^(SELECT|WITH|INSERT|UPDATE|DELETE)' ELSE '^(UPDATE|DELETE)' END)
+    RETURN NOT tine_run.read_committed() OR regexp_replace(current_query(), '^/\*sealed .*?\*/ ', '') !~ (CASE WHEN first THEN '^(SELECT|WITH|INSERT|UPDATE|DELETE)' ELSE '^(UPDATE|DELETE)' END)
         OR tine_run.lost_race();
 END $$;
 
