@@ -163,7 +163,7 @@ func (x translator) Expression(sql string, column func(reference []string) strin
 
 func (x translator) Call(sql string) string {
 	e := expression(sql)
-	x.t.nested(x.t.Path).walk(e)
+	x.t.nested(x.t.Path).stored(e)
 	return deparseExpression(e)
 }
 
