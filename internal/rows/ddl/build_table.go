@@ -33,7 +33,7 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 	}
 	for i, partition := range t.Partitions {
 		if was == nil || was.Partition(partition.Name) == nil {
-			b.before("%s", createPartition(&t.Partitions[i]))
+			b.partition(t, &t.Partitions[i], created)
 		}
 	}
 	b.partitionColumns(was, t)

@@ -12,6 +12,7 @@ import (
 // to lacks, and give the rest its names. They change more than they name, so
 // the caller describes the database again before it calls Build.
 func Clear(from, to *schema.Catalog) (statements []string) {
+	to = withAttached(from, to)
 	kept := bySerial(to)
 	for _, namespace := range to.Schemas {
 		if !hasSchema(from, namespace.Name) {

@@ -54,6 +54,10 @@ func checkConcurrent(ctx context.Context, conn *pgx.Conn, r Request, s *statemen
 	switch refreshes := s.refreshed.Name != ""; {
 	case err != nil:
 		return err
+	case s.detaches:
+		if t := r.Catalog.Table(name); t != nil && slices.ContainsFunc(t.Partitions, func(p schema.Partition) bool { return p.Parent == name && p.Bound == "DEFAULT" }) {
+			return failure("55000", "cannot detach partitions concurrently when a default partition exists")
+		}
 	case kind == "p" && !refreshes:
 		return failure("0A000", "cannot create index on partitioned table %q concurrently", name.Name)
 	case kind == "I" && !refreshes:

@@ -24,6 +24,7 @@ type evolution struct {
 	labels   []Step // before all others
 	trusted  []Step
 	rebuilds []rebuild
+	attached *attachment
 	fills    []*schema.View
 	last     []Step // under the new one
 }
@@ -222,6 +223,9 @@ func (e *evolution) assemble(ctx context.Context) error {
 		}
 		own, at = catalog.Generation, catalog
 		return nil
+	}
+	if e.attached != nil {
+		e.first = append(e.first, e.attached.steps()...)
 	}
 	if len(e.first)+len(e.rebuilds)+len(e.fills) > 0 {
 		if err := enter(e.transition()); err != nil {

@@ -16,13 +16,14 @@ import (
 type rebuild struct {
 	from, to *schema.Table
 	values   map[string]string // by column of to, over the columns of from; the rest take their defaults
+	first    bool              // its rows are about to be deleted
 }
 
 func newField() string { return "x" + strings.ToLower(rand.Text()[:12]) }
 
 func (e *evolution) evolveTable(ctx context.Context, next, original, before, after *schema.Table) error {
 	next.Columns = slices.Clone(after.Columns)
-	if err := e.identifyPartitions(ctx, next, original, before); err != nil {
+	if err := e.identifyPartitions(ctx, next, original); err != nil {
 		return err
 	}
 	if err := cmp.Or(e.checkRowTypes(before, after), e.anchorHashes(ctx, next, after)); err != nil {
@@ -31,6 +32,9 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if original == nil {
 		for i := range next.Columns {
 			e.bindType(&next.Columns[i])
+		}
+		if _, from := e.counterpartsOf(after.OID); from != nil {
+			return e.detach(ctx, next, from)
 		}
 		if e.fill != "" {
 			e.last = append(e.last, Step{SQL: "INSERT INTO " + next.SQL() + " " + e.fill, Counts: true})
@@ -73,7 +77,9 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 		e.validate(before, after, true)
 		return e.rebuild(ctx, r)
 	}
-	if !e.renames {
+	if e.attached != nil && e.attached.to == next {
+		e.last = append(e.last, e.attached.validations(e.after, after)...)
+	} else if !e.renames {
 		e.validate(before, after, false)
 	}
 	return e.fitSideTable(ctx, next, original, added)
@@ -91,22 +97,27 @@ func stable[T any](after, before, original []T, name func(T) string) []T {
 	return kept
 }
 
-func (e *evolution) identifyPartitions(ctx context.Context, next, original, before *schema.Table) error {
+func (e *evolution) identifyPartitions(ctx context.Context, next, original *schema.Table) error {
 	next.Partitions = slices.Clone(next.Partitions)
 	for i := range next.Partitions {
 		p := &next.Partitions[i]
-		j := -1
-		if before != nil {
-			j = slices.IndexFunc(before.Partitions, func(was schema.Partition) bool { return was.OID == p.OID })
-		}
-		if j < 0 {
+		trial, from := e.counterpartsOf(p.OID)
+		switch {
+		case from == nil:
 			if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&p.OID); err != nil {
 				return err
 			}
-		} else if before.Partitions[j].Name != p.Name {
+		case trial.OID == p.OID:
+			if err := e.attach(next, p, from); err != nil {
+				return err
+			}
+		case trial.Partition(p.Name) == nil:
 			return refuse("renaming a partition is not supported")
-		} else {
-			p.OID = original.Partition(p.Name).OID
+		default:
+			was := from.Partition(p.Name)
+			if p.OID = was.OID; len(was.Columns) > 0 && !slices.Equal(was.Columns, trial.Partition(p.Name).Columns) {
+				p.Columns = was.Columns // they are in an order of its own, which a scratch database is not given
+			}
 		}
 	}
 	if original != nil {

@@ -123,6 +123,9 @@ func (e *evolution) transition() (*schema.Catalog, []Step) {
 		if len(e.first) > 0 && slices.Contains(e.loaded.Tables, table) {
 			table = inert(table)
 		}
+		if e.attached != nil && e.attached.to.ID == table.ID { // it takes rows for which it has no partition yet
+			table.PartitionBy, table.Partitions = "", nil
+		}
 		catalog.Tables = append(catalog.Tables, table)
 	}
 	steps := e.first
@@ -149,7 +152,12 @@ func (e *evolution) transition() (*schema.Catalog, []Step) {
 			list = "(" + strings.Join(columns, ", ") + ") OVERRIDING SYSTEM VALUE"
 		}
 		catalog.Tables = append(catalog.Tables, copied)
-		steps = append(steps, Step{SQL: fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s", copied.SQL(), list, strings.Join(values, ", "), r.from.SQL()), Moves: r.from.ID})
+		insert := Step{SQL: fmt.Sprintf("INSERT INTO %s %s SELECT %s FROM %s", copied.SQL(), list, strings.Join(values, ", "), r.from.SQL()), Moves: r.from.ID}
+		if r.first {
+			steps = slices.Insert(steps, 0, insert)
+		} else {
+			steps = append(steps, insert)
+		}
 	}
 	return &catalog, steps
 }

@@ -27,6 +27,7 @@ type statement struct {
 	fill                                      string            // the query whose rows go in the table that it creates
 	grant                                     *grant
 	refreshed                                 schema.Name // the materialized view that it refreshes, as written
+	detaches                                  bool        // CONCURRENTLY
 	withData                                  bool
 	mustBeNew                                 bool            // its extension
 	extension                                 *pg.CommentStmt // that it comments on
@@ -58,6 +59,7 @@ var (
 		pg.AlterTableType_AT_AddIdentity, pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity,
 		pg.AlterTableType_AT_AddConstraint, pg.AlterTableType_AT_AlterConstraint, pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_DropConstraint,
 		pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_DisableTrig,
+		pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition,
 		pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_DisableTrigUser,
 	}
 	reserved = regexp.MustCompile(`^tine(_|$)`)
@@ -220,6 +222,9 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		command := node.GetAlterTableCmd()
 		if !slices.Contains(alterations, command.Subtype) {
 			return refuse("this form of ALTER TABLE (%s) is not supported", strings.TrimPrefix(command.Subtype.String(), "AT_"))
+		}
+		if partition := command.Def.GetPartitionCmd(); partition.GetConcurrent() {
+			s.concurrent, s.detaches, partition.Concurrent = s.table, true, false
 		}
 		s.cascades = s.cascades || command.Behavior == pg.DropBehavior_DROP_CASCADE
 		s.restarts = s.restarts || restarts(command.Def.GetList().GetItems())

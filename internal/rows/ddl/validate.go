@@ -53,8 +53,7 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 			}
 		}
 		if before.Partition(p.Name) == nil && slices.ContainsFunc(before.Partitions, func(p schema.Partition) bool { return p.Bound == "DEFAULT" }) {
-			v.expectNone(after.Name, "", failure("23514", "updated partition constraint for the default partition of %q would be violated by some row", p.Parent.Name),
-				"SELECT FROM %s t", v.rows(p.Name))
+			v.expectNone(after.Name, "", defaultViolated(&p), "SELECT FROM %s t", v.rows(p.Name))
 		}
 	}
 	// A column that is null in every row breaks no unique index or foreign key, so they need no scan.
@@ -84,6 +83,10 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 			}
 		}
 	}
+}
+
+func defaultViolated(added *schema.Partition) *pgconn.PgError {
+	return failure("23514", "updated partition constraint for the default partition of %q would be violated by some row", added.Parent.Name)
 }
 
 func containsNulls(t *schema.Table, c *schema.Column) *pgconn.PgError {

@@ -75,6 +75,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if m.ToBranch && len(st.Conflicts) == 0 {
 		return st.alterBranch(ctx, m, merged, land)
 	}
+	if err := st.vacate(ctx, merged); err != nil {
+		return err
+	}
 	// Main's tables are altered only for a merge that may well succeed.
 	if err := st.preview(ctx); err != nil || len(st.Conflicts) > 0 {
 		return err

@@ -75,6 +75,9 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 		}
 		merged = m.Run(st.theirs)
 	}
+	if err := st.detach(ctx, owner, m, merged); err != nil {
+		return err
+	}
 	if err := st.change(ctx, owner, ddl.Clear(st.theirs, merged)); err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ type landing struct {
 	Left               layer   // the target, when the source's lineage left it
 	Known, Received    lineage
 	Skipped            []string // keys that stay as the target has them
+	Vacated            string   // true of a version v that goes with a partition of main's, and does not land
 
 	Shared []*schema.Column // the target's columns that the source has too
 	Added  []*schema.Column // and the others

@@ -40,9 +40,10 @@ type staging struct {
 	// The rest belongs to one try.
 	conn       *pgxpool.Conn
 	xid        uint64
-	found      *schema.Catalog  // the target's, at the start
-	theirs     *schema.Catalog  // and now
-	whole      map[uint32]int64 // by serial, the family of each of our tables that replaces the target's rows
+	found      *schema.Catalog    // the target's, at the start
+	theirs     *schema.Catalog    // and now
+	whole      map[uint32]int64   // by serial, the family of each of our tables that replaces the target's rows
+	vacated    map[uint32]vacancy // by serial
 	landings   []*landing
 	fired      *landing // the latest whose triggers have fired
 	cells      []cell
@@ -224,6 +225,9 @@ func (st *staging) pair(ctx context.Context) error {
 		case theirs != nil && theirs.Continues(ours):
 			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target})
 			l.whole = whole
+			if gone, ok := st.vacated[theirs.Serial()]; ok {
+				l.Vacated = gone.holds(ours, func(c *schema.Column) string { return c.FromVersion("v") })
+			}
 			st.landings = append(st.landings, l)
 			continue
 		case whole, schema.Counterpart(st.agreed.Tables, ours) == nil:

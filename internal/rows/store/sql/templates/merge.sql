@@ -9,6 +9,7 @@ SELECT * FROM (
     FROM {{.Ours.Versions}} v
     WHERE {{template "is nearest" .Ours}}
       AND NOT {{.Received.Has "v.tine_branch" "v.tine_from"}} AND NOT {{.Received.Has "v.tine_origin_branch" "v.tine_origin_from"}}
+      {{- with .Vacated}} AND NOT {{.}}{{end}}
 ) o {{with .Skipped}}WHERE {{$.KeyOf "o"}} <> ALL ({{texts .}}){{end}}
 {{end}}
 
