@@ -74,6 +74,7 @@ func TestApplications(t *testing.T) {
 		"sqlalchemy":    {authors, shell("python3 testdata/apps/alchemy.py"), nil},
 		"node-postgres": {authors, shell("node testdata/apps/client.js"), nil},
 		"libpq":         {authors, libpqApplication, nil},
+		"activerecord":  {authors, shell("/usr/bin/ruby testdata/apps/rails/app.rb"), nil},
 		"asyncpg":       {authors, shell("/usr/bin/python3 testdata/apps/asyncpg_app.py"), nil},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -208,6 +208,7 @@ func (b *builder) object(o object, created []part) []part {
 		if was == nil {
 			b.viewDefaults(o)
 		}
+		b.commentColumns(was, o)
 	case *schema.Function:
 		if old, _ := was.(*schema.Function); o.Definition != "" && (old == nil || old.Definition != o.Definition) {
 			b.before("%s", strings.TrimSpace(o.Definition))

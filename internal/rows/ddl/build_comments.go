@@ -15,6 +15,15 @@ func (b *builder) comment(target, was, now string) {
 	}
 }
 
+func (b *builder) commentColumns(was object, view *schema.View) {
+	old, _ := was.(*schema.View)
+	for _, column := range view.Columns {
+		if createView(view) != "" {
+			b.comment("COLUMN "+view.SQL()+"."+schema.Quote(column), cmp.Or(old, &schema.View{}).Comments[column], view.Comments[column])
+		}
+	}
+}
+
 // commentParts gives every part its comments. Those that are created have none so far.
 func (b *builder) commentParts(created []part) {
 	for _, o := range objectsOf(b.to) {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,19 +23,19 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 		}
 		b.finishColumn(t, old, c)
 	}
-	if was != nil && !slices.Equal(was.Options, t.Options) {
-		for _, option := range was.Options {
-			name, _, _ := strings.Cut(option, "=")
-			b.before("ALTER TABLE %s RESET (%s)", t.SQL(), schema.Quote(name))
-		}
-		if t.Options != nil {
-			b.before("ALTER TABLE %s SET%s", t.SQL(), strings.TrimPrefix(with(t.Options), " WITH"))
-		}
+	if was != nil {
+		b.options(t.Name, was.Options, t.Options)
 	}
 	for i, partition := range t.Partitions {
 		if was == nil || was.Partition(partition.Name) == nil {
 			b.partition(t, &t.Partitions[i], created)
 		}
+		had := &schema.Partition{Options: partition.Options}
+		if holder := b.from.Table(partition.Name); holder != nil {
+			had = cmp.Or(holder.Partition(partition.Name), &schema.Partition{Comment: holder.Comment, Options: holder.Options})
+		}
+		b.options(partition.Name, had.Options, partition.Options)
+		b.comment("TABLE "+partition.SQL(), had.Comment, partition.Comment)
 	}
 	b.partitionColumns(was, t)
 	if was != nil && !emptied {
@@ -60,6 +61,19 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 		}
 	}
 	return later
+}
+
+func (b *builder) options(table schema.Name, was, now []string) {
+	if slices.Equal(was, now) {
+		return
+	}
+	for _, option := range was {
+		name, _, _ := strings.Cut(option, "=")
+		b.before("ALTER TABLE %s RESET (%s)", table.SQL(), schema.Quote(name))
+	}
+	if now != nil {
+		b.before("ALTER TABLE %s SET%s", table.SQL(), strings.TrimPrefix(with(now), " WITH"))
+	}
 }
 
 func (b *builder) create(t *schema.Table) {

@@ -83,7 +83,11 @@ func createTable(t *schema.Table) string {
 }
 
 func createPartition(p *schema.Partition) string {
-	return fmt.Sprintf("CREATE TABLE %s PARTITION OF %s %s%s", p.SQL(), p.Parent.SQL(), p.Bound, clause(" PARTITION BY ", p.PartitionBy))
+	return fmt.Sprintf("CREATE TABLE %s PARTITION OF %s %s%s%s", p.SQL(), p.Parent.SQL(), p.Bound, clause(" PARTITION BY ", p.PartitionBy), with(p.Options))
+}
+
+func definePartition(p *schema.Partition) string {
+	return createPartition(p) + defineOwn(p.Name, p.Own) + clause(" -- ", p.Comment)
 }
 
 func createView(v *schema.View) string {
@@ -247,10 +251,13 @@ func define(o object) string {
 		}
 		text = "CREATE TABLE " + o.SQL() + " (" + strings.Join(columns, ",") + "\n)" + clause(" PARTITION BY ", o.PartitionBy) + with(o.Options)
 		for i := range o.Partitions {
-			text += ";\n" + createPartition(&o.Partitions[i]) + defineOwn(o.Partitions[i].Name, o.Partitions[i].Own)
+			text += ";\n" + definePartition(&o.Partitions[i])
 		}
 	case *schema.View:
 		text = cmp.Or(createView(o), signature(o))
+		for _, column := range o.Columns {
+			text += clause("\n-- "+column+": ", o.Comments[column])
+		}
 	case *schema.Function:
 		text = cmp.Or(strings.TrimSpace(o.Definition), signature(o))
 	case *schema.Sequence:

@@ -71,6 +71,9 @@ func linksOf(o object) links {
 		l.needs = mentions(withoutBody(o))
 	case *schema.Table:
 		l.needs = append(l.needs, o.Inherits...)
+		for _, index := range unfinished(o) {
+			l.takes = append(l.takes, schema.Name{Schema: o.Schema, Name: index})
+		}
 		for _, partition := range o.Partitions {
 			l.takes = append(l.takes, partition.Name)
 		}

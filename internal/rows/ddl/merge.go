@@ -72,6 +72,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	if m.ToBranch { // main's own definitions follow a rename
 		m.checkNames(m.Theirs, merged)
 	}
+	m.checkUnfinished()
 	m.grants(merged)
 	return merged
 }

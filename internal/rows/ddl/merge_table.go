@@ -72,7 +72,7 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		return g.Name, partsOf(&schema.View{Object: merged.Object, Triggers: []schema.Trigger{*g}})[0].define()
 	}), func(t *schema.Table) []schema.Trigger { return t.Triggers })
 	merged.Partitions = pieces(m, all, byName(name, "partition", func(p *schema.Partition) (string, string) {
-		text := createPartition(p) + defineOwn(p.Name, p.Own)
+		text := definePartition(p)
 		for _, part := range partsOf(&schema.Table{Partitions: []schema.Partition{*p}}) {
 			text += ";\n" + part.define()
 		}

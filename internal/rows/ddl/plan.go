@@ -11,6 +11,7 @@ package ddl
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -82,6 +83,7 @@ type trial struct {
 	converted     uint32                    // the table whose columns it converts
 	refreshed     uint32                    // the materialized view that it refreshes
 	granted       []uint32                  // the objects whose rights it changes
+	relabelled    bool                      // it changed a name or a comment
 	restarted     map[uint32]int64          // the next value of each sequence that it set
 }
 
@@ -150,6 +152,9 @@ func (t *trial) run(ctx context.Context, conn *pgx.Conn, r Request, s *statement
 	if err := conn.QueryRow(ctx, describeAllSQL).Scan(&t.after); err != nil {
 		return err
 	}
+	if t.relabelled && s.labels && reflect.DeepEqual(t.before, t.after) {
+		return refuse("naming or commenting on this object is not supported")
+	}
 	return t.readValues(ctx, conn, s)
 }
 
@@ -176,20 +181,22 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 		}
 		return err
 	}
-	var before, after string
-	var temporary [2]int
-	if err := conn.QueryRow(ctx, undescribedSQL).Scan(&before, &temporary[0]); err != nil {
+	var before, after undescribed
+	if err := before.read(ctx, conn); err != nil {
 		return err
 	}
 	if err = t.exec(ctx, conn, s.sql, change); err == nil {
-		err = conn.QueryRow(ctx, undescribedSQL).Scan(&after, &temporary[1])
+		err = after.read(ctx, conn)
 	}
+	t.relabelled = before.labels != after.labels
 	switch {
 	case err != nil:
 		return err
-	case temporary[0] != temporary[1]:
+	case before.temporary != after.temporary:
 		return refuse("this kind of temporary object is not supported")
-	case len(after) > len(before) && change.Tag == "CREATE EXTENSION", after != before && s.renames:
+	case before.storage < after.storage:
+		return refuse("choosing a tablespace, an access method, a column's storage or an unlogged partition is not supported")
+	case len(after.extensions) > len(before.extensions) && change.Tag == "CREATE EXTENSION", after.extensions != before.extensions && s.renames:
 		refusal := refuse("adding or moving an extension is not supported")
 		refusal.Hint = "All branches share main's extensions. Create it on main, then fork."
 		return refusal
@@ -199,6 +206,16 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 		change.Notices = nil
 	}
 	return nil
+}
+
+// undescribed is the result of sql/undescribed.sql.
+type undescribed struct {
+	extensions, labels string
+	temporary, storage int
+}
+
+func (u *undescribed) read(ctx context.Context, conn *pgx.Conn) error {
+	return conn.QueryRow(ctx, undescribedSQL).Scan(&u.extensions, &u.temporary, &u.storage, &u.labels)
 }
 
 // exec runs the user's statement, and gives the change its tag and notices.

@@ -28,6 +28,7 @@ type statement struct {
 	grant                                     *grant
 	refreshed                                 schema.Name // the materialized view that it refreshes, as written
 	detaches                                  bool        // CONCURRENTLY
+	labels                                    bool        // it is a RENAME or a COMMENT
 	withData                                  bool
 	mustBeNew                                 bool            // its extension
 	extension                                 *pg.CommentStmt // that it comments on
@@ -85,6 +86,7 @@ func parse(sql string, path []string) (*statement, error) {
 		return nil, refuse("this statement is not supported")
 	}
 	s := &statement{sql: sql, path: path, using: map[string]string{}, casts: map[string]bool{}}
+	s.labels = tree.Stmts[0].Stmt.GetRenameStmt() != nil || tree.Stmts[0].Stmt.GetCommentStmt() != nil
 	before := tree.String()
 	if err := s.admit(tree.Stmts[0].Stmt); err != nil {
 		return nil, err
@@ -211,6 +213,9 @@ func restarts(options []*pg.Node) bool {
 }
 
 func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
+	if alter.Objtype == pg.ObjectType_OBJECT_INDEX && alter.Cmds[0].GetAlterTableCmd().GetDef().GetPartitionCmd() != nil {
+		return nil
+	}
 	if alter.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return oneOf("ALTER", alter.Objtype)
 	}

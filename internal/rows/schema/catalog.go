@@ -134,13 +134,14 @@ type Namespace struct {
 // View is a view, or a relation whose rows Tine does not version.
 type View struct {
 	Object
-	Kind       string    `json:"kind"` // pg_class.relkind: v, m (materialized), f (foreign) or r (an extension's table)
-	Columns    []string  `json:"columns"`
-	Definition string    `json:"definition"` // the SELECT
-	Options    []string  `json:"options"`    // such as check_option=local
-	Triggers   []Trigger `json:"triggers"`
-	HasRules   bool      `json:"has_rules"`          // besides its definition
-	Defaults   []Column  `json:"defaults,omitempty"` // the columns that have one, with no other fields
+	Kind       string            `json:"kind"` // pg_class.relkind: v, m (materialized), f (foreign) or r (an extension's table)
+	Columns    []string          `json:"columns"`
+	Definition string            `json:"definition"` // the SELECT
+	Options    []string          `json:"options"`    // such as check_option=local
+	Triggers   []Trigger         `json:"triggers"`
+	Comments   map[string]string `json:"comments,omitempty"` // on its columns, by name
+	HasRules   bool              `json:"has_rules"`          // besides its definition
+	Defaults   []Column          `json:"defaults,omitempty"` // the columns that have one, with no other fields
 
 	// A materialized view has a Layout, with its columns and indexes. Rows holds what a branch last filled it with.
 	Layout   *Table `json:"layout,omitempty"`

@@ -38,7 +38,7 @@ type Table struct {
 	RowSecurity bool        `json:"row_security"`
 	// Refused says what it has that keeps a branch from reading or writing it exactly, if anything.
 	Refused string `json:"refused,omitempty"`
-	// Trimmings are the statements that make its policies and extended statistics, for the catalogs to show.
+	// Trimmings are the statements that make its policies, extended statistics and unfinished indexes, for the catalogs to show.
 	Trimmings []string `json:"trimmings,omitempty"`
 	HasRules  bool     `json:"has_rules"`
 	Unlogged  bool     `json:"unlogged"`
@@ -310,11 +310,13 @@ type Trigger struct {
 // Partition is a partition at any level, with what it has beyond its parent.
 type Partition struct {
 	Name
-	OID         uint32 `json:"oid"`
-	Parent      Name   `json:"parent"`
-	Bound       string `json:"bound"`        // FOR VALUES ..., or DEFAULT
-	Constraint  string `json:"constraint"`   // true of exactly its rows; empty if that is all of them
-	PartitionBy string `json:"partition_by"` // empty for a leaf
+	OID         uint32   `json:"oid"`
+	Parent      Name     `json:"parent"`
+	Bound       string   `json:"bound"`        // FOR VALUES ..., or DEFAULT
+	Constraint  string   `json:"constraint"`   // true of exactly its rows; empty if that is all of them
+	PartitionBy string   `json:"partition_by"` // empty for a leaf
+	Comment     string   `json:"comment,omitempty"`
+	Options     []string `json:"options,omitempty"`
 	// Columns are in the partition's own order, which may not be its table's.
 	Columns []string `json:"columns"`
 	// Own are the columns whose default, expression or NOT NULL is not the table's. They have no other fields.

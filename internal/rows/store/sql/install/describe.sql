@@ -196,6 +196,13 @@ BEGIN
         SELECT format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', relation) FROM pg_class WHERE oid = relation AND relforcerowsecurity
         UNION ALL
         SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid = relation
+        UNION ALL -- partitioned indexes that some partition still lacks
+        SELECT string_agg(step, E';\n' ORDER BY attaches, indexrelid, step)
+        FROM pg_partition_tree(relation) JOIN pg_index ON indrelid = relid AND NOT indisvalid AND NOT isleaf, LATERAL (
+            SELECT false, coalesce((SELECT format('ALTER TABLE ONLY %s ADD CONSTRAINT %I %s', relid, conname, pg_get_constraintdef(oid))
+                FROM pg_constraint WHERE conrelid = relid AND conindid = indexrelid AND contype <> 'f'), pg_get_indexdef(indexrelid))
+            UNION ALL SELECT true, format('ALTER INDEX %s ATTACH PARTITION %s', inhparent::regclass, inhrelid::regclass) FROM pg_inherits WHERE inhparent = indexrelid
+        ) steps (attaches, step) HAVING count(*) > 0
         UNION ALL
         SELECT concat_ws(' ', format('CREATE POLICY %I ON %s', polname, relation), CASE WHEN NOT polpermissive THEN 'AS RESTRICTIVE' END,
             'FOR', CASE polcmd WHEN 'r' THEN 'SELECT' WHEN 'a' THEN 'INSERT' WHEN 'w' THEN 'UPDATE' WHEN 'd' THEN 'DELETE' ELSE 'ALL' END,
@@ -242,6 +249,7 @@ BEGIN
                 'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
                 'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
                 'constraint', pg_get_partition_constraintdef(relid))
+                || tine.given('comment', to_jsonb(obj_description(relid, 'pg_class'))) || tine.given('options', to_jsonb(p.reloptions))
                 || tine.given('own', (SELECT jsonb_agg(own) FROM tine.column_rules(relid) own WHERE own NOT IN (SELECT tine.column_rules(relation)))) ORDER BY level, p.oid)
             FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0))
     FROM pg_class WHERE oid = relation);
@@ -262,6 +270,8 @@ BEGIN
             'has_rules', EXISTS (SELECT FROM pg_rewrite WHERE ev_class = object AND ev_type <> '1'),
             'layout', CASE relkind WHEN 'm' THEN tine.describe_table(object) END,
             'definition', rtrim(pg_get_viewdef(object), ';'))
+            || tine.given('comments', (SELECT jsonb_object_agg(attname, description) FROM pg_attribute JOIN pg_description d
+                ON (classoid, objoid, objsubid) = ('pg_class'::regclass, attrelid, attnum) WHERE attrelid = object))
             || tine.given('defaults', (SELECT jsonb_agg(c) FROM tine.column_rules(object) c WHERE relkind = 'v' AND c -> 'default' <> 'null'))
         FROM pg_class WHERE oid = object);
     WHEN 'function' THEN
