@@ -20,7 +20,8 @@ None of these was timed; they were told apart by which cases they get right.
 
 The digest is in the ledger and not in the extents, because old versions cannot be rewritten. A read whose tag fails asks
 the ledger whether the path still holds the same bytes, and under which tag. That also upgrades earlier releases' tags.
-A file that has no digest yet gets an error, never a guess, and a backup waits until all have one.
+A file that has no digest yet gets an error, never a guess, and a backup waits until all have one. The first 32 MiB
+are read during the attach, after a test that set an attribute moments later beat the background read.
 
 ## What went wrong
 

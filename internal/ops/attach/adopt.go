@@ -160,8 +160,7 @@ func (m *mirror) adoptBatch(ctx context.Context, items []blob.Item, cursor listi
 		}
 		size = pageSize // headers can be large
 	}
-	// Writing back one name of a file moves the tag of the others, so their digests cannot wait.
-	digests, err := m.digestEach(ctx, slices.DeleteFunc(slices.Clone(items), func(item blob.Item) bool { return item.Links < 2 || item.Mode.IsDir() }))
+	digests, err := m.digestEach(ctx, m.urgent(items))
 	if err != nil {
 		return err
 	}

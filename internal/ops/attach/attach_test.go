@@ -92,6 +92,7 @@ func newSite(t testing.TB, originals contents) *site {
 
 func attached(t testing.TB, originals contents) *site {
 	s := newSite(t, originals)
+	s.listed.Store(smallTree) // as in a large tree, whose digests come later
 	require.NoError(t, s.adoptAll(t.Context()))
 	require.NoError(t, s.digestAll(t.Context()))
 	return s

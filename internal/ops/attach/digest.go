@@ -19,12 +19,14 @@ import (
 // A file's tag includes its inode and ctime, so no edit can keep it. But neither
 // can a chmod, a new link or a restore from a backup. So the ledger has a digest of
 // each file, and one whose tag has moved is read once to see whether its bytes have.
-// Attach itself reads only files with hard links; the others' digests follow in the
+// Attach itself reads only the urgent ones; the others' digests follow in the
 // background. Until a file has one, any move of its tag counts as a change.
 
 const (
 	digestKey     = string(state) + "digested" // Target: the path through which all are done; Size: 1 at the end
 	digestReaders = 4
+	smallTree     = 32 << 20
+	openCost      = 16 << 10 // the bytes that could be read in the time that opening a file takes
 )
 
 // digests remembers those of real files, by tag.
@@ -59,6 +61,17 @@ func (m *mirror) digest(ctx context.Context, item *blob.Item) (string, error) {
 		return "", nil
 	}
 	return digest, err
+}
+
+// urgent returns the items that are read during the attach. Writing back one name of a file
+// moves the tag of the others, so theirs cannot wait; and a small tree need not wait at all.
+func (m *mirror) urgent(items []blob.Item) (urgent []blob.Item) {
+	for _, item := range items {
+		if m.plain.Mounted() && !item.Mode.IsDir() && (item.Links > 1 || m.listed.Add(item.Size+openCost) <= smallTree) {
+			urgent = append(urgent, item)
+		}
+	}
+	return urgent
 }
 
 // digestEach returns the digests of some items, by path.

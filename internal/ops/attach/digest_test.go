@@ -31,6 +31,7 @@ func TestEditThatKeepsSizeAndTimeIsNoticed(t *testing.T) {
 	t.Parallel()
 	for _, digested := range []bool{false, true} {
 		s := newSite(t, contents{"original": "1.0.1"})
+		s.listed.Store(smallTree)
 		require.NoError(t, s.adoptAll(t.Context()))
 		if digested {
 			require.NoError(t, s.digestAll(t.Context()))

@@ -31,6 +31,7 @@ type mirror struct {
 	attached atomic.Bool
 	digests  digests
 	digested atomic.Bool
+	listed   atomic.Int64 // bytes, towards smallTree
 	marker   atomic.Pointer[blob.ID]
 	marked   atomic.Bool // the marker has been seen in the store
 	writing  sync.Mutex  // keeps this node's jobs off each other's paths
