@@ -20,14 +20,36 @@ An event trigger that fires before a statement is told only its tag. One that fi
 | Handle DDL only in the door | Engineers write straight to PostgreSQL. |
 | An extension that sees the parse tree | The database may not be modified. |
 | Copy every table before any `ALTER TABLE` | `ADD COLUMN` would copy 2 TB. |
-| **Guess from the statement's text, and let a dependency catch a miss** | Regular expressions over SQL |
+| Guess from the statement's text with regular expressions, and let a dependency catch a miss | Built first. It refused ten of ten odd but valid spellings, even with no fork, and could see no cascade. |
+| Undo the drop in the catalogs afterwards, and read the file before it is unlinked | A dropped table's TOAST pointers name an OID that no longer exists. Not built. |
+| **Rehearse the statement in a subtransaction, and read the catalogs** | The statement takes its lock twice |
 
-Each table has a view over all of its columns. If the guess misses, PostgreSQL refuses to drop or retype a column that the view needs, or a cascade takes the view and the
-trigger afterwards raises an error. A wrong guess the other way costs a copy. Neither gives a fork a wrong answer.
+The text is still needed to hand the statement back to PostgreSQL, so a small lexer splits the client's script. It decides only whether to rehearse, and which tables to lock early. The rehearsal
+runs with the caller's rights, which takes a trigger of its own between two that run as the superuser, and it ends at the first `table_rewrite` or `ddl_command_end` event, before any row is rewritten.
+One fact still comes from the tokens: `ALTER TYPE` to the same type leaves no trace in the catalogs that `SET DEFAULT` does not.
 
-On a right guess the table's rows are copied to its history, the view becomes empty, and the table gets new side tables. Old cuts read the old set with no change to their queries.
+Each table has a view over all of its columns. If a statement escapes the rehearsal, PostgreSQL refuses to drop or retype a column that the view needs, or a cascade takes the view and the
+trigger afterwards raises an error. Neither gives a fork a wrong answer. The first rehearsals recursed until the stack ran out under `quote_all_identifiers`, which changes how the call stack spells a function's name.
+
+Before a table is dropped or converted, its rows are copied to its history, the view becomes empty, and the table gets new side tables. Old cuts read the old set with no change to their queries.
 
 The copy is whole even where less would do, as for a longer `varchar`. Whether PostgreSQL will rewrite a table is known only after its catalog has changed, when the old values can no longer be read.
+
+## Locks
+
+`ADD COLUMN` held main's table and wanted the side tables, while a fork's read took them the other way round. Locking all of them with a short timeout and backing off can starve: reads by key began with the versions
+and scans with the live view, so whichever the DDL holds, a reader soon holds the other. Now every read locks the versions first, by naming them in an arm that the planner discards, and so does DDL.
+The random test found two more orders: a subquery is locked before the view beside it is expanded, and creating a generated view locks what it names. The latter now gives up after 100 ms and starts again.
+
+A transaction that locks the table itself and alters it later still makes a cycle. The reader is made to lose it, after a second, and the door repeats the read.
+
+`DETACH PARTITION CONCURRENTLY` hides the partition from plans made after its first commit, so copying the rows in that transaction seemed enough. The random test showed each row twice: a plan made just before
+the commit ran just after it. The live view now excludes the partition by `tableoid` until the detach ends.
+
+## One snapshot
+
+A `REPEATABLE READ` transaction cannot read rows committed after it began, so its copy could miss some, and such DDL was refused. It can find out whether there are any: building an index reads every row
+that some snapshot still sees, so an index on the history whose expression divides by zero, for unseen transactions only, fails exactly then. That includes history that reclaim has just deleted.
 
 ## Dropping a column
 
@@ -58,8 +80,9 @@ succession when values are converted: a fork's price in euros must not land in a
 
 ## Types
 
-Side tables use main's own enums and composite types, so an earlier fork would see a renamed label. That is refused while forks live. Giving each generation its own copy of each type would lift the limit, and put a cast
-on every read of such a column. It was not built.
+Side tables use main's own enums and composite types, so an earlier fork would see a renamed label. That is refused while a fork that knows the type lives. Giving each generation its own copy of each type would lift the limit, and put a cast
+on every read of such a column. Moving the old type aside when main changes it would cost nothing until then, but every node caches a generation's schema as immutable, and one that had not heard would resolve the old name to
+main's new type. Neither was built. Domains need no copy: side tables hold the base type, and a fork evaluates the described checks.
 
 ## Installing under load
 

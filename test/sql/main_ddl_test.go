@@ -58,10 +58,16 @@ func mainStatement(random *rand.Rand) string {
 		"@p", fmt.Sprint("p", partition), "@bounds", fmt.Sprintf("FROM (%d) TO (%d)", 10*partition, 10*partition+10)).Replace(pick(mainStatements...))
 }
 
+// A fork may not name a partition whose columns are in another order than its table's.
+const readableSQL = `
+	WITH orders AS (SELECT attrelid, array_agg(attname ORDER BY attnum) AS names FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped GROUP BY 1)
+	SELECT relname FROM pg_class c JOIN orders own ON own.attrelid = c.oid JOIN orders root ON root.attrelid = coalesce(pg_partition_root(c.oid), c.oid)
+	WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'p') AND own.names = root.names`
+
 // answers returns what a session says to reads of several shapes, one for each of the ways that a fork has to read a table.
 func answers(s *session) map[string]string {
 	said := map[string]string{}
-	for _, table := range s.column(relationsSQL) {
+	for _, table := range s.column(readableSQL) {
 		for _, shape := range []string{"", " WHERE id = 7", " WHERE id BETWEEN 8 AND 12"} {
 			query := "SELECT to_jsonb(r) FROM (SELECT * FROM " + table + shape + ") r"
 			said[query] = s.outcome(query)
@@ -91,7 +97,7 @@ func keepReading(t *testing.T, fork client.Branch, want map[string]string, stop 
 }
 
 func TestRandomDDLOnMain(t *testing.T) {
-	const steps, forkEvery = 150, 40
+	const steps, forkEvery = 80, 20
 	for seed := range *mainSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			plainURL := prepare(t, mainSetup)
@@ -102,23 +108,22 @@ func TestRandomDDLOnMain(t *testing.T) {
 			defer readers.Wait()
 			defer close(stop)
 
-			accepted := 0
 			for step := range steps {
 				if step%forkEvery == 0 {
 					readers.Go(keepReading(t, shared.Fork(t, "main"), answers(plain), stop))
 				}
-				statement := mainStatement(random)
-				t.Log(statement)
-				want := plain.outcome(statement)
-				require.True(t, same(t, main, statement, want, main.outcome(statement)))
-				if plain.TxStatus() != 'I' {
-					require.True(t, agree(t, plain, main, "ROLLBACK"))
-				} else if !strings.HasPrefix(want, "error") {
-					accepted++
+				// A step ends with a statement that PostgreSQL accepts. Main must reject the others alike.
+				for accepted := false; !accepted; {
+					statement := mainStatement(random)
+					t.Log(statement)
+					want := plain.outcome(statement)
+					require.True(t, same(t, main, statement, want, main.outcome(statement)))
+					if accepted = !strings.HasPrefix(want, "error"); plain.TxStatus() != 'I' {
+						require.True(t, agree(t, plain, main, "ROLLBACK"))
+					}
 				}
 				require.False(t, t.Failed(), "a fork has changed")
 			}
-			require.Greater(t, accepted, steps/3, "the statements test too little")
 			for query, answer := range answers(plain) {
 				same(t, main, query, answer, main.outcome(query))
 			}

@@ -2,14 +2,18 @@ package views
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Prefix starts the name of every schema of generated objects.
@@ -103,13 +107,37 @@ func (b *Builder) Build(ctx context.Context) error {
 	if len(b.objects) == 0 {
 		return nil
 	}
-	err := b.runtime.exclusively(ctx, b.Name, func(tx pgx.Tx) error {
+	err := b.create(ctx)
+	for start := time.Now(); isLocked(err) && time.Since(start) < buildPatience; {
+		err = b.create(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("generating a branch's views: %w", err)
+	}
+	for _, o := range b.objects {
+		b.built.Store(o.Schema+"."+o.Name.Name, true)
+	}
+	b.objects = nil
+	return nil
+}
+
+const buildPatience = 30 * time.Second
+
+func isLocked(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == sqlstate.LockNotAvailable
+}
+
+// create locks side tables in no set order. So it lets go of them all before a wait could end in a deadlock with main's DDL.
+func (b *Builder) create(ctx context.Context) error {
+	return b.runtime.exclusively(ctx, b.Name, func(tx pgx.Tx) error {
 		result, _ := tx.Query(ctx, file("existing"), b.Name)
 		existing, err := pgx.CollectRows(result, pgx.RowTo[string])
 		if err != nil {
 			return err
 		}
 		var script strings.Builder
+		script.WriteString("SET LOCAL lock_timeout = '100ms';")
 		for _, o := range b.objects {
 			if !slices.Contains(existing, o.Schema) {
 				existing = append(existing, o.Schema)
@@ -122,12 +150,4 @@ func (b *Builder) Build(ctx context.Context) error {
 		_, err = tx.Exec(ctx, script.String())
 		return err
 	})
-	if err != nil {
-		return fmt.Errorf("generating a branch's views: %w", err)
-	}
-	for _, o := range b.objects {
-		b.built.Store(o.Schema+"."+o.Name.Name, true)
-	}
-	b.objects = nil
-	return nil
 }
