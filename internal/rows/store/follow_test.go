@@ -121,9 +121,15 @@ func TestAWrongGuessOfADropLeavesTheColumnLive(t *testing.T) {
 
 func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, awkwardSchema(t))
+	w := newWorld(t, awkwardSchema(t)+`;
+		CREATE TYPE inner_mood AS ENUM ('a'); CREATE TYPE outer_pair AS (moods inner_mood[]); CREATE TYPE unused AS ENUM ('a');
+		CREATE TABLE shape (a int, b int); CREATE TABLE holder (p outer_pair, s shape)`)
 	fork := w.fork(main)
+	w.alter(fork, `ALTER TABLE orders ADD own unused`)
 	statements := []string{
+		`ALTER TYPE inner_mood RENAME VALUE 'a' TO 'b'`,
+		`ALTER TYPE unused RENAME VALUE 'a' TO 'b'`,
+		`ALTER TABLE shape DROP b`,
 		`ALTER TYPE mood RENAME VALUE 'low' TO 'down'`,
 		`ALTER TYPE mood RENAME TO temper`,
 		`ALTER TYPE pair DROP ATTRIBUTE b`,

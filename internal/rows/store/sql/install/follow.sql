@@ -6,13 +6,16 @@ CREATE OR REPLACE FUNCTION tine.take_in(t tine.tables, leaf oid) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     was pg_class := (SELECT c FROM pg_class c WHERE oid = leaf);
+    required int2[] := ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND attnotnull);
 BEGIN
     IF t.created = pg_current_xact_id() OR pg_relation_size(leaf) = 0 THEN
         RETURN;
     END IF;
     UPDATE pg_class SET relhastriggers = false, relhasrules = false, relchecks = 0, relrewrite = oid,
         relreplident = CASE WHEN pg_get_replica_identity_index(oid) IS NULL THEN 'f' ELSE relreplident END WHERE oid = leaf;
+    UPDATE pg_attribute SET attnotnull = false WHERE attrelid = leaf AND attnum = ANY (required);
     PERFORM tine.record_leaf_added(t, leaf);
+    UPDATE pg_attribute SET attnotnull = true WHERE attrelid = leaf AND attnum = ANY (required);
     UPDATE pg_class SET (relhastriggers, relhasrules, relchecks, relrewrite, relreplident)
         = (was.relhastriggers, was.relhasrules, was.relchecks, was.relrewrite, was.relreplident) WHERE oid = leaf;
 END $$;
@@ -113,42 +116,6 @@ BEGIN
     END IF;
 END $$;
 
--- Whether a cut may see a transaction. If not, none can until this one ends.
-CREATE OR REPLACE FUNCTION tine.seen_by_cut(xid xid8) RETURNS bool
-LANGUAGE plpgsql AS $$
-BEGIN
-    FOR locked IN 0 .. 1 LOOP
-        PERFORM pg_advisory_xact_lock(tine.lock_key(0)) WHERE locked = 1;
-        IF NOT tine.read_committed() OR EXISTS (SELECT FROM tine.followers) -- a row host remakes all its typed tables at once
-           OR EXISTS (SELECT FROM tine.markers WHERE read AND pg_visible_in_snapshot(xid, snapshot)) THEN
-            RETURN true;
-        END IF;
-    END LOOP;
-    RETURN false;
-END $$;
-
--- Earlier forks use main's own enums and composite types, by name. So those may only grow.
-CREATE OR REPLACE FUNCTION tine.check_type_change(type oid, now jsonb) RETURNS void
-LANGUAGE plpgsql AS $$
-DECLARE
-    was tine.objects;
-BEGIN
-    SELECT * INTO was FROM tine.objects WHERE (kind, object, to_xid) = ('type', type::int8, '9223372036854775807');
-    IF NOT FOUND OR now ->> 'kind' = 'd' OR NOT EXISTS (
-        SELECT FROM pg_depend JOIN pg_class c ON c.oid = objid JOIN tine.tables t ON relname = 'v' || t.id
-        WHERE refclassid = 'pg_type'::regclass AND refobjid IN (type, (SELECT typarray FROM pg_type WHERE oid = type))
-          AND relnamespace = 'tine_rows'::regnamespace AND t.created <> pg_current_xact_id()) THEN
-        RETURN;
-    END IF;
-    IF (now -> 'schema', now -> 'name') <> (was.description -> 'schema', was.description -> 'name')
-       OR NOT now -> 'labels' @> (was.description -> 'labels')
-       OR now ->> 'kind' = 'c' AND now -> 'definition' <> was.description -> 'definition' THEN
-        PERFORM tine.refuse_loss('type ' || type::regtype) WHERE CASE
-            WHEN EXISTS (SELECT FROM tine.objects WHERE (kind, object) = ('type', type::int8) AND tine.seen_by_cut(from_xid))
-            THEN tine.must_preserve(type::regtype::text) END;
-    END IF;
-END $$;
-
 CREATE OR REPLACE FUNCTION tine.refresh(kind text, object oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
 DECLARE
@@ -157,9 +124,8 @@ BEGIN
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
     PERFORM FROM tine.tables WHERE kind = 'table' AND relation = object FOR UPDATE;
     description := tine.describe(kind, object);
-    IF kind = 'type' THEN
-        PERFORM tine.check_type_change(object, description);
-    ELSIF kind = 'table' AND description IS NOT NULL THEN
+    PERFORM tine.check_type_change(kind, object, description);
+    IF kind = 'table' AND description IS NOT NULL THEN
         description := description || tine.adopt(object, description);
     END IF;
     PERFORM tine.put_object(kind, object::int8, description);

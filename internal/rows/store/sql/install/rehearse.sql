@@ -90,6 +90,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
 BEGIN
+    PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
     DELETE FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
         SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
         WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text)));
