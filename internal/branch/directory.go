@@ -23,6 +23,16 @@ type Access struct {
 	Gone   <-chan struct{} // closed when this node learns of the branch's discard
 }
 
+// IsGone reports whether Gone is closed.
+func (a Access) IsGone() bool {
+	select {
+	case <-a.Gone:
+		return true
+	default:
+		return false
+	}
+}
+
 const userPrefix = "tine"
 
 // User returns the user name that opens the branch on every door.

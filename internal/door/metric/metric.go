@@ -33,6 +33,9 @@ var (
 // SQLQuery times the SQL door from a client's first message to ReadyForQuery.
 var SQLQuery = For("sql", "query")
 
+// SQLLogin times it from a client's connecting to its first ReadyForQuery.
+var SQLLogin = For("sql", "login")
+
 // Op is one kind of request.
 type Op struct {
 	door, name string
@@ -51,7 +54,13 @@ func For(door, name string) *Op {
 }
 
 // Since counts a request that has just been answered.
-func (o *Op) Since(began time.Time) { o.seconds.Observe(time.Since(began).Seconds()) }
+func (o *Op) Since(began time.Time) { o.Took(time.Since(began)) }
+
+// Took is Since, for a caller with a clock of its own.
+func (o *Op) Took(d time.Duration) { o.seconds.Observe(d.Seconds()) }
+
+// Failed counts a failure whose request is counted apart.
+func (o *Op) Failed() { o.failures.Inc() }
 
 // Ended is Since, for a request that may have failed.
 func (o *Op) Ended(began time.Time, err error) {

@@ -1,23 +1,30 @@
 // Package sqldoor serves the PostgreSQL protocol. The credentials choose a
 // branch, and its clients share a small pool of backends, one transaction at a
 // time. The door keeps nothing durable, so any node serves any branch.
+//
+// This package accepts clients, logs them in and finds their server. Below it,
+// package session runs each one, on backends from package pool. Packages wire
+// and sqltext read messages and SQL for both.
 package sqldoor
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"math"
+	mathrand "math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/session"
+	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -38,69 +45,53 @@ type Config struct {
 	Limits   Limits
 }
 
+// Limits bound what one branch can take of a node.
+type Limits = session.Limits
+
+var errShutdown = sqlstate.Hinted(sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection because this Tine node is stopping"),
+	"Connect to another node.")
+
 // Door is one node's SQL door.
 type Door struct {
-	config    Config
-	main      *pool
-	keyring   keyring
-	greetings greetings
-	functions functions
-	sightings sightings
+	config  Config
+	keyring keyring
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
 	mu       sync.Mutex
-	homes    map[*rowstore.Store]*home
+	servers  map[*rowstore.Store]*server
 	tenants  map[branch.ID]*tenant
-	sessions map[uint32]*session // by the process id that the client was told
+	sessions map[uint32]*guest // by process id
 }
 
-// tenant is a branch with clients at this door.
 type tenant struct {
-	access   branch.Access
-	home     *home
-	pool     *pool
-	share    share
-	sessions int // guarded by Door.mu
-
-	riding      atomic.Bool  // in a convoy
-	barredUntil atomic.Int64 // from convoys
+	*session.Tenant
+	sessions int
 }
 
-func (t *tenant) isMain() bool { return t.access.View.Branch == branch.Main }
-
-func isGone(access branch.Access) bool {
-	select {
-	case <-access.Gone:
-		return true
-	default:
-		return false
-	}
+// guest is a session, with what its client must know to cancel its statements.
+type guest struct {
+	*session.Session
+	id  uint32
+	key [4]byte
 }
 
 // New returns a door, which connects to the database only once it has clients.
 func New(config Config) *Door {
 	config.PoolSize = cmp.Or(config.PoolSize, DefaultPoolSize)
-	config.Limits = config.Limits.withDefaults()
+	config.Limits = config.Limits.WithDefaults()
 	d := &Door{
 		config:   config,
 		keyring:  newKeyring(),
-		homes:    map[*rowstore.Store]*home{},
+		servers:  map[*rowstore.Store]*server{},
 		tenants:  map[branch.ID]*tenant{},
-		sessions: map[uint32]*session{},
+		sessions: map[uint32]*guest{},
 	}
-	d.main = newPool(config.Rows.Config().Config.Copy(), config.PoolSize)
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.running.Go(d.watch)
 	return d
-}
-
-func newPool(config *pgconn.Config, size int) *pool {
-	config.RuntimeParams["application_name"] = ""
-	config.RuntimeParams["synchronous_commit"] = "on"
-	return &pool{config: config, size: size, dials: make(chan struct{}, maxDials), returned: make(chan struct{})}
 }
 
 // Serve accepts clients until the door closes, and then returns nil.
@@ -117,7 +108,7 @@ func (d *Door) Serve(listener net.Listener) error {
 			return err
 		default:
 			slog.Warn("cannot accept an SQL client", "error", err)
-			time.Sleep(redialPause)
+			time.Sleep(session.WatchEvery)
 		}
 	}
 }
@@ -129,56 +120,114 @@ func (d *Door) spawn(conn net.Conn) {
 		_ = conn.Close()
 		return
 	}
-	d.running.Go(func() { newSession(d, conn).serve() })
+	d.running.Go(func() { d.serve(conn) })
+}
+
+// serve tells the client why it is leaving only once its locks are released.
+func (d *Door) serve(socket net.Conn) {
+	defer socket.Close()
+	l := &login{door: d, socket: socket, client: wire.NewConn(socket)}
+	reason := l.run()
+	if reason == nil {
+		reason = l.guest.Serve()
+	}
+	if l.guest != nil {
+		l.guest.Close()
+		d.dismiss(l.guest)
+	}
+	session.Dismiss(l.client, reason)
 }
 
 // Close ends every session, rolling back open transactions.
 func (d *Door) Close() {
 	d.mu.Lock()
 	d.cancel()
-	for _, s := range d.sessions {
-		s.interrupt(errShutdown)
-	}
 	d.mu.Unlock()
+	d.interrupt(errShutdown, func(*guest) bool { return true })
 	d.running.Wait()
-	d.main.close()
-	for _, h := range d.liveHomes() {
-		h.branches.close()
+	for _, s := range d.liveServers() {
+		s.close()
 	}
 }
 
-// admit makes s one of a branch's sessions, and gives it a process id.
-func (d *Door) admit(s *session, access branch.Access, home *home) error {
+// admit makes a client one of a branch's sessions.
+func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *session.Home) (*guest, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	t := d.tenants[access.View.Branch]
+	id := access.View.Branch
+	t := d.tenants[id]
 	switch {
 	case d.ctx.Err() != nil:
-		return errShutdown
+		return nil, errShutdown
 	case t == nil:
-		t = &tenant{access: access, home: home, pool: home.branches}
-		t.share.maxBusy = d.config.Limits.Running
-		if t.isMain() {
-			t.pool, t.share.maxBusy = d.main, math.MaxInt
-		}
-		d.tenants[access.View.Branch] = t
-	case !t.isMain() && t.sessions >= d.config.Limits.Connections:
-		return errTooManyConnections(t.sessions)
+		t = &tenant{Tenant: session.NewTenant(access, home)}
+		d.tenants[id] = t
+	case id != branch.Main && t.sessions >= d.config.Limits.Connections:
+		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this branch is at its limit of %d connections to one node", t.sessions),
+			"Close some, or raise the node's limit.")
 	}
 	t.sessions++
-	s.tenant, s.lease = t, lease{session: s, share: &t.share}
-	for s.id == 0 || d.sessions[s.id] != nil {
-		s.id = newProcessID()
+	g := new(guest)
+	for g.id == 0 || d.sessions[g.id] != nil {
+		g.id = mathrand.Uint32() >> 1
 	}
-	d.sessions[s.id] = s
-	return nil
+	_, _ = rand.Read(g.key[:])
+	g.Session = session.New(client, t.Tenant, database, g.id)
+	d.sessions[g.id] = g
+	return g, nil
 }
 
-func (d *Door) dismiss(s *session) {
+func (d *Door) dismiss(g *guest) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.sessions, s.id)
-	if s.tenant.sessions--; s.tenant.sessions == 0 {
-		delete(d.tenants, s.tenant.access.View.Branch)
+	delete(d.sessions, g.id)
+	id := g.Tenant().Access.View.Branch
+	d.tenants[id].sessions--
+	if d.tenants[id].sessions == 0 {
+		delete(d.tenants, id)
 	}
+}
+
+func (d *Door) cancelByKey(id uint32, key []byte) {
+	d.mu.Lock()
+	g := d.sessions[id]
+	d.mu.Unlock()
+	if g != nil && subtle.ConstantTimeCompare(g.key[:], key) == 1 {
+		g.Cancel()
+	}
+}
+
+// interrupt ends the sessions that pick chooses.
+func (d *Door) interrupt(reason error, pick func(*guest) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, g := range d.sessions {
+		if pick(g) {
+			g.Interrupt(reason)
+		}
+	}
+}
+
+func (d *Door) watch() {
+	for retry.Sleep(d.ctx, session.WatchEvery) {
+		if gone := d.discarded(); len(gone) > 0 {
+			d.interrupt(session.ErrDiscarded, func(g *guest) bool { return gone[g.Tenant()] })
+		}
+		for _, s := range d.liveServers() {
+			s.main.Watch()
+			s.branches.Watch()
+		}
+	}
+}
+
+func (d *Door) discarded() map[*session.Tenant]bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	gone := map[*session.Tenant]bool{}
+	for _, t := range d.tenants {
+		if t.Access.IsGone() {
+			gone[t.Tenant] = true
+		}
+	}
+	return gone
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -28,7 +29,7 @@ const tables = `
 
 // One server holds the database behind every door, and a plain twin of it.
 var (
-	server, plain postgres.Config
+	behind, plain postgres.Config
 	store         *rowstore.Store
 	branches      = directory{known: map[string]*entry{}}
 	mainView      = &branch.View{Branch: branch.Main}
@@ -37,16 +38,16 @@ var (
 func TestMain(m *testing.M) {
 	ctx := context.Background()
 	dir := must(os.MkdirTemp("", "sqldoor-"))
-	server = must(postgrestest.Config(filepath.Join(dir, "postgres")))
-	process := must(postgres.Start(ctx, server))
-	plain = server
+	behind = must(postgrestest.Config(filepath.Join(dir, "postgres")))
+	process := must(postgres.Start(ctx, behind))
+	plain = behind
 	plain.Database = "plain"
-	for _, step := range [][2]string{{server.URL(), "CREATE DATABASE plain"}, {server.URL(), tables}, {plain.URL(), tables}} {
+	for _, step := range [][2]string{{behind.URL(), "CREATE DATABASE plain"}, {behind.URL(), tables}, {plain.URL(), tables}} {
 		conn := must(pgx.Connect(ctx, step[0]))
 		must(conn.Exec(ctx, step[1]))
 		_ = conn.Close(ctx)
 	}
-	store = must(rowstore.Open(ctx, rowstore.Config{URL: server.URL(), Secret: "secret"}))
+	store = must(rowstore.Open(ctx, rowstore.Config{URL: behind.URL(), Secret: "secret"}))
 	must(0, store.Install(ctx))
 	branches.add(mainView)
 
@@ -115,6 +116,7 @@ func forkIn(t testing.TB, store *rowstore.Store) branch.ID {
 type testDoor struct {
 	*Door
 	address string
+	opened  time.Time
 }
 
 func startDoor(t testing.TB, config Config) testDoor {
@@ -128,7 +130,7 @@ func startDoor(t testing.TB, config Config) testDoor {
 	d := New(config)
 	go func() { _ = d.Serve(listener) }()
 	t.Cleanup(d.Close)
-	return testDoor{d, listener.Addr().String()}
+	return testDoor{d, listener.Addr().String(), time.Now()}
 }
 
 func (d testDoor) url(id branch.ID) string {
@@ -177,4 +179,23 @@ func refused(t testing.TB, conn *pgx.Conn, code, sql string) {
 	t.Helper()
 	_, err := conn.Exec(t.Context(), sql)
 	requireCode(t, code, err)
+}
+
+// backends counts the connections of branches that were opened since the door was.
+func (d testDoor) backends(t testing.TB) int {
+	t.Helper()
+	var n int
+	const count = "SELECT count(*) FROM pg_stat_activity WHERE usename ^@ 'tine_branch' AND backend_start > $1"
+	require.NoError(t, store.Pool().QueryRow(t.Context(), count, d.opened).Scan(&n))
+	return n
+}
+
+// awaitCount waits until a condition holds for so many of the server's processes.
+func awaitCount(t testing.TB, want int, condition string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		var n int
+		must(0, store.Pool().QueryRow(context.Background(), "SELECT count(*) FROM pg_stat_activity WHERE "+condition).Scan(&n))
+		return n == want
+	}, 30*time.Second, 10*time.Millisecond, condition)
 }

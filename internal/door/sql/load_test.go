@@ -19,13 +19,15 @@ func TestLargeMessageIsRefusedUnreadWhenThePoolIsBusy(t *testing.T) {
 	const length = "SELECT length($1::text)"
 	require.Equal(t, 1, value[int](t, conn, length, "x"))
 	var holders []*pgx.Conn
-	for range 3 { // a branch's whole share
+	for range 2 { // with the sleeper, a branch's whole share
 		holders = append(holders, door.connect(t, id))
-		must(holders[len(holders)-1].Exec(t.Context(), "BEGIN"))
+		exec(t, holders[len(holders)-1], "BEGIN; SAVEPOINT a")
 	}
+	door.connect(t, id).PgConn().Exec(t.Context(), "SELECT pg_sleep(600)")
+	awaitCount(t, 1, "wait_event = 'PgSleep' AND usename ^@ 'tine_branch'")
 	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
 		_, err := conn.Exec(t.Context(), length, mode, large)
-		require.Equal(t, sqlstate.TooManyConnections, asSQL(err).Code, mode)
+		requireCode(t, sqlstate.TooManyConnections, err)
 	}
 	must(holders[0].Exec(t.Context(), "COMMIT"))
 	require.Equal(t, len(large), value[int](t, conn, length, large))
@@ -57,7 +59,7 @@ func TestConvoysKeepAnswersApart(t *testing.T) {
 	var clients errgroup.Group
 	for i := range 24 {
 		id := fork(t)
-		conn, note := door.connect(t, id), strings.Repeat(id.User(), 1+i/23*maxRiderReply)
+		conn, note := door.connect(t, id), strings.Repeat(id.User(), 1+i/23<<16)
 		exec(t, conn, "UPDATE t SET note = $1 WHERE id = 1", note)
 		mode := []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol}[i%3]
 		if i == 0 {
@@ -70,7 +72,7 @@ func TestConvoysKeepAnswersApart(t *testing.T) {
 				var got string
 				divisor := (n + i) % 50
 				err := conn.QueryRow(t.Context(), "SELECT note, id / $1::int FROM t WHERE id = $2", mode, divisor, 1).Scan(&got, nil)
-				if divisor == 0 && (err == nil || asSQL(err).Code != "22012") || divisor != 0 && (err != nil || got != note) {
+				if divisor == 0 && (err == nil || !strings.Contains(err.Error(), "22012")) || divisor != 0 && (err != nil || got != note) {
 					return fmt.Errorf("%s read %.20q with divisor %d: %w", id.User(), got, divisor, err)
 				}
 			}

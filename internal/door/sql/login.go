@@ -5,12 +5,15 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/metric"
+	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -24,83 +27,86 @@ const (
 	gssRequest    = 80877104
 )
 
-// login runs the protocol up to the first ReadyForQuery.
-func (s *session) login() error {
-	ctx, cancel := context.WithTimeout(s.door.ctx, loginTimeout)
+// login is a client that has yet to prove which branch it is.
+type login struct {
+	door   *Door
+	socket net.Conn
+	client *wire.Conn // over the socket, or TLS
+	guest  *guest     // once it is admitted
+}
+
+// run takes the protocol as far as the first ReadyForQuery.
+func (l *login) run() error {
+	d, began := l.door, time.Now()
+	ctx, cancel := context.WithTimeout(d.ctx, loginTimeout)
 	defer cancel()
-	giveUp := context.AfterFunc(ctx, func() { _ = s.socket.Close() })
+	giveUp := context.AfterFunc(ctx, func() { _ = l.socket.Close() })
 	defer giveUp()
 
-	parameters, err := s.readStartup()
+	parameters, err := l.readStartup()
 	if err != nil {
 		return err
 	}
+	defer metric.SQLLogin.Since(began)
 	user := parameters["user"]
-	access, err := s.authenticate(ctx, user)
+	access, err := l.authenticate(ctx, user)
 	if err != nil {
 		return err
 	}
-	if s.database, err = s.door.openDatabase(ctx, access, cmp.Or(parameters["database"], user)); err != nil {
-		return err
-	}
-	home, err := s.door.homeOf(ctx, s.database.View)
+	database, err := d.openDatabase(ctx, access, cmp.Or(parameters["database"], user))
 	if err != nil {
 		return err
 	}
-	if err := s.door.admit(s, access, home); err != nil {
+	home, err := d.homeOf(ctx, database.View)
+	if err != nil {
 		return err
 	}
-	if !s.tenant.isMain() {
-		if s.branch, err = s.tenant.home.rewriter.Open(ctx, s.database.View); err != nil {
-			return err
-		}
-	}
-	if err := s.startSettings(parameters); err != nil {
+	l.guest, err = d.admit(l.client, access, database, home)
+	if err != nil {
 		return err
 	}
-	if err := s.greet(); err != nil {
+	if err := l.guest.Start(ctx, parameters); err != nil {
 		return err
 	}
-	s.client.Send(&pgproto3.BackendKeyData{ProcessID: s.id, SecretKey: s.cancelKey[:]})
-	s.client.Put('Z', []byte{idle})
-	return s.client.Flush()
+	l.client.Send(&pgproto3.BackendKeyData{ProcessID: l.guest.id, SecretKey: l.guest.key[:]})
+	return nil
 }
 
 // readStartup settles encryption and the protocol version, and returns the client's parameters.
-func (s *session) readStartup() (map[string]string, error) {
-	config := s.door.config.TLS
+func (l *login) readStartup() (map[string]string, error) {
+	config := l.door.config.TLS
 	for encrypted := false; ; {
-		packet, err := s.client.Startup(maxLoginPacket)
+		packet, err := l.client.Startup(maxLoginPacket)
 		if errors.Is(err, wire.ErrLength) {
 			return nil, sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid length of startup packet")
 		} else if err != nil {
-			return nil, errClientGone
+			return nil, session.ErrClientGone
 		}
 		fields := wire.Fields{Rest: packet}
 		switch code := fields.Int32(); {
 		case code == cancelRequest:
-			s.door.cancelByKey(uint32(fields.Int32()), fields.Rest)
-			return nil, errClientGone
+			l.door.cancelByKey(uint32(fields.Int32()), fields.Rest)
+			return nil, session.ErrClientGone
 		case code == tlsRequest && config != nil && !encrypted:
 			// Starting a new Conn drops whatever was sent ahead in the clear.
-			_, err = s.socket.Write([]byte{'S'})
-			s.client, encrypted = wire.NewConn(tls.Server(s.socket, config)), true
+			_, err = l.socket.Write([]byte{'S'})
+			l.client, encrypted = wire.NewConn(tls.Server(l.socket, config)), true
 		case code == tlsRequest, code == gssRequest:
-			_, err = s.client.Write([]byte{'N'})
+			_, err = l.client.Write([]byte{'N'})
 		case code>>16 != 3:
 			return nil, sqlstate.Errorf(sqlstate.Unsupported, "unsupported frontend protocol %d.%d: use 3.0", code>>16, code&0xffff)
 		case config != nil && !encrypted:
 			return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.InvalidLogin, "this node requires TLS"), "Connect with sslmode=require or stricter.")
 		default:
-			return s.readParameters(code&0xffff, &fields)
+			return l.readParameters(code&0xffff, &fields)
 		}
 		if err != nil {
-			return nil, errClientGone
+			return nil, session.ErrClientGone
 		}
 	}
 }
 
-func (s *session) readParameters(minorVersion int, fields *wire.Fields) (map[string]string, error) {
+func (l *login) readParameters(minorVersion int, fields *wire.Fields) (map[string]string, error) {
 	parameters := map[string]string{}
 	var extensions []string
 	for name := string(fields.String()); name != ""; name = string(fields.String()) {
@@ -114,7 +120,7 @@ func (s *session) readParameters(minorVersion int, fields *wire.Fields) (map[str
 		return nil, sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid startup packet layout")
 	}
 	if minorVersion > 0 || len(extensions) > 0 {
-		s.client.Send(&pgproto3.NegotiateProtocolVersion{
+		l.client.Send(&pgproto3.NegotiateProtocolVersion{
 			NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions,
 		})
 	}
@@ -122,19 +128,19 @@ func (s *session) readParameters(minorVersion int, fields *wire.Fields) (map[str
 }
 
 // authenticate treats an unknown user just as it does a wrong password.
-func (s *session) authenticate(ctx context.Context, user string) (branch.Access, error) {
-	access, err := s.door.config.Directory.Open(ctx, user)
+func (l *login) authenticate(ctx context.Context, user string) (branch.Access, error) {
+	access, err := l.door.config.Directory.Open(ctx, user)
 	if errors.Is(err, branch.ErrDenied) {
-		access.Secret = string(s.door.keyring.pepper)
+		access.Secret = string(l.door.keyring.pepper)
 	} else if err != nil {
 		return access, err
 	}
 
-	exchange := scram{salt: s.door.keyring.salt(user)}
-	if err := s.pose(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}); err != nil {
+	exchange := scram{salt: l.door.keyring.salt(user)}
+	if err := l.pose(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}}); err != nil {
 		return access, err
 	}
-	body, err := s.answer()
+	body, err := l.answer()
 	if err != nil {
 		return access, err
 	}
@@ -144,14 +150,15 @@ func (s *session) authenticate(ctx context.Context, user string) (branch.Access,
 	if !ok || mechanism != scramMechanism {
 		return access, sqlstate.Errorf(sqlstate.ProtocolViolation, "malformed SCRAM message")
 	}
-	if err := s.pose(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
+	if err := l.pose(&pgproto3.AuthenticationSASLContinue{Data: []byte(challenge)}); err != nil {
 		return access, err
 	}
-	keys, err := s.door.keyring.keysOf(ctx, user, access.Secret) // while the client derives its own
+	keys, err := l.door.keyring.keysOf(ctx, user, access.Secret) // while the client derives its own
 	if err != nil {
 		return access, err
 	}
-	if body, err = s.answer(); err != nil {
+	body, err = l.answer()
+	if err != nil {
 		return access, err
 	}
 	proof, ok := exchange.verify(string(body), keys)
@@ -159,23 +166,23 @@ func (s *session) authenticate(ctx context.Context, user string) (branch.Access,
 		return access, sqlstate.Hinted(sqlstate.Errorf(sqlstate.WrongPassword, "password authentication failed for user %q", user),
 			"`tine env BRANCH` prints a branch's credentials.")
 	}
-	s.client.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(proof)})
-	s.client.Send(&pgproto3.AuthenticationOk{})
+	l.client.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(proof)})
+	l.client.Send(&pgproto3.AuthenticationOk{})
 	return access, nil
 }
 
-func (s *session) pose(question pgproto3.BackendMessage) error {
-	s.client.Send(question)
-	if s.client.Flush() != nil {
-		return errClientGone
+func (l *login) pose(question pgproto3.BackendMessage) error {
+	l.client.Send(question)
+	if l.client.Flush() != nil {
+		return session.ErrClientGone
 	}
 	return nil
 }
 
-func (s *session) answer() ([]byte, error) {
-	kind, body, err := s.client.Next(maxLoginPacket)
+func (l *login) answer() ([]byte, error) {
+	kind, body, err := l.client.Next(maxLoginPacket)
 	if err != nil || kind != 'p' {
-		return nil, errClientGone
+		return nil, session.ErrClientGone
 	}
 	return body, nil
 }

@@ -54,6 +54,7 @@ func randomConversation(r *rand.Rand) (lines []string) {
 		return one("BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT a", "ROLLBACK TO a", "RELEASE a", "", "SELECT 1/0", "SELEC",
 			"SELECT * FROM t ORDER BY id", "SELECT * FROM t ORDER BY id", "SET datestyle = German", "RESET datestyle",
 			"SET LOCAL work_mem = 999", "SHOW work_mem", "SELECT date '2020-01-02'",
+			one("LISTEN x", "LISTEN y", "UNLISTEN x", "UNLISTEN *"), one("NOTIFY x", "NOTIFY y, 'why'"),
 			fmt.Sprintf("INSERT INTO t VALUES (%d, 'new') RETURNING id", id), fmt.Sprintf("DELETE FROM t WHERE id = %d", id))
 	}
 	for range 25 {

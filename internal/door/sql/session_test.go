@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -82,7 +83,7 @@ func TestManyClientsShareFewBackends(t *testing.T) {
 		})
 	}
 	require.NoError(t, group.Wait())
-	require.LessOrEqual(t, len(door.homes[store].branches.idle), 2*overflow)
+	require.LessOrEqual(t, door.backends(t), 2*pool.Overflow)
 }
 
 func TestPreparedStatementFollowsMain(t *testing.T) {
@@ -187,13 +188,13 @@ func TestLimits(t *testing.T) {
 
 func TestOneBranchCannotTakeThePool(t *testing.T) {
 	door, greedy := startDoor(t, Config{PoolSize: 2}), fork(t)
-	for range 4 * overflow {
+	for range 4 * pool.Overflow {
 		conn := door.connect(t, greedy)
 		conn.PgConn().Exec(t.Context(), "SELECT pg_sleep(600)")
 	}
 	other := door.connect(t, fork(t))
 	for range 20 {
-		time.Sleep(stallAfter)
+		time.Sleep(pool.StallAfter)
 		require.Equal(t, 3, value[int](t, other, "SELECT count(*) FROM t"))
 	}
 }
@@ -203,7 +204,7 @@ func TestWaitingStatementsDoNotCountAsRunning(t *testing.T) {
 	for range 3 {
 		door.connect(t, id).PgConn().Exec(t.Context(), "SELECT pg_sleep(600)")
 	}
-	time.Sleep(stallAfter)
+	time.Sleep(pool.StallAfter)
 	require.Equal(t, 1, value[int](t, door.connect(t, id), "SELECT 1"))
 }
 

@@ -74,6 +74,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 	for _, part := range []string{"values", "context", "locks", "events", "statements", "serial", "builtins", "seal", "sequences", "alter", "shortcuts"} {
 		script.WriteString(file("runtime_" + part))
 	}
+	script.WriteString(sessionScript())
 	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))
 	revision := digest(script.String())
 

@@ -17,13 +17,15 @@ const (
 	Begin
 	Commit // also PREPARE TRANSACTION
 	Rollback
-	Savepoint // also RELEASE
+	Savepoint
+	Release
 	RollbackTo
 	Prepare
 	Execute
 	Deallocate
 	DiscardAll
-	Channel  // LISTEN, UNLISTEN and NOTIFY
+	Listen // also UNLISTEN
+	Notify
 	Database // CREATE DATABASE and DROP DATABASE
 )
 
@@ -36,15 +38,17 @@ type Effect uint16
 
 // The effects.
 const (
-	Writes       Effect = 1 << iota
-	SetsLocal           // changes how the rest of the transaction is read
-	SetsSession         // leaves state that outlives the transaction
-	Pins                // leaves state that cannot be read back
-	ReadsClock          // holds a literal such as 'now', which is evaluated when parsed
-	ReadsDrawn          // calls currval or lastval
-	Draws               // inserts rows, or calls nextval
-	ForgetsDrawn        // discards what currval and lastval know
-	Chains              // ends with AND CHAIN
+	Writes        Effect = 1 << iota
+	SetsLocal            // changes how the rest of the transaction is read
+	SetsSession          // leaves state that outlives the transaction
+	Pins                 // leaves state that cannot be read back
+	ReadsClock           // holds a literal such as 'now', which is evaluated when parsed
+	ReadsDrawn           // calls currval or lastval
+	Draws                // inserts rows, or calls nextval
+	ForgetsDrawn         // discards what currval and lastval know
+	Chains               // ends with AND CHAIN
+	Anchors              // shows which transaction it is in, as now() does
+	ListsChannels        // calls pg_listening_channels
 )
 
 // Statement is one statement of a text.
@@ -53,7 +57,7 @@ type Statement struct {
 	Offset   int // of Text in the whole, in bytes
 	Kind     Kind
 	Effect   Effect
-	Name     string   // the prepared statement or channel; "" for all of them
+	Name     string   // the prepared statement, savepoint or channel, with "" for all; for Listen, the command
 	NameSpan [2]int   // where Name is spelled in Text
 	Settings []string // custom settings that it may change, which PostgreSQL cannot list
 }
@@ -117,6 +121,8 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 			s.Effect |= SetsSession
 		case t.is("chain") && previous.is("and"):
 			s.Effect |= Chains
+		case t.is("current_timestamp"), t.is("current_date"), t.is("current_time"), t.is("localtimestamp"), t.is("localtime"):
+			s.Effect |= Anchors
 		case t.is("pg_settings") && previous.is("update"):
 			s.Effect |= SetsLocal | SetsSession
 		}
@@ -148,6 +154,13 @@ func (s *Statement) noteCall(function token, arguments lexer) {
 		s.Effect |= ReadsDrawn
 	case function.is("nextval"), function.is("setval"):
 		s.Effect |= Writes | Draws
+	case function.is("pg_notify"):
+		s.Effect |= Writes
+	case function.is("now"), function.is("transaction_timestamp"), function.is("age"), function.is("pg_backend_pid"),
+		function.is("pg_current_xact_id"), function.is("txid_current"), function.is("pg_export_snapshot"):
+		s.Effect |= Anchors
+	case function.is("pg_listening_channels"):
+		s.Effect |= ListsChannels
 	case function.is("setseed"), function.is("dblink_connect"):
 		s.Effect |= Pins
 	case function.is("pg_advisory_lock"), function.is("pg_advisory_lock_shared"),
@@ -201,18 +214,20 @@ func (s *Statement) classify(l *lexer) {
 	case first.is("rollback"), first.is("abort"):
 		s.Kind = Rollback
 		if second.is("to") || l.next().is("to") {
-			s.Kind = RollbackTo
+			s.Kind, s.Name = RollbackTo, lastName(&rest)
 		}
-	case first.is("savepoint"), first.is("release"):
-		s.Kind = Savepoint
+	case first.is("savepoint"):
+		s.Kind, s.Name = Savepoint, lastName(&rest)
+	case first.is("release"):
+		s.Kind, s.Name = Release, lastName(&rest)
 	case first.is("show"):
 		s.Kind = Set
 	case first.is("set"), first.is("reset"):
 		s.classifySet(second, l)
 	case first.is("listen"), first.is("unlisten"):
-		s.named(Channel, SetsSession, &rest)
+		s.Kind, s.Effect, s.Name = Listen, 0, first.name()
 	case first.is("notify"):
-		s.named(Channel, Writes, &rest)
+		s.named(Notify, Writes, &rest)
 	case first.is("prepare"):
 		s.named(Prepare, SetsSession, &rest)
 	case first.is("execute"):
@@ -267,17 +282,28 @@ func (s *Statement) classifySet(t token, l *lexer) {
 	}
 }
 
+// maxName is the length to which PostgreSQL cuts a name.
+const maxName = 63
+
 func (s *Statement) named(kind Kind, effect Effect, l *lexer) {
 	l.skipSpace()
 	start := l.at
 	t := l.next()
-	if t.name() == "" && !t.isSymbol('*') {
+	if t.name() == "" || kind == Notify && (t.is("all") || len(t.name()) > maxName || strings.HasPrefix(l.text[l.at:], "&")) {
+		s.Effect |= effect & Writes // only PostgreSQL's own parser can read this name
 		return
 	}
 	s.Kind, s.Effect = kind, s.Effect|effect
 	if !t.is("all") {
 		s.Name, s.NameSpan = t.name(), [2]int{start - s.Offset, l.at - s.Offset}
 	}
+}
+
+func lastName(l *lexer) (name string) {
+	for t := l.next(); t.kind != end; t = l.next() {
+		name = t.name()
+	}
+	return name
 }
 
 // Calls yields the names in text that may be calls of functions.

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	headerSize  = 5
 	restingSize = 512
 
+	// HeaderSize is the size of a message's type and length.
+	HeaderSize = 5
 	// BufferSize is the size of the buffers that a busy Conn borrows.
 	BufferSize = 32 << 10
 )
@@ -106,7 +107,7 @@ func (c *Conn) Startup(limit int) ([]byte, error) {
 
 // Peek returns the type and body size of the next message, and leaves it unread.
 func (c *Conn) Peek() (kind byte, size int, err error) {
-	if err := c.fill(headerSize); err != nil {
+	if err := c.fill(HeaderSize); err != nil {
 		return 0, 0, err
 	}
 	size = int(binary.BigEndian.Uint32(c.in[c.read+1:])) - 4
@@ -120,7 +121,7 @@ func (c *Conn) Peek() (kind byte, size int, err error) {
 func (c *Conn) PeekBody(limit int) ([]byte, error) {
 	_, body, err := c.Next(limit)
 	if err == nil {
-		c.read -= headerSize + len(body)
+		c.read -= HeaderSize + len(body)
 	}
 	return body, err
 }
@@ -134,14 +135,14 @@ func (c *Conn) Next(limit int) (kind byte, body []byte, err error) {
 	if size > limit {
 		return 0, nil, ErrLength
 	}
-	body, err = c.take(headerSize, size)
+	body, err = c.take(HeaderSize, size)
 	return kind, body, err
 }
 
 // Skip passes over the next message in bounded memory, and returns its type.
 func (c *Conn) Skip() (byte, error) {
 	kind, size, err := c.Peek()
-	for left := headerSize + size; left > 0 && err == nil; {
+	for left := HeaderSize + size; left > 0 && err == nil; {
 		err = c.fill(1)
 		n := min(left, c.Buffered())
 		c.read, left = c.read+n, left-n
@@ -152,7 +153,7 @@ func (c *Conn) Skip() (byte, error) {
 // Relay moves the next message, whose size Peek gave, to dst in bounded memory.
 // It flushes dst only to make room.
 func (c *Conn) Relay(dst *Conn, size int) error {
-	for left := headerSize + size; left > 0; {
+	for left := HeaderSize + size; left > 0; {
 		if err := c.fill(1); err != nil {
 			return err
 		}

@@ -147,3 +147,13 @@ func (f *Fields) Value() []byte {
 
 // Done reports whether the body held exactly the fields that were read.
 func (f *Fields) Done() bool { return !f.short && len(f.Rest) == 0 }
+
+// Row reads the body of a DataRow whose values are text. NULL is "".
+func Row(body []byte) []string {
+	fields := Fields{Rest: body}
+	values := make([]string, fields.Int16())
+	for i := range values {
+		values[i] = string(fields.Value())
+	}
+	return values
+}

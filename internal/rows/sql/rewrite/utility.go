@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/setting"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -22,9 +23,9 @@ func (t *Translation) passes(n *pg.Node) bool {
 		}
 		return !t.inRoutine && !t.namesIsolation(n)
 	case *pg.Node_VariableSetStmt:
-		t.checkSet(v.VariableSetStmt)
+		limited := t.checkSet(v.VariableSetStmt)
 		t.noteState()
-		return !t.namesIsolation(n) && !namesRole(n)
+		return !t.namesIsolation(n) && !namesRole(n) && (t.inRoutine || !limited)
 	case *pg.Node_VariableShowStmt:
 		return !t.namesIsolation(n) && !namesRole(n)
 	case *pg.Node_DiscardStmt, *pg.Node_DeallocateStmt, *pg.Node_ClosePortalStmt:
@@ -33,22 +34,21 @@ func (t *Translation) passes(n *pg.Node) bool {
 	return false
 }
 
-var (
-	fixedSettings = regexp.MustCompile(`(?i)^(tine\.|role$|session_authorization$)`)
-	// A routine is translated once, for one search path and one way of reading text.
-	routineSettings = regexp.MustCompile(`(?i)^(search_path|standard_conforming_strings|client_encoding)$`)
-)
+// A routine is translated once, for one search path and one way of reading text.
+var routineSettings = regexp.MustCompile(`(?i)^(search_path|standard_conforming_strings|client_encoding)$`)
 
+// checkSetting takes "" for a name that is computed, which tine_run.set_config checks.
 func (t *Translation) checkSetting(name string) {
-	if fixedSettings.MatchString(name) {
-		panic(sqlstate.Errorf(sqlstate.Denied, `permission denied to set parameter "%s" in a branch`, name))
+	if name != "" && !strings.EqualFold(name, ReplicationRole) {
+		must(setting.RuleOf(name))
 	}
 	if t.inRoutine && routineSettings.MatchString(name) {
 		panic(unsupported("setting %s inside a function", name))
 	}
 }
 
-func (t *Translation) checkSet(s *pg.VariableSetStmt) {
+// checkSet reports whether it has changed the statement.
+func (t *Translation) checkSet(s *pg.VariableSetStmt) bool {
 	redirectRole(s)
 	values := settingValues(s)
 	switch name := strings.ToLower(s.Name); {
@@ -62,9 +62,11 @@ func (t *Translation) checkSet(s *pg.VariableSetStmt) {
 		panic(unsupported("turning standard_conforming_strings off"))
 	case s.Kind == pg.VariableSetKind_VAR_RESET_ALL && t.inRoutine:
 		panic(unsupported("RESET ALL inside a function"))
+	case s.Kind == pg.VariableSetKind_VAR_SET_MULTI: // the characteristics of a transaction
 	case len(s.Args) > 0 || t.inRoutine || strings.HasPrefix(name, "tine."):
 		t.checkSetting(name)
 	}
+	return limitSet(s)
 }
 
 func settingValues(s *pg.VariableSetStmt) []string {

@@ -86,7 +86,7 @@ CREATE OR REPLACE FUNCTION tine_run.before_commit() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM tine_run.may_commit(''), tine_run.bind_session(tine_run.recall('tine.context'), tine_run.recall('tine.translations')),
-        set_config('synchronous_commit', 'on', true), pg_advisory_xact_lock_shared(1953066597, pg_backend_pid()),
+        set_config('synchronous_commit', 'on', true), tine_run.lock_commit(),
         CASE current_setting('client_min_messages') WHEN 'error' THEN set_config('client_min_messages', 'warning', true) END;
     RAISE INFO SQLSTATE 'TN006';
 END $$;

@@ -6,19 +6,6 @@ LANGUAGE sql STABLE RETURN coalesce(nullif(convert_from(decode(tine_run.field(-1
 CREATE OR REPLACE FUNCTION tine_run."current_catalog"() RETURNS name
 LANGUAGE sql STABLE RETURN tine_run.current_database();
 
-CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
-LANGUAGE plpgsql AS $$
-BEGIN
-    IF lower(name) ~ '^(tine\.|role$|session_authorization$|standard_conforming_strings$|client_encoding$)' THEN
-        RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
-    ELSIF lower(name) = 'session_replication_role' THEN
-        RETURN tine_run.set_replication_role(value, is_local);
-    ELSIF lower(name) = 'restrict_nonsystem_relation_kind' THEN
-        RETURN value; -- pg_dump sets it, and it would shut out the views that stand for tables
-    END IF;
-    RETURN pg_catalog.set_config(name, value, is_local);
-END $$;
-
 -- What holds the rows of one of main's tables on a row host, where main's OIDs may name something else.
 CREATE OR REPLACE FUNCTION tine_run.copy_of(relation regclass) RETURNS regclass
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN coalesce(
@@ -29,34 +16,6 @@ LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETUR
 CREATE OR REPLACE FUNCTION tine_run.pg_notify(channel text, payload text) RETURNS void
 LANGUAGE sql RETURN pg_notify(CASE WHEN octet_length(channel) BETWEEN 1 AND 63
     THEN tine_run.field(2) || '_' || left(encode(sha256(convert_to(channel, 'UTF8')), 'hex'), 32) ELSE channel END, payload);
-
--- Main shares the server's lock table, so a session may take only so much of it. Counting is slow, and is
--- done now and then. space tells the two forms of key apart, and is negative if the lock is being taken.
-CREATE OR REPLACE FUNCTION tine_run.advisory_key(key int8, space int8) RETURNS int8
-LANGUAGE plpgsql STRICT AS $$
-BEGIN
-    IF timestamp_hash(clock_timestamp()::timestamp) & 63 = 0 AND space < 0
-       AND (SELECT count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()) > 3000 THEN
-        RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
-    END IF;
-    RETURN key # hashint8extended(tine_run.branch(), abs(space));
-END $$;
-
-DO $$
-DECLARE
-    builtin record;
-BEGIN
-    FOR builtin IN SELECT proname, prorettype::regtype FROM pg_proc
-        WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_(try_)?advisory_' AND pronargs = 1
-    LOOP
-        EXECUTE format($sql$
-            CREATE OR REPLACE FUNCTION tine_run.%1$I(key int8) RETURNS %2$s
-            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key(key, %3$s));
-            CREATE OR REPLACE FUNCTION tine_run.%1$I(high int4, low int4) RETURNS %2$s
-            LANGUAGE sql RETURN pg_catalog.%1$I(tine_run.advisory_key((high::int8 << 32) | (low::int8 & 4294967295), %3$s * 2))
-        $sql$, builtin.proname, builtin.prorettype, CASE WHEN builtin.proname ~ 'unlock' THEN 1 ELSE -1 END);
-    END LOOP;
-END $$;
 
 -- The translation of the text of an EXECUTE. See dynamic.go in package rewrite.
 DROP FUNCTION IF EXISTS tine_run.translated;

@@ -6,6 +6,8 @@ DO $$ BEGIN
     EXECUTE format('GRANT CONNECT, TEMPORARY ON DATABASE %I TO {{.Role}}', current_database());
 END $$;
 ALTER ROLE {{.Role}} LOGIN PASSWORD '{{.Password}}';
+-- For the door, which gives it at login. Package setting keeps it from branches.
+GRANT SET ON PARAMETER temp_file_limit TO {{.Role}};
 
 REVOKE ALL ON ALL ROUTINES IN SCHEMA tine_run FROM PUBLIC;
 GRANT USAGE ON SCHEMA tine_run TO {{.Role}};

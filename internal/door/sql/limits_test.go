@@ -1,0 +1,93 @@
+package sqldoor
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/rows/setting"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+func TestEveryWayToSetMemoryIsCapped(t *testing.T) {
+	door := startDoor(t, Config{})
+	const show = "SELECT current_setting('work_mem')"
+	for _, sql := range []string{
+		"SET work_mem = '64GB'",
+		"SET work_mem = 2000000000",
+		`SET "Work_Mem" TO 1.5e9`,
+		"BEGIN; SET LOCAL work_mem = '1 TB'",
+		"SELECT set_config('work_' || 'mem', '1TB', false)",
+		"DO $$ BEGIN SET work_mem = '1TB'; END $$",
+		"DO $$ BEGIN EXECUTE format('SET work_mem = %L', '1TB'); END $$",
+		"CREATE FUNCTION f() RETURNS void LANGUAGE sql AS $$ SET work_mem = '1TB' $$; SELECT f()",
+	} {
+		conn := door.connect(t, fork(t))
+		exec(t, conn, sql)
+		require.Equal(t, "64MB", value[string](t, conn, show), sql)
+	}
+
+	conn := connect(t, door.url(fork(t))+"&options=-c%20work_mem%3D1TB&hash_mem_multiplier=1000&temp_buffers=1TB")
+	require.Equal(t, "64MB 4 8MB", value[string](t, conn, show+" || ' ' || current_setting('hash_mem_multiplier') || ' ' || current_setting('temp_buffers')"))
+
+	conn = door.connect(t, fork(t))
+	exec(t, conn, "CREATE FUNCTION g() RETURNS text LANGUAGE sql SET work_mem = '1TB' SET temp_buffers = '1TB' AS $$ "+show+" || current_setting('temp_buffers') $$")
+	require.Equal(t, "64MB8MB", value[string](t, conn, "SELECT g()"))
+	exec(t, conn, "SET temp_buffers = '1TB'; SELECT set_config('temp_buffers', '1TB', false)")
+	require.Equal(t, "8MB", value[string](t, conn, "SHOW temp_buffers"))
+	for _, sql := range []string{"SET sort_mem = '1TB'", "SET temp_file_limit = -1", "SELECT set_config('temp_file' || '_limit', '-1', false)"} {
+		refused(t, conn, sqlstate.Denied, sql)
+	}
+	_, err := conn.Exec(t.Context(), "UPDATE pg_settings SET setting = '1TB' WHERE name = 'work_mem'")
+	require.Error(t, err)
+	require.Equal(t, "4MB", value[string](t, conn, show))
+}
+
+func TestEverySettingOfTheServerIsClassed(t *testing.T) {
+	rows, _ := connect(t, plain.URL()).Query(t.Context(), "SELECT lower(name) FROM pg_settings WHERE context = 'user' AND name NOT LIKE '%.%'")
+	refused := []string{
+		"debug_logical_replication_streaming", "debug_pretty_print", "debug_print_parse", "debug_print_plan", "debug_print_rewritten",
+		"file_copy_method", "jit_expressions", "jit_tuple_deforming", "local_preload_libraries", "log_parameter_max_length_on_error",
+		"temp_tablespaces", "trace_notify", "trace_sort", "wal_sender_timeout",
+	}
+	for _, name := range must(pgx.CollectRows(rows, pgx.RowTo[string])) {
+		if setting.Rules[name] == "" {
+			require.Contains(t, refused, name)
+		}
+	}
+}
+
+func TestTemporaryStorageCountsAgainstTheLimit(t *testing.T) {
+	door := startDoor(t, Config{Limits: Limits{Bytes: 4 << 20}})
+	fill := func(megabytes int) string {
+		return fmt.Sprintf("SELECT repeat('x', 1000) AS filler FROM generate_series(1, %d000)", megabytes)
+	}
+	for _, sql := range []string{
+		"CREATE TEMP TABLE big AS " + fill(5),
+		"BEGIN; CREATE TEMP TABLE big (filler text); INSERT INTO big " + fill(5) + "; COMMIT",
+		"DO $$ BEGIN CREATE TEMP TABLE big AS " + fill(5) + "; END $$",
+		"CREATE TEMP TABLE big AS " + fill(5) + " UNION ALL SELECT pg_sleep(600)::text", // which never comes to commit
+		"SELECT count(*) FROM generate_series(1, 2000000)",                              // which spills to a file
+	} {
+		_, err := door.connect(t, fork(t)).Exec(t.Context(), sql)
+		require.ErrorContains(t, err, sqlstate.ConfigurationLimit, sql)
+	}
+
+	id := fork(t)
+	larger, smaller := door.connect(t, id), door.connect(t, id)
+	exec(t, larger, "CREATE TEMP TABLE big AS "+fill(3))
+	exec(t, smaller, "CREATE TEMP TABLE big AS "+fill(2))
+	requireCode(t, sqlstate.ConfigurationLimit, larger.PgConn().WaitForNotification(t.Context()))
+	require.Equal(t, 2000, value[int](t, smaller, "SELECT count(*) FROM big"))
+}
+
+func TestRepeatsStopAtTheTimeout(t *testing.T) {
+	door := startDoor(t, Config{})
+	conn := door.connect(t, fork(t))
+	exec(t, conn, "CREATE FUNCTION lose() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE SQLSTATE '"+rewrite.CodeRetry+"'; END $$")
+	exec(t, conn, "SET statement_timeout = '300ms'")
+	refused(t, conn, sqlstate.Canceled, "SELECT lose()")
+}

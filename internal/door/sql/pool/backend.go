@@ -1,0 +1,142 @@
+package pool
+
+import (
+	"context"
+	"crypto/rand"
+	_ "embed"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/wire"
+)
+
+var (
+	//go:embed sql/started.sql
+	startedSQL string
+	//go:embed sql/signal.sql
+	signalSQL string
+)
+
+const signalTimeout = 10 * time.Second
+
+// Backend is one connection to PostgreSQL. Its fields belong to whoever has its
+// lease, and tell the next holder what the last ones left on the server.
+type Backend struct {
+	*wire.Conn
+	PID       uint32
+	Slot      string // the number in the names of its temporary tables' files
+	Isolation string // the server's default level
+
+	Statements
+	Status     map[string]string // the parameters that the server reports
+	Settings   string            // as in Lease.Settings
+	SoiledBy   Holder            // may have left state that the door does not track
+	DrawnBy    Holder            // whose values currval returns
+	PortalLeft bool              // a failure may have left the door's portal open
+
+	keeper    *Keeper
+	started   string // with PID, names the process even across a failover
+	idleSince clock.Instant
+	reading   bool // its last work was a short read
+
+	signal     sync.Mutex
+	cancelable Holder
+}
+
+func dial(ctx context.Context, config *pgconn.Config, keeper *Keeper) (*Backend, error) {
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	b, err := hijack(ctx, conn, keeper)
+	if err != nil {
+		_ = conn.Close(ctx)
+		return nil, fmt.Errorf("starting a backend: %w", err)
+	}
+	if err := keeper.enrol(ctx, b); err != nil {
+		b.close()
+		return nil, fmt.Errorf("starting a backend: %w", err)
+	}
+	return b, nil
+}
+
+func hijack(ctx context.Context, conn *pgconn.PgConn, keeper *Keeper) (*Backend, error) {
+	started := conn.ExecParams(ctx, startedSQL, nil, nil, nil, nil).Read()
+	if started.Err != nil {
+		return nil, started.Err
+	}
+	if err := conn.SyncConn(ctx); err != nil {
+		return nil, err
+	}
+	raw, err := conn.Hijack()
+	if err != nil {
+		return nil, err
+	}
+	row := started.Rows[0]
+	return &Backend{
+		Conn: wire.NewConn(raw.Conn), PID: raw.PID, Status: maps.Clone(raw.ParameterStatuses), keeper: keeper,
+		started: string(row[0]), Isolation: string(row[1]), Slot: string(row[2]),
+		Statements: Statements{prefix: "tine_" + rand.Text()[:8] + "_", named: map[Key]*Prepared{}},
+	}, nil
+}
+
+// close says goodbye to a backend that owes no reply.
+func (b *Backend) close() {
+	b.Put('X', nil)
+	_ = b.Flush()
+	_ = b.Close()
+	b.keeper.strike(b)
+}
+
+// kill ends the process of a backend that may be running a statement. It can catch a mere cancel.
+func (b *Backend) kill() {
+	_ = b.Close()
+	defer b.keeper.strike(b)
+	ctx, cancel := context.WithTimeout(context.Background(), signalTimeout)
+	defer cancel()
+	for {
+		var spared bool
+		err := b.keeper.admin.QueryRow(ctx, signalSQL, b.PID, b.started, true).Scan(&spared)
+		if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+			slog.Warn("cannot end an abandoned statement", "pid", b.PID, "error", err)
+		}
+		if !spared || !retry.Sleep(b.keeper.ctx, redialPause) {
+			return
+		}
+	}
+}
+
+// AllowCancel names the holder whose cancels may reach the backend from now on, or nil.
+func (b *Backend) AllowCancel(h Holder) {
+	b.signal.Lock()
+	defer b.signal.Unlock()
+	b.cancelable = h
+}
+
+// Cancel stops the running statement, if it is h's and due then reports true.
+//
+// It holds the signal lock until the server has taken the request. A holder needs
+// that lock to give the backend up, so a cancel never strikes the next one's statement.
+func (b *Backend) Cancel(h Holder, due func() bool) {
+	if !b.signal.TryLock() {
+		return
+	}
+	defer b.signal.Unlock()
+	if b.cancelable != h || !due() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(b.keeper.ctx, signalTimeout)
+	defer cancel()
+	if _, err := b.keeper.admin.Exec(ctx, signalSQL, b.PID, b.started, false); err != nil {
+		slog.Warn("cannot cancel a statement", "pid", b.PID, "error", err)
+	}
+}

@@ -1,0 +1,268 @@
+// Package pool shares a node's few connections to one PostgreSQL server among its many clients.
+//
+// A Pool lends backends, fairly among branches. A Keeper stands in on the server
+// for clients that hold none, and has the server clear up if the node falls silent.
+// Neither knows what a client's messages mean.
+package pool
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+const (
+	surplusLife  = 10 * time.Second
+	recheckAfter = 50 * time.Millisecond
+	redialPause  = 100 * time.Millisecond
+	maxDials     = 2
+	// After dialPatience a lease dials out of turn, in case those before it hang.
+	dialPatience = 250 * time.Millisecond
+)
+
+// ErrBusy is the cause with which a wait for a backend times out.
+var ErrBusy = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "no database connection became free for this branch"),
+	"End open transactions and sessions that hold temporary tables, or raise the node's pool size.")
+
+// Unreachable is what a client is told when the server cannot be had.
+func Unreachable(cause error) *pgconn.PgError {
+	if refusal, ok := errors.AsType[*pgconn.PgError](cause); ok {
+		return sqlstate.Errorf(sqlstate.CannotConnectNow, "the database refuses connections: %s", refusal.Message)
+	}
+	return sqlstate.Hinted(sqlstate.Errorf(sqlstate.CannotConnectNow, "the database cannot be reached"), "Try again, and see `tine status`.")
+}
+
+// A Holder is a client, as its pool sees it. The pool calls it with its own lock held, so no method may block.
+type Holder interface {
+	// Computing reports whether it uses the server's processors, or is about to.
+	Computing() bool
+	// Resting is how long it has held its backend and waited for the client.
+	Resting() time.Duration
+	// Yield asks it to give up its backend, if it can do without.
+	Yield()
+	// Interrupt ends it.
+	Interrupt(reason error)
+}
+
+// Pool lends the backends of one role on one server. See admission.go for who gets them.
+type Pool struct {
+	config   *pgconn.Config
+	keeper   *Keeper
+	size     int
+	patience time.Duration // how long a lease waits at most
+
+	dials, returned chan struct{} // see findOrDial
+
+	mu      sync.Mutex
+	idle    []*Backend // most recently used last
+	leases  []*Lease
+	running int
+	lasting int
+	waiting [terms]list.List // of *Share, served in turn
+	timer   *time.Timer
+	closed  bool
+}
+
+// New does no I/O.
+func New(config *pgconn.Config, keeper *Keeper, size int, patience time.Duration) *Pool {
+	config.RuntimeParams["application_name"] = ""
+	config.RuntimeParams["synchronous_commit"] = "on"
+	config.RuntimeParams["client_connection_check_interval"] = "2s" // so that no statement outlives a node that dies
+	return &Pool{config: config, keeper: keeper, size: size, patience: patience, dials: make(chan struct{}, maxDials), returned: make(chan struct{})}
+}
+
+// User is the role that the backends log in as.
+func (p *Pool) User() string { return p.config.User }
+
+// Get grants a lease, and returns a backend. Only if it must wait does it call wait, for a context that bounds that.
+func (p *Pool) Get(l *Lease, wait func() (context.Context, context.CancelFunc)) (*Backend, error) {
+	b, granted := p.request(l)
+	if b != nil {
+		return b, nil
+	}
+	ctx, done := wait()
+	defer done()
+	if granted != nil {
+		select {
+		case <-granted:
+		case <-ctx.Done():
+			p.end(l, nil)
+			return nil, context.Cause(ctx)
+		}
+	}
+	b, err := p.open(ctx, l)
+	if err != nil {
+		p.end(l, nil)
+	}
+	return b, err
+}
+
+// request returns an idle backend, or else a channel if the lease must wait for its turn.
+func (p *Pool) request(l *Lease) (*Backend, chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l.Share.turn[l.Term] != nil || !p.admits(l.Share, l.Term) {
+		p.enqueue(l)
+		return nil, l.granted
+	}
+	p.grant(l)
+	return p.takeIdle(l), nil
+}
+
+// open finds or dials a backend for a granted lease. It outlasts a restart or
+// failover of the database, and a full house there.
+func (p *Pool) open(ctx context.Context, l *Lease) (*Backend, error) {
+	for {
+		b, err := p.findOrDial(ctx, l)
+		if err == nil {
+			return b, nil
+		}
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+			if cause := context.Cause(ctx); !errors.Is(cause, ErrBusy) {
+				return nil, cause
+			}
+			return nil, Unreachable(err)
+		}
+	}
+}
+
+// findOrDial opens few backends at a time. A new one costs as much as dozens of
+// statements, so most of a burst is served sooner by those that come back meanwhile.
+func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
+	var patience <-chan time.Time
+	for mayDial := false; ; {
+		p.mu.Lock()
+		b := p.takeIdle(l)
+		p.mu.Unlock()
+		switch {
+		case b != nil:
+			return b, nil
+		case mayDial:
+			return dial(ctx, p.config, p.keeper)
+		case patience == nil:
+			patience = time.After(dialPatience)
+		}
+		select {
+		case p.dials <- struct{}{}:
+			defer func() { <-p.dials }()
+			mayDial = true
+		case <-patience:
+			mayDial = true
+		case <-p.returned:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// takeIdle picks the most recently used of the backends that suit l best. Most of
+// a short statement's cost is fetching the backend's memory into the processor.
+func (p *Pool) takeIdle(l *Lease) *Backend {
+	for len(p.idle) > 0 {
+		i, best := 0, 0
+		for at, b := range p.idle {
+			if fit := l.fit(b); fit >= best {
+				i, best = at, fit
+			}
+		}
+		b := p.idle[i]
+		p.idle = slices.Delete(p.idle, i, i+1)
+		if b.idleSince.Age() < recheckAfter || !b.HungUp() {
+			return b
+		}
+		b.close()
+	}
+	return nil
+}
+
+// fit ranks an idle backend by how little it must change to serve the lease.
+func (l *Lease) fit(b *Backend) int {
+	switch {
+	case b.SoiledBy == l.Holder:
+		return 3
+	case b.SoiledBy != nil || b.Settings != l.Settings:
+		return 0
+	case b.reading == l.Reading: // so that a few backends do all the short reads
+		return 2
+	default:
+		return 1
+	}
+}
+
+// Put ends a lease whose backend is fit for other clients.
+func (p *Pool) Put(l *Lease, b *Backend) {
+	b.reading = l.Reading
+	p.end(l, b)
+}
+
+// Drop ends a lease, and closes its backend. busy says that the server may be running a statement there.
+func (p *Pool) Drop(l *Lease, b *Backend, busy bool) {
+	if busy {
+		b.kill()
+	} else {
+		b.close()
+	}
+	p.end(l, nil)
+}
+
+// end ends a lease, granted or not.
+func (p *Pool) end(l *Lease, b *Backend) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l.place != nil {
+		p.dequeue(l)
+		return
+	}
+	p.revoke(l)
+	switch {
+	case b == nil:
+	case p.closed:
+		b.close()
+	default:
+		b.idleSince = clock.Now()
+		p.idle = append(p.idle, b)
+		select {
+		case p.returned <- struct{}{}:
+		default:
+		}
+	}
+	p.dispatch()
+}
+
+// Trim closes the backends beyond the pool's size that are out of use.
+func (p *Pool) Trim() { p.trim(func(*Backend) bool { return false }) }
+
+// Recheck closes the idle backends that the server has left.
+func (p *Pool) Recheck() { p.trim((*Backend).HungUp) }
+
+func (p *Pool) trim(stale func(*Backend) bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	surplus := len(p.idle) + len(p.leases) - p.size
+	p.idle = slices.DeleteFunc(p.idle, func(b *Backend) bool {
+		if !stale(b) && (surplus <= 0 || b.idleSince.Age() < surplusLife) {
+			return false
+		}
+		surplus--
+		b.close()
+		return true
+	})
+}
+
+// Close closes the idle backends, and each of the others when it comes back.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.trim(func(*Backend) bool { return true })
+}

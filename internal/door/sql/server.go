@@ -1,0 +1,83 @@
+package sqldoor
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/door/sql/session"
+	"github.com/tinedb/tine/internal/rows/pgcatalog"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+// Homes finds the database server that keeps a branch's rows.
+type Homes interface {
+	// Reach returns once that server can show all that the branch inherits.
+	Reach(context.Context, *branch.View) (*rowstore.Store, error)
+}
+
+// server is what the door has for one database server. No part of it connects until it is used.
+type server struct {
+	keeper         *pool.Keeper
+	main, branches *session.Home
+}
+
+// homeOf returns where a branch's statements run.
+func (d *Door) homeOf(ctx context.Context, view *branch.View) (_ *session.Home, err error) {
+	store := d.config.Rows
+	if d.config.Homes != nil {
+		store, err = d.config.Homes.Reach(ctx, view)
+		if err != nil {
+			return nil, err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.servers[store] == nil {
+		d.servers[store] = d.newServer(store)
+	}
+	if view.Branch == branch.Main {
+		return d.servers[store].main, nil
+	}
+	return d.servers[store].branches, nil
+}
+
+func (d *Door) newServer(store *rowstore.Store) *server {
+	config := session.HomeConfig{
+		Store: store, Keeper: pool.NewKeeper(store.Pool()), PoolSize: d.config.PoolSize, Limits: d.config.Limits, Discards: d.config.Rows.Discards,
+	}
+	if d.config.Databases != nil {
+		config.Databases = databases{d}
+	}
+	catalogs := pgcatalog.New(store, d.databasesOf)
+	hooks := rewrite.Hooks{Relation: catalogs.Relation, Expression: catalogs.Expression}
+	return &server{config.Keeper, session.NewMainHome(d.ctx, config), session.NewBranchHome(d.ctx, config, hooks)}
+}
+
+func (s *server) close() {
+	s.keeper.Close()
+	s.main.Close()
+	s.branches.Close()
+}
+
+// liveServers returns the servers in use, having let go of those whose stores have closed.
+func (d *Door) liveServers() (live []*server) {
+	var closed []*server
+	d.mu.Lock()
+	for store, s := range d.servers {
+		select {
+		case <-store.Closed():
+			delete(d.servers, store)
+			closed = append(closed, s)
+		default:
+			live = append(live, s)
+		}
+	}
+	d.mu.Unlock()
+	for _, s := range closed {
+		d.interrupt(session.ErrLost, func(g *guest) bool { return g.Tenant().Home.Keeper == s.keeper })
+		s.close()
+	}
+	return live
+}

@@ -1,0 +1,46 @@
+package session
+
+import (
+	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+)
+
+// statement is what a client has prepared. It lives in the door, and is prepared
+// on whichever backend comes to run it.
+type statement struct {
+	sqltext.Statement
+	types  string         // the parameters' type OIDs, as they are on the wire
+	alias  string         // the client's name for it
+	parsed bool           // the client has been told so
+	origin *pool.Prepared // what the client was told that it takes and returns
+}
+
+// A call is a run of client messages about one statement. The door handles it
+// as a unit, so that it can undo and repeat it without the client seeing.
+type call struct {
+	statement *statement
+	plan      *rewrite.Statement
+	args      []string // the plan's parameters, which follow the client's
+	preamble  string   // what precedes the statement in a simple query
+	simple    bool
+
+	parse    func() // set if the client sent Parse: forgets the statement
+	portal   string
+	values   wire.Values // set if the client sent Bind
+	describe bool        // the portal if there are values, else the statement
+	execute  bool
+	limit    int
+	last     bool // a Sync follows
+
+	opens     bool  // nothing precedes it in its transaction
+	committed bool  // it is a procedure that has, and so cannot be repeated
+	start     int64 // where its output starts in the client's stream
+}
+
+// resumes reports whether the call only goes on with a portal that an earlier one bound.
+func (c *call) resumes() bool { return c.execute && c.values == nil }
+
+// looks reports whether the statement depends on the branch's schema.
+func (c *call) looks() bool { return c.plan.NeedsContext || len(c.args) > 0 }

@@ -1,0 +1,56 @@
+package session
+
+import (
+	"context"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+const databaseTimeout = 10 * time.Second
+
+// Databases carries out a branch's CREATE DATABASE and DROP DATABASE.
+type Databases interface {
+	// Create asks usual whether an option has the value that the first database has.
+	Create(ctx context.Context, owner *branch.View, create *pg.CreatedbStmt, usual func(option, value string) bool) error
+	// Drop is given the database that the session is in.
+	Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error
+}
+
+// planDatabase runs the statement itself, since it belongs to no transaction.
+func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
+	p, databases := pl.pipe, pl.pipe.home.Databases
+	if databases == nil || !rewrite.Parses(st.Text) { // which also keeps the parser within its stack
+		return pl.rewrite(st.Text) // for the error
+	}
+	tree, err := pg.Parse(st.Text)
+	if err != nil {
+		return pl.rewrite(st.Text)
+	}
+	ctx, cancel := context.WithTimeout(p.home.ctx, databaseTimeout)
+	defer cancel()
+	create, plan := tree.Stmts[0].Stmt.GetCreatedbStmt(), &rewrite.Statement{Tag: "DROP DATABASE"}
+	if create != nil {
+		plan.Tag = "CREATE DATABASE"
+	}
+	switch {
+	case pl.state.scope.Describing:
+	case p.status != idle:
+		err = sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", plan.Tag)
+	case pl.database.View.ReadOnly:
+		err = sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot", plan.Tag), "Fork it first.")
+	case create != nil:
+		err = databases.Create(ctx, pl.owner, create, func(option, value string) bool { return len(p.query(databaseOptionSQL, option, value)) > 0 })
+	default:
+		err = databases.Drop(ctx, pl.owner, pl.database.View, tree.Stmts[0].Stmt.GetDropdbStmt())
+	}
+	if err != nil {
+		p.fail(err)
+		return nil
+	}
+	return plan
+}

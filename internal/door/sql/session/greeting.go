@@ -1,0 +1,53 @@
+package session
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/door/sql/clock"
+)
+
+const (
+	greetingLife = 10 * time.Second
+	maxGreetings = 1024
+)
+
+// greetings remembers what the server reports under given startup settings, so
+// that most logins never reach it.
+type greetings struct {
+	mu    sync.Mutex
+	known map[string]*greeting
+	since clock.Instant
+}
+
+type greeting struct {
+	status    map[string]string
+	isolation string
+}
+
+func (g *greetings) get(settings string) *greeting {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.known == nil || len(g.known) > maxGreetings || g.since.Age() > greetingLife {
+		g.known, g.since = map[string]*greeting{}, clock.Now()
+	}
+	return g.known[settings]
+}
+
+func (g *greetings) put(settings string, known *greeting) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.known[settings] = known
+}
+
+// greeting returns nil if the session fails, as it does if the server refuses the settings.
+func (p *pipe) greeting(startup *settings) *greeting {
+	known := p.home.greetings.get(startup.encoded)
+	if known == nil && p.acquire() {
+		known = &greeting{maps.Clone(p.backend.Status), p.backend.Isolation}
+		p.release(true)
+		p.home.greetings.put(startup.encoded, known)
+	}
+	return known
+}

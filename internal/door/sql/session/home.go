@@ -1,0 +1,86 @@
+package session
+
+import (
+	"context"
+	"math"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+// HomeConfig describes a Home.
+type HomeConfig struct {
+	Store     *rowstore.Store
+	Keeper    *pool.Keeper // of that server
+	PoolSize  int
+	Limits    Limits
+	Discards  func() int64 // as Store.Discards of main's server
+	Databases Databases    // if nil, a branch has only its first
+}
+
+// Home is what sessions share when they run on one server as one role: main's, or the branches'.
+type Home struct {
+	HomeConfig
+	ctx           context.Context
+	pool          *pool.Pool
+	rewriter      *rewrite.Rewriter // nil for main's
+	commitLockSQL string
+
+	road      road
+	greetings greetings
+	functions functions
+	sightings sightings
+
+	measured  clock.Instant // see measureTemporary
+	measuring atomic.Bool
+	running   sync.WaitGroup
+}
+
+// NewMainHome returns the home of main's sessions. Its work ends with ctx.
+func NewMainHome(ctx context.Context, config HomeConfig) *Home {
+	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: "SELECT tine.lock_commit()"}
+	h.pool = pool.New(config.Store.Config().Config.Copy(), config.Keeper, config.PoolSize, config.Limits.Wait)
+	return h
+}
+
+// NewBranchHome returns the home of the other branches' sessions on a server.
+func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) *Home {
+	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: "SELECT tine_run.lock_commit()"}
+	h.rewriter = rewrite.New(config.Store, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks})
+	login := h.rewriter.ConnConfig()
+	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
+	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)
+	return h
+}
+
+// Close ends the home's backends, as their sessions give them up.
+func (h *Home) Close() {
+	h.pool.Close()
+	h.running.Wait()
+}
+
+// Tenant is a branch with clients at this door.
+type Tenant struct {
+	Access branch.Access
+	Home   *Home
+
+	share    pool.Share
+	riding   atomic.Bool // in a convoy
+	barredAt clock.Mark  // from convoys
+}
+
+// NewTenant returns a branch's account with its home.
+func NewTenant(access branch.Access, home *Home) *Tenant {
+	t := &Tenant{Access: access, Home: home}
+	t.share.MaxBusy = home.Limits.Running
+	if home.rewriter == nil {
+		t.share.MaxBusy = math.MaxInt
+	}
+	return t
+}

@@ -1,0 +1,151 @@
+package session
+
+// A session that rests with a backend can park, if all that it has there can be made
+// again: it gives the backend up, and its next statement starts by furnishing another.
+//
+// That covers a branch's advisory locks (see locks.go), and a light transaction: one
+// that has only said BEGIN, or has only read tables at READ COMMITTED. Each such read had
+// a snapshot of its own, so the client cannot tell that from a transaction that began later.
+
+import (
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+)
+
+// parkAgainAfter is the pause after an attempt that did not succeed.
+const parkAgainAfter = time.Second
+
+var keepsSnapshot = regexp.MustCompile(`(?i)repeatable|serializable`)
+
+// isLight reports whether a call leaves nothing in its transaction, and learns nothing of it.
+func isLight(c *call) bool {
+	const traces = sqltext.Writes | sqltext.SetsLocal | sqltext.SetsSession | sqltext.Pins | sqltext.ReadsClock | sqltext.Anchors
+	st := c.statement
+	return st.Kind == sqltext.Query && !st.Has(traces) && !c.plan.Writes && !c.plan.Opaque && !c.plan.RunsCode
+}
+
+// lightAfterReads reports whether the transaction could still park once it has read.
+func (t *transaction) lightAfterReads() bool {
+	return t.begun != "" && !keepsSnapshot.MatchString(t.begun) && strings.HasPrefix(strings.ToLower(t.defaultIsolation()), "read ")
+}
+
+func (t *transaction) parkable() bool {
+	p, s := t.pipe, t.state
+	switch {
+	case s.pinned, s.touched, s.unsettled, p.implicit:
+		return false
+	case p.status == idle:
+		return p.synced
+	case t.begun == "", len(t.portals) > 0, t.serial.lowered != "", s.settings.timesTransactions:
+		return false
+	default:
+		return t.opening != "" || t.lightAfterReads()
+	}
+}
+
+// offer lets the pool know whether to ask the session to park, as it begins to rest.
+func (t *transaction) offer() {
+	if t.parkable() {
+		t.pipe.parkableFrom.Start()
+	}
+}
+
+// park reports whether the session has given its backend up.
+func (t *transaction) park() bool {
+	p := t.pipe
+	if !t.parkable() || !p.drain() {
+		return false
+	}
+	p.backend.AllowCancel(nil)
+	was := p.status
+	if was != idle && !t.suspend() {
+		return false
+	}
+	left := t.state.locks.leave()
+	p.status = was
+	switch {
+	case p.ended():
+		return false
+	case !left:
+		t.resume()
+		p.backend.AllowCancel(p)
+		p.parkableFrom.Set(clock.Now() + clock.Instant(parkAgainAfter))
+		return false
+	}
+	p.parkableFrom.Clear()
+	p.release(true)
+	return true
+}
+
+// suspend ends a light transaction on the backend. Main's SQL is not rewritten, so there the server must vouch for it.
+func (t *transaction) suspend() bool {
+	p := t.pipe
+	if p.branch == nil && p.status == open && t.opening == "" {
+		rows := p.query(onlyReadSQL)
+		if !p.insist() || rows == nil {
+			t.begun = ""
+			p.parkableFrom.Clear()
+			p.backend.AllowCancel(p)
+			return false
+		}
+	}
+	p.own("ROLLBACK")
+	return p.insist()
+}
+
+// furnish gives a fresh backend the session's state, and its transaction if that is parked.
+func (t *transaction) furnish() {
+	was := t.pipe.status
+	t.pipe.status = idle
+	t.state.adopt()
+	t.pipe.status = was
+	t.resume()
+}
+
+func (t *transaction) resume() {
+	p := t.pipe
+	was := p.status
+	if was == idle || p.ended() {
+		return
+	}
+	p.own(t.begun)
+	t.opening, t.bound, t.looked = t.begun, "", false
+	if p.insist() && was == aborted {
+		p.provoke(errCanceled)
+		p.finish()
+		p.recover()
+	}
+}
+
+// reserve gets a lasting lease for a call that may keep the backend from the pool for as long as the client likes.
+// If there is no room for one, it waits for that without a backend, where it can.
+func (t *transaction) reserve(c *call) {
+	p := t.pipe
+	switch {
+	case p.lease.Term == pool.Lasting || !t.lasts(c):
+	case p.backend == nil:
+		p.lease.Term = pool.Lasting
+	case p.home.pool.Prolong(&p.lease, false):
+	case t.park():
+		p.lease.Term = pool.Lasting
+	default:
+		p.home.pool.Prolong(&p.lease, true)
+	}
+}
+
+func (t *transaction) lasts(c *call) bool {
+	p, st := t.pipe, c.statement
+	switch {
+	case c.values == nil, st.Kind == sqltext.Commit, st.Kind == sqltext.Rollback:
+		return false
+	case len(c.plan.CreatesTemp) > 0, st.Kind == sqltext.Prepare, st.Has(sqltext.Pins):
+		return true
+	default:
+		return p.status == open && !p.implicit && (!isLight(c) || !t.lightAfterReads())
+	}
+}

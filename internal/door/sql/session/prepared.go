@@ -1,0 +1,88 @@
+package session
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+)
+
+// sightings remembers, roughly, which texts have been seen before. A text seen
+// once probably holds literals, and should not push a useful plan out.
+type sightings [1 << 14]atomic.Uint32
+
+var seed = maphash.MakeSeed()
+
+func (s *sightings) again(sql string) bool {
+	hash := maphash.String(seed, sql)
+	return s[hash%uint64(len(s))].Swap(uint32(hash>>32)) == uint32(hash>>32)
+}
+
+var unnamed = &pool.Prepared{}
+
+func (pl *planner) keyOf(c *call) pool.Key {
+	return pool.Key{SQL: c.plan.SQL, Types: c.statement.types, Settings: pl.state.settings.parsing, Args: len(c.args)}
+}
+
+// prepare returns a statement on the backend that can run c.
+func (pl *planner) prepare(c *call) *pool.Prepared {
+	p, st := pl.pipe, c.statement
+	if p.failed() {
+		return unnamed
+	}
+	key := pl.keyOf(c)
+	if pl.state.unsettled || pl.state.pinned || st.Has(sqltext.ReadsClock) {
+		key.Private = &st.Statement
+	}
+	// Only a branch's text names its schema generation. Main's tables can change
+	// under the same text, and a client's Parse must then see the change.
+	reusable := p.branch != nil && key.Private == nil && p.status != aborted
+	prepared := p.backend.Find(key)
+	switch {
+	case st.alias != "" && c.parse != nil:
+		if prepared == nil || !reusable {
+			prepared = p.parseNamed(key, c)
+		}
+		st.origin = prepared
+	case st.alias != "":
+		if !prepared.Matches(st.origin) {
+			prepared = pl.prepareAgain(c, key)
+		}
+	case reusable && prepared != nil:
+	case reusable && p.home.sightings.again(key.SQL):
+		prepared = p.parseNamed(key, c)
+	default:
+		prepared = pl.prepareUnnamed(c, key)
+	}
+	if c.parse != nil && !p.failed() {
+		p.expect(reply{instead: '1', then: func() { st.parsed = true }, undo: c.parse})
+	}
+	return prepared
+}
+
+func (pl *planner) prepareUnnamed(c *call, key pool.Key) *pool.Prepared {
+	b := pl.pipe.backend
+	key.Private = &c.statement.Statement
+	if b.Unnamed != key {
+		b.Unnamed = key
+		pl.pipe.parse("", key, reply{call: c, undo: func() { b.Unnamed = pool.Key{} }})
+	}
+	return unnamed
+}
+
+// prepareAgain makes sure that a named statement still has the parameters and
+// columns that the client knows, as PostgreSQL would.
+func (pl *planner) prepareAgain(c *call, key pool.Key) *pool.Prepared {
+	p, st := pl.pipe, c.statement
+	prepared := p.parseNamed(key, c)
+	switch {
+	case !p.drain():
+	case prepared.Types != st.origin.Types && st.types != st.origin.Types:
+		st.types, key.Types = st.origin.Types, st.origin.Types
+		return pl.prepareAgain(c, key)
+	case prepared.Columns != st.origin.Columns:
+		p.fail(errResultChanged)
+	}
+	return prepared
+}

@@ -1,0 +1,179 @@
+package session
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+)
+
+// maxStale bounds the attempts at a statement whose generated views keep vanishing.
+const maxStale = 3
+
+// run queues a call. One that may have to be repeated, because it lost a race
+// for a row or was rewritten for an outdated schema, is also waited for.
+func (s *Session) run(c *call) {
+	p := &s.pipe
+	if c.statement.Kind == sqltext.Copy {
+		c.last = c.last && c.simple // the backend would ignore a Sync sent ahead of the data
+	}
+	if c.statement.Has(sqltext.ListsChannels) && c.values != nil && s.state.listens.mirror() {
+		s.state.touched = true
+	}
+	s.plan(c)
+	p.lease.Reading = s.isShort(c)
+	if p.lease.Reading {
+		answered, lane := s.ride(c)
+		defer p.home.road.vacate(lane)
+		if answered {
+			return
+		}
+	}
+	var tries tries
+	for {
+		g := s.attempt(c)
+		if g.kind == unguarded || !s.mayRepeat(c, &tries) {
+			s.transaction.concede(g, c)
+			break
+		}
+		s.transaction.rewind(g)
+		if c.parse != nil {
+			s.planner.statements[c.statement.alias] = c.statement // the failure may have made the session forget it
+		}
+		s.checkPatience(&tries)
+		s.plan(c)
+	}
+	if c.parse != nil && p.failed() && !c.statement.parsed {
+		c.parse()
+	}
+}
+
+func (s *Session) plan(c *call) {
+	if s.pipe.branch != nil {
+		s.transaction.lowerIsolation(c)
+	}
+	if !c.resumes() {
+		s.planner.plan(c)
+	}
+}
+
+// attempt queues a call, and waits for it unless it is unguarded.
+func (s *Session) attempt(c *call) guard {
+	p, t := &s.pipe, &s.transaction
+	if p.failed() {
+		return guard{}
+	}
+	t.reserve(c)
+	if !p.makeRoom(len(c.statement.Text) + len(c.values)) {
+		return guard{}
+	}
+	t.bindAhead(c)
+	if p.failed() {
+		return guard{}
+	}
+	g := t.guard(c)
+	c.start = -1
+	p.expect(reply{call: c, mark: true})
+	t.before(c)
+	if !c.resumes() {
+		s.queueBind(c)
+	}
+	if c.execute && !p.failed() {
+		p.backend.Begin('E').String(c.portal).Int32(c.limit).End()
+		p.expect(reply{to: 'E', call: c})
+		t.after(c)
+		s.planner.after(c)
+	}
+	t.unguard(g)
+	if g.kind == unguarded {
+		return g
+	}
+	if c.last && !p.implicit {
+		t.queueSync()
+	}
+	p.drain()
+	return g
+}
+
+// queueBind translates the call's Parse, Bind and Describe.
+func (s *Session) queueBind(c *call) {
+	p, b := &s.pipe, s.pipe.backend
+	prepared := s.planner.prepare(c)
+	switch {
+	case p.failed():
+	case c.values != nil:
+		if c.plan.Scans {
+			p.own(rewrite.ScansSQL, "on")
+		}
+		b.Begin('B').String(c.portal).String(prepared.Name).Values(c.values, c.args).End()
+		p.expect(reply{to: 'B', hidden: c.simple, call: c})
+		if c.plan.Scans {
+			p.own(rewrite.ScansSQL, "off")
+		}
+		s.transaction.notePortal(c)
+		if c.describe {
+			b.Begin('D').Byte('P').String(c.portal).End()
+			p.expect(reply{to: 'D', call: c})
+		}
+	case c.describe && p.branch != nil && p.status != aborted && prepared.Description != nil:
+		p.expect(reply{answer: prepared.Description})
+	case c.describe:
+		b.Begin('D').Byte('S').String(prepared.Name).End()
+		p.expect(reply{to: 'D', call: c})
+	}
+}
+
+// tries is what is known of the failed attempts at one call.
+type tries struct {
+	stale   int
+	since   clock.Instant // the first failed
+	timeout time.Duration // the client's own statement_timeout, if asked
+	asked   bool
+}
+
+// mayRepeat reports whether the call has failed in a way that another attempt could mend, and if so takes back its output.
+func (s *Session) mayRepeat(c *call, tries *tries) bool {
+	p := &s.pipe
+	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c {
+		return false
+	}
+	if p.branch.Stale(p.home.ctx, p.failure) {
+		tries.stale++
+	} else if p.failure.Code != rewrite.CodeRetry {
+		return false
+	}
+	return tries.stale <= maxStale && !c.committed && p.client.Retract(c.start)
+}
+
+// checkPatience holds all the attempts together to what would stop one: the server sees each as a new statement.
+func (s *Session) checkPatience(tries *tries) {
+	p := &s.pipe
+	if tries.since == 0 {
+		tries.since = s.asked
+		return
+	}
+	if !tries.asked {
+		tries.asked, tries.timeout = true, s.statementTimeout()
+	}
+	switch spent := tries.since.Age(); {
+	case p.client.HungUp():
+		p.end(ErrClientGone)
+	case p.canceledAt.Get() > tries.since:
+		p.fail(errCanceled)
+	case tries.timeout > 0 && spent > tries.timeout:
+		p.fail(errTimeout)
+	case spent > p.home.Limits.Statement:
+		p.fail(errStatementTime(p.home.Limits.Statement))
+	}
+}
+
+func (s *Session) statementTimeout() time.Duration {
+	rows := s.pipe.query("SELECT setting FROM pg_catalog.pg_settings WHERE name = 'statement_timeout'")
+	if rows == nil {
+		return 0
+	}
+	milliseconds, _ := strconv.Atoi(rows[0][0])
+	return time.Duration(milliseconds) * time.Millisecond
+}

@@ -1,0 +1,96 @@
+package session
+
+// What other goroutines may do to a session. A pipe is its pool's Holder, and its account's Owner.
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/pool"
+)
+
+// Interrupt ends the session, whatever it is waiting for.
+func (p *pipe) Interrupt(reason error) {
+	if !p.client.interrupt(reason) {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.backend != nil {
+		_ = p.backend.SetDeadline(clock.Past)
+	}
+	if p.stopWaiting != nil {
+		p.stopWaiting(reason)
+	}
+}
+
+// cancel fails the session's running statement, if it has one, with reason.
+func (p *pipe) cancel(reason *pgconn.PgError) {
+	p.canceledAt.Start()
+	p.mu.Lock()
+	b := p.backend
+	if p.stopWaiting != nil {
+		p.stopWaiting(reason)
+	}
+	p.mu.Unlock()
+	if b == nil {
+		return
+	}
+	b.Cancel(p, func() bool {
+		running := p.runningSince.Get() != 0
+		if running {
+			p.canceled.Store(reason)
+		}
+		return running
+	})
+}
+
+// waitContext bounds a wait for a backend, which cancel and Interrupt also end.
+func (p *pipe) waitContext() (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancelCause(context.Background())
+	timer := time.AfterFunc(p.home.Limits.Wait, func() { stop(pool.ErrBusy) })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stopWaiting = stop
+	if reason := p.client.interrupted.Load(); reason != nil {
+		stop(*reason)
+	}
+	return ctx, func() {
+		timer.Stop()
+		stop(nil)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.stopWaiting = nil
+	}
+}
+
+// held returns the session's backend, or nil. Only its fixed fields may be read.
+func (p *pipe) held() *pool.Backend {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.backend
+}
+
+// Computing also holds while the session connects or rewrites, since its statement is about to run.
+func (p *pipe) Computing() bool {
+	if since := p.runningSince.Get(); since != 0 {
+		return since != p.blockedIn.Get()
+	}
+	return p.Resting() == 0
+}
+
+// Resting is how long the session has waited for its client, with a backend.
+func (p *pipe) Resting() time.Duration { return max(p.idleSince.Age(), p.pinnedSince.Age()) }
+
+// Yield asks the session to park.
+func (p *pipe) Yield() {
+	if p.parkableFrom.Age() > 0 && p.askedToPark.CompareAndSwap(false, true) {
+		p.client.nudge()
+	}
+}
+
+// Wake asks the session to pass its notifications on.
+func (p *pipe) Wake() { p.client.nudge() }

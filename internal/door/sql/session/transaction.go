@@ -1,0 +1,313 @@
+package session
+
+import (
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// transaction puts round the client's statements what a branch and a durable commit need.
+// Like the pipe's status, it describes the backend as it will be if all that is queued succeeds.
+type transaction struct {
+	pipe   *pipe
+	state  *state
+	serial serial
+
+	wrote   bool
+	bound   string           // the branch's token, once the backend has it
+	opening string           // the BEGIN, until another statement follows it
+	begun   string           // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
+	looked  bool             // a statement has checked the branch's schema
+	portals map[string]*call // those that the client may execute again
+}
+
+func (t *transaction) openImplicit() {
+	p := t.pipe
+	if p.status != idle || !p.acquire() {
+		return
+	}
+	if p.synced {
+		t.opening = "BEGIN"
+	}
+	p.own("BEGIN")
+	p.expect(reply{undo: func() { p.implicit = false }})
+	p.status, p.implicit = open, true
+}
+
+func (t *transaction) bindContext() {
+	p := t.pipe
+	if p.branch != nil && t.bound != p.branch.Token && p.status != aborted {
+		p.own(rewrite.BindSQL, p.branch.Token)
+		t.bound = p.branch.Token
+	}
+}
+
+// bindAhead serves a procedure, which may commit only if nothing precedes it in its transaction, not even
+// the binding of the branch's context. So the context is given to the whole session beforehand.
+func (t *transaction) bindAhead(c *call) {
+	p := t.pipe
+	if !c.plan.Commits || !c.execute || c.resumes() || !p.betweenTransactions() {
+		return
+	}
+	t.state.draws.claim(c.statement)
+	p.own(rewrite.BindSessionSQL, p.branch.Token)
+	t.state.touched, t.state.boundAhead = true, true
+	if p.finish() {
+		t.bound = p.branch.Token
+	}
+}
+
+// before queues what must precede a call's own messages.
+func (t *transaction) before(c *call) {
+	if c.execute {
+		t.beforeExecute(c)
+	}
+	if c.values == nil && !c.execute {
+		return
+	}
+	t.opening, t.looked = "", t.looked || c.looks() && c.plan.ReadsTable()
+	if !isLight(c) {
+		t.begun = ""
+	}
+	if c.plan.NeedsContext {
+		t.bindContext()
+	}
+}
+
+func (t *transaction) beforeExecute(c *call) {
+	p, st := t.pipe, c.statement
+	if p.implicit && st.Kind.Controls() && p.drain() {
+		switch {
+		case st.Kind == sqltext.Begin:
+		case st.Kind != sqltext.Commit && st.Kind != sqltext.Rollback, st.Has(sqltext.Chains):
+			p.fail(sqlstate.Errorf(sqlstate.NoTransaction, "this statement can only be used in transaction blocks"))
+		default:
+			p.client.Send((*pgproto3.NoticeResponse)(response("WARNING", sqlstate.Errorf(sqlstate.NoTransaction, "there is no transaction in progress"))))
+		}
+	}
+	if st.Kind == sqltext.Commit {
+		t.beforeCommit()
+	}
+	t.state.draws.before(c)
+}
+
+// beforeCommit makes sure that what follows commits only in a live branch, within
+// its limit, and together with a standby.
+func (t *transaction) beforeCommit() {
+	p, s := t.pipe, t.state
+	p.closing = p.status == open
+	defer func() { p.closing = false }()
+	s.listens.beforeCommit(t.wrote)
+	t.certify()
+	if !t.wrote || p.status == aborted || p.failed() {
+		return
+	}
+	if p.branch != nil && p.status == open {
+		p.own(rewrite.CommitSQL, p.branch.Token)
+	}
+	if s.mayHaveTemp() {
+		p.own("SELECT tine_run.check_temporary($1, $2)", strconv.FormatInt(int64(p.database), 10), strconv.FormatInt(p.home.Limits.Bytes, 10))
+	}
+	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
+		p.own(forceDurabilitySQL)
+	}
+	p.own(p.home.commitLockSQL)
+	fault.Point("sql.commit")
+}
+
+// after follows a call's Execute.
+func (t *transaction) after(c *call) {
+	p, s, st := t.pipe, t.state, c.statement
+	if p.openSince.Get() == 0 {
+		p.openSince.Start()
+	}
+	s.note(c)
+	if s.mayHaveTemp() {
+		p.temporary.Store(true)
+		p.stirred.Store(true)
+	}
+	s.listens.follow(st)
+	t.advance(c)
+	if st.Kind == sqltext.Copy || st.Kind.Controls() && p.implicit || st.Kind == sqltext.Commit && !c.last {
+		p.drain()
+		p.implicit = p.implicit && (p.failed() || !st.Kind.Controls())
+	}
+	s.draws.after(c)
+	if c.plan.Opaque || st.Has(sqltext.SetsLocal) {
+		t.bound = ""
+	}
+}
+
+// advance moves the status as the statement will.
+func (t *transaction) advance(c *call) {
+	p, st := t.pipe, c.statement
+	switch st.Kind {
+	case sqltext.Begin:
+		t.begun = ""
+		if c.opens {
+			t.opening, t.begun = st.Text, st.Text
+		}
+		p.status = open
+	case sqltext.RollbackTo:
+		p.status, t.bound, t.looked = open, "", false
+		t.afterControl(st)
+	case sqltext.Commit, sqltext.Rollback:
+		p.status, t.wrote, t.bound, t.looked = idle, false, "", false
+		if st.Has(sqltext.Chains) {
+			p.status = open
+		}
+		t.afterControl(st)
+	default:
+		t.wrote = t.wrote || c.plan.Writes
+	}
+}
+
+func (t *transaction) notePortal(c *call) {
+	if c.execute && c.limit == 0 {
+		delete(t.portals, c.portal)
+		return
+	}
+	if t.portals == nil {
+		t.portals = map[string]*call{}
+	}
+	t.portals[c.portal] = c
+}
+
+// queueSync ends the batch, and with it any implicit transaction.
+func (t *transaction) queueSync() {
+	p := t.pipe
+	if p.synced || p.ended() {
+		return
+	}
+	if p.implicit || p.status == idle {
+		t.beforeCommit()
+	}
+	if p.implicit {
+		p.own("COMMIT")
+	}
+	p.queueSync()
+}
+
+// sync runs the batch to its end, reports how that went, and leaves the session serving.
+func (t *transaction) sync() {
+	p := t.pipe
+	t.queueSync()
+	succeeded := p.drain()
+	if p.ended() {
+		return
+	}
+	if succeeded {
+		p.client.Raw(p.withheld)
+	}
+	p.report()
+	p.recover()
+	if p.implicit && p.status != idle {
+		p.own("ROLLBACK")
+		if !p.finish() {
+			p.end(ErrLost)
+			return
+		}
+	}
+	p.implicit = false
+	if p.status == idle {
+		t.settle(succeeded)
+	}
+	if p.backend != nil {
+		p.backend.AllowCancel(p)
+	}
+}
+
+// settle runs between transactions.
+func (t *transaction) settle(committed bool) {
+	t.wrote, t.bound, t.opening, t.begun, t.looked, t.portals = false, "", "", "", false, nil
+	t.pipe.openSince.Clear()
+	t.serial.forget()
+	t.state.listens.conclude(committed)
+	if t.pipe.backend != nil {
+		t.state.settle()
+	}
+	t.state.listens.deliver()
+}
+
+// A guard is the way in which a failed attempt at a call can be undone.
+type guard struct {
+	kind    guardKind
+	opening string
+	begun   string
+}
+
+type guardKind uint8
+
+const (
+	unguarded guardKind = iota
+	opens               // nothing precedes it in its transaction
+	follows             // only BEGIN does
+	saves               // it runs in a savepoint
+)
+
+// guard begins an attempt at a call, and unguard ends it.
+func (t *transaction) guard(c *call) guard {
+	p := t.pipe
+	c.opens = p.betweenTransactions()
+	switch {
+	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy, !c.looks():
+		return guard{}
+	case c.opens:
+		return guard{kind: opens}
+	case t.opening != "":
+		return guard{follows, t.opening, t.begun}
+	case c.execute && !c.resumes() && (c.plan.Retryable || !t.looked):
+		t.openImplicit()
+		p.own("SAVEPOINT tine")
+		return guard{kind: saves}
+	default:
+		return guard{}
+	}
+}
+
+func (t *transaction) unguard(g guard) {
+	if g.kind == saves {
+		t.pipe.own("RELEASE tine")
+	}
+}
+
+// concede lets an attempt that has failed in the door's savepoint abort what it would
+// have without one, so that the transaction's locks are freed at once.
+func (t *transaction) concede(g guard, c *call) {
+	p := t.pipe
+	if g.kind != saves || p.phase != skipping || p.culprit != c || c.start < 0 || p.implicit {
+		return
+	}
+	failure := p.failure
+	t.rewind(g)
+	if p.drain() {
+		p.provoke(errCanceled)
+	}
+	p.skip(failure, c)
+}
+
+// rewind undoes a failed attempt.
+func (t *transaction) rewind(g guard) {
+	p := t.pipe
+	p.finish()
+	p.recover()
+	t.bound, t.looked = "", false
+	switch g.kind {
+	case saves:
+		p.own("ROLLBACK TO tine")
+		p.own("RELEASE tine")
+		p.status = open
+	case follows:
+		p.own("ROLLBACK")
+		p.own(g.opening)
+		p.status, t.opening, t.begun, t.wrote = open, g.opening, g.begun, false
+		t.serial.forget()
+	default:
+		t.wrote = false
+	}
+}

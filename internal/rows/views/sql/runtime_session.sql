@@ -1,0 +1,142 @@
+-- What a branch's session keeps on the server: settings, advisory locks and temporary tables.
+
+-- The rules are those of package setting.
+CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+    rule text := {{literal .}}::jsonb ->> lower(name);
+    given text;
+BEGIN
+    IF lower(name) = 'session_replication_role' THEN
+        RETURN tine_run.set_replication_role(value, is_local);
+    ELSIF rule IS NULL AND lower(name) ~ '^(tine\.|[^.]*$)' OR lower(name) IN ('standard_conforming_strings', 'client_encoding') THEN
+        RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
+    ELSIF rule = 'held' THEN
+        RETURN pg_catalog.current_setting(name, true);
+    END IF;
+    given := pg_catalog.set_config(name, value, is_local);
+    IF rule IS NULL OR rule = 'free' OR value IS NULL THEN
+        RETURN given;
+    END IF;
+    RETURN CASE WHEN pg_catalog.pg_size_bytes(given) > pg_catalog.pg_size_bytes(rule) THEN pg_catalog.set_config(name, rule, is_local) ELSE given END;
+END $$;
+
+-- A session that rests holds no connection. Its node's keeper then holds the
+-- shadow of each of its advisory locks, and nobody holds the lock itself. Between
+-- the two the session goes hand over hand, so one of them is always held. Others
+-- own a lock only once they hold it and have then seen its shadow vacant, and they
+-- wait for the shadow with nothing in hand, so its owner can always come back.
+CREATE OR REPLACE FUNCTION tine_run.shadow(key int8) RETURNS int8
+LANGUAGE sql IMMUTABLE RETURN key # 6510615555426900570;
+
+-- lasting says that the lock is the session's, not the transaction's. The door hears of those.
+CREATE OR REPLACE FUNCTION tine_run.advisory_take(key int8, exclusive bool, wait "char", lasting bool) RETURNS bool
+LANGUAGE plpgsql STRICT AS $$
+DECLARE
+    began timestamptz := clock_timestamp();
+    owned bool := false;
+BEGIN
+    WHILE NOT owned AND tine_run.outwait(tine_run.shadow(key), exclusive, wait) LOOP
+        BEGIN
+            IF NOT tine_run.acquire(key, exclusive, 'n') THEN
+                EXIT WHEN wait <> 'w';
+                PERFORM tine_run.advisory_queue(key, exclusive);
+            END IF;
+            owned := tine_run.vacant(tine_run.shadow(key), exclusive);
+            EXIT WHEN owned AND NOT lasting;
+            IF owned THEN
+                RAISE INFO SQLSTATE 'TN010';
+                PERFORM CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END;
+            END IF;
+            RAISE SQLSTATE 'TN000'; -- which gives up the transaction's lock
+        EXCEPTION
+            WHEN SQLSTATE 'TN000' THEN
+            WHEN lock_not_available THEN
+                IF clock_timestamp() - began >= nullif(current_setting('lock_timeout'), '0')::interval THEN
+                    RAISE;
+                END IF;
+        END;
+    END LOOP;
+    RETURN owned;
+END $$;
+
+-- Whoever queues for a lock keeps out a sharer who comes back for it. So a turn
+-- in the queue lasts only as long as the server needs to look for a deadlock.
+CREATE OR REPLACE FUNCTION tine_run.advisory_queue(key int8, exclusive bool) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    patience text := current_setting('lock_timeout');
+    turn interval := least(nullif(patience, '0')::interval, current_setting('deadlock_timeout')::interval + '100 ms');
+BEGIN
+    PERFORM pg_catalog.set_config('lock_timeout', (extract(epoch FROM turn) * 1000)::int::text, true) WHERE exclusive;
+    PERFORM tine_run.acquire(key, exclusive, 'w');
+    PERFORM pg_catalog.set_config('lock_timeout', patience, true);
+END $$;
+
+-- Gives up a lock whose shadow the keeper has, and returns the number of times that it was held.
+CREATE OR REPLACE FUNCTION tine_run.advisory_shed(key int8, exclusive bool) RETURNS int
+LANGUAGE plpgsql SET client_min_messages = error AS $$
+DECLARE
+    times int := 0;
+BEGIN
+    WHILE CASE WHEN exclusive THEN pg_catalog.pg_advisory_unlock(key) ELSE pg_catalog.pg_advisory_unlock_shared(key) END LOOP
+        times := times + 1;
+    END LOOP;
+    RETURN times;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.advisory_retake(key int8, exclusive bool, times int) RETURNS int8
+LANGUAGE sql SET lock_timeout = 0 RETURN (
+    SELECT count(CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END)
+    FROM generate_series(1, times));
+
+-- Main shares the server's lock table, so a session may take only so much of it. Counting is slow, and is
+-- done now and then. space tells the two forms of key apart, and is negative if the lock is being taken.
+CREATE OR REPLACE FUNCTION tine_run.advisory_key(key int8, space int8) RETURNS int8
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    IF timestamp_hash(clock_timestamp()::timestamp) & 63 = 0 AND space < 0
+       AND (SELECT count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()) > 3000 THEN
+        RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
+    END IF;
+    RETURN key # hashint8extended(tine_run.branch(), abs(space));
+END $$;
+
+-- A stand-in for each built-in function, in both forms.
+DO $$
+DECLARE
+    builtin record;
+    body text;
+BEGIN
+    FOR builtin IN
+        SELECT proname AS name, prorettype::regtype AS result, form.* FROM pg_proc, (VALUES
+            ('key int8', 'key', 1), ('high int4, low int4', '(high::int8 << 32) | (low::int8 & 4294967295)', 2)) form (parameters, key, space)
+        WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_(try_)?advisory_' AND pronargs = 1
+    LOOP
+        body := CASE WHEN builtin.name ~ 'unlock'
+            THEN format('pg_catalog.%I(tine_run.advisory_key(%s, %s))', builtin.name, builtin.key, builtin.space)
+            ELSE format('tine_run.advisory_take(tine_run.advisory_key(%s, %s), %L, %L, %L)', builtin.key, -builtin.space,
+                builtin.name !~ 'shared', CASE WHEN builtin.name ~ 'try' THEN 'n' ELSE 'w' END, builtin.name !~ 'xact') END;
+        EXECUTE format('CREATE OR REPLACE FUNCTION tine_run.%I(%s) RETURNS %s LANGUAGE sql RETURN %s', builtin.name, builtin.parameters, builtin.result,
+            CASE builtin.result WHEN 'void'::regtype THEN format('pg_catalog.pg_sleep(0 * (%s)::int)', body) ELSE body END); -- for its void, or NULL
+    END LOOP;
+END $$;
+
+-- Fails unless the branch's rows and the session's temporary tables together fit a limit.
+CREATE OR REPLACE FUNCTION tine_run.check_temporary(branch int8, most int8) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    used numeric := (SELECT sum(pg_total_relation_size(objid)) FROM pg_depend
+                     WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema() AND classid = 'pg_class'::regclass);
+BEGIN
+    IF used > 0 AND used + (SELECT coalesce(sum(w.bytes), 0) FROM tine_run.written w WHERE w.branch = $1) > most THEN
+        RAISE 'this branch is at its limit of % of rows written and temporary tables', pg_size_pretty(most)
+        USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Drop a temporary table, or raise the node''s limit.';
+    END IF;
+END $$;
+
+-- tine.lock_commit, for a role that may call nothing in that schema.
+DO $$ BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION tine_run.lock_commit() RETURNS void LANGUAGE sql RETURN pg_advisory_xact_lock_shared(%s, pg_backend_pid())',
+        tine.commit_locks());
+END $$;
