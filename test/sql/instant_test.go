@@ -91,3 +91,48 @@ func TestForksListOnlyTheLabelsOfTheirInstant(t *testing.T) {
 	require.Equal(t, main.column(labels), snapshotOf(t, "main").column(labels))
 	require.Equal(t, want, before.column(labels))
 }
+
+func TestForksReadMainsMaterializedViewsAsOfTheirInstant(t *testing.T) {
+	prepare(t, `CREATE TABLE sales (id serial PRIMARY KEY, region int); INSERT INTO sales (region) VALUES (1), (1), (2);
+		CREATE MATERIALIZED VIEW totals AS SELECT region, count(*) FROM sales GROUP BY 1; CREATE UNIQUE INDEX ON totals (region);
+		CREATE MATERIALIZED VIEW "Regions" AS SELECT region FROM sales; CREATE VIEW top AS SELECT max(count) FROM totals`)
+	main := connect(t, shared.Plan.DatabaseURL())
+	look := func(s *session) (said []string) {
+		for _, query := range []string{`TABLE totals ORDER BY 1`, `SELECT count FROM totals WHERE region = 1`, `TABLE "Regions" ORDER BY 1`, `TABLE top`} {
+			said = append(said, s.outcome(query))
+		}
+		return said
+	}
+	wanted := map[*session][]string{}
+	for _, step := range []string{
+		`SELECT`,
+		`REFRESH MATERIALIZED VIEW totals`,
+		`REFRESH MATERIALIZED VIEW CONCURRENTLY public.totals; REFRESH MATERIALIZED VIEW "Regions"`,
+		`BEGIN; REFRESH MATERIALIZED VIEW totals; ROLLBACK`,
+		`REFRESH MATERIALIZED VIEW totals WITH NO DATA`,
+		`DO $$ BEGIN EXECUTE 'REFRESH MATERIALIZED VIEW tot' || 'als'; END $$`,
+		`REFRESH MATERIALIZED VIEW U&"tot\0061ls"`,
+		`ALTER MATERIALIZED VIEW "Regions" RENAME region TO area; REFRESH MATERIALIZED VIEW "Regions"`,
+		`DROP MATERIALIZED VIEW "Regions"`,
+		`ALTER TABLE sales DROP region CASCADE, ADD region int`,
+	} {
+		main.must(`INSERT INTO sales (region) VALUES (1), (3)`)
+		main.must(step)
+		wanted[connect(t, shared.Fork(t, "main").DatabaseURL())] = look(main)
+		for fork, want := range wanted {
+			require.Equal(t, want, look(fork), step)
+		}
+	}
+}
+
+func TestAMergeRefreshesAMaterializedViewUnderEarlierForks(t *testing.T) {
+	prepare(t, `CREATE TABLE sales (id int PRIMARY KEY); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM sales`)
+	earlier, source := snapshotOf(t, "main"), shared.Fork(t, "main")
+	change(t, source, `INSERT INTO sales VALUES (1); CREATE UNIQUE INDEX ON total (count); REFRESH MATERIALIZED VIEW total`)
+	lands(t, source)
+	later, dropper := snapshotOf(t, "main"), shared.Fork(t, "main")
+	change(t, dropper, `DROP MATERIALIZED VIEW total`)
+	lands(t, dropper)
+	require.Equal(t, []string{"0"}, earlier.column(`TABLE total`))
+	require.Equal(t, []string{"1"}, later.column(`TABLE total`))
+}

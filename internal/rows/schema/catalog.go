@@ -143,10 +143,10 @@ type View struct {
 	HasRules   bool              `json:"has_rules"`          // besides its definition
 	Defaults   []Column          `json:"defaults,omitempty"` // the columns that have one, with no other fields
 
-	// A materialized view has a Layout, with its columns and indexes. Rows holds what a branch last filled it with.
+	// A materialized view has a Layout, with its columns and indexes. Rows holds what main or a branch last filled it with.
 	Layout   *Table `json:"layout,omitempty"`
 	Rows     *Table `json:"rows,omitempty"`
-	Unfilled bool   `json:"unfilled,omitempty"` // by a branch's WITH NO DATA
+	Unfilled bool   `json:"unfilled,omitempty"` // by WITH NO DATA
 }
 
 // Function is a function, procedure or aggregate that belongs to no extension.

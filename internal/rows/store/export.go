@@ -89,7 +89,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 		}
 	}
 	for _, view := range catalog.Views {
-		if view.Kind == "m" {
+		if view.Kind == "m" && !view.Unfilled {
 			write("REFRESH MATERIALIZED VIEW " + view.SQL())
 		}
 	}

@@ -75,6 +75,11 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if err := t.pour(ctx, "COPY "+history+" TO STDOUT", history); err != nil {
 		return err
 	}
+	if table.Materialized { // which cannot be locked before the snapshot is taken, so a refresh may have come between
+		if _, err := t.main.Exec(ctx, `SELECT tine.check_open(1)`); err != nil {
+			return err
+		}
+	}
 	if err := confirm(ctx, t.main); err != nil {
 		return err
 	}

@@ -122,7 +122,7 @@ func TestAHostFollowsUnderAnySettings(t *testing.T) {
 	w.Close()
 	for _, setting := range []string{
 		`quote_all_identifiers = on`, `array_nulls = off`, `xmloption = document`, `extra_float_digits = -10`, `DateStyle = 'SQL, DMY'`,
-		`IntervalStyle = sql_standard`, `bytea_output = escape`, `transform_null_equals = on`, `backslash_quote = off`,
+		`IntervalStyle = sql_standard`, `bytea_output = escape`, `transform_null_equals = on`, `standard_conforming_strings = off`, `backslash_quote = off`,
 		`plpgsql.variable_conflict = use_variable`, `plpgsql.extra_errors = 'all'`, `client_min_messages = error`,
 	} {
 		for _, conn := range []*pgx.Conn{w.onMain, w.onHost} {

@@ -15,6 +15,7 @@ type table struct {
 	ID                 int64
 	Key, Live, History []field
 	Lost               bool // its live rows; see crashes.sql
+	Materialized       bool
 	Announced          bool `json:"-"`
 
 	copied     *branch.Snapshot // nil while it needs a copy

@@ -21,7 +21,7 @@ func (t *Translation) view(view *schema.View) schema.Name {
 		return t.builder.Rows(view.Rows)
 	case view.Unfilled:
 		panic(sqlstate.Hinted(sqlstate.Errorf(sqlstate.Prerequisite, `materialized view "%s" has not been populated`, view.Name.Name), "Use the REFRESH MATERIALIZED VIEW command."))
-	case view.Kind == "m":
+	case view.Kind == "m": // in a cut that release 0.2.0 or earlier took
 		panic(sqlstate.Hinted(unsupported("reading main's contents of materialized view %s", view.Name.Name), "Run REFRESH MATERIALIZED VIEW in the branch first."))
 	case view.Kind != "v":
 		panic(sqlstate.Hinted(unsupported("reading %s", view.Name.Name), "Tine does not version foreign tables or extensions' tables."))

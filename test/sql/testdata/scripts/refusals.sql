@@ -15,7 +15,7 @@ SELECT xmin FROM t /* @refused */;
 DELETE FROM t WHERE ctid = '(0,1)' /* @refused */;
 SELECT * FROM t TABLESAMPLE SYSTEM (50) REPEATABLE (1) /* @refused */;
 EXPLAIN (ANALYZE, FORMAT XML) DELETE FROM t /* @refused */;
-SELECT * FROM m /* @refused */;
+SELECT * FROM m;
 DELETE FROM t WHERE CURRENT OF c /* @refused */;
 MERGE INTO t USING p JOIN p1 ON random() < 0.5 ON t.id = p.id WHEN MATCHED THEN DELETE /* @refused */;
 INSERT INTO v VALUES (1) ON CONFLICT DO NOTHING /* @refused */;

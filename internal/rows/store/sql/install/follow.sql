@@ -122,11 +122,13 @@ DECLARE
     description jsonb;
 BEGIN
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
-    PERFORM FROM tine.tables WHERE kind = 'table' AND relation = object FOR UPDATE;
+    PERFORM FROM tine.tables WHERE kind IN ('table', 'view') AND relation = object FOR UPDATE;
     description := tine.describe(kind, object);
     PERFORM tine.check_type_change(kind, object, description);
     IF kind = 'table' AND description IS NOT NULL THEN
         description := description || tine.adopt(object, description);
+    ELSIF kind = 'view' AND description ->> 'kind' = 'm' THEN
+        description := tine.adopt_materialized(object, description);
     END IF;
     PERFORM tine.put_object(kind, object::int8, description);
 END $$;
@@ -184,6 +186,8 @@ BEGIN
         RETURN;
     END IF;
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
+    PERFORM tine.before_refresh(pg_catalog.current_schemas(true), NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
+    WHERE pg_catalog.texteq(TG_TAG, 'REFRESH MATERIALIZED VIEW');
     IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER TABLE$|ALTER TYPE$)') AND tine.enter() THEN
         PERFORM tine.let_go(TG_TAG) WHERE NOT drops_index;
         PERFORM pg_catalog.set_config('tine.plan', tine.plan_ddl(TG_TAG, pg_catalog.current_schemas(true),
@@ -314,6 +318,7 @@ DECLARE
     renamed bool;
 BEGIN
     PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
+    PERFORM tine.after_refresh() WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;
@@ -361,3 +366,7 @@ BEGIN
         EXECUTE format('CREATE EVENT TRIGGER %1$I ON %2$I EXECUTE FUNCTION tine.%3$I(); ALTER EVENT TRIGGER %1$I ENABLE ALWAYS', missing.name, missing.event, missing.function);
     END LOOP;
 END $$;
+
+-- An earlier release gave materialized views no side tables.
+SELECT tine.refresh('view', oid) FROM tine.objects JOIN pg_class ON oid = object::oid
+WHERE (to_xid, kind, relkind) = ('9223372036854775807', 'view', 'm') AND NOT EXISTS (SELECT FROM tine.tables WHERE relation = oid);

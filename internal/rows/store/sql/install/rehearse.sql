@@ -37,7 +37,7 @@ BEGIN
             'rehearsal', CASE WHEN CASE tag
                 WHEN 'ALTER TABLE' THEN converts OR shape ~ ' drop (?!(not|default|constraint) |(identity|expression) (,|if |$))' OR shape ~ ' drop (identity|expression) '
                 WHEN 'DROP INDEX' THEN false
-                ELSE tag IN ('DROP TABLE', 'DROP OWNED') OR shape ~ ' cascade $' OR tag = 'ALTER TYPE' AND shape ~ ' cascade ' END THEN s.statement END,
+                ELSE tag IN ('DROP TABLE', 'DROP MATERIALIZED VIEW', 'DROP OWNED') OR shape ~ ' cascade $' OR tag = 'ALTER TYPE' AND shape ~ ' cascade ' END THEN s.statement END,
             'named', CASE WHEN array_position(named, NULL) IS NULL THEN named END,
             'converts', converts,
             -- These take only locks that let readers pass.

@@ -81,6 +81,13 @@ BEGIN
         (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass, 'WHERE tableoid <> ALL (' || quote_literal(hidden) || ')');
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.empty_live(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%s AS SELECT NULL::xid AS tine_xmin, NULL::tid AS tine_ctid %s WHERE false',
+        t.id, tine.each(t.columns, ', NULL::%3$s%4$s AS %1$s', ''));
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.drop_side_tables(id int8) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 BEGIN
@@ -112,7 +119,9 @@ BEGIN
             PERFORM tine.refuse_loss(t.name);
         END IF;
         PERFORM tine.exclude_readers(t.id);
-        EXECUTE format('LOCK TABLE %s', t.relation::regclass);
+        IF (SELECT relkind FROM pg_class WHERE oid = t.relation) IS DISTINCT FROM 'm' THEN -- a refresh waits for the update below instead
+            EXECUTE format('LOCK TABLE %s', t.relation::regclass);
+        END IF;
     END IF;
     UPDATE tine.tables SET relation = NULL, former = relation, leaves = '{}',
         retired = pg_current_xact_id(), copied = nextval('tine.history_order')
@@ -120,10 +129,8 @@ BEGIN
     IF read THEN
         PERFORM tine.record_removed(t, 'tine_rows.l' || t.id);
     END IF;
-    EXECUTE format($sql$
-        DROP FUNCTION tine_rows.record%1$s() CASCADE;
-        CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT NULL::xid AS tine_xmin, NULL::tid AS tine_ctid %2$s WHERE false
-    $sql$, t.id, tine.each(t.columns, ', NULL::%3$s%4$s AS %1$s', ''));
+    EXECUTE format('DROP FUNCTION tine_rows.record%s() CASCADE', t.id);
+    PERFORM tine.empty_live(t);
 END $$;
 
 -- Hands new side tables the record of which keys changed when, if they replace

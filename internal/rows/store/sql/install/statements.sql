@@ -3,7 +3,7 @@
 -- The text serves to hand the statement back to PostgreSQL (see rehearse.sql) and to take locks early.
 -- What the statement did is always read from the catalogs, so a miss here can cost a refusal and never a row.
 
--- The ALTER and DROP statements of a script, and its rollbacks. Words are tokens without the comments: a bare one in
+-- The ALTER, DROP and REFRESH statements of a script, and its rollbacks. Words are tokens without the comments: a bare one in
 -- lower case, a quoted name with its quotes, and a string as one quote.
 CREATE OR REPLACE FUNCTION tine.split(script text, backslashes bool) RETURNS TABLE (statement text, words text[])
 LANGUAGE plpgsql IMMUTABLE AS $$
@@ -63,7 +63,7 @@ BEGIN
         END IF;
 
         IF word = ';' THEN
-            IF words[1] IN ('alter', 'drop', 'rollback', 'abort') THEN
+            IF words[1] IN ('alter', 'drop', 'refresh', 'rollback', 'abort') THEN
                 statement := array_to_string(pieces[start:here - 1], '');
                 RETURN NEXT;
             END IF;

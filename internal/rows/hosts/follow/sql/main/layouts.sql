@@ -9,6 +9,7 @@ SELECT id, jsonb_build_object(
     'key', (SELECT jsonb_agg(jsonb_build_object('name', field, 'equal', equal) ORDER BY array_position(key, field))
             FROM tine.columns(columns) WHERE field = ANY (key)),
     'files', (SELECT coalesce(jsonb_object_agg(oid, relfilenode), '{}') FROM pg_class WHERE oid = ANY (leaves)),
+    'materialized', EXISTS (SELECT FROM pg_class WHERE oid = relation AND relkind = 'm'),
     'lost', EXISTS (SELECT FROM tine.losses l WHERE l.id = sides.id),
     'indexes', (
         SELECT coalesce(jsonb_object_agg(name, definition) FILTER (WHERE definition IS NOT NULL), '{}') FROM (
