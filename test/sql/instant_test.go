@@ -136,3 +136,28 @@ func TestAMergeRefreshesAMaterializedViewUnderEarlierForks(t *testing.T) {
 	require.Equal(t, []string{"0"}, earlier.column(`TABLE total`))
 	require.Equal(t, []string{"1"}, later.column(`TABLE total`))
 }
+
+func TestWritesAreHeldToTheTypesOfTheForksInstant(t *testing.T) {
+	prepare(t, `CREATE TYPE size AS ENUM ('small'); CREATE FUNCTION most() RETURNS int LANGUAGE sql IMMUTABLE RETURN 100;
+		CREATE DOMAIN amount AS numeric(5, 1) NOT NULL CONSTRAINT positive CHECK (VALUE > 0) CONSTRAINT bounded CHECK (VALUE < most());
+		CREATE DOMAIN weight AS amount DEFAULT 1;
+		CREATE TABLE boxes (id int PRIMARY KEY, size size, holds size[], weight weight); INSERT INTO boxes VALUES (1)`)
+	try := func(s *session) (said []string) {
+		for _, statement := range []string{
+			`INSERT INTO boxes VALUES (2, 'huge')`, `INSERT INTO boxes (id, holds) VALUES (2, '{small,NULL,huge}')`, `UPDATE boxes SET size = 'huge'`,
+			`UPDATE boxes SET weight = -1`, `UPDATE boxes SET weight = NULL`, `UPDATE boxes SET weight = 500`, `UPDATE boxes SET weight = 7 WHERE id = 1`,
+			`INSERT INTO boxes (id, size, holds) VALUES (2, 'small', '{small,NULL}') RETURNING *`,
+		} {
+			s.must(`BEGIN`)
+			said = append(said, s.outcome(statement))
+			s.must(`ROLLBACK`)
+		}
+		return said
+	}
+	main, before := connect(t, shared.Plan.DatabaseURL()), shared.Fork(t, "main")
+	want := try(main)
+	main.must(`ALTER TYPE size ADD VALUE 'huge'; CREATE OR REPLACE FUNCTION most() RETURNS int LANGUAGE sql IMMUTABLE RETURN 1000;
+		ALTER DOMAIN amount DROP CONSTRAINT positive; ALTER DOMAIN amount DROP NOT NULL; ALTER DOMAIN weight ADD CHECK (VALUE <> 7); ALTER DOMAIN weight SET DEFAULT 2`)
+	require.Equal(t, want, try(connect(t, before.DatabaseURL())))
+	require.Equal(t, try(main), try(connect(t, shared.Fork(t, "main").DatabaseURL())))
+}

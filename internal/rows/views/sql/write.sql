@@ -111,6 +111,10 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
 {{define "check row"}}
 {{- range .Columns}}{{if .Generated}}
         tine_new.{{quote .Name}} := {{$.Generate .}};
+{{- end}}{{with $.LabelRule .}}
+        IF ({{.Stranger}}) IS NOT NULL THEN
+            RAISE 'invalid input value for enum %: "%"', {{literal .Enum.Display}}, {{.Stranger}} USING ERRCODE = 'invalid_text_representation';
+        END IF;
 {{- end}}{{range $.DomainRules .}}
         IF {{.Broken}} THEN
         {{- if .Constraint}}
