@@ -58,7 +58,8 @@ func prepare(t testing.TB, setup string) string {
 		for _, drop := range s.column(`
 			WITH schemas AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|tine|information_schema)')
 			SELECT 'DROP TABLE ' || string_agg(oid::regclass::text, ', ') || ' CASCADE' FROM pg_class
-			WHERE relkind IN ('r', 'p') AND NOT relispartition AND relnamespace IN (TABLE schemas) HAVING count(*) > 0
+			WHERE relkind IN ('r', 'p') AND NOT relispartition AND relnamespace IN (TABLE schemas)
+				AND oid NOT IN (SELECT objid FROM pg_depend WHERE deptype = 'e') HAVING count(*) > 0
 			UNION ALL SELECT 'DROP SCHEMA ' || oid::regnamespace || ' CASCADE' FROM schemas`) {
 			require.Eventually(t, func() bool { return !strings.HasPrefix(s.outcome(drop), "error") }, *patience, 200*time.Millisecond, drop)
 		}

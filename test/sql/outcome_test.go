@@ -125,12 +125,13 @@ func without(lines, others []string) []string {
 
 const relationsSQL = `
 	SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-	WHERE relkind IN ('r', 'p', 'v') AND nspname !~ '^(pg_|information_schema)' ORDER BY 1`
+	WHERE relkind IN ('r', 'p', 'v') AND nspname !~ '^(pg_|information_schema)'
+		AND obj_description(pg_class.oid, 'pg_class') IS DISTINCT FROM 'refused' ORDER BY 1`
 
 //go:embed testdata/describe.sql
 var describeSQL string
 
-// agreeOnEverything compares the schema, and the rows of every table and view.
+// agreeOnEverything compares the schema, and the rows of every table and view but those whose comment is "refused".
 func agreeOnEverything(t *testing.T, plainURL, tineURL string) {
 	t.Helper()
 	plain, tine := connect(t, plainURL), connect(t, tineURL)

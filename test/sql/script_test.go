@@ -17,7 +17,7 @@ import (
 // TestScripts runs each script of testdata/scripts on plain PostgreSQL and on a
 // fork, merges the fork, and compares the results too.
 //
-// What precedes the line "-- fork" sets main up. A statement's comment may say:
+// What precedes the line "-- fork" sets main up, and may start with "-- since 18". A statement's comment may say:
 //
 //	@b        run it on a second connection to the same branch
 //	@waits    it waits for a lock; compare it once that connection is next needed
@@ -32,6 +32,9 @@ func TestScripts(t *testing.T) {
 		setup, body, ok := strings.Cut(string(text), "-- fork\n")
 		require.True(t, ok, path)
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".sql"), func(t *testing.T) {
+			if strings.HasPrefix(setup, "-- since 18\n") && connect(t, shared.Plan.DatabaseURL()).column("SHOW server_version_num")[0] < "180000" {
+				t.Skip("the server is older than the script's syntax")
+			}
 			inBothShapes(t, setup, func(r *run) {
 				for _, statement := range sqltext.Split(nil, body, false) {
 					if !r.step(statement) {

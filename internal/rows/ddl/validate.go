@@ -125,10 +125,12 @@ func (v *validator) index(p part) {
 	keys := fmt.Sprintf("SELECT row_number() OVER () AS n, %s FROM %s %s WHERE %s",
 		strings.Join(values, ", "), v.rows(p.on), schema.Quote(p.on.Name), cmp.Or(p.index.Predicate, "true"))
 	list := strings.Join(names, ", ")
+	pairs := fmt.Sprintf("WITH keys AS (%s) SELECT FROM keys a JOIN keys b ON a.n < b.n AND %s", keys, strings.Join(collisions, " AND "))
 	switch {
 	case p.index.Excludes():
-		v.expectNone(p.on, p.name, failure("23P01", "could not create exclusion constraint %q", p.name),
-			"WITH keys AS (%s) SELECT FROM keys a JOIN keys b ON a.n < b.n AND %s", keys, strings.Join(collisions, " AND "))
+		v.expectNone(p.on, p.name, failure("23P01", "could not create exclusion constraint %q", p.name), "%s", pairs)
+	case p.index.Peculiar() && !p.index.NullsNotDistinct:
+		v.expectNone(p.on, p.name, failure(codeUnique, "could not create unique index %q", p.name), "%s", pairs)
 	case p.index.Unique:
 		v.expectNone(p.on, p.name, failure(codeUnique, "could not create unique index %q", p.name),
 			"SELECT FROM (%s) keys WHERE %t OR num_nulls(%s) = 0 GROUP BY %[3]s HAVING count(*) > 1", keys, p.index.NullsNotDistinct, list)

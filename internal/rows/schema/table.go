@@ -252,6 +252,11 @@ type Index struct {
 // Excludes reports whether the index is an exclusion constraint, as a key WITHOUT OVERLAPS is too.
 func (i Index) Excludes() bool { return i.Constraint == "x" || i.Unique && i.Method != "btree" }
 
+// Peculiar reports whether a unique index tells values apart otherwise than GROUP BY does.
+func (i Index) Peculiar() bool {
+	return i.Unique && slices.ContainsFunc(i.Keys, func(k IndexKey) bool { return k.As != "" || !strings.HasSuffix(k.Operator, ".=)") })
+}
+
 // IndexKey is one key of an index.
 type IndexKey struct {
 	Column     string `json:"column"`     // empty for an expression

@@ -119,7 +119,7 @@ func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 	detail := fmt.Sprintf("collides with another row in %q", index.Name)
 	expression := index.Predicate + join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
 	switch {
-	case index.Excludes():
+	case index.Excludes() || index.Peculiar():
 		if l.Theirs.Layers.IsMainNow() && !index.Deferrable {
 			return nil // main's own index checks it, and faster
 		}

@@ -119,6 +119,9 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 		if err != nil || current && found == format {
 			return ready, err
 		}
+		if found < format {
+			functions += script("redescribe")
+		}
 		for next := format; next > found; next-- {
 			functions = sqlfile.ReadDir(scripts, fmt.Sprint("upgrade/", next)) + functions
 		}

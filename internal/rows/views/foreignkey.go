@@ -31,6 +31,19 @@ func (t table) References() []foreignKey {
 	return slices.DeleteFunc(keys, t.sparesChild)
 }
 
+// Unverifiable gives, for each foreign key whose parent Tine does not version, a condition on a trigger's rows that needs a search of it.
+func (t table) Unverifiable() (conditions []string) {
+	for _, part := range t.Parts() {
+		for _, key := range part.ForeignKeys {
+			if columns := t.named(key.Columns); t.b.Catalog.Table(key.Parent) == nil {
+				now, before := each(columns, "tine_new.@name", ", "), each(columns, "OLD.@name", ", ")
+				conditions = append(conditions, fmt.Sprintf("num_nonnulls(%s) > 0 AND NOT %s", now, identical(now, before)))
+			}
+		}
+	}
+	return conditions
+}
+
 // Referrers are the foreign keys that point at the table.
 func (t table) Referrers() []foreignKey {
 	var keys []foreignKey
@@ -57,12 +70,20 @@ func (f foreignKey) kind(deleted bool) string {
 	return f.OnUpdate
 }
 
-// Pairs fills in pattern for each pair of columns.
+// Pairs fills in pattern for each pair of columns. @equal compares the two, and @=parents and @=children two at one end.
 func (f foreignKey) Pairs(pattern, separator string) string {
 	parts := make([]string, len(f.Columns))
 	for i := range parts {
-		parts[i] = strings.NewReplacer("@child", schema.Quote(f.Columns[i].Name), "@parent", schema.Quote(f.ParentColumns[i].Name),
-			"@equal", f.Operators[i]).Replace(pattern)
+		child, parent := f.Columns[i], f.ParentColumns[i]
+		equal, parents, children := f.Operators[i], f.Parent.Equality(parent.Name), "="
+		if child.Collation != parent.Collation && child.Collation != "" && parent.Collation != "" {
+			equal = "COLLATE " + parent.Collation + " " + equal
+		}
+		if child.Stored == parent.Stored {
+			children = parents
+		}
+		parts[i] = strings.NewReplacer("@=parents", parents, "@=children", children,
+			"@child", schema.Quote(child.Name), "@parent", schema.Quote(parent.Name), "@equal", equal).Replace(pattern)
 	}
 	return strings.Join(parts, separator)
 }
@@ -126,14 +147,14 @@ func (f foreignKey) ChildOfParent() string {
 }
 
 func (f foreignKey) Successor() string {
-	return f.Parent.probe(f.Parent, f.ParentName, f.Pairs("t.@parent = ($1).@parent", " AND "))
+	return f.Parent.probe(f.Parent, f.ParentName, f.Pairs("t.@parent @=parents ($1).@parent", " AND "))
 }
 
 func (f foreignKey) Sibling() string {
 	if f.MatchFull && len(f.Columns) > 1 {
-		return f.Child.probe(f.Child, f.ChildName, f.Pairs("t.@child IS NOT DISTINCT FROM ($1).@child", " AND "))
+		return f.Child.probe(f.Child, f.ChildName, f.Pairs("(t.@child @=children ($1).@child OR num_nulls(t.@child, ($1).@child) = 2)", " AND "))
 	}
-	return f.Child.probe(f.Child, f.ChildName, f.Pairs("t.@child = ($1).@child", " AND "))
+	return f.Child.probe(f.Child, f.ChildName, f.Pairs("t.@child @=children ($1).@child", " AND "))
 }
 
 // action is what a foreign key does to the children of tine_old.
@@ -145,6 +166,10 @@ type action struct {
 func (f foreignKey) Action(deleted bool) action {
 	a := action{Key: f, Kind: f.kind(deleted)}
 	if a.Kind == "a" || a.Kind == "r" {
+		return a
+	}
+	if f.Child.HasRules {
+		a.SQL = "PERFORM " + refusal("a foreign key's action on a relation with rules")
 		return a
 	}
 	set := f.ForeignKey.Columns

@@ -192,17 +192,13 @@ END $$;
 -- Takes ACCESS SHARE.
 CREATE OR REPLACE FUNCTION tine_run.join_readers(branch int8, tbl int8) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
-DECLARE
-    first bool;
 BEGIN
     IF pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1)) THEN
         RETURN true;
     END IF;
-    first := NOT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory');
     PERFORM pg_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 1));
-    -- The statement's snapshot is from before the wait. These are the ones that the door can run again.
-    RETURN NOT tine_run.read_committed() OR regexp_replace(current_query(), '^/\*sealed .*?\*/ ', '') !~ (CASE WHEN first THEN '^(SELECT|WITH|INSERT|UPDATE|DELETE)' ELSE '^(UPDATE|DELETE)' END)
-        OR tine_run.lost_race();
+    -- The statement's snapshot is from before the wait, and PostgreSQL would take it after.
+    RETURN NOT tine_run.read_committed() OR tine_run.lost_race();
 END $$;
 
 -- For a row that another transaction changed after this statement read it. The

@@ -158,6 +158,9 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
             USING ERRCODE = 'check_violation', CONSTRAINT = {{literal .Name}}, {{template "failing row" $}};
         END IF;
 {{- end}}
+{{- range .Unverifiable}}
+        tine_done := CASE WHEN {{.}} THEN {{refusal "a foreign key to an extension's table"}} END;
+{{- end}}
 {{- range .Uniques}}{{with .Span}}
         IF isempty(tine_new.{{quote .}}) THEN
             RAISE 'empty WITHOUT OVERLAPS value found in column "%" in relation "%"', {{literal .}}, {{$.Holder "tine_new"}} USING ERRCODE = 'check_violation';

@@ -102,8 +102,9 @@ $$;
 -- What a relation says of its columns' values. A partition may say otherwise than its table.
 CREATE OR REPLACE FUNCTION tine.column_rules(relation oid) RETURNS SETOF jsonb
 LANGUAGE sql STABLE AS $$
-    SELECT jsonb_build_object('name', attname, 'not_null', attnotnull, 'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0)),
-        'domain_default', adbin IS NULL AND typdefaultbin IS NOT NULL, 'generated', attgenerated, 'identity', attidentity)
+    SELECT jsonb_build_object('name', attname, 'not_null', attnotnull,
+        'default', coalesce(pg_get_expr(adbin, relation), pg_get_expr(typdefaultbin, 0), quote_literal(typdefault) || '::' || atttypid::regtype),
+        'domain_default', adbin IS NULL AND typdefault IS NOT NULL, 'generated', attgenerated, 'identity', attidentity)
     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = relation AND adnum = attnum
     WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY attnum
 $$;

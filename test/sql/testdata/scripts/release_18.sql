@@ -1,0 +1,32 @@
+-- since 18
+CREATE TABLE stock (id int PRIMARY KEY, qty int CHECK (qty < 0) NOT ENFORCED, twice int GENERATED ALWAYS AS (qty * 2) VIRTUAL);
+CREATE FUNCTION say() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '% % %', TG_NAME, OLD, NEW; RETURN NEW; END $$;
+CREATE TRIGGER twice AFTER UPDATE OF twice ON stock FOR EACH ROW EXECUTE FUNCTION say();
+CREATE TABLE bins (id int PRIMARY KEY, qty int);
+INSERT INTO bins VALUES (1, 5);
+CREATE TABLE rooms (id int4range, during daterange, PRIMARY KEY (id, during WITHOUT OVERLAPS));
+CREATE TABLE stays (room int4range, during daterange, FOREIGN KEY (room, PERIOD during) REFERENCES rooms);
+CREATE TABLE unproven (id int UNIQUE, n int);
+INSERT INTO unproven VALUES (NULL, 1), (NULL, 2), (1, 3);
+ALTER TABLE unproven ADD NOT NULL id NOT VALID;
+CREATE TABLE rates (kind int, n int, due int GENERATED ALWAYS AS (n * 2) STORED) PARTITION BY LIST (kind);
+CREATE TABLE usual PARTITION OF rates FOR VALUES IN (1);
+CREATE TABLE steep PARTITION OF rates (due GENERATED ALWAYS AS (n * 9) STORED) FOR VALUES IN (2);
+-- fork
+INSERT INTO stock VALUES (1, 5);
+UPDATE stock SET qty = 4 WHERE id = 1 RETURNING old, new;
+UPDATE bins SET qty = 4 WHERE id = 1 RETURNING to_jsonb(old), old.qty;
+UPDATE bins SET qty = 3 WHERE id = 1 RETURNING to_jsonb(old), new::text, old.*;
+DELETE FROM bins WHERE ctid IN (SELECT ctid FROM bins) RETURNING old /* @refused */;
+DELETE FROM bins WHERE id = 1 RETURNING row_to_json(old);
+INSERT INTO rooms VALUES ('[1,2)', '[2020-01-01,2021-01-01)');
+INSERT INTO rooms VALUES ('[1,2)', '[2020-06-01,2022-01-01)');
+INSERT INTO rooms VALUES ('[1,2)', 'empty');
+INSERT INTO rooms VALUES ('[1,2)', '[2020-06-01,2022-01-01)') ON CONFLICT DO NOTHING;
+INSERT INTO rooms VALUES ('[1,2)', '[2020-06-01,2022-01-01)') ON CONFLICT (id, during) DO NOTHING;
+INSERT INTO stays VALUES ('[1,2)', '[2020-06-01,2022-01-01)') /* @refused */;
+DELETE FROM rooms /* @refused */;
+DELETE FROM unproven WHERE n = 1;
+INSERT INTO unproven VALUES (NULL, 4);
+INSERT INTO rates VALUES (1, 1), (2, 1) RETURNING *;
+UPDATE rates SET kind = 3 - kind RETURNING *;
