@@ -133,6 +133,9 @@ func (p *Planner) lend(ctx context.Context, catalog *schema.Catalog, fn func(*pg
 	}
 	defer conn.Release()
 	defer conn.Exec(ctx, "ROLLBACK") //nolint:errcheck // the pool closes a connection that is left in a transaction
+	if err := p.allowReplica(ctx, conn.Conn().Config().User, catalog); err != nil {
+		return err
+	}
 	if err := load(ctx, conn.Conn(), catalog); err != nil {
 		return err
 	}
@@ -175,7 +178,7 @@ func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) er
 		return err
 	}
 	verb := map[bool]string{false: "CREATE", true: "ALTER"}[hasRole]
-	if _, err := admin.Exec(ctx, fmt.Sprintf(roleSQL, verb, role, schema.Literal(p.Password))); err != nil {
+	if _, err := admin.Exec(ctx, fmt.Sprintf("%s ROLE %s LOGIN PASSWORD %s", verb, role, schema.Literal(p.Password))); err != nil {
 		return err
 	}
 	if !hasDatabase {
@@ -202,8 +205,15 @@ func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) er
 	return err
 }
 
-// roleSQL lets the role create a fixture loader's function, which may have that setting.
-const roleSQL = "%s ROLE %s LOGIN PASSWORD %s; GRANT SET ON PARAMETER session_replication_role TO %[2]s"
+// allowReplica lets a scratch database's role copy a fixture loader's function, which sets session_replication_role.
+// The right belongs to the whole server, so it is granted only when needed, and under a lock that other databases see.
+func (p *Planner) allowReplica(ctx context.Context, role string, catalog *schema.Catalog) error {
+	if !slices.ContainsFunc(catalog.Functions, func(f *schema.Function) bool { return strings.Contains(f.Definition, "\n SET session_replication_role ") }) {
+		return nil
+	}
+	_, err := p.Admin.Exec(ctx, "LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE; GRANT SET ON PARAMETER session_replication_role TO "+role)
+	return err
+}
 
 const noticesKey = "notices"
 
