@@ -19,6 +19,7 @@ import (
 
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/base/child"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/node"
 	"github.com/tinedb/tine/internal/standin/postgres"
@@ -150,7 +151,7 @@ func tine(log *os.File, env []string, args ...string) (*child.Process, error) {
 		return nil, err
 	}
 	cmd := exec.Command(program, args...)
-	cmd.Env = append(withoutBranch(client.WithoutAdmin(os.Environ())), env...)
+	cmd.Env = slices.Concat(withoutBranch(client.WithoutAdmin(os.Environ())), fault.Environ(), env)
 	cmd.Stdout, cmd.Stderr = log, log
 	return child.Start(cmd, syscall.SIGKILL)
 }

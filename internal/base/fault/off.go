@@ -12,3 +12,6 @@ func Planted(string) bool { return false }
 
 // Wait returns the length of a wait that a test may shorten.
 func Wait(_ string, usual time.Duration) time.Duration { return usual }
+
+// Environ returns the variables by which a test arms faults, for the processes that this one starts.
+func Environ() []string { return nil }

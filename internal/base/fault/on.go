@@ -57,3 +57,11 @@ func Wait(name string, usual time.Duration) time.Duration {
 
 // Planted reports whether $TINE_PLANTED_BUGS, a comma-separated list, names the bug.
 func Planted(name string) bool { return slices.Contains(planted, name) }
+
+// Environ returns the variables by which a test arms faults, for the processes that this one starts.
+func Environ() []string {
+	return slices.DeleteFunc(os.Environ(), func(entry string) bool {
+		name, _, _ := strings.Cut(entry, "=")
+		return name != "TINE_FAULT_DIR" && name != "TINE_PLANTED_BUGS" && !strings.HasPrefix(name, "TINE_WAIT_")
+	})
+}
