@@ -32,16 +32,23 @@ func (t *Translation) view(view *schema.View) schema.Name {
 		inner.prepare(query)
 		inner.survey(query)
 		inner.selection(query.GetSelectStmt(), true)
-		return createView(self, view, "", query, "SELECT", role)
+		return createView(self, view, query, "SELECT", role)
 	})
 }
 
 var definition = bind.Definition
 
-func createView(self schema.Name, view *schema.View, options string, query *pg.Node, rights, role string) string {
+func createView(self schema.Name, view *schema.View, query *pg.Node, rights, role string) string {
 	columns := ""
 	if len(view.Columns) > 0 {
 		columns = "(" + quoteAll(view.Columns) + ")"
+	}
+	kept := slices.DeleteFunc(slices.Clone(view.Options), func(o string) bool {
+		return !strings.HasPrefix(o, "security_barrier=") && (!strings.HasPrefix(o, "check_option=") || rights == "SELECT")
+	})
+	options := ""
+	if len(kept) > 0 {
+		options = "WITH (" + strings.Join(kept, ", ") + ")"
 	}
 	return fmt.Sprintf("CREATE VIEW %[1]s %[2]s %[3]s AS %[4]s; GRANT %[5]s ON %[1]s TO %[6]s", self.SQL(), columns, options, deparse(query), rights, role)
 }
@@ -104,6 +111,9 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 	if r == nil {
 		panic(sqlstate.Errorf(sqlstate.Prerequisite, `cannot %s view "%s"`, map[string]string{"INSERT": "insert into", "DELETE": "delete from", "UPDATE": "update"}[command], view.Name.Name))
 	}
+	if contains(s, isStorage) {
+		panic(unsupported("writing through a view that names ctid or tableoid"))
+	}
 	var set []string
 	for i, name := range view.Columns {
 		if slices.Contains(variant.Set, name) {
@@ -121,10 +131,6 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 		s.FromClause = nil
 		inner.selection(s, false)
 		s.FromClause = from
-		options := ""
-		if i := slices.IndexFunc(view.Options, func(o string) bool { return strings.HasPrefix(o, "check_option=") }); i >= 0 {
-			options = "WITH (" + view.Options[i] + ")"
-		}
-		return createView(self, view, options, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role) + ";" + t.builder.Defaults(view, self)
+		return createView(self, view, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role) + ";" + t.builder.Defaults(view, self)
 	})
 }
