@@ -132,6 +132,7 @@ func TestOnlyKnownFunctionsRun(t *testing.T) {
 		`SELECT 1 ## 'TABLE t'::text`, `SELECT 1 ## ANY (SELECT ''::text)`, `SELECT ! 'TABLE t'::text`, `SELECT runs('TABLE t')`,
 		`SELECT gen_random_uuid()::int`, `INSERT INTO t VALUES (gen_random_uuid())`, `SELECT ('TABLE t'::text).ts_stat`,
 		`SELECT oidvectortypes('16384')`, `CREATE TEMP TABLE tmp (n int DEFAULT 1 ## ''::text)`, `DO 'BEGIN PERFORM runs(''''); END'`,
+		`DO $$ DECLARE c CURSOR FOR SELECT; BEGIN OPEN c; MOVE RELATIVE 1 ## 'TABLE t'::text FROM c; END $$`,
 	} {
 		require.Equal(t, sqlstate.Unsupported, s.outcome(sql), sql)
 	}

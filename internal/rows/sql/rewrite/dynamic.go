@@ -50,22 +50,6 @@ func (t *Translation) lookup() string {
 	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.temp, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
-// dynamic translates EXECUTE, up to the first of ends.
-func (p *program) dynamic(ends ...string) {
-	p.keep(1)
-	p.write(p.t.lookup() + "(")
-	p.expression(append(ends, "into", "using")...)
-	p.write(")::pg_catalog.text)")
-	for p.at("into", "using") {
-		if p.at("into") {
-			p.keep(p.find(append(ends, "using")...))
-		}
-		for p.keepIf("using", ",") {
-			p.expression(append(ends, ",", "into")...)
-		}
-	}
-}
-
 // learn translates the text that a statement missed, and reports whether to run it again.
 func (b *Branch) learn(ctx context.Context, source string) bool {
 	known := &b.translations

@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -62,7 +63,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	s := definition.GetCreateFunctionStmt()
 	s.Funcname = nameNodes(self.Schema, self.Name)
 	for _, parameter := range s.Parameters {
-		checkVariable(parameter.GetFunctionParameter().Name)
+		plpgsql.CheckVariable(parameter.GetFunctionParameter().Name)
 	}
 	path, body := t.space.path, ""
 	s.Options = slices.DeleteFunc(s.Options, func(n *pg.Node) bool {
@@ -113,13 +114,6 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	s.SqlBody = nil
 	s.Options = append(s.Options, pg.MakeSimpleDefElemNode("as", pg.MakeListNode(nameNodes(body)), -1))
 	return definition
-}
-
-// checkVariable keeps a variable from standing in for a name that a translation adds.
-func checkVariable(name string) {
-	if strings.HasPrefix(name, "tine_") {
-		panic(unsupported("the name %s in a function", name))
-	}
 }
 
 // sqlBody returns the statements of an SQL function, whether they are parsed already or quoted.

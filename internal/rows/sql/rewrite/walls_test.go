@@ -61,3 +61,20 @@ func TestUntranslatedTextSeesOnlyItsBranch(t *testing.T) {
 		schema.Literal(fmt.Sprintf("EXECUTE %s(%s)", s.prepared[statement.SQL], arguments)))))}, nil)
 	require.ErrorContains(t, err, "versions of other branches")
 }
+
+func TestNamesAndStringsStayText(t *testing.T) {
+	const setup = `CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2);
+		CREATE FUNCTION twice("a int, b" int) RETURNS int LANGUAGE sql RETURN "a int, b" * 2`
+	w, plain := newWorld(t, setup, Options{}), newDatabase(t, setup)
+	fork := w.open(w.fork(w.root))
+	for _, sql := range []string{
+		`SELECT twice("a int, b" => id) FROM t ORDER BY 1`,
+		`SELECT count(*) OVER "w, current_user" FROM t WINDOW w AS (), "w, current_user" AS ()`,
+		`SELECT count(*) FROM t JOIN t u USING (id) AS "j, pg_am"`,
+		`DO 'BEGIN DO ''BEGIN PERFORM ''''$$ $outer$''''; END''; END'`,
+		`NOTIFY c, '$$ $outer$'`,
+		`SELECT (id = 1 AND NULL) IS NULL, (NOT id = 1) IN (true, false) FROM t ORDER BY id`,
+	} {
+		require.Equal(t, plain.must(sql), fork.must(sql), sql)
+	}
+}

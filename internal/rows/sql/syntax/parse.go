@@ -45,12 +45,6 @@ func ParseOne(statements []*pg.Node) *pg.Node {
 	return statements[0]
 }
 
-// Deparse prints a statement.
-func Deparse(statement *pg.Node) string {
-	defer unbracket(bracket(statement, maxMessageDepth, nil))
-	return Must(pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}}))
-}
-
 // DeparseExpression prints an expression.
 func DeparseExpression(e *pg.Node) string {
 	return Deparse(SelectNode(&pg.SelectStmt{TargetList: []*pg.Node{Target("", e)}}))[len("SELECT "):]

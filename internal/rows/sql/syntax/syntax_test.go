@@ -32,3 +32,32 @@ func TestPrintingKeepsTheTree(t *testing.T) {
 		}
 	}
 }
+
+// No name or string may end up as SQL, wherever it stands.
+func TestPrintingKeepsNames(t *testing.T) {
+	const refusable = `EXPLAIN (? ?) SELECT
+		SELECT 1::pg_catalog.?
+		CREATE TABLE t (a text STORAGE ? COMPRESSION ?) WITH (? = ?)`
+	const kept = `COPY t TO STDOUT (? ?)
+		SELECT f(? => 1), g() OVER ?, g() OVER (? ORDER BY ?), json_arrayagg(1) OVER ? FROM a JOIN b USING (?) AS ? WINDOW ? AS ()
+		WITH ? (?) AS (SELECT 1 AS ?) SELECT (?).?, ?.?(), 1::?, 1 COLLATE ?, 1 OPERATOR(?.+) 1 FROM ?.? ? (?), f() AS (? int) FOR UPDATE OF ?
+		INSERT INTO ? AS ? (?) VALUES (1) ON CONFLICT ON CONSTRAINT ? DO UPDATE SET ?.? = 1
+		CREATE FUNCTION ?(? int) RETURNS TABLE (? int) LANGUAGE sql SET ? = ? AS '$$ $outer$'
+		CREATE TABLE ? (? int CONSTRAINT ? REFERENCES ? (?) ON DELETE SET NULL (?))
+		DO LANGUAGE ? '$$ $outer$ $'
+		DECLARE ? CURSOR FOR SELECT xmlelement(NAME ?), extract(? FROM a)`
+	for _, name := range []string{`"a, (TABLE t) --"`, `"a""b'c\"`, `"Mixed"`, `"select"`} {
+		for pattern := range strings.Lines(kept + "\n" + refusable) {
+			tree := Parse(strings.ReplaceAll(pattern, "?", name))
+			want := layout.ReplaceAllString(tree.String(), "")
+			var printed string
+			err := Attempt(func() { printed = Deparse(tree) })
+			if strings.Contains(kept+"\n", pattern) {
+				require.NoError(t, err, pattern)
+				require.Equal(t, want, layout.ReplaceAllString(Parse(printed).String(), ""), printed)
+			} else if !plainName.MatchString(strings.Trim(name, `"`)) {
+				require.ErrorContains(t, err, "0A000", printed)
+			}
+		}
+	}
+}

@@ -1,0 +1,84 @@
+// Package plpgsql cuts the SQL out of a body in PL/pgSQL. Its input is the body, and its output is that body with
+// each piece replaced by what a Translator makes of it, on the same lines.
+//
+// The body is read a statement at a time, and cut where PL/pgSQL would. What must hold: every token is either part of a
+// piece that is translated, or is copied by keep, which takes nothing that could call a function or start a query.
+package plpgsql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+)
+
+// A Translator rewrites the pieces of one body, in order.
+type Translator interface {
+	// Declare tells of a variable, and the first word of its type, with [] for an array.
+	Declare(name, kind string)
+	// PreferVariables says that they come before columns of the same name.
+	PreferVariables()
+	// Type translates the name of a type.
+	Type(text string) string
+	// RowType returns the type of a relation's rows, or "" if the name is of no relation that has another in a branch.
+	RowType(name []string) string
+
+	// Expression translates one. If prints is set, the statement turns it into text.
+	Expression(text string, prints bool) string
+	// Rows translates the query of a cursor or of RETURN QUERY, or, if it fills a record, of a loop.
+	Rows(text string, fillsRecord bool) string
+	// Perform translates a query whose result is dropped.
+	Perform(query string) string
+	// Statement translates an SQL statement, from which its INTO clause has been taken.
+	Statement(text, into string) string
+	// Executed returns what gives the text to run, for an EXECUTE of an expression that has been translated.
+	Executed(expression string) string
+
+	// Added returns the statements to put in at a place.
+	Added(Place) string
+}
+
+// A Place is where a Translator can add statements.
+type Place int
+
+// The places.
+const (
+	BeforeHandlers Place = iota // of an EXCEPTION clause
+	InHandler
+	BeforeCommit
+)
+
+// Translate gives up by panicking with an error, as package syntax does.
+func Translate(body string, translator Translator) string {
+	p := &program{Translator: translator, text: body, tokens: scan(body)}
+	if slices.ContainsFunc(p.tokens, func(k token) bool { return k.word == "use_variable" }) {
+		p.PreferVariables()
+	}
+	for len(p.tokens) > 0 {
+		for ; p.line < p.tokens[0].line; p.line++ {
+			p.out.WriteByte('\n')
+		}
+		p.statement()
+	}
+	return p.out.String()
+}
+
+// CheckVariable keeps a variable from standing in for a name that a translation adds.
+func CheckVariable(name string) {
+	if strings.HasPrefix(name, "tine_") {
+		panic(syntax.Unsupported("the name %s in a function", name))
+	}
+}
+
+// A program is a body on its way to a translation.
+type program struct {
+	Translator
+	text      string
+	tokens    []token
+	prints    bool     // the statement turns its expressions into text
+	texts     []string // the variables of type text
+	declaring bool
+	handles   bool // WHEN may start an exception handler
+	out       strings.Builder
+	line      int // of out, so that errors keep their line numbers
+}

@@ -1,0 +1,242 @@
+package plpgsql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// expression translates what comes before the first of ends.
+func (p *program) expression(ends ...string) { p.write(p.translated(ends...)) }
+
+func (p *program) translated(ends ...string) string {
+	text := p.take(p.find(ends...))
+	if text == "" {
+		return ""
+	}
+	return p.Expression(text, p.prints)
+}
+
+func (p *program) statement() {
+	p.prints = false
+	switch first := p.peek(0); {
+	case first == "#", first == "<<":
+		p.keep(3)
+	case first == "declare", first == "begin":
+		p.declaring = first == "declare"
+		p.keep(1)
+	case p.declaring:
+		p.declaration()
+	case slices.Contains([]string{":=", "=", "[", "."}, p.peek(1)):
+		p.assignment()
+	default:
+		p.command(first)
+	}
+}
+
+func (p *program) assignment() {
+	p.prints = slices.Contains(p.texts, p.peek(0))
+	for end := len(p.tokens) - p.find(":=", "="); len(p.tokens) > end; {
+		if p.at("[") {
+			p.write(p.take(1))
+			p.expression("]", ":")
+			if p.keepIf(":") {
+				p.expression("]")
+			}
+		}
+		p.keep(1)
+	}
+	p.keep(1)
+	p.expression()
+	p.keep(1)
+}
+
+func (p *program) command(first string) {
+	switch first {
+	case "else", "loop":
+		p.keep(1)
+	case "exception":
+		p.handles = true
+		p.keep(1)
+		p.write(p.Added(BeforeHandlers))
+	case "if", "elsif", "elseif", "when", "while":
+		end := map[bool]string{true: "loop", false: "then"}[first == "while"]
+		p.keep(1)
+		handler := first == "when" && p.handles
+		p.expression(end)
+		p.keep(1)
+		if handler {
+			p.write(p.Added(InHandler))
+		}
+	case "case":
+		p.keep(1)
+		p.expression("when")
+	case "for":
+		p.forLoop()
+	case "foreach":
+		p.keepThrough("array")
+		p.expression("loop")
+	case "exit", "continue":
+		p.keep(p.find("when"))
+		p.keepIf("when")
+		p.expression()
+		p.keep(1)
+	case "commit":
+		p.write(p.Added(BeforeCommit))
+		p.keepThrough()
+	case "fetch", "move":
+		p.fetch()
+	case "end", "null", "get", "close", "rollback":
+		p.keepThrough()
+	case "return", "assert", "raise", "open", "perform", "execute":
+		p.simple(first)
+		p.keep(1)
+	default:
+		p.embedded()
+		p.keep(1)
+	}
+}
+
+// simple translates a statement of PL/pgSQL's own, up to its semicolon.
+func (p *program) simple(first string) {
+	switch first {
+	case "execute":
+		p.dynamic()
+		return
+	case "perform":
+		p.take(1)
+		p.write(p.Perform("SELECT " + p.take(p.find())))
+		return
+	}
+	p.keep(1)
+	switch {
+	case first == "raise":
+		p.prints = true
+		p.keep(p.find(",", "using"))
+		for p.keepIf(",") {
+			p.expression(",", "using")
+		}
+		for p.keepIf("using", ",") {
+			p.keep(2)
+			p.expression(",")
+		}
+	case first == "open":
+		p.keep(1)
+		if p.at("for") && p.mayScroll() {
+			p.write("SCROLL")
+		}
+		p.keep(p.find("for", "("))
+		if p.keepIf("for") {
+			p.rows()
+		}
+		p.arguments()
+	case first == "return" && p.keepIf("query"):
+		p.rows()
+	default:
+		p.keepIf("next")
+		p.expression()
+	}
+}
+
+// mayScroll reports whether the rest of the statement surely reads rows and locks none.
+func (p *program) mayScroll() bool {
+	return !slices.ContainsFunc(p.tokens[:p.find()], func(k token) bool {
+		return slices.Contains([]string{"execute", "insert", "update", "delete", "merge", "share"}, k.word)
+	})
+}
+
+// rows translates the query of a loop, a cursor or RETURN QUERY.
+func (p *program) rows(ends ...string) {
+	if p.at("execute") {
+		p.dynamic(ends...)
+	} else {
+		p.write(p.Rows(p.take(p.find(ends...)), len(ends) > 0))
+	}
+}
+
+// arguments translates those of a cursor, if there are any.
+func (p *program) arguments() {
+	if !p.at("(") {
+		return
+	}
+	p.write(p.take(1))
+	for more := true; more; more = p.keepIf(",") {
+		if p.peek(1) == ":=" || p.peek(1) == "=>" {
+			p.keep(2)
+		}
+		p.expression(",", ")")
+	}
+	p.keep(1)
+}
+
+func (p *program) forLoop() {
+	p.keepThrough("in")
+	p.keepIf("reverse")
+	switch {
+	case p.peek(p.find("..", "loop")) == ".." && !p.at("execute"):
+		for more := true; more; more = p.keepIf("..", "by") {
+			p.expression("..", "by", "loop")
+		}
+	case p.at("(", "select", "with", "values", "table", "insert", "update", "delete", "merge", "execute", "explain", "show"):
+		p.rows("loop")
+	default:
+		p.keep(1)
+		p.arguments()
+		if !p.at("loop") {
+			panic(sqlstate.Errorf(sqlstate.Syntax, `syntax error at or near "%s"`, p.peek(0)))
+		}
+	}
+}
+
+// embedded translates an SQL statement, and moves its INTO to the end.
+func (p *program) embedded() {
+	end, into := p.find(), ""
+	text := ""
+	for i := 1; i < end && into == "" && !p.at("create", "import"); i++ {
+		if p.peek(i) != "into" || p.peek(i-1) == "insert" || p.peek(i-1) == "merge" {
+			continue
+		}
+		start := p.tokens[0].start
+		text = p.text[start:p.tokens[i].start]
+		p.take(i)
+		n := 2
+		if p.peek(1) == "strict" {
+			n++
+		}
+		for p.peek(n) == "," || p.peek(n) == "." {
+			n += 2
+		}
+		into = p.take(min(n, end-i))
+		if len(p.tokens) > 0 { // PostgreSQL blanks it out
+			text += strings.Repeat(" ", p.tokens[0].start-start-len(text))
+		}
+	}
+	p.write(p.Statement(strings.TrimSpace(text+p.take(p.find())), into))
+}
+
+// dynamic translates EXECUTE, up to the first of ends.
+func (p *program) dynamic(ends ...string) {
+	p.keep(1)
+	p.write(p.Executed(p.translated(append(ends, "into", "using")...)))
+	for p.at("into", "using") {
+		if p.at("into") {
+			p.keep(p.find(append(ends, "using")...))
+		}
+		for p.keepIf("using", ",") {
+			p.expression(append(ends, ",", "into")...)
+		}
+	}
+}
+
+// fetch translates FETCH or MOVE, whose direction may have an expression.
+func (p *program) fetch() {
+	p.keep(1)
+	if end := p.find("from", "in"); p.peek(end) == "from" || p.peek(end) == "in" {
+		if !p.keepIf("next", "prior", "first", "last", "all") && p.keepIf("absolute", "relative", "forward", "backward") {
+			p.keepIf("all")
+		}
+		p.expression("from", "in")
+	}
+	p.keepThrough()
+}
