@@ -188,6 +188,9 @@ func TestComputedColumnsKeepTheirValues(t *testing.T) {
 		kind, change = "VIRTUAL", change+`; ALTER TABLE t ALTER twice SET EXPRESSION AS (n * 3)`
 	}
 	w.sql(`CREATE TABLE t (id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (n * 2) ` + kind + `); INSERT INTO t VALUES (1, 1)`)
+	if kind == "VIRTUAL" { // which may fail when it is read, and not before
+		w.sql(`INSERT INTO t VALUES (3, 2000000000); COMMIT; UPDATE t SET n = n WHERE id = 3; COMMIT; DELETE FROM t WHERE id = 3`)
+	}
 	a := w.fork(main)
 	w.sql(change)
 	w.put(a, "t", "2, 0, 0")

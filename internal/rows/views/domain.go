@@ -27,7 +27,7 @@ func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 	var outermost schema.Name
 	notNull := false
 	for name := c.Type; name != "" && name != c.Stored; {
-		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Real == nil && d.Name.Is(name) })
+		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Real == nil && d.Is(name) })
 		if i < 0 { // a branch's or an extension's, whose cast raises its own errors
 			cast := t.Expression(schema.Quote(c.Name)+"::"+name+" IS NULL", "tine_new")
 			rules = slices.Insert(rules, 0, domainRule{Broken: "(" + cast + ") IS NULL"})

@@ -129,6 +129,9 @@ BEGIN
         FOR closed IN SELECT oid FROM pg_proc WHERE TG_TAG ^@ 'CREATE' AND oid = ANY (objects) AND proacl IS NOT NULL AND pronamespace::regnamespace::text ^@ 'tine_g_' LOOP
             EXECUTE format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', closed);
         END LOOP;
+    ELSIF TG_TAG ^@ 'CREATE' THEN -- a row left behind must not hide an object of the user's that gets its OID
+        DELETE FROM information_schema.tine_concealed c USING pg_event_trigger_ddl_commands() d
+        WHERE (c.classid, c.objid) = (d.classid, d.objid);
     ELSIF TG_TAG IN ('GRANT', 'REVOKE') THEN
         PERFORM tine.conceal_grants();
     END IF;

@@ -349,6 +349,9 @@ BEGIN
     PERFORM tine.leave();
 END $$;
 
+-- Those that an upgrade has dropped.
+SELECT tine.mirror_indexes(t) FROM tine.tables t WHERE relation IS NOT NULL;
+
 -- Triggers of one event fire in the order of their names.
 DO $$
 DECLARE

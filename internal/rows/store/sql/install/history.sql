@@ -27,9 +27,19 @@ END $$;
 -- The values of a trigger's OLD or NEW, which leave virtual columns empty.
 CREATE OR REPLACE FUNCTION tine.trigger_values(columns jsonb, source text) RETURNS text
 LANGUAGE sql STABLE RETURN (
-    SELECT string_agg(CASE generated WHEN 'v' THEN format(', (SELECT %s FROM (SELECT %s.*) r)', "default", source)
+    SELECT string_agg(CASE WHEN name IS NULL THEN format(', (SELECT %s FROM (SELECT %s.*) r)', "default", source)
+                      WHEN generated = 'v' THEN format(', tine_%s_%s', source, field)
                       ELSE format(', %s.%I', source, name) END, '' ORDER BY ordinal)
     FROM tine.columns(columns));
+
+-- Puts a trigger's body in a block that computes those. PostgreSQL lets a row be written whose virtual column
+-- cannot be read, so the history takes it too, with a NULL.
+CREATE OR REPLACE FUNCTION tine.with_virtual_values(t tine.tables, body text) RETURNS text
+LANGUAGE sql STABLE RETURN coalesce((
+    SELECT 'DECLARE ' || string_agg(format('tine_%s_%s tine_rows.h%s.%2$s%%TYPE;', source, field, t.id), ' ') || ' BEGIN ' || string_agg(format(
+        'BEGIN tine_%1$s_%2$s := (SELECT %3$s FROM (SELECT %1$s.*) r); EXCEPTION WHEN data_exception THEN NULL; END;', source, field, "default"), ' ') || body || 'END;'
+    FROM tine.columns(t.columns), unnest('{OLD,NEW}'::text[]) source
+    WHERE generated = 'v' AND name IS NOT NULL AND (source = 'OLD' OR t.key = '{}')), body);
 
 -- A row that seems to be this transaction's own, of a key that it has left no history for, is
 -- recorded under a doubt. Either the hint is wrong, or the event that made the row is still queued,
@@ -106,7 +116,7 @@ BEGIN
             %s
             RETURN NULL;
         END
-    $sql$, t.id, body));
+    $sql$, t.id, tine.with_virtual_values(t, body)));
 END $$;
 
 -- Those of an earlier release.
