@@ -13,7 +13,7 @@ write in each direction. Rows are copied without being decoded.
 
 The door does not try to work out from the text what a statement did to the session. A small lexer says
 only whether it may have done anything, and if so one query asks the backend. Settings are replayed on
-the next backend. Anything else pins this one, until the same query finds it gone.
+the next backend. Anything else pins this one, until the same query finds it gone. (Listeners and locks [no longer do](resting-sessions.md).)
 
 Prepared statements are keyed by the rewritten text, which names no branch, so one plan on each backend
 serves all of them.

@@ -5,9 +5,11 @@ import (
 	"flag"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -51,4 +53,26 @@ func BenchmarkIdleClients(b *testing.B) {
 		b.Cleanup(func() { _ = socket.Close() })
 	}
 	b.ReportMetric((inUse()-before)/float64(*idleClients), "B/client")
+}
+
+// BenchmarkCrowd times a fork's write while many others listen, hold a lock, or sit in a transaction that has read.
+func BenchmarkCrowd(b *testing.B) {
+	door, began := startDoor(b, Config{}), time.Now()
+	var crowd errgroup.Group
+	crowd.SetLimit(200)
+	for i := range *idleClients {
+		url := door.url(fork(b))
+		crowd.Go(func() error {
+			conn := connect(b, url)
+			_, err := conn.Exec(b.Context(), []string{"LISTEN jobs", "SELECT pg_advisory_lock(1)", "BEGIN; SELECT note FROM t WHERE id = 1"}[i%3])
+			return err
+		})
+	}
+	must(0, crowd.Wait())
+	gathered, conn := time.Since(began), door.connect(b, fork(b))
+	for b.Loop() {
+		exec(b, conn, "UPDATE t SET note = 'x' WHERE id = 1")
+	}
+	b.ReportMetric(gathered.Seconds(), "s/crowd")
+	b.ReportMetric(float64(door.backends(b)), "backends")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -189,6 +190,31 @@ func spell(message pgproto3.BackendMessage) string {
 		}
 	}
 	return fmt.Sprintf("%T %q\n", message, must(message.Encode(nil))[5:])
+}
+
+// TestDamagedLogins changes a byte of a login, and checks that it neither succeeds nor stops the next.
+func TestDamagedLogins(t *testing.T) {
+	door, id := startDoor(t, Config{}), fork(t)
+	for seed := range 5 * *conversations {
+		r := rand.New(rand.NewPCG(uint64(seed), 0))
+		var stream []byte
+		for _, message := range []pgproto3.FrontendMessage{
+			&pgproto3.SSLRequest{},
+			&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": id.User()}},
+			&pgproto3.SASLInitialResponse{AuthMechanism: scramMechanism, Data: []byte("n,,n=,r=nonce")},
+			&pgproto3.SASLResponse{Data: []byte("c=biws,r=nonce,p=AAAA")},
+		} {
+			stream = must(message.Encode(stream))
+		}
+		stream[r.IntN(len(stream))] = byte(r.Uint32())
+		socket := must(net.Dial("tcp", door.address)).(*net.TCPConn)
+		must(socket.Write(stream))
+		_ = socket.CloseWrite()
+		answer, _ := io.ReadAll(socket)
+		require.NotContains(t, string(answer), string(must(new(pgproto3.AuthenticationOk).Encode(nil))), seed)
+		require.NoError(t, socket.Close())
+	}
+	require.Equal(t, 1, value[int](t, door.connect(t, id), "SELECT 1"))
 }
 
 // TestDamagedMessages cuts or changes messages, and checks that the next client is served.

@@ -89,13 +89,15 @@ func TestRestingLocksHoldNoBackend(t *testing.T) {
 	exec(t, other, "SELECT pg_advisory_xact_lock(n) FROM generate_series(1, 3) n")
 
 	one, two := start(t, holders[4], "SELECT pg_advisory_lock(5)"), start(t, holders[5], "SELECT pg_advisory_lock(4)")
+	var err error
 	select {
-	case err := <-one:
-		requireCode(t, "40P01", err)
-	case err := <-two:
-		requireCode(t, "40P01", err)
+	case err = <-one:
+		one = two
+	case err = <-two:
 	}
+	requireCode(t, "40P01", err)
 	here.Close()
+	<-one // the survivor
 	exec(t, other, "SELECT pg_advisory_xact_lock(6), pg_advisory_xact_lock(-1, -1)")
 }
 
@@ -226,7 +228,7 @@ func TestASilentNodeLosesItsLocks(t *testing.T) {
 	const lockRow = "SELECT FROM t WHERE id = 1 FOR UPDATE"
 	exec(t, sick.connect(t, id), "BEGIN; "+lockRow)
 	exec(t, sick.connect(t, branch.Main), "SELECT pg_advisory_lock(2)")
-	start(t, sick.connect(t, branch.Main), "BEGIN; "+lockRow+"; SELECT pg_sleep(600)")
+	sick.connect(t, branch.Main).PgConn().Exec(t.Context(), "BEGIN; "+lockRow+"; SELECT pg_sleep(600)")
 	awaitCount(t, 1, "query ~ 'pg_sleep.600' AND wait_event = 'PgSleep'")
 
 	silent.Store(true)

@@ -1,6 +1,8 @@
 package sqltext
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,8 +20,23 @@ func FuzzSplit(f *testing.F) {
 	} {
 		f.Add(text)
 	}
+	pieces := strings.Split(`SELECT 1|;|;| |'|''|"|E'|\|$$|$a$|$1|--|/*|*/|(|)|,|é|U&|a|NOTIFY |LISTEN |RELEASE |SET |DEALLOCATE |set_config(|CASE |END |`+
+		"\n|\xff|CREATE FUNCTION f() BEGIN ATOMIC ", "|")
+	for seed := range uint64(3000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		text := pieces[0]
+		for range random.IntN(10) {
+			text += pieces[random.IntN(len(pieces))]
+		}
+		f.Add(text)
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		got := Split(nil, text, false)
+		for _, s := range slices.Concat(got, Split(nil, text, true)) {
+			require.Equal(t, s.Text, text[s.Offset:][:len(s.Text)])
+			require.LessOrEqual(t, s.NameSpan[1], len(s.Text))
+			require.NotContains(t, slices.Collect(Calls(s.Text)), "")
+		}
 		if tree, err := pg.Parse(text); err == nil && !strings.Contains(text, "\x00") {
 			require.Len(t, got, len(tree.Stmts))
 		}
