@@ -146,17 +146,18 @@ func Overriding() []string {
 }
 
 // WithoutAdmin returns environ less the Overriding variables, and those that may hold or
-// locate the operator's credentials. Of Tine's own it keeps only the cluster's address.
+// locate the operator's credentials. Of Tine's own it keeps only those known to hold no secret.
 func WithoutAdmin(environ []string) []string {
 	credentials := []string{
 		"PGHOSTADDR", "PGPASSFILE", "PGSERVICEFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLPASSWORD",
 		"AWS_SHARED_CREDENTIALS_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN",
 	}
+	harmless := []string{"TINE_URL", "TINE_DEV_DIR", "TINE_POSTGRES_BIN", "TINE_MOUNT_NO_EPOCHS"}
 	dropped := append(credentials, Overriding()...)
 	return slices.DeleteFunc(slices.Clone(environ), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		if strings.HasPrefix(name, "TINE_") {
-			return name != "TINE_URL" && name != "TINE_DEV_DIR"
+			return !slices.Contains(harmless, name)
 		}
 		return strings.HasPrefix(name, "AWS_CONTAINER_") || slices.Contains(dropped, name)
 	})

@@ -70,3 +70,11 @@ func TestDemo(t *testing.T) {
 	require.Equal(t, []string{"400", "150", "250", "400", "250", "250"}, seen)
 	require.Contains(t, result.Stdout, "8 rollouts verified")
 }
+
+func TestDevRunsTheChosenPostgres(t *testing.T) {
+	cmd := shared.Command(t, "dev", "--dir", filepath.Join(t.TempDir(), "cluster"))
+	cmd.Env = append(cmd.Env, "TINE_POSTGRES_BIN="+t.TempDir())
+	result := cluster.Run(t, cmd)
+	require.Equal(t, 1, result.Status)
+	require.Contains(t, result.Stderr, "holds no PostgreSQL")
+}
