@@ -208,7 +208,9 @@ func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) er
 // allowReplica lets a scratch database's role copy a fixture loader's function, which sets session_replication_role.
 // The right belongs to the whole server, so it is granted only when needed, and under a lock that other databases see.
 func (p *Planner) allowReplica(ctx context.Context, role string, catalog *schema.Catalog) error {
-	if !slices.ContainsFunc(catalog.Functions, func(f *schema.Function) bool { return strings.Contains(f.Definition, "\n SET session_replication_role ") }) {
+	if !slices.ContainsFunc(catalog.Functions, func(f *schema.Function) bool {
+		return strings.Contains(f.Definition, "\n SET session_replication_role ")
+	}) {
 		return nil
 	}
 	_, err := p.Admin.Exec(ctx, "LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE; GRANT SET ON PARAMETER session_replication_role TO "+role)

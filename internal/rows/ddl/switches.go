@@ -17,8 +17,12 @@ import (
 // Enabling and disabling triggers is planned here, without a scratch database. Only a superuser could switch
 // a foreign key's triggers there, and a fixture loader does it twice for every table.
 
-//go:embed sql/switch_key.sql
-var switchKeySQL string
+var (
+	//go:embed sql/switch_key.sql
+	switchKeySQL string
+	//go:embed sql/switch_keys.sql
+	switchKeysSQL string
+)
 
 // switchStates gives the pg_trigger.tgenabled that each form of ALTER TABLE sets.
 var switchStates = map[pg.AlterTableType]string{
@@ -237,5 +241,5 @@ func keySwitches(on schema.Name, key schema.ForeignKey) string {
 		return ""
 	}
 	slices.Sort(statements)
-	return ";\nDO " + schema.Literal("BEGIN\n"+strings.Join(statements, "")+"END")
+	return ";\nDO " + schema.Literal(fmt.Sprintf(switchKeysSQL, schema.Literal(key.Name), strings.Join(statements, "")))
 }
