@@ -18,6 +18,12 @@ Only the last was built.
 
 A fork goes on sharing the sequence while its keys are beyond all that it holds, so widening one on main still lets siblings merge. Otherwise it takes a position of its own, as after its own `setval`.
 
+| On a busy 32-core machine, one or two runs | Before | After |
+|---|---|---|
+| `nextval` in a fork, 20,000 in one statement | 12.5 µs | 19 µs; 23 with 301 sequences |
+| Added to a cut, with one sequence | | 15 µs |
+| With 301 that have not been called, on PostgreSQL 18 and 15 | | 0.9 ms and 6.3 ms. Before 18, only a query reads such a sequence. |
+
 ## What went wrong on the way
 
 - The cut's value is not enough. A fork holds 1 to 3 and draws 4; main sets the sequence back, and three draws later it gives 4 again. The first test found that. The fork's own keys are in its versions, but a query for

@@ -17,7 +17,7 @@ server's counter with `pg_resetwal`.
 | Always probe the history | A function call and an index descent for every row of main's that a branch reads. |
 | Refuse old cuts | A snapshot is meant to be kept. |
 | Have the door say whether the cut is young | A paused node would be wrong, and safety would rest on a clock. |
-| **Compare the horizon with the statement's own snapshot, in 64 bits** | Kept. An old cut loses the hint and probes for each row. |
+| **Compare the horizon with the statement's own snapshot, in 64 bits** | Kept. It adds 1 µs to a read by key (`pgbench`, the two expressions alone). An old cut loses the hint and probes for each row. |
 
 ## The trigger
 

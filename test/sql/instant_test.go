@@ -161,3 +161,32 @@ func TestWritesAreHeldToTheTypesOfTheForksInstant(t *testing.T) {
 	require.Equal(t, want, try(connect(t, before.DatabaseURL())))
 	require.Equal(t, try(main), try(connect(t, shared.Fork(t, "main").DatabaseURL())))
 }
+
+func TestForksRefuseWhatTheyShareOnceMainHasChangedIt(t *testing.T) {
+	const step = `CREATE OR REPLACE FUNCTION step(int, int) RETURNS int LANGUAGE sql IMMUTABLE RETURN `
+	prepare(t, step+`$1 + $2; CREATE OPERATOR <#> (function = step, leftarg = int, rightarg = int); CREATE AGGREGATE total(int) (sfunc = step, stype = int);
+		CREATE DOMAIN small AS int CHECK (VALUE < 9); CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (3);
+		CREATE VIEW v AS SELECT id <#> 1 AS next FROM t`)
+	queries := []string{`SELECT id <#> 3 FROM t ORDER BY 1`, `SELECT total(id) FROM t`, `TABLE v ORDER BY 1`, `SELECT 5::small, pg_typeof(5::small)`}
+	main, before := connect(t, shared.Plan.DatabaseURL()), snapshotOf(t, "main")
+	main.must(`COMMENT ON FUNCTION step IS 'adds'; ALTER DOMAIN small SET DEFAULT 1`)
+	for _, query := range queries {
+		require.Equal(t, main.outcome(query), before.outcome(query), query)
+	}
+	main.must(step + `$1 * $2; ALTER DOMAIN small DROP CONSTRAINT small_check`)
+	after := snapshotOf(t, "main")
+	for _, query := range queries {
+		require.Contains(t, before.outcome(query), "0A000", query)
+		require.Equal(t, main.outcome(query), after.outcome(query), query)
+	}
+	require.Equal(t, []string{"5"}, before.column(`SELECT step(2, 3)`), "a call by name has a copy")
+}
+
+func TestATransactionDrawsFromASequenceThatItMadeAfterItsSnapshot(t *testing.T) {
+	prepare(t, ``)
+	s := connect(t, shared.Fork(t, "main").DatabaseURL())
+	s.must(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+	s.must(`CREATE TABLE t (id serial PRIMARY KEY)`)
+	require.Equal(t, []string{"1"}, s.column(`INSERT INTO t DEFAULT VALUES RETURNING id`))
+	require.Equal(t, []string{"1 1"}, s.column(`SELECT last_value || ' ' || currval('t_id_seq') FROM t_id_seq`))
+}

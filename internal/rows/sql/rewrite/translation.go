@@ -260,16 +260,22 @@ func (t *Translation) node(n *pg.Node) bool {
 			t.callSequence(n, name.Name)
 			break
 		}
-		eachChild(v.FuncCall, t.walk)
-		if !t.guards.Owns(v.FuncCall) && !t.hooked(n) {
-			t.call(n)
-		}
+		t.walkShared(n, func() {
+			eachChild(v.FuncCall, t.walk)
+			if !t.guards.Owns(v.FuncCall) && !t.hooked(n) {
+				t.call(n)
+			}
+		})
 	case *pg.Node_TypeCast:
-		eachChild(v.TypeCast, t.walk)
-		t.hooked(n)
+		t.walkShared(n, func() {
+			eachChild(v.TypeCast, t.walk)
+			t.hooked(n)
+		})
 	case *pg.Node_AExpr:
-		eachChild(v.AExpr, t.walk)
-		t.hooked(n)
+		t.walkShared(n, func() {
+			eachChild(v.AExpr, t.walk)
+			t.hooked(n)
+		})
 	case *pg.Node_SqlvalueFunction:
 		t.hooked(n)
 	case *pg.Node_RangeTableSample:

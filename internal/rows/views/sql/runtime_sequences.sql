@@ -9,6 +9,10 @@ BEGIN
     RETURN tine.position(sequence, tine_run.field(3)::int8[], tine_run.field(4)::pg_snapshot[]);
 END $$;
 
+-- For tine.annexed.
+CREATE OR REPLACE FUNCTION tine_run.annexed(sequence oid) RETURNS oid
+LANGUAGE sql STABLE SECURITY DEFINER RETURN (SELECT local::oid FROM tine.sequences s WHERE s.sequence = $1 AND owner = tine_run.verified_branch());
+
 -- Together, branches get half of what one of main's sequences had left when the first of them came to it.
 CREATE OR REPLACE FUNCTION tine_run.ceiling(sequence oid) RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -1,11 +1,24 @@
 -- A branch draws from the sequence that it inherited, so that its keys differ from everyone else's, until it
 -- sets that sequence. From then on it has a position: a real sequence of its own, which its forks inherit.
 
+-- Where a sequence that a branch made is. That happens in another transaction than the branch's, whose snapshot may not see it.
+CREATE OR REPLACE FUNCTION tine.annexed(sequence oid) RETURNS regclass
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    found_at regclass := (SELECT local FROM tine.sequences s WHERE s.sequence = annexed.sequence);
+BEGIN
+    IF found_at IS NULL AND NOT tine.read_committed() AND tine.sequence_file(sequence) IS NULL
+       AND starts_with(session_user, 'tine_branch') AND pg_current_xact_id_if_assigned() IS NOT NULL THEN
+        RETURN tine_run.latest(format('SELECT tine_run.annexed(%s::oid)', sequence))::oid;
+    END IF;
+    RETURN found_at;
+END $$;
+
 -- These five are all that touches a real sequence. One that is gone has no state.
 CREATE OR REPLACE FUNCTION tine.local_sequence(sequence oid) RETURNS regclass
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN coalesce((SELECT local FROM tine.sequences s WHERE s.sequence = local_sequence.sequence), sequence);
+    RETURN coalesce(tine.annexed(sequence), sequence);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.draw(sequence oid) RETURNS int8
@@ -20,7 +33,7 @@ LANGUAGE sql STABLE RETURN (SELECT s FROM pg_sequence s WHERE seqrelid = tine.lo
 CREATE OR REPLACE FUNCTION tine.sequence_state(sequence oid, OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF (tine.sequence_options(sequence)).seqrelid IS NOT NULL THEN
+    IF (tine.sequence_options(sequence)).seqrelid IS NOT NULL OR tine.annexed(sequence) IS NOT NULL THEN
         EXECUTE format('SELECT last_value, log_cnt, is_called FROM %s', tine.local_sequence(sequence)) INTO last_value, log_cnt, is_called;
     END IF;
 END $$;

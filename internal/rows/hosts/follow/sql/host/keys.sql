@@ -42,6 +42,9 @@ DECLARE
 BEGIN
     SELECT s.local, b.increment INTO local, increment
     FROM (SELECT) one LEFT JOIN tine.sequences s ON s.sequence = sequence LEFT JOIN tine.borrowed b ON b.sequence = sequence;
+    IF local IS NULL AND increment IS NULL THEN
+        local := tine.annexed(sequence);
+    END IF;
     IF local IS NOT NULL THEN
         key := CASE WHEN to_regclass(tine.flag(local)) IS NULL THEN nextval(local) END;
         PERFORM pg_relation_size('tine.furniture'); -- as below
@@ -84,7 +87,7 @@ LANGUAGE sql RETURN tine.draw(0);
 CREATE OR REPLACE FUNCTION tine.local_sequence(sequence oid) RETURNS regclass
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    RETURN coalesce((SELECT local FROM tine.sequences s WHERE s.sequence = $1),
+    RETURN coalesce(tine.annexed($1),
         (SELECT to_regclass(tine.block('next', $1, increment)) FROM tine.borrowed b WHERE b.sequence = $1), 'tine.confirmations');
 END $$;
 
@@ -97,7 +100,7 @@ LANGUAGE sql STABLE RETURN coalesce(
 CREATE OR REPLACE FUNCTION tine.sequence_state(sequence oid, OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
 LANGUAGE plpgsql AS $$
 DECLARE
-    local regclass := (SELECT s.local FROM tine.sequences s WHERE s.sequence = $1);
+    local regclass := tine.annexed($1);
     b tine.borrowed := (SELECT b FROM tine.borrowed b WHERE b.sequence = $1);
     last int8 := pg_sequence_last_value(to_regclass(tine.block('last', $1, b.increment)));
     drawn int8 := pg_sequence_last_value(to_regclass(tine.block('next', $1, b.increment)));
