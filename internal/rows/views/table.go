@@ -249,8 +249,12 @@ func (t table) PutOff(event string, r rule) string {
 	if r.deferrable {
 		initially = fmt.Sprint(r.deferred)
 	}
-	return fmt.Sprintf("tine_run.put_off(%s, '%s', %s, %s, %s, tine_run.pack(tine_old), tine_run.pack(tine_new))",
+	call := fmt.Sprintf("tine_run.put_off(%s, '%s', %s, %s, %s, tine_run.pack(tine_old), tine_run.pack(tine_new))",
 		t.Level(), t.Need("handler"), schema.Literal(event), schema.Literal(r.name), initially)
+	if r.deferrable && t.PartitionBy == "" {
+		call += fmt.Sprintf(" AND tine_run.note_pending(%d, %s, %s)", t.OID, schema.Literal(r.name), initially)
+	}
+	return call
 }
 
 func (t table) HasEvents() bool {

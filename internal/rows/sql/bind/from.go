@@ -297,6 +297,7 @@ func (b *binder) join(j *pg.JoinExpr, e *Expression, in *level, earlier []*item)
 		r, _ := find(right.row.Fields, name)
 		b.operator(e, schema.Name{Name: "="}, make([]*pg.Node, 2), []Value{l, r})
 		v := b.common(l, r)
+		v.Origin = map[pg.JoinType]Origin{pg.JoinType_JOIN_INNER: l.Origin, pg.JoinType_JOIN_LEFT: l.Origin, pg.JoinType_JOIN_RIGHT: r.Origin}[j.Jointype]
 		e.Runs = union(e.Runs, slices.Concat(b.castsOf(l, v.Type), b.castsOf(r, v.Type))...)
 		merged = append(merged, Column{name, v})
 	}

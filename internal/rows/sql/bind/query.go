@@ -98,6 +98,7 @@ func (b *binder) combine(left, right []Column) []Column {
 		if len(right) == len(left) {
 			results[i].Value = b.common(left[i].Value, right[i].Value)
 		}
+		results[i].Origin = Origin{}
 	}
 	return results
 }
@@ -128,6 +129,9 @@ func (b *binder) results(list []*pg.Node, in *level) []Column {
 		target := n.GetResTarget()
 		b.at(n)
 		v := b.expression(target.Val, in)
+		if target.Val.GetColumnRef() == nil {
+			v.Origin = Origin{}
+		}
 		if !syntax.IsStar(target.Val) {
 			results = append(results, Column{cmp.Or(target.Name, syntax.ColumnName(target.Val)), v})
 			known = known && (target.Name != "" || !namedByStar(target.Val))
@@ -324,6 +328,7 @@ func (b *binder) merge(s *pg.MergeStmt, outer *level) []Column {
 func (b *binder) stored(r *pg.RangeVar) *item {
 	relation := b.Relation(schema.Name{Schema: r.GetSchemaname(), Name: r.GetRelname()})
 	it := &item{name: syntax.AliasOf(r), row: b.rowOf(relation), system: relation.View == nil, table: relation.Table}
+	it.row.Fields = originated(it.row.Fields, relation)
 	if relation.Temp && b.TempColumns != nil {
 		for _, c := range b.TempColumns(relation.Name.Name) {
 			it.row.Fields = append(it.row.Fields, Column{c[0], b.Type(syntax.Expression("NULL::" + c[1]).GetTypeCast().TypeName)})

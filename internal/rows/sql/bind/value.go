@@ -60,6 +60,8 @@ type Value struct {
 	Bounded bool
 	// Fields are those of a row, if they are known.
 	Fields []Column
+	// Origin is the stored column that a result simply is, if any.
+	Origin Origin
 }
 
 // A Column is a column of a relation or of a result, or a field of a row.

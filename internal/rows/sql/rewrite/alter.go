@@ -58,7 +58,7 @@ func (t *Translation) alter() {
 	}
 	change := must(b.rewriter.store.Alter(t.Context, request))
 
-	steps, counts := []step{}, false
+	steps, counts := append([]step{}, t.settledSteps(statement)...), false
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}

@@ -160,7 +160,7 @@ type Statement struct {
 	// Spelled gives, for each result that may come as text in place of a regclass or the like, that type's OID.
 	Spelled []uint32
 	// Origins, if not nil, has for each result the column of the branch's catalogs that it is, or zeros.
-	Origins []Origin
+	Origins []bind.Origin
 
 	NeedsContext bool
 	Scans        bool // it should be bound between two runs of ScansSQL
@@ -184,12 +184,6 @@ type Statement struct {
 	schemaless bool     // it is the same under any schema
 	final      bool     // it cannot be run again, so the schema must be confirmed first
 	fieldCalls []string // fields that have the names of the user's functions
-}
-
-// An Origin is a table's OID and a column's number, as a RowDescription gives them.
-type Origin struct {
-	Table  uint32
-	Column uint16
 }
 
 // ReadsTable reports whether the statement names a versioned table.

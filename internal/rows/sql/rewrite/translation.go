@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/guard"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -128,6 +129,9 @@ func (t *Translation) translate(statement *pg.Node) {
 	}
 	if t.hooks.Expression != nil {
 		t.bind(statement)
+		for _, c := range t.bound.Columns(syntax.Unwrap(statement)) {
+			t.result.Origins = append(t.result.Origins, c.Origin)
+		}
 		t.spellResults(statement)
 	}
 	s := statement.GetSelectStmt()

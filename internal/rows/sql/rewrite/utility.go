@@ -247,7 +247,7 @@ func (t *Translation) truncate(n *pg.Node) {
 	}
 	for _, stage := range views.TruncateStages {
 		for _, relation := range relations {
-			steps = append(steps, t.builder.Truncate(relation.Table, relation.Partition).SQL()+"('"+stage+"')")
+			steps = append(steps, checkSettled(relation.Table, "TRUNCATE"), t.builder.Truncate(relation.Table, relation.Partition).SQL()+"('"+stage+"')")
 		}
 	}
 	t.noteWrite("TRUNCATE TABLE")

@@ -66,7 +66,7 @@ BEGIN
         CASE WHEN rules IS NOT NULL THEN nullif(tine_run.recall('tine.constraints'), '')::jsonb - rules END, '{}'))::text, true)
     FROM unnest(coalesce(rules, '{""}')) rule;
     IF NOT deferred AND pg_current_xact_id_if_assigned() IS NOT NULL AND current_setting('transaction_read_only') = 'off' THEN
-        PERFORM tine_run.drain(0, CASE pg_trigger_depth() WHEN 0 THEN 1000000 ELSE 0 END, rules, 0);
+        PERFORM tine_run.drain(0, CASE pg_trigger_depth() WHEN 0 THEN 1000000 ELSE 0 END, rules, 0), tine_run.forget_pending(rules);
     END IF;
 END $$;
 

@@ -228,6 +228,7 @@ END $$
         END IF;
     END IF;
 {{- end}}
+{{- template "note pending" .}}
 {{- range .References}}
     IF tine_has AND (NOT tine_had OR NOT {{.ChildUnchanged}}) {{.Applies}} AND NOT {{$.Need "has parent" .}}(tine_new) THEN
         IF {{.ChildEnabled}} THEN
@@ -236,6 +237,21 @@ END $$
     END IF;
 {{- end}}
 {{- end}}
+
+{{/* The checks that PostgreSQL would put off, whether or not they hold now. See runtime_pending.sql. */}}
+{{define "note pending"}}{{if not .PartitionBy}}
+{{- range .Referrers}}{{if .Deferrable}}
+    IF tine_had AND (CASE WHEN tine_has THEN {{eq .OnUpdate "a"}} AND NOT {{.ParentUnchanged}} ELSE {{eq .OnDelete "a"}} END)
+       AND num_nulls({{list .ParentColumns "tine_old.@name"}}) = 0 AND {{.ParentEnabled}} THEN
+        tine_done := tine_run.note_pending({{$.OID}}, {{literal .Name}}, {{.Deferred}});
+    END IF;
+{{- end}}{{end}}
+{{- range .References}}{{if .Deferrable}}
+    IF tine_has AND (NOT tine_had OR NOT {{.ChildUnchanged}} AND num_nulls({{list .Columns "tine_new.@name"}}) = 0) AND {{.ChildEnabled}} THEN
+        tine_done := tine_run.note_pending({{$.OID}}, {{literal .Name}}, {{.Deferred}});
+    END IF;
+{{- end}}{{end}}
+{{- end}}{{end}}
 
 {{/* Handles what was put off. See tine_run.drain. */}}
 {{define "handler"}}
