@@ -22,8 +22,20 @@ lifetime, in which the new database held its owner's tables.
 
 ## Forks and merges
 
-A fork does not inherit these databases. An exact fork would need one cut of all of them, and a marker belongs to one branch. They hold what a test runner makes and throws away, and
-a runner that finds its database missing makes it again. A merge has nowhere to put them, since main's other databases are not attached.
+At first a fork did not inherit these databases, on the guess that they hold only what a test runner throws away. But a trainer migrates the test database once, in a prepared branch, and forks that for every rollout.
+
+A branch's databases share its server, so one snapshot is a cut of them all. Each gets a marker of its own with that snapshot, since markers say whose sequences are shared, and one manifest entry makes all the hidden forks.
+A parent with no databases pays no round trip, and forks of main run the old code.
+
+| Option for knowing which databases exist at the instant | Against it |
+|---|---|
+| Catch up with the manifest, then list | A quorum read for every fork, and the list can still change before the cut |
+| A counter in the owner's record | A new stored field, which replicas that replay older entries would count differently |
+| **List from the local copy; the manifest refuses a list that was ever stale** | It scans the branches made since the list was read, for a database that came and went. |
+
+Making the hidden forks only when first opened would save records, but the fork would have to hold its parent's databases and their cuts by a second mechanism.
+
+A merge has nowhere to put them, since main's other databases are not attached.
 
 ## Details
 

@@ -47,7 +47,36 @@ list of its grants, and a merge repeats those that the target has not had. To le
 
 A materialized view that a branch fills gets a table of the branch's own. Main's contents are not versioned: treating them like a table's would copy the whole view at every refresh on main, and make a new generation each time.
 
-Attaching and detaching partitions stay refused. A branch could copy the rows, but a merge would then drop and recreate main's table, without its grants, in place of an instant change.
+## What branches share with main
+
+Descriptions leave out extensions' members, aggregates, operators, casts, range types and text search objects, since every branch uses main's. One view over a user's aggregate, or
+`pg_stat_statements` alone, then made the copy fail to load, and after its first DDL a fork could not list its columns. Describing them would have changed every stored generation
+to record what no branch can change. They are read from main's catalogs for each statement instead, and built in the order of the names that they mention.
+
+## Rules that an empty copy cannot see
+
+The copy lives for one statement, so it knew nothing of the user's transaction, and migrations passed in a fork that fail on main.
+
+| Rule | Kept by |
+|---|---|
+| A new enum label is unusable until commit | The real type is made with the committed labels, and the user's transaction adds the rest, so PostgreSQL enforces it. Finding labels in statements would miss parameters and casts from text. |
+| No `ALTER TABLE` while deferred checks are pending | A branch queues only the checks that fail at first, so a write notes each deferrable key that it touches in a setting, which savepoints roll back. Asking the versions at DDL time would cost writes nothing, but cannot tell what `SET CONSTRAINTS` has already drained. |
+| `CONCURRENTLY` | Written out, as the copy must drop the word. |
+
+The opposite fault is a statement that changes the copy and no description: a function in `pg_temp`, a comment on a view's column, an index on `ONLY` a partitioned table. Each was acknowledged and lost.
+Those are now described or run in the session, and the copy's catalogs are compared before and after, so that the rest of that kind is refused.
+
+## Temporary objects
+
+A temporary function translated once would go stale at the next `ALTER TABLE`, which is when migration scripts call their helpers. The session keeps a holder with the definition as text, and
+each call copies it like any function. Temporary views and triggers are still translated once. One kept reading a table's old side tables after a rewrite, so they are refused once the schema has changed under them.
+
+## Partitions
+
+A tree of partitions is one table to Tine, so attaching or detaching copies that partition's rows between two tables of the branch. Copying the whole tree would have needed no new code in the merge, but partitioned tables are the largest.
+
+Left alone, the merge would drop and recreate main's relation, without its grants. What moves keeps its number, so the merge detaches main's own partition, or keeps the table until it can attach it, and refills it.
+The first test of a table with no key found two faults that `DROP` of a partition had as well: the removals conflicted with rows that the merge itself had just taken away, and a row that was put back cancelled against its own removal and would not have landed.
 
 ## Merging
 

@@ -38,6 +38,11 @@ database: on a fresh fork, on a fork that main has left behind, and after a migr
 - `pg_node_tree` has no input function. The copies hold expressions as text, and `pg_get_expr` returns it.
 - A catalog with under 100 rows is a view over a constant. Making 22 tables and their TOAST files took about 13 ms each on a loaded machine, for every look at a new schema.
 
+- Operators, collations, text search objects and the like are not copied, and their real rows name main's schemas, functions and types. So a scratch database's objects take main's OIDs where main has the same
+  identity. With hashes instead, `pg_dump` of a migrated fork stopped at `schema with OID 2200 does not exist`.
+- A scratch database has only stubs of compiled functions, since its role may not create them, and a dump showed the stubs. Creating real ones there as a superuser would lend that right to a column's default.
+  Main's rows are grafted over the stubs' instead.
+
 ## What failed
 
 - `pg_dump` failed four ways in turn. It selects `tableoid`, which a subquery lacks. It sets
@@ -50,3 +55,5 @@ database: on a fresh fork, on a fork that main has left behind, and after a migr
   The door gives a result its type back.
 - That does not close the leak. `coalesce(NULL::regproc, n)` makes such a value with no cast, and `RAISE` of the record that holds it printed real names.
   Replacing these types by domains over `oid` would close it, but then every place that the rewriter misses prints a number, even for main's tables. It was not built.
+- ActiveRecord's first `'jsonb'::regtype` after a DDL failed with "function does not exist": a transaction hears of functions that another connection has made only when it takes a new lock.
+- JDBC asks the catalogs about the table and column number in a row description, which were those of Tine's views. The binder now carries each result's origin.
