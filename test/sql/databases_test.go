@@ -135,3 +135,18 @@ func TestAForkShowsAllDatabasesAtOneInstant(t *testing.T) {
 		require.Contains(t, []int{0, 1}, count(fork.DatabaseURL())-count(databaseURL(t, fork, "other")))
 	}
 }
+
+func BenchmarkForkWithDatabases(b *testing.B) {
+	prepare(b, people)
+	for _, databases := range []int{0, 3} {
+		parent := shared.Fork(b, "main")
+		for i := range databases {
+			connect(b, parent.DatabaseURL()).must("CREATE DATABASE test" + strconv.Itoa(i))
+		}
+		b.Run(strconv.Itoa(databases), func(b *testing.B) {
+			for b.Loop() {
+				shared.Fork(b, parent.Name)
+			}
+		})
+	}
+}

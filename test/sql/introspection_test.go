@@ -22,7 +22,11 @@ func TestIntrospection(t *testing.T) {
 		require.NoError(t, err)
 		return string(text)
 	}
-	plainURL := prepare(t, read("schema.sql"))
+	setup := read("schema.sql")
+	if len(shared.Plan.Databases()) == 1 { // a row host's catalogs leave out foreign tables
+		setup += read("foreign.sql")
+	}
+	plainURL := prepare(t, setup)
 	forkURL := shared.Fork(t, "main").DatabaseURL()
 	compare := func(t *testing.T) {
 		plain, fork := connect(t, plainURL), connect(t, forkURL)

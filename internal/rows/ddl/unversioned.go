@@ -44,7 +44,7 @@ func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schem
 			c.Functions[i].Comment = ""
 		}
 	}
-	members := map[schema.Name]bool{}
+	members, foreign := map[schema.Name]bool{}, map[schema.Name]bool{}
 	for _, u := range all {
 		name := schema.Name{Schema: u.Schema, Name: u.Name}
 		f := &schema.Function{Object: schema.Object{Name: name}, Kind: u.Kind, Arguments: u.Arguments, Definition: ifPossible(u.Statement)}
@@ -57,15 +57,32 @@ func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schem
 			}
 		case kindForeign:
 			if slices.ContainsFunc(c.Views, func(v *schema.View) bool { return v.Kind == "f" && v.Name == name }) {
-				c.Functions = append(c.Functions, f)
+				c.Functions, foreign[name] = append(c.Functions, f), true
 			}
 		default:
 			c.Functions = append(c.Functions, f)
 		}
 	}
-	c.Views = slices.DeleteFunc(slices.Clone(c.Views), func(v *schema.View) bool { return members[v.Name] })
+	c.Views = slices.DeleteFunc(withoutLost(c.Views, foreign), func(v *schema.View) bool { return members[v.Name] })
 	c.Sequences = slices.DeleteFunc(slices.Clone(c.Sequences), func(s *schema.Sequence) bool { return members[s.Name] })
 	return &c, nil
+}
+
+// withoutLost leaves out the foreign tables that the server does not have, as a row host has none, and the views that read them.
+func withoutLost(views []*schema.View, present map[schema.Name]bool) (kept []*schema.View) {
+	if !slices.ContainsFunc(views, func(v *schema.View) bool { return v.Kind == "f" && !present[v.Name] }) {
+		return slices.Clone(views)
+	}
+	lost := map[schema.Name]bool{}
+	for _, o := range inOrder(appendAll(nil, views)) {
+		v := o.(*schema.View)
+		if v.Kind == "f" && !present[v.Name] || slices.ContainsFunc(mentions(v.Definition), func(name schema.Name) bool { return lost[name] }) {
+			lost[v.Name] = true
+		} else {
+			kept = append(kept, v)
+		}
+	}
+	return kept
 }
 
 var privilegedClauses = regexp.MustCompile(` LEAKPROOF\b| SUPPORT \S+`)

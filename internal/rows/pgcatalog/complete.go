@@ -3,11 +3,13 @@ package pgcatalog
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -22,6 +24,9 @@ func (c *Catalogs) complete(ctx context.Context, d *dump, main *pgx.Conn, users 
 	if err != nil {
 		return err
 	}
+	// On a row host, an object of its own may have the OID by which a branch knows one of main's relations.
+	relations := slices.Collect(maps.Values(relationOIDs(users)))
+	mains = slices.DeleteFunc(mains, func(o object) bool { return c.store.Host() != branch.MainHost && slices.Contains(relations, o.OID) })
 	if err := d.renumber(ctx, main, users, mains); err != nil {
 		return err
 	}

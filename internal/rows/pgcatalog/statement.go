@@ -19,8 +19,8 @@ var replaced = strings.Fields(`pg_get_expr format_type current_schemas current_s
 // takeRelations lists the functions whose first argument, a regclass, may be written as a string.
 var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size pg_relation_is_publishable`)
 
-// followPartitions lists the functions of sql/functions.sql that take a relation in the same way.
-var followPartitions = strings.Fields(`pg_partition_tree pg_partition_root pg_partition_ancestors`)
+// replacedRelations lists the functions of sql/functions.sql that take a relation in the same way.
+var replacedRelations = strings.Fields(`row_security_active pg_partition_tree pg_partition_root pg_partition_ancestors`)
 
 // readsNames matches the other functions that would look any object up in the real catalogs.
 var readsNames = regexp.MustCompile(`^(reg(class|type|proc|procedure|namespace)(in|out)|pg_filenode_relation)$`)
@@ -76,7 +76,7 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 			relation = function("tine_run", "copy_of", relation)
 		}
 		return function("pg_catalog", name, append([]*pg.Node{relation}, call.Args[1:]...)...), err
-	case slices.Contains(followPartitions, name):
+	case slices.Contains(replacedRelations, name):
 		relation, err := s.call("regclass", call.Args[0])
 		if err != nil {
 			return nil, err

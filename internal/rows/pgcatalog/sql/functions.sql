@@ -118,6 +118,11 @@ CREATE FUNCTION {{$s}}.pg_get_serial_sequence(text, text) RETURNS text LANGUAGE 
     FROM {{$s}}.regclass($1) relation
 $$;
 
+-- A branch acts as the owner of every table.
+CREATE FUNCTION {{$s}}.row_security_active(regclass) RETURNS bool LANGUAGE sql STABLE STRICT AS $$
+    SELECT EXISTS (SELECT FROM (TABLE {{$common}}.pg_class UNION ALL TABLE {{$s}}.pg_class) c WHERE oid = $1 AND relrowsecurity AND relforcerowsecurity)
+$$;
+
 -- The server may not have the branch's partitions, or on a row host any of the user's.
 CREATE FUNCTION {{$s}}.pg_partition_ancestors(regclass, OUT relid regclass) RETURNS SETOF regclass LANGUAGE sql STABLE STRICT AS $$
     WITH RECURSIVE up (relation, nested) AS (

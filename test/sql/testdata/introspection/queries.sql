@@ -34,3 +34,4 @@ SET search_path = annex;
 SELECT relname, pg_get_constraintdef(k.oid) FROM pg_class c JOIN pg_constraint k ON conrelid = c.oid WHERE pg_table_is_visible(c.oid) AND contype = 'f';
 SELECT relid::regclass, parentrelid::regclass, isleaf, level, pg_partition_root(relid)::regclass FROM pg_partition_tree('annex."Orders"');
 SELECT relid::regclass FROM pg_partition_ancestors('annex.early');
+SELECT row_security_active('public.orders');

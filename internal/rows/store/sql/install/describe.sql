@@ -322,3 +322,40 @@ BEGIN
     RETURN tine.describe_kind(kind, object) || jsonb_build_object('comment',
         obj_description(object, CASE kind WHEN 'function' THEN 'pg_proc' WHEN 'type' THEN 'pg_type' WHEN 'schema' THEN 'pg_namespace' ELSE 'pg_class' END::name));
 END $$;
+
+-- The user's objects that no description defines, since all branches use main's, with the statements that make them elsewhere.
+CREATE OR REPLACE FUNCTION tine.unversioned() RETURNS TABLE (catalog oid, object oid, home oid, name name, definition text)
+LANGUAGE sql STABLE AS $$
+    SELECT t.tableoid, t.oid, typnamespace, typname, CASE WHEN rngcanonical = 0 THEN format(
+        'CREATE TYPE %s AS RANGE (subtype = %s, subtype_opclass = %s.%I, multirange_type_name = %s%s)', t.oid::regtype, rngsubtype::regtype,
+        opcnamespace::regnamespace, opcname, rngmultitypid::regtype, ', collation = ' || nullif(rngcollation, 0)::regcollation) END
+    FROM pg_range JOIN pg_type t ON t.oid = rngtypid JOIN pg_opclass o ON o.oid = rngsubopc WHERE t.oid >= 16384
+    UNION ALL
+    SELECT p.tableoid, p.oid, pronamespace, proname, format('CREATE AGGREGATE %s.%I (%s) (%s)', pronamespace::regnamespace, proname,
+        coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
+            'sfunc = ' || aggtransfn, 'stype = ' || aggtranstype::regtype, 'initcond = ' || quote_literal(agginitval),
+            'finalfunc = ' || nullif(aggfinalfn, 0)::regproc, CASE WHEN aggfinalextra THEN 'finalfunc_extra' END,
+            'finalfunc_modify = ' || CASE aggfinalmodify WHEN 'r' THEN 'read_only' WHEN 's' THEN 'shareable' ELSE 'read_write' END,
+            CASE WHEN aggkind = 'h' THEN 'hypothetical' END))
+    FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE aggfnoid::oid >= 16384
+    UNION ALL
+    SELECT tableoid, oid, oprnamespace, oprname, format('CREATE OPERATOR %s.%s (%s)', oprnamespace::regnamespace, oprname, concat_ws(', ',
+        'function = ' || oprcode, 'leftarg = ' || nullif(oprleft, 0)::regtype, 'rightarg = ' || oprright::regtype))
+    FROM pg_operator WHERE oid >= 16384 AND oprcode <> 0
+    UNION ALL
+    SELECT tableoid, oid, 11, '', format('CREATE CAST (%s AS %s) %s %s', castsource::regtype, casttarget::regtype,
+        CASE castmethod WHEN 'f' THEN 'WITH FUNCTION ' || castfunc::regprocedure WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,
+        CASE castcontext WHEN 'i' THEN 'AS IMPLICIT' WHEN 'a' THEN 'AS ASSIGNMENT' END)
+    FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+        WHERE t.oid IN (castsource, casttarget) AND NOT tine.is_users(nspname) AND nspname <> 'pg_catalog')
+    UNION ALL
+    SELECT d.tableoid, d.oid, dictnamespace, dictname, format('CREATE TEXT SEARCH DICTIONARY %s (template = %s.%I%s)',
+        d.oid::regdictionary, tmplnamespace::regnamespace, tmplname, ', ' || dictinitoption)
+    FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate WHERE d.oid >= 16384
+    UNION ALL
+    SELECT c.tableoid, c.oid, cfgnamespace, cfgname, format('CREATE TEXT SEARCH CONFIGURATION %s (parser = %s.%I)', c.oid::regconfig, prsnamespace::regnamespace, prsname)
+        || coalesce((SELECT string_agg(format('; ALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH %s', c.oid::regconfig, alias, dictionaries), '' ORDER BY tokid)
+            FROM ts_token_type(cfgparser), LATERAL (SELECT string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno)
+                FROM pg_ts_config_map WHERE mapcfg = c.oid AND maptokentype = tokid) m (dictionaries) WHERE dictionaries IS NOT NULL), '')
+    FROM pg_ts_config c JOIN pg_ts_parser p ON p.oid = cfgparser WHERE c.oid >= 16384
+$$;

@@ -50,11 +50,6 @@ WITH RECURSIVE users AS (
         contypid::regtype, conname, pg_get_expr(conbin, 0)), NULL
     FROM pg_constraint WHERE contypid <> 0 AND contype = 'c' AND NOT tine.in_extension('pg_type', contypid)
     UNION ALL
-    SELECT t.tableoid, t.oid, typnamespace, ARRAY[t.oid::text], CASE WHEN rngcanonical = 0 THEN format(
-        'CREATE TYPE %s AS RANGE (subtype = %s, subtype_opclass = %s.%I, multirange_type_name = %s%s)', t.oid::regtype, rngsubtype::regtype,
-        opcnamespace::regnamespace, opcname, rngmultitypid::regtype, ', collation = ' || nullif(rngcollation, 0)::regcollation) END, NULL
-    FROM pg_range JOIN pg_type t ON t.oid = rngtypid JOIN pg_opclass o ON o.oid = rngsubopc
-    UNION ALL
     -- An immutable function could be called while a superuser's statement is planned.
     SELECT tableoid, oid, pronamespace, ARRAY[prorettype::regtype::text], '', format('%s; ALTER ROUTINE %s SECURITY INVOKER %s; %s',
         pg_get_functiondef(oid), oid::regprocedure, CASE WHEN provolatile = 'i' THEN 'STABLE' END,
@@ -62,32 +57,7 @@ WITH RECURSIVE users AS (
     FROM pg_proc p WHERE oid >= 16384 AND prokind IN ('f', 'w') AND pronamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid)
       AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype) AND oid NOT IN (TABLE reads_tables)
     UNION ALL
-    SELECT p.tableoid, p.oid, pronamespace, NULL, format('CREATE AGGREGATE %s.%I (%s) (%s)', pronamespace::regnamespace, proname,
-        coalesce(nullif(pg_get_function_arguments(p.oid), ''), '*'), concat_ws(', ',
-            'sfunc = ' || aggtransfn, 'stype = ' || aggtranstype::regtype, 'initcond = ' || quote_literal(agginitval),
-            'finalfunc = ' || nullif(aggfinalfn, 0)::regproc, CASE WHEN aggfinalextra THEN 'finalfunc_extra' END,
-            'finalfunc_modify = ' || CASE aggfinalmodify WHEN 'r' THEN 'read_only' WHEN 's' THEN 'shareable' ELSE 'read_write' END,
-            CASE WHEN aggkind = 'h' THEN 'hypothetical' END)), NULL
-    FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE p.oid >= 16384
-    UNION ALL
-    SELECT tableoid, oid, oprnamespace, NULL, format('CREATE OPERATOR %s.%s (%s)', oprnamespace::regnamespace, oprname, concat_ws(', ',
-        'function = ' || oprcode, 'leftarg = ' || nullif(oprleft, 0)::regtype, 'rightarg = ' || oprright::regtype)), NULL
-    FROM pg_operator WHERE oid >= 16384 AND oprcode <> 0
-    UNION ALL
-    SELECT tableoid, oid, 11, NULL, format('CREATE CAST (%s AS %s) %s %s', castsource::regtype, casttarget::regtype,
-        CASE castmethod WHEN 'f' THEN 'WITH FUNCTION ' || castfunc::regprocedure WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,
-        CASE castcontext WHEN 'i' THEN 'AS IMPLICIT' WHEN 'a' THEN 'AS ASSIGNMENT' END), NULL
-    FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND typnamespace NOT IN (TABLE users))
-    UNION ALL
-    SELECT d.tableoid, d.oid, dictnamespace, NULL, format('CREATE TEXT SEARCH DICTIONARY %s (template = %s.%I%s)',
-        d.oid::regdictionary, tmplnamespace::regnamespace, tmplname, ', ' || dictinitoption), NULL
-    FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate
-    UNION ALL
-    SELECT c.tableoid, c.oid, cfgnamespace, NULL, format('CREATE TEXT SEARCH CONFIGURATION %s (parser = %s.%I)', c.oid::regconfig, prsnamespace::regnamespace, prsname)
-        || coalesce((SELECT string_agg(format('; ALTER TEXT SEARCH CONFIGURATION %s ADD MAPPING FOR %I WITH %s', c.oid::regconfig, alias, dictionaries), '' ORDER BY tokid)
-            FROM ts_token_type(cfgparser), LATERAL (SELECT string_agg(mapdict::regdictionary::text, ', ' ORDER BY mapseqno)
-                FROM pg_ts_config_map WHERE mapcfg = c.oid AND maptokentype = tokid) m (dictionaries) WHERE dictionaries IS NOT NULL), ''), NULL
-    FROM pg_ts_config c JOIN pg_ts_parser p ON p.oid = cfgparser WHERE c.oid >= 16384
+    SELECT catalog, object, home, CASE WHEN catalog = 'pg_type'::regclass THEN ARRAY[object::text] END, definition, NULL FROM tine.unversioned()
     UNION ALL
     SELECT tableoid, oid, opcnamespace, NULL, NULL, NULL FROM pg_opclass
     UNION ALL
