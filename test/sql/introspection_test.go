@@ -23,8 +23,8 @@ func TestIntrospection(t *testing.T) {
 		return string(text)
 	}
 	setup := read("schema.sql")
-	if len(shared.Plan.Databases()) == 1 { // a row host's catalogs leave out foreign tables
-		setup += read("foreign.sql")
+	if len(shared.Plan.Databases()) == 1 { // a row host's catalogs leave these out
+		setup += read("unhosted.sql")
 	}
 	plainURL := prepare(t, setup)
 	forkURL := shared.Fork(t, "main").DatabaseURL()

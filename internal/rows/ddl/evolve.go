@@ -21,7 +21,7 @@ type evolution struct {
 
 	next     *schema.Catalog
 	first    []Step // under the old generation
-	labels   []Step // before all others
+	opening  []Step // Tine's own, before all others
 	trusted  []Step
 	rebuilds []rebuild
 	attached *attachment
@@ -143,12 +143,24 @@ func (e *evolution) annex(ctx context.Context, name string) (*schema.Name, error
 	return real, e.tx.QueryRow(ctx, `SELECT tine.create_annex($1)`, e.Branch).Scan(&real.Schema)
 }
 
+// createSequence leaves it to the user's transaction to record the real sequence, or one with an older snapshot could not find it.
+func (e *evolution) createSequence(ctx context.Context, next *schema.Sequence, shape schema.Shape) (err error) {
+	if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
+		return err
+	}
+	var clauses string
+	if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid(), tine.sequence_clauses(`+shape.SQL()+`, $1)`, shape.Start).Scan(&next.OID, &clauses); err != nil {
+		return err
+	}
+	e.opening = append(e.opening, Step{SQL: fmt.Sprintf("INSERT INTO tine.sequences VALUES (%d, %s, %d)", next.OID, schema.Literal(next.Real.SQL()), e.Branch)})
+	_, err = e.tx.Exec(ctx, "CREATE SEQUENCE "+next.Real.SQL()+" "+clauses)
+	return err
+}
+
 func (e *evolution) evolveSequence(ctx context.Context, next, original, before, after *schema.Sequence) error {
 	shape := after.Shape()
 	if original == nil {
-		next.Real = &schema.Name{Name: next.Name.Name}
-		return e.tx.QueryRow(ctx, `SELECT sequence, (parse_ident(local::text))[1] FROM tine.create_sequence($1, $2, `+shape.SQL()+`, $3)`,
-			e.Branch, next.Name.Name, shape.Start).Scan(&next.OID, &next.Real.Schema)
+		return e.createSequence(ctx, next, shape)
 	}
 	next.Real = original.Real
 	restart := "SELECT tine_run.restart(" + next.Arguments()
@@ -211,7 +223,7 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 // assemble registers the generations, and lists the steps that lead through them.
 func (e *evolution) assemble(ctx context.Context) error {
 	own, at := e.Own, e.Catalog
-	e.change.Steps = e.labels
+	e.change.Steps = e.opening
 	enter := func(catalog *schema.Catalog, steps []Step) error {
 		if err := Register(ctx, e.tx, e.Branch, at, catalog); err != nil {
 			return err

@@ -20,7 +20,7 @@ func (e *evolution) createEnum(ctx context.Context, next, original *schema.Type)
 		return err
 	}
 	for _, add := range NewLabels(&schema.Type{Object: schema.Object{Name: *next.Real}, Labels: committed}, next) {
-		e.labels = append(e.labels, Step{SQL: add})
+		e.opening = append(e.opening, Step{SQL: add})
 	}
 	_, err = e.tx.Exec(ctx, "CREATE TYPE "+next.Real.SQL()+" AS ENUM ("+literals(committed)+")")
 	return err

@@ -24,19 +24,21 @@ func (c *Catalogs) complete(ctx context.Context, d *dump, main *pgx.Conn, users 
 	if err != nil {
 		return err
 	}
-	// On a row host, an object of its own may have the OID by which a branch knows one of main's relations.
-	relations := slices.Collect(maps.Values(relationOIDs(users)))
-	mains = slices.DeleteFunc(mains, func(o object) bool { return c.store.Host() != branch.MainHost && slices.Contains(relations, o.OID) })
 	if err := d.renumber(ctx, main, users, mains); err != nil {
 		return err
 	}
 	d.populate(users)
-	compiled := slices.DeleteFunc(mains, func(o object) bool { return !o.Compiled || !d.uses(users, o) })
+	// On a row host, an object of its own may have the OID by which a branch knows one of main's relations.
+	relations := slices.Collect(maps.Values(relationOIDs(users)))
+	compiled := slices.DeleteFunc(mains, func(o object) bool {
+		return !o.Compiled || !d.uses(users, o) || c.store.Host() != branch.MainHost && slices.Contains(relations, o.OID)
+	})
 	if len(compiled) == 0 {
 		return nil
 	}
 	real, err := c.takeDump(ctx, main, compiled, path)
 	if err == nil {
+		real.restoreVolatility(users)
 		d.graft(real, c.tables)
 	}
 	return err
@@ -61,9 +63,28 @@ func (d *dump) graft(other *dump, tables []table) {
 	}
 	for _, t := range append([]table{{Name: "facts", Key: "object"}}, tables...) {
 		result := d.tables[t.Name]
-		key := slices.IndexFunc(result.FieldDescriptions, func(f pgconn.FieldDescription) bool { return f.Name == t.Key })
+		key := fieldOf(result, t.Key)
 		result.Rows = slices.Concat(
 			slices.DeleteFunc(result.Rows, func(row [][]byte) bool { return grafted[string(row[key])] }),
 			slices.DeleteFunc(other.tables[t.Name].Rows, func(row [][]byte) bool { return !grafted[string(row[key])] }))
 	}
+}
+
+// restoreVolatility undoes a row host's precaution of making no function IMMUTABLE.
+func (d *dump) restoreVolatility(users *schema.Catalog) {
+	procs := d.tables["pg_proc"]
+	for _, o := range d.objects {
+		if slices.ContainsFunc(users.Functions, func(f *schema.Function) bool { return f.Name == o.name() && f.Volatility != "i" }) {
+			continue
+		}
+		for _, row := range procs.Rows {
+			if o.Catalog == "pg_proc" && string(row[0]) == fmt.Sprint(o.OID) {
+				row[fieldOf(procs, "provolatile")] = []byte("i")
+			}
+		}
+	}
+}
+
+func fieldOf(result *pgconn.Result, name string) int {
+	return slices.IndexFunc(result.FieldDescriptions, func(f pgconn.FieldDescription) bool { return f.Name == name })
 }

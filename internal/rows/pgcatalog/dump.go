@@ -107,7 +107,7 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 		taken[oid] = true
 	}
 	for _, o := range mains {
-		if _, real := uncopied[o.Catalog]; real || o.Catalog == "pg_namespace" || o.Catalog == "pg_proc" || o.Compiled {
+		if _, real := uncopied[o.Catalog]; real || o.Catalog == "pg_extension" || !taken[o.OID] && (o.Catalog == "pg_namespace" || o.Catalog == "pg_proc" || o.Compiled) {
 			shared[o.key()] = o.OID
 		}
 	}
@@ -139,7 +139,7 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 // populate marks the materialized views that hold rows, as none in a scratch database does.
 func (d *dump) populate(users *schema.Catalog) {
 	classes := d.tables["pg_class"]
-	populated := slices.IndexFunc(classes.FieldDescriptions, func(f pgconn.FieldDescription) bool { return f.Name == "relispopulated" })
+	populated := fieldOf(classes, "relispopulated")
 	for _, view := range users.Views {
 		for _, row := range classes.Rows {
 			if view.Kind == "m" && !view.Unfilled && string(row[0]) == fmt.Sprint(view.OID) {
