@@ -22,7 +22,7 @@ A fork goes on sharing the sequence while its keys are beyond all that it holds,
 |---|---|---|
 | `nextval` in a fork, 20,000 in one statement | 12.5 µs | 19 µs; 23 with 301 sequences |
 | Added to a cut, with one sequence | | 15 µs |
-| With 301 that have not been called, on PostgreSQL 18 and 15 | | 0.9 ms and 6.3 ms. Before 18, only a query reads such a sequence. |
+| With 301 that have not been called, on PostgreSQL 18 and 15 | | 0.9 ms, and 6 to 10 ms. Before 18, only a query reads such a sequence. |
 
 ## What went wrong on the way
 

@@ -175,6 +175,9 @@ func TestForksRefuseWhatTheyShareOnceMainHasChangedIt(t *testing.T) {
 	}
 	main.must(step + `$1 * $2; ALTER DOMAIN small DROP CONSTRAINT small_check`)
 	after := snapshotOf(t, "main")
+	for range shared.Plan.Hosts { // until it has followed main, a row host rightly gives the old answers
+		snapshotOf(t, "main")
+	}
 	for _, query := range queries {
 		require.Contains(t, before.outcome(query), "0A000", query)
 		require.Equal(t, main.outcome(query), after.outcome(query), query)
