@@ -150,7 +150,7 @@ func (r *run) step(statement sqltext.Statement) bool {
 	if r.steps++; r.deep && r.steps%5 == 0 {
 		r.descend()
 	}
-	r.stateful = r.stateful || statement.Has(sqltext.SetsSession|sqltext.ReadsDrawn) && !strings.Contains(statement.Text, "DO $")
+	r.stateful = r.stateful || statement.Kind == sqltext.Listen || statement.Has(sqltext.SetsSession|sqltext.ReadsDrawn) && !strings.Contains(statement.Text, "DO $")
 	sql, i := statement.Text, 0
 	if strings.Contains(sql, "@b") {
 		i = 1
