@@ -56,10 +56,11 @@ func (b *builder) build() Migration {
 		b.after("DROP INDEX %s", index)
 	}
 	for _, p := range created {
-		if p.key != nil && b.faithful {
+		if p.key != nil {
 			b.after("%s", p.create)
-		} else if p.key != nil {
-			b.after("%s", p.create+p.switches)
+		}
+		if p.key != nil && !b.faithful {
+			b.After = append(b.After, keySwitches(p.on, p.key)...)
 		}
 	}
 	b.commentParts(fresh)
@@ -155,7 +156,7 @@ func (b *builder) dropParts() (created []part) {
 			}); i >= 0 {
 				next = created[i]
 			}
-			if next.body != p.body || next.switches != p.switches || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
+			if next.body != p.body || defineSwitches(next.key) != defineSwitches(p.key) || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
 				dropped = append(dropped, p)
 				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
 			} else if stays[next.id()] = true; next.name != p.name {

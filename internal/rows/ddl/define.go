@@ -156,7 +156,6 @@ type part struct {
 	on         schema.Name
 	body       string // its definition, without its own name where that is possible
 	create     string
-	switches   string    // what follows create, where a superuser can run it
 	comments   [2]string // on it, and on the index behind a constraint
 	index      *schema.Index
 	check      *schema.Check
@@ -191,7 +190,7 @@ func (p part) commentTargets() [2]string {
 }
 
 func (p part) define() string {
-	return p.create + p.switches + clause(" -- ", p.comments[0]+p.comments[1])
+	return p.create + defineSwitches(p.key) + clause(" -- ", p.comments[0]+p.comments[1])
 }
 
 func constraint(on schema.Name, name, definition, comment string) part {
@@ -229,7 +228,7 @@ func partsOf(o object) (parts []part) {
 		}
 		for i, key := range h.ForeignKeys {
 			p := constraint(h.Name, key.Name, key.Definition, key.Comment)
-			p.key, p.switches = &h.ForeignKeys[i], keySwitches(h.Name, key)
+			p.key = &h.ForeignKeys[i]
 			parts = append(parts, p)
 		}
 		for _, trigger := range h.Triggers {

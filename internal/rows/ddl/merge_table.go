@@ -65,7 +65,7 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 	merged.Checks = pieces(m, all, byName(name, "constraint", func(c *schema.Check) (string, string) { return c.Name, c.Definition + clause(" -- ", c.Comment) }),
 		func(t *schema.Table) []schema.Check { return t.Checks })
 	merged.ForeignKeys = pieces(m, all, byName(name, "constraint", func(k *schema.ForeignKey) (string, string) {
-		return k.Name, k.Definition + keySwitches(merged.Name, *k) + clause(" -- ", k.Comment)
+		return k.Name, k.Definition + defineSwitches(k) + clause(" -- ", k.Comment)
 	}),
 		func(t *schema.Table) []schema.ForeignKey { return t.ForeignKeys })
 	merged.Triggers = pieces(m, all, byName(name, "trigger", func(g *schema.Trigger) (string, string) {

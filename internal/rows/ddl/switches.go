@@ -17,12 +17,8 @@ import (
 // Enabling and disabling triggers is planned here, without a scratch database. Only a superuser could switch
 // a foreign key's triggers there, and a fixture loader does it twice for every table.
 
-var (
-	//go:embed sql/switch_key.sql
-	switchKeySQL string
-	//go:embed sql/switch_keys.sql
-	switchKeysSQL string
-)
+//go:embed sql/switch_key.sql
+var switchKeySQL string
 
 // switchStates gives the pg_trigger.tgenabled that each form of ALTER TABLE sets.
 var switchStates = map[pg.AlterTableType]string{
@@ -224,9 +220,8 @@ func triggerSwitches(on schema.Name, g schema.Trigger) (sql string) {
 	return sql
 }
 
-// keySwitches is triggerSwitches for a foreign key. It takes a superuser.
-func keySwitches(on schema.Name, key schema.ForeignKey) string {
-	var statements []string
+// keySwitches returns the statements that follow a foreign key's creation. They take a superuser.
+func keySwitches(on schema.Name, key *schema.ForeignKey) (statements []string) {
 	for _, s := range key.Switches {
 		holder, function := on, map[string]string{
 			schema.ChildInsert: "check_ins", schema.ChildUpdate: "check_upd", schema.ParentDelete: "_del", schema.ParentUpdate: "(?<!check)_upd",
@@ -234,12 +229,22 @@ func keySwitches(on schema.Name, key schema.ForeignKey) string {
 		if strings.HasPrefix(s.Event, "parent") {
 			holder = key.Parent
 		}
-		statements = append(statements, fmt.Sprintf(switchKeySQL,
-			schema.Literal(on.SQL()), schema.Literal(key.Name), schema.Literal(cmp.Or(s.Partition, holder).SQL()), function, switchVerbs[s.Enabled]))
-	}
-	if statements == nil {
-		return ""
+		statements = append(statements, "DO "+schema.Literal(fmt.Sprintf(switchKeySQL,
+			schema.Literal(on.SQL()), schema.Literal(key.Name), schema.Literal(cmp.Or(s.Partition, holder).SQL()), function, switchVerbs[s.Enabled])))
 	}
 	slices.Sort(statements)
-	return ";\nDO " + schema.Literal(fmt.Sprintf(switchKeysSQL, schema.Literal(key.Name), strings.Join(statements, "")))
+	return statements
+}
+
+// defineSwitches spells a foreign key's Switches for a definition.
+func defineSwitches(key *schema.ForeignKey) string {
+	if key == nil {
+		return ""
+	}
+	var lines []string
+	for _, s := range key.Switches {
+		lines = append(lines, fmt.Sprintf("\n-- %s on %s%s", switchVerbs[s.Enabled], s.Event, clause(" in ", s.Partition.Name)))
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "")
 }
