@@ -59,7 +59,8 @@ The first version checked a path and then renamed over it, which overwrote any o
 names are exchanged, and the file that came out is checked under `.tine/`, where no writer can find it. A wrong one
 is exchanged back. A read lease, which the kernel refuses while a file is open for writing, catches a writer who has
 opened the file and not yet written. Deletes move the file aside in the same way. A note names the two files that may
-be deleted, so that anything else is kept after a crash.
+be deleted, so that anything else is kept after a crash. A move changes the ctime, which hid an edit that kept size and mtime, so both
+files are also summed before and after it. A lease held across the move would need no reading, but NFS and other users' files give none.
 
 The test of two nodes writing back at once then failed. The first guess was that one recorded a file that the other
 took back, so nodes now take turns, by a lock on the directory. That race is possible, but the test still failed: one node

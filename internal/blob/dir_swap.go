@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,16 +26,21 @@ import (
 // a real path: it is moved aside, where no other writer can find it, and judged
 // there. It is deleted only if it has one of the two tags. Anything else goes
 // back, or beside its path. A note written first lets Recover do so after a crash.
-type swap struct{ Path, Old, New string }
+type swap struct {
+	Path, Old, New string
+	// Sum is the old file's fingerprint. A move hides an edit's ctime, and the rest of a tag can be kept.
+	Sum string
+}
 
 const (
 	asideDir   = "swaps"
 	noteSuffix = ".note"
 	keptInfix  = ".tine-kept-"
+	sumMark    = "#"
 	swapTime   = time.Minute
 	turnWait   = 5 * time.Second
 	// maxNoted bounds the path in a note, which is a symbolic link. A longer one's file is kept in the root.
-	maxNoted = 900
+	maxNoted = 840
 )
 
 // renameFlags and beforeSwap are variables so that tests can play NFS, and an outside writer.
@@ -57,6 +65,28 @@ func tagOf(path string) (string, error) {
 		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	return fileTag(&stat), nil
+}
+
+// fingerprint sums up a file's contents, as far as this user can read them, and its mode, owner and attributes.
+func fingerprint(path string) string {
+	sum := sha256.New()
+	var stat unix.Stat_t
+	_ = unix.Lstat(path, &stat) // what fails is left out, and differs if it does not fail again
+	target, _ := os.Readlink(path)
+	meta, _ := attributes(path)
+	fmt.Fprintf(sum, "%o %d %d %q %q", stat.Mode, stat.Uid, stat.Gid, target, meta)
+	if stat.Mode&unix.S_IFMT == unix.S_IFREG {
+		if file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
+			_, _ = io.Copy(sum, file)
+			file.Close()
+		}
+	}
+	return hex.EncodeToString(sum.Sum(nil)[:16])
+}
+
+// isOld reports whether a file that has been moved is the old one. A note from before 0.3.0 has no Sum.
+func (s swap) isOld(path, tag string) bool {
+	return Identity(tag) == Identity(s.Old) && (s.Sum == "" || fingerprint(path) == s.Sum)
 }
 
 // moveIfFree returns fs.ErrExist unless to is free. NFS takes no flags on a rename, but its link is exclusive.
@@ -93,12 +123,12 @@ func openForWriting(path string) bool {
 }
 
 // check returns ErrChanged unless the file at path is the old one, and will stay so.
-// Moving a file changes its ctime, so one that has been moved is known by its identity.
+// Moving a file changes its ctime, so one that has been moved is known by its identity and fingerprint.
 func (s swap) check(path string, moved bool) error {
 	if s.Old != "" && openForWriting(path) {
 		return fmt.Errorf("%q is open for writing, and so is being %w", s.Path, ErrChanged)
 	}
-	if tag, err := tagOf(path); err != nil || Identity(tag) != Identity(s.Old) || !moved && tag != s.Old {
+	if tag, err := tagOf(path); err != nil || moved && !s.isOld(path, tag) || !moved && tag != s.Old {
 		return cmp.Or(err, Changed(s.Path))
 	}
 	return nil
@@ -119,6 +149,9 @@ func takeTurn(parent *os.File) (end func()) {
 func (d *dir) swap(parent *os.File, s swap, temp string) error {
 	target := inside(parent, filepath.Base(s.Path))
 	fault.Point("blob.replacing")
+	if s.Old != "" {
+		s.Sum = fingerprint(target) // of the old file, if the check that follows passes
+	}
 	defer takeTurn(parent)()
 	err := s.check(target, false)
 	if err != nil {
@@ -128,7 +161,7 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 		err = moveIfFree(temp, target)
 	} else {
 		aside := filepath.Join(d.root, Reserved, asideDir, tempPrefix(s.Path)+rand.Text())
-		note := s.Old + " " + s.New + " "
+		note := s.Old + sumMark + s.Sum + " " + s.New + " "
 		if len(s.Path) <= maxNoted {
 			note += s.Path
 		}
@@ -136,6 +169,9 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 			return err
 		}
 		err = s.run(target, aside, temp)
+		if err == nil {
+			s.Sum = "" // it has just been compared
+		}
 		if err := d.clearAside(s, aside); err != nil {
 			return err
 		}
@@ -186,7 +222,7 @@ func (d *dir) clearAside(s swap, aside string) error {
 	tag, err := tagOf(aside)
 	switch {
 	case err != nil:
-	case tag == "" || Identity(tag) == Identity(s.Old) || Identity(tag) == Identity(s.New):
+	case tag == "" || Identity(tag) == Identity(s.New) || s.isOld(aside, tag):
 		err = os.Remove(aside)
 	default:
 		suffix := keptInfix + aside[len(aside)-8:]
@@ -230,7 +266,8 @@ func (d *dir) clearSwaps(prefix string, age time.Duration) error {
 		var s swap // if power failed before the note was stored, the file is kept in the root
 		note, _ := os.Readlink(aside + noteSuffix)
 		if fields := strings.SplitN(note, " ", 3); len(fields) == 3 {
-			s = swap{Old: fields[0], New: fields[1], Path: fields[2]}
+			s = swap{New: fields[1], Path: fields[2]}
+			s.Old, s.Sum, _ = strings.Cut(fields[0], sumMark)
 		}
 		err = errors.Join(err, d.clearAside(s, aside))
 	}

@@ -49,11 +49,12 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 	if err := unix.Lstat(temp, &built); err != nil {
 		return "", err
 	}
-	tag := fileTag(&built)
+	tag, sum := fileTag(&built), fingerprint(temp)
 	if err := d.swap(parent, swap{Path: item.Path, Old: old, New: tag}, temp); err != nil {
 		return "", err
 	}
-	if moved, _ := tagOf(inside(parent, name)); Identity(moved) == Identity(tag) {
+	// If the file has been edited already, the tag that it had before the move says so.
+	if moved, _ := tagOf(inside(parent, name)); (swap{Old: tag, Sum: sum}).isOld(inside(parent, name), moved) {
 		tag = moved
 	}
 	return tag, parent.Sync()

@@ -28,17 +28,38 @@ func requireText(t *testing.T, path, want string) {
 	require.Equal(t, want, string(text))
 }
 
+func editKeepingTime(t *testing.T, path, text string) {
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+	require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+}
+
+func TestEditJustAfterTheSwapIsNotTakenForTines(t *testing.T) {
+	rename := renameFlags
+	defer func() { renameFlags = rename }()
+	d, path, old := original(t)
+	renameFlags = func(from, to string, flags uint) error {
+		defer editKeepingTime(t, path, "edit")
+		return rename(from, to, flags)
+	}
+	tag, err := d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
+	require.NoError(t, err)
+	require.ErrorIs(t, d.Remove(t.Context(), "f", tag), ErrChanged)
+	requireText(t, path, "edit")
+}
+
 func TestOutsideWriteAfterTheCheckSurvives(t *testing.T) {
 	rename, before := renameFlags, beforeSwap
 	defer func() { renameFlags, beforeSwap = rename, before }()
-	const text = "written outside"
+	const text = "outside!" // as long as the original
 	for _, system := range []string{"local", "nfs"} {
 		if system == "nfs" {
 			renameFlags = func(string, string, uint) error { return unix.EINVAL }
 		}
 		for _, change := range []string{"create", "replace", "remove"} {
-			for _, writer := range []string{"in place", "renaming", "holding open", "none"} {
-				if change == "create" && writer == "holding open" {
+			for _, writer := range []string{"in place", "renaming", "holding open", "keeping time", "none"} {
+				if change == "create" && (writer == "holding open" || writer == "keeping time") {
 					continue
 				}
 				t.Run(fmt.Sprint(system, "/", change, "/", writer), func(t *testing.T) {
@@ -53,6 +74,8 @@ func TestOutsideWriteAfterTheCheckSurvives(t *testing.T) {
 						switch writer {
 						case "in place":
 							err = os.WriteFile(path, []byte(text), 0o644)
+						case "keeping time":
+							editKeepingTime(t, path, text)
 						case "renaming":
 							err = errors.Join(os.WriteFile(path+"~", []byte(text), 0o644), os.Rename(path+"~", path))
 						case "holding open":
@@ -94,7 +117,7 @@ func TestOutsideWriteSurvivesACrashInTheSwap(t *testing.T) {
 	rename, before := renameFlags, beforeSwap
 	defer func() { renameFlags, beforeSwap = rename, before }()
 	d, path, old := original(t)
-	beforeSwap = func() { require.NoError(t, os.WriteFile(path, []byte("written outside"), 0o644)) }
+	beforeSwap = func() { editKeepingTime(t, path, "outside!") }
 	renameFlags = func(from, to string, flags uint) error { panic(rename(from, to, flags)) }
 	require.Panics(t, func() {
 		_, _ = d.Replace(t.Context(), Item{Path: "f", Size: 4, Mode: 0o644}, old, strings.NewReader("tine"))
@@ -103,5 +126,5 @@ func TestOutsideWriteSurvivesACrashInTheSwap(t *testing.T) {
 	require.NoError(t, d.Purge(t.Context()))
 	kept, _ := filepath.Glob(path + keptInfix + "*")
 	require.Len(t, kept, 1)
-	requireText(t, kept[0], "written outside")
+	requireText(t, kept[0], "outside!")
 }
