@@ -51,6 +51,8 @@ type Entry struct {
 	// Vouched says that a setuid or setgid bit, or a capability, came from the real
 	// tree with these contents, this mode and this owner. Only then is it written out.
 	Vouched bool `cbor:"13,keyasint,omitempty"`
+	// Owned says that the owner is that of a real path, and so must not be lost on the way back.
+	Owned bool `cbor:"15,keyasint,omitempty"`
 	// Relabeled says that the user's attributes in Meta were changed through Tine, and so replace the real path's.
 	Relabeled bool `cbor:"14,keyasint,omitempty"`
 

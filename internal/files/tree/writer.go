@@ -113,6 +113,7 @@ func (w *writer) edit(path string, old *index.Entry, edit *filewire.Edit) error 
 		entry.GID = *edit.GID
 	}
 	entry.Vouched = old.Vouched && !edit.ChangesContents() && sameAttributes(old, &entry)
+	entry.Owned = old.Owned && old.UID == entry.UID && old.GID == entry.GID
 	if edit.Xattr != nil {
 		meta, err := edit.Xattr.Apply(old.Meta)
 		if err != nil {

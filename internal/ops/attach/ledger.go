@@ -215,7 +215,7 @@ func (m *mirror) adopted(item *blob.Item, extents []blob.Extent, digest string) 
 	if m.space == index.Files {
 		entry.Mode, entry.UID, entry.GID, entry.Inode, entry.Changed = item.Mode, item.UID, item.GID, filewire.NewInode(), entry.Modified
 		entry.Target, entry.Size = item.Target, item.Size+int64(len(item.Target))
-		entry.Meta, entry.Vouched = item.Meta, blob.Privileged(*item)
+		entry.Meta, entry.Vouched, entry.Owned = item.Meta, blob.Privileged(*item), true
 	} else {
 		entry.ETag, entry.Meta = item.Tag, bucket.Adopted(item.Meta)
 	}
@@ -229,7 +229,8 @@ func (m *mirror) itemOf(name string, e *index.Entry) blob.Item {
 	item := blob.Item{
 		Path: name, Size: blob.Size(e.Extents), Modified: time.Unix(0, e.Modified),
 		Mode: e.Mode, UID: e.UID, GID: e.GID, Target: e.Target, Meta: e.Meta,
-		KeepAttributes: m.space == index.Files, KeepOwner: slices.ContainsFunc(e.Extents, func(e blob.Extent) bool { return e.Original != nil }),
+		KeepAttributes: m.space == index.Files,
+		KeepOwner:      e.Owned || slices.ContainsFunc(e.Extents, func(e blob.Extent) bool { return e.Original != nil }),
 	}
 	if m.space == index.Objects {
 		item.Meta = bucket.Headers(e.Meta)
