@@ -23,5 +23,9 @@ One run took 4.0 s and 8,207 descriptors, on 32 cores at a load of about 60.
 
 Lines appended from two mounts tore. The mount did commit each request at the true end of the file. But a buffered write that
 ends in a page which the kernel has not read comes as two requests, and another thread's `close` could commit between them.
-No request says that more of its `write` is to come, so waiting would be a guess. Descriptors with `O_APPEND` use
-direct I/O instead, where a write is one request up to the 1 MiB that FUSE allows.
+Descriptors with `O_APPEND` now use direct I/O, where a write is one request up to the 1 MiB that FUSE allows.
+
+That left larger writes, and `O_APPEND` set by `fcntl`. No request says that more of its `write` is to come, but the kernel cuts in few places:
+at the largest size, and in the page cache after a partial page. The largest size is now 1,044,480 bytes, which no program picks, and a draft that
+ends in such a place is not committed until the next piece, the writer's own `close` or `fsync`, or five seconds. Two cuts leave no trace: direct I/O
+after 256 pages of a `writev`'s small buffers, and the page cache where the caller's memory has to be paged in.

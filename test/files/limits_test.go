@@ -18,8 +18,15 @@ import (
 )
 
 // Each close commits whatever the mount's other writers have sent so far.
-func TestAppendsAcrossPagesStayWhole(t *testing.T) {
-	const writers, lines, length = 8, 60, 70_001
+func TestAppendsStayWhole(t *testing.T) {
+	t.Run("across pages", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, os.O_APPEND) })
+	t.Run("after fcntl", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, 0) })
+	t.Run("across requests", func(t *testing.T) { appendsStayWhole(t, 3, 2_500_001, 0) })
+	t.Run("larger than a commit", func(t *testing.T) { appendsStayWhole(t, 1, 17_000_001, os.O_APPEND) })
+}
+
+func appendsStayWhole(t *testing.T, lines, length, flags int) {
+	const writers = 8
 	b := fork(t, "main")
 	dirs := []string{mounted(t, b), mounted(t, b)}
 	var appending sync.WaitGroup
@@ -27,8 +34,10 @@ func TestAppendsAcrossPagesStayWhole(t *testing.T) {
 		appending.Go(func() {
 			line := append(bytes.Repeat([]byte{byte('a' + writer)}, length-1), '\n')
 			for range lines {
-				file, err := os.OpenFile(dirs[writer%2]+"/log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+				file, err := os.OpenFile(dirs[writer%2]+"/log", os.O_WRONLY|os.O_CREATE|flags, 0o644)
 				if assert.NoError(t, err) {
+					_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_APPEND)
+					assert.NoError(t, err)
 					_, err = file.Write(line)
 					assert.NoError(t, err)
 					assert.NoError(t, file.Close())

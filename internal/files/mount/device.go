@@ -16,7 +16,7 @@ const (
 	headroom    = 4096
 	smallSize   = 4096 + headroom
 
-	opRead, opGetXattr, opListXattr, opReadDir = 15, 22, 23, 28
+	opRead, opGetXattr, opListXattr, opInit, opReadDir = 15, 22, 23, 26, 28
 )
 
 var (
@@ -142,7 +142,8 @@ func (d *device) answer(request []byte) {
 	small := smallBuffers.Get().(*[smallSize]byte)
 	defer smallBuffers.Put(small)
 	reply := small[:]
-	switch op := binary.NativeEndian.Uint32(request[4:]); {
+	op := binary.NativeEndian.Uint32(request[4:])
+	switch {
 	case op == opRead || op == opReadDir || op == opGetXattr || op == opListXattr:
 		request, reply = small[:copy(small[:], request)], large[:]
 		defer largeBuffers.Put(large)
@@ -153,7 +154,11 @@ func (d *device) answer(request []byte) {
 		defer largeBuffers.Put(large)
 	}
 	n, _ := d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
-	if d.lock.Unlock(); n > 0 {
+	d.lock.Unlock()
+	if op == opInit {
+		limitPieces(reply[:n])
+	}
+	if n > 0 {
 		d.beforeReply()
 		_, _ = d.queue.transfer(unix.SYS_WRITE, reply[:n]) // fails if the caller has gone
 	}

@@ -8,7 +8,10 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-const maxDraftWrites = 1024
+const (
+	maxDraftWrites = 1024
+	maxDraftBytes  = filewire.MaxWrite
+)
 
 // draft is the edits to a file that are not committed yet. It is kept as the
 // Edit that will commit it, and so can lie over whichever version is current.
@@ -20,15 +23,21 @@ type draft struct {
 	author  uint32 // the thread that last wrote
 	timer   *time.Timer
 	owner   *change // that is committing it
+
+	unfinished bool // its last write is an append that may have a sequel
+	due        bool // somebody is waiting to commit it
 }
 
 func (d *draft) full() bool {
-	return d.bytes >= filewire.MaxWrite || len(d.edit.Writes) >= maxDraftWrites
+	return d.bytes >= maxDraftBytes || len(d.edit.Writes) >= maxDraftWrites
 }
 
 // takes reports whether a write of that kind can join the draft.
 func (d *draft) takes(appending bool) bool {
-	return !d.full() && (d.edit.Append == appending || len(d.edit.Writes) == 0 && d.edit.Extend == 0)
+	if appending && d.held() {
+		return true
+	}
+	return !d.full() && (!appending || !d.due) && (d.edit.Append == appending || len(d.edit.Writes) == 0 && d.edit.Extend == 0)
 }
 
 // kept returns how much of the committed file shows, and where the writes count from.

@@ -21,15 +21,6 @@ func (m *fileSystem) newHandle(kind uint64) uint64 {
 	return m.lastID<<1 | kind
 }
 
-// appendFlags has the kernel pass on each append in one request. Through the page
-// cache it would cut one at a page's edge, and a commit could fall between the halves.
-func appendFlags(openFlags uint32) uint32 {
-	if openFlags&syscall.O_APPEND != 0 {
-		return fuse.FOPEN_DIRECT_IO
-	}
-	return 0
-}
-
 func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return m.status(m.open(m.nodes[in.NodeId], in, out))
 }
@@ -138,6 +129,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	if d.author = in.Pid; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
+	d.unfinished = appending && mayHaveSequel(in)
 	for _, part := range data {
 		d.write(off, part, appending)
 		off += int64(len(part))
@@ -150,6 +142,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	n := m.nodes[in.NodeId]
 	var err error
 	if in.Fh&1 == writeHandle {
+		n.noteIdle(in.Pid)
 		err = m.flush(n)
 		m.noteClose(in.Pid, n)
 	}
@@ -158,7 +151,9 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 }
 
 func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return m.status(m.flush(m.nodes[in.NodeId]))
+	n := m.nodes[in.NodeId]
+	n.noteIdle(in.Pid)
+	return m.status(m.flush(n))
 }
 
 func (m *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {

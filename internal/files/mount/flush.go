@@ -42,6 +42,7 @@ const maxChases = 8
 // flush commits n's draft.
 func (m *fileSystem) flush(n *node) error {
 	for chases := 0; n.draft != nil; chases++ {
+		m.awaitSequel(n)
 		moved, err := m.commitDraft(n, chases < maxChases)
 		if !moved {
 			return cmp.Or(err, n.failed)
@@ -54,9 +55,9 @@ func (m *fileSystem) flush(n *node) error {
 // commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
 func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool, err error) {
 	c := &change{}
-	var d *draft
+	d := n.draft // a later one may be in the middle of an append
 	c.prepare = func() ([]filewire.Op, error) {
-		if d = n.draft; d == nil || d.owner != nil && d.owner != c {
+		if d == nil || d != n.draft || d.owner != nil && d.owner != c {
 			d = nil // an earlier change has it
 			return nil, nil
 		}

@@ -73,6 +73,12 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 // ErrUnavailable, its Ops have not been applied and never will be.
 func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, error) {
 	_, _ = rand.Read(request.ID[:])
+	request.Ops = slices.Clone(request.Ops)
+	for i := range request.Ops {
+		if err := s.storeAhead(ctx, &request.Ops[i].Edit); err != nil {
+			return nil, err
+		}
+	}
 	reply, lost, refusal := call(ctx, s, ApplyCall, request)
 	if refusal == nil || !lost || errors.Is(refusal, branch.ErrUnavailable) ||
 		errors.Is(refusal, branch.ErrReadOnly) || errors.Is(refusal, branch.ErrDenied) {
@@ -90,6 +96,27 @@ func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, 
 		return reply, nil
 	}
 	return nil, refusal
+}
+
+// storeAhead stores the bytes of an edit that is too large for one call, and has it point to them.
+func (s Session) storeAhead(ctx context.Context, edit *Edit) error {
+	if edit.Bytes() <= MaxWrite+MaxWrite/4 {
+		return nil
+	}
+	var writes []Write
+	for _, write := range edit.Writes {
+		for len(write.Data) > MaxWrite {
+			stored, err := Call(ctx, s, StoreCall, write.Data[:MaxWrite])
+			if err != nil {
+				return err
+			}
+			writes = append(writes, Write{Offset: write.Offset, Stored: stored})
+			write.Offset, write.Data = write.Offset+MaxWrite, write.Data[MaxWrite:]
+		}
+		writes = append(writes, write)
+	}
+	edit.Writes = writes
+	return nil
 }
 
 // ReadExtent returns n bytes at off in the i'th extent of file.
