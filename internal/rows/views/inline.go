@@ -16,6 +16,15 @@ type Read struct {
 	Few    bool     // an index will find just a few rows
 	Order  *Order
 	Whole  bool // no index can help
+
+	Searches []Search // for Few
+}
+
+// A Search is a condition that can fail, but not on a live row while main has an index on its expression.
+type Search struct {
+	Condition  string           // on a row u of the layers
+	Expression string           // as the catalog has it
+	Columns    []*schema.Column // that it names
 }
 
 // Order is a query for the first rows of one table.

@@ -7,6 +7,8 @@ CREATE FUNCTION wipe() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'UPDATE pub
 CREATE FUNCTION peek() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE found text; BEGIN EXECUTE 'SELECT string_agg(note, '' '') FROM public.notes' INTO found; RETURN found; END $$;
 CREATE FUNCTION tell(note text) RETURNS bool LANGUAGE plpgsql COST 0.0001 AS $$ BEGIN RAISE NOTICE '%', note; RETURN true; END $$;
+CREATE DOMAIN relation AS regclass;
+CREATE TABLE named (r regclass, f regproc);
 GRANT ALL ON notes, all_notes TO PUBLIC;
 -- fork
 -- Predicates that could run before the visibility test.
@@ -38,6 +40,16 @@ SELECT * FROM pg_policies;
 SELECT n::oid::regclass, n::oid::regproc, n::oid::regtype FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT ARRAY[n::oid::regclass], (n::oid::regproc, 1) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT regproc(n::oid), ARRAY[n::oid]::regclass[] FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
+INSERT INTO named SELECT n::oid, n::oid FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n RETURNING *, named::text;
+INSERT INTO named SELECT * FROM (SELECT n, n FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n) s RETURNING *;
+INSERT INTO named (r) SELECT n FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n UNION SELECT 0 RETURNING *;
+WITH w AS (INSERT INTO named (r) SELECT n FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n RETURNING named) SELECT * FROM w;
+SELECT s FROM (SELECT n FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n UNION ALL SELECT 'notes'::regclass) s;
+SELECT s FROM (SELECT coalesce(NULL::regclass, n), n::relation FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n) s;
+SELECT ROW(n, n)::named, format('(%s,)', n)::named FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
+SELECT jsonb_populate_record(NULL::named, jsonb_build_object('r', n)) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
+SELECT s FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n, jsonb_to_record(jsonb_build_object('r', n)) s (r regclass);
+SELECT s FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n, xmltable('a' PASSING xmlelement(NAME a, n) COLUMNS r regclass PATH '.') s;
 SELECT regprocout(n::oid) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT pg_get_functiondef(n::oid), pg_get_viewdef(n::oid) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT pg_describe_object(1259, n::oid, 0) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;

@@ -24,8 +24,8 @@ type Expression struct {
 	Value
 	// Runs are the functions that the node may itself call, apart from those of its operands.
 	Runs []*Function
-	// Own are the functions of the catalog that a call may mean.
-	Own []*schema.Function
+	// Routines are the functions of the catalog that a call may mean.
+	Routines []*schema.Function
 	// Casts are those that its context may apply to its value, to make it a Wanted.
 	Casts  []*Function
 	Wanted *Type
@@ -54,6 +54,8 @@ type Result struct {
 	Scope
 	// Named are the functions that the statement may call by their names. Implied are the rest: those behind operators and casts.
 	Named, Implied []*Function
+	// Unwritten are the types to which a whole column of a query is converted, with no expression to hold a cast.
+	Unwritten []*Type
 
 	nodes      map[any]*Expression
 	columns    map[proto.Message][]Column

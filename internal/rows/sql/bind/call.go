@@ -20,14 +20,14 @@ func (b *binder) call(f *pg.FuncCall, e *Expression, in *level) Value {
 	b.walkAll(in, f.AggOrder, f.Over.GetPartitionClause(), f.Over.GetOrderClause(), []*pg.Node{f.Over.GetStartOffset(), f.Over.GetEndOffset()})
 	b.conditions(in, f.AggFilter)
 
-	e.Own = b.OwnFunctions(name)
+	e.Routines = b.OwnFunctions(name)
 	count := len(args)
 	if f.AggWithinGroup {
 		count += len(f.AggOrder)
 	}
 	var all []candidate
 	for _, function := range b.functions[name.Name] {
-		if function.Users && !b.runsAsItIs(function, e.Own) {
+		if function.Users && !b.runsAsItIs(function, e.Routines) {
 			continue
 		}
 		if c, ok := function.taking(count, f.FuncVariadic); ok {
@@ -40,9 +40,9 @@ func (b *binder) call(f *pg.FuncCall, e *Expression, in *level) Value {
 	}
 	positional := !f.AggWithinGroup && !slices.ContainsFunc(f.Args, func(n *pg.Node) bool { return n.GetNamedArgExpr() != nil })
 	switch {
-	case len(e.Own) > 0:
+	case len(e.Routines) > 0:
 		e.Runs = union(e.Runs, Unknown)
-		return b.ownResult(e.Own, slices.ContainsFunc(candidates, func(c candidate) bool { return !c.function.Users }))
+		return b.ownResult(e.Routines, slices.ContainsFunc(candidates, func(c candidate) bool { return !c.function.Users }))
 	case !positional, len(args) == 1 && b.mayCast(name, args[0], candidates):
 		e.Runs = union(e.Runs, Unknown)
 		return Value{}

@@ -108,7 +108,7 @@ func (b *binder) literal(c *pg.A_Const) Value {
 	case c.GetBsval() != nil:
 		return b.core("bit")
 	case c.GetFval() == nil:
-		return Value{Untyped: true}
+		return Value{Untyped: true, Null: c.Isnull}
 	}
 	switch whole, err := strconv.ParseInt(c.GetFval().Fval, 0, 64); {
 	case err == nil && int64(int32(whole)) == whole:

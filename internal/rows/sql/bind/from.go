@@ -272,7 +272,7 @@ func (b *binder) resultName(call *pg.Node) string {
 
 // namesItsResult reports whether a function of the catalog's may have such a parameter.
 func (b *binder) namesItsResult(call *pg.Node) bool {
-	return slices.ContainsFunc(b.at(call).Own, func(f *schema.Function) bool { return namedResult.MatchString(f.Arguments + " " + f.Result) })
+	return slices.ContainsFunc(b.at(call).Routines, func(f *schema.Function) bool { return namedResult.MatchString(f.Arguments + " " + f.Result) })
 }
 
 // join gives e what USING or NATURAL runs, to compare the columns and to merge them.

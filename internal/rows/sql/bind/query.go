@@ -97,10 +97,21 @@ func (b *binder) combine(left, right []Column) []Column {
 		results[i].Value = Value{}
 		if len(right) == len(left) {
 			results[i].Value = b.common(left[i].Value, right[i].Value)
+			b.convertColumn(left[i].Value, cmp.Or(results[i].Type, right[i].Type))
+			b.convertColumn(right[i].Value, cmp.Or(results[i].Type, left[i].Type))
 		}
 		results[i].Origin = Origin{}
 	}
 	return results
+}
+
+func (b *binder) convertColumn(from Value, to *Type) {
+	if to != nil && from.Type != to && !from.Null {
+		b.result.Unwritten = append(b.result.Unwritten, to)
+	}
+	if to != nil && from.Type != nil {
+		b.result.Implied = union(b.result.Implied, b.castsOf(from, to)...)
+	}
 }
 
 func (b *binder) values(rows []*pg.Node, in *level) []Column {
@@ -286,8 +297,13 @@ func (b *binder) insert(s *pg.InsertStmt, outer *level) []Column {
 	b.walkAll(in, s.Cols)
 	if source := s.SelectStmt.GetSelectStmt(); source != nil {
 		b.at(s.SelectStmt)
-		b.selection(source, in.showing(nil), nil)
-		types := target.inserted(s.Cols)
+		results, types := b.selection(source, in.showing(nil), nil), target.inserted(s.Cols)
+		if source.Larg != nil || slices.ContainsFunc(source.TargetList, func(n *pg.Node) bool { return syntax.IsStar(n.GetResTarget().Val) }) {
+			results = append(slices.Clip(results), make([]Column, len(types))...)
+			for i, to := range types {
+				b.convertColumn(results[i].Value, to.Type)
+			}
+		}
 		b.assignRow(source.TargetList, types)
 		for _, row := range source.ValuesLists {
 			b.assignRow(row.GetList().GetItems(), types)

@@ -52,6 +52,7 @@ type Value struct {
 	Type *Type
 	// Untyped marks a literal or parameter that takes the type which its context wants.
 	Untyped bool
+	Null    bool // it is the literal NULL
 	// Fickle marks a parameter whose uses want different types, of which PostgreSQL will pick one.
 	Fickle bool
 	// Own marks a value of a domain.

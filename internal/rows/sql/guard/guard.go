@@ -15,6 +15,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -50,6 +51,9 @@ func (g *Guard) Select(s *pg.SelectStmt, exposed bool) {
 		g.results(s)
 	}
 	s.FromClause = g.From(s.FromClause, s.WhereClause)
+	if len(s.FromClause) == 1 && len(s.GroupClause) == 0 && slices.ContainsFunc(slices.Concat(s.TargetList, s.SortClause, []*pg.Node{s.HavingClause}), g.seeksUnsafely) {
+		s.FromClause = append(s.FromClause, oneRow(g.fresh("guard"))) // which a join rules out
+	}
 	for _, term := range syntax.Conjuncts(s.HavingClause) {
 		if !g.Safe(term) { // without an aggregate, it would be moved to WHERE
 			term.Node = syntax.Expression("CASE WHEN pg_catalog.count(*) IS NOT NULL THEN $1 END", &pg.Node{Node: term.Node}).Node
@@ -73,13 +77,20 @@ func (g *Guard) From(from []*pg.Node, where *pg.Node) []*pg.Node {
 			*side = pg.MakeJoinExprNode(pg.JoinType_JOIN_INNER, *side, g.guard(part), nil)
 		}
 	}
-	var checks []*pg.Node
+	var checks, added []*pg.Node
 	for _, part := range g.unsafeParts(where, &checks) {
+		if slices.Contains(syntax.Conjuncts(where), part) {
+			added = append(added, g.likeAnyhow(part, &checks))
+		}
 		from = append(from, g.guard(part))
 	}
 	if len(checks) > 0 { // a subquery with no columns is tested once, before the scans
-		test := syntax.Expression("(SELECT pg_catalog.num_nulls($1) >= 0)", &pg.Node{Node: &pg.Node_RowExpr{RowExpr: &pg.RowExpr{Args: checks, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}}})
-		where.Node = syntax.And(&pg.Node{Node: where.Node}, test).Node
+		row := syntax.Expression("ROW()")
+		row.GetRowExpr().Args = checks
+		added = append(added, syntax.Expression("(SELECT pg_catalog.num_nulls($1) >= 0)", row))
+	}
+	if more := syntax.And(added...); more != nil {
+		where.Node = syntax.And(&pg.Node{Node: where.Node}, more).Node
 	}
 	return from
 }
@@ -91,7 +102,19 @@ func (g *Guard) guard(e *pg.Node) *pg.Node {
 		otherwise = " ELSE " + syntax.DeparseExpression(e)
 	}
 	e.Node = syntax.Expression("CASE WHEN "+name+".* IS NOT NULL THEN $1"+otherwise+" END", &pg.Node{Node: e.Node}).Node
-	return syntax.FromItem("(SELECT OFFSET 0) %s", name)
+	return oneRow(name)
+}
+
+func oneRow(name string) *pg.Node { return syntax.FromItem("(SELECT OFFSET 0) %s", name) }
+
+// seeksUnsafely reports whether e has an aggregate like max(x), which PostgreSQL may answer by scanning for x IS NOT NULL.
+func (g *Guard) seeksUnsafely(e *pg.Node) bool {
+	return syntax.Contains(e, func(n *pg.Node) bool {
+		call := n.GetFuncCall()
+		seeks := slices.Contains([]string{"min", "max", "bool_and", "bool_or", "every"}, syntax.Qualified(call.GetFuncname()).Name) ||
+			slices.ContainsFunc(g.bound.Of(n).Routines, func(f *schema.Function) bool { return f.Kind == "a" })
+		return seeks && !g.Safe(call.Args...)
+	})
 }
 
 // unsafeParts returns what must be guarded in a condition.

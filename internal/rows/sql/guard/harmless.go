@@ -80,12 +80,14 @@ func ordered(t *bind.Type) bool {
 	return t.Kind == "e" || t.Schema == "pg_catalog" && t.Kind != "p" && (t.Ordered || t.Kind != "b" || t.Is("varchar", "cidr"))
 }
 
+// Matching recurses at each wildcard.
+const longestPattern = 1000
+
 // literalPattern returns the second of two operands, if it is a short string.
 func literalPattern(operands []*pg.Node) (string, bool) {
-	const longest = 1000 // matching recurses at each wildcard
 	if len(operands) != 2 {
 		return "", false
 	}
 	text := operands[1].GetAConst().GetSval()
-	return text.GetSval(), text != nil && len(text.Sval) <= longest
+	return text.GetSval(), text != nil && len(text.Sval) <= longestPattern
 }

@@ -42,6 +42,8 @@ func readClasses(text string) map[protoreflect.FullName]class {
 	return classes
 }
 
+const maxResults = 1664
+
 func allowed(d protoreflect.Descriptor) bool {
 	return classes[d.FullName()] == honoured || classes[d.FullName()] == irrelevant
 }
@@ -66,6 +68,9 @@ func checkMessage(m proto.Message, statement *pg.Node) {
 	}
 	if merge, ok := m.(*pg.MergeStmt); ok && merge.WithClause.GetRecursive() { // PostgreSQL will not see the MERGE
 		panic(sqlstate.Errorf(sqlstate.Syntax, "WITH RECURSIVE is not supported for MERGE statement"))
+	}
+	if s, ok := m.(*pg.SelectStmt); ok && len(s.TargetList) > maxResults { // before any star is spelled out
+		panic(sqlstate.Errorf("54011", "target lists can have at most %d entries", maxResults))
 	}
 	syntax.EachChild(m, func(child proto.Message) { checkMessage(child, statement) })
 }

@@ -18,7 +18,7 @@ var (
 	namesAlias = regexp.MustCompile(`(?i)reg(class|type|proc|namespace)`)
 	fillsRow   = regexp.MustCompile(`populate_record|_to_record`)
 
-	errHiddenAlias = sqlstate.Hinted(unsupported("reading a regclass or the like from the text of a row"), "Cast each such value by itself.")
+	errHiddenAlias = sqlstate.Hinted(unsupported("making a regclass or the like with no cast of its own"), "Select each such value by itself, and cast it.")
 )
 
 // aliasOfOID returns the name of a type that is one of spelledTypes, or "".
@@ -50,6 +50,9 @@ func (t *Translation) castToNames(statement *pg.Node) {
 			panic(errHiddenAlias)
 		}
 	}
+	if slices.ContainsFunc(t.bound.Unwritten, func(to *bind.Type) bool { return aliasOfOID(to) != "" || holdsAlias(to) }) {
+		panic(errHiddenAlias)
+	}
 	type conversion struct {
 		value *pg.Node
 		to    *bind.Type
@@ -60,7 +63,7 @@ func (t *Translation) castToNames(statement *pg.Node) {
 		if cast := n.GetTypeCast(); cast != nil && spelledType(cast.TypeName) == "" { // to a domain or a row
 			found = append(found, conversion{cast.Arg, known.Type})
 		}
-		if fillsRow.MatchString(qualified(call.GetFuncname()).Name) && holdsAlias(known.Type) {
+		if fillsRow.MatchString(qualified(call.GetFuncname()).Name) && holdsAlias(known.Type) || t.readsAlias(n) {
 			panic(errHiddenAlias)
 		}
 		found = append(found, conversion{n, known.Wanted})
@@ -69,6 +72,23 @@ func (t *Translation) castToNames(statement *pg.Node) {
 	for _, c := range found {
 		t.convert(c.value, c.to)
 	}
+}
+
+// readsAlias reports whether a node names such a type for what it takes out of JSON or XML.
+func (t *Translation) readsAlias(n *pg.Node) bool {
+	names := []*pg.TypeName{n.GetRangeTableFuncCol().GetTypeName(), n.GetJsonTableColumn().GetTypeName(), n.GetJsonFuncExpr().GetOutput().GetTypeName()}
+	if f := n.GetRangeFunction(); f != nil && contains(f, func(part *pg.Node) bool {
+		return fillsRow.MatchString(qualified(part.GetFuncCall().GetFuncname()).Name)
+	}) {
+		inspect(f, func(part *pg.Node) bool {
+			names = append(names, part.GetColumnDef().GetTypeName())
+			return true
+		})
+	}
+	return slices.ContainsFunc(names, func(name *pg.TypeName) bool {
+		to := t.bound.Type(name).Type
+		return aliasOfOID(to) != "" || holdsAlias(to)
+	})
 }
 
 func (t *Translation) convert(value *pg.Node, to *bind.Type) {

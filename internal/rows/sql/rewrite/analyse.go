@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -87,7 +88,7 @@ func (t *Translation) survey(statement *pg.Node) {
 		case *pg.Node_RangeVar:
 			t.guarding = t.guarding || !t.resolve(schema.Name{Schema: v.RangeVar.Schemaname, Name: v.RangeVar.Relname}).System
 		case *pg.Node_FuncCall:
-			t.guarding = t.guarding || len(t.bound.Of(n).Own) > 0
+			t.guarding = t.guarding || len(t.bound.Of(n).Routines) > 0
 		case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
 			writes++
 		}
@@ -105,7 +106,11 @@ func (t *Translation) guardFrom(from []*pg.Node, where *pg.Node) []*pg.Node {
 }
 
 // twin copies a part of the statement. Unlike a clone, it is guarded no more than the original.
-func (t *Translation) twin(n *pg.Node) *pg.Node { return t.guards.Clone(n) }
+func (t *Translation) twin(n *pg.Node) *pg.Node {
+	t.lookups += 4 * proto.Size(n) // each WHEN of a MERGE repeats all the earlier ones
+	t.spend()
+	return t.guards.Clone(n)
+}
 
 func (t *Translation) aggregates(e *pg.Node) bool { return t.scope().Aggregates(e) }
 

@@ -14,7 +14,7 @@ func (t *Translation) spend() {
 	if t.lookups > maxLookups {
 		panic(bind.ErrTooComplex)
 	}
-	if t.lookups%256 == 0 && t.Context.Err() != nil {
+	if t.Context.Err() != nil {
 		panic(t.Context.Err())
 	}
 }

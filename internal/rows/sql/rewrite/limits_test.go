@@ -35,6 +35,12 @@ func TestViewsThatNeverEnd(t *testing.T) {
 	require.Equal(t, sqlstate.TooComplex, s.outcome(doubling+" SELECT * FROM c60, t FOR UPDATE OF t"))
 }
 
+func TestAMergeOfManyClausesIsRefused(t *testing.T) {
+	w := newWorld(t, smallSchema, Options{})
+	sql := "MERGE INTO a USING b ON true" + strings.Repeat(" WHEN MATCHED AND a.n + b.n + a.id + b.id = 1 THEN DELETE", 2000)
+	require.Equal(t, sqlstate.TooComplex, w.open(w.fork(w.root)).outcome(sql))
+}
+
 // Each of these would overflow the parser's stack, and hides its depth among keywords.
 func TestDepthCannotBeHidden(t *testing.T) {
 	w := newWorld(t, ``, Options{})

@@ -61,7 +61,8 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 		read := views.Read{Params: params, Key: src.key(pinned)}
 		src.few = read.Key != nil || src.indexed(pinned)
 		if read.Key == nil {
-			read.Few = src.few || src.indexed(src.listed(sources)) || t.stopsEarly(s)
+			read.Searches = t.searches(src, s.WhereClause)
+			read.Few = src.few || len(read.Searches) > 0 || src.indexed(src.listed(sources)) || t.stopsEarly(s)
 			if len(sources) == 1 && !src.few {
 				read.Order = t.order(s, src)
 				read.Whole = read.Order == nil && !read.Few && !src.mayUseIndex(s)

@@ -47,6 +47,10 @@ END $$
 {{/* A few rows, found by an index: each is probed for what would hide it. */}}
 {{define "few"}}
 SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "sealed layers"}} u WHERE {{template "visible" .With (.Arg.Of "u" "@field")}}
+{{- range .Arg.Searches}}
+AND (u.tine_layer <> 0 OR NOT tine_run.indexed({{$.ID}}, {{literal .Expression}}
+    {{- range .Columns}}, {{literal .Name}}, {{literal .Field}}{{end}}) OR {{.Condition}})
+{{- end}}
 {{end}}
 
 {{define "visible"}}{{$c := .Arg.Source}}{{$u := .Arg.Row}}
