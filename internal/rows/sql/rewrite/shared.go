@@ -43,7 +43,7 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 	if n.GetFuncCall() == nil {
 		functions = e.Runs
 	}
-	for _, own := range e.Own {
+	for _, own := range e.Routines {
 		if own.Kind == "a" {
 			check("function", own.Name)
 			for _, aggregate := range t.space.environment.Functions(own.Name.Name) {
