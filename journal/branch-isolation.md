@@ -4,6 +4,8 @@
 
 All branches run as one role, so that they share connections and plans. Their SQL is untrusted, and the tables that it reads hold siblings' rows and main's later ones.
 
+This page has the first design. [binder.md](binder.md) tells how types replaced its guesses, and how the second wall was closed.
+
 ## Where the boundary is
 
 Privileges cannot be the boundary. Fast reads need views without a barrier, and a role cannot be given those for the door's text and denied them for dynamic SQL. Secret names do not help, since catalogs

@@ -1,9 +1,8 @@
 // Package rewrite turns a branch's SQL into SQL over the objects of package views.
 //
-// It is also the branch's boundary. All text that runs as the branch role passes
-// through it, the bodies of functions included, and it lets through only the
-// relations and functions that it knows. Behind it, the role has no rights on
-// the user's tables or on the side tables.
+// All text that runs as the branch role passes through it, the bodies of functions included. A statement's way is:
+// Branch.Rewrite looks in the cache; Translation.prepare has it bound, and judged by package policy; shape picks how
+// each table is read; and the walk in translation.go has each query guarded, and points its names at the branch's objects.
 package rewrite
 
 import (
