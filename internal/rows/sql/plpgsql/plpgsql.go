@@ -33,6 +33,8 @@ type Translator interface {
 	Statement(text, into string) string
 	// Executed returns what gives the text to run, for an EXECUTE of an expression that has been translated.
 	Executed(expression string) string
+	// Refused returns a statement that raises an error.
+	Refused(err error) string
 
 	// Added returns the statements to put in at a place.
 	Added(Place) string

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -87,7 +88,13 @@ func (p *program) command(first string) {
 		p.keepThrough()
 	case "fetch", "move":
 		p.fetch()
-	case "end", "null", "get", "close", "rollback":
+	case "get":
+		if p.peek(p.find("pg_routine_oid")) == "pg_routine_oid" { // it would be the copy's
+			p.take(p.find())
+			p.write(p.Refused(syntax.Unsupported("PG_ROUTINE_OID")))
+		}
+		p.keepThrough()
+	case "end", "null", "close", "rollback":
 		p.keepThrough()
 	case "return", "assert", "raise", "open", "perform", "execute":
 		p.simple(first)

@@ -133,6 +133,7 @@ func TestOnlyKnownFunctionsRun(t *testing.T) {
 		`SELECT gen_random_uuid()::int`, `INSERT INTO t VALUES (gen_random_uuid())`, `SELECT ('TABLE t'::text).ts_stat`,
 		`SELECT oidvectortypes('16384')`, `CREATE TEMP TABLE tmp (n int DEFAULT 1 ## ''::text)`, `DO 'BEGIN PERFORM runs(''''); END'`,
 		`DO $$ DECLARE c CURSOR FOR SELECT; BEGIN OPEN c; MOVE RELATIVE 1 ## 'TABLE t'::text FROM c; END $$`,
+		`DO 'DECLARE o oid; BEGIN GET DIAGNOSTICS o = PG_ROUTINE_OID; END'`,
 	} {
 		require.Equal(t, sqlstate.Unsupported, s.outcome(sql), sql)
 	}

@@ -153,7 +153,7 @@ func (t *Translation) typeWrittenRows(statement *pg.Node) {
 			}
 			if rows := named(scope, parts[0]); len(rows) > 0 && rows[len(rows)-1].written {
 				written := rows[len(rows)-1:]
-				if _, whole := t.hasColumn(written, parts[0]); whole {
+				if _, whole := t.hasColumn(written, parts[0]); whole || len(parts) > 1 {
 					rowType := t.among(nil).Resolve(written[0].item.GetRangeVar()).Name
 					argument.Node = expression(fmt.Sprintf("ROW(%s.*)::%s", schema.Quote(parts[0]), rowType.SQL())).Node
 				}

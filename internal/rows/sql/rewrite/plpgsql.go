@@ -127,6 +127,8 @@ func (p *program) Executed(expression string) string {
 	return p.t.lookup() + "(" + expression + ")::pg_catalog.text)"
 }
 
+func (p *program) Refused(err error) string { return "PERFORM " + refusal(err) }
+
 func (p *program) Added(place plpgsql.Place) string {
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers: "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",

@@ -21,7 +21,7 @@ func (t *Translation) searches(src *source, where *pg.Node) (found []views.Searc
 			if key.Column != "" || index.Predicate != "" {
 				continue
 			}
-			query := parse("SELECT " + key.Expression + " FROM " + src.table.Name.SQL())
+			query := parse("SELECT " + key.Expression + " FROM " + src.table.SQL())
 			bound := bind.Bind(query, t.nested(nil).scope())
 			for _, term := range conjuncts(where) {
 				if slices.Contains(src.terms, term) && t.guards.Searches(term, query.GetSelectStmt().TargetList[0].GetResTarget().Val, bound) {
