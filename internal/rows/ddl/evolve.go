@@ -192,6 +192,9 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 			}
 			return nil
 		}
+		if wordsOf(e.statement.temporary)[original.Name.Name] { // its column would stay of the old real type
+			return refuse("changing type %q, which a temporary table may use, is not supported", next.Name.Name)
+		}
 		for _, other := range e.Catalog.Types {
 			if other != original && slices.Contains(linksOf(other).needs, original.Name) {
 				return refuse("changing type %q, which type %q contains, is not supported", next.Name.Name, other.Name.Name)

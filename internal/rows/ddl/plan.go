@@ -193,7 +193,7 @@ func (t *trial) execute(ctx context.Context, conn *pgx.Conn, r Request, s *state
 	case err != nil:
 		return err
 	case before.temporary != after.temporary:
-		return refuse("this kind of temporary object is not supported")
+		return refuse("making or changing a temporary object in this way is not supported")
 	case before.storage < after.storage:
 		return refuse("choosing a tablespace, an access method, a column's storage or an unlogged partition is not supported")
 	case len(after.extensions) > len(before.extensions) && change.Tag == "CREATE EXTENSION", after.extensions != before.extensions && s.renames:

@@ -15,13 +15,16 @@ import (
 //go:embed temporary_shapes.sql
 var temporaryShapesSQL string
 
-// tempSources returns the statements that give a scratch database the temporary relations that a new object is made from.
+// tempSources returns the statements that give a scratch database the temporary relations that a change may involve.
 func (t *Translation) tempSources(n *pg.Node) (statements []string) {
-	if n.GetCreateStmt() == nil && n.GetCreateTableAsStmt() == nil && n.GetSelectStmt() == nil && n.GetViewStmt() == nil && n.GetCreateFunctionStmt() == nil {
-		return nil
+	var named []string
+	switch dropped := n.GetDropStmt().GetRemoveType(); {
+	case n.GetCreateStmt() != nil, n.GetCreateTableAsStmt() != nil, n.GetSelectStmt() != nil, n.GetViewStmt() != nil, n.GetCreateFunctionStmt() != nil:
+		text := strings.ToLower(t.text)
+		named = slices.DeleteFunc(slices.Clone(t.temp), func(name string) bool { return !strings.Contains(text, strings.ToLower(name)) })
+	case dropped == pg.ObjectType_OBJECT_TYPE, dropped == pg.ObjectType_OBJECT_DOMAIN, n.GetAlterDomainStmt() != nil, n.GetAlterEnumStmt().GetOldVal() != "":
+		named = t.temp // any may have a column of that type
 	}
-	text := strings.ToLower(t.text)
-	named := slices.DeleteFunc(slices.Clone(t.temp), func(name string) bool { return !strings.Contains(text, strings.ToLower(name)) })
 	if len(named) == 0 {
 		return nil
 	}
