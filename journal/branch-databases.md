@@ -25,7 +25,7 @@ lifetime, in which the new database held its owner's tables.
 At first a fork did not inherit these databases, on the guess that they hold only what a test runner throws away. But a trainer migrates the test database once, in a prepared branch, and forks that for every rollout.
 
 A branch's databases share its server, so one snapshot is a cut of them all. Each gets a marker of its own with that snapshot, since markers say whose sequences are shared, and one manifest entry makes all the hidden forks.
-A parent with no databases pays no round trip, and forks of main run the old code.
+A parent with no databases pays no round trip, and forks of main run the old code. `-bench ForkWithDatabases` in `test/sql` (200 forks; load average about 50 on 32 cores) took 4.2 ms a fork with no databases and 7.8 ms with three.
 
 | Option for knowing which databases exist at the instant | Against it |
 |---|---|

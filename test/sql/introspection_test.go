@@ -11,8 +11,8 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 )
 
-// local matches what differs between any two databases: owners, and pg_dump's random key.
-var local = regexp.MustCompile(`tine_branch_\w+|pg_database_owner|postgres|(?m:^\\(un)?restrict .*)`)
+// local matches what differs between any two databases: owners, pg_dump's random key, and the number with which Debian's 15.20 stamps each column.
+var local = regexp.MustCompile(`tine_branch_\w+|pg_attver=\d+|pg_database_owner|postgres|(?m:^\\(un)?restrict .*)`)
 
 // TestIntrospection looks at a fork three times: fresh, after main's schema has
 // moved on, and after a migration of its own.

@@ -192,7 +192,7 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 			}
 			return nil
 		}
-		if wordsOf(e.statement.temporary)[original.Name.Name] { // its column would stay of the old real type
+		if wordsOf(e.temporary)[original.Name.Name] { // its column would stay of the old real type
 			return refuse("changing type %q, which a temporary table may use, is not supported", next.Name.Name)
 		}
 		for _, other := range e.Catalog.Types {
