@@ -27,8 +27,8 @@ Versions are of whole rows, so nothing records which columns a write set.
 The comparison reads only the keys that the side wrote. A table without a key is read whole, as two multisets. Comparing
 just the multisets of the column's values would miss two rows that trade them, so rows are also paired by their other columns.
 
-The earlier value comes from the source as the target last received it. A receipt does not hold that cut, so once the source has
-rewritten a row that it had merged, reclaim may leave only the inherited value to compare with.
+The earlier value comes from the source as the target last received it. The receipt holds that cut. At first it did not, and a value that
+the source merged and then set back looked unwritten once reclaim had left only the inherited row to compare with.
 
 ## Keys
 
@@ -54,6 +54,12 @@ Constraint triggers must see the final state, and must not write twice.
 | Defer them to the end | The user's code runs in a security-restricted operation, where PostgreSQL refuses to defer a trigger. |
 | Replay the changes on a copy of the table | `TG_RELID` and the row type would be the copy's, so a generic function would check the wrong table. |
 | **Land once in a savepoint, with their tables last and in one statement; roll back; land again** | It writes twice, so it is skipped when the target has written nothing that the function names. |
+
+The rollback also takes back what a constraint trigger writes, which is right only if the source ran it. For one that it did not, the rows land
+once more without it. If the session's count of written rows differs, the trigger writes, and that is a conflict.
+
+A fired trigger may edit a row that has just landed. A transaction's second write of a row leaves no history, so the row kept the source's origin, and the
+source's next merge overwrote the edit. A merge that fired anything now compares the landed rows with the source's, and drops the origin of each that differs.
 
 None of the rejected options was built. Each fell to a counter-example, and not to a cost.
 

@@ -112,6 +112,7 @@ func (s *State) forget(w consensus.Writer, ids []branch.ID) {
 		s.releaseCut(w, n.Marker)
 		s.forgetReceipts(w, id)
 	}
+	s.forgetMainsReceipts(w)
 }
 
 // Forgotten reports whether a branch has existed and is gone for good. A copy that lags may say no, but never wrongly yes.

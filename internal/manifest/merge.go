@@ -142,7 +142,7 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 	}
 	if m.Verdict == Committed {
 		for _, cut := range s.receipts.knowledge(s.layers(m)) {
-			s.receipts.add(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
+			s.addReceipt(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
 		}
 	}
 	m.save(w)

@@ -1,6 +1,9 @@
 package manifest
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 )
@@ -12,34 +15,41 @@ type receipt struct {
 	Target branch.ID      `cbor:"1,keyasint"`
 	At     branch.Version `cbor:"2,keyasint"`
 	Cut    *branch.Cut    `cbor:"3,keyasint"`
+	// Holds says that the receipt keeps Cut from reclaim, as the base of the next
+	// merge between the two. It does so for as long as Cut's branch has a record.
+	Holds bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (r receipt) key() []byte {
 	return key(receiptRecord, uint64(r.Target), uint64(r.Cut.Branch), uint64(r.At))
 }
 
-// receipts holds each target's receipts for each branch, oldest first. A target's
-// receipts go when it does. Main never goes, and never merges onward, so it keeps
-// only the latest for each branch, and only while a version that the branch
-// wrote could still arrive: while the branch or another receipt for it exists.
+// receipts holds each target's receipts for each branch, oldest first: the latest,
+// and those that were the latest at a cut of the target that is still read. A
+// target's receipts go when it does. Main never goes, so it keeps them only while
+// a version that the branch wrote could still arrive: while the branch or another
+// receipt for it exists.
 type receipts struct {
-	of       map[branch.ID]map[branch.ID][]receipt
-	mentions map[branch.ID]int // targets besides main that hold a receipt for the branch
+	of      map[branch.ID]map[branch.ID][]receipt
+	holders map[branch.ID]map[branch.ID]bool // the targets that have a receipt for each branch
 }
 
 func newReceipts() receipts {
-	return receipts{of: map[branch.ID]map[branch.ID][]receipt{}, mentions: map[branch.ID]int{}}
+	return receipts{of: map[branch.ID]map[branch.ID][]receipt{}, holders: map[branch.ID]map[branch.ID]bool{}}
 }
 
-func (rs receipts) link(r receipt) {
+func (s *State) linkReceipt(r receipt) {
+	rs, of := s.receipts, r.Cut.Branch
 	if rs.of[r.Target] == nil {
 		rs.of[r.Target] = map[branch.ID][]receipt{}
 	}
-	earlier := rs.of[r.Target][r.Cut.Branch]
-	if len(earlier) == 0 && r.Target != branch.Main {
-		rs.mentions[r.Cut.Branch]++
+	if rs.holders[of] == nil {
+		rs.holders[of] = map[branch.ID]bool{}
 	}
-	rs.of[r.Target][r.Cut.Branch] = append(earlier, r)
+	rs.of[r.Target][of], rs.holders[of][r.Target] = append(rs.of[r.Target][of], r), true
+	if r.Holds {
+		s.holdCut(r.Cut.Rows.Marker)
+	}
 }
 
 func (rs receipts) latest(target, of branch.ID) *branch.Cut {
@@ -49,24 +59,61 @@ func (rs receipts) latest(target, of branch.ID) *branch.Cut {
 	return nil
 }
 
-func (rs receipts) add(w consensus.Writer, r receipt) {
-	if known := rs.latest(r.Target, r.Cut.Branch); known != nil && known.Covers(r.Cut) {
+func (s *State) addReceipt(w consensus.Writer, r receipt) {
+	if known := s.receipts.latest(r.Target, r.Cut.Branch); known != nil && known.Covers(r.Cut) {
 		return
 	}
-	if r.Target == branch.Main {
-		rs.remove(w, r.Target, r.Cut.Branch)
-	}
-	rs.link(r)
+	r.Holds = s.cuts[r.Cut.Rows.Marker] != nil
+	s.Format = format
+	s.linkReceipt(r)
 	put(w, r.key(), r)
+	s.thinReceipts(w, r.Target, r.Cut.Branch)
 }
 
-func (rs receipts) remove(w consensus.Writer, target, of branch.ID) {
+// thinReceipts drops the superseded receipts that no cut of the target, kept or yet to come, falls under.
+func (s *State) thinReceipts(w consensus.Writer, target, of branch.ID) {
+	list, horizon := s.receipts.of[target][of], s.Horizon.Index[s.node(target).Shard]
+	if len(list) < 2 || list[1].At > horizon {
+		return
+	}
+	var cuts []branch.Version
+	for _, held := range s.cuts {
+		if held.Branch == target {
+			cuts = append(cuts, held.Index)
+		}
+	}
+	slices.Sort(cuts)
+	var kept []receipt
+	for i, r := range list {
+		first, _ := slices.BinarySearch(cuts, r.At)
+		if i == len(list)-1 || list[i+1].At > horizon || first < len(cuts) && cuts[first] < list[i+1].At {
+			kept = append(kept, r)
+		} else {
+			s.dropReceipt(w, r)
+		}
+	}
+	s.receipts.of[target][of] = kept
+}
+
+func (s *State) dropReceipt(w consensus.Writer, r receipt) {
+	w.Delete(r.key())
+	if r.Holds {
+		s.releaseCut(w, r.Cut.Rows.Marker)
+	}
+}
+
+func (s *State) removeReceipts(w consensus.Writer, target, of branch.ID) {
+	rs := s.receipts
 	for _, r := range rs.of[target][of] {
-		w.Delete(r.key())
+		s.dropReceipt(w, r)
 	}
 	delete(rs.of[target], of)
+	delete(rs.holders[of], target)
 	if len(rs.of[target]) == 0 {
 		delete(rs.of, target)
+	}
+	if len(rs.holders[of]) == 0 {
+		delete(rs.holders, of)
 	}
 }
 
@@ -86,19 +133,32 @@ func (rs receipts) knowledge(layers []*branch.Cut) branch.Knowledge {
 	return known
 }
 
+// forgetReceipts drops those of a branch that has no record any more, and lets go of its cuts in the others'.
 func (s *State) forgetReceipts(w consensus.Writer, gone branch.ID) {
 	rs := s.receipts
-	candidates := []branch.ID{gone}
-	for of := range rs.of[gone] {
-		rs.remove(w, gone, of)
-		if rs.mentions[of]--; rs.mentions[of] == 0 {
-			delete(rs.mentions, of)
-		}
-		candidates = append(candidates, of)
+	for _, of := range slices.Sorted(maps.Keys(rs.of[gone])) {
+		s.removeReceipts(w, gone, of)
 	}
-	for _, of := range candidates {
-		if s.node(of) == nil && rs.mentions[of] == 0 {
-			rs.remove(w, branch.Main, of)
+	for _, target := range slices.Sorted(maps.Keys(rs.holders[gone])) {
+		for i := range rs.of[target][gone] {
+			if r := &rs.of[target][gone][i]; r.Holds {
+				r.Holds = false
+				s.releaseCut(w, r.Cut.Rows.Marker)
+				put(w, r.key(), *r)
+			}
+		}
+	}
+}
+
+// forgetMainsReceipts drops those that no version can still meet. A merge that
+// is under way into another branch may be about to pass any of them on.
+func (s *State) forgetMainsReceipts(w consensus.Writer) {
+	if slices.ContainsFunc(s.merges.Values(), func(m *Merge) bool { return m.Target != branch.Main && !m.DryRun }) {
+		return
+	}
+	for _, of := range slices.Sorted(maps.Keys(s.receipts.of[branch.Main])) {
+		if s.node(of) == nil && len(s.receipts.holders[of]) == 1 {
+			s.removeReceipts(w, branch.Main, of)
 		}
 	}
 }

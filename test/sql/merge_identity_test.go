@@ -175,6 +175,10 @@ func TestConstraintTriggersHoldThroughAMerge(t *testing.T) {
 		{name: "both add", setup: deferred, ours: `INSERT INTO stock VALUES (3, 7)`, theirs: `INSERT INTO stock VALUES (4, 7)`, conflict: broken},
 		{name: "another table", setup: immediate, ours: `UPDATE stock SET shelf = 7 WHERE id = 2`, theirs: `UPDATE shelves SET room = 1`, conflict: broken},
 		{name: "added later", ours: `INSERT INTO stock VALUES (3, 7), (4, 7)`, theirs: deferred, conflict: broken},
+		{name: "added later, and writes", mainOnly: true, ours: `INSERT INTO stock VALUES (3, 7)`, theirs: immediate,
+			conflict: "schema both_changed trigger fits", take: branch.Ours, query: `SELECT id FROM stock`, want: "(1) (2) (3)"},
+		{name: "added later, and only reads", mainOnly: true, ours: `INSERT INTO stock VALUES (3, 7)`, query: `SELECT id FROM stock`, want: "(1) (2) (3)",
+			theirs: `CREATE OR REPLACE FUNCTION fits() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM shelves FOR UPDATE; RETURN NULL; END $$;` + immediate},
 		{name: "added by the source", ours: deferred + `INSERT INTO stock VALUES (3, 7)`, theirs: `INSERT INTO stock VALUES (4, 7)`, conflict: broken},
 		{name: "unrelated writes", setup: immediate, ours: `INSERT INTO stock VALUES (3, 7)`, theirs: `INSERT INTO apart VALUES (1)`, query: `TABLE checks`, want: "(3)"},
 		{name: "only the whole result fits", setup: immediate, betweenBranches: broken, theirs: `UPDATE shelves SET room = 3 WHERE id = 8`,
@@ -184,4 +188,34 @@ func TestConstraintTriggersHoldThroughAMerge(t *testing.T) {
 			ours:  `UPDATE stock SET price = 0 WHERE id = 1; UPDATE stock SET price = 10 WHERE id = 2; UPDATE stock SET price = 20 WHERE id = 1`,
 			query: `TABLE stock`, want: "(1,7,20) (2,8,10)"},
 	})
+}
+
+func TestATriggersEditOfALandedRowIsMainsOwn(t *testing.T) {
+	for _, trigger := range []string{
+		`BEGIN NEW.shelf := 0; RETURN NEW; END $$; CREATE TRIGGER move BEFORE`,
+		`BEGIN UPDATE stock SET shelf = 0 WHERE id = NEW.id; RETURN NULL; END $$; CREATE TRIGGER move AFTER`,
+	} {
+		t.Run(trigger[len(trigger)-6:], func(t *testing.T) {
+			prepare(t, stock+`CREATE FUNCTION move() RETURNS trigger LANGUAGE plpgsql AS $$ `+trigger+
+				` UPDATE OF price ON stock FOR EACH ROW WHEN (NEW.price = 11) EXECUTE FUNCTION move(); ALTER TABLE stock ENABLE REPLICA TRIGGER move`)
+			fork := shared.Fork(t, "main")
+			change(t, fork, `UPDATE stock SET price = price + 1`)
+			lands(t, fork)
+			change(t, fork, `UPDATE stock SET price = price + 1`)
+			lines, _ := conflictsOf(t, fork, branch.MergeOptions{})
+			require.Equal(t, []string{`rows both_changed {"id":1}`}, lines)
+		})
+	}
+}
+
+func TestAValueSetBackAfterAMergeIsAWrite(t *testing.T) {
+	prepare(t, stock)
+	fork := shared.Fork(t, "main")
+	change(t, fork, `UPDATE stock SET price = 11 WHERE id = 1`)
+	lands(t, fork)
+	change(t, fork, `UPDATE stock SET price = 10 WHERE id = 1`)
+	change(t, shared.Branch(t, "main"), `ALTER TABLE stock RENAME price TO old; ALTER TABLE stock ADD price int`)
+	shared.AwaitPruning(t)
+	lines, _ := conflictsOf(t, fork, branch.MergeOptions{})
+	require.Equal(t, []string{"schema both_changed column price"}, lines)
 }

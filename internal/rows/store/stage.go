@@ -203,6 +203,9 @@ func (st *staging) land(ctx context.Context, began string) error {
 	if len(st.Conflicts) > 0 {
 		return nil
 	}
+	if err := st.disownEdits(ctx); err != nil {
+		return err
+	}
 	return st.closeCells(ctx)
 }
 

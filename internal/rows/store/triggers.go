@@ -129,59 +129,95 @@ func (st *staging) checkTriggerEvents(context.Context) error {
 	return nil
 }
 
-// checkConstraintTriggers lands the rows with those triggers on, and takes it all back.
-// Their tables are written last and in one statement, so that each trigger sees the whole result.
+// checkConstraintTriggers lands the rows with those triggers on, and takes it all back. That takes back what they
+// write too, which is lost if the source never ran them: a second try without those shows whether they wrote.
 func (st *staging) checkConstraintTriggers(ctx context.Context, began string) error {
-	var checked []*landing
-	var enable, writes []string
-	for _, l := range st.landings {
-		if len(l.checked) > 0 {
-			checked = append(checked, l)
-			enable = slices.Concat(enable, switchTriggers(slices.Concat(l.silenced, l.fired), "D"), switchTriggers(l.checked, "A"))
-			for _, step := range st.steps(l, true) {
-				writes = append(writes, render(step, l))
+	checked := slices.DeleteFunc(slices.Clone(st.landings), func(l *landing) bool { return len(l.checked) == 0 })
+	if len(checked) == 0 || len(st.Conflicts) > 0 {
+		return nil
+	}
+	withAll, err := st.tryConstraintTriggers(ctx, began, checked, ddl.Trigger{})
+	for _, l := range checked {
+		for _, g := range l.checked {
+			if err != nil || len(st.Conflicts) > 0 {
+				return err
+			} else if g.Ran {
+				continue
+			}
+			var without int64
+			without, err = st.tryConstraintTriggers(ctx, began, checked, g)
+			if err == nil && (without != withAll || without == 0) { // zero if the server keeps no counts
+				st.schemaConflict(l.Theirs.Table, "trigger "+g.Name, "the target has added or changed this constraint trigger, whose own writes a merge cannot keep", g.Definition, branch.Ours)
 			}
 		}
 	}
-	if checked == nil || len(st.Conflicts) > 0 {
-		return nil
+	return err
+}
+
+// tryConstraintTriggers makes one such try with all of them but one, and counts the rows that its last statement writes.
+// Their tables are written last and in that one statement, so that each trigger sees the whole result.
+func (st *staging) tryConstraintTriggers(ctx context.Context, began string, checked []*landing, off ddl.Trigger) (written int64, err error) {
+	var enable, writes, names []string
+	for _, l := range checked {
+		on := slices.DeleteFunc(slices.Clone(l.checked), func(g ddl.Trigger) bool { return g.On == off.On && g.Name == off.Name })
+		enable = slices.Concat(enable, switchTriggers(slices.Concat(l.silenced, l.fired), "D"), switchTriggers(on, "A"))
+		for _, step := range st.steps(l, true) {
+			writes = append(writes, render(step, l))
+		}
+		for _, g := range on {
+			names = append(names, g.Name)
+		}
 	}
 	changes, cells := st.Changes, slices.Clone(st.cells)
 	if _, err := st.conn.Exec(ctx, "SAVEPOINT trial; SET CONSTRAINTS ALL IMMEDIATE"); err != nil {
-		return err
+		return 0, err
 	}
 	for _, l := range st.landings {
 		if len(l.checked) == 0 {
 			if err := st.applyToMain(ctx, l, began); err != nil || len(st.Conflicts) > 0 {
-				return err
+				return 0, err
 			}
 		}
 	}
 	if err := st.exec(ctx, enable); err != nil {
-		return err
+		return 0, err
 	}
-	_, err := st.write(ctx, checked[0].owner, render("in order", writes))
+	before, err := one[int64](ctx, st.conn, render("rows written", nil))
+	if err != nil {
+		return 0, err
+	}
+	_, err = st.write(ctx, checked[0].owner, render("in order", writes))
 	if refusal := refusalBy(err); refusal != nil && (refusal.Code == codeUnique || refusal.Code == codeExclusion) {
 		if i := slices.IndexFunc(checked, func(l *landing) bool { return l.holds(refusal) && !st.replace[l.Theirs.OID] && len(l.Theirs.Key) > 0 }); i >= 0 {
 			st.replace[checked[i].Theirs.OID] = true // rows may be trading values
-			return errAgain
+			return 0, errAgain
 		}
 	}
 	if refusal := refusalBy(err); refusal != nil {
-		var names []string
-		for _, l := range checked {
-			for _, g := range l.checked {
-				names = append(names, g.Name)
-			}
-		}
 		st.refuseTrigger(checked[0], strings.Join(names, " or "), refusal.Message)
-		return nil
+		return 0, nil
 	} else if err != nil {
-		return err
+		return 0, err
+	}
+	after, err := one[int64](ctx, st.conn, render("rows written", nil))
+	if err != nil {
+		return 0, err
 	}
 	st.Changes, st.cells = changes, cells
 	_, err = st.conn.Exec(ctx, "ROLLBACK TO trial; RELEASE trial")
-	return err
+	return after - before, err
+}
+
+// disownEdits makes main's own the landed rows that a fired trigger has since edited, so that their source cannot overwrite them.
+func (st *staging) disownEdits(ctx context.Context) error {
+	for _, l := range st.landings {
+		if st.fired != nil && len(l.Theirs.Key) > 0 {
+			if _, err := st.conn.Exec(ctx, render("disown edits", l)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // refusalBy returns the error that a trigger may have raised, unless it is one that could pass or that the merge handles itself.

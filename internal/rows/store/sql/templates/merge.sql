@@ -158,3 +158,15 @@ SELECT EXISTS (SELECT FROM (
     SELECT {{digest (columns .Table) "t"}} AS digest, {{if $i}}-{{end}}tine_weight AS weight FROM ({{template "rows" .}}) t
 {{- end}}) both_sides GROUP BY digest HAVING sum(weight) <> 0)
 {{end}}
+
+{{/* A transaction's second write of a row leaves no history, so only its values show that a trigger has edited it. */}}
+{{define "disown edits"}}
+DELETE FROM {{.Theirs.Origins}} m USING ({{template "ours" .}}) o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
+WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND m.tine_xid = pg_current_xact_id()
+  AND (o.tine_deleted <> (t.tine_weight IS NULL) OR NOT o.tine_deleted AND {{digest .Settable "o"}} <> {{digest .Settable "t"}})
+{{end}}
+
+{{/* A count that rises with each row that this session writes to the user's tables. */}}
+{{define "rows written"}}
+SELECT coalesce(sum(n_tup_ins + n_tup_upd + n_tup_del), 0)::int8 FROM pg_stat_xact_user_tables WHERE schemaname !~ '^tine(_|$)'
+{{end}}
