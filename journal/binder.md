@@ -78,6 +78,8 @@ Reading its source then showed names printed with no quotes: of windows, argumen
 rights. `syntax.Deparse` now adds the brackets and quotes. A tree with any unusual name is also parsed again, and refused unless it still has them all.
 
 The limit on depth, which protects the parser's stack, counted tokens and took `AND` for the end of an item. `a.and + a.and + …` and a chain of `BETWEEN`s both slipped under it.
+Timing 21 shapes of awkward statement found another way in. The tree of `SET (a, b) = source` has a copy of the source for each column, so 6 kB of text took more than 8 s, and nesting would multiply that.
+The tokens are now counted for it too.
 
 ## Names by OID
 

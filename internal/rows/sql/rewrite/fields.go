@@ -110,6 +110,8 @@ func (t *Translation) eachField(statement *pg.Node, visit func(*pg.Node, field))
 		if e == nil {
 			return true
 		}
+		t.lookups += 25 * len(e.Indirection) // a step that is replaced has the rest of its chain read again
+		t.spend()
 		t.scoped(e, scope, look)
 		for i := range e.Indirection {
 			f := field{row: e.Arg, name: e.Indirection[i].GetString_().GetSval(), is: fieldAt(known, i)}

@@ -41,7 +41,7 @@ func TestAMergeOfManyClausesIsRefused(t *testing.T) {
 	require.Equal(t, sqlstate.TooComplex, w.open(w.fork(w.root)).outcome(sql))
 }
 
-// Each of these would overflow the parser's stack, and hides its depth among keywords.
+// Each of these would overflow the parser's stack or fill its memory, and hides that among keywords.
 func TestDepthCannotBeHidden(t *testing.T) {
 	w := newWorld(t, ``, Options{})
 	s := w.open(w.fork(w.root))
@@ -49,6 +49,8 @@ func TestDepthCannotBeHidden(t *testing.T) {
 		"SELECT 1" + strings.Repeat(" + a.and", 200_000),
 		"SELECT 1" + strings.Repeat(" + a./**/when", 200_000),
 		"SELECT 1" + strings.Repeat(" BETWEEN 1 AND 1"+strings.Repeat(" ISNULL", 500), 500),
+		"UPDATE t SET (a" + strings.Repeat(", a", 100_000) + ") = (1" + strings.Repeat(", 1", 100_000) + ")",
+		strings.Repeat("UPDATE t SET (a, b, c, d) = (WITH w AS (", 30) + "SELECT" + strings.Repeat(") SELECT)", 30),
 		"SELECT " + strings.Repeat("(SELECT 1 end, ", 1500) + "1" + strings.Repeat(")", 1500),
 	} {
 		require.Equal(t, sqlstate.TooComplex, s.outcome(sql), sql[:40])

@@ -298,6 +298,8 @@ func (t *Translation) hooked(n *pg.Node) bool {
 
 // fresh returns a name that nothing else in the statement has.
 func (t *Translation) fresh(stem string) string {
+	t.lookups += 100 // what is named must be parsed and planned too
+	t.spend()
 	t.serial++
 	return fmt.Sprint("tine_", stem, t.serial)
 }

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"fmt"
+	"regexp"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -39,28 +40,37 @@ func (l *levels) close() {
 	outer.inner = max(outer.inner, BracketDepth+last.chain+max(last.widest, last.item+last.inner))
 }
 
-// checkDepth refuses text whose tree might be deeper than MaxDepth. A tree grows
-// deeper with each operator, join or bracket, and only wider with a list.
-// Any keyword can also be a name, which must never make the estimate smaller.
-func checkDepth(sql string) {
-	if len(sql) < MaxDepth {
+var assigns = regexp.MustCompile(`(?is)\bset\b.*\bset\b`)
+
+// checkSize refuses text that the parser should not be given.
+func checkSize(sql string) {
+	if len(sql) < MaxDepth && !assigns.MatchString(sql) {
 		return
 	}
 	scanned, err := pg.Scan(sql)
 	if err != nil {
 		return // the parser stops at the same place, before it recurses
 	}
-	open := levels{{}, {}}
-	var previous pg.Token
+	var tokens []pg.Token
 	for _, token := range scanned.Tokens {
-		kind := token.Token
-		if kind == pg.Token_SQL_COMMENT || kind == pg.Token_C_COMMENT {
-			continue
+		switch {
+		case token.Token == pg.Token_SQL_COMMENT, token.Token == pg.Token_C_COMMENT:
+		case token.KeywordKind != pg.KeywordKind_NO_KEYWORD && len(tokens) > 0 && tokens[len(tokens)-1] == pg.Token_ASCII_46:
+			tokens = append(tokens, pg.Token_IDENT) // after a dot, any keyword is a name
+		default:
+			tokens = append(tokens, token.Token)
 		}
-		if token.KeywordKind != pg.KeywordKind_NO_KEYWORD && previous == pg.Token_ASCII_46 {
-			kind = pg.Token_IDENT
-		}
-		previous = kind
+	}
+	checkDepth(tokens)
+	checkCopies(tokens)
+}
+
+// checkDepth refuses tokens whose tree might be deeper than MaxDepth. A tree grows
+// deeper with each operator, join or bracket, and only wider with a list.
+// A keyword that is used as a name must never make the estimate smaller.
+func checkDepth(tokens []pg.Token) {
+	open := levels{{}, {}}
+	for _, kind := range tokens {
 		l := &open[len(open)-1]
 		if kind == pg.Token_AND && l.between {
 			l.between = false

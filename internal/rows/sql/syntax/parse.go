@@ -20,7 +20,7 @@ var parserVersion = Must(pg.Parse("")).Version
 
 // ParseAll returns the statements of a text.
 func ParseAll(sql string) []*pg.Node {
-	checkDepth(sql)
+	checkSize(sql)
 	tree, err := pg.Parse(sql)
 	if syntax, ok := errors.AsType[*parser.Error](err); ok {
 		refusal := sqlstate.Errorf(sqlstate.Syntax, "%s", syntax.Message)
@@ -73,7 +73,7 @@ func FromItem(format string, args ...any) *pg.Node {
 // Parses reports whether sql is free of syntax errors, by the grammar that the rewriter reads.
 func Parses(sql string) bool {
 	return Attempt(func() {
-		checkDepth(sql)
+		checkSize(sql)
 		Must(pg.SplitWithParser(sql, false))
 	}) == nil
 }
