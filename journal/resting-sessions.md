@@ -16,6 +16,7 @@ The door carries out `LISTEN` itself, and one connection for each node and serve
 | Keep the list and its savepoints in the door | Built. |
 
 PostgreSQL gives a client its own notifications before it acknowledges the commit. The door gets the same from an empty query on the keeper after the commit.
+Main's functions can `UNLISTEN`, so a listener's transactions there also listen on their backend, and the list is read back afterwards.
 The keeper takes the server's own bytes, since one payload that failed to convert would otherwise end every listener on the node.
 
 ## Advisory locks
@@ -36,7 +37,7 @@ two round trips, but the server could then see no deadlock. It comes back before
 ## Transactions
 
 A `READ COMMITTED` transaction that has only read can be rolled back and begun again. Two things show: `now()` moves, and the tables' locks are gone. So
-one that could have seen the clock never parks, and none does unless the pool is crowded. Answering `BEGIN` without a backend at all would save a round trip, but
+one that could have seen the clock never parks, and none does unless the pool is crowded. PostgreSQL has no way to set a transaction's time, so "could have seen" is drawn wide: any clock, a parameter that says `now`, a cast to a type of time. Answering `BEGIN` without a backend at all would save a round trip, but
 would move `now()` on an idle node as well.
 
 A transaction that has written cannot be moved. An eighth of the backends are kept from those, so statements that cannot go idle always get through. For

@@ -63,6 +63,48 @@ func TestMainListensInFunctionsAndOtherEncodings(t *testing.T) {
 	}
 }
 
+func TestMainUnlistensInFunctions(t *testing.T) {
+	listener, other := startDoor(t, Config{}).connect(t, branch.Main), connect(t, behind.URL())
+	const unlisten = "DO $$ BEGIN UNLISTEN gone; END $$"
+	for _, steps := range [][]string{
+		{"BEGIN", "LISTEN gone", unlisten, "LISTEN kept", "COMMIT"},
+		{"LISTEN gone", unlisten},
+		{"LISTEN gone", "BEGIN", "SELECT 1", unlisten, "NOTIFY gone", "COMMIT"},
+		{"BEGIN", "DO $$ BEGIN UNLISTEN *; END $$", "ROLLBACK"},
+		{"LISTEN gone", "DO $$ BEGIN UNLISTEN *; END $$; LISTEN kept"},
+	} {
+		for _, step := range steps {
+			exec(t, listener, step)
+		}
+		exec(t, other, "NOTIFY gone; NOTIFY kept")
+		require.Equal(t, "kept", must(listener.WaitForNotification(t.Context())).Channel, steps)
+	}
+	exec(t, listener, "DO $$ BEGIN LISTEN own; NOTIFY own; END $$")
+	require.Equal(t, "own", must(listener.WaitForNotification(t.Context())).Channel)
+}
+
+func TestATransactionThatHasSeenAClockKeepsItsTime(t *testing.T) {
+	onMainAndFork(t, func(t *testing.T, pick func() branch.ID) {
+		door := startDoor(t, Config{PoolSize: 1})
+		for query, args := range map[string][]any{
+			"SELECT clock_timestamp()":                              nil,
+			"SELECT statement_timestamp()":                          nil,
+			"SELECT $1::text::pg_catalog.timestamptz":               {"now"},
+			"SELECT coalesce($1, to_timestamp(0))":                  {"now"},
+			"SELECT CAST('n' || 'o' || 'w' AS timestamptz) AS seen": nil,
+		} {
+			conn := door.connect(t, pick())
+			exec(t, conn, "BEGIN")
+			seen := value[time.Time](t, conn, query, args...)
+			for range crowd {
+				exec(t, door.connect(t, branch.Main), "BEGIN; SELECT FROM t")
+			}
+			require.False(t, value[time.Time](t, conn, "SELECT now()").After(seen), query)
+			exec(t, conn, "COMMIT")
+		}
+	})
+}
+
 func TestRestingLocksHoldNoBackend(t *testing.T) {
 	here, there, id := startDoor(t, Config{PoolSize: 1}), startDoor(t, Config{}), fork(t)
 	holders, other := make([]*pgx.Conn, crowd), there.connect(t, id)

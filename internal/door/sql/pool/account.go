@@ -97,6 +97,9 @@ func (a *Account) Listen(channels []string, own uint32) error {
 	return err
 }
 
+// Listens reports whether a channel is among the account's.
+func (a *Account) Listens(channel string) bool { return slices.Contains(a.channels, channel) }
+
 func without(all, sorted []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(name string) bool {
 		_, found := slices.BinarySearch(sorted, name)

@@ -52,6 +52,9 @@ func (l *listens) follow(st *statement) {
 	switch st.Kind {
 	case sqltext.Listen:
 		l.change(st.Text)
+		if l.pipe.mirroring && l.pipe.branch == nil {
+			l.pipe.own(st.Text)
+		}
 	case sqltext.DiscardAll:
 		l.pending = channels{}
 	case sqltext.Savepoint:
@@ -178,16 +181,37 @@ func (l *listens) deliver() {
 	}
 }
 
-// mirror lets pg_listening_channels answer, by listening on the backend as well until the next capture.
-func (l *listens) mirror() bool {
+// mirror listens on the backend as well until the next capture, if a call may ask which channels the session has.
+// Any transaction of main's may also change them, in a function or a trigger. It reports whether a capture is due.
+func (l *listens) mirror(c *call) bool {
+	p, st := l.pipe, c.statement
+	lists := st.Has(sqltext.ListsChannels) && c.values != nil
+	inDoor := st.Kind == sqltext.DiscardAll || c.last && p.betweenTransactions() && (st.Kind == sqltext.Listen || st.Text == "")
+	changes := p.branch == nil && !inDoor
+	switch {
+	case p.mirroring, !lists && !changes:
+		return false
+	case len(l.active) == 0:
+		if !changes || st.Kind != sqltext.Listen {
+			return false
+		}
+	case !p.betweenTransactions():
+		if lists {
+			p.fail(sqlstate.Errorf(sqlstate.Unsupported, "pg_listening_channels is not supported inside a transaction of a session that listens"))
+		}
+		return false
+	}
+	return l.startMirror()
+}
+
+// mirrorBatch does so for a batch of statements that the door is about to put in a transaction.
+func (l *listens) mirrorBatch() bool {
 	p := l.pipe
-	if len(l.active) == 0 || p.mirroring {
-		return false
-	}
-	if !p.betweenTransactions() {
-		p.fail(sqlstate.Errorf(sqlstate.Unsupported, "pg_listening_channels is not supported inside a transaction of a session that listens"))
-		return false
-	}
+	return p.branch == nil && len(l.active) > 0 && !p.mirroring && p.betweenTransactions() && l.startMirror()
+}
+
+func (l *listens) startMirror() bool {
+	p := l.pipe
 	if !p.acquire() {
 		return false
 	}
@@ -196,21 +220,31 @@ func (l *listens) mirror() bool {
 		spelled, _ := p.convert(name, "UTF8", p.encodings.client)
 		p.own("LISTEN " + pgx.Identifier{spelled}.Sanitize())
 	}
-	p.finish()
+	if len(l.active) > 0 {
+		p.finish()
+	}
 	return true
 }
 
-// takeOver moves to the keeper the channels that the backend was found to listen on, as a function of main's can make it.
+// isRelayed reports whether the keeper listens on a channel that the backend has named.
+func (l *listens) isRelayed(name string) bool {
+	channel, err := l.pipe.convert(name, l.pipe.encodings.client, l.pipe.encodings.server)
+	return err != nil || l.account.Listens(channel)
+}
+
+// takeOver moves to the keeper the channels that the backend was found to listen on, which main's functions can change.
 func (l *listens) takeOver(found []string) {
 	p := l.pipe
 	mirrored := p.mirroring
 	defer func() { p.mirroring = false }()
-	if len(found) == 0 {
+	if len(found) == 0 && !mirrored {
 		return
 	}
-	if !mirrored {
+	if !mirrored || p.branch == nil {
 		next := channels{}
-		maps.Copy(next, l.active)
+		if !mirrored {
+			maps.Copy(next, l.active)
+		}
 		for _, encoded := range found {
 			name, _ := hex.DecodeString(encoded)
 			channel, _ := l.channelFor(string(name))

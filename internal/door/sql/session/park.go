@@ -26,7 +26,8 @@ var keepsSnapshot = regexp.MustCompile(`(?i)repeatable|serializable`)
 func isLight(c *call) bool {
 	const traces = sqltext.Writes | sqltext.SetsLocal | sqltext.SetsSession | sqltext.Pins | sqltext.ReadsClock | sqltext.Anchors
 	st := c.statement
-	return st.Kind == sqltext.Query && !st.Has(traces) && !c.plan.Writes && !c.plan.Opaque && !c.plan.RunsCode
+	return st.Kind == sqltext.Query && !st.Has(traces) && !c.plan.Writes && !c.plan.Opaque && !c.plan.RunsCode &&
+		!c.values.Any(sqltext.NamesTheClock)
 }
 
 // lightAfterReads reports whether the transaction could still park once it has read.

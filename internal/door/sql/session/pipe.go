@@ -78,9 +78,10 @@ type pipe struct {
 	// What the server has said besides replies, and what of that the client must not hear.
 	backslashes bool // standard_conforming_strings is off
 	encodings   encodings
-	locked      bool // in a branch, the backend may hold advisory locks of the session's
-	adopting    bool // so changed parameters are no news
-	mirroring   bool // so notifications are duplicates; see listens.mirror
+	locked      bool                      // in a branch, the backend may hold advisory locks of the session's
+	adopting    bool                      // so changed parameters are no news
+	mirroring   bool                      // so notifications are duplicates; see listens.mirror
+	relayed     func(channel string) bool // says which are
 
 	mu          sync.Mutex // taken to change the next two fields, and by other goroutines to read them
 	backend     *pool.Backend

@@ -158,7 +158,7 @@ func (p *pipe) relayAsync(c *call, kind byte, body []byte) {
 		p.onNotice(c, body)
 	case 'A':
 		var n pgproto3.NotificationResponse
-		if err := n.Decode(body); err != nil || p.mirroring || p.branch != nil {
+		if err := n.Decode(body); err != nil || p.branch != nil || p.mirroring && p.relayed(n.Channel) {
 			return
 		}
 		if n.PID == p.backend.PID { // a function of main's has listened, and the keeper has yet to take over

@@ -19,7 +19,7 @@ func (s *Session) run(c *call) {
 	if c.statement.Kind == sqltext.Copy {
 		c.last = c.last && c.simple // the backend would ignore a Sync sent ahead of the data
 	}
-	if c.statement.Has(sqltext.ListsChannels) && c.values != nil && s.state.listens.mirror() {
+	if s.state.listens.mirror(c) {
 		s.state.touched = true
 	}
 	s.plan(c)

@@ -45,6 +45,7 @@ type state struct {
 func (s *state) start(p *pipe, account *pool.Account) {
 	s.pipe, s.draws.pipe = p, p
 	s.listens.pipe, s.listens.account = p, account
+	p.relayed = s.listens.isRelayed
 	s.locks.pipe, s.locks.account = p, account
 }
 

@@ -31,6 +31,9 @@ func (t *transaction) openImplicit() {
 	if p.status != idle || !p.acquire() {
 		return
 	}
+	if t.state.listens.mirrorBatch() {
+		t.state.touched = true
+	}
 	if p.synced {
 		t.opening = "BEGIN"
 	}
@@ -71,7 +74,7 @@ func (t *transaction) before(c *call) {
 		return
 	}
 	t.opening, t.looked = "", t.looked || c.looks() && c.plan.ReadsTable()
-	if !isLight(c) {
+	if t.begun != "" && !isLight(c) {
 		t.begun = ""
 	}
 	if c.plan.NeedsContext {

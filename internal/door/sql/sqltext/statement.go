@@ -47,7 +47,7 @@ const (
 	Draws                // inserts rows, or calls nextval
 	ForgetsDrawn         // discards what currval and lastval know
 	Chains               // ends with AND CHAIN
-	Anchors              // shows which transaction it is in, as now() does
+	Anchors              // shows which transaction it is in, as now() does, or a time to compare that with
 	ListsChannels        // calls pg_listening_channels
 )
 
@@ -101,7 +101,7 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 		case t.isSymbol(')'):
 			parens--
 		case t.kind == literal:
-			if namesTheClock(t.text) {
+			if NamesTheClock(t.text) {
 				s.Effect |= ReadsClock
 			}
 		case creates && t.is("atomic") && previous.is("begin"), t.is("case") && blocks > 0:
@@ -123,6 +123,8 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 			s.Effect |= Chains
 		case t.is("current_timestamp"), t.is("current_date"), t.is("current_time"), t.is("localtimestamp"), t.is("localtime"):
 			s.Effect |= Anchors
+		case t.is("pg_stat_activity"), namesTime(t) && (previous.isSymbol(':') || previous.is("as") || previous.isSymbol('.')): // stored text can say 'now'
+			s.Effect |= Anchors
 		case t.is("pg_settings") && previous.is("update"):
 			s.Effect |= SetsLocal | SetsSession
 		}
@@ -130,7 +132,16 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 	}
 }
 
-func namesTheClock(text string) bool {
+func namesTime(t token) bool {
+	switch strings.TrimPrefix(t.name(), "_") {
+	case "date", "time", "timetz", "timestamp", "timestamptz", "daterange", "tsrange", "tstzrange", "datemultirange", "tsmultirange", "tstzmultirange":
+		return true
+	}
+	return false
+}
+
+// NamesTheClock reports whether text could be read as the time at which the transaction began.
+func NamesTheClock(text string) bool {
 	if len(text) > 64 || !strings.ContainsAny(text, "wWyY") {
 		return false
 	}
@@ -157,7 +168,8 @@ func (s *Statement) noteCall(function token, arguments lexer) {
 	case function.is("pg_notify"):
 		s.Effect |= Writes
 	case function.is("now"), function.is("transaction_timestamp"), function.is("age"), function.is("pg_backend_pid"),
-		function.is("pg_current_xact_id"), function.is("txid_current"), function.is("pg_export_snapshot"):
+		function.is("clock_timestamp"), function.is("statement_timestamp"), function.is("timeofday"), function.is("uuidv7"),
+		function.is("pg_stat_get_activity"), function.is("pg_stat_get_backend_xact_start"), function.is("pg_current_xact_id"), function.is("txid_current"), function.is("pg_export_snapshot"):
 		s.Effect |= Anchors
 	case function.is("pg_listening_channels"):
 		s.Effect |= ListsChannels

@@ -39,6 +39,17 @@ func (v Values) IsNull(n int) bool {
 	return fields.Int32() < 0
 }
 
+// Any reports whether a parameter passes a test.
+func (v Values) Any(test func(string) bool) bool {
+	fields, _, count := v.parameters()
+	for range count {
+		if test(string(fields.Value())) {
+			return true
+		}
+	}
+	return false
+}
+
 // WantsBinary reports whether a result, counted from zero, is asked for in binary.
 func (v Values) WantsBinary(column int) bool {
 	fields, _, count := v.parameters()
