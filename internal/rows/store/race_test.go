@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -251,4 +252,18 @@ func TestATombstoneSparesARowThatArrivesMeanwhile(t *testing.T) {
 
 	w.put(a, "orders", "2, 3, 3")
 	w.refused(a, main, `both_changed orders {"id":2}`)
+}
+
+func TestTinesOwnTransactionsEndWhenTheirNodeFallsSilent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, shop)
+	for _, pool := range []*pgxpool.Pool{w.admin, w.cuts, w.Store.merges, w.decisions, w.Store.reclaim, w.imports, w.exports} {
+		conn, err := pool.Acquire(t.Context())
+		require.NoError(t, err)
+		defer conn.Release()
+		_, err = conn.Exec(t.Context(), `BEGIN; SELECT FROM public.orders FOR SHARE`)
+		require.NoError(t, err)
+	}
+	w.sql(`SET statement_timeout = '15s'`)
+	w.sql(`DELETE FROM orders`)
 }

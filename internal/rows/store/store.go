@@ -71,7 +71,7 @@ var settings = map[string]string{
 	"default_transaction_isolation":       "read committed",
 	"default_transaction_read_only":       "off",
 	"statement_timeout":                   "0",
-	"idle_in_transaction_session_timeout": "30s",
+	"idle_in_transaction_session_timeout": "12s", // so that a silent node's locks are gone within 15
 	"standard_conforming_strings":         "on",
 	"DateStyle":                           "ISO",
 	"IntervalStyle":                       "postgres",

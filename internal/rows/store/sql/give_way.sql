@@ -13,5 +13,5 @@ WHERE NOT wanted.granted AND wanted.waitstart < clock_timestamp() - interval '1 
   AND waiter.application_name <> 'tine'
   AND (starts_with(holder.usename, 'tine_branch') OR holder.application_name IN ('tine follower', 'tine indexer')
        AND waiter.application_name NOT IN (holder.application_name, 'tine indexer')
-       -- No timeout ends a COPY whose node has stopped.
-       OR holder.application_name = 'tine' AND holder.wait_event_type = 'Client' AND holder.query ~ '^\s*COPY' AND holder.query_start < now() - interval '30 seconds')
+       -- No timeout ends an export or a COPY whose node has stopped.
+       OR holder.application_name = 'tine' AND holder.wait_event_type = 'Client' AND holder.state_change < now() - interval '12 seconds')

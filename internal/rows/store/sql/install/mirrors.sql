@@ -10,7 +10,7 @@ BEGIN
     PERFORM pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) -- a node that stopped half way
     WHERE NOT (SELECT pg_try_advisory_xact_lock(tine.lock_key(of)))
       AND locktype = 'advisory' AND objsubid = 1 AND classid::int8 << 32 | objid::int8 = tine.lock_key(of) AND granted AND database = datid
-      AND datname = current_database() AND wait_event = 'ClientRead' AND state_change < clock_timestamp() - interval '30 seconds';
+      AND datname = current_database() AND wait_event = 'ClientRead' AND state_change < clock_timestamp() - interval '12 seconds';
     PERFORM pg_advisory_xact_lock(tine.lock_key(of));
     INSERT INTO tine.mirrors AS m VALUES (of, '1:1:') ON CONFLICT (branch) DO UPDATE SET through = m.through RETURNING through::text INTO known;
     RETURN known;
