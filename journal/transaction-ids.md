@@ -27,5 +27,5 @@ reaches Tine first, finds no history, and would record a row that never committe
 Nothing in SQL tells a frozen row from one's own. `cmin` and `cmax` are overwritten by combo ids, and no snapshot leaves out one's own writes. So the row is recorded under a *doubt*, with its `ctid`, and
 an event that turns out to have made that `ctid` takes the record back. Ordinary updates pay for one `current_setting`. A second update of a row in one transaction pays for an index probe.
 
-A gap remains in theory. If the key is inserted again before the event of its removal fires (a deferrable key that is swapped, or a trigger that puts a deleted row back), and that very row has a misleading `xmin`, the insertion
-is taken for proof. Closing it needs the `ctid` of every inserted row in the history.
+At first any history of the transaction's for the key was taken as proof that the row was its own. That lost a row whose key was inserted again before the event of its removal
+fired, as in a swap of deferrable keys after a rewrite. Counting insertions and removals tells how many rows were committed ones, but not which. So the `ctid` of each key's latest own row is now kept in the history.

@@ -78,3 +78,30 @@ func TestHistoryIsExactWhenTriggersFireOutOfOrder(t *testing.T) {
 	w.prune(false)
 	require.Zero(t, ask[int](w, w.onMain, `SELECT count(*) FROM tine.doubts`))
 }
+
+func TestHistoryIsExactWhenAKeyReturnsBeforeItsRemovalFires(t *testing.T) {
+	t.Parallel()
+	const revive = `CREATE FUNCTION revive() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO jobs VALUES (OLD.id, 'between'); UPDATE jobs SET state = 'second' WHERE id = OLD.id; RETURN NULL; END $$;
+		CREATE TRIGGER revive AFTER DELETE ON jobs FOR EACH ROW EXECUTE FUNCTION revive();`
+	for name, change := range map[string]string{
+		"swap":      `UPDATE jobs SET id = 401 - id, state = 'between'; UPDATE jobs SET state = 'second'`,
+		"duplicate": `SET CONSTRAINTS ALL DEFERRED; INSERT INTO jobs SELECT id, 'second' FROM jobs; DELETE FROM jobs WHERE state = 'first'`,
+		"trigger":   `DELETE FROM jobs`,
+		"rewrite":   `INSERT INTO jobs VALUES (999, 'between'); ALTER TABLE jobs ADD more float DEFAULT random(); UPDATE jobs SET state = 'second'; DELETE FROM jobs WHERE id = 999`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			setup := `CREATE TABLE jobs (id int PRIMARY KEY DEFERRABLE, state text); INSERT INTO jobs SELECT n, 'first' FROM generate_series(1, 400) n;`
+			if name == "trigger" {
+				setup += revive
+			}
+			w := newWorld(t, setup)
+			first := w.fork()
+			w.sql(`ALTER TABLE jobs ADD noise float DEFAULT random();` + change)
+			second := w.fork()
+			w.sql(`UPDATE jobs SET state = 'third'`)
+			w.shows(first, "first")
+			w.shows(second, "second")
+		})
+	}
+}

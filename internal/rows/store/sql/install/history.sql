@@ -41,9 +41,11 @@ LANGUAGE sql STABLE RETURN coalesce((
     FROM tine.columns(t.columns), unnest('{OLD,NEW}'::text[]) source
     WHERE generated = 'v' AND name IS NOT NULL AND (source = 'OLD' OR t.key = '{}')), body);
 
--- A row that seems to be this transaction's own, of a key that it has left no history for, is
--- recorded under a doubt. Either the hint is wrong, or the event that made the row is still queued,
--- as when one trigger updates a row of the statement that fired it. That event takes the record back.
+-- A row is this transaction's own only if its history says so: it holds the place of the latest row that each
+-- insertion or first update has led to. A rewrite moves them all, but leaves no event queued, so by then the key's
+-- committed row has been recorded. Any other row that seems to be its own is recorded under a doubt. Either the hint
+-- is wrong, or the event that made the row is still queued, as when one trigger updates a row of the statement
+-- that fired it. That event takes the record back.
 --
 -- The writer's history row has the same xmin as the row itself, which finds it near the end of
 -- the index even on a hot key. Only ids of the last 2^31 are sure to differ in those 32 bits.
@@ -65,31 +67,34 @@ BEGIN
     ELSE
         body := format($sql$
             IF TG_OP <> 'DELETE' AND current_setting('tine.doubting', true) = 'on' THEN
-                DELETE FROM tine.doubts d WHERE (d.xact, d.file, d.place) = (pg_current_xact_id(), pg_relation_filenode(TG_RELID), NEW.ctid)
+                DELETE FROM tine.doubts d WHERE (d.xact, d.file, d.place) = (pg_current_xact_id(), tine_storage, NEW.ctid)
                 RETURNING d.entry INTO tine_entry;
                 IF FOUND THEN
-                    DELETE FROM tine_rows.h%1$s h WHERE %8$s AND h.tine_to = pg_current_xact_id() AND h.tine_order = tine_entry;
+                    DELETE FROM tine_rows.h%1$s h WHERE %8$s AND h.tine_to = pg_current_xact_id() AND h.tine_order = tine_entry
+                    RETURNING h.tine_place INTO tine_made;
                 END IF;
             END IF;
             IF TG_OP <> 'INSERT' THEN
                 IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) THEN
                     doubted := true;
-                    replaces := NOT EXISTS (SELECT FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to = pg_current_xact_id());
+                    UPDATE tine_rows.h%1$s h SET tine_place = CASE WHEN %5$s THEN tine_made END
+                    WHERE %4$s AND h.tine_to = pg_current_xact_id() AND (h.tine_place = OLD.ctid OR h.tine_file IS DISTINCT FROM tine_storage);
+                    replaces := NOT FOUND;
                 END IF;
                 IF replaces THEN
-                    INSERT INTO tine_rows.h%1$s (tine_from, tine_absent %2$s) VALUES (coalesce(
+                    INSERT INTO tine_rows.h%1$s (tine_from, tine_file, tine_place, tine_absent %2$s) VALUES (coalesce(
                         (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.xmin = OLD.xmin AND h.tine_to <> pg_current_xact_id()
                          AND h.tine_to > greatest(pg_current_xact_id()::text::int8 - 2147483648, 0)::text::xid8 ORDER BY h.tine_to DESC LIMIT 1),
                         (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to <> pg_current_xact_id() ORDER BY h.tine_order DESC LIMIT 1),
-                        '0'), false %3$s);
+                        '0'), tine_storage, CASE WHEN %5$s THEN tine_made END, false %3$s);
                     IF doubted THEN
-                        INSERT INTO tine.doubts VALUES (pg_current_xact_id(), pg_relation_filenode(TG_RELID), OLD.ctid, currval('tine.history_order'));
+                        INSERT INTO tine.doubts VALUES (pg_current_xact_id(), tine_storage, OLD.ctid, currval('tine.history_order'));
                         PERFORM set_config('tine.doubting', 'on', true);
                     END IF;
                 END IF;
             END IF;
             IF TG_OP = 'INSERT' OR (TG_OP = 'UPDATE' AND NOT (%5$s)) THEN
-                INSERT INTO tine_rows.h%1$s (tine_absent %6$s) VALUES (true %7$s);
+                INSERT INTO tine_rows.h%1$s (tine_file, tine_place, tine_absent %6$s) VALUES (tine_storage, tine_made, true %7$s);
             END IF;
         $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
             tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
@@ -105,6 +110,8 @@ BEGIN
             replaces bool := true;
             doubted bool;
             tine_entry int8;
+            tine_storage oid := pg_relation_filenode(TG_RELID);
+            tine_made tid := NEW.ctid;
         BEGIN
             IF starts_with(session_user, 'tine_branch') THEN
                 PERFORM tine.refuse_branch();

@@ -54,7 +54,9 @@ BEGIN
             tine_from xid8,
             tine_to xid8 NOT NULL DEFAULT pg_current_xact_id(),
             tine_order int8 NOT NULL DEFAULT nextval('tine.history_order'),
-            tine_absent bool NOT NULL
+            tine_absent bool NOT NULL,
+            tine_place tid, -- these two are of use only to the transaction itself: see tine.create_recorder
+            tine_file oid
             %2$s);
         CREATE INDEX h%1$s_to ON tine_rows.h%1$s (tine_to)
     $sql$, t.id, tine.each(t.columns, ', %1$s %3$s%4$s', ''));
