@@ -15,6 +15,8 @@ type (
 	Store = branch.Store
 	// Conflict is one reason for refusing a merge.
 	Conflict = branch.Conflict
+	// Joined is a row, file, object or git ref in which a merge kept both sides' changes.
+	Joined = branch.Joined
 	// Change is one line of a diff.
 	Change = branch.Change
 	// Exclusion leaves a table, path or key prefix out of a merge.
@@ -132,6 +134,7 @@ type DiffRequest struct {
 	Branch  string `json:"branch"`
 	Against string `json:"against,omitempty"` // default: the nearest live ancestor
 	Limit   int    `json:"limit,omitempty"`   // changes listed for each store; default 1,000
+	Patch   bool   `json:"patch,omitempty"`   // give each listed file and object its unified diff
 }
 
 // DiffReply lists changes up to the limit, and counts them all.
@@ -147,6 +150,7 @@ type MergeRequest struct {
 	Branch    string      `json:"branch"`
 	Into      string      `json:"into,omitempty"` // default: the nearest live ancestor
 	DryRun    bool        `json:"dry_run,omitempty"`
+	Combine   bool        `json:"combine,omitempty"` // join edits to different lines and columns, and both sides' git commits
 	Exclude   []Exclusion `json:"exclude,omitempty"`
 	Choices   []Choice    `json:"choices,omitempty"`
 }
@@ -158,4 +162,5 @@ type MergeReply struct {
 	Landed    bool          `json:"landed"`
 	Counts    map[Store]int `json:"counts"`
 	Conflicts []Conflict    `json:"conflicts"`
+	Joined    []Joined      `json:"joined,omitempty"` // up to 1,000 for each store
 }

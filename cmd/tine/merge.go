@@ -50,6 +50,7 @@ func init() {
 	}
 	branchFlag(cmd, &request.Into, "into", "the ancestor to merge into (default the nearest live one)")
 	cmd.Flags().BoolVar(&request.DryRun, "dry-run", false, "report the outcome, and change nothing")
+	cmd.Flags().BoolVar(&request.Combine, "combine", false, "join edits to different lines of a text file or columns of a row, and keep both sides' git commits")
 	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 	cmd.Flags().Var(&choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
 	requestIDFlag(cmd, &request.RequestID)
@@ -92,6 +93,10 @@ func printMerge(w io.Writer, merge api.MergeReply) {
 			printConflict(w, conflict)
 		}
 		fmt.Fprintln(w, "\nMerge again with --choose ID=ours or ID=theirs for each conflict, or with --exclude.")
+		return
+	}
+	for _, joined := range merge.Joined {
+		fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("joined %-7s %-7s %s  %s", joined.Kind, joined.Store, formatKey(joined.Table, joined.Key), printable(joined.Detail))))
 	}
 }
 

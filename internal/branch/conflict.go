@@ -43,6 +43,25 @@ func ConflictID(store Store, table, key, theirs string) string {
 	return hex.EncodeToString(sum[:12])
 }
 
+// Joining says what a merge joined.
+type Joining string
+
+// The things that MergeOptions.Combine joins.
+const (
+	Lines   Joining = "lines"
+	Columns Joining = "columns"
+	Commits Joining = "commits"
+)
+
+// Joined is a key that both sides changed, and in which a merge keeps both changes.
+type Joined struct {
+	Store  Store   `json:"store"`
+	Kind   Joining `json:"kind"`
+	Table  string  `json:"table,omitempty"`
+	Key    string  `json:"key"` // as in Conflict; of commits, the path of their ref
+	Detail string  `json:"detail,omitempty"`
+}
+
 // Op is what a branch did to a key.
 type Op string
 
@@ -61,6 +80,7 @@ type Change struct {
 	Key    string          `json:"key"`
 	Before json.RawMessage `json:"before"`
 	After  json.RawMessage `json:"after"`
+	Patch  string          `json:"patch,omitempty"` // of a file or object, if asked for
 }
 
 // Staging is one store's answer to a merge: the number of keys that it will
@@ -69,4 +89,5 @@ type Staging struct {
 	Changes   int
 	Schema    int // changes to the database's schema, which rows carry along
 	Conflicts []Conflict
+	Joined    []Joined
 }

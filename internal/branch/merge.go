@@ -46,6 +46,8 @@ type Merge struct {
 type MergeOptions struct {
 	Exclude []Exclusion `json:"exclude,omitempty"`
 	Choices []Choice    `json:"choices,omitempty"`
+	// Combine joins what both sides changed in one key, where their changes do not meet.
+	Combine bool `json:"combine,omitempty"`
 }
 
 // Exclusion leaves a table, a file or directory, or an object key prefix out of a merge.

@@ -49,6 +49,7 @@ type Merge struct {
 type Report struct {
 	Counts    map[branch.Store]int `cbor:"1,keyasint,omitempty"`
 	Conflicts []branch.Conflict    `cbor:"2,keyasint,omitempty"`
+	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
 }
 
 // Decide gives a merge its verdict. The first to reach the log stands.
@@ -172,6 +173,7 @@ func (s *State) finish(w consensus.Writer, id branch.MergeID) {
 	}
 	ended := *m
 	ended.Report.Conflicts = slices.Clone(m.Report.Conflicts[:min(len(m.Report.Conflicts), recentConflicts)])
+	ended.Report.Joined = slices.Clone(m.Report.Joined[:min(len(m.Report.Joined), recentConflicts)])
 	put(w, key(endedRecord, uint64(id)), ended)
 	s.recent = append(s.recent, ended)
 	slices.SortFunc(s.recent, func(a, b Merge) int { return cmp.Compare(a.ID, b.ID) })

@@ -92,5 +92,6 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge) (manifest.Report
 		report.Counts[branch.Schema] = staging.Schema
 	}
 	report.Conflicts = append(staging.Conflicts, report.Conflicts...)
+	report.Joined = append(staging.Joined, report.Joined...)
 	return report, err
 }

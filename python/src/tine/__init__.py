@@ -8,7 +8,7 @@ with tine.Client().fork(count=16, ttl=600) as group:
 from ._async import AsyncBranch, AsyncClient, AsyncGroup
 from ._client import Branch, Client, Group
 from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, TineError, Unavailable
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, MergeResult
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, MergeResult
 
 __all__ = [
     "Access",
@@ -29,6 +29,7 @@ __all__ = [
     "Exists",
     "Group",
     "Invalid",
+    "Joined",
     "MergeResult",
     "NotFound",
     "TineError",

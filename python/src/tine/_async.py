@@ -133,13 +133,19 @@ class AsyncBranch:
 
         return Pending(making)
 
-    async def diff(self, against: str | None = None, *, limit: int | None = None) -> Diff:
-        return await _call(self._branch.diff, against, limit=limit)
+    async def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
+        return await _call(self._branch.diff, against, limit=limit, patch=patch)
 
     async def merge(
-        self, into: str | None = None, *, dry_run: bool = False, exclude: Iterable[Exclusion] = (), choices: Iterable[Choice] = ()
+        self,
+        into: str | None = None,
+        *,
+        dry_run: bool = False,
+        combine: bool = False,
+        exclude: Iterable[Exclusion] = (),
+        choices: Iterable[Choice] = (),
     ) -> MergeResult:
-        return await _call(self._branch.merge, into, dry_run=dry_run, exclude=exclude, choices=choices)
+        return await _call(self._branch.merge, into, dry_run=dry_run, combine=combine, exclude=exclude, choices=choices)
 
     async def renew(self, ttl: Duration | None) -> None:
         await _call(self._branch.renew, ttl)

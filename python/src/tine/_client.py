@@ -15,7 +15,7 @@ from typing import Any, Self
 
 from ._errors import TineError
 from ._transport import Transport
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Json, MergeResult, decode
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, Json, MergeResult, decode
 
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
@@ -118,10 +118,7 @@ class Branch:
         self._client = client
         self.info = BranchInfo.from_reply(fork)
         self.name = self.info.name
-        nearest = {
-            kind: [first, *(door for door in doors[kind] if door != first)]
-            for kind, first in fork.get("nearest", {}).items()
-        }
+        nearest = {kind: [first, *(door for door in doors[kind] if door != first)] for kind, first in fork.get("nearest", {}).items()}
         self.access = decode(Access, doors | nearest | fork["credentials"], branch=self.name)
 
     def __repr__(self) -> str:
@@ -143,19 +140,32 @@ class Branch:
         """A read-only fork."""
         return self._client.fork(self.name, name=name, ttl=ttl, snapshot=True)[0]
 
-    def diff(self, against: str | None = None, *, limit: int | None = None) -> Diff:
+    def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
         """What this branch has changed since it left an ancestor, by default the nearest."""
-        reply = self._client._transport.call("diff", {"branch": self.name, "against": against, "limit": limit})
+        reply = self._client._transport.call("diff", {"branch": self.name, "against": against, "limit": limit, "patch": patch or None})
         return decode(Diff, reply, changes=[decode(Change, change) for change in reply["changes"]])
 
     def merge(
-        self, into: str | None = None, *, dry_run: bool = False, exclude: Iterable[Exclusion] = (), choices: Iterable[Choice] = ()
+        self,
+        into: str | None = None,
+        *,
+        dry_run: bool = False,
+        combine: bool = False,
+        exclude: Iterable[Exclusion] = (),
+        choices: Iterable[Choice] = (),
     ) -> MergeResult:
         """Lands this branch's changes in an ancestor, by default the nearest, in every store or in none."""
         reply = self._client._change(
-            "merge", branch=self.name, into=into, dry_run=dry_run, exclude=[*map(asdict, exclude)], choices=[*map(asdict, choices)]
+            "merge",
+            branch=self.name,
+            into=into,
+            dry_run=dry_run,
+            combine=combine or None,
+            exclude=[*map(asdict, exclude)],
+            choices=[*map(asdict, choices)],
         )
-        return decode(MergeResult, reply, conflicts=[decode(Conflict, conflict) for conflict in reply["conflicts"]])
+        joined = [decode(Joined, item) for item in reply.get("joined", ())]
+        return decode(MergeResult, reply, conflicts=[decode(Conflict, conflict) for conflict in reply["conflicts"]], joined=joined)
 
     def renew(self, ttl: Duration | None) -> None:
         """Gives the branch a new time to live, counted from now. None means for ever."""

@@ -92,6 +92,7 @@ class Change:
     before: Json | None
     after: Json | None
     table: str | None = None
+    patch: str = ""
 
 
 @dataclass(frozen=True)
@@ -101,6 +102,11 @@ class Diff:
     against: str
     changes: list[Change]
     counts: Mapping[Store, int]
+
+    @property
+    def patch(self) -> str:
+        """The unified diff of the listed files, if it was asked for. Each object's is in its `Change`."""
+        return "".join(change.patch for change in self.changes if change.store == "files")
 
 
 @dataclass(frozen=True)
@@ -139,6 +145,17 @@ class Conflict:
 
 
 @dataclass(frozen=True)
+class Joined:
+    """A row, file, object or git ref that both sides changed, and in which a merge keeps both changes."""
+
+    store: Store
+    kind: Literal["lines", "columns", "commits"]
+    key: str
+    table: str | None = None
+    detail: str = ""
+
+
+@dataclass(frozen=True)
 class MergeResult:
     """The outcome of a merge. A refusal is a result, not an exception."""
 
@@ -147,3 +164,4 @@ class MergeResult:
     landed: bool
     counts: Mapping[Store, int]
     conflicts: list[Conflict]
+    joined: list[Joined] = dataclasses.field(default_factory=list)
