@@ -46,8 +46,8 @@ func (r *Runtime) Admit(ctx context.Context, catalog *schema.Catalog) error {
 // A Translator points the user's SQL at a branch's objects. It panics with an
 // error for what a branch cannot run.
 type Translator interface {
-	// Statement translates a query.
-	Statement(sql string) string
+	// Statement translates a query, whose $1 is a row of a table.
+	Statement(sql string, given *schema.Table) string
 	// Expression translates one of the schema's. column spells each reference to a column or a row, given its parts; a star is empty.
 	Expression(sql string, column func(reference []string) string) string
 	// Call translates an expression that has no columns, under the session's search path.

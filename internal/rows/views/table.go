@@ -60,13 +60,13 @@ func (t table) Need(kind string, arg ...identified) string {
 	return name.Schema + "." + name.Name
 }
 
-func (t table) With(arg any) table          { t.Arg = arg; return t }
-func (t table) WithPlace() table            { t.Placed = true; return t }
-func (t table) Row() string                 { return t.Need("rows") }
-func (t table) Role() string                { return t.b.Role() }
-func (t table) Variables() source           { return fromVariables }
-func (t table) Statement(sql string) string { return t.b.translator.Statement(sql) }
-func (t table) Keys() []*schema.Column      { return t.KeyColumns() }
+func (t table) With(arg any) table       { t.Arg = arg; return t }
+func (t table) WithPlace() table         { t.Placed = true; return t }
+func (t table) Row() string              { return t.Need("rows") }
+func (t table) Role() string             { return t.b.Role() }
+func (t table) Variables() source        { return fromVariables }
+func (t table) Statement(p probe) string { return t.b.translator.Statement(p.Query, p.given) }
+func (t table) Keys() []*schema.Column   { return t.KeyColumns() }
 
 // Expression translates one of a table's, whose columns are fields of row.
 func (b *Builder) Expression(t *schema.Table, sql, row string) string {
@@ -209,13 +209,14 @@ func (t table) Conditions() []schema.Check {
 // probe is a query for a row, given a row of type Parameter as $1 and one of the table's own as $2.
 type probe struct {
 	Parameter, Query string
-	Except           string // if given, true of the one row, tine_found, to pass over
+	Except           string        // if given, true of the one row, tine_found, to pass over
+	given            *schema.Table // whose rows are of type Parameter
 }
 
 func (p probe) identity() string { return p.Parameter + p.Query + p.Except }
 
 func (t table) probe(given table, relation schema.Name, condition string) string {
-	return t.Need("probe", probe{Parameter: given.Row(), Query: t.query(relation, condition) + " LIMIT 1"})
+	return t.Need("probe", probe{Parameter: given.Row(), Query: t.query(relation, condition) + " LIMIT 1", given: given.Table})
 }
 
 func (t table) query(relation schema.Name, condition string) string {

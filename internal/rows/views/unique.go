@@ -135,7 +135,7 @@ func (u unique) Search() string {
 		}
 		conditions = append(conditions, match)
 	}
-	return u.t.Need("probe", probe{u.t.Row(), u.t.query(u.part.Name, strings.Join(conditions, " AND ")) + " LIMIT 2", u.t.same("tine_found", "($2)")})
+	return u.t.Need("probe", probe{u.t.Row(), u.t.query(u.part.Name, strings.Join(conditions, " AND ")) + " LIMIT 2", u.t.same("tine_found", "($2)"), u.t.Table})
 }
 
 func (u unique) Shown() string {

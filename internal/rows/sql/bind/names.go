@@ -82,6 +82,8 @@ type Scope struct {
 	TempFunctions func(name string) []*schema.Function
 	// Params are the OIDs of the types that the client has declared, or zero.
 	Params []uint32
+	// Given is the table whose row is $1, in a statement of Tine's own.
+	Given *schema.Table
 
 	// Routine is set in a function's body, where parameters and names that are no columns are variables.
 	Routine bool

@@ -16,6 +16,8 @@ type parameter struct {
 
 func (b *binder) parameter(p *pg.ParamRef) Value {
 	switch i := int(p.Number) - 1; {
+	case i == 0 && b.Given != nil:
+		return b.rowOf(Relation{Table: b.Given})
 	case b.Routine || i < 0 || b.parameters == nil:
 		return Value{}
 	case i < len(b.declared):

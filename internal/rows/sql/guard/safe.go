@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
@@ -44,7 +45,8 @@ func (g *Guard) neverFails(e *pg.Node, checks *[]*pg.Node) bool {
 	case *pg.Node_SortBy:
 		return len(v.SortBy.UseOp) == 0 && g.Safe(v.SortBy.Node)
 	case *pg.Node_SubLink:
-		return g.castsHarmlessly(e) && g.looksUp(e)
+		scalar := v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK
+		return g.castsHarmlessly(e) && (scalar && g.computes(v.SubLink.Subselect.GetSelectStmt()) || g.looksUp(e))
 	case *pg.Node_BoolExpr:
 		if v.BoolExpr.Boolop == pg.BoolExprType_OR_EXPR && v.BoolExpr.Args[0].GetAConst().GetBoolval().GetBoolval() {
 			return true // the rest is dropped in planning
@@ -182,6 +184,13 @@ func matches(link *pg.SubLink) bool {
 func (g *Guard) comparesHarmlessly(e *pg.Node) bool {
 	left := e.GetSubLink().Testexpr
 	return g.Safe(left) && (left == nil || g.runsHarmlessly(e, []*pg.Node{left}, nil))
+}
+
+// computes holds for a subquery that makes one row, harmlessly, from no relation.
+func (g *Guard) computes(s *pg.SelectStmt) bool {
+	return s != nil && proto.Equal(s, syntax.SelectNode(&pg.SelectStmt{TargetList: s.TargetList, FromClause: s.FromClause}).GetSelectStmt()) &&
+		!slices.ContainsFunc(s.FromClause, func(item *pg.Node) bool { return !g.computes(item.GetRangeSubselect().GetSubquery().GetSelectStmt()) }) &&
+		g.Safe(s.TargetList...)
 }
 
 // looksUp holds for a subquery that just looks for a match in some tables.

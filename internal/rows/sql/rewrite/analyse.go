@@ -25,6 +25,7 @@ const tempColumnsSQL = `SELECT attname, pg_catalog.format_type(atttypid, NULL) F
 // bind finds out what the statement now means.
 func (t *Translation) bind(statement *pg.Node) {
 	scope := t.scope()
+	scope.Given = t.probing
 	for types := t.paramTypes; len(types) >= 4; types = types[4:] {
 		scope.Params = append(scope.Params, binary.BigEndian.Uint32([]byte(types[:4])))
 	}

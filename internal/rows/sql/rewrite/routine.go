@@ -136,9 +136,9 @@ func sqlBody(parsed *pg.Node, quoted string) []*pg.Node {
 // translator serves package views.
 type translator struct{ t *Translation }
 
-func (x translator) Statement(sql string) string {
+func (x translator) Statement(sql string, given *schema.Table) string {
 	t := x.t.nested(nil)
-	t.probing = true
+	t.probing = given
 	return t.statementText(sql)
 }
 

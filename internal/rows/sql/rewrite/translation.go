@@ -38,7 +38,7 @@ type Translation struct {
 	outermost   bool              // the routine is never inlined
 	ownBlock    bool              // the routine is the client's own DO block
 	alters      bool              // the statement may change the schema as it runs; see block.go
-	probing     bool              // it is a constraint's search, which no policy restricts
+	probing     *schema.Table     // it is a constraint's search, for such a row in $1, which no policy restricts
 	transitions views.Transitions // of the trigger that the routine serves
 	variables   *variables
 

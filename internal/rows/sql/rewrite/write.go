@@ -80,7 +80,7 @@ func (t *Translation) checkUsable(relation Relation) {
 	} else if relation.Table != nil {
 		reason = relation.Table.Refused
 	}
-	if reason != "" && !t.probing {
+	if reason != "" && t.probing == nil {
 		panic(unsupported("using table %s, which has %s,", relation.Name.Name, reason))
 	}
 }

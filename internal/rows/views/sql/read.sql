@@ -113,7 +113,7 @@ CREATE FUNCTION {{.Self}}({{.Arg.Parameter}}, {{.Row}}) RETURNS {{.Row}} LANGUAG
 DECLARE
     tine_found {{.Row}};
 BEGIN
-    FOR tine_found IN {{.Statement .Arg.Query}} LOOP
+    FOR tine_found IN {{.Statement .Arg}} LOOP
     {{- with .Arg.Except}}
         CONTINUE WHEN {{.}};
     {{- end}}
