@@ -113,14 +113,14 @@ func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, e
 	}
 	record, err := n.merger.Merge(ctx, merge.Request{
 		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, DryRun: r.DryRun,
-		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices},
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine},
 	})
 	if err != nil {
 		return api.MergeReply{}, err
 	}
 	return api.MergeReply{
 		Branch: record.SourceName, Into: record.TargetName, Landed: record.Verdict == manifest.Committed,
-		Counts: record.Report.Counts, Conflicts: append([]api.Conflict{}, record.Report.Conflicts...),
+		Counts: record.Report.Counts, Conflicts: append([]api.Conflict{}, record.Report.Conflicts...), Joined: record.Report.Joined,
 	}, nil
 }
 
