@@ -27,6 +27,6 @@ A fork goes on sharing the sequence while its keys are beyond all that it holds,
 ## What went wrong on the way
 
 - The cut's value is not enough. A fork holds 1 to 3 and draws 4; main sets the sequence back, and three draws later it gives 4 again. The first test found that. The fork's own keys are in its versions, but a query for
-  each draw is too dear, so 61 registers remember the furthest key that branches have drawn, and only a key below that is checked. Two sequences that share a register can still miss it; the insert then fails on its key.
+  each draw is too dear, so a register remembers the furthest key that branches have drawn, and only a key below that is checked. At first all sequences shared 61 registers, and one could evict another's. Each now gets its own at first use.
 - A row host may go on using a block that main lent before the cut, so a sound key can be below the cut's value. So can one from a session's `CACHE`.
 - Reading a sequence waits for a transaction that has altered it, and a cut must not. It gives up after a millisecond and notes that it does not know. A snapshot then refuses, and a fork searches the table.

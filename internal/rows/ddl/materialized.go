@@ -58,3 +58,13 @@ func (m *Merge) Refreshed(merged *schema.Catalog) (views []*schema.View) {
 	}
 	return views
 }
+
+// Filled returns the materialized views that hold rows, each after those that it reads.
+func Filled(catalog *schema.Catalog) (views []*schema.View) {
+	for _, o := range inOrder(appendAll(nil, catalog.Views)) {
+		if view := o.(*schema.View); view.Kind == "m" && !view.Unfilled {
+			views = append(views, view)
+		}
+	}
+	return views
+}

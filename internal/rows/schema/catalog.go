@@ -58,6 +58,8 @@ type Catalog struct {
 	Sequences  []*Sequence
 	Types      []*Type
 	Grants     []Grant // that branches have made, oldest first
+	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
+	Defaults []map[string]string `json:",omitempty"`
 }
 
 // Grant is a change of rights or of owner. A branch has a single role, so it takes effect only on main.
@@ -208,6 +210,15 @@ type Type struct {
 	Definition string   `json:"definition"`
 	Real       *Name    `json:"real"`             // where it lives, if a branch made or changed it
 	Domain     *Domain  `json:"domain,omitempty"` // missing from descriptions of format 1
+}
+
+// LabelArray spells an enum's labels as an array of text.
+func (t *Type) LabelArray() string {
+	labels := make([]string, len(t.Labels))
+	for i, label := range t.Labels {
+		labels[i] = Literal(label)
+	}
+	return "ARRAY[" + strings.Join(labels, ", ") + "]::pg_catalog.text[]"
 }
 
 // Domain is what a domain adds to its base type.

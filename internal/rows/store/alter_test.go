@@ -135,7 +135,7 @@ func TestExportLoadsIntoAnEmptyDatabase(t *testing.T) {
 		require.NotEmpty(t, w.rows(a, table))
 		require.Equal(t, w.rows(a, table), loaded.rows(main, table))
 	}
-	require.Equal(t, []string{"3 2 1 3"}, loaded.query(`
+	require.Equal(t, []string{"0 2 1 3"}, loaded.query(`
 		SELECT concat_ws(' ', (TABLE total), (SELECT count(*) FROM big_orders), (SELECT count(*) FROM base WHERE name = 'ADA'), nextval('orders_id_seq'))`))
 }
 

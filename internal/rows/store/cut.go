@@ -2,7 +2,9 @@ package rowstore
 
 import (
 	"context"
+	"errors"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -27,9 +29,17 @@ func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
 func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, lineage ...branch.ID) (branch.RowCut, error) {
 	var cut branch.RowCut
 	var snapshot string
-	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
-		return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2)`, lineage != nil, lineage).Scan(&cut.Marker, &snapshot)
-	})
+	take := func(needsDefaults bool) error {
+		return durably(ctx, pool, func(conn *pgxpool.Conn) error {
+			return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2) WHERE NOT $3 OR tine.defaults_noted()`, lineage != nil, lineage, needsDefaults).Scan(&cut.Marker, &snapshot)
+		})
+	}
+	err := take(s.host == branch.MainHost && len(lineage) > 0 && lineage[0] == branch.Main)
+	if errors.Is(err, pgx.ErrNoRows) {
+		if err = s.noteDefaults(ctx); err == nil {
+			err = take(false)
+		}
+	}
 	if err != nil {
 		return cut, classify("taking a cut of the database", err)
 	}

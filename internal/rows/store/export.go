@@ -63,17 +63,9 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 	migration := ddl.Build(&schema.Catalog{}, catalog, nil)
 	write(slices.Concat(extensions, migration.Before)...)
 	for _, table := range catalog.Tables {
-		columns := slices.DeleteFunc(columnsOf(table), func(c *schema.Column) bool { return c.Generated != "" })
-		list := ""
-		if len(columns) > 0 {
-			list = " (" + names(columns) + ")"
-		}
-		write("COPY " + table.SQL() + list + " FROM stdin")
-		query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", names(columns), render("plain rows", tableAt{table, layers}))
-		if _, err := tx.Conn().PgConn().CopyTo(ctx, out, query); err != nil {
+		if err := exportRows(ctx, tx, tableAt{table, layers}, table.SQL(), out); err != nil {
 			return err
 		}
-		fmt.Fprintln(out, `\.`)
 	}
 	write(migration.After...)
 	branches, snapshots := layers.arrays()
@@ -88,10 +80,30 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 			write(fmt.Sprintf("SELECT setval(%s, %d, %t)", schema.Literal(sequence.SQL()), *last, *called))
 		}
 	}
-	for _, view := range catalog.Views {
-		if view.Kind == "m" && !view.Unfilled {
-			write("REFRESH MATERIALIZED VIEW " + view.SQL())
+	for _, view := range ddl.Filled(catalog) {
+		if view.Rows == nil {
+			return branch.ErrUnsupported.Withf("the release that made this branch kept no rows of materialized view %s; refresh it in the branch, or drop it", view.Display())
 		}
+		write("CREATE TEMP TABLE tine_view_rows (LIKE " + view.SQL() + ")")
+		if err := exportRows(ctx, tx, tableAt{view.Rows, layers}, "pg_temp.tine_view_rows", out); err != nil {
+			return err
+		}
+		write("DO "+schema.Literal(render("fill view", map[string]string{"SQL": view.SQL(), "Literal": schema.Literal(view.SQL())})), "DROP TABLE pg_temp.tine_view_rows")
 	}
 	return nil
+}
+
+// exportRows writes a COPY of a table's rows into target.
+func exportRows(ctx context.Context, tx pgx.Tx, table tableAt, target string, out *bufio.Writer) error {
+	columns := slices.DeleteFunc(columnsOf(table.Table), func(c *schema.Column) bool { return c.Generated != "" })
+	if len(columns) > 0 {
+		target += " (" + names(columns) + ")"
+	}
+	fmt.Fprintf(out, "COPY %s FROM stdin;\n", target)
+	query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", names(columns), render("plain rows", table))
+	if _, err := tx.Conn().PgConn().CopyTo(ctx, out, query); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(out, `\.`)
+	return err
 }

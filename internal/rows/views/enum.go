@@ -22,15 +22,11 @@ func (t table) LabelRule(c schema.Column) *labelRule {
 		if enum.Kind != "e" || enum.Real != nil || !strings.Contains(name, ".") || !enum.Is(name) {
 			continue
 		}
-		labels := make([]string, len(enum.Labels))
-		for i, label := range enum.Labels {
-			labels[i] = schema.Literal(label)
-		}
-		pattern := "CASE WHEN %[1]s::pg_catalog.text <> ALL (ARRAY[%[2]s]::pg_catalog.text[]) THEN %[1]s::pg_catalog.text END"
+		pattern := "CASE WHEN %[1]s::pg_catalog.text <> ALL (%[2]s) THEN %[1]s::pg_catalog.text END"
 		if array {
-			pattern = "(SELECT pg_catalog.min(tine_label) FROM pg_catalog.unnest(%s::pg_catalog.text[]) tine_label WHERE tine_label <> ALL (ARRAY[%s]::pg_catalog.text[]))"
+			pattern = "(SELECT pg_catalog.min(tine_label) FROM pg_catalog.unnest(%s::pg_catalog.text[]) tine_label WHERE tine_label <> ALL (%s))"
 		}
-		return &labelRule{enum.Name, fmt.Sprintf(pattern, t.field("tine_new", c.Name), strings.Join(labels, ", "))}
+		return &labelRule{enum.Name, fmt.Sprintf(pattern, t.field("tine_new", c.Name), enum.LabelArray())}
 	}
 	return nil
 }

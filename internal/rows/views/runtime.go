@@ -71,7 +71,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 		return nil
 	}
 	var script strings.Builder
-	for _, part := range []string{"values", "context", "locks", "events", "pending", "statements", "serial", "builtins", "seal", "sequences", "alter", "shortcuts"} {
+	for _, part := range []string{"values", "context", "shared", "locks", "events", "pending", "statements", "serial", "builtins", "seal", "sequences", "alter", "shortcuts"} {
 		script.WriteString(file("runtime_" + part))
 	}
 	script.WriteString(sessionScript())
@@ -134,8 +134,8 @@ func (r *Runtime) Generation(ctx context.Context, id branch.ID) (generation stri
 }
 
 // Ceiling returns the last value that branches may draw from one of main's
-// sequences, or nil if it has no end.
+// sequences, or nil if it has no end. It must precede any draw from the sequence.
 func (r *Runtime) Ceiling(ctx context.Context, sequence uint32) (ceiling *int64, err error) {
-	err = r.store.Pool().QueryRow(ctx, `SELECT tine_run.ceiling($1)`, sequence).Scan(&ceiling)
+	err = r.store.Pool().QueryRow(ctx, `SELECT tine_run.ceiling($1) FROM tine_run.track($1)`, sequence).Scan(&ceiling)
 	return ceiling, err
 }

@@ -82,3 +82,19 @@ func (t table) Hash(row string) string {
 	}
 	return "hash_record_extended(ROW(" + values + "), 0)"
 }
+
+// Recorded lists the columns of a row r of the history. That holds NULL for a virtual column whose
+// expression failed, so a NULL is computed again, and fails as it would have on main.
+func (t table) Recorded() string {
+	inMain := func(c *schema.Column) string { return each([]*schema.Column{c}, "@main", "") }
+	values := make([]string, len(t.Columns))
+	for i, c := range t.All() {
+		values[i] = inMain(c)
+		if c.Generated == "v" && !c.Extra && !slices.ContainsFunc(t.Partitions, func(p schema.Partition) bool { return c.In(&p).Default != c.Default }) &&
+			!strings.Contains(c.Default, "tableoid") {
+			computed := t.b.translator.Expression(c.Default, func(reference []string) string { return inMain(t.Column(reference[0])) })
+			values[i] = fmt.Sprintf("coalesce(%s, (%s)::%s)", values[i], computed, c.Stored)
+		}
+	}
+	return strings.Join(values, ", ")
+}

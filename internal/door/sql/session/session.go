@@ -70,7 +70,7 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 			return err
 		}
 	}
-	s.state.startup, err = startupSettings(parameters, p.branch != nil)
+	s.state.startup, err = startupSettings(parameters, p.branch)
 	if err != nil {
 		return err
 	}

@@ -59,8 +59,8 @@ func encodeJSON[T map[string]string | []string](value T) string {
 	return unique.Make(hex.EncodeToString(text)).Value()
 }
 
-// startupSettings reads the parameters of a startup message.
-func startupSettings(parameters map[string]string, inBranch bool) (*settings, error) {
+// startupSettings reads the parameters of a startup message. branch is nil on main.
+func startupSettings(parameters map[string]string, branch *rewrite.Branch) (*settings, error) {
 	values, err := parseOptions(parameters["options"])
 	if err != nil {
 		return nil, err
@@ -73,8 +73,9 @@ func startupSettings(parameters map[string]string, inBranch bool) (*settings, er
 	if _, asked := values["replication"]; asked {
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "replication connections are not supported"), "Connect to PostgreSQL itself.")
 	}
-	if inBranch {
+	if branch != nil {
 		err = limitSettings(values)
+		branch.AddDefaults(values)
 	}
 	return newSettings(values), err
 }

@@ -47,6 +47,10 @@ func (t *turn) alter(ctx context.Context) error {
 			return err
 		}
 	}
+	// Descriptions go first. They make earlier forks refuse what furnishing is about to replace.
+	if _, err := t.host.Exec(ctx, `SELECT tine.take_objects($1, $2)`, a.changedObjects, a.objects); err != nil {
+		return err
+	}
 	err = t.reshape(ctx, a)
 	if failedWith(err, sqlstate.DependentObjects) && !a.read {
 		var dropped bool
@@ -58,9 +62,6 @@ func (t *turn) alter(ctx context.Context) error {
 		return fmt.Errorf("following a change of main's schema: %w", err)
 	}
 	fault.Point("follow-reshaped")
-	if _, err := t.host.Exec(ctx, `SELECT tine.take_objects($1, $2)`, a.changedObjects, a.objects); err != nil {
-		return err
-	}
 	return t.reload(ctx)
 }
 

@@ -24,7 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -45,7 +44,7 @@ const (
 type Follower struct {
 	id         branch.HostID
 	main, host *pgxpool.Pool
-	plain      *pgx.ConnConfig // for main, with none of Tine's settings
+	defaults   func(context.Context) (map[string]string, error) // main's
 	share      Share
 
 	mainStore, hostStore *rowstore.Store
@@ -78,10 +77,10 @@ type Share func() (seek bool, hosts int)
 func Open(ctx context.Context, main, host *rowstore.Store, share Share) *Follower {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	f := &Follower{
-		id:    host.Host(),
-		plain: main.Config(),
-		main:  connect(ctx, main, onMain),
-		host:  connect(ctx, host, onHost),
+		id:       host.Host(),
+		defaults: main.CurrentDefaults,
+		main:     connect(ctx, main, onMain),
+		host:     connect(ctx, host, onHost),
 
 		mainStore: main, hostStore: host,
 		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share,

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -28,7 +29,8 @@ type Branch struct {
 	view      *branch.View
 	lineage   views.Lineage
 	args      []string
-	unsigned  bool // the token has an earlier lineage.Discards
+	defaults  map[string]string // of its cut of main
+	unsigned  bool              // the token has an earlier lineage.Discards
 	shortcuts views.Shortcuts
 
 	catalog    *schema.Catalog
@@ -76,7 +78,12 @@ func (r *Rewriter) Open(ctx context.Context, view *branch.View) (*Branch, error)
 	if err := r.runtime.Install(ctx); err != nil {
 		return nil, err
 	}
-	b := &Branch{rewriter: r, view: view, lineage: views.LineageOf(view), shortcuts: r.runtime.Shortcuts(view)}
+	defaults, err := r.store.Defaults(ctx, view)
+	if err != nil {
+		return nil, err
+	}
+	r.baselineOr(defaults)
+	b := &Branch{rewriter: r, view: view, defaults: defaults, lineage: views.LineageOf(view), shortcuts: r.runtime.Shortcuts(view)}
 	return b, b.adopt(ctx, "")
 }
 
@@ -175,6 +182,7 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 
 func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt doubt) (*Statement, error) {
 	r := b.rewriter
+	scope.SearchPath = cmp.Or(scope.SearchPath, b.defaults["search_path"])
 	if b.space == nil || b.searchPath != scope.SearchPath || b.space.dropped.Load() {
 		space, err := r.space(ctx, b.catalog, scope.SearchPath)
 		if err != nil {

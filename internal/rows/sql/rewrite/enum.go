@@ -1,12 +1,14 @@
 package rewrite
 
 import (
+	"cmp"
 	"fmt"
-	"strings"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // enumFunctions are those that list labels, with the query that stands in for each. labels holds those of the branch's schema.
@@ -36,13 +38,47 @@ func (t *Translation) knownLabel() string {
 	known := "true"
 	for _, enum := range t.Catalog.Types {
 		if enum.Kind == "e" && enum.Real == nil {
-			labels := make([]string, len(enum.Labels))
-			for i, label := range enum.Labels {
-				labels[i] = schema.Literal(label)
-			}
-			known += fmt.Sprintf(" AND (pg_typeof($1) IS DISTINCT FROM to_regtype(%s) OR label::text = ANY (ARRAY[%s]::text[]))",
-				schema.Literal(enum.SQL()), strings.Join(labels, ", "))
+			known += fmt.Sprintf(" AND (pg_typeof($1) IS DISTINCT FROM to_regtype(%s) OR label::text = ANY (%s))",
+				schema.Literal(enum.SQL()), enum.LabelArray())
 		}
 	}
 	return known
+}
+
+// checkLabels returns what makes a literal, parameter or cast, once translated, fail for a label that main has added since the cut.
+func (t *Translation) checkLabels(n *pg.Node) (finish func()) {
+	nothing := func() {}
+	if t.bound == nil || n.GetAConst().GetSval() == nil && n.GetParamRef() == nil && n.GetTypeCast() == nil {
+		return nothing
+	}
+	e := t.bound.Of(n)
+	as := e.Type
+	if e.Untyped {
+		as = e.Wanted
+	}
+	element := cmp.Or(as.Elements(), as)
+	if element == nil || element.Kind != "e" {
+		return nothing
+	}
+	enum := t.space.names.Types[element.Name]
+	if enum == nil || enum.Real != nil {
+		return nothing
+	}
+	label, literal := stringConstant(n)
+	operand := n.GetTypeCast().GetArg()
+	switch {
+	case literal && as == element && !slices.Contains(enum.Labels, label):
+		panic(sqlstate.Errorf("22P02", `invalid input value for enum %s: "%s"`, enum.Display(), label))
+	case literal && as == element, operand.GetAConst().GetIsnull():
+		return nothing
+	}
+	name := enum.SQL()
+	if as != element {
+		name += "[]"
+	}
+	t.namesTypes = true
+	return func() {
+		checked := fmt.Sprintf("tine_run.known_labels($1::%s, %s, %s, %t)", name, schema.Literal(enum.Display()), enum.LabelArray(), as != element)
+		n.Node = expression(checked, &pg.Node{Node: n.Node}).Node
+	}
 }

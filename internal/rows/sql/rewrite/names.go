@@ -145,6 +145,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	for _, in := range t.schemasFor(name) {
 		if own := t.space.names.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
 			real := cmp.Or(own.Real, &own.Name)
+			t.namesTypes = true
 			n.Names = nameNodes(real.Schema, real.Name)
 			return
 		}

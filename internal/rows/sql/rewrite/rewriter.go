@@ -14,7 +14,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -61,6 +60,8 @@ type Rewriter struct {
 	statements *otter.Cache[statementKey, *Statement]
 	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
 
+	setBaseline sync.Once
+	baseline    map[string]string // see defaults.go
 }
 
 type spaceKey struct{ generation, searchPath string }
@@ -105,9 +106,6 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 		}),
 	}
 }
-
-// ConnConfig returns the settings with which to log in as the branch role, once Open has succeeded.
-func (r *Rewriter) ConnConfig() *pgconn.Config { return r.runtime.ConnConfig() }
 
 func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPath string) (*space, error) {
 	load := func(ctx context.Context, _ spaceKey) (*space, error) {

@@ -49,7 +49,10 @@ func (t *Translation) search(src *source, term *pg.Node, key schema.IndexKey) []
 	if !stored {
 		return nil
 	}
+	outer := t.checks
+	t.checks = new([]string) // the term itself makes them
 	t.walk(condition)
+	t.checks = outer
 	search.Condition = deparseExpression(condition)
 	return []views.Search{search}
 }

@@ -24,9 +24,11 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	if t.guarding {
 		t.guards.Select(s, exposed && locks == nil)
 	}
+	endChecks := t.gatherChecks(s)
 	t.walkAll(s.FromClause)
 	t.walkAll(s.TargetList, s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
 		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})
+	endChecks()
 	if locks != nil {
 		t.walkAll(locks.rows)
 		locks.wrap(s)

@@ -55,6 +55,7 @@ type Translation struct {
 	ctes      []*pg.CommonTableExpr  // in scope
 	aliases   map[schema.Name]string // of tables that share a name
 	allowXmax bool                   // in an upsert's RETURNING
+	checks    *[]string              // for the WHERE of the query being walked; see shared.go
 	serial    int
 	usesToken bool
 	runsCode  bool // of the user's
@@ -75,6 +76,7 @@ type shared struct {
 	idle         bool       // no transaction block is open
 	private      bool       // the result holds only for this session, now
 	calls        bool       // it names a copy of a function
+	namesTypes   bool       // of the user's
 	namesObjects bool       // the result depends on the catalog
 }
 
@@ -110,6 +112,9 @@ func (t *Translation) run(sql string) (*Statement, error) {
 		return nil, err
 	}
 	result := t.result
+	if t.namesTypes { // the same name may be another type in another generation, and backends keep plans by their text
+		result.SQL += "\n/* " + t.Catalog.Generation + " */"
+	}
 	if result.inline {
 		result.SQL = t.branch.rewriter.runtime.Seal(t.mark(), result.SQL)
 	}
@@ -221,7 +226,12 @@ func (t *Translation) query(n *pg.Node) {
 func (t *Translation) walk(m proto.Message) {
 	switch v := m.(type) {
 	case *pg.Node:
-		if v == nil || t.node(v) {
+		if v == nil {
+			return
+		}
+		defer t.checkShared(v)()
+		defer t.checkLabels(v)()
+		if t.node(v) {
 			return
 		}
 	case *pg.TypeName:
@@ -264,22 +274,16 @@ func (t *Translation) node(n *pg.Node) bool {
 			t.callSequence(n, name.Name)
 			break
 		}
-		t.walkShared(n, func() {
-			eachChild(v.FuncCall, t.walk)
-			if !t.guards.Owns(v.FuncCall) && !t.hooked(n) {
-				t.call(n)
-			}
-		})
+		eachChild(v.FuncCall, t.walk)
+		if !t.guards.Owns(v.FuncCall) && !t.hooked(n) {
+			t.call(n)
+		}
 	case *pg.Node_TypeCast:
-		t.walkShared(n, func() {
-			eachChild(v.TypeCast, t.walk)
-			t.hooked(n)
-		})
+		eachChild(v.TypeCast, t.walk)
+		t.hooked(n)
 	case *pg.Node_AExpr:
-		t.walkShared(n, func() {
-			eachChild(v.AExpr, t.walk)
-			t.hooked(n)
-		})
+		eachChild(v.AExpr, t.walk)
+		t.hooked(n)
 	case *pg.Node_SqlvalueFunction:
 		t.hooked(n)
 	case *pg.Node_RangeTableSample:

@@ -25,7 +25,7 @@ SELECT {{list .All "@field AS @name"}} FROM (
      WHERE {{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
 {{- if not .Private}}
     UNION ALL
-    SELECT false {{each .All ", @main"}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
+    SELECT false{{with .Recorded}}, {{.}}{{end}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
     UNION ALL
     SELECT NOT {{$c.Old "r"}} AND {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}) {{each .All ", @main"}}
     FROM {{.Need "sealed live"}} r WHERE {{$key}}
@@ -87,7 +87,7 @@ SELECT {{list .All "@version AS @name"}} FROM {{.Need "sealed versions"}} r
 WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS (SELECT {{$written}} AND {{$same}} AND s.tine_branch > r.tine_branch)
 {{- if not .Private}}
 UNION ALL
-SELECT {{list .All "@main"}} FROM {{.Need "sealed history"}} r WHERE {{$c.Kept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
+SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.Kept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
 UNION ALL
 SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
     SELECT FROM (

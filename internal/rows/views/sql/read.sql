@@ -9,7 +9,7 @@ UNION ALL
 SELECT 0, {{template "main"}}, NULL, NULL, false, tid '(0,0)', tine_ctid, tine_xmin {{each .All ", @main"}}
 FROM {{.Live}} r
 UNION ALL
-SELECT 1, {{template "main"}}, tine_from, tine_to, tine_absent, tid '(0,0)', ctid, NULL {{each .All ", @main"}} FROM {{.History}} r
+SELECT 1, {{template "main"}}, tine_from, tine_to, tine_absent, tid '(0,0)', ctid, NULL{{with .Recorded}}, {{.}}{{end}} FROM {{.History}} r
 UNION ALL
 {{- end}}
 {{template "version layer" .}}
@@ -97,7 +97,7 @@ BEGIN
         WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND ({{$c.Old "r"}} OR NOT EXISTS (
             SELECT FROM {{.History}} h WHERE {{all .Keys "h.@field @equal tine_row.@name"}} AND {{$c.After "h"}}))
         UNION ALL
-        SELECT false {{each .All ", @main"}} FROM {{.History}} r
+        SELECT false{{with .Recorded}}, {{.}}{{end}} FROM {{.History}} r
         WHERE {{all .Keys "r.@field @equal tine_row.@name"}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
         LIMIT 1
     {{- end}}

@@ -142,25 +142,6 @@ BEGIN
 END $$;
 CREATE OR REPLACE TRIGGER answer BEFORE DELETE ON tine_run.spring EXECUTE FUNCTION tine_run.answer_latest();
 
--- Fails if main has redefined or dropped a function or a domain since the branch's cut. See shared.go in package rewrite.
-CREATE OR REPLACE FUNCTION tine_run.unchanged(kind text, schema text, name text) RETURNS bool
-LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    cut CONSTANT pg_snapshot := tine_run.field(5);
-BEGIN
-    IF EXISTS (
-        SELECT FROM tine.objects was
-        WHERE to_xid >= pg_snapshot_xmin(cut) AND to_xid < '9223372036854775807' AND was.kind = $1 AND tine.current_in(cut, from_xid, to_xid)
-          AND description ->> 'schema' = $2 AND description ->> 'name' = $3 AND NOT EXISTS (
-            SELECT FROM tine.objects now WHERE (now.to_xid, now.kind, now.object) = ('9223372036854775807', $1, was.object)
-              AND coalesce(nullif(now.description -> 'domain', 'null') - 'default', now.description -> 'definition')
-                = coalesce(nullif(was.description -> 'domain', 'null') - 'default', was.description -> 'definition'))) THEN
-        RAISE 'main has changed % %.% since this branch was forked, and this use of it cannot be as it was', kind, schema, name
-        USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
-    END IF;
-    RETURN true;
-END $$;
-
 -- The age beyond which a row's xmin precedes a horizon. Ages have 32 bits, so none does once the horizon is 2^31 transactions old.
 CREATE OR REPLACE FUNCTION tine_run.age_of(horizon xid8) RETURNS int
 LANGUAGE sql STABLE PARALLEL RESTRICTED RETURN CASE

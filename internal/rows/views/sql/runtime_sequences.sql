@@ -32,7 +32,24 @@ END $$;
 -- Logged, because an unlogged sequence can be corrupt on a standby that was promoted soon after its creation.
 DO $$ BEGIN
     EXECUTE (SELECT string_agg(format('CREATE SEQUENCE IF NOT EXISTS tine_run.tally%s', n), ';') FROM generate_series(0, 63) n);
-    EXECUTE (SELECT string_agg(format('CREATE SEQUENCE IF NOT EXISTS tine_run.peak%s', n), ';') FROM generate_series(0, 60) n);
+END $$;
+
+-- Gives one of main's sequences its peak, before any branch draws from it. The peaks of sequences that no cut has any more go.
+CREATE OR REPLACE FUNCTION tine_run.track(sequence oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+DECLARE
+    unused regclass;
+BEGIN
+    IF to_regclass('tine_run.peak_' || sequence) IS NOT NULL THEN
+        RETURN;
+    END IF;
+    PERFORM pg_advisory_xact_lock(hashtextextended('tine peaks', 0));
+    FOR unused IN SELECT oid FROM pg_class WHERE relname ^@ 'peak_' AND relnamespace = 'tine_run'::regnamespace
+        AND relname NOT IN (SELECT 'peak_' || (description ->> 'oid') FROM tine.objects WHERE kind = 'sequence')
+    LOOP
+        EXECUTE format('DROP SEQUENCE %s', unused);
+    END LOOP;
+    EXECUTE format('CREATE SEQUENCE IF NOT EXISTS tine_run.peak_%s', sequence);
 END $$;
 
 -- Counts a draw, unless the branch has had its allowance of a sequence that it shares.
@@ -75,7 +92,8 @@ END $$;
 -- The branch shares it for as long as it gives keys beyond those that the branch holds.
 --
 -- Finding those takes a query, so it is done only on suspicion. setval leaves no trace but a key that has been seen before:
--- by the cut, by the session, or by a peak, which holds the furthest key that branches have drawn above a 16-bit tag of its sequence.
+-- by the cut, by the session, or by the sequence's peak, which holds the furthest key that branches have drawn above a 16-bit tag of its file.
+-- A key that the peak cannot hold is always suspect.
 CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[]) RETURNS int8
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -93,15 +111,15 @@ BEGIN
     END IF;
     latest := tine_run.drawn() ->> sequence::text;
     IF tine.sequence_file(sequence) = file THEN
-        peak := 'tine_run.peak' || sequence::int8 % 61;
+        peak := to_regclass('tine_run.peak_' || sequence);
         furthest := pg_sequence_last_value(peak);
         furthest := CASE WHEN furthest & 65535 = file & 65535 THEN furthest >> 16 END;
         value := tine.draw(sequence);
         held := direction * greatest(CASE WHEN (inherited ->> 1)::bool THEN direction * (inherited ->> 0)::int8 END, direction * latest);
         IF tine.sequence_file(sequence) IS DISTINCT FROM file THEN -- the draw waited for a restart
             furthest := NULL;
-        ELSIF (direction * value > greatest(direction * held, furthest)) IS NOT FALSE THEN
-            furthest := CASE WHEN direction * value BETWEEN 1 AND 1::int8 << 46 THEN setval(peak, (abs(value) << 16) | (file & 65535)) END;
+        ELSIF (direction * value > greatest(direction * held, furthest)) IS NOT FALSE AND direction * value BETWEEN 1 AND 1::int8 << 46 AND peak IS NOT NULL THEN
+            furthest := setval(peak, (abs(value) << 16) | (file & 65535));
             RETURN value;
         ELSIF shape[4] = 1 OR tine.was_set_aside(sequence, shape[1], coalesce(held, value)) THEN
             RETURN value;

@@ -319,6 +319,9 @@ DECLARE
 BEGIN
     PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
     PERFORM tine.after_refresh() WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
+    IF tine.may_alter_shared(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
+        PERFORM pg_advisory_xact_lock_shared(tine.schema_lock()), tine.note_shared();
+    END IF;
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;
@@ -339,7 +342,7 @@ BEGIN
         PERFORM CASE WHEN tine.must_preserve(name) THEN tine.refuse_loss(name) ELSE tine.drop_side_tables(id) END
         FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
         PERFORM tine.put_object(kind, object, NULL) FROM (
-            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807'
+            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default')
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
     renamed := tine.refresh_all(touched);
@@ -373,3 +376,5 @@ END $$;
 -- An earlier release gave materialized views no side tables.
 SELECT tine.refresh('view', oid) FROM tine.objects JOIN pg_class ON oid = object::oid
 WHERE (to_xid, kind, relkind) = ('9223372036854775807', 'view', 'm') AND NOT EXISTS (SELECT FROM tine.tables WHERE relation = oid);
+
+SELECT tine.note_shared() WHERE to_regclass('tine.following') IS NULL; -- a row host takes main's

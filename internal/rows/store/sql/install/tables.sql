@@ -183,3 +183,7 @@ CREATE INDEX ON tine.positions (branch);
 
 -- The snapshots that row hosts have pulled, from their floors on. NULL stands for any, until a host of format 2 has pulled again.
 CREATE TABLE tine.pulls (host int NOT NULL, snapshot pg_snapshot);
+
+-- What the object of kind 'default' was made from, and when. See defaults.sql.
+CREATE TABLE tine.defaults (stamp text NOT NULL, noted timestamptz NOT NULL);
+INSERT INTO tine.defaults VALUES ('', '-infinity');

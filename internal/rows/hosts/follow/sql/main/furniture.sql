@@ -13,8 +13,11 @@ WITH RECURSIVE users AS (
     UNION ALL
     SELECT tableoid, oid, extnamespace, NULL, format('CREATE SCHEMA IF NOT EXISTS %2$s; CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %3$s',
             extname, CASE WHEN extnamespace = 11 THEN 'tine' ELSE extnamespace::regnamespace::text END, extnamespace::regnamespace),
-        (SELECT string_agg(format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', objid::regprocedure), '; ' ORDER BY objid) FROM ONLY pg_depend
-         WHERE refclassid = e.tableoid AND refobjid = e.oid AND CASE WHEN classid = 'pg_proc'::regclass THEN NOT has_function_privilege('public', objid, 'EXECUTE') END)
+        -- The host installs its default version, so it takes the functions that a version defines in SQL from main.
+        (SELECT string_agg(nullif(concat_ws('; ', CASE WHEN lanname IN ('sql', 'plpgsql') THEN pg_get_functiondef(objid) END,
+            CASE WHEN NOT has_function_privilege('public', objid, 'EXECUTE') THEN format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', objid::regprocedure) END), ''), '; ' ORDER BY objid)
+         FROM ONLY pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid) JOIN pg_language l ON l.oid = prolang
+         WHERE refclassid = e.tableoid AND refobjid = e.oid)
     FROM pg_extension e
     UNION ALL
     SELECT c.tableoid, oid, collnamespace, NULL, format('CREATE COLLATION %s (provider = %s, deterministic = %s, %s%s)', oid::regcollation,

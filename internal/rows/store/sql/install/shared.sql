@@ -1,0 +1,43 @@
+-- What branches use of main's own, with no copy: text search, extensions' functions, casts and operators.
+-- Each has an object of kind 'shared', whose description maps the names under which statements use it to digests.
+-- No branch reads them as a schema. They let tine_run.unaltered refuse a statement once main has changed one.
+
+CREATE OR REPLACE FUNCTION tine.shared_now() RETURNS TABLE (object int8, description jsonb)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+    WITH uses (object, name, definition) AS (
+        SELECT oid, 'dictionary ' || dictname, concat_ws(' ', dictnamespace::regnamespace, dictinitoption) FROM pg_ts_dict
+        UNION ALL
+        SELECT c.oid, 'configuration ' || cfgname, concat_ws(' ', cfgnamespace::regnamespace, maptokentype, mapseqno, mapdict::regdictionary, dictinitoption)
+        FROM pg_ts_config c LEFT JOIN pg_ts_config_map ON mapcfg = c.oid LEFT JOIN pg_ts_dict d ON d.oid = mapdict
+        UNION ALL
+        SELECT refobjid, concat_ws(' ', 'extension', extname, proname), concat_ws(' ', p.oid::regprocedure, prorettype::regtype, proisstrict, probin, prosrc,
+            pg_get_function_sqlbody(p.oid), pg_get_function_arguments(p.oid))
+        FROM ONLY pg_depend JOIN pg_proc p ON p.oid = objid JOIN pg_extension e ON e.oid = refobjid
+        WHERE classid = 'pg_proc'::regclass AND deptype = 'e' AND objid >= 16384
+        UNION ALL
+        SELECT c.oid, 'caller ' || proname, concat_ws(' ', castsource::regtype, casttarget::regtype, castcontext)
+        FROM pg_cast c JOIN pg_proc p ON p.oid = castfunc WHERE c.oid >= 16384 AND NOT tine.in_extension('pg_proc', p.oid)
+        UNION ALL
+        SELECT o.oid, 'caller ' || proname, o.oid::regoperator::text
+        FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode WHERE o.oid >= 16384 AND NOT tine.in_extension('pg_proc', p.oid)
+    )
+    SELECT object::int8, jsonb_object_agg(name, digest) FROM (
+        SELECT object, name, left(encode(sha256(textsend(string_agg(definition, ';' ORDER BY definition))), 'hex'), 16) FROM uses GROUP BY 1, 2
+    ) named (object, name, digest) GROUP BY object
+$$;
+
+CREATE OR REPLACE FUNCTION tine.note_shared() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.put_object('shared', object, now.description)
+    FROM tine.shared_now() now FULL JOIN (SELECT * FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'shared')) was USING (object)
+    WHERE now.description IS DISTINCT FROM was.description;
+END $$;
+
+-- Whether the finished command can have changed any of that. What is dropped or renamed with another object counts.
+CREATE OR REPLACE FUNCTION tine.may_alter_shared(tag text) RETURNS bool
+LANGUAGE sql STABLE RETURN CASE
+    WHEN tag = 'CREATE FUNCTION' THEN EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension AND tine.in_extension('pg_proc', objid))
+    WHEN tag ~ 'TEXT SEARCH|EXTENSION|CAST|OPERATOR|^(DROP|ALTER) (SCHEMA|OWNED|FUNCTION|ROUTINE)' -- an extension's script is noted at its end
+    THEN (SELECT tag ~ 'EXTENSION' OR bool_and(in_extension) IS NOT TRUE FROM pg_event_trigger_ddl_commands())
+    ELSE false END;

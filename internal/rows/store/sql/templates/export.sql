@@ -1,0 +1,21 @@
+{{/* Gives a materialized view the rows of tine_view_rows. No statement of PostgreSQL's does that, so a superuser
+has the catalog call it a table for a moment. Anyone else gets a refresh, which must come to the same rows. */}}
+{{define "fill view"}}
+DECLARE
+    target CONSTANT regclass := {{.Literal}};
+BEGIN
+    IF current_setting('is_superuser')::bool THEN
+        UPDATE pg_class SET relkind = 'r', relhasrules = false, relispopulated = true WHERE oid = target;
+        INSERT INTO {{.SQL}} SELECT * FROM pg_temp.tine_view_rows;
+        UPDATE pg_class SET relkind = 'm', relhasrules = true WHERE oid = target;
+        RETURN;
+    END IF;
+    REFRESH MATERIALIZED VIEW {{.SQL}};
+    IF EXISTS (
+        SELECT FROM (SELECT ROW(v.*)::text, 1 FROM {{.SQL}} v UNION ALL SELECT ROW(r.*)::text, -1 FROM pg_temp.tine_view_rows r) entries (image, copies)
+        GROUP BY image HAVING sum(copies) <> 0) THEN
+        RAISE 'a refresh does not give materialized view % the rows that it had in the branch', target
+        USING ERRCODE = 'feature_not_supported', HINT = 'Load the export as a superuser, or refresh the view in the branch and export it again.';
+    END IF;
+END
+{{end}}

@@ -1,0 +1,61 @@
+-- Checks on what a branch shares with main. See shared.go in package rewrite.
+
+-- Fails if main has redefined or dropped a function or a domain since the branch's cut.
+CREATE OR REPLACE FUNCTION tine_run.unchanged(kind text, schema text, name text) RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    cut CONSTANT pg_snapshot := tine_run.field(5);
+BEGIN
+    IF EXISTS (
+        SELECT FROM tine.objects was
+        WHERE to_xid >= pg_snapshot_xmin(cut) AND to_xid < '9223372036854775807' AND was.kind = $1 AND tine.current_in(cut, from_xid, to_xid)
+          AND description ->> 'schema' = $2 AND description ->> 'name' = $3 AND NOT EXISTS (
+            SELECT FROM tine.objects now WHERE (now.to_xid, now.kind, now.object) = ('9223372036854775807', $1, was.object)
+              AND coalesce(nullif(now.description -> 'domain', 'null') - 'default', now.description -> 'definition')
+                = coalesce(nullif(was.description -> 'domain', 'null') - 'default', was.description -> 'definition'))) THEN
+        RAISE 'main has changed % %.% since this branch was forked, and this use of it cannot be as it was', kind, schema, name
+        USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
+    END IF;
+    RETURN true;
+END $$;
+
+-- Fails if main has changed one of tine.shared_now's, or with no name any of that kind. A new cast or operator
+-- counts too, since it can take the place of another. A cut from before format 3 has no such objects, and passes.
+CREATE OR REPLACE FUNCTION tine_run.unaltered(kind text, name text) RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    cut CONSTANT pg_snapshot := tine_run.field(5);
+    sought CONSTANT text := concat(kind, ' ', name);
+    altered text;
+BEGIN
+    SELECT key INTO altered FROM tine.objects was, jsonb_each(description)
+    WHERE to_xid >= pg_snapshot_xmin(cut) AND to_xid < '9223372036854775807' AND was.kind = 'shared' AND tine.current_in(cut, from_xid, to_xid)
+      AND (key = sought OR $2 IS NULL AND key ^@ sought) AND NOT EXISTS (
+        SELECT FROM tine.objects now WHERE (now.to_xid, now.kind) = ('9223372036854775807', 'shared') AND now.description -> key = value);
+    IF altered IS NULL AND kind = 'caller' THEN
+        SELECT sought INTO altered FROM tine.objects now
+        WHERE (to_xid, now.kind) = ('9223372036854775807', 'shared') AND description ? sought AND NOT pg_visible_in_snapshot(from_xid, cut) AND (
+            SELECT NOT bool_or(was.description @> now.description) FROM tine.objects was WHERE was.kind = 'shared' AND tine.current_in(cut, from_xid, to_xid));
+    END IF;
+    IF altered IS NOT NULL THEN
+        RAISE 'main has changed % "%" since this branch was forked, and this use of it cannot be as it was',
+            CASE WHEN kind = 'caller' THEN 'a cast or operator that calls' WHEN kind ^@ 'extension' THEN kind || '''s function' ELSE 'text search ' || kind END,
+            substr(altered, length(kind) + 2)
+        USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
+    END IF;
+    RETURN true;
+END $$;
+
+-- Returns a value of an enum, or an array of them, unless main has added one of its labels since the branch's cut.
+CREATE OR REPLACE FUNCTION tine_run.known_labels(value anyelement, enum text, labels text[], many bool) RETURNS anyelement
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    label text;
+BEGIN
+    FOREACH label IN ARRAY CASE WHEN many THEN value::text::text[] ELSE ARRAY[value::text] END LOOP
+        IF label <> ALL (labels) THEN
+            RAISE 'invalid input value for enum %: "%"', enum, label USING ERRCODE = 'invalid_text_representation';
+        END IF;
+    END LOOP;
+    RETURN value;
+END $$;
