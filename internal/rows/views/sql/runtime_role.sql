@@ -7,12 +7,24 @@ DO $$ BEGIN
 END $$;
 ALTER ROLE {{.Role}} LOGIN PASSWORD '{{.Password}}';
 -- For the door, which gives it at login. Package setting keeps it from branches.
-GRANT SET ON PARAMETER temp_file_limit TO {{.Role}};
+-- All databases of a server share the row that holds such grants, and no lock of ours reaches the others.
+DO $$ BEGIN
+    FOR attempt IN 1 .. 100 LOOP
+        BEGIN
+            GRANT SET ON PARAMETER temp_file_limit TO {{.Role}};
+            EXIT;
+        EXCEPTION WHEN unique_violation OR internal_error THEN
+            IF attempt = 100 THEN
+                RAISE;
+            END IF;
+        END;
+    END LOOP;
+END $$;
 
 REVOKE ALL ON ALL ROUTINES IN SCHEMA tine_run FROM PUBLIC;
 GRANT USAGE ON SCHEMA tine_run TO {{.Role}};
 GRANT EXECUTE ON ALL ROUTINES IN SCHEMA tine_run TO {{.Role}};
-REVOKE EXECUTE ON FUNCTION tine_run.key, tine_run.ceiling, tine_run.build_shortcut FROM {{.Role}};
+REVOKE EXECUTE ON FUNCTION tine_run.key, tine_run.ceiling, tine_run.track, tine_run.build_shortcut FROM {{.Role}};
 GRANT SELECT, INSERT, DELETE ON tine_run.events, tine_run.latch, tine_run.tally TO {{.Role}};
 GRANT SELECT, INSERT, UPDATE, DELETE ON tine_run.spilled TO {{.Role}};
 GRANT SELECT ON tine_run.schemas, tine.last_fence, tine.last_altered TO {{.Role}};
