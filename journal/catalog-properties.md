@@ -58,7 +58,7 @@ concatenating vectors forgets trailing stop words. So the real function runs, on
 A cascade is a statement for each parent, yet PostgreSQL fires the child's statement triggers once. Tine now queues them as events, each outdating the last. To tell a statement from one that
 its expressions call, at the same trigger depth, a `STABLE` trigger asks which events its snapshot already sees. A `BEFORE` trigger on every write would have done too, at a cost to all of them.
 
-One difference remains. If a statement writes a table directly, and also by a cascade from a `WITH` query that nothing reads, PostgreSQL fires its triggers twice and Tine once, with all the rows.
+If a statement writes a table directly, and also by a cascade from a `WITH` query that nothing reads, PostgreSQL fires its triggers twice and Tine would once. That is refused.
 
 ## Values as text
 

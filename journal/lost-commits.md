@@ -31,4 +31,6 @@ history. It rides in the commit that a pull already makes, and goes when the flo
 | Each node remembers the log position | A transaction that has an id but wrote no log is never flushed, so a sound crash would look like a loss. It also dies with the node. |
 | **Judge the recovery instead** | Kept. It costs nothing, but a planned asynchronous switchover needs one statement from the operator. |
 
-It does not catch the promotion of the wrong synchronous standby, or files put back by less than the time between two cuts.
+It does not catch the promotion of the wrong synchronous standby, or files put back by less than the time between two cuts. Both leave a server that is consistent, has the latest cut, and
+has no trace of what it lacks. Only a witness of each commit could tell, which is the first option. Asking the other standbys is no proof: one that is ahead may hold only commits that
+nobody acknowledged, and the one that matters may be down. Refusing every promotion that had several candidates would end automatic failover.

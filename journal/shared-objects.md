@@ -37,3 +37,6 @@ A custom setting that main adds later cannot be taken from a backend that has it
 
 PostgreSQL cannot `COPY` into a materialized view, and `pg_dump` refreshes it. A stale view, or one that calls `now()`, then has other rows than the branch showed. The script has the catalog call the
 view a table while it inserts them. That needs a superuser; for others it refreshes and compares.
+
+Exports also left out aggregates, operators, casts and text search, so a view that used one did not load. Taking main's current ones gave an earlier fork the wrong definition, and refusing then
+kept its rows from being exported at all. The notes of main's DDL now hold each one's statement.

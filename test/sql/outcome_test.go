@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 var messages = flag.Bool("messages", false, "also compare the text of errors")
@@ -125,20 +127,23 @@ func without(lines, others []string) []string {
 
 const relationsSQL = `
 	SELECT format('%I.%I', nspname, relname) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace
-	WHERE relkind IN ('r', 'p', 'v') AND nspname !~ '^(pg_|information_schema)'
-		AND obj_description(pg_class.oid, 'pg_class') IS DISTINCT FROM 'refused' ORDER BY 1`
+	WHERE relkind IN ('r', 'p', 'v') AND nspname !~ '^(pg_|information_schema)' ORDER BY 1`
 
 //go:embed testdata/describe.sql
 var describeSQL string
 
-// agreeOnEverything compares the schema, and the rows of every table and view but those whose comment is "refused".
+// agreeOnEverything compares the schema, and the rows of every table and view. One whose comment is "refused" may fail with 0A000 instead.
 func agreeOnEverything(t *testing.T, plainURL, tineURL string) {
 	t.Helper()
 	plain, tine := connect(t, plainURL), connect(t, tineURL)
 	defer plain.close()
 	defer tine.close()
 	for _, relation := range plain.column(relationsSQL) {
-		agree(t, plain, tine, "SELECT * FROM "+relation)
+		query := "SELECT * FROM " + relation
+		got := tine.outcome(query)
+		if !strings.HasPrefix(got, "error 0A000") || plain.column("SELECT obj_description(" + schema.Literal(relation) + "::regclass, 'pg_class')")[0] != "refused" {
+			same(t, tine, query, plain.outcome(query), got)
+		}
 	}
 	agree(t, plain, tine, describeSQL)
 }

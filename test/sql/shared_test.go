@@ -74,7 +74,9 @@ func TestForksKeepTheDefaultSettingsOfTheirInstant(t *testing.T) {
 	prepare(t, `CREATE SCHEMA other; CREATE TABLE t (id int); CREATE TABLE other.t (id int); INSERT INTO other.t VALUES (1)`)
 	main := connect(t, shared.Plan.DatabaseURL())
 	alter := "ALTER DATABASE " + main.column(`SELECT quote_ident(current_database())`)[0]
-	t.Cleanup(func() { main.must(alter + ` RESET TimeZone;` + alter + ` RESET search_path;` + alter + ` RESET DateStyle`) })
+	t.Cleanup(func() {
+		main.must(alter + ` RESET TimeZone;` + alter + ` RESET search_path;` + alter + ` RESET DateStyle`)
+	})
 	const query = `SELECT timestamptz '2020-01-02 00:00+00', (SELECT count(*) FROM t), current_setting('search_path')`
 	wanted := map[string]string{}
 	for _, change := range []string{`RESET TimeZone`, `SET TimeZone = 'Asia/Tokyo'`, `SET search_path = other, public`, `SET DateStyle = German`, `RESET TimeZone`} {
@@ -138,11 +140,10 @@ func TestAVirtualColumnThatFailsOnMainFailsFromTheHistory(t *testing.T) {
 	main := connect(t, shared.Plan.DatabaseURL())
 	if main.column(`SHOW server_version_num`)[0] < "180000" {
 		t.Skip("virtual columns are new in PostgreSQL 18")
-	}
-	main.must(`CREATE TABLE t (id int PRIMARY KEY, n int, share int GENERATED ALWAYS AS (100 / n) VIRTUAL); INSERT INTO t VALUES (1, 5), (2, NULL), (3, 1)`)
-	if len(shared.Plan.Hosts) > 0 {
+	} else if len(shared.Plan.Hosts) > 0 {
 		t.Skip("a row host cannot follow a row that cannot be read")
 	}
+	main.must(`CREATE TABLE t (id int PRIMARY KEY, n int, share int GENERATED ALWAYS AS (100 / n) VIRTUAL); INSERT INTO t VALUES (1, 5), (2, NULL), (3, 1)`)
 	main.must(`UPDATE t SET n = 0 WHERE id = 3`)
 	try := func(s *session) (said []string) {
 		for _, query := range []string{`TABLE t`, `SELECT share FROM t WHERE id = 3`, `SELECT share FROM t WHERE id = 2`, `SELECT id, n FROM t ORDER BY 1`, `SELECT (SELECT sum(share) FROM t)`} {
@@ -155,10 +156,13 @@ func TestAVirtualColumnThatFailsOnMainFailsFromTheHistory(t *testing.T) {
 	require.Equal(t, want, try(before))
 }
 
-func TestAnExportHoldsTheRowsOfMaterializedViews(t *testing.T) {
+func TestAnExportHoldsMaterializedRowsAndSharedObjects(t *testing.T) {
 	plain := prepare(t, ``)
 	main := connect(t, shared.Plan.DatabaseURL())
 	main.must(`CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+		CREATE AGGREGATE product(int) (sfunc = int4mul, stype = int); CREATE OPERATOR <#> (function = int4pl, leftarg = int, rightarg = int);
+		CREATE TEXT SEARCH CONFIGURATION prose (copy = english); CREATE COLLATION bytes (locale = 'C'); CREATE TYPE span AS RANGE (subtype = float8);
+		CREATE VIEW made AS SELECT concat_ws(' ', product(id) <#> 1, to_tsvector('prose', 'cats'), span(1, 2), 'a' COLLATE bytes) FROM t;
 		CREATE MATERIALIZED VIEW stale AS SELECT id FROM t; CREATE UNIQUE INDEX ON stale (id); INSERT INTO t VALUES (2)`)
 	fork := shared.Fork(t, "main")
 	change(t, fork, `CREATE MATERIALIZED VIEW own AS SELECT count(*) FROM t, stale; INSERT INTO t VALUES (3)`)
@@ -179,6 +183,14 @@ func TestAnExportHoldsTheRowsOfMaterializedViews(t *testing.T) {
 
 	loaded := connect(t, plain)
 	require.Equal(t, []string{"1 2"}, loaded.column(`SELECT id || ' ' || count FROM stale, own`))
+	require.Equal(t, []string{"7 'cat':1 [1,2) a"}, loaded.column(`TABLE made`))
 	loaded.must(`REFRESH MATERIALIZED VIEW CONCURRENTLY stale`)
 	require.Equal(t, []string{"3"}, loaded.column(`SELECT count(*) FROM stale`))
+
+	main.must(`CREATE OR REPLACE AGGREGATE product(int) (sfunc = int4pl, stype = int)`)
+	laterSnapshot(t)
+	require.Contains(t, connect(t, fork.DatabaseURL()).outcome(`SELECT product(id) FROM t`), "0A000")
+	script.Reset()
+	require.NoError(t, shared.Client.ExportRows(t.Context(), api.ExportRequest{Branch: fork.Name}, &script))
+	require.Contains(t, script.String(), "sfunc = int4mul")
 }

@@ -280,10 +280,14 @@ func (b *builder) finish() {
 	}
 }
 
-// Omitted lists what Build cannot create: aggregates, foreign tables and the tables of extensions.
-func Omitted(c *schema.Catalog) (names []string) {
+// Omitted lists what Build does not create of a catalog, given its Exportable: foreign tables, views of them, and the tables of extensions.
+func Omitted(c, exportable *schema.Catalog) (names []string) {
+	made := map[string]bool{}
+	for _, o := range objectsOf(exportable) {
+		made[signature(o)] = creatable(o)
+	}
 	for _, o := range objectsOf(c) {
-		if !creatable(o) {
+		if !made[signature(o)] {
 			names = append(names, signature(o))
 		}
 	}

@@ -61,6 +61,9 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 			if added = append(added, c); c.Missing != "" {
 				r.values[c.Name] = "CAST(" + c.Missing + " AS " + declared(c) + ")"
 			}
+			if c.Missing == "" && slices.Contains(e.redefaulted, c.Name) { // existing rows take the default with which it was added
+				return refuse("adding column %q with no constant default, and changing its default or identity in the same statement, is not supported", c.Name)
+			}
 			if c.Default == "" && c.Type != c.Stored { // its domain may forbid nulls
 				e.last = append(e.last, Step{SQL: fmt.Sprintf("SELECT CAST(CAST(NULL AS %s) AS %s) FROM %s LIMIT 1", after.Columns[i].Stored, declared(c), next.SQL())})
 			}

@@ -24,6 +24,7 @@ type statement struct {
 	table                                     schema.Name       // that it alters, as written
 	using                                     map[string]string // how it converts columns, by name
 	casts                                     map[string]bool   // where that is only a cast to the new type
+	redefaulted                               []string          // the columns whose default or identity it changes
 	fill                                      string            // the query whose rows go in the table that it creates
 	grant                                     *grant
 	refreshed                                 schema.Name // the materialized view that it refreshes, as written
@@ -230,6 +231,9 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		}
 		if partition := command.Def.GetPartitionCmd(); partition.GetConcurrent() {
 			s.concurrent, s.detaches, partition.Concurrent = s.table, true, false
+		}
+		if command.Subtype == pg.AlterTableType_AT_ColumnDefault || command.Subtype == pg.AlterTableType_AT_AddIdentity || command.Subtype == pg.AlterTableType_AT_DropIdentity {
+			s.redefaulted = append(s.redefaulted, command.Name)
 		}
 		s.cascades = s.cascades || command.Behavior == pg.DropBehavior_DROP_CASCADE
 		s.restarts = s.restarts || restarts(command.Def.GetList().GetItems())

@@ -29,13 +29,7 @@ const (
 )
 
 // loadable returns a catalog that a role with no rights can build beside main's extensions.
-// Unversioned objects are among its functions, which are built from their text alone, after whatever that names.
 func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schema.Catalog, error) {
-	result, _ := p.Admin.Query(ctx, unversionedSQL)
-	all, err := pgx.CollectRows(result, pgx.RowToStructByPos[unversioned])
-	if err != nil {
-		return nil, err
-	}
 	c := *catalog
 	c.Functions = slices.Clone(c.Functions)
 	for i, f := range c.Functions {
@@ -43,6 +37,24 @@ func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schem
 			c.Functions[i] = &schema.Function{Object: f.Object, Arguments: f.Arguments, Definition: ifPossible(stub(f))}
 			c.Functions[i].Comment = ""
 		}
+	}
+	return p.withUnversioned(ctx, c, "")
+}
+
+// Exportable returns a catalog that can be built in another database, which has main's extensions and no foreign servers.
+// Unversioned objects are as they were in a snapshot of main's.
+func (p *Planner) Exportable(ctx context.Context, catalog *schema.Catalog, snapshot string) (*schema.Catalog, error) {
+	c := *catalog
+	c.Functions, c.Views = slices.Clone(c.Functions), withoutLost(c.Views, nil)
+	return p.withUnversioned(ctx, c, snapshot)
+}
+
+// withUnversioned puts unversioned objects among a copy's functions, which are built from their text alone, after whatever that names.
+func (p *Planner) withUnversioned(ctx context.Context, c schema.Catalog, snapshot string) (*schema.Catalog, error) {
+	result, _ := p.Admin.Query(ctx, unversionedSQL, snapshot)
+	all, err := pgx.CollectRows(result, pgx.RowToStructByPos[unversioned])
+	if err != nil {
+		return nil, err
 	}
 	members, foreign := map[schema.Name]bool{}, map[schema.Name]bool{}
 	for _, u := range all {

@@ -145,10 +145,19 @@ type View struct {
 	HasRules   bool              `json:"has_rules"`          // besides its definition
 	Defaults   []Column          `json:"defaults,omitempty"` // the columns that have one, with no other fields
 
+	// References are the foreign keys of an extension's table.
+	References []Reference `json:"references,omitempty"`
+
 	// A materialized view has a Layout, with its columns and indexes. Rows holds what main or a branch last filled it with.
 	Layout   *Table `json:"layout,omitempty"`
 	Rows     *Table `json:"rows,omitempty"`
 	Unfilled bool   `json:"unfilled,omitempty"` // by WITH NO DATA
+}
+
+// Reference is the parent's end of a foreign key, as main numbers it.
+type Reference struct {
+	Table  uint32   `json:"table"`
+	Fields []string `json:"fields"`
 }
 
 // Function is a function, procedure or aggregate that belongs to no extension.

@@ -37,7 +37,15 @@ func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) erro
 		if err != nil {
 			return err
 		}
-		if err := export(ctx, tx, catalog, layers, MarkersOf(view), extensions, out); err != nil {
+		exportable, err := s.planner.Exportable(ctx, catalog, layers.Main().snapshot())
+		if err != nil {
+			return err
+		}
+		fmt.Fprint(out, script("export_header"))
+		for _, name := range ddl.Omitted(catalog, exportable) {
+			fmt.Fprintf(out, "-- Left out: %q\n", name)
+		}
+		if err := export(ctx, tx, exportable, layers, MarkersOf(view), extensions, out); err != nil {
 			return err
 		}
 		// Last, so that it also sees a table that main rewrote while this snapshot was in use.
@@ -55,10 +63,6 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 		for _, statement := range statements {
 			fmt.Fprintf(out, "%s;\n", statement)
 		}
-	}
-	fmt.Fprint(out, script("export_header"))
-	for _, name := range ddl.Omitted(catalog) {
-		fmt.Fprintf(out, "-- Left out: %q\n", name)
 	}
 	migration := ddl.Build(&schema.Catalog{}, catalog, nil)
 	write(slices.Concat(extensions, migration.Before)...)

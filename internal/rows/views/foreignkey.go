@@ -31,7 +31,7 @@ func (t table) References() []foreignKey {
 	return slices.DeleteFunc(keys, t.sparesChild)
 }
 
-// Unverifiable gives, for each foreign key whose parent Tine does not version, a condition on a trigger's rows that needs a search of it.
+// Unverifiable gives, for each foreign key whose other end Tine does not version, a condition on a trigger's rows that needs a search of that.
 func (t table) Unverifiable() (conditions []string) {
 	for _, part := range t.Parts() {
 		for _, key := range part.ForeignKeys {
@@ -41,7 +41,23 @@ func (t table) Unverifiable() (conditions []string) {
 			}
 		}
 	}
+	if columns := t.HeldByExtensions(); len(columns) > 0 {
+		before := each(columns, "OLD.@name", ", ")
+		conditions = append(conditions, fmt.Sprintf("num_nonnulls(%s) > 0 AND NOT %s", before, identical(each(columns, "tine_new.@name", ", "), before)))
+	}
 	return conditions
+}
+
+// HeldByExtensions returns the columns to which extensions' tables refer. A branch cannot search those tables, so it takes away no such value.
+func (t table) HeldByExtensions() (columns []*schema.Column) {
+	for _, child := range t.b.Catalog.Views {
+		for _, key := range child.References {
+			if key.Table == t.OID {
+				columns = append(columns, slices.DeleteFunc(t.All(), func(c *schema.Column) bool { return !slices.Contains(key.Fields, c.Field) })...)
+			}
+		}
+	}
+	return columns
 }
 
 // Referrers are the foreign keys that point at the table.

@@ -1,8 +1,12 @@
 -- The user's objects that descriptions leave out, each with its kind, schema, name, arguments and the statement that makes it.
-WITH found (kind, catalog, object, namespace, name, arguments, statement) AS (
-    SELECT CASE WHEN catalog = 'pg_proc'::regclass THEN 'aggregate' WHEN catalog IN ('pg_operator'::regclass, 'pg_cast'::regclass) THEN 'implicit' ELSE 'named' END,
-        catalog, object, home, name, CASE WHEN catalog = 'pg_proc'::regclass THEN pg_get_function_identity_arguments(object) ELSE '' END, definition
-    FROM tine.unversioned() WHERE definition IS NOT NULL
+-- Given a snapshot $1 for which main noted them, all but types and foreign tables are as they were then.
+WITH noted AS (
+    SELECT object, description -> 'made' AS made FROM tine.objects
+    WHERE kind = 'shared' AND tine.current_in(nullif($1::text, '')::pg_snapshot, from_xid, to_xid)
+), found (kind, catalog, object, namespace, name, arguments, statement) AS (
+    SELECT made ->> 0, catalog, object, home, name, made ->> 3, definition
+    FROM tine.unversioned(), tine.how_made(catalog, object, home, name, definition) made
+    WHERE definition IS NOT NULL AND (catalog = 'pg_type'::regclass OR NOT EXISTS (TABLE noted))
     UNION ALL -- a multirange comes with its range
     SELECT 'named', t.tableoid, t.oid, typnamespace, typname, '', format('SELECT NULL::%s', rngtypid::regtype)
     FROM pg_range JOIN pg_type t ON t.oid = rngmultitypid WHERE rngtypid >= 16384
@@ -15,6 +19,8 @@ WITH found (kind, catalog, object, namespace, name, arguments, statement) AS (
 )
 (SELECT kind, nspname, name, arguments, statement FROM found JOIN pg_namespace n ON n.oid = namespace
  WHERE (tine.is_users(nspname) OR nspname = 'pg_catalog') AND NOT tine.in_extension(catalog, object) ORDER BY object)
+UNION ALL
+(SELECT made ->> 0, made ->> 1, made ->> 2, made ->> 3, made ->> 4 FROM noted WHERE made IS NOT NULL ORDER BY object)
 UNION ALL
 SELECT 'member', nspname, relname, '', '' FROM pg_extension e
 JOIN ONLY pg_depend ON refclassid = e.tableoid AND refobjid = e.oid AND deptype = 'e' AND classid = 'pg_class'::regclass

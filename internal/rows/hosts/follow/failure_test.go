@@ -153,6 +153,14 @@ func TestEitherServerMayCrash(t *testing.T) {
 		w.main, w.host, w.onMain = open(t, w.mainURL, 0), open(t, w.hostURL, 1), dial(t, w.mainURL)
 		w.check()
 	}
+
+	// Main's unlogged rows outlive a crash of the host. For one of main's, see TestCutsRefuseTheUnloggedTablesThatACrashEmptied.
+	w.sql(`CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY); INSERT INTO scratch DEFAULT VALUES`)
+	w.compare(w.fork())
+	servers[1].Crash()
+	start(1)
+	w.host = open(t, w.hostURL, 1)
+	w.check()
 }
 
 func TestMainKeepsNothingForASilentHost(t *testing.T) {

@@ -96,6 +96,9 @@ func (t *Translation) survey(statement *pg.Node) {
 		return true
 	})
 	t.guarding, t.several = t.guarding || writes > 0, writes > 1
+	if t.several {
+		t.checkUnreadCascades(statement)
+	}
 	if t.guarding {
 		t.guards.Widen(statement)
 	}

@@ -33,10 +33,11 @@ type Branch struct {
 	unsigned  bool              // the token has an earlier lineage.Discards
 	shortcuts views.Shortcuts
 
-	catalog    *schema.Catalog
-	generation string // of catalog; empty if it is the inherited one
-	tempOIDs   bool   // a temporary table may hold OIDs
-	altering   bool   // the open transaction may have changed the schema
+	catalog      *schema.Catalog
+	generation   string // of catalog; empty if it is the inherited one
+	tempOIDs     bool   // a temporary table may hold OIDs
+	mayReplicate bool   // the session may have set its replication role
+	altering     bool   // the open transaction may have changed the schema
 
 	tempUsers map[tempUser]*schema.Catalog // see temporary_age.go
 
@@ -159,6 +160,10 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
 	}
+	if err == nil && statement.writesTemp && b.mayReplicate && !scope.Describing {
+		err = b.checkTempTriggers(scope)
+	}
+	b.mayReplicate = b.mayReplicate || err == nil && (statement.namesRole || statement.Opaque)
 	if err == nil && len(b.tempUsers) > 0 && !statement.schemaless {
 		err = b.checkTempUsers(sql, statement, scope.Temp)
 	}

@@ -29,6 +29,7 @@ func (r *Rewriter) baselineOr(defaults map[string]string) map[string]string {
 
 // AddDefaults adds to a login's settings those that the branch has and its backends lack.
 func (b *Branch) AddDefaults(login map[string]string) {
+	b.mayReplicate = login[BranchReplicationRole] != ""
 	baseline := b.rewriter.baselineOr(b.defaults)
 	for name, value := range b.defaults {
 		_, given := login[name]

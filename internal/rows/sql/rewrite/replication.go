@@ -40,3 +40,13 @@ func (t *Translation) passRole(n *pg.Node) {
 		n.Node, t.result.Tag = parse("SELECT tine_run.replication_role() AS "+ReplicationRole).Node, "SHOW"
 	}
 }
+
+// checkTempTriggers refuses a write of a temporary table in the role replica, which real triggers and foreign keys do not heed.
+func (b *Branch) checkTempTriggers(scope Scope) error {
+	answer := scope.Ask(`SELECT tine_run.replication_role() OPERATOR(pg_catalog.=) 'replica' AND EXISTS (
+		SELECT FROM pg_catalog.pg_class WHERE relnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema() AND relhastriggers)`)
+	if len(answer) > 0 && answer[0][0] == "t" {
+		return unsupported("writing a temporary table while one has triggers or foreign keys and %s is replica", ReplicationRole)
+	}
+	return nil
+}

@@ -178,6 +178,8 @@ type Statement struct {
 	inline     bool
 	tempOIDs   bool // it may make a temporary table that holds OIDs
 	readsTable bool
+	writesTemp bool
+	namesRole  bool     // of replication
 	schemaless bool     // it is the same under any schema
 	final      bool     // it cannot be run again, so the schema must be confirmed first
 	fieldCalls []string // fields that have the names of the user's functions

@@ -99,6 +99,7 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 	for _, own := range e.Routines {
 		if own.Kind == "a" {
 			unchanged("function", own.Name)
+			unaltered("caller", schema.Literal(own.Name.Name))
 			for _, aggregate := range t.space.environment.Functions(own.Name.Name) {
 				implied = slices.Concat(implied, aggregate.Support)
 			}

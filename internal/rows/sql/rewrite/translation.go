@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -121,6 +122,7 @@ func (t *Translation) run(sql string) (*Statement, error) {
 	result.Calls, result.RunsCode = t.calls, t.runsCode || t.calls
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.runsCode && t.space.keepsState.Load()) &&
 		(namesAlias.MatchString(sql) || len(t.space.names.spelled) > 0)
+	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
 	return &result, nil
 }

@@ -49,6 +49,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	switch table := relation.Table; {
 	case relation.Temp:
 		t.result.Writes, t.result.Retryable = true, true // it may have triggers
+		t.result.writesTemp = true
 		point(r, relation.Name)
 		return relation
 	case relation.System:

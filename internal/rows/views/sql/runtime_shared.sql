@@ -39,7 +39,7 @@ BEGIN
     END IF;
     IF altered IS NOT NULL THEN
         RAISE 'main has changed % "%" since this branch was forked, and this use of it cannot be as it was',
-            CASE WHEN kind = 'caller' THEN 'a cast or operator that calls' WHEN kind ^@ 'extension' THEN kind || '''s function' ELSE 'text search ' || kind END,
+            CASE WHEN kind = 'caller' THEN 'the cast, operator or aggregate of function' WHEN kind ^@ 'extension' THEN kind || '''s function' ELSE 'text search ' || kind END,
             substr(altered, length(kind) + 2)
         USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
     END IF;

@@ -9,6 +9,11 @@ DECLARE
     tine_kept {{.Row}};
     tine_place tid;
 BEGIN
+{{- if .HeldByExtensions}}
+    IF tine_gone THEN
+        RETURN {{refusal "removing a row to which an extension's table may refer"}};
+    END IF;
+{{- end}}
 {{- if .Key}}
     IF tine_gone THEN
         {{each .Keys "tine_kept.@name := tine_row.@name; "}}

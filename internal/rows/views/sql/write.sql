@@ -159,7 +159,7 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
         END IF;
 {{- end}}
 {{- range .Unverifiable}}
-        tine_done := CASE WHEN {{.}} THEN {{refusal "a foreign key to an extension's table"}} END;
+        tine_done := CASE WHEN {{.}} THEN {{refusal "a foreign key to or from an extension's table"}} END;
 {{- end}}
 {{- range .Uniques}}{{with .Span}}
         IF isempty(tine_new.{{quote .}}) THEN

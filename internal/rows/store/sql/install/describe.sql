@@ -273,6 +273,11 @@ BEGIN
             'definition', rtrim(pg_get_viewdef(object), ';'))
             || tine.given('comments', (SELECT jsonb_object_agg(attname, description) FROM pg_attribute JOIN pg_description d
                 ON (classoid, objoid, objsubid) = ('pg_class'::regclass, attrelid, attnum) WHERE attrelid = object))
+            || tine.given('references', (
+                SELECT jsonb_agg(jsonb_build_object('table', coalesce(pg_partition_root(confrelid)::oid, confrelid)::int8,
+                    'fields', ARRAY(SELECT 'c' || attnum FROM pg_attribute WHERE attrelid = coalesce(pg_partition_root(confrelid)::oid, confrelid)
+                                    AND attname = ANY (tine.column_names(confrelid, confkey)) ORDER BY attnum)) ORDER BY k.oid)
+                FROM pg_constraint k WHERE conrelid = object AND contype = 'f' AND conparentid = 0))
             || tine.given('defaults', (SELECT jsonb_agg(c) FROM tine.column_rules(object) c WHERE relkind = 'v' AND c -> 'default' <> 'null'))
         FROM pg_class WHERE oid = object);
     WHEN 'function' THEN

@@ -1,6 +1,13 @@
--- What branches use of main's own, with no copy: text search, extensions' functions, casts and operators.
+-- What branches use of main's own, with no copy: text search, extensions' functions, casts, operators and aggregates.
 -- Each has an object of kind 'shared', whose description maps the names under which statements use it to digests.
 -- No branch reads them as a schema. They let tine_run.unaltered refuse a statement once main has changed one.
+-- The user's own also say how they are made, for exports.
+
+-- One of tine.unversioned's, as package ddl builds it: its kind, schema, name, arguments and statement.
+CREATE OR REPLACE FUNCTION tine.how_made(catalog oid, object oid, home oid, name name, definition text) RETURNS jsonb
+LANGUAGE sql STABLE RETURN jsonb_build_array(
+    CASE WHEN catalog = 'pg_proc'::regclass THEN 'aggregate' WHEN catalog IN ('pg_operator'::regclass, 'pg_cast'::regclass) THEN 'implicit' ELSE 'named' END,
+    tine.name(home, name) -> 'schema', name, CASE WHEN catalog = 'pg_proc'::regclass THEN pg_get_function_identity_arguments(object) ELSE '' END, definition);
 
 CREATE OR REPLACE FUNCTION tine.shared_now() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
@@ -20,9 +27,15 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
         UNION ALL
         SELECT o.oid, 'caller ' || proname, o.oid::regoperator::text
         FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode WHERE o.oid >= 16384 AND NOT tine.in_extension('pg_proc', p.oid)
+        UNION ALL
+        SELECT object, 'caller ' || name, definition FROM tine.unversioned() WHERE catalog = 'pg_proc'::regclass AND NOT tine.in_extension(catalog, object)
     )
     SELECT object::int8, jsonb_object_agg(name, digest) FROM (
-        SELECT object, name, left(encode(sha256(textsend(string_agg(definition, ';' ORDER BY definition))), 'hex'), 16) FROM uses GROUP BY 1, 2
+        SELECT object, name, to_jsonb(left(encode(sha256(textsend(string_agg(definition, ';' ORDER BY definition))), 'hex'), 16)) FROM uses GROUP BY 1, 2
+        UNION ALL
+        SELECT object, 'made', tine.how_made(catalog, object, home, name, definition) FROM tine.unversioned() JOIN pg_namespace n ON n.oid = home
+        WHERE catalog <> 'pg_type'::regclass AND (tine.is_users(nspname) OR nspname = 'pg_catalog') AND NOT EXISTS (
+            SELECT FROM ONLY pg_depend WHERE (classid, objid) = (catalog, object) AND deptype IN ('e', 'i'))
     ) named (object, name, digest) GROUP BY object
 $$;
 
@@ -38,6 +51,6 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.may_alter_shared(tag text) RETURNS bool
 LANGUAGE sql STABLE RETURN CASE
     WHEN tag = 'CREATE FUNCTION' THEN EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension AND tine.in_extension('pg_proc', objid))
-    WHEN tag ~ 'TEXT SEARCH|EXTENSION|CAST|OPERATOR|^(DROP|ALTER) (SCHEMA|OWNED|FUNCTION|ROUTINE)' -- an extension's script is noted at its end
+    WHEN tag ~ 'TEXT SEARCH|EXTENSION|CAST|OPERATOR|AGGREGATE|^(DROP|ALTER) (SCHEMA|OWNED|FUNCTION|ROUTINE|TYPE|DOMAIN)' -- an extension's script is noted at its end
     THEN (SELECT tag ~ 'EXTENSION' OR bool_and(in_extension) IS NOT TRUE FROM pg_event_trigger_ddl_commands())
     ELSE false END;
