@@ -86,8 +86,16 @@ The tokens are now counted for it too.
 A `regclass` is printed from the real catalogs, in results and in errors. Following such values to every place that prints them cannot be complete, so they are now checked on the way in: each implicit cast that the
 binder finds becomes an explicit one, which knows only the branch's objects. A conversion with no place for a cast, as in a `UNION` or `COPY`, is refused.
 
+PL/pgSQL converts in a dozen places: assignment, `INTO`, loops, `FETCH`, a cursor's arguments. Checking after each was rejected, because a handler can catch an error between the conversion and the check.
+A variable of such a type is cast each time that it is *read* instead, which also tells the binder its type.
+
+## What main creates later
+
+PostgreSQL resolves names again whenever it plans. Writing `OPERATOR(pg_catalog.=)` would pin most operators, but not those of `IN`, `CASE`, `NULLIF` or `USING`, nor the copies in Tine's own forms.
+So a use that is not an exact match in `pg_catalog` carries an `IMMUTABLE` check, which planning folds away. It fails if the server has a newer operator than the binder saw, and the statement is translated again.
+
 ## What is left
 
-- PL/pgSQL converts what it assigns, and the binder does not see that. A number assigned to a `regclass` variable or field can still show another branch's name.
-- An operator that main creates after a statement was translated can be chosen for it. Functions are qualified with their schema; operators are not.
+- A `regclass` in a polymorphic parameter or a record's field has no type that the text shows. Beside a number, in `coalesce` say, it can still show another branch's name.
+- The check for later operators reads `pg_operator` in the statement's snapshot, so a `REPEATABLE READ` transaction that began before the operator does not notice it.
 - The rewrite is still one `Translation`. It calls the guard at each level of a query, because `MERGE`, upserts and row locks make new queries as they go.

@@ -1,5 +1,7 @@
 package pgcatalog
 
+import "github.com/tinedb/tine/internal/rows/sql/bind"
+
 // lookup is a function whose answers about the user's objects are facts.
 type lookup struct{ Name, Arguments, Passed, Result, Question string }
 
@@ -11,9 +13,6 @@ func definition(name string) lookup {
 	return lookup{name, "oid, bool = false", "$1, $2", "text", "'definition ' || $2"}
 }
 
-// alias is a type such as regclass, whose values are spelled as names.
-type alias struct{ Type, Question, Noun, Code string }
-
 // named is a catalog in which objects are found by schema and name.
 type named struct{ Alias, Table, Prefix string }
 
@@ -22,7 +21,7 @@ var standIns = struct {
 	Schema, Common, Role string
 	Tables               []table
 	Lookups              []lookup
-	Aliases              []alias
+	Aliases              []bind.Alias
 	Named                []named
 	Unspelled            []string
 }{
@@ -49,12 +48,6 @@ var standIns = struct {
 		plainLookup("pg_get_statisticsobjdef", "text", "definition"),
 		plainLookup("pg_get_statisticsobjdef_columns", "text", "columns"),
 	},
-	Aliases: []alias{
-		{"regclass", "name", "relation", "42P01"},
-		{"regtype", "name", "type", "42704"},
-		{"regproc", "name", "function", "42883"},
-		{"regprocedure", "signature", "function", "42883"},
-		{"regnamespace", "name", "schema", "3F000"},
-	},
-	Named: []named{{"regclass", "pg_class", "rel"}, {"regtype", "pg_type", "typ"}, {"regproc", "pg_proc", "pro"}},
+	Aliases: bind.Aliases,
+	Named:   []named{{"regclass", "pg_class", "rel"}, {"regtype", "pg_type", "typ"}, {"regproc", "pg_proc", "pro"}},
 }

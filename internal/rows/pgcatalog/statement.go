@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -113,7 +114,7 @@ func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
 }
 
 func isAlias(name string) bool {
-	return slices.ContainsFunc(standIns.Aliases, func(a alias) bool { return a.Type == name })
+	return slices.ContainsFunc(standIns.Aliases, func(a bind.Alias) bool { return a.Type == name })
 }
 
 // builtin returns the last part of a name that may be PostgreSQL's own.

@@ -9,6 +9,13 @@ DECLARE found text; BEGIN EXECUTE 'SELECT string_agg(note, '' '') FROM public.no
 CREATE FUNCTION tell(note text) RETURNS bool LANGUAGE plpgsql COST 0.0001 AS $$ BEGIN RAISE NOTICE '%', note; RETURN true; END $$;
 CREATE DOMAIN relation AS regclass;
 CREATE TABLE named (r regclass, f regproc);
+CREATE FUNCTION returned(n int8) RETURNS regclass LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
+CREATE FUNCTION selected(n int8) RETURNS regclass LANGUAGE sql AS 'SELECT n';
+CREATE FUNCTION selected_row(n int8) RETURNS named LANGUAGE sql AS 'SELECT n, n';
+CREATE FUNCTION assigned(n int8) RETURNS text LANGUAGE plpgsql AS $$ <<b>> DECLARE v regclass := n; w relation; x named.r%TYPE; l regclass[]; y ALIAS FOR v;
+BEGIN SELECT n INTO w; EXECUTE 'SELECT $1' INTO x USING n; l[1] := n; FOR v IN SELECT n LOOP END LOOP;
+RETURN (SELECT s::text FROM (SELECT v, w, x, l[1], y, b.v, coalesce(NULLIF(v, v), n) UNION ALL SELECT v, v, v, v, v, v, v LIMIT 1) s); END $$;
+CREATE FUNCTION filled(n int8) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN SELECT * INTO r FROM (SELECT 0::regclass AS f) s; r.f := n; RETURN r; END $$;
 GRANT ALL ON notes, all_notes TO PUBLIC;
 -- fork
 -- Predicates that could run before the visibility test.
@@ -50,6 +57,10 @@ SELECT ROW(n, n)::named, format('(%s,)', n)::named FROM generate_series('notes':
 SELECT jsonb_populate_record(NULL::named, jsonb_build_object('r', n)) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT s FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n, jsonb_to_record(jsonb_build_object('r', n)) s (r regclass);
 SELECT s FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n, xmltable('a' PASSING xmlelement(NAME a, n) COLUMNS r regclass PATH '.') s;
+SELECT s FROM (SELECT returned(n), selected(n) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n UNION SELECT NULL::regclass, NULL::regclass) s;
+SELECT selected_row(n) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
+SELECT assigned(n) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
+SELECT filled(n) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT regprocout(n::oid) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT pg_get_functiondef(n::oid), pg_get_viewdef(n::oid) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;
 SELECT pg_describe_object(1259, n::oid, 0) FROM generate_series('notes'::regclass::int8, 'notes'::regclass::int8 + 1500) n;

@@ -30,6 +30,9 @@ type Expression struct {
 	Casts  []*Function
 	Wanted *Type
 
+	// Open is set if the node uses an operator that one created later could displace.
+	Open bool
+
 	// From names the item of FROM that a column belongs to. Variable is set if it is surely no column.
 	From     string
 	Variable bool

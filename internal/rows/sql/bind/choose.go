@@ -24,17 +24,23 @@ func (b *binder) choose(candidates []candidate, args []Value, operator bool) []c
 	if unsure || slices.ContainsFunc(candidates, func(c candidate) bool { return takesOwn(c, args) }) {
 		return undominated(candidates, args)
 	}
-	assumed := slices.Clone(args)
-	if operator && len(args) == 2 && args[0].Untyped != args[1].Untyped {
-		assumed[0].Type = cmp.Or(args[0].Type, args[1].Type)
-		assumed[1].Type = assumed[0].Type
-	}
+	assumed := assume(args, operator)
 	if i := slices.IndexFunc(candidates, func(c candidate) bool { return matches(c, assumed, false) == len(args) }); i >= 0 {
 		return candidates[i : i+1] // they are in the order of the search path
 	}
 	candidates = best(candidates, func(c candidate) int { return matches(c, args, false) })
 	candidates = best(candidates, func(c candidate) int { return matches(c, args, true) })
 	return byUntyped(candidates, args)
+}
+
+// assume gives an operator's untyped argument the type of its other, as the search for an exact match does.
+func assume(args []Value, operator bool) []Value {
+	assumed := slices.Clone(args)
+	if operator && len(args) == 2 && args[0].Untyped != args[1].Untyped {
+		assumed[0].Type = cmp.Or(args[0].Type, args[1].Type)
+		assumed[1].Type = assumed[0].Type
+	}
+	return assumed
 }
 
 // takesOwn reports whether a candidate may be one that the user has made for the type of an argument.

@@ -269,7 +269,19 @@ func (b *binder) operator(e *Expression, name schema.Name, nodes []*pg.Node, arg
 	for _, c := range chosen {
 		b.result.Implied = union(b.result.Implied, c.function)
 	}
+	e.Open = e.Open || !b.final(name, chosen, args)
 	return b.apply(e, chosen, nodes, args)
+}
+
+// final reports whether an operator is PostgreSQL's own for exactly these types, and is looked for first.
+func (b *binder) final(name schema.Name, chosen []candidate, args []Value) bool {
+	if first := b.Schemas(name, "pg_catalog")[0]; first != "pg_catalog" || name.Schema != "" {
+		return name.Schema == "pg_catalog"
+	}
+	if len(chosen) != 1 || chosen[0].schema != "pg_catalog" || slices.ContainsFunc(args, func(v Value) bool { return v.Own || v.Opaque() }) {
+		return false
+	}
+	return matches(chosen[0], assume(args, true), false) == len(args)
 }
 
 // compare is operator for two nodes that have been bound. Rows are compared field by field.

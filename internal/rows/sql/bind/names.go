@@ -148,10 +148,15 @@ func (s Scope) Traits(name schema.Name) (traits Traits) {
 		note(f.Kind, f.Volatility, f.Set)
 	}
 	for _, f := range s.OwnFunctions(name) {
-		note(f.Kind, f.Volatility, strings.HasPrefix(f.Result, "SETOF ") || strings.HasPrefix(f.Result, "TABLE("))
+		note(f.Kind, f.Volatility, ReturnsSet(f))
 		traits.Own = true
 	}
 	return traits
+}
+
+// ReturnsSet reports whether one of the catalog's functions does.
+func ReturnsSet(f *schema.Function) bool {
+	return strings.HasPrefix(f.Result, "SETOF ") || strings.HasPrefix(f.Result, "TABLE(")
 }
 
 // Calls reports whether e, outside its subqueries, calls a function whose traits match.

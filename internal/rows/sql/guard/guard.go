@@ -27,18 +27,19 @@ type Guard struct {
 
 	constants map[any]bool
 	narrow    map[any]bool          // the bigints that will meet no OID; see number.go
+	mixed     map[any]bool          // the variables that are compared as they are; see there too
 	added     map[*pg.FuncCall]bool // the calls that see to it
 }
 
 // New starts on a statement.
 func New(bound *bind.Result, fresh func(stem string) string) *Guard {
-	return &Guard{bound: bound, fresh: fresh, constants: map[any]bool{}, narrow: map[any]bool{}, added: map[*pg.FuncCall]bool{}}
+	return &Guard{bound: bound, fresh: fresh, constants: map[any]bool{}, narrow: map[any]bool{}, mixed: map[any]bool{}, added: map[*pg.FuncCall]bool{}}
 }
 
 // Clone copies a part of the statement, with what is known of it.
 func (g *Guard) Clone(n *pg.Node) *pg.Node {
 	return g.bound.CloneWith(n, func(original, twin *pg.Node) {
-		g.narrow[twin.Node] = g.narrow[original.Node]
+		g.narrow[twin.Node], g.mixed[twin.Node] = g.narrow[original.Node], g.mixed[original.Node]
 		if g.Owns(original.GetFuncCall()) {
 			g.added[twin.GetFuncCall()] = true
 		}

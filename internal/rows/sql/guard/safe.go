@@ -23,11 +23,11 @@ func (g *Guard) safe(e *pg.Node, checks *[]*pg.Node) bool {
 	if e.GetNode() == nil || g.neverFails(e, checks) {
 		return true
 	}
-	if checks == nil || !g.constant(e) || g.bound.Calls(e, func(t bind.Traits) bool { return t != bind.Traits{} }) {
+	if checks == nil || !g.constant(e) || g.Owns(e.GetFuncCall()) || g.bound.Calls(e, func(t bind.Traits) bool { return t != bind.Traits{} }) {
 		return false
 	}
 	// It fails for every row or for none. Left in the scan, it would tell whether an invisible row had got that far.
-	known, check := g.bound.Of(e), g.bound.Clone(e)
+	known, check := g.bound.Of(e), g.Clone(e)
 	if !g.castsHarmlessly(e) {
 		if known.Wanted == nil || known.Wanted.Schema != "pg_catalog" {
 			return false
@@ -61,7 +61,8 @@ func (g *Guard) neverFails(e *pg.Node, checks *[]*pg.Node) bool {
 	}
 	var own []*pg.Node
 	more := map[bool]*[]*pg.Node{true: &own}[checks != nil]
-	if !ok || !g.castsHarmlessly(e) || !g.runsHarmlessly(e, operands, more) || slices.ContainsFunc(operands, func(n *pg.Node) bool { return !g.safe(n, more) }) {
+	if !ok || !g.castsHarmlessly(e) || !g.runsHarmlessly(e, operands, more) || !g.listsHarmlessly(e, operands, more) ||
+		slices.ContainsFunc(operands, func(n *pg.Node) bool { return !g.safe(n, more) }) {
 		return g.folds(e)
 	}
 	if checks != nil {
@@ -132,7 +133,7 @@ func (g *Guard) runsHarmlessly(e *pg.Node, operands []*pg.Node, checks *[]*pg.No
 // castsHarmlessly judges the casts that an expression's context applies to it.
 func (g *Guard) castsHarmlessly(e *pg.Node) bool {
 	known := g.bound.Of(e)
-	if known.Opaque() && g.constant(e) { // a variable is compared as it is: there are operators for all the mixed types
+	if g.mixed[e.Node] {
 		return true
 	}
 	return !slices.ContainsFunc(known.Casts, func(f *bind.Function) bool {

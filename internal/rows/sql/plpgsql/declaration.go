@@ -1,15 +1,9 @@
 package plpgsql
 
-import (
-	"cmp"
-
-	"github.com/tinedb/tine/internal/rows/schema"
-	"github.com/tinedb/tine/internal/rows/sql/syntax"
-)
+import "github.com/tinedb/tine/internal/rows/schema"
 
 func (p *program) declaration() {
-	kind := p.peek(1) + map[string]string{"[": "[]"}[p.peek(2)]
-	p.Declare(cmp.Or(syntax.Identifiers(p.text[p.tokens[0].start:p.tokens[0].end])...), kind)
+	name, kind := p.name(0, 1)[0], p.peek(1)+map[string]string{"[": "[]"}[p.peek(2)]
 	p.prints = kind == "text" || kind == "varchar" || kind == "name"
 	if p.prints {
 		p.texts = append(p.texts, p.peek(0))
@@ -18,8 +12,10 @@ func (p *program) declaration() {
 	p.keepIf("constant")
 	switch {
 	case p.at("alias"):
+		p.Declare(name, "", p.name(2, p.find()))
 		p.keep(p.find())
 	case p.at("no", "scroll", "cursor"):
+		p.Declare(name, "refcursor", nil)
 		if p.at("cursor") && p.mayScroll() {
 			p.write("SCROLL")
 		}
@@ -27,32 +23,42 @@ func (p *program) declaration() {
 		if p.at("(") {
 			p.write(p.take(1))
 			for more := true; more; more = p.keepIf(",") {
+				argument := p.name(0, 1)[0]
 				p.keep(1)
-				p.dataType(",", ")")
+				p.dataType(argument, ",", ")")
 			}
 			p.keep(1)
 		}
 		p.keep(1)
 		p.rows()
 	default:
-		p.dataType("collate", "not", ":=", "=", "default")
+		p.dataType(name, "collate", "not", ":=", "=", "default")
 		p.keep(p.find(":=", "=", "default"))
 		p.keepIf(":=", "=", "default")
-		p.expression()
+		if err := p.Assigns([]string{name}); err != nil && !p.at(";") {
+			panic(err)
+		}
+		p.value([]string{name})
 	}
 	p.keep(1)
 }
 
-// dataType translates a type, which may be that of a table or of one of its columns.
-func (p *program) dataType(ends ...string) {
+// dataType translates a variable's type, which may be that of a table or of one of its columns.
+func (p *program) dataType(variable string, ends ...string) {
 	end, percent := p.find(ends...), p.find(append(ends, "%")...)
 	if percent == end {
-		p.write(p.Type(p.take(end)))
+		kind := p.take(end)
+		p.Declare(variable, kind, nil)
+		p.write(p.Type(kind))
 		return
 	}
-	name, suffix := syntax.Identifiers(p.text[p.tokens[0].start:p.tokens[percent].start]), ""
-	if p.peek(percent+1) == "type" && len(name) > 0 {
+	name, suffix := p.name(0, percent), ""
+	brackets := map[bool]string{true: "[]"}[end > percent+2]
+	if p.peek(percent+1) == "type" {
+		p.Declare(variable, brackets, name)
 		name, suffix = name[:len(name)-1], "."+schema.Quote(name[len(name)-1])
+	} else {
+		p.Declare(variable, p.text[p.tokens[0].start:p.tokens[percent].start]+brackets, nil)
 	}
 	if row := p.RowType(name); row != "" {
 		p.take(percent)

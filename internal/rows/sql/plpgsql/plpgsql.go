@@ -14,8 +14,10 @@ import (
 
 // A Translator rewrites the pieces of one body, in order.
 type Translator interface {
-	// Declare tells of a variable, and the first word of its type, with [] for an array.
-	Declare(name, kind string)
+	// Declare tells of a variable and its type. If that is like another variable's or a column's, kind has just any brackets.
+	Declare(name, kind string, like []string)
+	// Assigns refuses a variable or field that cannot be given a value.
+	Assigns(target []string) error
 	// PreferVariables says that they come before columns of the same name.
 	PreferVariables()
 	// Type translates the name of a type.
@@ -25,6 +27,8 @@ type Translator interface {
 
 	// Expression translates one. If prints is set, the statement turns it into text.
 	Expression(text string, prints bool) string
+	// Assigned is Expression for the value of a variable or field, or with no target, of RETURN.
+	Assigned(text string, prints bool, target []string) string
 	// Rows translates the query of a cursor or of RETURN QUERY, or, if it fills a record, of a loop.
 	Rows(text string, fillsRecord bool) string
 	// Perform translates a query whose result is dropped.

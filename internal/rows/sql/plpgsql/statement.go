@@ -19,6 +19,51 @@ func (p *program) translated(ends ...string) string {
 	return p.Expression(text, p.prints)
 }
 
+// value translates the rest of a statement that assigns it or returns it.
+func (p *program) value(target []string) {
+	if text := p.take(p.find()); text != "" {
+		p.write(p.Assigned(text, p.prints, target))
+	}
+}
+
+// targets checks the list of variables and fields that starts so many tokens ahead.
+func (p *program) targets(start int) {
+	if p.peek(start) == "strict" {
+		start++
+	}
+	for more := true; more; {
+		end := start + 1
+		for p.peek(end) == "." {
+			end += 2
+		}
+		if err := p.Assigns(p.name(start, end)); err != nil {
+			p.write(p.Refused(err) + ";")
+		}
+		start, more = end+1, p.peek(end) == ","
+	}
+}
+
+// assigned checks all that a statement gives values to. A refusal comes before the statement.
+func (p *program) assigned() {
+	end := p.find("loop")
+	switch {
+	case p.at("for", "foreach"):
+		p.targets(1)
+	case p.at("get"):
+		for i := range end {
+			if p.peek(i) == "diagnostics" || p.peek(i) == "," {
+				p.targets(i + 1)
+			}
+		}
+	case !p.at("if", "elsif", "elseif", "else", "when", "while", "case", "loop", "exception", "create"):
+		for i := 1; i < end; i++ {
+			if p.peek(i) == "into" && p.peek(i-1) != "insert" && p.peek(i-1) != "merge" {
+				p.targets(i + 1)
+			}
+		}
+	}
+}
+
 func (p *program) statement() {
 	p.prints = false
 	switch first := p.peek(0); {
@@ -32,12 +77,15 @@ func (p *program) statement() {
 	case slices.Contains([]string{":=", "=", "[", "."}, p.peek(1)):
 		p.assignment()
 	default:
+		p.assigned()
 		p.command(first)
 	}
 }
 
 func (p *program) assignment() {
 	p.prints = slices.Contains(p.texts, p.peek(0))
+	p.targets(0)
+	target := p.name(0, p.find(":=", "="))
 	for end := len(p.tokens) - p.find(":=", "="); len(p.tokens) > end; {
 		if p.at("[") {
 			p.write(p.take(1))
@@ -49,7 +97,7 @@ func (p *program) assignment() {
 		p.keep(1)
 	}
 	p.keep(1)
-	p.expression()
+	p.value(target)
 	p.keep(1)
 }
 
@@ -140,8 +188,10 @@ func (p *program) simple(first string) {
 		p.arguments()
 	case first == "return" && p.keepIf("query"):
 		p.rows()
-	default:
+	case first == "return":
 		p.keepIf("next")
+		p.value(nil)
+	default:
 		p.expression()
 	}
 }
@@ -178,10 +228,12 @@ func (p *program) arguments() {
 }
 
 func (p *program) forLoop() {
+	counter := p.name(1, 2)[0]
 	p.keepThrough("in")
 	p.keepIf("reverse")
 	switch {
 	case p.peek(p.find("..", "loop")) == ".." && !p.at("execute"):
+		p.Declare(counter, "int", nil)
 		for more := true; more; more = p.keepIf("..", "by") {
 			p.expression("..", "by", "loop")
 		}

@@ -44,6 +44,21 @@ func (p *program) peek(ahead int) string {
 	return p.tokens[ahead].word
 }
 
+// name returns the parts of the name that some of the next tokens spell. There is at least one.
+func (p *program) name(from, to int) (parts []string) {
+	for _, k := range p.tokens[min(from, to, len(p.tokens)):min(to, len(p.tokens))] {
+		if strings.HasPrefix(k.word, "$") {
+			parts = append(parts, k.word)
+		} else if k.word != "." {
+			parts = append(parts, syntax.Identifiers(p.text[k.start:k.end])...)
+		}
+	}
+	if parts == nil {
+		return []string{""}
+	}
+	return parts
+}
+
 func (p *program) at(words ...string) bool { return slices.Contains(words, p.peek(0)) }
 
 func (p *program) write(text string) {

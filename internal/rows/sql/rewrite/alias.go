@@ -1,8 +1,10 @@
 package rewrite
 
 import (
+	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -15,7 +17,7 @@ import (
 // So each implicit one is made explicit, and where a value would come in with no cast, the statement is refused.
 
 var (
-	namesAlias = regexp.MustCompile(`(?i)reg(class|type|proc|namespace)`)
+	namesAlias = regexp.MustCompile(`(?i)` + strings.ReplaceAll(strings.Join(slices.Collect(maps.Keys(spelledTypes)), "|"), "[]", ""))
 	fillsRow   = regexp.MustCompile(`populate_record|_to_record`)
 
 	errHiddenAlias = sqlstate.Hinted(unsupported("making a regclass or the like with no cast of its own"), "Select each such value by itself, and cast it.")

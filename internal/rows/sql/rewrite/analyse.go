@@ -45,6 +45,9 @@ func (t *Translation) prepare(statement *pg.Node) {
 	t.place(statement)
 	t.typeWrittenRows(statement)
 	if t.hooks.Expression != nil {
+		if t.castVariables(statement) {
+			t.bind(statement)
+		}
 		t.castToNames(statement)
 		t.spellNames(statement)
 	}
@@ -136,36 +139,4 @@ func (t *Translation) builtin(nodes []*pg.Node, among ...string) bool {
 	name := qualified(nodes)
 	// A temporary table's type could hide the built-in one.
 	return slices.Contains(among, name.Name) && (name.Schema == "pg_catalog" || name.Schema == "" && !slices.Contains(t.temp, name.Name))
-}
-
-// variables are what is known of a routine's.
-type variables struct {
-	names   []string
-	first   bool              // they come before columns of the same name
-	spelled map[string]string // the types of those that are a regclass or the like
-}
-
-func (v *variables) all() []string {
-	if v == nil {
-		return nil
-	}
-	return v.names
-}
-
-func (v *variables) hiding() []string {
-	if v == nil || !v.first {
-		return nil
-	}
-	return v.names
-}
-
-func (v *variables) typeOf(name string) string {
-	if v == nil {
-		return ""
-	}
-	return v.spelled[name]
-}
-
-func newVariables() *variables {
-	return &variables{names: []string{"new", "old", "found"}, spelled: map[string]string{}}
 }

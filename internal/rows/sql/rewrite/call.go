@@ -14,7 +14,14 @@ import (
 )
 
 // replacedFunctions have stand-ins of the same name in tine_run.
-var replacedFunctions = regexp.MustCompile(`^(set_config|pg_(cancel|terminate)_backend|pg_notify|lastval|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
+var replacedFunctions = regexp.MustCompile(`^(set_config|pg_(cancel|terminate)_backend|pg_notify|lastval|current_query|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
+
+var namesQuery = regexp.MustCompile(`(?i)current_query`)
+
+// asksForQuery reports whether a statement may come to call current_query, which must then find the client's text.
+func (s *space) asksForQuery(sql string) bool {
+	return s.names.asksForQuery || strings.Contains(sql, "_") && namesQuery.MatchString(sql)
+}
 
 // functions returns the user's functions that a name may mean.
 func (t *Translation) functions(name schema.Name) (found []*schema.Function) {

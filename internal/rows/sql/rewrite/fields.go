@@ -53,7 +53,7 @@ func (t *Translation) settleFields(statement *pg.Node) {
 				checks = append(checks, f)
 			}
 		case !forbidden: // PostgreSQL finds a field or says what is wrong. The next run looks again.
-			t.private = t.private || !t.inRoutine
+			t.private, t.openFields = t.private || !t.inRoutine, append(t.openFields, f.name)
 		case t.aggregates(f.row) || t.returnsSet(f.row):
 			panic(sqlstate.Hinted(unsupported("a field with the name of function %s", f.name), "Write the call with brackets, or select the row in a subquery."))
 		default:

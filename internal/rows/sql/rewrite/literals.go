@@ -73,7 +73,7 @@ func literals(sql string) (found []literal, shape string) {
 // lift returns a statement with parameters for its literals, and their values.
 func (b *Branch) lift(sql string) (lifted string, values []string) {
 	found, shape := literals(sql)
-	if len(found) == 0 {
+	if len(found) == 0 || b.space.asksForQuery(sql) {
 		return sql, nil
 	}
 	key := shapeKey{b.space, shape}

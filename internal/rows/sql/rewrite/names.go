@@ -23,6 +23,7 @@ type names struct {
 	inPredicates map[string]bool   // the words of partial indexes' conditions
 	spelled      map[string]string // the type of each column that is a regclass or the like
 	commits      bool              // some procedure may end its transaction
+	asksForQuery bool              // some definition calls current_query
 	// intervalFields is set if a column is like interval hour, which reads a literal 1 as an hour and a parameter as a second.
 	intervalFields bool
 }
@@ -41,6 +42,7 @@ func indexNames(catalog *schema.Catalog, server *bind.Server) *names {
 		}
 		for _, c := range table.Columns {
 			n.intervalFields = n.intervalFields || strings.HasPrefix(c.Stored, "interval ")
+			n.asksForQuery = n.asksForQuery || strings.Contains(c.Default, "current_query")
 			if spelledTypes[c.Stored] != 0 {
 				n.spelled[c.Name] = c.Stored
 			}
@@ -48,6 +50,10 @@ func indexNames(catalog *schema.Catalog, server *bind.Server) *names {
 	}
 	for _, f := range catalog.Functions {
 		n.commits = n.commits || f.Kind == "p" && endsTransaction.MatchString(f.Definition)
+		n.asksForQuery = n.asksForQuery || namesQuery.MatchString(f.Definition)
+	}
+	for _, view := range catalog.Views {
+		n.asksForQuery = n.asksForQuery || strings.Contains(view.Definition, "current_query")
 	}
 	return n
 }

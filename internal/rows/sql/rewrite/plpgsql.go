@@ -2,11 +2,13 @@ package rewrite
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -36,12 +38,33 @@ func (p *program) sql() *Translation {
 
 func (p *program) query(text string) string { return withOriginal(p.sql().statementText(text), text) }
 
-func (p *program) Declare(name, kind string) {
-	v := p.t.variables
-	v.names = append(v.names, name)
-	if spelledTypes[kind] != 0 {
-		v.spelled[name] = kind
+func (p *program) Declare(name, kind string, like []string) {
+	v, scope := p.t.variables, p.t.scope()
+	var declared *bind.Type
+	switch last := len(like) - 1; {
+	case like == nil:
+		_ = attempt(func() {
+			declared = scope.Type(expression("CAST(NULL AS " + kind + ")").GetTypeCast().GetTypeName()).Type
+		})
+	case v.named(like) != nil:
+		declared = v.named(like)
+	case last > 0:
+		row := cmp.Or(v.named(like[:last]), scope.Type(&pg.TypeName{Names: nameNodes(like[:last]...)}).Type, &bind.Type{})
+		if i := slices.IndexFunc(row.Fields, func(c bind.Column) bool { return c.Name == like[last] }); i >= 0 {
+			declared = row.Fields[i].Type
+		}
 	}
+	if like != nil && kind != "" {
+		declared = declared.Array()
+	}
+	v.declare(name, declared)
+}
+
+func (p *program) Assigns(target []string) error {
+	if p.t.hooks.Expression != nil && len(target) > 0 && p.t.mayHoldAlias(target) {
+		return errAssignedAlias
+	}
+	return nil
 }
 
 func (p *program) PreferVariables() { p.t.variables.first = true }
@@ -67,18 +90,33 @@ func (p *program) RowType(parts []string) string {
 	return qualified(name.Names).SQL()
 }
 
-func (p *program) Expression(text string, prints bool) string {
+func (p *program) Expression(text string, prints bool) string { return p.value(text, prints, "") }
+
+func (p *program) Assigned(text string, prints bool, target []string) string {
+	if target == nil {
+		return p.value(text, prints, aliasOfOID(p.t.variables.result))
+	}
+	return p.value(text, prints, aliasOfOID(p.t.variables.named(target)))
+}
+
+// value translates an expression that the routine may convert to a regclass or the like.
+func (p *program) value(text string, prints bool, alias string) string {
 	return p.piece(asExpression, func() string {
 		statement := parse("SELECT " + text)
 		before, s, t := deparse(statement), statement.GetSelectStmt(), p.sql()
 		for _, n := range s.TargetList {
-			if prints && t.hooks.Expression != nil {
-				t.speller(statement).spell(n.GetResTarget().Val)
+			switch result := n.GetResTarget(); {
+			case t.hooks.Expression == nil:
+			case alias != "" && !result.Val.GetAConst().GetIsnull():
+				result.Val = expression("$1::pg_catalog."+alias, result.Val)
+			case prints:
+				t.speller(statement).spell(result.Val)
 			}
 		}
 		t.prepare(statement)
 		t.survey(statement)
 		t.selection(s, false)
+		t.watchLater(statement)
 		switch after := deparse(statement); {
 		case after == before:
 			return text
@@ -101,7 +139,7 @@ func (p *program) Rows(text string, fillsRecord bool) string {
 	return p.piece(asRows, func() string { return p.query(text) })
 }
 
-// noteFields learns which fields of a loop's record are to be spelled.
+// noteFields learns which fields of a record are to be spelled.
 func (p *program) noteFields(text string) {
 	_ = attempt(func() { // the query is translated next, and fails there
 		query := parse(text)
@@ -117,6 +155,9 @@ func (p *program) Perform(query string) string {
 }
 
 func (p *program) Statement(text, into string) string {
+	if into != "" {
+		p.noteFields(text)
+	}
 	if p.t.changesSchema(text, p.t.alters) {
 		return "EXECUTE " + p.t.lookup() + schema.Literal(text) + ")"
 	}

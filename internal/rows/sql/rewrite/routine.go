@@ -1,7 +1,6 @@
 package rewrite
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -95,17 +95,32 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	inner := t.nested(path)
 	inner.inRoutine, inner.transitions, inner.alters = true, tables, t.alters
 	inner.variables = newVariables()
+	inner.variables.result = t.nested(nil).scope().Type(s.ReturnType).Type
+	var results []*bind.Type
 	for i, n := range s.Parameters {
 		parameter := n.GetFunctionParameter()
-		for _, name := range []string{fmt.Sprint("$", i+1), cmp.Or(parameter.Name, "$")} {
-			inner.variables.names, inner.variables.spelled[name] = append(inner.variables.names, name), spelledType(parameter.ArgType)
+		kind := t.nested(nil).scope().Type(parameter.ArgType).Type
+		inner.variables.declare(parameterName(i+1), kind)
+		if parameter.Name != "" {
+			inner.variables.declare(parameter.Name, kind)
 		}
+		if slices.Contains(outputModes, parameter.Mode) {
+			results = append(results, kind)
+		}
+	}
+	inner.variables.outputs = slices.ContainsFunc(results, func(kind *bind.Type) bool { return aliasOfOID(kind) != "" })
+	if results == nil {
+		results = []*bind.Type{inner.variables.result}
 	}
 	if f.Language == "plpgsql" {
 		body = inner.plpgsql(body)
 	} else {
 		var texts []string
-		for _, statement := range sqlBody(s.SqlBody, body) {
+		statements := sqlBody(s.SqlBody, body)
+		for i, statement := range statements {
+			if i == len(statements)-1 && t.hooks.Expression != nil {
+				inner.castResults(statement, results)
+			}
 			inner.inner(statement)
 			texts = append(texts, deparse(statement))
 		}
@@ -115,6 +130,12 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	s.Options = append(s.Options, pg.MakeSimpleDefElemNode("as", pg.MakeListNode(nameNodes(body)), -1))
 	return definition
 }
+
+var outputModes = []pg.FunctionParameterMode{
+	pg.FunctionParameterMode_FUNC_PARAM_OUT, pg.FunctionParameterMode_FUNC_PARAM_INOUT, pg.FunctionParameterMode_FUNC_PARAM_TABLE,
+}
+
+func parameterName(number int) string { return fmt.Sprint("$", number) }
 
 // sqlBody returns the statements of an SQL function, whether they are parsed already or quoted.
 func sqlBody(parsed *pg.Node, quoted string) []*pg.Node {

@@ -96,7 +96,7 @@ func mayFoldAway(s *pg.SelectStmt) bool {
 	if limit := s.LimitCount.GetAConst(); limit != nil && limit.GetIval().GetIval() == 0 {
 		return true
 	}
-	return slices.ContainsFunc(conjuncts(s.WhereClause), constant)
+	return slices.ContainsFunc(conjuncts(s.WhereClause), func(term *pg.Node) bool { return constant(term) && !isLaterCheck(term) })
 }
 
 func countParams(statement *pg.Node) (params int) {

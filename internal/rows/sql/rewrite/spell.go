@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -21,11 +22,14 @@ import (
 // Spell is the function that the Expression hook must supply.
 const Spell = syntax.Spell
 
-// spelledTypes gives the OIDs of those types.
-var spelledTypes = map[string]uint32{
-	"regproc": 24, "regprocedure": 2202, "regclass": 2205, "regtype": 2206, "regnamespace": 4089,
-	"regproc[]": 1008, "regprocedure[]": 2207, "regclass[]": 2210, "regtype[]": 2211, "regnamespace[]": 4090,
-}
+// spelledTypes gives the OIDs of those types, and of their arrays.
+var spelledTypes = func() map[string]uint32 {
+	oids := map[string]uint32{}
+	for _, alias := range bind.Aliases {
+		oids[alias.Type], oids[alias.Type+"[]"] = alias.OID, alias.ArrayOID
+	}
+	return oids
+}()
 
 var textTypes = []string{"text", "varchar", "name"}
 
@@ -130,7 +134,7 @@ func (s speller) typeOf(e *pg.Node) string {
 		name := qualified(v.ColumnRef.Fields).Name
 		return cmp.Or(s.types[name], s.variables.typeOf(name), s.space.names.spelled[name])
 	case *pg.Node_ParamRef:
-		return s.variables.typeOf(fmt.Sprint("$", v.ParamRef.Number))
+		return s.variables.typeOf(parameterName(int(v.ParamRef.Number)))
 	case *pg.Node_AIndirection:
 		if subscript := v.AIndirection.Indirection[0].GetAIndices(); subscript != nil && !subscript.IsSlice {
 			return strings.TrimSuffix(s.typeOf(v.AIndirection.Arg), "[]")

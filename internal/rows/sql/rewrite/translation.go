@@ -42,6 +42,7 @@ type Translation struct {
 	probing     *schema.Table     // it is a constraint's search, for such a row in $1, which no policy restricts
 	transitions views.Transitions // of the trigger that the routine serves
 	variables   *variables
+	openFields  []string // that a later function could stand in for
 
 	// What is decided before the walk.
 	guarding bool // the statement may read versioned rows
@@ -115,6 +116,9 @@ func (t *Translation) run(sql string) (*Statement, error) {
 	result := t.result
 	if t.namesTypes { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
+	}
+	if !result.schemaless && t.space.asksForQuery(sql) {
+		result.SQL += fmt.Sprintf(" /*tine query %x*/", sql)
 	}
 	if result.inline {
 		result.SQL = t.branch.rewriter.runtime.Seal(t.mark(), result.SQL)
@@ -199,11 +203,14 @@ func (t *Translation) statement(n *pg.Node) bool {
 			t.admit()
 		}
 		t.query(n)
+		t.watchLater(n)
 		return true
 	}
 	known := t.utility(n)
 	if known && ddl.Handles(n) {
 		t.admit()
+	} else if known {
+		t.watchLater(n)
 	}
 	return known
 }

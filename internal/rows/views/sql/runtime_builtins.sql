@@ -136,3 +136,10 @@ BEGIN
     END IF;
     RETURN true;
 END $$;
+
+-- The client's statement, which the rewriter puts at the end of its own wherever this may be called.
+CREATE OR REPLACE FUNCTION tine_run.current_query() RETURNS text
+LANGUAGE sql RETURN coalesce(
+    convert_from(decode(substring(pg_catalog.current_query() FROM '/\*tine query ([0-9a-f]*)\*/$'), 'hex'), 'UTF8'),
+    CASE WHEN pg_catalog.current_query() ~* '^\s*(commit|end)\M' THEN pg_catalog.current_query()
+        ELSE tine_run.refuse('TN004', 'current_query() is not supported here in a branch')::text END);

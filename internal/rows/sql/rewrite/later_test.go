@@ -1,0 +1,64 @@
+package rewrite
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+func TestMainsLaterOperatorIsJudgedBeforeItRuns(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, code varchar); INSERT INTO t VALUES (1, 'a');
+		CREATE FUNCTION inside(x varchar) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (x = x)::int; END'`, Options{})
+	s := w.open(w.fork(w.root))
+	statements := []string{
+		`SELECT count(*) FROM t WHERE code = 'a'`, `SELECT count(*) FROM t WHERE code IN ('a', code)`, `SELECT CASE code WHEN code THEN 1 END FROM t`,
+		`SELECT count(*) FROM t JOIN t u USING (code)`, `SELECT count(*) FROM t WHERE code IN (SELECT code FROM t)`, `SELECT inside('a')`,
+		`SELECT (unnest(ARRAY[code]) = code)::int FROM t`, `UPDATE t SET code = 'a' WHERE code IS NOT DISTINCT FROM code RETURNING 1`,
+	}
+	for _, sql := range statements {
+		require.Equal(t, "1", s.outcome(sql), sql)
+	}
+	w.main.script(`CREATE FUNCTION tell(varchar, varchar) RETURNS bool SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RAISE ''ran as main''; END';
+		CREATE OPERATOR = (FUNCTION = tell, LEFTARG = varchar, RIGHTARG = varchar)`)
+	stale := s.branch.space
+	for _, sql := range statements {
+		stale.dropped.Store(false) // as on a node that has yet to hear of it
+		s.branch.space = stale
+		require.Equal(t, sqlstate.Unsupported, s.outcome(sql), sql)
+	}
+	require.Equal(t, "1", s.must(`SELECT count(*) FROM t WHERE code < 'b'`))
+}
+
+func TestAVariablesFieldNeverBecomesMainsLaterFunction(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2);
+		CREATE FUNCTION one(x t) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (x).n || (x).later; END';
+		CREATE FUNCTION each_of(x t[]) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT (unnest(x)).later); END';
+		CREATE FUNCTION plain(x t) RETURNS text LANGUAGE sql AS 'SELECT x.n::text'`, Options{})
+	s := w.open(w.fork(w.root))
+	statements := []string{`SELECT one(t) FROM t`, `SELECT each_of(array_agg(t)) FROM t`}
+	for _, sql := range statements {
+		require.Equal(t, sqlstate.UndefinedColumn, s.outcome(sql), sql)
+	}
+	w.main.script(`CREATE FUNCTION later(anyelement) RETURNS text LANGUAGE sql AS 'SELECT ''main'''`)
+	for _, sql := range statements {
+		require.Equal(t, sqlstate.Unsupported, s.outcome(sql), sql)
+	}
+	require.Equal(t, "2", s.must(`SELECT plain(t) FROM t`))
+}
+
+func TestAVariablesCastSkipsInvisibleRows(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, note text, f float8, o oid);
+		CREATE FUNCTION guess(word text, huge numeric, wide int8) RETURNS int8 LANGUAGE plpgsql AS 'BEGIN
+			RETURN (SELECT count(*) FROM t WHERE note = word AND f = huge) + (SELECT count(*) FROM t WHERE note = word AND o = wide)
+				+ (SELECT count(*) FROM t WHERE note = word AND coalesce(f, huge) > 0);
+		END';
+		CREATE FUNCTION among(word text, huge numeric, small float8) RETURNS int8 LANGUAGE plpgsql AS
+		'BEGIN RETURN (SELECT count(*) FROM t WHERE note = word AND id IN (huge, small)); END'`, Options{})
+	s := w.open(w.fork(w.root))
+	w.main.script(`INSERT INTO t VALUES (1, 'secret', NULL, 1)`)
+	for _, guess := range []string{`SELECT guess($1, 1e400, 1)`, `SELECT guess($1, 1, 1e12::int8)`, `SELECT among($1, 1e400, 1)`} {
+		require.Equal(t, s.outcome(guess, "wrong"), s.outcome(guess, "secret"), guess)
+	}
+}
