@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/files/mount"
 )
 
@@ -69,6 +70,7 @@ func init() {
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			logToCache()
+			go procs.Follow(cmd.Context())
 			return mount.NewHost().ServeShared(cmd.Context())
 		},
 	})
