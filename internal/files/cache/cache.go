@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
@@ -42,12 +40,11 @@ type Cache struct {
 	Branch  filewire.OpenReply
 	Wire    sync.RWMutex
 
-	host    *Host
-	owner   Owner
-	ctx     context.Context // ends at Close
-	cancel  context.CancelFunc
-	loading singleflight.Group // of chunks
-	clock   Ticket
+	host   *Host
+	owner  Owner
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+	clock  Ticket
 
 	tenancy *tenancy
 	term    atomic.Pointer[term] // in which the lease is held; nil if none is

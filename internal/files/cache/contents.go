@@ -2,7 +2,6 @@ package filecache
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -61,24 +60,22 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 	return nil
 }
 
-// fetch goes on if its caller gives up, since others may be waiting for the same chunk.
-func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) ([]byte, error) {
-	fetched := c.loading.DoChan(fmt.Sprint(at), func() (any, error) {
-		data, err := c.Session.ReadExtent(c.ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
+func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) (data []byte, err error) {
+	have := func() (ok bool) {
+		data, ok = c.host.chunks.GetIfPresent(at)
+		return ok
+	}
+	err = c.host.fetching.share(ctx, at, have, func() (err error) {
+		data, err = c.Session.ReadExtent(ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
 		if err == nil && int64(len(data)) != at.length {
 			err = io.ErrUnexpectedEOF
 		}
 		if err == nil {
 			c.host.chunks.Set(at, data)
 		}
-		return data, err
+		return err
 	})
-	select {
-	case result := <-fetched:
-		return result.Val.([]byte), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return data, err
 }
 
 // Prefetch starts fetching file's bytes in [from, to), unless too many guesses are under way.

@@ -23,7 +23,8 @@ type Host struct {
 	lineages *otter.Cache[filewire.Base, *lineage]
 	main     history
 
-	guesses chan struct{} // bounds the fetches that nobody has asked for yet
+	fetching flights[chunk]
+	guesses  chan struct{} // bounds the fetches that nobody has asked for yet
 
 	mu        sync.Mutex
 	tenancies map[shard][]*tenancy

@@ -72,21 +72,19 @@ func (d *device) close() {
 // serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {
 	d.present.Add(1)
-	go d.work()
+	crew.send(d)
 	<-d.closed
 }
 
+// work answers requests for as long as no other goroutine is there to.
 func (d *device) work() {
 	for {
-		request, err := d.take()
-		if err == unix.EAGAIN {
-			for n := d.present.Load(); n > 1; n = d.present.Load() {
-				if d.present.CompareAndSwap(n, n-1) {
-					return
-				}
+		for n := d.present.Load(); n > 1; n = d.present.Load() {
+			if d.present.CompareAndSwap(n, n-1) {
+				return
 			}
-			request, err = d.await()
 		}
+		request, err := d.await()
 		if err != nil {
 			d.closing.Do(func() { close(d.closed) })
 			return
@@ -105,7 +103,7 @@ func (d *device) away(wait func()) {
 func (d *device) leave() {
 	if d.present.Add(-1) == 0 {
 		d.present.Add(1)
-		go d.work()
+		crew.send(d)
 	}
 }
 
@@ -164,14 +162,20 @@ func (d *device) answer(request []byte) {
 	}
 }
 
-func (d *device) write(message []byte) (err error) {
+// writeSlowly is for a notice that may wait in the kernel.
+func (d *device) writeSlowly(message []byte) (err error) {
 	if closed := d.queue.fuse.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }); closed != nil {
 		return closed
 	}
 	return err
 }
 
-func (d *device) notify(code int32, data []byte, words ...uint64) error {
+func (d *device) write(message []byte) error {
+	_, err := d.queue.transfer(unix.SYS_WRITE, message)
+	return err
+}
+
+func (d *device) notify(write func([]byte) error, code int32, data []byte, words ...uint64) error {
 	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
 	defer largeBuffers.Put(buf)
 	message := binary.NativeEndian.AppendUint32(buf[:0], uint32(16+8*len(words)+len(data)))
@@ -180,25 +184,25 @@ func (d *device) notify(code int32, data []byte, words ...uint64) error {
 	for _, word := range words {
 		message = binary.NativeEndian.AppendUint64(message, word)
 	}
-	return d.write(append(message, data...))
+	return write(append(message, data...))
 }
 
-// store puts a whole file in the page cache. It waits for reads of it.
+// store puts a whole file in the page cache. No read of it may be under way.
 func (d *device) store(id uint64, data []byte) error {
 	size := binary.NativeEndian.AppendUint32(make([]byte, 0, 8), uint32(len(data)))
-	return d.notify(fuse.NOTIFY_STORE_CACHE, data, id, 0, binary.NativeEndian.Uint64(size[:8]))
+	return d.notify(d.write, fuse.NOTIFY_STORE_CACHE, data, id, 0, binary.NativeEndian.Uint64(size[:8]))
 }
 
 // forgetNames makes the kernel look every name up again. It takes no lock, and
 // fails before Linux 6.16.
-func (d *device) forgetNames() error { return d.notify(fuse.NOTIFY_INC_EPOCH, nil) }
+func (d *device) forgetNames() error { return d.notify(d.write, fuse.NOTIFY_INC_EPOCH, nil) }
 
 // forgetAttributes takes no lock either, and voids any reply that is on its way.
 func (d *device) forgetAttributes(id uint64) error {
-	return d.notify(fuse.NOTIFY_INVAL_INODE, nil, id, ^uint64(0), 0)
+	return d.notify(d.write, fuse.NOTIFY_INVAL_INODE, nil, id, ^uint64(0), 0)
 }
 
 // forgetPages is forgetAttributes for contents too. It waits for their reads and writes.
 func (d *device) forgetPages(id uint64) error {
-	return d.notify(fuse.NOTIFY_INVAL_INODE, nil, id, 0, 0)
+	return d.notify(d.writeSlowly, fuse.NOTIFY_INVAL_INODE, nil, id, 0, 0)
 }

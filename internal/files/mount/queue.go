@@ -74,6 +74,9 @@ func (q *queue) transfer(trap uintptr, buf []byte) (n int, err error) {
 
 // await returns once take has found a request, or the queue is closed.
 func (q *queue) await(take func() bool) error {
+	if take() {
+		return nil
+	}
 	start := time.Now()
 	if q.brisk.Load() && q.look(start, take) {
 		return nil
