@@ -26,13 +26,13 @@ var (
 
 // device is one mount's connection to the kernel.
 //
-// One goroutine waits for requests at the process's bell, so an idle mount holds no thread
+// One goroutine waits for requests in Go's poller, so an idle mount holds no thread
 // and no buffer. A request that has to wait does so inside away, which starts another
 // goroutine to take its place. Each request is read and begun under one hold of the
 // file system's lock, so they begin in the order in which the kernel queued them.
 type device struct {
 	file        *os.File
-	queue       *queue
+	queue       queue
 	protocol    *fuse.ProtocolServer
 	lock        sync.Locker
 	beforeReply func()
@@ -43,7 +43,9 @@ type device struct {
 }
 
 func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func()) (*device, error) {
-	// NewFile leaves out of Go's poller a descriptor that is still blocking.
+	if err := unix.SetNonblock(fd, true); err != nil { // or NewFile leaves it out of Go's poller
+		return nil, errors.Join(err, unix.Close(fd))
+	}
 	d := &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
 	d.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
 		MaxWrite:             maxTransfer,
@@ -54,20 +56,11 @@ func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	err := unix.SetNonblock(fd, true)
-	if err == nil {
-		d.queue, err = newQueue(d.file)
-	}
-	if err != nil {
-		return nil, errors.Join(err, d.file.Close())
-	}
+	d.queue.fuse, _ = d.file.SyscallConn() // the file is not nil
 	return d, nil
 }
 
-func (d *device) close() {
-	d.queue.leave()
-	_ = d.file.Close()
-}
+func (d *device) close() { _ = d.file.Close() }
 
 // serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {
@@ -108,12 +101,12 @@ func (d *device) leave() {
 }
 
 // take returns the next request, and keeps the lock for answer. It returns EAGAIN if there is none yet.
-func (d *device) take() ([]byte, error) {
+func (d *device) take(fd uintptr) ([]byte, error) {
 	large := largeBuffers.Get().(*[maxTransfer + headroom]byte)
 	d.lock.Lock()
-	n, err := d.queue.transfer(unix.SYS_READ, large[:])
+	n, err := transfer(unix.SYS_READ, fd, large[:])
 	for err == unix.EINTR || err == unix.ENOENT { // its caller has gone
-		n, err = d.queue.transfer(unix.SYS_READ, large[:])
+		n, err = transfer(unix.SYS_READ, fd, large[:])
 	}
 	if err != nil {
 		d.lock.Unlock()
@@ -125,8 +118,8 @@ func (d *device) take() ([]byte, error) {
 
 // await is take, but waits.
 func (d *device) await() (request []byte, err error) {
-	if closed := d.queue.await(func() bool {
-		request, err = d.take()
+	if closed := d.queue.await(func(fd uintptr) bool {
+		request, err = d.take(fd)
 		return err != unix.EAGAIN
 	}); closed != nil {
 		return nil, closed
