@@ -60,21 +60,22 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 	return nil
 }
 
-func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) (data []byte, err error) {
-	have := func() (ok bool) {
-		data, ok = c.host.chunks.GetIfPresent(at)
-		return ok
+func (c *Cache) fetch(ctx context.Context, file *filewire.File, extent int, at chunk) ([]byte, error) {
+	if land, wait := c.host.fetching.join(ctx, at); land != nil {
+		defer land()
+	} else {
+		wait()
+		if data, ok := c.host.chunks.GetIfPresent(at); ok {
+			return data, nil
+		}
 	}
-	err = c.host.fetching.share(ctx, at, have, func() (err error) {
-		data, err = c.Session.ReadExtent(ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
-		if err == nil && int64(len(data)) != at.length {
-			err = io.ErrUnexpectedEOF
-		}
-		if err == nil {
-			c.host.chunks.Set(at, data)
-		}
-		return err
-	})
+	data, err := c.Session.ReadExtent(ctx, file, extent, at.offset-file.Extents[extent].Offset, at.length)
+	if err == nil && int64(len(data)) != at.length {
+		err = io.ErrUnexpectedEOF
+	}
+	if err == nil {
+		c.host.chunks.Set(at, data)
+	}
 	return data, err
 }
 

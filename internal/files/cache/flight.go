@@ -16,38 +16,28 @@ type flights[Key comparable] struct {
 	flying map[Key]chan struct{}
 }
 
-// share runs ask, unless another caller is asking and then have finds its answer.
-func (f *flights[Key]) share(ctx context.Context, key Key, have func() bool, ask func() error) error {
-	f.mu.Lock()
-	landed, flying := f.flying[key]
-	if !flying {
-		if f.flying == nil {
-			f.flying = map[Key]chan struct{}{}
-		}
-		landed = make(chan struct{})
-		f.flying[key] = landed
-		defer f.land(key, landed)
-	}
-	f.mu.Unlock()
-	if flying {
-		patience := time.NewTimer(flightWait)
-		defer patience.Stop()
-		select {
-		case <-landed:
-		case <-patience.C:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	if have() {
-		return nil
-	}
-	return ask()
-}
-
-func (f *flights[Key]) land(key Key, landed chan struct{}) {
+// join returns land, which the caller must call once it has cached the answer; or else wait, if another is asking.
+func (f *flights[Key]) join(ctx context.Context, key Key) (land, wait func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	delete(f.flying, key)
-	close(landed)
+	if landed, flying := f.flying[key]; flying {
+		return nil, func() {
+			select {
+			case <-landed:
+			case <-time.After(flightWait):
+			case <-ctx.Done():
+			}
+		}
+	}
+	if f.flying == nil {
+		f.flying = map[Key]chan struct{}{}
+	}
+	landed := make(chan struct{})
+	f.flying[key] = landed
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.flying, key)
+		close(landed)
+	}, nil
 }

@@ -24,6 +24,7 @@ type Host struct {
 	main     history
 
 	fetching flights[chunk]
+	listing  flights[inherited]
 	guesses  chan struct{} // bounds the fetches that nobody has asked for yet
 
 	mu        sync.Mutex

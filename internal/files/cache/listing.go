@@ -134,6 +134,16 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 	if l := c.Cached(dir); l != nil || c.large[dir] && !whole {
 		return l, nil
 	}
+	if c.own != nil && c.Branch.Base.Parent != 0 && c.Leased() {
+		if land, wait := c.host.listing.join(ctx, c.nameOf(dir)); land != nil {
+			defer land()
+		} else {
+			c.owner.Unlocked(wait)
+			if l := c.Cached(dir); l != nil {
+				return l, nil
+			}
+		}
+	}
 	asked, l := c.Tick(), &Listing{shared: c.Branch.Base.Parent != 0}
 	for request, more := (filewire.ListRequest{Dir: dir}), true; more; {
 		page, err := Ask(ctx, c, filewire.ListCall, request)

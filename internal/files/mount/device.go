@@ -2,8 +2,6 @@ package mount
 
 import (
 	"encoding/binary"
-	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +14,8 @@ const (
 	headroom    = 4096
 	smallSize   = 4096 + headroom
 
-	opRead, opGetXattr, opListXattr, opInit, opReadDir = 15, 22, 23, 26, 28
+	opLookup, opGetAttr, opOpen, opRead, opRelease          = 1, 3, 14, 15, 18
+	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt = 22, 23, 26, 28, 36
 )
 
 var (
@@ -31,22 +30,21 @@ var (
 // goroutine to take its place. Each request is read and begun under one hold of the
 // file system's lock, so they begin in the order in which the kernel queued them.
 type device struct {
-	file        *os.File
-	queue       queue
+	queue
+	fs          fuse.RawFileSystem
 	protocol    *fuse.ProtocolServer
 	lock        sync.Locker
 	beforeReply func()
 
+	taken []byte // guarded by lock: the request that take found, or nil if no more will come
+
 	present atomic.Int32 // goroutines that are not away
-	closing sync.Once
+	ending  sync.Once
 	closed  chan struct{} // no more requests will come
 }
 
 func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func()) (*device, error) {
-	if err := unix.SetNonblock(fd, true); err != nil { // or NewFile leaves it out of Go's poller
-		return nil, errors.Join(err, unix.Close(fd))
-	}
-	d := &device{file: os.NewFile(uintptr(fd), "/dev/fuse"), lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
+	d := &device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
 	d.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
 		MaxWrite:             maxTransfer,
 		MaxBackground:        64,
@@ -56,11 +54,8 @@ func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func
 		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
-	d.queue.fuse, _ = d.file.SyscallConn() // the file is not nil
-	return d, nil
+	return d, d.open(fd, d.take)
 }
-
-func (d *device) close() { _ = d.file.Close() }
 
 // serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {
@@ -77,9 +72,9 @@ func (d *device) work() {
 				return
 			}
 		}
-		request, err := d.await()
-		if err != nil {
-			d.closing.Do(func() { close(d.closed) })
+		request := d.next()
+		if request == nil {
+			d.ending.Do(func() { close(d.closed) })
 			return
 		}
 		d.answer(request)
@@ -100,31 +95,35 @@ func (d *device) leave() {
 	}
 }
 
-// take returns the next request, and keeps the lock for answer. It returns EAGAIN if there is none yet.
-func (d *device) take(fd uintptr) ([]byte, error) {
+// take reads the next request, if there is one yet, and keeps the lock for answer.
+func (d *device) take(fd uintptr) (found bool) {
 	large := largeBuffers.Get().(*[maxTransfer + headroom]byte)
 	d.lock.Lock()
 	n, err := transfer(unix.SYS_READ, fd, large[:])
 	for err == unix.EINTR || err == unix.ENOENT { // its caller has gone
 		n, err = transfer(unix.SYS_READ, fd, large[:])
 	}
-	if err != nil {
-		d.lock.Unlock()
-		largeBuffers.Put(large)
-		return nil, err
+	if err == nil {
+		d.taken = large[:n]
+		return true
 	}
-	return large[:n], nil
+	largeBuffers.Put(large)
+	if err == unix.EAGAIN {
+		d.lock.Unlock()
+	}
+	return err != unix.EAGAIN
 }
 
-// await is take, but waits.
-func (d *device) await() (request []byte, err error) {
-	if closed := d.queue.await(func(fd uintptr) bool {
-		request, err = d.take(fd)
-		return err != unix.EAGAIN
-	}); closed != nil {
-		return nil, closed
+// next waits for a request, and returns it with the lock held. It returns nil if no more will come.
+func (d *device) next() (request []byte) {
+	if d.await() != nil {
+		return nil
 	}
-	return request, err
+	request, d.taken = d.taken, nil
+	if request == nil {
+		d.lock.Unlock()
+	}
+	return request
 }
 
 func (d *device) answer(request []byte) {
@@ -144,58 +143,53 @@ func (d *device) answer(request []byte) {
 	default:
 		defer largeBuffers.Put(large)
 	}
-	n, _ := d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	n := answerDirectly(d.fs, request, reply)
+	if n == 0 {
+		n, _ = d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	}
 	d.lock.Unlock()
 	if op == opInit {
 		limitPieces(reply[:n])
 	}
-	if n > 0 {
+	// Requests begin in order, so an interrupt that finds none need not be sent again.
+	if n > 0 && op != opInterrupt {
 		d.beforeReply()
-		_, _ = d.queue.transfer(unix.SYS_WRITE, reply[:n]) // fails if the caller has gone
+		_ = d.write(reply[:n]) // fails if the caller has gone
 	}
 }
 
-// writeSlowly is for a notice that may wait in the kernel.
-func (d *device) writeSlowly(message []byte) (err error) {
-	if closed := d.queue.fuse.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }); closed != nil {
-		return closed
-	}
-	return err
-}
+// noticeRoom is what a notice with three words takes before its data.
+const noticeRoom = outHeaderSize + 3*8
 
-func (d *device) write(message []byte) error {
-	_, err := d.queue.transfer(unix.SYS_WRITE, message)
-	return err
-}
-
-func (d *device) notify(write func([]byte) error, code int32, data []byte, words ...uint64) error {
-	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
-	defer largeBuffers.Put(buf)
-	message := binary.NativeEndian.AppendUint32(buf[:0], uint32(16+8*len(words)+len(data)))
-	message = binary.NativeEndian.AppendUint32(message, uint32(-code))
-	message = binary.NativeEndian.AppendUint64(message, 0)
+// notice writes a header and words at the start of buf, where data of that size follows them.
+func notice(buf []byte, code int32, size int, words ...uint64) []byte {
+	length := outHeaderSize + 8*len(words) + size
+	buf = binary.NativeEndian.AppendUint32(buf[:0], uint32(length))
+	buf = binary.NativeEndian.AppendUint32(buf, uint32(-code))
+	buf = binary.NativeEndian.AppendUint64(buf, 0)
 	for _, word := range words {
-		message = binary.NativeEndian.AppendUint64(message, word)
+		buf = binary.NativeEndian.AppendUint64(buf, word)
 	}
-	return write(append(message, data...))
+	return buf[:length]
 }
 
-// store puts a whole file in the page cache. No read of it may be under way.
-func (d *device) store(id uint64, data []byte) error {
-	size := binary.NativeEndian.AppendUint32(make([]byte, 0, 8), uint32(len(data)))
-	return d.notify(d.write, fuse.NOTIFY_STORE_CACHE, data, id, 0, binary.NativeEndian.Uint64(size[:8]))
+// store puts a whole file, which follows noticeRoom in buf, in the page cache. No read of it may be under way.
+func (d *device) store(id uint64, buf []byte) error {
+	var size [8]byte
+	binary.NativeEndian.PutUint32(size[:], uint32(len(buf)-noticeRoom))
+	return d.write(notice(buf, fuse.NOTIFY_STORE_CACHE, len(buf)-noticeRoom, id, 0, binary.NativeEndian.Uint64(size[:])))
 }
 
 // forgetNames makes the kernel look every name up again. It takes no lock, and
 // fails before Linux 6.16.
-func (d *device) forgetNames() error { return d.notify(d.write, fuse.NOTIFY_INC_EPOCH, nil) }
+func (d *device) forgetNames() error { return d.write(notice(nil, fuse.NOTIFY_INC_EPOCH, 0)) }
 
 // forgetAttributes takes no lock either, and voids any reply that is on its way.
 func (d *device) forgetAttributes(id uint64) error {
-	return d.notify(d.write, fuse.NOTIFY_INVAL_INODE, nil, id, ^uint64(0), 0)
+	return d.write(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, ^uint64(0), 0))
 }
 
 // forgetPages is forgetAttributes for contents too. It waits for their reads and writes.
 func (d *device) forgetPages(id uint64) error {
-	return d.notify(d.writeSlowly, fuse.NOTIFY_INVAL_INODE, nil, id, 0, 0)
+	return d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, 0, 0))
 }

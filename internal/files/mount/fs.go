@@ -78,7 +78,7 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 
 // serve returns once the branch has been unmounted.
 func (m *fileSystem) serve() {
-	if init, err := m.device.await(); err == nil { // before which the kernel takes no notice
+	if init := m.device.next(); init != nil { // before which the kernel takes no notice
 		m.device.answer(init)
 		m.Lock()
 		m.kernel.epochs = !m.host.noEpochs && m.device.forgetNames() == nil

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"sync"
 
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -12,6 +13,8 @@ const (
 	sweepLength = 3
 	sweepFiles  = 64
 )
+
+var preloadBuffers = sync.Pool{New: func() any { return new([noticeRoom + smallFile]byte) }}
 
 // sweep is a run of files of one directory that were opened for the first time.
 type sweep struct {
@@ -28,12 +31,13 @@ func (m *fileSystem) preload(n *node) error {
 		return nil
 	}
 	m.followSweep(n)
-	buf := largeBuffers.Get().(*[maxTransfer + headroom]byte)
-	defer largeBuffers.Put(buf)
-	err := m.cache.ReadAt(m.ctx, file, buf[:file.Size], 0, m.Unlocked)
+	room := preloadBuffers.Get().(*[noticeRoom + smallFile]byte)
+	defer preloadBuffers.Put(room)
+	buf := room[:noticeRoom+int(file.Size)]
+	err := m.cache.ReadAt(m.ctx, file, buf[noticeRoom:], 0, m.Unlocked)
 	// With no other handle, no read is under way for the store to wait for.
 	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version {
-		_ = m.device.store(n.id, buf[:file.Size])
+		_ = m.device.store(n.id, buf)
 	}
 	if errors.Is(err, filewire.ErrStale) {
 		return err
