@@ -11,6 +11,20 @@ import (
 // Cluster tells this cluster's versions from those of any other, even one restored from its backup.
 func (x *Index) Cluster() uint64 { return x.host.Cluster() }
 
+// InheritedFiles returns the earliest cut that has the same files as a fork inherits,
+// among those of its ancestors other than main; or else its cut of main. A removal
+// cannot be missed, even once it is reclaimed, since it sets its directory's times.
+func (x *Index) InheritedFiles(ctx context.Context, view *branch.View) (Stamp, error) {
+	l, err := x.blank(ctx, view)
+	if err != nil {
+		return Stamp{}, err
+	}
+	if l.files == nil {
+		return Stamp{branch.Main, l.main}, nil
+	}
+	return l.files.Stamp, nil
+}
+
 // Diverged visits, in order, the keys that the view inherits from an ancestor other
 // than main. It goes on from the key that visit returns, and stops at "". It
 // returns the version of main that lies beneath them.

@@ -21,6 +21,7 @@ type layer struct {
 	parent  *layer         // nil for a child of main
 	main    branch.Version // the cut of main beneath
 	tree    btree.Map[string, *Record]
+	files   *Record        // the newest version in Files, in the nearest branch that has any
 	head    branch.Version // the tree has the branch's versions through this one
 	bytes   int64          // of memory, beyond the parent's
 	shared  int64          // bytes of the nodes that it may yet copy
@@ -53,6 +54,9 @@ func (l *layer) edit() *layer {
 }
 
 func (l *layer) set(key string, record *Record) {
+	if Space(key[0]) == Files && (l.files == nil || l.files.Stamp.Branch != record.Stamp.Branch || record.Stamp.From == 0 || record.Stamp.From > l.files.Stamp.From) {
+		l.files = record // a transaction's has no version yet, and is given it in place
+	}
 	copied := min(pathBytes, l.shared)
 	l.bytes, l.shared = l.bytes+copied+record.bytes(), l.shared-copied
 	if old, _ := l.tree.Set(key, record); old != nil && old.Stamp.Branch == l.id.branch {
@@ -165,6 +169,7 @@ func blankOver(parent *layer, cut branch.Version, id layerID) *layer {
 	if parent == nil {
 		l.tree = *btree.NewMap[string, *Record](treeDegree)
 	} else {
+		l.files = parent.files
 		l.main, l.tree, l.shared = parent.main, parent.tree, slotBytes*int64(parent.tree.Len())
 	}
 	return l

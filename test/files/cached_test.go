@@ -88,6 +88,26 @@ func TestCachedClientsAgreeWithTheDoor(t *testing.T) {
 	})
 }
 
+func TestForksOfAnUnchangedParentShareListings(t *testing.T) {
+	parent := fork(t, "main")
+	names := func(b client.Branch, cached bool) int {
+		files := cachedFilesOf(t, b)
+		reached := shared.Arm(t, "index.admitted", "1ms")
+		infos, err := files.ReadDir(t.Context(), "d")
+		require.NoError(t, err)
+		require.Equal(t, cached, !reached())
+		return len(infos)
+	}
+	for _, path := range []string{"d/f", "d/g"} {
+		require.NoError(t, filesOf(parent).WriteFile(t.Context(), path, nil, 0o644))
+	}
+	require.Equal(t, 2, names(fork(t, parent.Name), false))
+	require.Equal(t, 2, names(fork(t, parent.Name), true))
+	require.Equal(t, 2, names(fork(t, fork(t, parent.Name).Name), true))
+	require.NoError(t, filesOf(parent).Remove(t.Context(), "d/g"))
+	require.Equal(t, 1, names(fork(t, parent.Name), false))
+}
+
 func TestCachedClientNeedsNoNodeForWhatARelativeHasRead(t *testing.T) {
 	trunk := shared.Branch(t, "main")
 	defer func() { sh(t, mounted(t, trunk), "rm -rf kin") }()

@@ -63,13 +63,15 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 	})
 }
 
-func (d *Door) open(_ context.Context, access branch.Access, _ *filewire.None) (*filewire.OpenReply, error) {
+func (d *Door) open(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.OpenReply, error) {
 	view := access.View
 	reply := &filewire.OpenReply{Branch: view.Branch, Shard: view.Shard, ReadOnly: view.ReadOnly, Base: filewire.Base{Cluster: d.index.Cluster()}}
-	if view.Cut != nil {
-		reply.Base.Parent, reply.Base.Version = view.Cut.Branch, view.Cut.Index
+	if view.Cut == nil {
+		return reply, nil
 	}
-	return reply, nil
+	at, err := d.index.InheritedFiles(ctx, view)
+	reply.Base.Parent, reply.Base.Version = at.Branch, at.From
+	return reply, err
 }
 
 func (d *Door) lineage(ctx context.Context, access branch.Access, request *filewire.LineageRequest) (*filewire.LineageReply, error) {

@@ -6,7 +6,8 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Base names the tree that a branch inherits. Siblings of one cut have the same.
+// Base names the tree that a branch inherits. Forks of a branch other than main
+// have the same for as long as it writes no file.
 type Base struct {
 	Parent  branch.ID      `cbor:"1,keyasint"`
 	Version branch.Version `cbor:"2,keyasint"`
