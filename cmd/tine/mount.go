@@ -73,6 +73,11 @@ func init() {
 			go procs.Follow(cmd.Context())
 			return mount.NewHost().ServeShared(cmd.Context())
 		},
+	}, &cobra.Command{
+		Use:    mount.ScoutCommand,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return mount.Scout() },
 	})
 }
 

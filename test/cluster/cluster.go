@@ -119,7 +119,7 @@ func (c *Cluster) launch() error {
 		args = append(args, "--failover")
 	}
 	cmd := exec.Command(c.Bin, append(args, c.options.Flags...)...)
-	cmd.Env = append(append(os.Environ(), "TINE_FAULT_DIR="+c.faultDir()), c.options.Env...)
+	cmd.Env = append(append(os.Environ(), c.FaultEnv()), c.options.Env...)
 	var complaints strings.Builder
 	ready := make(signal, 1)
 	cmd.Stdout, cmd.Stderr = ready, &complaints

@@ -93,6 +93,9 @@ func (c *Cluster) Arm(t testing.TB, point, action string) (reached func() bool) 
 	}
 }
 
+// FaultEnv is the variable with which a process outside the cluster obeys Arm too.
+func (c *Cluster) FaultEnv() string { return "TINE_FAULT_DIR=" + c.faultDir() }
+
 func (c *Cluster) faultDir() string { return filepath.Join(c.scratch, "faults") }
 
 func await(t testing.TB, what string, done func() bool) {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
 	"os"
 	"time"
 
@@ -21,14 +20,6 @@ const (
 	// maxWriteCall is the most that Linux writes in one call.
 	maxWriteCall = 2 << 30
 )
-
-// limitPieces puts maxPiece in the reply to INIT, which would otherwise tie it to the number of pages.
-func limitPieces(reply []byte) {
-	const maxWriteAt = 36
-	if len(reply) >= maxWriteAt+4 {
-		binary.NativeEndian.PutUint32(reply[maxWriteAt:], maxPiece)
-	}
-}
 
 // appendFlags keeps appends out of the page cache, which cuts them into more pieces.
 func appendFlags(openFlags uint32) uint32 {

@@ -69,12 +69,17 @@ func (m *fileSystem) describe(n *node, out *fuse.Attr) {
 
 func (m *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := m.nodes[in.NodeId]
-	if err := m.refresh(n); err != nil {
-		return m.status(err)
+	for {
+		if err := m.refresh(n); err != nil {
+			return m.status(err)
+		}
+		m.tell(n, &out.Attr)
+		out.SetTimeout(m.attrTimeout(n))
+		if !m.scan.tainted || !n.file.Mode.IsDir() {
+			return fuse.OK
+		}
+		m.wait()
 	}
-	m.tell(n, &out.Attr)
-	out.SetTimeout(m.attrTimeout(n))
-	return fuse.OK
 }
 
 // SetAttr commits at once, unless it is part of writing a file: ftruncate, or a

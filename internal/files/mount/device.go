@@ -14,8 +14,8 @@ const (
 	headroom    = 4096
 	smallSize   = 4096 + headroom
 
-	opLookup, opGetAttr, opOpen, opRead, opRelease          = 1, 3, 14, 15, 18
-	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt = 22, 23, 26, 28, 36
+	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
+	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
 )
 
 var (
@@ -49,9 +49,8 @@ func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func
 		MaxWrite:             maxTransfer,
 		MaxBackground:        64,
 		EnableLocks:          true,
-		DisableReadDirPlus:   true,
 		EnableSymlinkCaching: true,
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 	})
 	return d, d.open(fd, d.take)
@@ -134,7 +133,7 @@ func (d *device) answer(request []byte) {
 	reply := small[:]
 	op := binary.NativeEndian.Uint32(request[4:])
 	switch {
-	case op == opRead || op == opReadDir || op == opGetXattr || op == opListXattr:
+	case op == opRead || op == opReadDir || op == opReadDirPlus || op == opGetXattr || op == opListXattr:
 		request, reply = small[:copy(small[:], request)], large[:]
 		defer largeBuffers.Put(large)
 	case len(request) <= headroom/2:
@@ -149,12 +148,23 @@ func (d *device) answer(request []byte) {
 	}
 	d.lock.Unlock()
 	if op == opInit {
-		limitPieces(reply[:n])
+		amendInit(request, reply[outHeaderSize:])
 	}
 	// Requests begin in order, so an interrupt that finds none need not be sent again.
 	if n > 0 && op != opInterrupt {
 		d.beforeReply()
 		_ = d.write(reply[:n]) // fails if the caller has gone
+	}
+}
+
+// amendInit sets what go-fuse has no option for. It ties the size of a write to the number
+// of pages. And READDIRPLUS is of use only with epochs, before which it gets a single page.
+func amendInit(request, reply []byte) {
+	const firstWithEpochs = 44
+	out := at[fuse.InitOut](reply)
+	out.MaxWrite = maxPiece
+	if at[fuse.InitIn](request).Minor < firstWithEpochs {
+		out.Flags &^= fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO
 	}
 }
 

@@ -48,6 +48,7 @@ type fileSystem struct {
 	beaten   bool               // to a reserved name
 
 	sweep  sweep
+	scan   scan
 	claims map[*locks]filewire.Claim
 
 	queue      []*change
@@ -63,6 +64,7 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 		unborn: map[*node]bool{}, opened: map[*node]bool{}, streaks: map[uint32]*streak{},
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}},
 	}
+	m.scan.errands = map[*node]*errand{}
 	m.changed = sync.NewCond(m)
 	var err error
 	if m.cache, err = h.caches.Open(ctx, session, m); err != nil {
@@ -132,7 +134,7 @@ func (m *fileSystem) inBackground(work func()) {
 	work()
 }
 
-// wait returns after the next commit.
+// wait returns after the next commit, or when the last late scout is back.
 func (m *fileSystem) wait() { m.device.away(m.changed.Wait) }
 
 // status is err for the kernel. It logs what an errno alone would not explain.

@@ -49,7 +49,7 @@ func (m *fileSystem) nameTimeout(asked filecache.Ticket) time.Duration {
 
 func (m *fileSystem) attrTimeout(n *node) time.Duration {
 	switch {
-	case !m.cache.Current(n.asked):
+	case !m.cache.Current(n.asked) || m.scan.tainted:
 		return 0
 	case n.opens == 0 && !n.file.Mode.IsDir():
 		// A file that is about to be opened would have to be described again.
@@ -75,6 +75,7 @@ func (m *fileSystem) guard(n *node) {
 // reply that introduces them, or its notice of forgetting them, is on the way.
 func (m *fileSystem) LeaseEnded() {
 	m.trackIn(trackSoon)
+	m.taint()
 	if m.kernel.epochs {
 		_ = m.device.forgetNames()
 	}

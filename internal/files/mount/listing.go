@@ -15,7 +15,13 @@ func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.St
 }
 
 func (m *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return m.readDir(in, func(entry fuse.DirEntry, _ *filewire.File) bool { return out.AddDirEntry(entry) })
+}
+
+// readDir passes add each entry from the offset on, until it has no more room. The dots have no file.
+func (m *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.File) bool) fuse.Status {
 	dir := m.nodes[in.NodeId]
+	dir.listed = true
 	l, err := m.listingToRead(dir, in.Offset == 0)
 	if err != nil {
 		return m.status(err)
@@ -23,7 +29,7 @@ func (m *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 	above, _ := filewire.Split(dir.path)
 	for i, n := range []*node{dir, cmp.Or(m.paths[above], dir)} {
 		if cookie := uint64(i + 1); cookie > in.Offset {
-			out.AddDirEntry(fuse.DirEntry{Name: ".."[:cookie], Mode: fuse.S_IFDIR, Ino: n.file.Inode, Off: cookie})
+			add(fuse.DirEntry{Name: ".."[:cookie], Mode: fuse.S_IFDIR, Ino: n.file.Inode, Off: cookie}, nil)
 		}
 	}
 	rest := l.After(in.Offset)
@@ -31,7 +37,7 @@ func (m *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 		dir.listing = nil
 	}
 	for _, e := range rest {
-		if !out.AddDirEntry(fuse.DirEntry{Name: e.File.Name, Mode: unixMode(e.File.Mode), Ino: e.File.Inode, Off: e.Cookie}) {
+		if !add(fuse.DirEntry{Name: e.File.Name, Mode: unixMode(e.File.Mode), Ino: e.File.Inode, Off: e.Cookie}, e.File) {
 			break
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tinedb/tine/api"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -46,6 +48,7 @@ func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
 		return errors.Join(err, detach(r.Dir))
 	}
 	defer context.AfterFunc(ctx, func() { _ = detach(r.Dir) })()
+	m.scan.at = &handed{r, deviceAt(unix.AT_FDCWD, r.Dir)}
 	ready()
 	m.serve()
 	return nil

@@ -32,9 +32,10 @@ type node struct {
 	removed bool
 	scratch *os.File
 
-	listing *filecache.Listing // that the kernel is part of the way through
-	links   uint32             // of a directory, counted when its Changed was counted
-	counted int64
+	listing         *filecache.Listing // that the kernel is part of the way through
+	links           uint32             // of a directory, counted when its Changed was counted
+	counted         int64
+	listed, scouted bool // at some time
 
 	// What the kernel has. Its pages are of version paged, or older.
 	version, paged uint64
@@ -149,6 +150,7 @@ func (n *node) child(name string) (string, error) {
 }
 
 func (m *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	m.scout(m.nodes[in.NodeId], name)
 	n, asked, err := m.lookup(m.nodes[in.NodeId], name)
 	switch {
 	case err != nil:

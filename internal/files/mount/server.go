@@ -130,6 +130,7 @@ func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool)
 		return
 	}
 	defer context.AfterFunc(ctx, m.abandon)()
+	m.scan.at = &t.handed
 	if t.Temporary {
 		defer s.tenants.add(t)()
 	}

@@ -60,7 +60,7 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 	defer unix.Close(fd)
 	ctx, cancel := context.WithTimeoutCause(ctx, answerWait, errors.New("the mount process did not answer"))
 	defer cancel()
-	message := handed{r, deviceAt(r.Dir)}
+	message := handed{r, deviceAt(unix.AT_FDCWD, r.Dir)}
 	for pause, starts := time.Millisecond, 0; ; pause = min(pause+pause/4, maxPause) {
 		mounted, err := handOver(ctx, addr, message, fd)
 		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {

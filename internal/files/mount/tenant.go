@@ -42,15 +42,15 @@ func (ts *tenants) watch(ctx context.Context) {
 
 // evict leaves the directory alone if the tenant unmounted it, and something else is there now.
 func (t *tenant) evict() {
-	if deviceAt(t.Dir) == t.Device && detach(t.Dir) == nil {
+	if deviceAt(unix.AT_FDCWD, t.Dir) == t.Device && detach(t.Dir) == nil {
 		_ = unix.Rmdir(t.Dir)
 	}
 }
 
 // deviceAt returns the number of the file system that holds dir, without asking it, or zero.
-func deviceAt(dir string) uint64 {
+func deviceAt(from int, dir string) uint64 {
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil {
+	if unix.Statx(from, dir, unix.AT_STATX_DONT_SYNC|unix.AT_EMPTY_PATH, 0, &stat) != nil {
 		return 0
 	}
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)

@@ -1,0 +1,141 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A scan such as `git status` costs a LOOKUP for each file. The kernel takes many names
+// at once only in the answer to a listing, and git lists last. So when a scan enters a
+// directory, a scout lists that, and is told about its files.
+//
+// The kernel gives such names the epoch in which it gets round to them, so they
+// can outlive a lease that ends meanwhile. If one does, no directory's guard is passed
+// until those scouts are back and the kernel has forgotten every name once more.
+
+const (
+	// longScan is how many files in a row must go unopened before scouts are sent.
+	longScan = 256
+	// scoutWait is how long the scan is held up for a scout, and lateScout how long anything else is.
+	scoutWait = 20 * time.Millisecond
+	lateScout = 2 * time.Second
+	// entryRoom is what a name of usual length takes in the answer to READDIRPLUS.
+	entryRoom = 192
+)
+
+// scan is a mount's dealings with scouts.
+type scan struct {
+	at      *handed // nil if they cannot reach the mount
+	errands map[*node]*errand
+	laden   int  // errands that have been given names, and are not back
+	tainted bool // a lease has ended since then
+}
+
+type errand struct {
+	awaited string // the name whose LOOKUP is waiting, and would hold the scout up in turn
+	laden   bool
+}
+
+// scout has the kernel learn a directory's other files, if a scan has just come to its first.
+func (m *fileSystem) scout(dir *node, name string) {
+	s := &m.scan
+	if m.kernel.unopened < longScan || !m.kernel.epochs || s.at == nil || dir.scouted || dir.nameless {
+		return
+	}
+	l := m.cache.Cached(dir.path)
+	if l == nil || l.Get(name) == nil || l.Get(name).Mode.IsDir() {
+		return
+	}
+	e, back := &errand{awaited: name}, make(chan struct{})
+	dir.scouted, s.errands[dir] = true, e
+	done := func(found bool) {
+		m.Lock()
+		defer m.Unlock()
+		m.welcome(dir, e, found)
+		close(back)
+	}
+	at, path, size, listed := s.at, dir.path, (len(l.Entries)+2)*entryRoom, dir.listed
+	m.Unlocked(func() {
+		if listed { // or the kernel answers the scout itself
+			_ = m.device.forgetPages(dir.id)
+		}
+		if !m.host.scouts.send(at, path, size, done) {
+			done(true)
+		}
+		select {
+		case <-back:
+		case <-time.After(scoutWait):
+		}
+	})
+}
+
+func (m *fileSystem) welcome(dir *node, e *errand, found bool) {
+	s := &m.scan
+	delete(s.errands, dir)
+	if !found {
+		s.at = nil
+	}
+	if e.laden {
+		s.laden--
+	}
+	if s.tainted && s.laden == 0 {
+		_ = m.device.forgetNames()
+		s.tainted = false
+		m.changed.Broadcast()
+	}
+}
+
+// taint notes that a lease has ended, which names in scouts' hands may not show.
+func (m *fileSystem) taint() {
+	if m.scan.laden == 0 || m.scan.tainted {
+		return
+	}
+	m.scan.tainted = true
+	time.AfterFunc(lateScout, func() {
+		m.Lock()
+		defer m.Unlock()
+		if m.scan.tainted {
+			m.host.scouts.kill()
+		}
+	})
+}
+
+// ReadDirPlus is ReadDir for anyone but a scout, since nobody else says when the kernel has taken the names in.
+func (m *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dir := m.nodes[in.NodeId]
+	e := m.scan.errands[dir]
+	if e != nil && (e.laden || in.Offset != 0 || !m.host.scouts.has(in.Pid)) {
+		e = nil
+	}
+	return m.readDir(in, func(entry fuse.DirEntry, file *filewire.File) bool {
+		described := out.AddDirLookupEntry(entry)
+		if described != nil && file != nil && e != nil && m.scan.errands[dir] == e && file.Name != e.awaited {
+			m.entrust(e, dir, file, described)
+		}
+		return described != nil
+	})
+}
+
+// entrust describes a file that the kernel has never heard of. Directories are left out, since their guards must be renewed.
+func (m *fileSystem) entrust(e *errand, dir *node, file *filewire.File, out *fuse.EntryOut) {
+	if file.Mode.IsDir() || file.Links != nil || m.inodes[file.Inode] != nil || m.scan.tainted {
+		return
+	}
+	path := filewire.Join(dir.path, file.Name)
+	if l := m.cache.Cached(dir.path); l == nil || l.Get(file.Name) != file || m.paths[path] != nil {
+		return
+	}
+	if !e.laden {
+		e.laden = true
+		m.scan.laden++
+	}
+	n := m.newNode(file)
+	m.place(n, path)
+	n.asked, n.lookups, n.unguarded, out.NodeId = m.cache.Tick(), 1, true, n.id
+	m.tell(n, &out.Attr)
+	out.SetEntryTimeout(forever)
+	out.SetAttrTimeout(forever)
+}

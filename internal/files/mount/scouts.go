@@ -1,0 +1,203 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/socket"
+)
+
+// ScoutCommand is the argument that makes the tine program call Scout.
+const ScoutCommand = "mount-scout"
+
+const (
+	scoutThreads = 8
+	maxErrands   = 64
+	// An errand is its number, a file system's number, a buffer's size, a mount point, a zero and a path.
+	errandHeader  = 3 * 8
+	maxErrandSize = errandHeader + 2*unix.PathMax + 1
+	// A report is an errand's number and whether the mount was found; each thread's first is zero and its id.
+	reportSize = 2 * 8
+)
+
+// scouts is a helper process whose threads list directories of the host's mounts. The mount
+// process cannot do so itself: if it were killed while it waited for its own answer, it could never exit.
+type scouts struct {
+	mu      sync.Mutex
+	conn    net.Conn // nil until the first errand, and after the process has ended
+	process *os.Process
+	broken  bool // it could not be started
+	threads map[uint32]bool
+	lastID  uint64
+	errands map[uint64]func(found bool)
+}
+
+// send has a directory listed, unless that cannot be done soon. If it returns true, done
+// is called once the kernel has finished with the first reply, or the process has ended.
+func (s *scouts) send(at *handed, path string, size int, done func(found bool)) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil && !s.broken {
+		s.broken = s.start() != nil
+	}
+	if s.broken || len(s.errands) == maxErrands {
+		return false
+	}
+	s.lastID++
+	var errand []byte
+	for _, word := range []uint64{s.lastID, at.Device, uint64(size)} {
+		errand = binary.NativeEndian.AppendUint64(errand, word)
+	}
+	if _, err := s.conn.Write(append(errand, at.Dir+"\x00"+path...)); err != nil {
+		return false
+	}
+	s.errands[s.lastID] = done
+	return true
+}
+
+func (s *scouts) start() error {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	ours, theirs := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
+	defer ours.Close()
+	defer theirs.Close()
+	conn, err := net.FileConn(ours)
+	if err != nil {
+		return err
+	}
+	cmd := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{os.Args[0], ScoutCommand}, Dir: "/",
+		ExtraFiles: []*os.File{theirs}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+	}
+	if err := cmd.Start(); err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	_ = theirs.Close() // so that a read ends with the process
+	s.process, s.threads, s.errands = cmd.Process, map[uint32]bool{}, map[uint64]func(bool){}
+	for report := make([]byte, reportSize); len(s.threads) < scoutThreads; {
+		if _, err := conn.Read(report); err != nil {
+			return errors.Join(err, conn.Close(), cmd.Wait())
+		}
+		s.threads[uint32(binary.NativeEndian.Uint64(report[8:]))] = true
+	}
+	s.conn = socket.Wrap(conn)
+	go s.hear(s.conn, cmd)
+	return nil
+}
+
+func (s *scouts) hear(conn net.Conn, cmd *exec.Cmd) {
+	for report := make([]byte, reportSize); ; {
+		if _, err := conn.Read(report); err != nil {
+			break
+		}
+		id, value := binary.NativeEndian.Uint64(report), binary.NativeEndian.Uint64(report[8:])
+		s.mu.Lock()
+		done := s.errands[id]
+		delete(s.errands, id)
+		s.mu.Unlock()
+		if done != nil {
+			done(value != 0)
+		}
+	}
+	s.kill()
+	_ = cmd.Wait() // no thread is in the kernel after this
+	_ = conn.Close()
+	s.mu.Lock()
+	unfinished := s.errands
+	s.conn, s.errands, s.threads = nil, nil, nil
+	s.mu.Unlock()
+	for _, done := range unfinished {
+		done(true)
+	}
+}
+
+// kill ends every errand. The next starts another process.
+func (s *scouts) kill() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.process.Kill() // it may have ended
+}
+
+func (s *scouts) has(thread uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.threads[thread]
+}
+
+// Scout runs the errands of the mount process that started this one, until that ends.
+func Scout() error {
+	const conn = 3
+	ended := make(chan error, scoutThreads)
+	for range scoutThreads {
+		go func() {
+			runtime.LockOSThread()
+			ended <- runErrands(conn)
+		}()
+	}
+	return <-ended
+}
+
+func runErrands(conn int) error {
+	report := func(id, value uint64) error {
+		_, err := unix.Write(conn, binary.NativeEndian.AppendUint64(binary.NativeEndian.AppendUint64(nil, id), value))
+		return err
+	}
+	if report(0, uint64(unix.Gettid())) != nil {
+		return errors.New("this command is started by the mount process")
+	}
+	errand, entries := make([]byte, maxErrandSize), make([]byte, maxTransfer)
+	for {
+		n, err := unix.Read(conn, errand)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if n < errandHeader {
+			return err
+		}
+		word := func(i int) uint64 { return binary.NativeEndian.Uint64(errand[8*i:]) }
+		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
+		dir, found := openInMount(root, word(1), path)
+		buf := entries[:min(word(2), maxTransfer)]
+		n, _ = unix.Getdents(dir, buf) // a failure only leaves the names to be looked up
+		fault.Point("mount.scouted")
+		if err := report(word(0), found); err != nil {
+			return err
+		}
+		for n > 0 { // the kernel keeps a listing only once it has seen the end
+			n, _ = unix.Getdents(dir, buf)
+		}
+		_ = unix.Fstat(dir, new(unix.Stat_t)) // listing has voided the attributes, which opendir asks for
+		_ = unix.Close(dir)
+	}
+}
+
+// openInMount opens a directory, or returns -1. It also returns 1 if the file system is at root, as this process sees it.
+func openInMount(root string, device uint64, path string) (dir int, found uint64) {
+	top, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return -1, 0
+	}
+	defer unix.Close(top)
+	if deviceAt(top, "") != device {
+		return -1, 0
+	}
+	dir, err = unix.Openat2(top, "./"+path, &unix.OpenHow{
+		Flags: unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+	})
+	if err != nil {
+		return -1, 1
+	}
+	return dir, 1
+}
