@@ -26,6 +26,9 @@ func TestMain(m *testing.M) {
 // half, if "1" or "2", runs only that half of the tests, so that two versions of PostgreSQL can share them.
 var half = os.Getenv("TINE_TEST_HALF")
 
+// whole lists the tests that both halves run.
+var whole = map[string]bool{"TestIntrospection": true}
+
 // share skips the tests of the other half. The two shapes of a script, or targets of a merge, go to different halves.
 func share(t testing.TB) {
 	name, second := strings.CutSuffix(t.Name(), "/deep")
@@ -33,7 +36,7 @@ func share(t testing.TB) {
 		name, second = strings.CutSuffix(name, "/branch")
 	}
 	name = strings.TrimSuffix(strings.TrimSuffix(name, "/shallow"), "/main")
-	if half != "" && name != "TestIntrospection" && (crc32.ChecksumIEEE([]byte(name))%2 == 0 == second) != (half == "1") {
+	if half != "" && !whole[name] && (crc32.ChecksumIEEE([]byte(name))%2 == 0 == second) != (half == "1") {
 		t.Skip("the other half runs it")
 	}
 }

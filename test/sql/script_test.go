@@ -32,7 +32,9 @@ func TestScripts(t *testing.T) {
 		setup, body, ok := strings.Cut(string(text), "-- fork\n")
 		require.True(t, ok, path)
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".sql"), func(t *testing.T) {
-			if strings.HasPrefix(setup, "-- since 18\n") && connect(t, shared.Plan.DatabaseURL()).column("SHOW server_version_num")[0] < "180000" {
+			recent := strings.HasPrefix(setup, "-- since 18\n")
+			whole[t.Name()] = recent // the older server cannot take its half
+			if recent && connect(t, shared.Plan.DatabaseURL()).column("SHOW server_version_num")[0] < "180000" {
 				t.Skip("the server is older than the script's syntax")
 			}
 			inBothShapes(t, setup, func(r *run) {
