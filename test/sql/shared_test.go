@@ -70,6 +70,17 @@ func TestForksRefuseOnlyTheStatementsThatAChangeOfMainsReaches(t *testing.T) {
 	}
 }
 
+func TestAnOlderSnapshotDoesNotMissARedefinition(t *testing.T) {
+	const step = `CREATE OR REPLACE FUNCTION step(int, int) RETURNS int LANGUAGE sql IMMUTABLE RETURN `
+	prepare(t, step+`$1 + $2; CREATE OPERATOR <#> (function = step, leftarg = int, rightarg = int)`)
+	fork := connect(t, shared.Fork(t, "main").DatabaseURL())
+	fork.must(`BEGIN ISOLATION LEVEL REPEATABLE READ`)
+	require.Equal(t, []string{"5"}, fork.column(`SELECT 2 <#> 3`))
+	connect(t, shared.Plan.DatabaseURL()).must(step + `$1 * $2`)
+	laterSnapshot(t)
+	require.Contains(t, fork.outcome(`SELECT 2 <#> 3`), "40001")
+}
+
 func TestForksKeepTheDefaultSettingsOfTheirInstant(t *testing.T) {
 	prepare(t, `CREATE SCHEMA other; CREATE TABLE t (id int); CREATE TABLE other.t (id int); INSERT INTO other.t VALUES (1)`)
 	main := connect(t, shared.Plan.DatabaseURL())

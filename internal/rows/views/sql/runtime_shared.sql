@@ -1,5 +1,17 @@
 -- Checks on what a branch shares with main. See shared.go in package rewrite.
 
+-- PostgreSQL uses the latest definitions whatever the snapshot, so a check passes only if its snapshot shows them.
+CREATE OR REPLACE FUNCTION tine_run.sees_definitions() RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
+DECLARE
+    writer CONSTANT xid8 := CASE WHEN NOT tine.read_committed() THEN pg_sequence_last_value('tine.last_redefined')::text::xid8 END;
+BEGIN
+    IF NOT pg_visible_in_snapshot(writer, pg_current_snapshot()) AND pg_xact_status(writer) = 'committed' THEN
+        RAISE 'could not serialize access due to a concurrent change of a definition on main' USING ERRCODE = 'serialization_failure';
+    END IF;
+    RETURN true;
+END $$;
+
 -- Fails if main has redefined or dropped a function or a domain since the branch's cut.
 CREATE OR REPLACE FUNCTION tine_run.unchanged(kind text, schema text, name text) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -16,7 +28,7 @@ BEGIN
         RAISE 'main has changed % %.% since this branch was forked, and this use of it cannot be as it was', kind, schema, name
         USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
     END IF;
-    RETURN true;
+    RETURN tine_run.sees_definitions();
 END $$;
 
 -- Fails if main has changed one of tine.shared_now's, or with no name any of that kind. A new cast or operator
@@ -43,7 +55,7 @@ BEGIN
             substr(altered, length(kind) + 2)
         USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
     END IF;
-    RETURN true;
+    RETURN tine_run.sees_definitions();
 END $$;
 
 -- Returns a value of an enum, or an array of them, unless main has added one of its labels since the branch's cut.

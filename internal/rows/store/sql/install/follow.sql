@@ -111,6 +111,7 @@ BEGIN
     ELSE
         UPDATE tine.objects o SET to_xid = pg_current_xact_id() WHERE o.id = current.id;
     END IF;
+    PERFORM tine.note_redefinition() WHERE current.kind IN ('function', 'type', 'shared');
     IF description IS NOT NULL THEN
         INSERT INTO tine.objects (kind, object, description) VALUES (kind, object, description);
     END IF;

@@ -39,6 +39,9 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
     ) named (object, name, digest) GROUP BY object
 $$;
 
+CREATE OR REPLACE FUNCTION tine.note_redefinition() RETURNS int8
+LANGUAGE sql RETURN setval('tine.last_redefined', pg_current_xact_id()::text::int8);
+
 CREATE OR REPLACE FUNCTION tine.note_shared() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN

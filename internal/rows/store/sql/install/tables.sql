@@ -187,3 +187,6 @@ CREATE TABLE tine.pulls (host int NOT NULL, snapshot pg_snapshot);
 -- What the object of kind 'default' was made from, and when. See defaults.sql.
 CREATE TABLE tine.defaults (stamp text NOT NULL, noted timestamptz NOT NULL);
 INSERT INTO tine.defaults VALUES ('', '-infinity');
+
+-- The last transaction that changed a function, a type or a shared object. See tine_run.sees_definitions.
+CREATE SEQUENCE tine.last_redefined;

@@ -133,5 +133,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     DELETE FROM tine.objects WHERE id NOT IN (SELECT unnest(kept)) OR id IN (SELECT (o ->> 'id')::int8 FROM jsonb_array_elements(changed) o);
     INSERT INTO tine.objects OVERRIDING SYSTEM VALUE SELECT * FROM jsonb_populate_recordset(NULL::tine.objects, changed);
+    PERFORM tine.note_redefinition() FROM jsonb_populate_recordset(NULL::tine.objects, changed)
+    WHERE kind IN ('function', 'type', 'shared') AND to_xid <> '9223372036854775807' LIMIT 1;
     UPDATE tine.following SET revision = DEFAULT;
 END $$;
