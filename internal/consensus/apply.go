@@ -43,8 +43,9 @@ func (r *replica) applyLoop() {
 		r.group.apply(entries)
 		r.applying.Unlock()
 		for _, m := range work {
-			r.inbox.put(m.GetResponses()...)
+			r.post(m.GetResponses()...)
 		}
+		r.host.stir()
 	}
 }
 

@@ -82,11 +82,19 @@ func (g *Group) Leading() (term uint64, ok bool) {
 // on this copy and shows in a View. After branch.ErrBusy or branch.ErrLimit the
 // command will never be applied; after any other error the outcome is unknown.
 func (g *Group) Propose(ctx context.Context, cmd []byte) (any, error) {
+	return g.ProposeFor(ctx, 0, cmd)
+}
+
+// ProposeFor is Propose for one of many writers, which on a busy node may wait for the beat.
+func (g *Group) ProposeFor(ctx context.Context, writer uint64, cmd []byte) (any, error) {
 	p, err := g.proposals.add(cmd)
 	if err != nil {
 		return nil, err
 	}
-	g.wake.raise()
+	if !g.host.beat.Hold(writer) {
+		g.proposals.release()
+		g.wake.raise()
+	}
 	if err := g.wait(ctx, p.done); err != nil {
 		g.proposals.finish(p.id, nil, err)
 		return nil, err

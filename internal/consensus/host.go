@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -82,6 +83,10 @@ type Host struct {
 	invitations  chan invitation
 	snapshotsOut *semaphore.Weighted
 
+	due       mailbox[*replica] // for a turn
+	beat      *beat.Gate
+	favourite atomic.Uint64 // the node that a thrifty group chose last
+
 	peers     *peers
 	nodes     atomic.Pointer[registry]
 	routes    map[GroupID]*atomic.Pointer[route]
@@ -103,7 +108,7 @@ func Start(ctx context.Context, config Config) (*Host, error) {
 		h.Close()
 		return nil, err
 	}
-	raftNotice.Handle(config.Server, h.peers.receive)
+	raftNotice.HandleRuns(config.Server, h.peers.receive, h.stir)
 	questionNotice.Handle(config.Server, h.polled((*Group).answer))
 	answerNotice.Handle(config.Server, h.polled((*Group).hear))
 	beaconNotice.Handle(config.Server, h.receiveBeacon)
@@ -150,6 +155,8 @@ func newHost(ctx context.Context, config Config) (*Host, error) {
 		h.routes[id].Store(h.newRoute(0, 0))
 	}
 	h.peers = newPeers(h)
+	// Contents are stored on the beat, and their commits are ready half a period later.
+	h.beat = beat.NewGate(beat.Period/2, h.releaseProposals)
 	h.held.Store(&map[GroupID]*Group{})
 	h.nodes.Store(new(registry))
 	return h, nil
@@ -189,7 +196,7 @@ func (h *Host) open() error {
 
 func (h *Host) openStores() (err error) {
 	fs := h.config.FS
-	if h.log, err = openLog(fs, fs.PathJoin(h.config.Dir, "log")); err != nil {
+	if h.log, err = openLog(fs, fs.PathJoin(h.config.Dir, "log"), h.stir); err != nil {
 		return err
 	}
 	if h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes); err != nil {
@@ -272,9 +279,7 @@ func (h *Host) clock() {
 				h.sendBeacons(false)
 				h.witness.save(h.log)
 			}
-			for _, g := range h.groups() {
-				g.wake.raise()
-			}
+			h.stirAll(func(*Group) bool { return true })
 		}
 	}
 }

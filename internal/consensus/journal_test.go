@@ -23,7 +23,7 @@ func store(l *logStore, key, value string) {
 func TestTheLogKeepsWhatWasDurableThroughCrashes(t *testing.T) {
 	disk, random, want, writes := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1)), map[string]string{}, uint64(0)
 	for range 12 {
-		l := must(openLog(disk, "/log"))
+		l := must(openLog(disk, "/log", func() {}))
 		require.Equal(t, writes, l.writes.Load())
 		for key, value := range want {
 			got, _ := get(l.db, []byte(key))

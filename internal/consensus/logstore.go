@@ -24,6 +24,7 @@ type logStore struct {
 	stop    chan struct{}
 	done    chan struct{}
 	flushes sync.WaitGroup
+	told    func() // called once a batch's writes have been told that they are durable
 	// writes counts the batches that held a promise. It rises after they are
 	// durable and before anyone is told, which is what witnesses rely on.
 	writes atomic.Uint64
@@ -47,7 +48,7 @@ const (
 	journalBytes = 8 << 20
 )
 
-func openLog(fs vfs.FS, dir string) (*logStore, error) {
+func openLog(fs vfs.FS, dir string, told func()) (*logStore, error) {
 	options := pebbleOptions(fs)
 	options.DisableWAL = true
 	options.MemTableSize = 2 * journalBytes
@@ -59,7 +60,7 @@ func openLog(fs vfs.FS, dir string) (*logStore, error) {
 	}
 	l := &logStore{
 		db: db, journal: journal{fs: fs, dir: dir, last: getRecord[uint64](db, 0, tagJournal)}, next: db.NewBatch(), backlog: db.NewBatch(),
-		queue: newMailbox[logWrite](), stop: make(chan struct{}), done: make(chan struct{}),
+		queue: newMailbox[logWrite](), stop: make(chan struct{}), done: make(chan struct{}), told: told,
 	}
 	replayed, err := l.journal.replay(func(batch []byte) {
 		check(l.next.SetRepr(batch))
@@ -113,6 +114,7 @@ func (l *logStore) commit(writes []logWrite) {
 			w.durable()
 		}
 	}
+	l.told()
 	if l.journal.size >= journalBytes {
 		l.show()
 		full := l.journal.end()

@@ -12,13 +12,17 @@ type mailbox[T any] struct {
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: newSignal()} }
 
 func (m *mailbox[T]) put(items ...T) {
-	if len(items) == 0 {
-		return
+	if len(items) > 0 {
+		m.add(items...)
+		m.ready.raise()
 	}
+}
+
+// add is put without waking the reader.
+func (m *mailbox[T]) add(items ...T) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.items = append(m.items, items...)
-	m.mu.Unlock()
-	m.ready.raise()
 }
 
 func (m *mailbox[T]) take() []T {

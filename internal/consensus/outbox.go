@@ -46,11 +46,13 @@ func newOutbox(thrifty bool) *outbox {
 	return o
 }
 
-// stored notes that a voter has the log up to index.
-func (o *outbox) stored(by replicaID, index uint64) {
+// stored notes that a voter has the log up to index, and reports whether that made it the favourite.
+func (o *outbox) stored(by replicaID, index uint64) (chosen bool) {
 	if o.thrifty && index > o.furthest {
+		chosen = by != o.favourite
 		o.favourite, o.furthest = by, index
 	}
+	return chosen
 }
 
 // rang acts on the alarm.

@@ -22,7 +22,8 @@ const envelopeSize = 5*8 + 4
 // that a node gave for itself counts before a configured one, and that before
 // the registry's, which may be out of date.
 type peers struct {
-	host *Host
+	host      *Host
+	unflushed mailbox[*rpc.Client]
 
 	mu      sync.RWMutex
 	addrs   map[NodeName]string
@@ -113,19 +114,20 @@ func (h *Host) unseal(body []byte) (group GroupID, rest []byte, ok bool) {
 	return GroupID(binary.BigEndian.Uint32(body[envelopeSize-4:])), body[envelopeSize:], h.trusts(sender)
 }
 
-// send packs messages into one notice, or a few if they are large.
+// send packs messages into one notice, or a few if they are large, for the next dispatch.
 func (r *replica) send(to replicaID, messages []*pb.Message) {
 	if r.host.log.stalled() {
 		return
 	}
-	body := r.host.envelope(r.group.ID())
+	body, client := r.host.envelope(r.group.ID()), r.host.peers.clientOf(to.node())
+	defer r.host.peers.unflushed.add(client)
 	for i, m := range messages {
 		body = binary.AppendUvarint(body, uint64(proto.Size(m)))
 		body = must(proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body, m))
 		if i+1 < len(messages) && len(body) < maxBatchBytes {
 			continue
 		}
-		if !raftNotice.Send(r.host.peers.clientOf(to.node()), body) && m.GetType() == pb.MsgApp {
+		if !raftNotice.Queue(client, body) && m.GetType() == pb.MsgApp {
 			r.chores.put(func() { r.raft.ReportUnreachable(uint64(to)) })
 		}
 		body = body[:envelopeSize]
@@ -150,6 +152,6 @@ func (p *peers) receive(body []byte) {
 		return
 	}
 	if r := p.host.replicaFor(group, replicaID(messages[0].GetTo())); r != nil && r.inbox.len() < maxInbox {
-		r.inbox.put(messages...)
+		r.post(messages...)
 	}
 }

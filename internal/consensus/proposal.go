@@ -36,11 +36,12 @@ func (p *proposal) size() int { return len(p.entry) + entryOverhead }
 
 // proposals holds a copy's commands from Propose until they are applied or given up.
 type proposals struct {
-	mu     sync.Mutex
-	lastID uint64
-	open   map[uint64]*proposal
-	queue  []*proposal // not yet handed to Raft; may hold finished ones
-	bytes  int
+	mu       sync.Mutex
+	lastID   uint64
+	open     map[uint64]*proposal
+	queue    []*proposal // not yet handed to Raft; may hold finished ones
+	bytes    int
+	released bool // the queue is not waiting for the beat
 }
 
 func (ps *proposals) init() {
@@ -69,11 +70,22 @@ func (ps *proposals) add(cmd []byte) (*proposal, error) {
 	return p, nil
 }
 
+// release lets all that is queued go, and reports whether there is any.
+func (ps *proposals) release() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.released = len(ps.queue) > 0
+	return ps.released
+}
+
 // send offers the next batch of entries to propose. If that refuses them, they stay queued.
 func (ps *proposals) send(deadline int64, propose func([][]byte) bool) (more bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.dropFinished()
+	if !ps.released {
+		return false
+	}
 	var entries [][]byte
 	for size := 0; len(entries) < len(ps.queue) && size < maxBatchBytes; {
 		p := ps.queue[len(entries)]
@@ -86,7 +98,8 @@ func (ps *proposals) send(deadline int64, propose func([][]byte) bool) (more boo
 		p.sent, p.deadline = true, deadline
 	}
 	ps.queue = slices.Delete(ps.queue, 0, len(entries))
-	return len(ps.queue) > 0
+	ps.released = len(ps.queue) > 0
+	return ps.released
 }
 
 func (ps *proposals) dropFinished() {

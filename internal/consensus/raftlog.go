@@ -111,7 +111,7 @@ func (l *raftLog) erase(b *pebble.Batch, from, to uint64) {
 	check(b.DeleteRange(entryKey(l.group.ID(), from), entryKey(l.group.ID(), to), nil))
 }
 
-// append queues entries and the hard state, and calls durable when they are.
+// append queues entries and the hard state for the next dispatch, and calls durable when they are.
 func (l *raftLog) append(entries []*pb.Entry, durable func()) {
 	hard, oldLast := l.hard, l.last
 	if len(entries) > 0 {
@@ -119,7 +119,7 @@ func (l *raftLog) append(entries []*pb.Entry, durable func()) {
 		l.group.host.logged.Add(entriesSize(entries))
 	}
 	last := l.last
-	l.store.queue.put(logWrite{
+	l.store.queue.add(logWrite{
 		promise: true,
 		fill: func(b *pebble.Batch) {
 			if last < oldLast {

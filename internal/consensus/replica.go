@@ -20,7 +20,7 @@ const (
 	maxInbox      = 8192
 )
 
-// replica runs Raft for one Group under one id. One goroutine owns the Raft
+// replica runs Raft for one Group under one id. Whoever holds turning owns the Raft
 // node; the log store and the apply loop work beside it and answer through the inbox.
 type replica struct {
 	id        replicaID
@@ -36,7 +36,11 @@ type replica struct {
 	running   sync.WaitGroup
 	receiving incomingSnapshot
 
-	// Owned by the loop.
+	due atomic.Bool // it is on the host's list
+
+	turning    sync.Mutex // guards the rest
+	stopped    bool
+	hint       nodeID // the host's favourite, as last seen
 	raft       *raft.RawNode
 	status     status
 	born, now  int64
@@ -60,7 +64,7 @@ func (g *Group) attach(id replicaID) {
 	g.detach()
 	r := &replica{
 		id: id, group: g, host: g.host, stopping: make(chan struct{}),
-		inbox: &mailbox[*pb.Message]{ready: g.wake}, chores: &mailbox[func()]{ready: g.wake},
+		inbox: new(mailbox[*pb.Message]), chores: &mailbox[func()]{ready: g.wake},
 		committed: new(mailbox[*pb.Message]), applyDue: newSignal(), outbox: newOutbox(!g.spec.Everywhere),
 		born: g.host.now(), now: g.host.now(), changes: g.position().Members.Changes,
 	}
@@ -121,34 +125,6 @@ func (r *replica) drain() {
 	}
 }
 
-func (r *replica) loop() {
-	defer r.dropFreeze()
-	for {
-		select {
-		case <-r.stopping:
-			return
-		case <-r.group.wake:
-		case <-r.outbox.alarm.C:
-			r.outbox.rang(r.status.Commit)
-		}
-		for _, m := range r.inbox.take() {
-			r.step(m)
-		}
-		for _, chore := range r.chores.take() {
-			chore()
-		}
-		if now := r.host.now(); now != r.now {
-			r.now, r.outbox.overdue = now, true
-			r.applyNow()
-			r.tick()
-		}
-		for r.submit(); r.raft.HasReady(); r.submit() {
-			r.handle(r.raft.Ready())
-		}
-		r.outbox.flush(r.group.log.last, r.status.Commit, r.send)
-	}
-}
-
 func (r *replica) step(m *pb.Message) {
 	switch {
 	case r.swamped && len(m.GetEntries()) > 0 && m.GetType() == pb.MsgApp, r.park(m), m.GetType() == pb.MsgTimeoutNow && r.host.stopping.Load():
@@ -169,7 +145,9 @@ func (r *replica) step(m *pb.Message) {
 		r.outbox.to(replicaID(m.GetFrom())).proposed = true
 	case m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetTerm() == r.status.Term:
 		if from := replicaID(m.GetFrom()); from != r.id && r.group.position().Members.votes(from) {
-			r.outbox.stored(from, m.GetIndex())
+			if r.outbox.stored(from, m.GetIndex()) {
+				r.host.favourite.Store(uint64(from.node()))
+			}
 		}
 	}
 	_ = r.raft.Step(m) // what Raft refuses counts as lost
@@ -252,7 +230,7 @@ func (r *replica) persist(m *pb.Message) {
 			}
 			responses = responses[n:]
 		}
-		r.inbox.put(own...)
+		r.post(own...)
 	}
 	switch {
 	case len(m.GetEntries()) > 0 || log.hard.Term != before.Term || log.hard.Vote != before.Vote:
@@ -261,8 +239,11 @@ func (r *replica) persist(m *pb.Message) {
 	case len(m.GetResponses()) == 0:
 	case r.appending.Add(1) == 1:
 		durable()
+		if r.inbox.len() > 0 { // it has answered itself
+			r.group.wake.raise()
+		}
 	default:
-		r.host.log.queue.put(logWrite{durable: durable})
+		r.host.log.queue.add(logWrite{durable: durable})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index/shard"
 )
@@ -98,9 +99,18 @@ func (x *Index) Detached(ctx context.Context) (bool, error) {
 	return now.Branch(branch.Main).Detached, nil
 }
 
-// AwaitDetached returns once this node has learned of a Detach.
+// AwaitDetached returns soon after this node has learned of a Detach. It polls, since
+// to wait on main's shard is to be woken by each of its writes.
 func (x *Index) AwaitDetached(ctx context.Context) error {
-	return x.replica(branch.MainShard).await(ctx, branch.Main, func(b shard.Branch) bool { return b.Detached })
+	for retry.Sleep(ctx, 100*time.Millisecond) {
+		now := x.replica(branch.MainShard).applied()
+		detached := now.Branch(branch.Main).Detached
+		now.Close()
+		if detached {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 func (x *Index) latestMain(ctx context.Context) (instant, error) {

@@ -72,6 +72,25 @@ func (c *Client) Breaks() uint64 { return c.breaks.Load() }
 // Close fails the calls in progress, and all later ones.
 func (c *Client) Close() { c.cancel() }
 
+// Flush sends the notices that have been queued, in one write. It does not wait.
+func (c *Client) Flush() {
+	if s := c.current.Load(); s != nil {
+		if w := s.connected(); w != nil {
+			w.start()
+		}
+	}
+}
+
+// connected returns nil unless the session's dial has succeeded.
+func (s *session) connected() *wire {
+	select {
+	case <-s.dialed:
+		return s.wire
+	default:
+		return nil
+	}
+}
+
 // begin returns the current session, starting one if the last is over.
 func (c *Client) begin() *session {
 	for {

@@ -51,16 +51,22 @@ type Notice string
 
 // Handle serves n on s. A connection's notices reach fn in order and hold up
 // its other traffic, so fn must not wait. It may keep the body.
-func (n Notice) Handle(s *Server, fn func(body []byte)) { s.notices.Store(string(n), fn) }
+func (n Notice) Handle(s *Server, fn func(body []byte)) { n.HandleRuns(s, fn, nil) }
+
+// HandleRuns is Handle, and calls end after each run of notices that arrived together.
+func (n Notice) HandleRuns(s *Server, fn func(body []byte), end func()) {
+	s.notices.Store(string(n), &noticeHandler{fn, end})
+}
 
 // Send queues body without waiting. It reports false, having dropped it, if c
 // is not connected or is too far behind.
 func (n Notice) Send(c *Client, body []byte) bool {
-	s := c.begin()
-	select {
-	case <-s.dialed:
-		return s.wire != nil && s.wire.send(frame{kind: kindNotice, name: string(n), body: body}) == nil
-	default:
-		return false
-	}
+	defer c.Flush()
+	return n.Queue(c, body)
+}
+
+// Queue is Send, except that body may stay until c is flushed.
+func (n Notice) Queue(c *Client, body []byte) bool {
+	w := c.begin().connected()
+	return w != nil && w.queue(frame{kind: kindNotice, name: string(n), body: body}) == nil
 }

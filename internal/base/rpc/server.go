@@ -23,6 +23,11 @@ const (
 
 type callHandler func(ctx context.Context, body *buffer) (*buffer, error)
 
+type noticeHandler struct {
+	each func(body []byte)
+	end  func() // may be nil
+}
+
 // Server answers calls. Handlers may be added while it is serving; until then,
 // their callers get branch.ErrUnavailable.
 type Server struct {
@@ -37,7 +42,7 @@ type Server struct {
 	cancel   context.CancelFunc
 	bytes    atomic.Int64
 	calls    sync.Map // name → callHandler
-	notices  sync.Map // name → func([]byte)
+	notices  sync.Map // name → *noticeHandler
 }
 
 // NewServer returns a server with no handlers.
@@ -74,9 +79,10 @@ func (s *Server) Close() { s.cancel() }
 // caller is the server's end of one connection.
 type caller struct {
 	*Server
-	wire *wire
-	work chan request
-	idle atomic.Int32
+	wire  *wire
+	work  chan request
+	idle  atomic.Int32
+	inRun *noticeHandler // that of the last notice
 
 	mu      sync.Mutex
 	running map[uint64]context.CancelFunc
@@ -125,12 +131,23 @@ func (c *caller) readRequests() error {
 			}
 			c.mu.Unlock()
 		case kindNotice:
-			if fn, ok := c.notices.Load(f.name); ok {
-				fn.(func([]byte))(f.body)
-			}
+			c.notify(f)
 		default:
 		}
 	}
+}
+
+func (c *caller) notify(f frame) {
+	found, ok := c.notices.Load(f.name)
+	if !ok {
+		return
+	}
+	handler := found.(*noticeHandler)
+	if handler != c.inRun {
+		c.wire.endRun()
+	}
+	handler.each(f.body)
+	c.inRun, c.wire.runEnd = handler, handler.end
 }
 
 func (c *caller) reserve(size int) bool {

@@ -56,6 +56,8 @@ type wire struct {
 	silence atomic.Int32
 	unheard atomic.Int64
 	spoke   atomic.Bool
+	// runEnd, if set, is called once before the reader next waits for the socket.
+	runEnd func()
 
 	mu       sync.Mutex
 	queued   *buffer // nil if nothing is
@@ -73,10 +75,18 @@ func newWire(conn net.Conn) *wire {
 
 // Read counts any bytes as a sign of life, so that a slow frame is not silence.
 func (w *wire) Read(p []byte) (int, error) {
+	w.endRun()
 	n, err := w.conn.Read(p)
 	w.silence.Store(0)
 	w.unheard.Store(0)
 	return n, err
+}
+
+func (w *wire) endRun() {
+	if end := w.runEnd; end != nil {
+		w.runEnd = nil
+		end()
+	}
 }
 
 // receive reads the next frame. If admit refuses the size of a call, its body is skipped, and nothing holds it.
@@ -126,8 +136,16 @@ func tooLarge(size int) error {
 	return branch.ErrLimit.Withf("a message of %d bytes is over the limit of %d; send it in parts", size, MaxMessage)
 }
 
-// send queues f. After an error, none of f has been sent.
+// send queues f, and starts it on its way. After an error, none of f has been sent.
 func (w *wire) send(f frame) error {
+	err := w.queue(f)
+	if err == nil {
+		w.start()
+	}
+	return err
+}
+
+func (w *wire) queue(f frame) error {
 	if len(f.body) > MaxMessage {
 		return tooLarge(len(f.body))
 	}
@@ -148,15 +166,20 @@ func (w *wire) send(f frame) error {
 	out = binary.BigEndian.AppendUint64(out, f.id)
 	out = append(out, byte(f.kind), byte(len(f.name)))
 	w.queued.bytes = append(append(out, f.name...), f.body...)
-	idle := !w.flushing
-	w.flushing = true
 	w.mu.Unlock()
+	w.unheard.Add(int64(headerSize + len(f.body)))
+	return nil
+}
 
-	roomy := w.unheard.Add(int64(headerSize+len(f.body))) < inlineWindow
-	if idle && (!roomy || w.flush()) {
+// start sees to it that what is queued gets written.
+func (w *wire) start() {
+	w.mu.Lock()
+	idle := !w.flushing && w.queued != nil && w.err == nil
+	w.flushing = w.flushing || idle
+	w.mu.Unlock()
+	if idle && (w.unheard.Load() >= inlineWindow || w.flush()) {
 		go w.drain()
 	}
-	return nil
 }
 
 func (w *wire) drain() {

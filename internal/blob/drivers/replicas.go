@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
@@ -44,6 +46,8 @@ const (
 type Replicas struct {
 	members []*member
 	mending atomic.Bool
+	beat    *beat.Gate
+	spare   int // the server that gets its copies last
 }
 
 // standin is the driver for one server.
@@ -88,7 +92,8 @@ func OpenStandins(kind, secret string, addrs []string) (*Replicas, error) {
 	if kind != "file" && kind != "s3" {
 		return nil, branch.ErrInvalid.Withf("a stand-in's kind is file or s3, not %q", kind)
 	}
-	set := &Replicas{}
+	set := &Replicas{spare: rand.IntN(max(len(addrs), 1))}
+	set.beat = beat.NewGate(0, set.release)
 	for i, addr := range addrs {
 		if _, _, err := net.SplitHostPort(addr); err != nil || slices.Index(addrs, addr) != i {
 			return nil, branch.ErrInvalid.Withf("stand-in %d of the list is not HOST:PORT, or is listed twice", i+1)

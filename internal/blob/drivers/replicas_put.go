@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 const (
@@ -19,17 +20,27 @@ const (
 
 // Put returns once two servers have the blob. It sends two copies at once, and
 // lets the third follow: with that server's next blob, or when the two are late.
+// On a busy node a fork's small blob waits for the beat first.
 func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 	order, healthy := r.candidates(id, (*member).healthy)
 	copies := max(min(Copies, healthy), r.quorum())
-	if i := slices.IndexFunc(order[:copies], func(m *member) bool { return m.late.isSet() }); i >= 0 {
-		order[i], order[copies-1] = order[copies-1], order[i]
+	last := slices.IndexFunc(order[:copies], func(m *member) bool { return m.late.isSet() })
+	if last < 0 && len(stored) <= maxBatched {
+		last = slices.Index(order[:copies], r.members[r.spare]) // so that a beat's blobs need the same two servers
+	}
+	if last >= 0 {
+		order[last], order[copies-1] = order[copies-1], order[last]
 	}
 	results, parcels := make(chan *parcel, len(order)), make([]parcel, 0, len(order))
-	start := func(urgent bool) {
-		if i := len(parcels); i < len(order) {
-			parcels = append(parcels, parcel{to: order[i], Piece: Piece{ID: id, Stored: stored}, urgent: urgent, results: results})
-			order[i].post(&parcels[i])
+	post := func(needed bool) {
+		i := len(parcels)
+		parcels = append(parcels, parcel{to: order[i], Piece: Piece{ID: id, Stored: stored}, needed: needed, results: results})
+		order[i].post(&parcels[i])
+	}
+	another := func() {
+		if len(parcels) < len(order) {
+			post(true)
+			r.release()
 		}
 	}
 	defer func() {
@@ -40,7 +51,10 @@ func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 		}
 	}()
 	for i := range copies {
-		start(i < r.quorum())
+		post(i < r.quorum())
+	}
+	if len(stored) <= maxBatched && (id.Owner() == branch.Main || !r.beat.Hold(uint64(id.Owner()))) {
+		r.release()
 	}
 	began, hedge := time.Now(), time.NewTicker(writeHedge)
 	defer hedge.Stop()
@@ -54,10 +68,10 @@ func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 				return unavailable("store it", failures)
 			} else {
 				order[copies-1].hurry()
-				start(true)
+				another()
 			}
 		case <-hedge.C:
-			start(true)
+			another()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -74,7 +88,7 @@ func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 type parcel struct {
 	Piece
 	to      *member
-	urgent  bool
+	needed  bool        // its Put waits for it
 	settled atomic.Bool // by its delivery or by the end of its Put, whichever is first
 	err     error
 	results chan<- *parcel
@@ -89,6 +103,7 @@ type courier struct {
 	mu      sync.Mutex
 	waiting []*parcel
 	due     bool // the waiting should leave now
+	needed  bool // they should leave at the next release
 	running bool
 	wake    chan struct{}
 	alarm   *time.Timer
@@ -103,13 +118,24 @@ func (m *member) post(p *parcel) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch c.waiting = append(c.waiting, p); {
-	case p.urgent:
-		m.dispatch()
+	case p.needed:
+		c.needed = true
 	case len(c.waiting) > 1:
 	case c.alarm == nil:
 		c.alarm = time.AfterFunc(holdFor, m.hurry)
 	default:
 		c.alarm.Reset(holdFor)
+	}
+}
+
+// release sends off the copies that puts are waiting for.
+func (r *Replicas) release() {
+	for _, m := range r.members {
+		m.courier.mu.Lock()
+		if m.courier.needed {
+			m.dispatch()
+		}
+		m.courier.mu.Unlock()
 	}
 }
 
@@ -122,6 +148,7 @@ func (m *member) hurry() {
 
 func (m *member) dispatch() {
 	c := &m.courier
+	c.needed = false
 	if c.due = len(c.waiting) > 0; !c.due {
 		return
 	}

@@ -1,0 +1,107 @@
+// Package beat lets the occasional writes of many writers travel together.
+//
+// A small write costs a server mostly messages, syncs and wake-ups, which any number of writes can
+// share. Writers that think between calls seldom coincide by chance, so on a busy server each waits
+// for the next beat. Nobody waits without company, and nobody for more than a small share of their
+// time, so a calm server and a writer in a hurry are as quick as they were.
+package beat
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+// Period is the time between beats, and so the longest wait.
+const Period = 8 * time.Millisecond
+
+const (
+	// A server is busy once the writer has changed this often within one window or the last.
+	window, company = 16 * Period, 8
+	// A writer waits for at most one part in share of its time, and may save up for credit.
+	share, credit = 16, 2 * time.Second
+)
+
+// epoch is common to all gates, so that their beats keep their distance, and coincide if that is zero.
+var epoch = time.Now()
+
+// Gate decides who waits, and ends their wait.
+type Gate struct {
+	open func()
+
+	mu    sync.Mutex
+	rule  rule
+	timer *time.Timer
+	armed bool
+}
+
+// NewGate returns a gate whose beats come phase after those of a gate with none. It calls open on
+// each beat for which somebody waits.
+func NewGate(phase time.Duration, open func()) *Gate {
+	return &Gate{open: open, rule: rule{phase: phase}}
+}
+
+// Hold reports whether the writer's work should wait. The caller has queued that work already, so
+// that a later call of open is sure to find it. Writer zero never waits.
+func (g *Gate) Hold(writer uint64) bool {
+	if writer == 0 {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	wait := g.rule.wait(time.Since(epoch), writer)
+	if wait == 0 || g.armed {
+		return wait > 0
+	}
+	g.armed = true
+	if g.timer == nil {
+		g.timer = time.AfterFunc(wait, g.ring)
+	} else {
+		g.timer.Reset(wait)
+	}
+	return true
+}
+
+func (g *Gate) ring() {
+	g.mu.Lock()
+	g.armed = false
+	g.mu.Unlock()
+	g.open()
+}
+
+// rule is a gate's reckoning, with times counted from the epoch.
+type rule struct {
+	phase          time.Duration
+	last           uint64 // writer
+	window         time.Duration
+	changes, prior int                      // of writer, in that window and in the one before
+	paid           map[uint64]time.Duration // when each writer will have made up for its waits
+}
+
+// wait returns the time until the next beat, or zero if the writer should go at once.
+func (r *rule) wait(now time.Duration, writer uint64) time.Duration {
+	if at := now / window; at != r.window {
+		if at != r.window+1 {
+			r.changes = 0
+		}
+		r.window, r.prior, r.changes = at, r.changes, 0
+		maps.DeleteFunc(r.paid, func(_ uint64, paid time.Duration) bool { return paid < now })
+	}
+	if writer != r.last {
+		r.last = writer
+		r.changes++
+	}
+	if max(r.changes, r.prior) < company {
+		return 0
+	}
+	wait := Period - (now+Period-r.phase)%Period
+	paid := max(r.paid[writer], now) + share*wait
+	if paid > now+credit {
+		return 0
+	}
+	if r.paid == nil {
+		r.paid = map[uint64]time.Duration{}
+	}
+	r.paid[writer] = paid
+	return wait
+}
