@@ -46,8 +46,11 @@ func OpenDir(path string) (Driver, error) {
 	return &dir{root: root}, nil
 }
 
-func (d *dir) path(id ID) string {
-	return filepath.Join(d.root, Reserved, string(id[:outerDigits]), string(id[:innerDigits]), string(id))
+func (d *dir) path(id ID) string { return filepath.Clean(id.PathIn(d.root)) }
+
+// PathIn returns where the driver for the directory at root keeps the blob.
+func (id ID) PathIn(root string) string {
+	return root + "/" + Reserved + "/" + string(id[:outerDigits]) + "/" + string(id[:innerDigits]) + "/" + string(id)
 }
 
 func (d *dir) Put(_ context.Context, id ID, stored []byte) error {
@@ -126,7 +129,7 @@ func (d *dir) Get(_ context.Context, id ID, off, n int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	stored := make([]byte, n)
+	stored := Buffer(n)
 	got, err := file.ReadAt(stored, off)
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -26,6 +26,7 @@ type Driver interface {
 	Put(ctx context.Context, id ID, stored []byte) error
 	// Get returns n stored bytes at off, which are whole frames, or fewer if
 	// the copy has been cut short. It returns ErrMissing if there is no copy.
+	// The bytes become the caller's own.
 	Get(ctx context.Context, id ID, off, n int64) ([]byte, error)
 	// Delete removes those of the blobs that exist.
 	Delete(ctx context.Context, ids []ID) error

@@ -125,22 +125,20 @@ func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (piece, erro
 		stored, err := s.cached(span{id: id}, func() ([]byte, error) { return GetVerified(ctx, s.driver, id, 0, whole) })
 		return func(w io.Writer) error { return writeContents(w, stored, off, n) }, err
 	}
-	frames := func() (piece, error) {
-		start := off / frameSize * storedFrame
-		end := min((off+n+frameSize-1)/frameSize*storedFrame, whole)
+	start := off / frameSize * storedFrame
+	end := min((off+n+frameSize-1)/frameSize*storedFrame, whole)
+	if n >= frameSize {
 		stored, err := GetVerified(ctx, s.driver, id, start, end-start)
 		return func(w io.Writer) error { return writeContents(w, stored, off%frameSize, n) }, err
 	}
-	if n >= frameSize {
-		return frames()
-	}
 	contents, err := s.cached(span{id, off, n}, func() ([]byte, error) {
-		write, err := frames()
+		stored, err := GetVerified(ctx, s.driver, id, start, end-start)
 		if err != nil {
 			return nil, err
 		}
+		defer Recycle(stored)
 		contents := bytes.NewBuffer(make([]byte, 0, n))
-		err = write(contents)
+		err = writeContents(contents, stored, off%frameSize, n)
 		return contents.Bytes(), err
 	})
 	return verbatim(contents), err

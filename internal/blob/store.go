@@ -79,10 +79,7 @@ func (s *Store) Close() error { return s.driver.Close() }
 
 // Most contents fit in one frame. A pool keeps buffers for each processor and
 // loses them to the collector, so those of leanSize are for the rest alone.
-var (
-	frameBuffers = sync.Pool{New: func() any { return new([storedFrame]byte) }}
-	leanBuffers  = sync.Pool{New: func() any { return new([leanSize / frameSize * storedFrame]byte) }}
-)
+var leanBuffers = sync.Pool{New: func() any { return new([leanSize / frameSize * storedFrame]byte) }}
 
 // Write stores all of r, durably, for a branch, and returns its extents: none if r is empty.
 // An error from r is returned as it is. Blobs left by a failed Write are

@@ -15,6 +15,9 @@ const MaxMessage = 64 << 20
 // Method names a call, in at most 255 bytes, and fixes its types.
 type Method[Req, Resp any] string
 
+// Recycler is a reply that wants to know when its server has no more use for it.
+type Recycler interface{ Encoded() }
+
 // Handle serves m on s. The context of fn ends when the caller gives up or the
 // connection drops.
 func (m Method[Req, Resp]) Handle(s *Server, fn func(context.Context, *Req) (*Resp, error)) {
@@ -26,6 +29,9 @@ func (m Method[Req, Resp]) Handle(s *Server, fn func(context.Context, *Req) (*Re
 		resp, err := fn(ctx, req)
 		if err != nil {
 			return nil, err
+		}
+		if recycler, ok := any(resp).(Recycler); ok {
+			defer recycler.Encoded()
 		}
 		return encode(resp), nil
 	}))

@@ -13,7 +13,7 @@ import (
 // The protocol of a file stand-in.
 const (
 	FilerPut    rpc.Method[[]Piece, struct{}]   = "blob.put"
-	FilerGet    rpc.Method[Piece, Piece]        = "blob.get" // branch.ErrNotFound for a missing blob
+	FilerGet    rpc.Method[Piece, Fetched]      = "blob.get" // branch.ErrNotFound for a missing blob
 	FilerDelete rpc.Method[[]blob.ID, struct{}] = "blob.delete"
 	FilerList   rpc.Method[Stretch, []blob.ID]  = "blob.list"
 )
@@ -24,6 +24,22 @@ type Piece struct {
 	Offset int64   `cbor:"2,keyasint,omitempty"`
 	Length int64   `cbor:"3,keyasint,omitempty"`
 	Stored []byte  `cbor:"4,keyasint,omitempty"`
+}
+
+// Fetched is the stored bytes that were asked for, in a buffer from blob.Buffer.
+type Fetched struct {
+	Stored frames `cbor:"4,keyasint,omitempty"`
+}
+
+// Encoded implements rpc.Recycler.
+func (f *Fetched) Encoded() { blob.Recycle(f.Stored) }
+
+type frames []byte
+
+func (f *frames) UnmarshalBinary(stored []byte) error {
+	*f = blob.Buffer(int64(len(stored)))
+	copy(*f, stored)
+	return nil
 }
 
 // filer is the driver for one file stand-in.

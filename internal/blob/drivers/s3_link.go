@@ -8,6 +8,7 @@ import (
 	"net/http"
 
 	"github.com/tinedb/tine/internal/base/socket"
+	"github.com/tinedb/tine/internal/blob"
 )
 
 // link is a kept HTTP connection to a stand-in. Its caller writes the request and
@@ -48,7 +49,7 @@ func (l *link) exchange(request *http.Request, limit int64) (status int, answer 
 	if err != nil {
 		return 0, nil, false, err
 	}
-	answer = make([]byte, min(max(response.ContentLength, 0), limit))
+	answer = blob.Buffer(min(max(response.ContentLength, 0), limit))
 	_, err = io.ReadFull(response.Body, answer)
 	return response.StatusCode, answer, !response.Close && response.ContentLength == int64(len(answer)), err
 }

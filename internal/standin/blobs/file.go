@@ -14,12 +14,12 @@ func (s *server) serveFiles(filer *rpc.Server) {
 	drivers.FilerPut.Handle(filer, func(ctx context.Context, blobs *[]drivers.Piece) (*struct{}, error) {
 		return &struct{}{}, s.put(ctx, *blobs...)
 	})
-	drivers.FilerGet.Handle(filer, func(ctx context.Context, piece *drivers.Piece) (*drivers.Piece, error) {
+	drivers.FilerGet.Handle(filer, func(ctx context.Context, piece *drivers.Piece) (*drivers.Fetched, error) {
 		stored, err := s.get(ctx, piece.ID, piece.Offset, piece.Length)
 		if errors.Is(err, blob.ErrMissing) {
 			return nil, branch.ErrNotFound
 		}
-		return &drivers.Piece{Stored: stored}, err
+		return &drivers.Fetched{Stored: stored}, err
 	})
 	drivers.FilerDelete.Handle(filer, func(ctx context.Context, ids *[]blob.ID) (*struct{}, error) {
 		return &struct{}{}, s.delete(ctx, *ids)

@@ -128,6 +128,7 @@ func (s *server) getObject(w http.ResponseWriter, r *s3wire.Request, id blob.ID)
 	if err != nil {
 		return err
 	}
+	defer blob.Recycle(stored)
 	if span.Length = int64(len(stored)); span.Length == 0 {
 		return s3wire.InvalidRange
 	}

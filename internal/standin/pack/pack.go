@@ -264,7 +264,7 @@ func (d *Disk) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error
 		if !ok {
 			return nil, blob.ErrMissing
 		} else if p.segment == nil {
-			return d.large.Get(ctx, id, off, n)
+			return d.getLarge(ctx, id, off, n)
 		}
 		stored := make([]byte, max(min(n, id.StoredSize()-off), 0))
 		got, err := p.segment.file.ReadAt(stored, p.offset+headerSize(id)+off)
@@ -276,6 +276,17 @@ func (d *Disk) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, error
 		}
 		last = p // Compact may have moved it
 	}
+}
+
+func (d *Disk) getLarge(ctx context.Context, id blob.ID, off, n int64) ([]byte, error) {
+	if n <= maxPacked {
+		stored := blob.Buffer(n)
+		if readCached(id.PathIn(d.dir.Name()), stored, off) {
+			return stored, nil
+		}
+		blob.Recycle(stored)
+	}
+	return d.large.Get(ctx, id, off, n)
 }
 
 // Close implements blob.Driver. Later calls fail.
