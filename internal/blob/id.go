@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -30,7 +29,13 @@ const (
 func NewID(owner branch.ID, size int64) ID { return newID(FirstID(time.Now()), owner, size) }
 
 func newID(start ID, owner branch.ID, size int64) ID {
-	return ID(fmt.Sprintf("%s%016x-%x-%x", start, rand.Uint64(), uint64(owner), size))
+	return start + ID(padded(rand.Uint64(), randomEnd-timeEnd)+"-"+strconv.FormatUint(uint64(owner), 16)+"-"+strconv.FormatInt(size, 16))
+}
+
+// padded returns n in that many hexadecimal digits.
+func padded(n uint64, width int) string {
+	digits := strconv.FormatUint(n, 16)
+	return "0000000000000000"[:width-len(digits)] + digits
 }
 
 // EndID sorts after every ID.
@@ -47,7 +52,7 @@ func (id ID) Stamp() ID { return id[:min(len(id), randomEnd)] }
 
 // FirstID sorts before every blob created in or after t's millisecond, and after all others.
 func FirstID(t time.Time) ID {
-	return ID(fmt.Sprintf("%s%011x", formatVersion, min(max(t.UnixMilli(), 0), lastMilli)))
+	return ID(formatVersion + padded(uint64(min(max(t.UnixMilli(), 0), lastMilli)), timeEnd-len(formatVersion)))
 }
 
 // Owner is the branch that wrote the blob. Others may have come to share it.

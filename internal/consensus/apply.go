@@ -2,17 +2,22 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
-// toApply queues committed entries. A follower that nobody reads from leaves them
-// until the next tick, since a command costs much less to apply in a batch.
+// applyTicks is how long a follower that nobody reads from leaves committed
+// entries, since a command costs much less to apply in a batch.
+const applyTicks = 5
+
+// toApply queues committed entries.
 func (r *replica) toApply(m *pb.Message) {
 	r.committed.put(m)
-	if g := r.group; g.spec.Everywhere || r.status.leads() || g.waiters.Load() > 0 || entriesSize(m.GetEntries()) > maxHeldBytes {
+	changesMembers := slices.ContainsFunc(m.GetEntries(), func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
+	if g := r.group; g.spec.Everywhere || r.status.leads() || g.waiters.Load() > 0 || changesMembers || entriesSize(m.GetEntries()) > maxHeldBytes {
 		r.applyDue.raise()
 	}
 }
@@ -56,8 +61,7 @@ func (g *Group) apply(entries []*pb.Entry) {
 	}
 	outcomes := make([]outcome, 0, len(entries))
 	at := g.position()
-	b := g.host.state.db.NewIndexedBatch()
-	var w Writer = newWriter(b, g.ID())
+	w := newStaging(g.host.state.db, g.ID())
 	for _, e := range entries {
 		if e.GetIndex() <= at.Index { // a snapshot has overtaken it
 			continue
@@ -70,6 +74,7 @@ func (g *Group) apply(entries []*pb.Entry) {
 			outcomes = append(outcomes, outcome{binary.BigEndian.Uint64(data), result})
 		}
 	}
+	b := w.finish()
 	setRecord(b, g.ID(), tagPosition, at)
 	g.advance(at, func() { check(b.Commit(pebble.NoSync)) })
 	g.announce(at)

@@ -240,6 +240,7 @@ func (h *Host) Standing() error {
 func (h *Host) Close() {
 	h.closed.Do(func() {
 		h.cancel()
+		h.beat.Close()
 		h.peers.close()
 		h.tasks.Wait()
 		h.withdraw()

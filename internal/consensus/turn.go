@@ -107,8 +107,11 @@ func (r *replica) receive() {
 
 func (r *replica) advance() {
 	if now := r.host.now(); now != r.now {
+		// Groups take their turns to apply, so that a node never stops to apply them all.
+		if offset := int64(r.group.ID()); (now+offset)/applyTicks != (r.now+offset)/applyTicks || r.status.Lead == 0 {
+			r.applyNow()
+		}
 		r.now, r.outbox.overdue = now, true
-		r.applyNow()
 		r.tick()
 	}
 	r.shareFavourite()

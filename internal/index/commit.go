@@ -68,6 +68,10 @@ func (r *replica) committed(req *commitRequest, result shard.Result) *commitRepl
 	var term time.Duration
 	if g := r.reigning(); g != nil {
 		term = g.promise(c.Branch, req.Watcher)
+		if term > 0 && result.Prev == c.Base && g.head(c.Branch) == result.Version {
+			reply.Promise = promise{At: result.Version, Head: result.Version, For: term}
+			return reply
+		}
 	}
 	q := shard.Query{Branch: c.Branch, Since: c.Base, At: shard.Latest}
 	if result.Prev == c.Base {

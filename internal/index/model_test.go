@@ -36,7 +36,7 @@ func (b *blobs) Get(_ context.Context, id blob.ID, off, n int64) ([]byte, error)
 	if !ok {
 		return nil, blob.ErrMissing
 	}
-	return stored.([]byte)[off : off+n], nil
+	return slices.Clone(stored.([]byte)[off : off+n]), nil
 }
 
 func (b *blobs) Delete(_ context.Context, ids []blob.ID) error {

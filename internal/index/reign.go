@@ -46,6 +46,10 @@ type reign struct {
 type watched struct {
 	changes int // that are not settled
 	watches []promised
+	// latest is the version of the last change to settle in this reign, and open says that it was
+	// a write that left the branch open. Nothing but a change alters either fact.
+	latest branch.Version
+	open   bool
 }
 
 type promised struct {
@@ -152,10 +156,20 @@ func (g *reign) promise(id branch.ID, to watcher) time.Duration {
 	return time.Until(g.until)
 }
 
+// head returns the version at which a fork stands open, or zero if that would take a look at the
+// state. It holds for an instant after a promise that was given before the call.
+func (g *reign) head(id branch.ID) branch.Version {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if b := g.branches[id]; b != nil && b.open && b.changes == 0 && !g.over && id != branch.Main {
+		return b.latest
+	}
+	return 0
+}
+
 // vouch returns once the applied state of a branch is current, and gives the
 // term of the promise that the watcher may have with it.
-func (r *replica) vouch(ctx context.Context, id branch.ID, to watcher) (time.Duration, error) {
-	g := r.reigning()
+func (r *replica) vouch(ctx context.Context, g *reign, id branch.ID, to watcher) (time.Duration, error) {
 	if g == nil {
 		return 0, consensus.ErrNotLeader
 	}
@@ -195,14 +209,15 @@ func (r *replica) change(ctx context.Context, command shard.Command, gaveUp uint
 	// The change has to be seen through even if its caller gives up.
 	var result shard.Result
 	settled := make(chan error, 1)
+	encoded, writer := command.Encode(), writerOf(&command) // here, where the stack has grown already
 	go func() {
 		r.silence(g, ids, g.begin(ids, gaveUp))
 		asked := time.Now()
 		var err error
-		if result, err = r.propose(r.index.ctx, command); result.Version != 0 && r.leadsIn(g.term) {
+		if result, err = r.submit(r.index.ctx, writer, encoded); result.Version != 0 && r.leadsIn(g.term) {
 			g.confirmed(asked)
 		}
-		g.finish(ids, err)
+		g.finish(ids, result, err)
 		settled <- err
 	}()
 	select {
@@ -259,11 +274,15 @@ func (r *replica) silence(g *reign, ids []branch.ID, nodes map[consensus.NodeNam
 }
 
 // finish undoes begin. A change whose outcome is unknown ends the reign.
-func (g *reign) finish(ids []branch.ID, outcome error) {
+func (g *reign) finish(ids []branch.ID, result shard.Result, outcome error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, id := range ids {
-		g.branches[id].changes--
+		b := g.branches[id]
+		b.changes--
+		if result.Version >= b.latest {
+			b.latest, b.open = result.Version, result.Open
+		}
 	}
 	if errors.Is(outcome, consensus.ErrNotLeader) || errors.Is(outcome, shard.ErrDeposed) {
 		g.over = true

@@ -88,11 +88,19 @@ func (r *replica) await(ctx context.Context, id branch.ID, ready func(shard.Bran
 // propose returns the command's Result, and its refusal as the error. Every
 // command may be repeated, so one whose outcome is unknown is left to the next leader.
 func (r *replica) propose(ctx context.Context, command shard.Command) (shard.Result, error) {
-	var writer uint64
+	return r.submit(ctx, 0, command.Encode())
+}
+
+// writerOf returns the fork that a command writes to, or zero. Only those commands wait for the beat.
+func writerOf(command *shard.Command) uint64 {
 	if c := command.Commit; c != nil && c.Merge == 0 && c.Branch != branch.Main {
-		writer = uint64(c.Branch)
+		return uint64(c.Branch)
 	}
-	for encoded := command.Encode(); ; time.Sleep(10 * time.Millisecond) {
+	return 0
+}
+
+func (r *replica) submit(ctx context.Context, writer uint64, encoded []byte) (shard.Result, error) {
+	for ; ; time.Sleep(10 * time.Millisecond) {
 		switch out, err := r.group.ProposeFor(ctx, writer, encoded); {
 		case err == nil:
 			return out.(shard.Result), out.(shard.Result).Err

@@ -132,9 +132,13 @@ type latestReply struct {
 }
 
 var fetchLatest = onLeader("latest", func(r *replica, ctx context.Context, req *latestRequest) (*latestReply, error) {
-	term, err := r.vouch(ctx, req.Query.Branch, req.Watcher)
+	g, q := r.reigning(), req.Query
+	term, err := r.vouch(ctx, g, q.Branch, req.Watcher)
 	if err != nil {
 		return nil, err
+	}
+	if term > 0 && q.Since != 0 && q.Request == "" && g.head(q.Branch) == q.Since {
+		return &latestReply{Delta: &shard.Delta{Head: q.Since}, Promise: promise{At: q.Since, Head: q.Since, For: term}}, nil
 	}
 	now := r.applied()
 	defer now.Close()

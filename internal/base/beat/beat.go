@@ -27,18 +27,31 @@ var epoch = time.Now()
 
 // Gate decides who waits, and ends their wait.
 type Gate struct {
-	open func()
+	closing chan struct{}
 
-	mu    sync.Mutex
-	rule  rule
-	timer *time.Timer
-	armed bool
+	mu            sync.Mutex
+	rule          rule
+	timer         *time.Timer
+	armed, closed bool
 }
 
-// NewGate returns a gate whose beats come phase after those of a gate with none. It calls open on
-// each beat for which somebody waits.
+// NewGate returns a gate whose beats come phase after those of a gate with none. Until Close, it
+// calls open on each beat for which somebody waits.
 func NewGate(phase time.Duration, open func()) *Gate {
-	return &Gate{open: open, rule: rule{phase: phase}}
+	g := &Gate{closing: make(chan struct{}), rule: rule{phase: phase}, timer: time.NewTimer(Period)}
+	g.timer.Stop()
+	go g.run(open)
+	return g
+}
+
+// Close lets go whoever is waiting, and holds nobody again.
+func (g *Gate) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.closed {
+		g.closed = true
+		close(g.closing)
+	}
 }
 
 // Hold reports whether the writer's work should wait. The caller has queued that work already, so
@@ -50,23 +63,30 @@ func (g *Gate) Hold(writer uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	wait := g.rule.wait(time.Since(epoch), writer)
-	if wait == 0 || g.armed {
-		return wait > 0
+	if wait == 0 || g.closed {
+		return false
 	}
-	g.armed = true
-	if g.timer == nil {
-		g.timer = time.AfterFunc(wait, g.ring)
-	} else {
+	if !g.armed {
+		g.armed = true
 		g.timer.Reset(wait)
 	}
 	return true
 }
 
-func (g *Gate) ring() {
-	g.mu.Lock()
-	g.armed = false
-	g.mu.Unlock()
-	g.open()
+func (g *Gate) run(open func()) {
+	for closed := false; !closed; {
+		select {
+		case <-g.timer.C:
+		case <-g.closing:
+		}
+		g.mu.Lock()
+		awaited := g.armed
+		g.armed, closed = false, g.closed
+		g.mu.Unlock()
+		if awaited {
+			open()
+		}
+	}
 }
 
 // rule is a gate's reckoning, with times counted from the epoch.

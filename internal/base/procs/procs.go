@@ -27,8 +27,9 @@ const (
 	waitSampling = 8
 )
 
-// Follow sets GOMAXPROCS by the load until ctx ends, and never above what it was.
+// Follow sets GOMAXPROCS by the load until ctx ends, and never above what it was. It also keeps the process on huge pages.
 func Follow(ctx context.Context) {
+	go keepPagesHuge(ctx)
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
 	g, ticker := governor{most: most, count: most}, time.NewTicker(window)

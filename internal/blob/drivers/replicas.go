@@ -93,7 +93,6 @@ func OpenStandins(kind, secret string, addrs []string) (*Replicas, error) {
 		return nil, branch.ErrInvalid.Withf("a stand-in's kind is file or s3, not %q", kind)
 	}
 	set := &Replicas{spare: rand.IntN(max(len(addrs), 1))}
-	set.beat = beat.NewGate(0, set.release)
 	for i, addr := range addrs {
 		if _, _, err := net.SplitHostPort(addr); err != nil || slices.Index(addrs, addr) != i {
 			return nil, branch.ErrInvalid.Withf("stand-in %d of the list is not HOST:PORT, or is listed twice", i+1)
@@ -107,6 +106,7 @@ func OpenStandins(kind, secret string, addrs []string) (*Replicas, error) {
 		}
 		set.members = append(set.members, m)
 	}
+	set.beat = beat.NewGate(0, set.release)
 	return set, nil
 }
 
@@ -295,6 +295,7 @@ func (r *Replicas) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID
 
 // Close closes the connections to the servers.
 func (r *Replicas) Close() error {
+	r.beat.Close()
 	var err error
 	for _, m := range r.members {
 		err = errors.Join(err, m.Close())

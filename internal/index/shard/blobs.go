@@ -133,9 +133,18 @@ func (s *step) unrefer(space byte, id blob.ID) {
 	}
 	s.w.Set(suspects.text(string(id)), codec.Marshal(Suspect{Space: space, Since: s.now}))
 	s.meta.Suspected = s.now
-	if owner, ok := load[Branch](s.State, branches.of(id.Owner())); ok && !owner.Fenced && id >= s.meta.firstOpen() {
+	if s.writes(id.Owner()) && id >= s.meta.firstOpen() {
 		s.w.Set(spent.text(string(id)), nil)
 	}
+}
+
+// writes reports whether a branch is stored here and not fenced. A sweep asks for blob after blob of one owner.
+func (s *step) writes(id branch.ID) bool {
+	if s.asked != id {
+		owner, ok := load[Branch](s.State, branches.of(id))
+		s.asked, s.answer = id, ok && !owner.Fenced
+	}
+	return s.answer
 }
 
 func (s *step) acquit(a *Acquit) {

@@ -55,6 +55,7 @@ func (s *step) commit(c *Commit) Result {
 		result.Err = s.stage(&b, c)
 	default:
 		result.Err = s.write(&b, c)
+		result.Open = result.Err == nil && !b.Closed
 	}
 	return result
 }

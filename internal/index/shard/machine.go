@@ -63,6 +63,7 @@ func (c *Command) Encode() []byte { return append([]byte{format}, codec.Marshal(
 type Result struct {
 	Version branch.Version // at which the command took effect
 	Prev    branch.Version // of a commit: the branch's head before it
+	Open    bool           // of a commit: Version is now the branch's head, and no merge has it closed
 	More    bool           // of a bounded step: there is work left
 	Err     error          // the command changed nothing
 }
@@ -152,6 +153,8 @@ type step struct {
 	time   int64
 	meta   Meta
 	recent map[branch.ID]Branch
+	asked  branch.ID // of writes, last
+	answer bool
 }
 
 func (s *step) run(c Command) Result {
