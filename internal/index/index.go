@@ -42,6 +42,7 @@ type Index struct {
 	cancel    context.CancelFunc
 	cache     *cache
 	inherited inherited
+	gaps      gaps
 	watches   watches
 	loading   singleflight.Group // of cuts
 	// mainHead is the latest version of main that a commit from this node has

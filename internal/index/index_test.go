@@ -226,3 +226,88 @@ func TestUploadDatedInTheFutureGoesWithItsBranch(t *testing.T) {
 	require.NoError(t, x.Fence(ctx, view.Shard, []branch.ID{view.Branch}))
 	c.Await("the upload to go", collected)
 }
+
+func TestListingsSkipWhatMainAddedLaterAndMissNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 1, index.Config{}), t.Context()
+	x, shown := c.Index(0), map[*branch.View]files{}
+	inMain := files{}
+	for round := range 4 {
+		writes := files{fmt.Sprintf("%d/150!", 3-round): "between"}
+		for i := range 600 {
+			writes[fmt.Sprintf("%d/%03d", round, i)] = "new"
+			writes[fmt.Sprintf("%d/%03d", round-2, i)] = ""
+		}
+		require.NoError(t, write(ctx, x, c.Main, writes))
+		maps.Copy(inMain, writes)
+		maps.DeleteFunc(inMain, func(_, value string) bool { return value == "" })
+		fork := c.Fork(c.Main)
+		require.NoError(t, write(ctx, x, fork, files{"3/300!": "own"}))
+		shown[c.Main], shown[fork] = inMain, maps.Clone(inMain)
+		shown[fork]["3/300!"] = "own"
+		for view, want := range shown {
+			for _, span := range [][2]string{{"1/100", "2/400"}, {"", "~"}, {"2/200", "2/300"}, {"0/500", "3/301"}, {"", "~"}} {
+				within := slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(key string) bool { return key < span[0] || key >= span[1] })
+				var got []string
+				require.NoError(t, x.Read(ctx, view, func(r index.Reader) error {
+					for record := range r.Scan(index.Files, span[0], span[1]) {
+						got = append(got, record.Key)
+					}
+					return nil
+				}))
+				require.Equal(t, strings.Join(within, " "), strings.Join(got, " "))
+			}
+		}
+	}
+}
+
+// The leader answers for a fork from its memory of the last write, which all of these must end.
+func TestTheLeaderForgetsAHeadThatHasMoved(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 3, index.Config{}), t.Context()
+	view, reader, other := c.Fork(c.Main), c.Index(0), c.Index(1)
+	require.NoError(t, write(ctx, reader, view, files{"a": "1"}))
+	require.NoError(t, write(ctx, other, view, files{"a": "2"}))
+	requireShows(t, reader, view, files{"a": "2"})
+
+	require.NoError(t, other.Stage(ctx, view, 1, func(txn index.Txn) error {
+		putAll(txn, files{"a": "merged"})
+		return nil
+	}))
+	_, err := other.CloseMerge(ctx, view, 1)
+	require.NoError(t, err)
+	require.NoError(t, write(ctx, reader, view, files{"b": "1"}))
+	brief, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+	defer cancel()
+	_, err = read(brief, reader, view)
+	require.ErrorIs(t, err, branch.ErrUnavailable, "the merge holds a")
+	require.NoError(t, other.Reveal(ctx, view, 1))
+	requireShows(t, reader, view, files{"a": "merged", "b": "1"})
+
+	require.NoError(t, write(ctx, reader, view, files{"b": "2"}))
+	require.NoError(t, other.Fence(ctx, view.Shard, []branch.ID{view.Branch}))
+	_, err = read(ctx, reader, view)
+	require.ErrorIs(t, err, branch.ErrDiscarded)
+}
+
+func TestWritesOfManyForksThatShareABeatAllLast(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 3, index.Config{Shards: 4}), t.Context()
+	cut := c.Cut(c.Main)
+	var views []*branch.View
+	var writers sync.WaitGroup
+	for i := range 48 {
+		view := c.ForkAt(c.Main, cut)
+		views = append(views, view)
+		writers.Go(func() {
+			for n := range 6 {
+				assert.NoError(t, write(ctx, c.Index(i%3), view, files{"k": fmt.Sprint(view.Branch, n)}))
+			}
+		})
+	}
+	writers.Wait()
+	c.Partition(0)
+	for _, view := range views {
+		requireShows(t, c.Index(1), view, files{"k": fmt.Sprint(view.Branch, 5)})
+	}
+}

@@ -139,7 +139,7 @@ func (r *reader) scan(l *layer, space Space, from, to string, yield func(Record)
 		return true
 	}
 	if span.From < span.To && r.inherits(space, branch.Main) && r.openMain() {
-		for v := range r.main.Scan(branch.Main, span.From, span.To, l.main) {
+		for v := range r.index.gaps.scan(r.main.State, span, l.main) {
 			if !emitOwnBefore(v.Key) {
 				return span
 			}

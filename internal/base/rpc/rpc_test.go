@@ -165,6 +165,23 @@ func TestNoticesArriveInOrder(t *testing.T) {
 	}
 }
 
+func TestARunOfNoticesEndsAfterItsLast(t *testing.T) {
+	const note rpc.Notice = "note"
+	server, addr := serve(t, "127.0.0.1:0", rpc.Security{})
+	heard, ends := 0, make(chan int, 16)
+	note.HandleRuns(server, func([]byte) { heard++ }, func() { ends <- heard })
+	client := dial(t, addr, rpc.Security{})
+	for want := 5; want <= 15; want += 5 {
+		for range 5 {
+			for !note.Queue(client, []byte("x")) {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		client.Flush()
+		require.Equal(t, want, <-ends)
+	}
+}
+
 func BenchmarkCall(b *testing.B) {
 	_, addr := serve(b, "127.0.0.1:0", rpc.Security{})
 	client := dial(b, addr, rpc.Security{})

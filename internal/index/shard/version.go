@@ -94,8 +94,19 @@ func (s State) Get(id branch.ID, key string, at branch.Version) (Version, bool) 
 // history costs one seek if the key has changed since at, and otherwise nothing.
 func (s State) Scan(id branch.ID, from, to string, at branch.Version) iter.Seq[Version] {
 	return func(yield func(Version) bool) {
+		for v, seen := range s.Walk(id, from, to, at) {
+			if seen && !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+// Walk is Scan that also yields, with false, each key of which at sees no version.
+func (s State) Walk(id branch.ID, from, to string, at branch.Version) iter.Seq2[Version, bool] {
+	return func(yield func(Version, bool) bool) {
 		for key, stored := range s.between(currentKey(id, from), currentKey(id, to)) {
-			if v, ok := s.asOf(id, tail(key, 1), stored, at); ok && !yield(v) {
+			if !yield(s.asOf(id, tail(key, 1), stored, at)) {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package blobs_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/freeport"
 	"github.com/tinedb/tine/internal/blob"
@@ -134,6 +136,49 @@ func TestTheThirdCopyFollowsWithoutRepair(t *testing.T) {
 		for i := range 3 {
 			s.awaitHolds(i, ids)
 		}
+	})
+}
+
+func TestBlobsThatShareABeatGetAllTheirCopies(t *testing.T) {
+	eachKind(t, 3, never, func(t *testing.T, s *set) {
+		store, ids := blob.NewStore(s), make([]blob.ID, 64)
+		var writers errgroup.Group
+		for i := range ids {
+			writers.Go(func() error {
+				extents, err := store.Write(t.Context(), branch.Main+branch.ID(1+i), bytes.NewReader(blobtest.Contents(0, 3000)))
+				if err == nil {
+					ids[i] = extents[0].Blob
+				}
+				return err
+			})
+		}
+		require.NoError(t, writers.Wait())
+		slices.Sort(ids)
+		for i := range 3 {
+			s.awaitHolds(i, ids)
+		}
+	})
+}
+
+// Such reads share recycled buffers, in the servers and in their client.
+func TestSmallReadsOfALargeBlobDoNotMix(t *testing.T) {
+	eachKind(t, 3, never, func(t *testing.T, s *set) {
+		store, contents := blob.NewStore(s), blobtest.Contents(0, 900_000)
+		extents, err := store.Write(t.Context(), branch.Main, bytes.NewReader(contents))
+		require.NoError(t, err)
+		var readers errgroup.Group
+		for off := int64(0); off < 880_000; off += 7000 {
+			readers.Go(func() error {
+				for range 2 { // the second is from the cache
+					var got bytes.Buffer
+					if err := store.Read(t.Context(), &got, extents, off, 20_000); err != nil || !bytes.Equal(got.Bytes(), contents[off:off+20_000]) {
+						return errors.Join(err, fmt.Errorf("wrong bytes at %d", off))
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, readers.Wait())
 	})
 }
 
