@@ -301,6 +301,7 @@ func TestWritesOfManyForksThatShareABeatAllLast(t *testing.T) {
 		views = append(views, view)
 		writers.Go(func() {
 			for n := range 6 {
+				time.Sleep(80 * time.Millisecond) // newcomers are not held
 				assert.NoError(t, write(ctx, c.Index(i%3), view, files{"k": fmt.Sprint(view.Branch, n)}))
 			}
 		})

@@ -3,7 +3,7 @@
 // A small write costs a server mostly messages, syncs and wake-ups, which any number of writes can
 // share. Writers that think between calls seldom coincide by chance, so on a busy server each waits
 // for the next beat. Nobody waits without company, and nobody for more than a small share of their
-// time, so a calm server and a writer in a hurry are as quick as they were.
+// time, so a calm server is not slowed at all, and a writer in a hurry only a little.
 package beat
 
 import (
@@ -20,6 +20,8 @@ const (
 	window, company = 16 * Period, 8
 	// A writer waits for at most one part in share of its time, and may save up for credit.
 	share, credit = 16, 2 * time.Second
+	// A newcomer does not wait at first, since somebody is waiting for it to start. It is one again after memory.
+	welcome, memory = 250 * time.Millisecond, 10 * time.Second
 )
 
 // epoch is common to all gates, so that their beats keep their distance, and coincide if that is zero.
@@ -94,34 +96,52 @@ type rule struct {
 	phase          time.Duration
 	last           uint64 // writer
 	window         time.Duration
-	changes, prior int                      // of writer, in that window and in the one before
-	paid           map[uint64]time.Duration // when each writer will have made up for its waits
+	changes, prior int // of writer, in that window and in the one before
+	accounts       map[uint64]account
+	pruned         time.Duration
+}
+
+type account struct {
+	opened time.Duration
+	paid   time.Duration // when the writer will have made up for its waits
 }
 
 // wait returns the time until the next beat, or zero if the writer should go at once.
-func (r *rule) wait(now time.Duration, writer uint64) time.Duration {
+func (r *rule) wait(now time.Duration, writer uint64) (wait time.Duration) {
+	if !r.busy(now, writer) {
+		return 0
+	}
+	if now-r.pruned > memory {
+		maps.DeleteFunc(r.accounts, func(_ uint64, a account) bool { return a.paid < now-memory })
+		r.pruned = now
+	}
+	a, known := r.accounts[writer]
+	a.paid = max(a.paid, now)
+	if !known {
+		a.opened = now
+	}
+	next := Period - (now+Period-r.phase)%Period
+	if now-a.opened >= welcome && a.paid+share*next <= now+credit {
+		wait, a.paid = next, a.paid+share*next
+	}
+	if r.accounts == nil {
+		r.accounts = map[uint64]account{}
+	}
+	r.accounts[writer] = a
+	return wait
+}
+
+// busy counts a write, and reports whether it has company.
+func (r *rule) busy(now time.Duration, writer uint64) bool {
 	if at := now / window; at != r.window {
 		if at != r.window+1 {
 			r.changes = 0
 		}
 		r.window, r.prior, r.changes = at, r.changes, 0
-		maps.DeleteFunc(r.paid, func(_ uint64, paid time.Duration) bool { return paid < now })
 	}
 	if writer != r.last {
 		r.last = writer
 		r.changes++
 	}
-	if max(r.changes, r.prior) < company {
-		return 0
-	}
-	wait := Period - (now+Period-r.phase)%Period
-	paid := max(r.paid[writer], now) + share*wait
-	if paid > now+credit {
-		return 0
-	}
-	if r.paid == nil {
-		r.paid = map[uint64]time.Duration{}
-	}
-	r.paid[writer] = paid
-	return wait
+	return max(r.changes, r.prior) >= company
 }

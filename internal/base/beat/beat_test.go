@@ -19,17 +19,23 @@ func TestNobodyWaitsWithoutCompany(t *testing.T) {
 func TestACrowdWaitsForOneBeatAndNotAfterItHasGone(t *testing.T) {
 	r := rule{phase: Period / 2}
 	var now time.Duration
-	for i := range 1000 {
+	for i := range 2000 {
 		now += 700 * time.Microsecond
-		wait := r.wait(now, uint64(1+i))
-		if i >= company {
+		switch wait := r.wait(now, uint64(1+i%200)); {
+		case now < welcome:
+			require.Zero(t, wait)
+		case now > 2*welcome:
 			require.Positive(t, wait)
 			require.LessOrEqual(t, wait, Period)
 			require.Equal(t, r.phase, (now+wait)%Period)
 		}
 	}
-	require.Zero(t, r.wait(now+credit, 1))
-	require.Empty(t, r.paid)
+	require.Zero(t, r.wait(now, 999), "a newcomer")
+	require.Zero(t, r.wait(now+3*window, 1))
+	for writer := range uint64(company) {
+		r.wait(now+2*memory, 1000+writer)
+	}
+	require.Len(t, r.accounts, 1)
 }
 
 func TestAWriterInAHurryLosesLittleOfItsTime(t *testing.T) {
@@ -50,8 +56,11 @@ func TestEveryHoldIsFollowedByAnOpening(t *testing.T) {
 		epoch = time.Now()
 		opened := make(chan struct{}, 8)
 		g := NewGate(0, func() { opened <- struct{}{} })
-		for writer := uint64(1); !g.Hold(writer); writer++ {
-			require.LessOrEqual(t, writer, uint64(company))
+		for range 2 {
+			time.Sleep(welcome)
+			for writer := range uint64(2 * company) {
+				g.Hold(90 + writer)
+			}
 		}
 		require.True(t, g.Hold(100))
 		require.False(t, g.Hold(0))

@@ -141,11 +141,12 @@ func TestTheThirdCopyFollowsWithoutRepair(t *testing.T) {
 
 func TestBlobsThatShareABeatGetAllTheirCopies(t *testing.T) {
 	eachKind(t, 3, never, func(t *testing.T, s *set) {
-		store, ids := blob.NewStore(s), make([]blob.ID, 64)
+		store, ids := blob.NewStore(s), make([]blob.ID, 128)
 		var writers errgroup.Group
 		for i := range ids {
 			writers.Go(func() error {
-				extents, err := store.Write(t.Context(), branch.Main+branch.ID(1+i), bytes.NewReader(blobtest.Contents(0, 3000)))
+				time.Sleep(time.Duration(i/32) * 150 * time.Millisecond) // newcomers are not held
+				extents, err := store.Write(t.Context(), branch.Main+branch.ID(1+i%32), bytes.NewReader(blobtest.Contents(0, 3000)))
 				if err == nil {
 					ids[i] = extents[0].Blob
 				}
