@@ -71,6 +71,24 @@ func TestAppendsShowInOtherDescriptorsAndMappings(t *testing.T) {
 	require.NoError(t, unix.Munmap(mapped))
 }
 
+func TestRewritesShowInOtherDescriptorsAndMappings(t *testing.T) {
+	path := mounted(t, fork(t, "main")) + "/f"
+	write(t, path, "one two ")
+	reader, writer := open(t, path, os.O_RDONLY), open(t, path, os.O_WRONLY|os.O_TRUNC)
+	mapped, err := unix.Mmap(int(reader.Fd()), 0, 4, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapped)) }()
+	for _, want := range []string{"four", "five", "nine"} {
+		_, err = writer.WriteAt([]byte(want), 0)
+		require.NoError(t, err)
+		require.Equal(t, want, string(mapped))
+		text := make([]byte, 4)
+		_, err = reader.ReadAt(text, 0)
+		require.NoError(t, err)
+		require.Equal(t, want, string(text))
+	}
+}
+
 func TestMountProcessRefusesWhatItHasNoDescriptorFor(t *testing.T) {
 	const limit = 64
 	b := fork(t, "main")

@@ -21,14 +21,6 @@ const (
 	maxWriteCall = 2 << 30
 )
 
-// appendFlags keeps appends out of the page cache, which cuts them into more pieces.
-func appendFlags(openFlags uint32) uint32 {
-	if openFlags&uint32(os.O_APPEND) != 0 {
-		return fuse.FOPEN_DIRECT_IO
-	}
-	return 0
-}
-
 // mayHaveSequel reports whether the kernel cuts a write where this piece ends. A descriptor
 // that got O_APPEND from fcntl uses the page cache, which also cuts after a partial page.
 func mayHaveSequel(in *fuse.WriteIn) bool {

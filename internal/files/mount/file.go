@@ -21,6 +21,16 @@ func (m *fileSystem) newHandle(kind uint64) uint64 {
 	return m.lastID<<1 | kind
 }
 
+// writeFlags keeps two kinds of write out of the page cache. It would cut an append into
+// more pieces. And it would ask about capabilities before each write that replaces a
+// file, for the sake of pages that it drops as soon as it sees the new time.
+func writeFlags(openFlags uint32) uint32 {
+	if openFlags&syscall.O_APPEND != 0 || openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_TRUNC {
+		return fuse.FOPEN_DIRECT_IO
+	}
+	return 0
+}
+
 func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	return m.status(m.open(m.nodes[in.NodeId], in, out))
 }
@@ -38,7 +48,7 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 		if err := m.writable(); err != nil {
 			return err
 		}
-		out.Fh, out.OpenFlags = m.newHandle(writeHandle), appendFlags(in.Flags)
+		out.Fh, out.OpenFlags = m.newHandle(writeHandle), writeFlags(in.Flags)
 		n.writers++
 	}
 	n.opens++

@@ -147,7 +147,7 @@ func (m *fileSystem) created(n *node, since branch.Version, in *fuse.CreateIn, o
 	if m.opened[n], n.since = true, since; !m.cache.Current(n.asked) {
 		m.trackIn(trackSoon)
 	}
-	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE|appendFlags(in.Flags)
+	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE|writeFlags(in.Flags)
 	m.introduce(n, n.asked, &out.EntryOut)
 }
 
