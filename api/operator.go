@@ -5,6 +5,7 @@ import "context"
 // Operator is the part of the control API that is about the cluster itself.
 type Operator interface {
 	RowHosts
+	Tokens
 	// Drain moves a node's groups and leadership to others, and keeps it so until Resume.
 	Drain(context.Context, NodeRequest) error
 	Resume(context.Context, NodeRequest) error

@@ -42,6 +42,7 @@ type Branch struct {
 	Host     branch.HostID     `cbor:"13,keyasint,omitempty"`
 	Gap      branch.ID         `cbor:"14,keyasint,omitempty"` // how many of the ids just before its own have other homes
 	Database *branch.Database  `cbor:"15,keyasint,omitempty"`
+	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
 }
 
 // node is a branch in memory.
@@ -115,6 +116,8 @@ type Fork struct {
 	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
 	Life     Life              `cbor:"6,keyasint"`
 	Host     string            `cbor:"7,keyasint,omitempty"` // the only row host to use
+
+	maker TokenID // from the command's bearer
 }
 
 func (f *Fork) name(i int) string {
@@ -150,7 +153,7 @@ func (s *State) fork(w consensus.Writer, f *Fork) Outcome {
 	for i := range made {
 		b := Branch{
 			Parent: parent.ID, Marker: f.Cut.Rows.Marker, Depth: parent.Depth + 1,
-			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels,
+			ReadOnly: f.ReadOnly, Created: f.Life.Now, Labels: f.Labels, Maker: f.maker,
 		}
 		for b.Name == "" || s.names[b.Name] != nil { // a user may have taken a generated name
 			b.ID, b.Name = s.NextBranch, f.name(i)

@@ -111,6 +111,7 @@ func (s *State) forget(w consensus.Writer, ids []branch.ID) {
 		n.parent.dependants--
 		s.releaseCut(w, n.Marker)
 		s.forgetReceipts(w, id)
+		s.tokens.forgetUnder(w, id)
 	}
 	s.forgetMainsReceipts(w)
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // format is the version of the records and commands that this code reads and writes.
-// An older manifest takes it with the first thing that older code would get wrong: a row host (2), or an inherited database or a merge (3).
+// An older manifest takes it with the first thing that older code would get wrong: a row host (2), or an inherited database, a merge or a token (3).
 const format = 3
 
 // A record's key is one of these bytes, then big-endian numbers.
@@ -21,6 +21,7 @@ const (
 	cutRecord     = 'c' // marker
 	endedRecord   = 'e' // merge id
 	hostRecord    = 'h' // id
+	tokenRecord   = 'k' // id
 	mergeRecord   = 'm' // id
 	outcomeRecord = 'o' // request id
 	receiptRecord = 'r' // target, branch, version
@@ -66,6 +67,7 @@ func LoadState(r consensus.Reader) (*State, error) {
 		each(r, branchRecord, func(b Branch) { s.link(b) }),
 		each(r, mergeRecord, s.linkMerge),
 		each(r, endedRecord, func(m Merge) { s.recent = append(s.recent, m) }),
+		each(r, tokenRecord, s.tokens.link),
 		each(r, receiptRecord, s.linkReceipt),
 	)
 }

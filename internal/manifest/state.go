@@ -31,6 +31,7 @@ type State struct {
 	recent   []Merge // ended, oldest first
 	receipts receipts
 	hosts    btree.Map[branch.HostID, *Host]
+	tokens   *tokens
 
 	onDiscard func(branch.ID) // may be nil
 }
@@ -52,6 +53,8 @@ type root struct {
 	LastHost   branch.HostID `cbor:"10,keyasint,omitempty"`
 	LastOnMain branch.ID     `cbor:"11,keyasint,omitempty"` // as Host.Last, once there has been a row host
 	Round      uint64        `cbor:"12,keyasint,omitempty"` // the turns that every host counts as having had
+
+	LastToken TokenID `cbor:"30,keyasint,omitempty"`
 }
 
 // NewState returns the state of a cluster that has not been founded.
@@ -63,6 +66,7 @@ func NewState() *State {
 		retired:  map[branch.ID]*node{},
 		cuts:     map[uint64]*heldCut{},
 		receipts: newReceipts(),
+		tokens:   newTokens(),
 	}
 }
 
@@ -70,6 +74,7 @@ func NewState() *State {
 // none, it only asks for the Request's outcome. Every command may be repeated.
 type Command struct {
 	Request *Request `cbor:"1,keyasint,omitempty"`
+	Bearer  *Bearer  `cbor:"30,keyasint,omitempty"` // nil for the admin, and for the cluster itself
 
 	Found   *Found          `cbor:"2,keyasint,omitempty"`
 	Tick    *Tick           `cbor:"3,keyasint,omitempty"`
@@ -91,14 +96,18 @@ type Command struct {
 	CreateDatabase *CreateDatabase `cbor:"20,keyasint,omitempty"`
 	DropDatabase   branch.ID       `cbor:"21,keyasint,omitempty"`
 	Inherit        *Inherit        `cbor:"22,keyasint,omitempty"` // is part of Fork
+
+	CreateToken *Token `cbor:"31,keyasint,omitempty"`
+	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
 }
 
 // Outcome is a command's result.
 type Outcome struct {
 	Err      *branch.Error   `cbor:"1,keyasint,omitempty"`
-	Branches []Branch        `cbor:"2,keyasint,omitempty"` // of Fork
-	Merge    *Merge          `cbor:"3,keyasint,omitempty"` // of Intend and Decide
-	Hosts    []branch.HostID `cbor:"4,keyasint,omitempty"` // of Discard: the row hosts that have yet to fence a branch of those names
+	Branches []Branch        `cbor:"2,keyasint,omitempty"`  // of Fork
+	Merge    *Merge          `cbor:"3,keyasint,omitempty"`  // of Intend and Decide
+	Hosts    []branch.HostID `cbor:"4,keyasint,omitempty"`  // of Discard: the row hosts that have yet to fence a branch of those names
+	Token    *Token          `cbor:"30,keyasint,omitempty"` // of CreateToken
 }
 
 // Found creates main. Only the first has any effect.
@@ -122,6 +131,9 @@ func (s *State) Apply(w consensus.Writer, c *Command) Outcome {
 }
 
 func (s *State) run(w consensus.Writer, c *Command) Outcome {
+	if err := s.authorize(c); err != nil {
+		return Outcome{Err: err}
+	}
 	switch {
 	case c.Found != nil:
 		s.found(w, c.Found)
@@ -151,6 +163,10 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.createDatabase(w, c.CreateDatabase)
 	case c.DropDatabase != 0:
 		s.dropDatabase(w, c.DropDatabase)
+	case c.CreateToken != nil:
+		return s.createToken(w, *c.CreateToken)
+	case c.RevokeToken != "":
+		return s.revokeToken(w, c.RevokeToken)
 	case c.AddHost != nil:
 		return s.addHost(w, c.AddHost)
 	case c.HostHealth != nil:

@@ -28,7 +28,7 @@ func (n *node) serveControl() (stop func()) {
 	own := prometheus.NewRegistry()
 	own.MustRegister(gauges{n})
 	calls.Handle("GET /metrics", control.Guard(n.config.Token, promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})))
-	serving := metric.HTTP("control", controlOp, control.Admit(n.config.MemoryBytes/4, calls))
+	serving := metric.HTTP("control", controlOp, control.Admit(n.config.MemoryBytes/4, control.Scoped(n.admitToken, calls)))
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -45,8 +45,11 @@ func (n *node) Open(ctx context.Context, r api.OpenRequest) (api.OpenReply, erro
 	reply := api.OpenReply{Doors: doors}
 	err := n.readManifest(ctx, func(s *manifest.State) error {
 		b, err := s.Named(r.Branch)
+		if err := cmp.Or(err, mayReach(ctx, s, b.ID)); err != nil {
+			return err
+		}
 		reply.Fork = api.Fork{Branch: describe(s, b, s.Branch(b.Parent).Name), Credentials: credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
-		return err
+		return nil
 	})
 	return reply, err
 }
@@ -83,7 +86,7 @@ func (n *node) List(ctx context.Context, r api.ListRequest) (api.ListReply, erro
 	reply := api.ListReply{Branches: []api.Branch{}}
 	err := n.readManifest(ctx, func(s *manifest.State) error {
 		for b := range s.Live(branch.ID(r.After)) {
-			if !carries(b.Labels, r.Labels) {
+			if !carries(b.Labels, r.Labels) || mayReach(ctx, s, b.ID) != nil {
 				continue
 			}
 			if len(reply.Branches) == cmp.Or(r.Limit, maxPage) {

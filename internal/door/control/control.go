@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
-	"strings"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
@@ -43,13 +42,14 @@ func New(service api.Service, token string) http.Handler {
 	}))
 }
 
-// Guard passes on only the requests that bear the admin token.
+// Guard passes on only the requests that bear the admin token, or that Scoped has admitted.
 func Guard(token string, next http.Handler) http.Handler {
 	want := sha256.Sum256([]byte(token))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		given := bearer(r)
 		got := sha256.Sum256([]byte(given))
-		if given == "" || !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(got[:], want[:]) != 1 {
+		admin := given != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1
+		if !admin && r.Context().Value(admittedKey{}) == nil {
 			w.Header().Set("WWW-Authenticate", `Bearer realm="tine"`)
 			fail(w, branch.ErrDenied.Withf("missing or wrong admin token; set TINE_TOKEN, or send 'Authorization: Bearer TOKEN'"))
 			return

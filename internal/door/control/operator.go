@@ -18,6 +18,10 @@ func Operate(mux *http.ServeMux, operator api.Operator, token string) {
 		"backup":   call(operator.Backup),
 		"activity": call(func(ctx context.Context, _ none) (api.Activity, error) { return operator.Activity(ctx) }),
 
+		"create-token": call(operator.CreateToken),
+		"revoke-token": call(noReply(operator.RevokeToken)),
+		"tokens":       call(func(ctx context.Context, _ none) (api.TokensReply, error) { return operator.Tokens(ctx) }),
+
 		"add-host":    call(noReply(operator.AddHost)),
 		"drain-host":  call(noReply(operator.DrainHost)),
 		"resume-host": call(noReply(operator.ResumeHost)),

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"context"
+	"time"
+)
+
+// Tokens is the part of the control API that makes tokens with fewer rights than the admin's.
+type Tokens interface {
+	CreateToken(context.Context, TokenRequest) (TokenReply, error)
+	// RevokeToken takes effect on every node before it returns. The credentials that the token has fetched stay valid.
+	RevokeToken(context.Context, TokenRequest) error
+	Tokens(context.Context) (TokensReply, error)
+}
+
+// Rights lists what a token can be allowed. Each is the name of a call.
+func Rights() []string {
+	return []string{"fork", "open", "renew", "discard", "diff", "log", "merge", "revert", "status"}
+}
+
+// TokenRequest describes a new token, or names one to revoke.
+type TokenRequest struct {
+	RequestID string   `json:"request_id,omitempty"`
+	Name      string   `json:"name,omitempty"`  // default: generated
+	Can       []string `json:"can,omitempty"`   // some of Rights
+	Under     string   `json:"under,omitempty"` // it reaches only this branch and its descendants; default main
+}
+
+// Token describes a token, without its secret.
+type Token struct {
+	Name    string    `json:"name"`
+	Can     []string  `json:"can"`
+	Under   string    `json:"under"`
+	Created time.Time `json:"created"`
+}
+
+// TokenReply is a new token. Its secret is shown only here.
+type TokenReply struct {
+	Token
+	Secret string `json:"token"`
+}
+
+// TokensReply lists the tokens, oldest first.
+type TokensReply struct {
+	Tokens []Token `json:"tokens"`
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+)
+
+func init() {
+	token := &cobra.Command{
+		Use:   "token",
+		Short: "Create, list and revoke tokens with fewer rights than the admin's",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	revoke := &cobra.Command{
+		Use: "revoke NAME|TOKEN", Short: "End a token at once", Args: arguments(1, 1),
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			return c.RevokeToken(cmd.Context(), api.TokenRequest{Name: args[0]})
+		}),
+	}
+	token.AddCommand(createTokenCommand(), listTokensCommand(), revoke)
+	root.AddCommand(token)
+}
+
+func createTokenCommand() *cobra.Command {
+	var request api.TokenRequest
+	cmd := &cobra.Command{
+		Use:     "create [NAME] --can RIGHT,...",
+		Short:   "Print a new token, to be used as TINE_TOKEN",
+		Example: "  tine token create trainer --can fork,diff,discard\n  tine token create --can fork --under try-1",
+		Args:    arguments(0, 1),
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			request.Name = append(args, "")[0]
+			reply, err := c.CreateToken(cmd.Context(), request)
+			if err != nil {
+				return err
+			}
+			return report(cmd, reply, func(w io.Writer) { fmt.Fprintln(w, reply.Secret) })
+		}),
+	}
+	cmd.Flags().StringSliceVar(&request.Can, "can", nil, "any of "+strings.Join(api.Rights(), ", "))
+	cmd.Flags().StringVar(&request.Under, "under", "", "reach only this branch and its descendants")
+	jsonFlag(cmd)
+	return cmd
+}
+
+func listTokensCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "list", Short: "List the tokens, without their secrets", Args: arguments(0, 0),
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			reply, err := c.Tokens(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return report(cmd, reply, func(w io.Writer) {
+				printTable(w, "TOKEN\tCAN\tUNDER\tAGE", reply.Tokens, func(t api.Token) []any {
+					return []any{t.Name, strings.Join(t.Can, ","), t.Under, time.Since(t.Created).Round(time.Second)}
+				})
+			})
+		}),
+	}
+	jsonFlag(cmd)
+	return cmd
+}

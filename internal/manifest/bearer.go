@@ -1,0 +1,136 @@
+package manifest
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Bearer is a token in use for one call. The zero Bearer is the admin.
+//
+// A command carries its bearer, and is judged as it is applied. So no name can pass to
+// another branch, and no token can be revoked, between the judgement and the deed.
+type Bearer struct {
+	Token TokenID `cbor:"1,keyasint"`
+	Call  string  `cbor:"2,keyasint"`
+}
+
+type bearerKey struct{}
+
+// WithBearer returns a context whose commands are the bearer's.
+func WithBearer(ctx context.Context, b Bearer) context.Context {
+	return context.WithValue(ctx, bearerKey{}, b)
+}
+
+// BearerOf returns whose call ctx belongs to.
+func BearerOf(ctx context.Context) Bearer {
+	b, _ := ctx.Value(bearerKey{}).(Bearer)
+	return b
+}
+
+// sign marks a command as the bearer's. Each token has request ids of its own,
+// or it could repeat another's call and be handed the credentials in its outcome.
+func (b Bearer) sign(c Command) Command {
+	if b.Token == 0 {
+		return c
+	}
+	c.Bearer = &b
+	if c.Request != nil {
+		own := sha256.Sum256(binary.BigEndian.AppendUint64(c.Request.ID[:], uint64(b.Token)))
+		c.Request = &Request{ID: [16]byte(own[:]), Digest: c.Request.Digest}
+	}
+	return c
+}
+
+// ErrRevoked refuses a token that no longer exists.
+var ErrRevoked = branch.ErrDenied.Withf("this token has been revoked, or the branches that it was for are gone")
+
+// Actor returns the name under which a bearer's merges are logged.
+func (s *State) Actor(b Bearer) string {
+	if b.Token == 0 {
+		return "admin"
+	}
+	t, _ := s.tokens.byID.Get(b.Token)
+	return t.Name
+}
+
+// MayCall refuses a call that the token could make on no branch. Any token can list the
+// branches that it reaches, and one that can fork can open and renew the forks that it made.
+func (s *State) MayCall(b Bearer) *branch.Error {
+	t, ok := s.tokens.byID.Get(b.Token)
+	switch {
+	case !ok:
+		return ErrRevoked
+	case b.Call == "list", slices.Contains(t.Can, b.Call), ownersCall(b.Call) && slices.Contains(t.Can, "fork"):
+		return nil
+	}
+	return branch.ErrDenied.Withf("token %q cannot %s; it can only %v", t.Name, b.Call, t.Can)
+}
+
+func ownersCall(call string) bool { return call == "open" || call == "renew" }
+
+// MayReach refuses a call on any branch that is not the bearer's to make it on.
+func (s *State) MayReach(b Bearer, ids ...branch.ID) *branch.Error {
+	if b.Token == 0 {
+		return nil
+	}
+	if err := s.MayCall(b); err != nil {
+		return err
+	}
+	t, _ := s.tokens.byID.Get(b.Token)
+	under := s.node(t.Under)
+	for _, id := range ids {
+		n := s.node(id)
+		switch {
+		case n == nil: // the call itself finds that it is gone
+		case n != under && t.Under != branch.Main && !n.descendsFrom(under):
+			return branch.ErrDenied.Withf("token %q reaches only %q and its descendants", t.Name, under.Name)
+		case b.Call == "open" && id == branch.Main:
+			return branch.ErrDenied.Withf("main's credentials can change anything, so only the admin token opens it")
+		case ownersCall(b.Call) && n.Maker != t.ID && !slices.Contains(t.Can, b.Call):
+			return branch.ErrDenied.Withf("token %q can %s only the branches that it forked", t.Name, b.Call)
+		}
+	}
+	return nil
+}
+
+// authorize judges the commands that a call begins with. Those that follow from them need no leave.
+func (s *State) authorize(c *Command) *branch.Error {
+	if c.Bearer == nil {
+		return nil
+	}
+	var ids []branch.ID
+	switch {
+	case c.Fork != nil:
+		ids = []branch.ID{c.Fork.Cut.Branch}
+		c.Fork.maker = c.Bearer.Token
+	case c.Renew != nil:
+		ids = s.idsOf(c.Renew.Names)
+	case c.Discard != nil:
+		ids = s.idsOf(c.Discard)
+	case c.Intend != nil && c.Bearer.Call == "diff" && s.inherits(c.Intend.Cut.Branch, c.Intend.Target):
+		ids = []branch.ID{c.Intend.Cut.Branch} // it shows only what the branch wrote, and what that replaced
+	case c.Intend != nil:
+		ids = []branch.ID{c.Intend.Cut.Branch, c.Intend.Target}
+	default:
+		return nil
+	}
+	return s.MayReach(*c.Bearer, ids...)
+}
+
+func (s *State) idsOf(names []string) (ids []branch.ID) {
+	for _, name := range names {
+		if n := s.names[name]; n != nil {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+func (s *State) inherits(id, ancestor branch.ID) bool {
+	n := s.node(id)
+	return n != nil && n.descendsFrom(s.node(ancestor))
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// CreateToken implements api.Tokens.
+func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.TokenReply, err error) {
+	if err := checkToken(r); err != nil {
+		return reply, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	under, err := n.manifest.Lookup(ctx, cmp.Or(r.Under, branch.MainName))
+	if err != nil {
+		return reply, err
+	}
+	token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Branch, Created: time.Now().UnixMilli()}
+	outcome, err := n.manifest.Do(ctx, manifest.Command{Request: manifest.NewRequest(r.RequestID, r), CreateToken: &token})
+	if err != nil {
+		return reply, err
+	}
+	n.manifest.Read(func(s *manifest.State) {
+		reply = api.TokenReply{Token: describeToken(s, *outcome.Token), Secret: s.TokenSecret(outcome.Token.ID)}
+	})
+	return reply, nil
+}
+
+func checkToken(r api.TokenRequest) error {
+	rights := strings.Join(api.Rights(), ", ")
+	switch {
+	case r.Name == "admin" || r.Name != "" && !validName.MatchString(r.Name):
+		return branch.ErrInvalid.Withf("%.220q cannot name a token: use up to 200 letters, digits and _ . / : @ + = -, other than admin", r.Name)
+	case len(r.Can) == 0:
+		return branch.ErrInvalid.Withf("say what the token can do: any of %s", rights)
+	}
+	for _, right := range r.Can {
+		if right != "list" && !slices.Contains(api.Rights(), right) {
+			return branch.ErrInvalid.Withf("%.40q is not a right; the rights are %s", right, rights)
+		}
+	}
+	return nil
+}
+
+// RevokeToken implements api.Tokens.
+func (n *node) RevokeToken(ctx context.Context, r api.TokenRequest) error {
+	if r.Name == "" {
+		return branch.ErrInvalid.Withf("name the token to revoke")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := n.manifest.Do(ctx, manifest.Command{Request: manifest.NewRequest(r.RequestID, r), RevokeToken: r.Name})
+	return err
+}
+
+// Tokens implements api.Tokens.
+func (n *node) Tokens(ctx context.Context) (api.TokensReply, error) {
+	reply := api.TokensReply{Tokens: []api.Token{}}
+	err := n.readManifest(ctx, func(s *manifest.State) error {
+		for _, token := range s.Tokens() {
+			reply.Tokens = append(reply.Tokens, describeToken(s, token))
+		}
+		return nil
+	})
+	return reply, err
+}
+
+func describeToken(s *manifest.State, t manifest.Token) api.Token {
+	return api.Token{Name: t.Name, Can: t.Can, Under: s.Branch(t.Under).Name, Created: time.UnixMilli(t.Created).UTC()}
+}
+
+// admitToken implements control.Admitter.
+func (n *node) admitToken(ctx context.Context, secret, call string) (_ context.Context, issued bool, err error) {
+	bearer := manifest.Bearer{Call: call}
+	n.manifest.Read(func(s *manifest.State) { bearer.Token, issued = s.Issued(secret) })
+	if !issued {
+		return ctx, false, nil
+	}
+	err = n.readManifest(ctx, func(s *manifest.State) error { return refusal(s.MayCall(bearer)) })
+	return manifest.WithBearer(ctx, bearer), true, err
+}
+
+// mayReach refuses the caller a branch that its token does not reach.
+func mayReach(ctx context.Context, s *manifest.State, id branch.ID) error {
+	return refusal(s.MayReach(manifest.BearerOf(ctx), id))
+}
+
+func refusal(err *branch.Error) error {
+	if err == nil {
+		return nil
+	}
+	return err
+}
