@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tinedb/tine/api"
@@ -76,9 +77,18 @@ func (b Branch) S3Endpoint() string {
 }
 
 // Env returns NAME=value for each variable that points stock clients, and a mount, at the branch.
-func (b Branch) Env() []string {
+func (b Branch) Env() []string { return slices.Concat(b.stockEnv(), b.ownEnv(), b.trust()) }
+
+// RelayedEnv is Env for stock clients that reach the doors through two local addresses, without TLS.
+func (b Branch) RelayedEnv(sql, s3 string) []string {
+	relayed := b
+	relayed.Doors.SQL, relayed.Doors.S3, relayed.Doors.TLS = []string{sql}, []string{s3}, false
+	return slices.Concat(relayed.stockEnv(), b.ownEnv(), b.trust())
+}
+
+func (b Branch) stockEnv() []string {
 	host, port, _ := net.SplitHostPort(first(b.Doors.SQL))
-	return append([]string{
+	return []string{
 		"PGHOST=" + host,
 		"PGPORT=" + port,
 		"PGUSER=" + b.Credentials.User,
@@ -97,12 +107,20 @@ func (b Branch) Env() []string {
 		"AWS_DEFAULT_REGION=" + b.Doors.Region,
 		"AWS_ACCESS_KEY_ID=" + b.Credentials.User,
 		"AWS_SECRET_ACCESS_KEY=" + b.Credentials.Secret,
+	}
+}
+
+func (b Branch) ownEnv() []string {
+	return []string{
 		"TINE_BUCKET=" + b.Doors.Bucket,
 		"TINE_BRANCH=" + b.Name,
 		"TINE_USER=" + b.Credentials.User,
 		"TINE_SECRET=" + b.Credentials.Secret,
 		"TINE_FILE_DOORS=" + strings.Join(b.Doors.File, ","),
-	}, b.trust()...)
+		"TINE_SQL_DOORS=" + strings.Join(b.Doors.SQL, ","),
+		"TINE_S3_DOORS=" + strings.Join(b.Doors.S3, ","),
+		"TINE_TLS=" + strconv.FormatBool(b.Doors.TLS),
+	}
 }
 
 // trust hands on the authority that this process trusts, under each name that stock clients know.
@@ -127,12 +145,11 @@ func (b Branch) trust() (env []string) {
 func BranchFromEnv() (b Branch, ok bool) {
 	b.Name = os.Getenv("TINE_BRANCH")
 	b.Credentials = api.Credentials{User: os.Getenv("TINE_USER"), Secret: os.Getenv("TINE_SECRET")}
-	scheme, s3, _ := strings.Cut(os.Getenv("AWS_ENDPOINT_URL"), "://")
 	b.Doors = api.Doors{
-		SQL:      []string{net.JoinHostPort(os.Getenv("PGHOST"), os.Getenv("PGPORT"))},
-		S3:       []string{s3},
+		SQL:      strings.Split(os.Getenv("TINE_SQL_DOORS"), ","),
+		S3:       strings.Split(os.Getenv("TINE_S3_DOORS"), ","),
 		File:     strings.Split(os.Getenv("TINE_FILE_DOORS"), ","),
-		TLS:      scheme == "https",
+		TLS:      os.Getenv("TINE_TLS") == "true",
 		Database: os.Getenv("PGDATABASE"),
 		Bucket:   os.Getenv("TINE_BUCKET"),
 		Region:   os.Getenv("AWS_REGION"),

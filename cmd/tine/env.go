@@ -24,13 +24,17 @@ func init() {
 			if err != nil {
 				return err
 			}
+			environ, err := environment(cmd, b)
+			if err != nil {
+				return err
+			}
 			variables := map[string]string{}
-			for _, entry := range b.Env() {
+			for _, entry := range environ {
 				name, value, _ := strings.Cut(entry, "=")
 				variables[name] = value
 			}
 			return report(cmd, variables, func(w io.Writer) {
-				fmt.Fprint(w, shell.Exports(b.Env()))
+				fmt.Fprint(w, shell.Exports(environ))
 				for _, name := range client.Overriding() {
 					if _, set := os.LookupEnv(name); set {
 						fmt.Fprintln(w, "unset", name)
@@ -39,6 +43,7 @@ func init() {
 			})
 		},
 	}
+	doorsFlag(cmd)
 	jsonFlag(cmd)
 	root.AddCommand(cmd)
 }

@@ -30,6 +30,10 @@ func init() {
 			if err != nil {
 				return err
 			}
+			environ, err := environment(cmd, b)
+			if err != nil {
+				return err
+			}
 			dir, err := os.MkdirTemp("", "tine-run-")
 			if err != nil {
 				return err
@@ -42,9 +46,10 @@ func init() {
 				return err
 			}
 			defer mounted.Close()
-			return runIn(b, mounted.Dir, args[1:])
+			return runIn(environ, mounted.Dir, args[1:])
 		},
 	}
+	doorsFlag(cmd)
 	cmd.Flags().SetInterspersed(false)
 	root.AddCommand(cmd)
 }
@@ -59,9 +64,9 @@ func withoutDashes(args []string) []string {
 }
 
 // runIn ends as the command does, with a shell's statuses for one that is killed or cannot be run.
-func runIn(b client.Branch, dir string, args []string) error {
+func runIn(environ []string, dir string, args []string) error {
 	command := exec.Command(args[0], args[1:]...)
-	command.Dir, command.Env = dir, append(append(client.WithoutAdmin(os.Environ()), b.Env()...), "PWD="+dir)
+	command.Dir, command.Env = dir, append(append(client.WithoutAdmin(os.Environ()), environ...), "PWD="+dir)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// The kernel's idea of the parent is the thread that forked.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -94,6 +94,7 @@ func (n *node) openDoors() error {
 	if err := cmp.Or(sqlErr, s3Err, fileErr); err != nil {
 		return err
 	}
+	sqlSocket, s3Socket, fileSocket = gated{sqlSocket, n}, gated{s3Socket, n}, gated{fileSocket, n}
 
 	sql := sqldoor.New(sqldoor.Config{
 		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter},

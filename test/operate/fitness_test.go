@@ -51,16 +51,16 @@ func (s *site) createNotes() {
 func TestANodeThatLosesTheDatabaseHandsOver(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
-	var relays []*relay
+	var routes []*route
 	for i := range 3 {
-		relays = append(relays, startRelay(t, s.database.Listen))
+		routes = append(routes, startRoute(t, s.database.Listen))
 		relayed := s.database
-		relayed.Listen = relays[i].Addr().String()
+		relayed.Listen = routes[i].Addr().String()
 		s.start(i, "--database", relayed.URL())
 	}
 	s.awaitServing()
 	s.createNotes()
-	for i, r := range relays {
+	for i, r := range routes {
 		thaw := r.freeze()
 		s.standsAside(i)
 		thaw()

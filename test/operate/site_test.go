@@ -167,10 +167,12 @@ func (s *site) logs() (text string) {
 	return text
 }
 
-func (s *site) try(args ...string) cluster.Result {
+func (s *site) try(args ...string) cluster.Result { return s.tryProgram(s.bin, args...) }
+
+func (s *site) tryProgram(program string, args ...string) cluster.Result {
 	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, s.bin, args...)
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = append(os.Environ(), "TINE_URL="+s.urls(), "TINE_TOKEN="+s.token, "AWS_EC2_METADATA_DISABLED=true")
 	return cluster.Run(s.t, cmd)
 }

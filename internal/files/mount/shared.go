@@ -10,13 +10,12 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/daemon"
 	"github.com/tinedb/tine/internal/base/retry"
 )
 
@@ -65,7 +64,7 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 		mounted, err := handOver(ctx, addr, message, fd)
 		if errors.Is(err, unix.ECONNREFUSED) && starts < maxStarts {
 			starts++
-			if err = startServer(addr, program, env); err == nil || errors.Is(err, unix.EADDRINUSE) {
+			if err = daemon.Start(addr, env, program, ServerCommand); err == nil || errors.Is(err, unix.EADDRINUSE) {
 				err = unix.EAGAIN
 			}
 		}
@@ -91,28 +90,6 @@ func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	}
 	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), slices.Sorted(slices.Values(r.Doors.File)), r.Doors.TLS))
 	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
-}
-
-// startServer binds the socket for the new process, so that of several callers only one starts it.
-func startServer(addr *net.UnixAddr, program string, env []string) error {
-	listener, err := net.ListenUnix(socketType, addr)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	socket, err := listener.File()
-	if err != nil {
-		return err
-	}
-	defer socket.Close()
-	cmd := exec.Command(program, ServerCommand)
-	cmd.Dir, cmd.Env, cmd.ExtraFiles = "/", env, []*os.File{socket}
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	go func() { _ = cmd.Wait() }()
-	return nil
 }
 
 type reply struct {
@@ -152,21 +129,6 @@ func handOver(ctx context.Context, addr *net.UnixAddr, r handed, fd int) (*Mount
 	return &Mounted{Dir: r.Dir, PID: answer.PID}, nil
 }
 
-// checkPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.
 func checkPeer(conn *net.UnixConn) (pid int, err error) {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0, err
-	}
-	var peer *unix.Ucred
-	if closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) }); closed != nil {
-		return 0, closed
-	}
-	if err != nil {
-		return 0, err
-	}
-	if int(peer.Uid) != os.Geteuid() {
-		return 0, fmt.Errorf("user %d holds the mount process's socket; use 'tine mount --foreground'", peer.Uid)
-	}
-	return int(peer.Pid), nil
+	return daemon.CheckPeer(conn, "use 'tine mount --foreground'")
 }

@@ -1,0 +1,58 @@
+// Package daemon starts the processes that serve all of one user's commands on a machine.
+//
+// Each is found at an abstract socket, which leaves nothing behind when its process dies.
+package daemon
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Start runs a program in a session of its own, with the listening socket as descriptor 3.
+// It binds the socket first, so of several callers only one starts it; the rest get EADDRINUSE.
+func Start(addr *net.UnixAddr, env []string, program string, args ...string) error {
+	listener, err := net.ListenUnix(addr.Net, addr)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	socket, err := listener.File()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	cmd := exec.Command(program, args...)
+	cmd.Dir, cmd.Env, cmd.ExtraFiles = "/", env, []*os.File{socket}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	go func() { _ = cmd.Wait() }()
+	return nil
+}
+
+// CheckPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.
+// The error ends with the advice.
+func CheckPeer(conn *net.UnixConn, advice string) (pid int, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var peer *unix.Ucred
+	closed := raw.Control(func(fd uintptr) { peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED) })
+	if closed != nil {
+		return 0, closed
+	}
+	if err != nil {
+		return 0, err
+	}
+	if int(peer.Uid) != os.Geteuid() {
+		return 0, fmt.Errorf("user %d holds the socket; %s", peer.Uid, advice)
+	}
+	return int(peer.Pid), nil
+}

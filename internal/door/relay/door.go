@@ -1,0 +1,138 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+const (
+	probeEvery   = time.Second
+	probeTimeout = 3 * time.Second
+	// hopelessAfter is how long a door may be silent before its clients are cut off even though no other answers.
+	hopelessAfter = 30 * time.Second
+)
+
+// door is one node's SQL or S3 door, and the connections that are relayed to it.
+// It is probed for as long as it has any, or is silent.
+type door struct {
+	protocol protocol
+	address  string
+	tls      *tls.Config // nil without TLS
+
+	mu      sync.Mutex
+	conns   map[net.Conn]struct{}
+	others  []*door // that serve the same clients
+	silent  bool
+	watched bool
+}
+
+// dial returns a connection that is ready for a client's first byte.
+func (d *door) dial(ctx context.Context) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", d.address)
+	if err != nil {
+		return nil, err
+	}
+	spare := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	opened, err := d.protocol.open(conn, d.tls)
+	if !spare() || err != nil {
+		_ = conn.Close()
+		return nil, fmt.Errorf("%s does not answer: %w", d.address, cmp.Or(ctx.Err(), err))
+	}
+	return opened, nil
+}
+
+// probe reports whether the node's process answers. That its kernel accepts a connection shows too little.
+func (d *door) probe(ctx context.Context) bool {
+	conn, err := d.dial(ctx)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	return conn.SetDeadline(time.Now().Add(probeTimeout)) == nil && d.protocol.ping(conn) == nil
+}
+
+func (d *door) isSilent() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.silent
+}
+
+// note records the outcome of a dial for a client, and makes sure that the door is watched.
+func (d *door) note(ctx context.Context, conn net.Conn, others []*door) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.silent, d.others = conn == nil, others
+	if conn != nil {
+		d.conns[conn] = struct{}{}
+	}
+	if !d.watched {
+		d.watched = true
+		go d.watch(ctx)
+	}
+}
+
+func (d *door) release(conn net.Conn) {
+	_ = conn.Close()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.conns, conn)
+}
+
+// watch cuts the door's connections when it falls silent, so that their clients try again
+// where they would hang. A cluster that is slow everywhere is given longer.
+func (d *door) watch(ctx context.Context) {
+	heard := time.Now()
+	for retry.Sleep(ctx, probeEvery) {
+		answers := d.probe(ctx)
+		if answers {
+			heard = time.Now()
+		}
+		cut := !answers && (time.Since(heard) > hopelessAfter || d.anotherAnswers(ctx))
+		if !d.review(answers, cut, time.Since(heard) > 10*hopelessAfter) {
+			return
+		}
+	}
+}
+
+func (d *door) anotherAnswers(ctx context.Context) bool {
+	d.mu.Lock()
+	others := d.others
+	d.mu.Unlock()
+	answers := make(chan bool, len(others))
+	for _, other := range others {
+		go func() { answers <- other != d && other.probe(ctx) }()
+	}
+	for range others {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+// review acts on a probe, and reports whether the door still needs watching.
+func (d *door) review(answers, cut, forgotten bool) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.silent = !answers
+	if cut {
+		for conn := range d.conns {
+			if tlsConn, ok := conn.(*tls.Conn); ok { // whose Close would wait to say goodbye
+				conn = tlsConn.NetConn()
+			}
+			_ = conn.Close()
+		}
+	}
+	d.watched = len(d.conns) > 0 || d.silent && !forgotten
+	d.silent = d.silent && d.watched
+	return d.watched
+}

@@ -1,0 +1,206 @@
+// Package relay gives stock clients one address that outlives any node.
+//
+// A machine that dies closes no connection, and most drivers take one address and set no timeout.
+// So a process on the clients' own machine listens on loopback, passes each connection to a door that
+// answers, and cuts it when that door falls silent. It reads nothing of what it passes, and repeats
+// nothing: a client sees a broken connection, as after a restart, and its retry reaches another node.
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+// Kind is a kind of door.
+type Kind string
+
+// The doors that stock clients use. Mounts find another file door by themselves.
+const (
+	SQL Kind = "sql"
+	S3  Kind = "s3"
+)
+
+// Route asks for a local address that leads to some doors.
+type Route struct {
+	Kind      Kind
+	Doors     []string // the first is used while it answers
+	TLS       bool
+	Authority []byte // in PEM; empty for the system's
+}
+
+// A route's port follows from its first door, so a relay that is started again takes up its old addresses.
+// The range is below that from which Linux picks the ports of outgoing connections.
+const firstPort, ports, portTries = 10000, 10000, 100
+
+// Relay is one machine's local addresses.
+type Relay struct {
+	ctx context.Context
+
+	mu        sync.Mutex
+	doors     map[string]*door
+	entrances map[*door]*entrance
+
+	open atomic.Int64 // connections
+	used atomic.Int64 // when one last ended or a route was asked for, in Unix seconds
+}
+
+// entrance is the local address of one first door.
+type entrance struct {
+	net.Listener
+	doors atomic.Pointer[[]*door]
+}
+
+// New returns a Relay that works until ctx ends.
+func New(ctx context.Context) *Relay {
+	r := &Relay{ctx: ctx, doors: map[string]*door{}, entrances: map[*door]*entrance{}}
+	r.used.Store(time.Now().Unix())
+	return r
+}
+
+// Idle returns for how long nobody has used the relay.
+func (r *Relay) Idle() time.Duration {
+	if r.open.Load() > 0 {
+		return 0
+	}
+	return time.Since(time.Unix(r.used.Load(), 0))
+}
+
+// Open returns the route's local address. Routes with the same first door share one, and the latest names the other doors.
+func (r *Relay) Open(route Route) (string, error) {
+	if protocols[route.Kind] == nil || len(route.Doors) == 0 {
+		return "", fmt.Errorf("no %q door to relay to", route.Kind)
+	}
+	r.used.Store(time.Now().Unix())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var doors []*door
+	for _, address := range route.Doors {
+		d, err := r.door(route, address)
+		if err != nil {
+			return "", err
+		}
+		doors = append(doors, d)
+	}
+	e := r.entrances[doors[0]]
+	if e != nil {
+		e.doors.Store(&doors)
+		return e.Addr().String(), nil
+	}
+	listener, err := listen(route.Doors[0])
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(r.ctx, func() { _ = listener.Close() })
+	e = &entrance{Listener: listener}
+	e.doors.Store(&doors)
+	r.entrances[doors[0]] = e
+	go r.accept(e)
+	return e.Addr().String(), nil
+}
+
+func (r *Relay) door(route Route, address string) (*door, error) {
+	name := fmt.Sprint(route.Kind, " ", address, route.TLS, route.Authority)
+	if d := r.doors[name]; d != nil {
+		return d, nil
+	}
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	d := &door{protocol: protocols[route.Kind], address: address, conns: map[net.Conn]struct{}{}}
+	if route.TLS {
+		d.tls = &tls.Config{ServerName: host}
+	}
+	if route.TLS && len(route.Authority) > 0 {
+		d.tls.RootCAs = x509.NewCertPool()
+		d.tls.RootCAs.AppendCertsFromPEM(route.Authority)
+	}
+	r.doors[name] = d
+	return d, nil
+}
+
+func listen(door string) (listener net.Listener, err error) {
+	start := crc32.ChecksumIEEE([]byte(door)) % ports
+	for try := range uint32(portTries) {
+		listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+(start+try)%ports))
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			break
+		}
+	}
+	return listener, err
+}
+
+func (r *Relay) accept(e *entrance) {
+	for r.ctx.Err() == nil {
+		client, err := e.Accept()
+		if err != nil { // descriptors may have run out
+			retry.Sleep(r.ctx, 100*time.Millisecond)
+			continue
+		}
+		r.open.Add(1)
+		go func() {
+			if err := r.pass(client, *e.doors.Load()); err != nil {
+				slog.Warn("could not relay a connection", "error", err)
+			}
+			_ = client.Close()
+			r.used.Store(time.Now().Unix())
+			r.open.Add(-1)
+		}()
+	}
+}
+
+// pass joins a client to the first of the doors that answers, until the door's side ends.
+func (r *Relay) pass(client net.Conn, doors []*door) error {
+	read, err := doors[0].protocol.greet(client)
+	if err != nil {
+		return nil // the client has gone
+	}
+	d, conn, err := r.connect(doors)
+	if err != nil {
+		return err
+	}
+	defer d.release(conn)
+	go func() {
+		if _, err := conn.Write(read); err == nil {
+			_, _ = io.Copy(conn, client)
+		}
+		_ = conn.(interface{ CloseWrite() error }).CloseWrite()
+	}()
+	_, _ = io.Copy(client, conn)
+	return nil
+}
+
+func (r *Relay) connect(doors []*door) (*door, net.Conn, error) {
+	var heard, silent []*door
+	for _, d := range doors {
+		if d.isSilent() {
+			silent = append(silent, d)
+		} else {
+			heard = append(heard, d)
+		}
+	}
+	var failures []error
+	for _, d := range slices.Concat(heard, silent) {
+		conn, err := d.dial(r.ctx)
+		d.note(r.ctx, conn, doors)
+		if err == nil {
+			return d, conn, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, nil, errors.Join(failures...)
+}

@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/daemon"
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+// ServerCommand is the argument that makes the tine program call Serve.
+const ServerCommand = "relay-server"
+
+const (
+	// lifetime is how long the process outlives its last use. It cannot know who still has its addresses.
+	lifetime   = 7 * 24 * time.Hour
+	answerWait = 10 * time.Second
+	advice     = "use --doors direct"
+)
+
+type reply struct {
+	Addresses []string
+	Error     string
+}
+
+// The name has the version of the messages, since the process outlives an upgrade.
+func socket() *net.UnixAddr {
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprint("@tine-relay1-", os.Geteuid())}
+}
+
+// Ask returns a local address for each route, from this user's relay process.
+// If none is running it starts one from program, the tine binary, with env.
+func Ask(program string, env []string, routes ...Route) ([]string, error) {
+	conn, err := net.DialUnix("unix", nil, socket())
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		err = daemon.Start(socket(), env, program, ServerCommand)
+		if err == nil || errors.Is(err, syscall.EADDRINUSE) {
+			conn, err = dialStarted()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	if _, err := daemon.CheckPeer(conn, advice); err != nil {
+		return nil, err
+	}
+	var answer reply
+	err = errors.Join(conn.SetDeadline(time.Now().Add(answerWait)), json.NewEncoder(conn).Encode(routes), json.NewDecoder(conn).Decode(&answer))
+	if err == nil && answer.Error != "" {
+		err = errors.New(answer.Error)
+	}
+	return answer.Addresses, err
+}
+
+// dialStarted waits out the moment between another command's binding the socket and its listening there.
+func dialStarted() (conn *net.UnixConn, err error) {
+	for range 100 {
+		conn, err = net.DialUnix("unix", nil, socket())
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return conn, err
+}
+
+// Serve answers Ask on the socket that the process was started with, until ctx ends or it has long been unused.
+func Serve(ctx context.Context) error {
+	listener, err := net.FileListener(os.NewFile(3, "socket"))
+	if err != nil {
+		return err
+	}
+	r := New(ctx)
+	go func() {
+		for r.ctx.Err() == nil {
+			conn, err := listener.Accept()
+			if err != nil {
+				retry.Sleep(ctx, 100*time.Millisecond)
+				continue
+			}
+			go r.answer(conn.(*net.UnixConn))
+		}
+	}()
+	for r.Idle() < lifetime {
+		if !retry.Sleep(ctx, time.Minute) {
+			break
+		}
+	}
+	return nil
+}
+
+func (r *Relay) answer(conn *net.UnixConn) {
+	defer conn.Close()
+	var routes []Route
+	if _, err := daemon.CheckPeer(conn, advice); err != nil || json.NewDecoder(conn).Decode(&routes) != nil {
+		return
+	}
+	var answer reply
+	for _, route := range routes {
+		address, err := r.Open(route)
+		if err != nil {
+			answer.Error = err.Error()
+		}
+		answer.Addresses = append(answer.Addresses, address)
+	}
+	_ = json.NewEncoder(conn).Encode(answer)
+}
