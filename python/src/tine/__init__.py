@@ -8,7 +8,7 @@ with tine.Client().fork(count=16, ttl=600) as group:
 from ._async import AsyncBranch, AsyncClient, AsyncGroup
 from ._client import Branch, Client, Group
 from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, TineError, Unavailable
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, MergeResult
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, MergeResult, Token
 
 __all__ = [
     "Access",
@@ -33,5 +33,6 @@ __all__ = [
     "MergeResult",
     "NotFound",
     "TineError",
+    "Token",
     "Unavailable",
 ]

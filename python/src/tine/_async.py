@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._client import Branch, Client, Duration, Group
-from ._types import BranchInfo, Choice, Diff, Exclusion, Json, MergeResult
+from ._types import BranchInfo, Choice, Diff, Exclusion, Json, MergeResult, Token
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -107,6 +107,15 @@ class AsyncClient:
 
     async def discard(self, *names: str) -> None:
         await _call(self._client.discard, *names)
+
+    async def create_token(self, can: Iterable[str], *, under: str | None = None, name: str | None = None) -> Token:
+        return await _call(self._client.create_token, can, under=under, name=name)
+
+    async def tokens(self) -> builtins.list[Token]:
+        return await _call(self._client.tokens)
+
+    async def revoke_token(self, name: str) -> None:
+        await _call(self._client.revoke_token, name)
 
     async def status(self) -> Json:
         return await _call(self._client.status)

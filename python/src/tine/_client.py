@@ -15,7 +15,7 @@ from typing import Any, Self
 
 from ._errors import TineError
 from ._transport import Transport
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, Json, MergeResult, decode
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, Json, MergeResult, Token, decode
 
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
@@ -105,6 +105,19 @@ class Client:
     def discard(self, *names: str) -> None:
         """Discards branches, if they exist. Their descendants live on."""
         self._change("discard", branches=names)
+
+    def create_token(self, can: Iterable[str], *, under: str | None = None, name: str | None = None) -> Token:
+        """Makes a token that can make only those calls, on only the branch `under` and its descendants."""
+        reply = self._change("create-token", can=[*can], under=under, name=name)
+        return decode(Token, reply, secret=reply["token"])
+
+    def tokens(self) -> builtins.list[Token]:
+        """The tokens, oldest first, without their secrets."""
+        return [decode(Token, token) for token in self._transport.call("tokens", {})["tokens"]]
+
+    def revoke_token(self, name: str) -> None:
+        """Ends a token at once."""
+        self._change("revoke-token", name=name)
 
     def status(self) -> Json:
         """Nodes, stores and merges, as `tine status --json` prints them."""

@@ -83,6 +83,16 @@ class Access:
 
 
 @dataclass(frozen=True)
+class Token:
+    """A token with fewer rights than the admin's. Only a new one has its `secret`."""
+
+    name: str
+    can: list[str]
+    under: str
+    secret: str = field(default="", repr=False)
+
+
+@dataclass(frozen=True)
 class Change:
     """One changed row, file or object. `before` and `after` are its columns or metadata."""
 
