@@ -18,10 +18,12 @@ import (
 
 const (
 	blockSize = 4096
-	// padding is how many zeros go with a write that passes the file's end.
+	// padding is how many zeros go with a write that passes all that has been written.
 	padding = 512 << 10
 	// An append of bulk bytes gets none: it would pay more for them than for growing the file.
 	bulk = padding / 4
+	// reserve is how far the file is lengthened at once. The kernel makes a write past its end wait, even in the queue.
+	reserve = 4 << 20
 )
 
 // File is a new file that one goroutine appends to. Zeros may follow what was
@@ -29,11 +31,12 @@ const (
 //
 // Invariant: buffer starts with the bytes of the file's last, partial block, and is zero after them.
 type File struct {
-	file   *os.File
-	queue  *queue // nil where the kernel or the file system refuses one
-	buffer []byte
-	size   int64 // of what was appended
-	padded int64 // of the file
+	file     *os.File
+	queue    *queue // nil where the kernel or the file system refuses one
+	buffer   []byte
+	size     int64 // of what was appended
+	padded   int64 // of what has been written, zeros included
+	reserved int64 // of the file
 }
 
 var warned sync.Once
@@ -73,7 +76,7 @@ func (f *File) Append(data []byte) (err error) {
 		copy(blocks, f.buffer[:kept])
 	}
 	copy(blocks[kept:], data)
-	if grows || f.queue == nil {
+	if f.queue == nil || grows && !f.reserveThrough(offset+int64(length)) {
 		_, err = f.file.WriteAt(blocks[:length], offset)
 	} else {
 		err = f.queue.write(blocks[:length], offset)
@@ -82,6 +85,14 @@ func (f *File) Append(data []byte) (err error) {
 	kept = copy(f.buffer, blocks[end-end%blockSize:end])
 	clear(f.buffer[kept:min(end, len(f.buffer))])
 	return err
+}
+
+// reserveThrough reports whether the file is, or could be made, that long. What it gains reads as zeros.
+func (f *File) reserveThrough(end int64) bool {
+	if end > f.reserved && unix.Fallocate(int(f.file.Fd()), 0, f.reserved, end+reserve-f.reserved) == nil {
+		f.reserved = end + reserve
+	}
+	return end <= f.reserved
 }
 
 // Close leaves the padding in place.
