@@ -129,7 +129,7 @@ type ListReply struct {
 	Next     uint64   `json:"next,omitempty"`
 }
 
-// DiffRequest asks what a branch has changed since it left an ancestor.
+// DiffRequest asks what a branch has changed since it left an ancestor, or how it differs from any other branch or snapshot.
 type DiffRequest struct {
 	Branch  string `json:"branch"`
 	Against string `json:"against,omitempty"` // default: the nearest live ancestor
@@ -144,7 +144,7 @@ type DiffReply struct {
 	Counts  map[Store]int `json:"counts"`
 }
 
-// MergeRequest merges a branch into an ancestor.
+// MergeRequest merges a branch into any other, from their common base.
 type MergeRequest struct {
 	RequestID string      `json:"request_id,omitempty"`
 	Branch    string      `json:"branch"`
@@ -153,10 +153,20 @@ type MergeRequest struct {
 	Combine   bool        `json:"combine,omitempty"` // join edits to different lines and columns, and both sides' git commits
 	Exclude   []Exclusion `json:"exclude,omitempty"`
 	Choices   []Choice    `json:"choices,omitempty"`
+
+	Since  string            `json:"since,omitempty"` // an ancestor or snapshot; only what changed after it lands
+	Labels map[string]string `json:"labels,omitempty"`
+	// AfterMerge fails the merge as "overtaken" unless it is the id of the target's latest, or zero if that has taken none.
+	AfterMerge *uint64 `json:"after_merge,omitempty"`
+	// KeepSeconds is how long the merge can be reverted, in place of the node's setting. Zero keeps nothing.
+	KeepSeconds *float64 `json:"keep_seconds,omitempty"`
 }
 
 // MergeReply is the outcome of a merge. A dry run never lands; it would have if Conflicts is empty.
 type MergeReply struct {
+	ID        uint64        `json:"id,omitempty"` // in the target's log, if it landed
+	Reverts   uint64        `json:"reverts,omitempty"`
+	Carries   []string      `json:"carries,omitempty"` // the ancestors of Branch whose changes it brings too
 	Branch    string        `json:"branch"`
 	Into      string        `json:"into"`
 	Landed    bool          `json:"landed"`

@@ -15,6 +15,8 @@ type Service interface {
 	List(context.Context, ListRequest) (ListReply, error)
 	Diff(context.Context, DiffRequest) (DiffReply, error)
 	Merge(context.Context, MergeRequest) (MergeReply, error)
+	Log(context.Context, LogRequest) (LogReply, error)
+	Revert(context.Context, RevertRequest) (MergeReply, error)
 	Status(context.Context) (Status, error)
 	Rescan(context.Context, RescanRequest) (RescanReply, error)
 	Detach(context.Context, DetachRequest) (DetachReply, error)

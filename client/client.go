@@ -34,6 +34,7 @@ var (
 	ErrReadOnly    = branch.ErrReadOnly
 	ErrLimit       = branch.ErrLimit
 	ErrUnsupported = branch.ErrUnsupported
+	ErrOvertaken   = branch.ErrOvertaken
 	ErrBusy        = branch.ErrBusy
 	ErrUnavailable = branch.ErrUnavailable
 )
@@ -159,10 +160,21 @@ func (c *Client) Diff(ctx context.Context, request api.DiffRequest) (api.DiffRep
 	return call[api.DiffReply](ctx, c, "diff", request)
 }
 
-// Merge merges a branch into an ancestor. A refusal is not an error: the reply lists the conflicts.
+// Merge merges a branch into another. A refusal is not an error: the reply lists the conflicts.
 func (c *Client) Merge(ctx context.Context, request api.MergeRequest) (api.MergeReply, error) {
 	request.RequestID = cmp.Or(request.RequestID, rand.Text())
 	return call[api.MergeReply](ctx, c, "merge", request)
+}
+
+// Log returns one page of the merges that a branch has taken, newest first.
+func (c *Client) Log(ctx context.Context, request api.LogRequest) (api.LogReply, error) {
+	return call[api.LogReply](ctx, c, "log", request)
+}
+
+// Revert undoes a merge. As with Merge, a refusal is not an error.
+func (c *Client) Revert(ctx context.Context, request api.RevertRequest) (api.MergeReply, error) {
+	request.RequestID = cmp.Or(request.RequestID, rand.Text())
+	return call[api.MergeReply](ctx, c, "revert", request)
 }
 
 // Status describes the cluster.

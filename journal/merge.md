@@ -36,7 +36,7 @@ Two consequences took some thought.
   or settled for the target, is not offered again. That is what git does with a resolved conflict.
 
 Main's receipts go when no branch could still bring those versions. Other targets keep theirs for life,
-because their own merges pass that knowledge on.
+because their own merges pass that knowledge on. [merging-anywhere.md](merging-anywhere.md) takes the rule to targets that are not ancestors.
 
 ## How it lands
 

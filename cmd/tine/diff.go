@@ -26,7 +26,7 @@ func init() {
 			return report(cmd, reply, func(w io.Writer) { printDiff(w, reply) })
 		}),
 	}
-	branchFlag(cmd, &request.Against, "against", "the ancestor to compare with (default the nearest live one)")
+	branchFlag(cmd, &request.Against, "against", "the branch or snapshot to compare with (default the nearest live ancestor)")
 	atLeast(cmd.Flags(), &request.Limit, "limit", 1000, 1, "the most changes to list for each store")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,46 +17,76 @@ import (
 
 const refused = exitStatus(3)
 
+// landingFlags are those that merge and revert share.
+type landingFlags struct {
+	dryRun         bool
+	exclude        []string
+	choose, labels pairs
+	requestID      string
+}
+
+func (f *landingFlags) declare(cmd *cobra.Command) {
+	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "report the outcome, and change nothing")
+	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
+	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
+	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
+	requestIDFlag(cmd, &f.requestID)
+	jsonFlag(cmd)
+}
+
+// land makes a call with the exclusions and choices, and reports its outcome.
+func (f *landingFlags) land(cmd *cobra.Command, call func([]api.Exclusion, []api.Choice) (api.MergeReply, error)) error {
+	exclusions, badExclusion := parseExclusions(f.exclude)
+	choices, badChoice := parseChoices(f.choose)
+	if err := cmp.Or(badExclusion, badChoice); err != nil {
+		return err
+	}
+	reply, err := call(exclusions, choices)
+	if err != nil {
+		return err
+	}
+	if err := report(cmd, reply, func(w io.Writer) { printMerge(w, reply) }); err != nil {
+		return err
+	}
+	if len(reply.Conflicts) > 0 {
+		return refused
+	}
+	return nil
+}
+
 func init() {
 	var (
 		request api.MergeRequest
-		exclude []string
-		choose  pairs
+		flags   landingFlags
+		after   uint64
+		keep    time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:               "merge BRANCH",
-		Short:             "Merge a branch into an ancestor, in every store or in none",
-		Long:              "Merge a branch into an ancestor, in every store or in none.\nExits 0 if it landed, 3 if it was refused for conflicts, and 1 on any other failure.",
+		Short:             "Merge a branch into another, in every store or in none",
+		Long:              "Merge a branch into another, in every store or in none.\nExits 0 if it landed, 3 if it was refused for conflicts, and 1 on any other failure.",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeBranches,
-		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
-			request.Branch = args[0]
-			if request.Exclude, err = parseExclusions(exclude); err != nil {
-				return err
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
+			request.RequestID, request.Branch, request.DryRun, request.Labels = flags.requestID, args[0], flags.dryRun, flags.labels
+			if cmd.Flags().Changed("after-merge") {
+				request.AfterMerge = &after
 			}
-			if request.Choices, err = parseChoices(choose); err != nil {
-				return err
+			if cmd.Flags().Changed("keep") {
+				request.KeepSeconds = new(keep.Seconds())
 			}
-			reply, err := c.Merge(cmd.Context(), request)
-			if err != nil {
-				return err
-			}
-			if err := report(cmd, reply, func(w io.Writer) { printMerge(w, reply) }); err != nil {
-				return err
-			}
-			if len(reply.Conflicts) > 0 {
-				return refused
-			}
-			return nil
+			return flags.land(cmd, func(exclude []api.Exclusion, choices []api.Choice) (api.MergeReply, error) {
+				request.Exclude, request.Choices = exclude, choices
+				return c.Merge(cmd.Context(), request)
+			})
 		}),
 	}
-	branchFlag(cmd, &request.Into, "into", "the ancestor to merge into (default the nearest live one)")
-	cmd.Flags().BoolVar(&request.DryRun, "dry-run", false, "report the outcome, and change nothing")
+	branchFlag(cmd, &request.Into, "into", "the branch to merge into (default the nearest live ancestor)")
+	branchFlag(cmd, &request.Since, "since", "land only what changed after this ancestor or snapshot")
 	cmd.Flags().BoolVar(&request.Combine, "combine", false, "join edits to different lines of a text file or columns of a row, and keep both sides' git commits")
-	cmd.Flags().StringArrayVar(&exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
-	cmd.Flags().Var(&choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
-	requestIDFlag(cmd, &request.RequestID)
-	jsonFlag(cmd)
+	cmd.Flags().Uint64Var(&after, "after-merge", 0, "fail unless the target's latest merge has this `id`, or 0 for none")
+	cmd.Flags().DurationVar(&keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
+	flags.declare(cmd)
 	root.AddCommand(cmd)
 }
 
@@ -82,6 +114,10 @@ func parseChoices(sides pairs) (choices []api.Choice, _ error) {
 }
 
 func printMerge(w io.Writer, merge api.MergeReply) {
+	defer printCarried(w, merge)
+	if merge.Reverts != 0 {
+		merge.Branch = fmt.Sprint("the revert of ", merge.Reverts)
+	}
 	switch {
 	case merge.Landed:
 		fmt.Fprintf(w, "merged %s into %s: %s\n", merge.Branch, merge.Into, formatCounts(merge.Counts))
@@ -92,11 +128,18 @@ func printMerge(w io.Writer, merge api.MergeReply) {
 		for _, conflict := range merge.Conflicts {
 			printConflict(w, conflict)
 		}
-		fmt.Fprintln(w, "\nMerge again with --choose ID=ours or ID=theirs for each conflict, or with --exclude.")
+		fmt.Fprintln(w, "\nTry again with --choose ID=ours or ID=theirs for each conflict, or with --exclude.")
 		return
 	}
 	for _, joined := range merge.Joined {
 		fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("joined %-7s %-7s %s  %s", joined.Kind, joined.Store, formatKey(joined.Table, joined.Key), printable(joined.Detail))))
+	}
+}
+
+func printCarried(w io.Writer, merge api.MergeReply) {
+	if len(merge.Carries) > 0 {
+		fmt.Fprintf(w, "this merge also carries the changes that %s inherited from %s; --since %s leaves them out\n",
+			merge.Branch, strings.Join(merge.Carries, " and "), merge.Carries[0])
 	}
 }
 

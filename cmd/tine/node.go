@@ -64,6 +64,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	flags.StringVar(&c.Objects, "objects", "", "the object store's `URL`")
 	flags.StringVar(&c.Bucket, "bucket", "", "the bucket's name, as S3 clients give it")
 	flags.StringVar(&c.Region, "region", "", "the bucket's region, as S3 clients give it")
+	flags.StringVar(&c.RevertWindow, "revert-window", "", "the `duration` for which a merge can be reverted (default $TINE_REVERT_WINDOW, or 24h)")
 	flags.IntVar(&c.Shards, "shards", 0, "index shards; fixed when the cluster is founded")
 	flags.IntVar(&c.PoolSize, "pool-size", 0, "connections to PostgreSQL for branch SQL")
 	flags.Int64Var(&c.MemoryBytes, "memory-bytes", 0, "this node's memory budget")
@@ -93,6 +94,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 		c.Database = cmp.Or(c.Database, os.Getenv("TINE_DATABASE"))
 		c.Files = cmp.Or(c.Files, os.Getenv("TINE_FILES"))
 		c.Objects = cmp.Or(c.Objects, os.Getenv("TINE_OBJECTS"))
+		c.RevertWindow = cmp.Or(c.RevertWindow, os.Getenv("TINE_REVERT_WINDOW"))
 		return c, nil
 	}
 }

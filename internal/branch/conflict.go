@@ -19,6 +19,9 @@ const (
 	TreeShape   ConflictKind = "tree_shape"
 )
 
+// BuiltOnOmitted is the detail of a conflict that Merge.Since causes.
+const BuiltOnOmitted = "the source changed this on top of a change that the merge leaves out"
+
 // MaxConflicts bounds the conflicts that one store lists in a report.
 const MaxConflicts = 1000
 
@@ -89,5 +92,7 @@ type Staging struct {
 	Changes   int
 	Schema    int // changes to the database's schema, which rows carry along
 	Conflicts []Conflict
+	Carried   []ID // the source's ancestors whose changes it brings too
+	Written   Written
 	Joined    []Joined
 }

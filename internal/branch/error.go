@@ -25,6 +25,8 @@ var (
 	ErrReadOnly    = &Error{"read_only", "a snapshot cannot be written; fork it first"}
 	ErrLimit       = &Error{"limit", "over a limit"}
 	ErrUnsupported = &Error{"unsupported", "not supported"}
+	// ErrOvertaken refuses a merge that was to follow another directly, and would not.
+	ErrOvertaken = &Error{"overtaken", "the target has taken another merge"}
 	// ErrBusy means that nothing was changed, and the same request may succeed later.
 	ErrBusy = &Error{"busy", "busy; try again"}
 	// ErrUnavailable means that the outcome is unknown: retry with the same request id.

@@ -12,6 +12,9 @@ func (k Knowledge) Learn(cut *Cut) {
 	}
 }
 
+// Covers reports whether k holds all that cut does.
+func (k Knowledge) Covers(cut *Cut) bool { return k[cut.Branch] != nil && k[cut.Branch].Covers(cut) }
+
 // Merge is everything a store needs to know to stage one merge.
 //
 // Every version has a stamp, (branch, from). One that a merge wrote also has an
@@ -31,16 +34,39 @@ func (k Knowledge) Learn(cut *Cut) {
 type Merge struct {
 	ID     MergeID // zero for a dry run, which leaves nothing staged
 	Source *View
-	Target *View // an ancestor of Source
-	// Layers are the cuts that make up "ours", nearest first: a fresh one of
-	// Source, then one of each ancestor below Target.
-	Layers []*Cut
-	// Base is the cut at which Source's lineage left Target.
-	Base     *Cut
+	Target *View
+	// Layers are the cuts that make up "ours", nearest first: a fresh one of Source, then
+	// each of its ancestors' that Target's own lineage does not hold. The last may be main's.
+	Layers   []*Cut
 	Known    Knowledge // of the source, at Layers[0]
-	Received Knowledge // of the target, through earlier merges
+	Received Knowledge // of the target, for each branch in Known
 	Options  MergeOptions
+
+	Left Instant // the latest of the target's lineage that the source has
+	// Agreed are the latest instants that both sides have. There are two if each has taken a merge that the other lacks.
+	Agreed  []Instant
+	Base    Instant // the first of them, unless reclaim has taken it
+	Tangled bool    // both sides also have writes that none of them holds
+
+	// Since, if set, leaves out all that it holds. Received includes that, and Had is what the target really
+	// has. Ours is a conflict if the version of its key at Since is left out, since it was built on that.
+	Since *Instant
+	Had   Knowledge
+	// If the merge brings main's writes, these are what main had received before and after them. Otherwise they are nil.
+	MainHad, MainHas Knowledge
+	Borrows          bool // the source's schema uses what a branch outside its lineage made
+
+	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
+	Undo *Undo
+	// Comparing makes a diff one between two states, Source's and Base. Known and Received are then just their lineages.
+	Comparing bool
 }
+
+// Upward reports whether the target is an ancestor of the source.
+func (m *Merge) Upward() bool { return m.Source.DescendsFrom(m.Target.Branch) }
+
+// Crossed reports whether Base may be older than what both sides last had at some key.
+func (m *Merge) Crossed() bool { return m.Tangled || len(m.Agreed) > 1 }
 
 // MergeOptions narrow a merge, or settle the conflicts of an earlier attempt.
 type MergeOptions struct {

@@ -50,3 +50,13 @@ func (s Snapshot) Sees(xid uint64) bool {
 func (s Snapshot) Covers(other Snapshot) bool {
 	return s.Xmax >= other.Xmax && !slices.ContainsFunc(s.Running, other.Sees)
 }
+
+// With returns a snapshot that sees one more transaction.
+func (s Snapshot) With(xid uint64) Snapshot {
+	s.Running = slices.DeleteFunc(slices.Clone(s.Running), func(other uint64) bool { return other == xid })
+	for ; s.Xmax < xid; s.Xmax++ {
+		s.Running = append(s.Running, s.Xmax)
+	}
+	s.Xmax = max(s.Xmax, xid+1)
+	return s
+}

@@ -31,3 +31,13 @@ func (v *View) Depth() int {
 	}
 	return depth
 }
+
+// DescendsFrom reports whether a branch is one of v's ancestors.
+func (v *View) DescendsFrom(id ID) bool {
+	for ancestor := range v.Ancestors() {
+		if ancestor.Branch == id {
+			return true
+		}
+	}
+	return false
+}

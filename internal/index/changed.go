@@ -65,8 +65,13 @@ func (x *Index) MainChanges(ctx context.Context, space Space, after, through bra
 }
 
 // WrittenSince returns the branch's own current versions in a space that are later than since.
-func (x *Index) WrittenSince(ctx context.Context, view *branch.View, space Space, since branch.Version) (records []Record, err error) {
-	for q := (shard.Query{Branch: view.Branch, Since: since, At: shard.Latest}); ; {
+func (x *Index) WrittenSince(ctx context.Context, view *branch.View, space Space, since branch.Version) ([]Record, error) {
+	return x.WrittenBetween(ctx, view, since, shard.Latest, space)
+}
+
+// WrittenBetween is WrittenSince as of a cut's version.
+func (x *Index) WrittenBetween(ctx context.Context, view *branch.View, since, at branch.Version, space Space) (records []Record, err error) {
+	for q := (shard.Query{Branch: view.Branch, Since: since, At: at}); ; {
 		delta, err := x.delta(ctx, view.Shard, q)
 		if err != nil {
 			return nil, err

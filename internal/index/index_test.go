@@ -77,7 +77,8 @@ func TestForkWriteMergeDiscard(t *testing.T) {
 	requireShows(t, c.Index(0), c.Main, files{"a": "1", "b": "1"})
 	_, err := c.Index(1).CloseMerge(ctx, c.Main, 1)
 	require.NoError(t, err)
-	require.NoError(t, c.Index(2).Reveal(ctx, c.Main, 1))
+	_, unrevealed := c.Index(2).Reveal(ctx, c.Main, 1)
+	require.NoError(t, unrevealed)
 	require.NoError(t, c.Index(3).Fence(ctx, child.Shard, []branch.ID{child.Branch}))
 	for node := range 4 {
 		requireShows(t, c.Index(node), c.Main, files{"a": "2", "b": "1"})
@@ -281,7 +282,8 @@ func TestTheLeaderForgetsAHeadThatHasMoved(t *testing.T) {
 	defer cancel()
 	_, err = read(brief, reader, view)
 	require.ErrorIs(t, err, branch.ErrUnavailable, "the merge holds a")
-	require.NoError(t, other.Reveal(ctx, view, 1))
+	_, unrevealed := other.Reveal(ctx, view, 1)
+	require.NoError(t, unrevealed)
 	requireShows(t, reader, view, files{"a": "merged", "b": "1"})
 
 	require.NoError(t, write(ctx, reader, view, files{"b": "2"}))

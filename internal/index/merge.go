@@ -40,9 +40,9 @@ func (x *Index) CloseMerge(ctx context.Context, target *branch.View, id branch.M
 
 // Reveal shows what the merge staged and opens the target. It may be repeated.
 // Afterwards neither this merge nor an earlier one can be staged or closed.
-func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID) error {
-	_, err := x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id}})
-	return err
+// Until the next merge, it returns the version of what it showed, or zero for nothing.
+func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID) (branch.Version, error) {
+	return x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id}})
 }
 
 // Unstage is Reveal for an aborted merge: it throws away what was staged.

@@ -194,7 +194,8 @@ func (w *world) merge() {
 		require.NoError(w, w.index().Unstage(ctx, target.view, w.merges))
 		return
 	}
-	require.NoError(w, w.index().Reveal(ctx, target.view, w.merges))
+	_, unrevealed := w.index().Reveal(ctx, target.view, w.merges)
+	require.NoError(w, unrevealed)
 	for _, record := range records {
 		if delete(target.files, record.Key); source.files[record.Key] != "" {
 			target.files[record.Key] = source.files[record.Key]

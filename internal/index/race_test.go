@@ -265,7 +265,8 @@ func TestClosedMergeHoldsReadsOfItsKeys(t *testing.T) {
 			assert.Equal(t, files{"a": "new", "b": "old"}, found)
 		})
 		time.Sleep(20 * time.Millisecond)
-		require.NoError(t, c.Index(0).Reveal(ctx, view, 1))
+		_, unrevealed := c.Index(0).Reveal(ctx, view, 1)
+		require.NoError(t, unrevealed)
 		held.Wait()
 	}
 }

@@ -43,6 +43,9 @@ type Branch struct {
 	Gap      branch.ID         `cbor:"14,keyasint,omitempty"` // how many of the ids just before its own have other homes
 	Database *branch.Database  `cbor:"15,keyasint,omitempty"`
 	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
+
+	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
+	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
 }
 
 // node is a branch in memory.
@@ -66,6 +69,9 @@ func (s *State) link(b Branch) *node {
 	}
 	s.branches.Set(b.ID, n)
 	s.count(n, 0, 1)
+	if b.Borrows != nil {
+		s.borrowers[b.ID] = n
+	}
 	switch b.Phase {
 	case Live:
 		s.count(n, 1, 0)

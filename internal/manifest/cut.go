@@ -63,6 +63,11 @@ func (s *State) advance(w consensus.Writer, to *branch.Horizon) {
 	if to.Index == nil {
 		to.Index = map[branch.ShardID]branch.Version{}
 	}
+	for _, m := range s.merges.Values() {
+		if shard := s.node(m.Target).Shard; m.Undo != nil { // whose reveal is not yet a kept cut
+			to.Index[shard] = min(to.Index[shard], m.Undo.Before.Index)
+		}
+	}
 	for shard, version := range s.Horizon.Index {
 		to.Index[shard] = max(to.Index[shard], version)
 	}
@@ -90,6 +95,14 @@ func (s *State) Retention() *branch.Retention {
 	}
 	for _, held := range s.cuts {
 		r.Cuts[held.Branch] = append(r.Cuts[held.Branch], held.Cut)
+	}
+	for _, undo := range s.undos() {
+		after := undo.After()
+		after.Rows.Marker = undo.Before.Rows.Marker
+		if after.Branch == branch.Main {
+			after.Rows = undo.Before.Rows // main's history has the merge's keys, and needs cuts that are in one order
+		}
+		r.Cuts[after.Branch] = append(r.Cuts[after.Branch], after)
 	}
 	for id := range s.retired {
 		r.Retired[id] = true

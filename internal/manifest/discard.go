@@ -87,12 +87,19 @@ func (s *State) UnfencedOn(host branch.HostID) (views []*branch.View) {
 // depend, children first. A retired branch gains no dependants, so the answer
 // stays true however old it gets.
 func (s *State) Unneeded() []*branch.View {
-	var views []*branch.View
-	freed := map[*node]int{}
-	for _, n := range slices.SortedFunc(maps.Values(s.retired), func(a, b *node) int { return cmp.Compare(b.ID, a.ID) }) {
+	retired := slices.SortedFunc(maps.Values(s.retired), func(a, b *node) int { return cmp.Compare(b.ID, a.ID) })
+	freed, unneeded := map[*node]int{}, map[*node]bool{}
+	for _, n := range retired {
 		if n.dependants == freed[n] {
-			views = append(views, &n.view)
+			unneeded[n] = true
 			freed[n.parent]++
+		}
+	}
+	s.spareLenders(unneeded)
+	var views []*branch.View
+	for _, n := range retired {
+		if unneeded[n] {
+			views = append(views, &n.view)
 		}
 	}
 	return views
@@ -112,6 +119,8 @@ func (s *State) forget(w consensus.Writer, ids []branch.ID) {
 		s.releaseCut(w, n.Marker)
 		s.forgetReceipts(w, id)
 		s.tokens.forgetUnder(w, id)
+		s.forgetLog(w, n)
+		delete(s.borrowers, id)
 	}
 	s.forgetMainsReceipts(w)
 }

@@ -52,6 +52,7 @@ func (s *State) tick(w consensus.Writer, t *Tick) {
 	}
 	s.Clock += min(t.Elapsed, maxTick)
 	forgetOutcomes(w, t.From-OutcomeLifetime, s.Clock-OutcomeLifetime)
+	s.expireKept(w)
 	for n, ok := s.expiring.Min(); ok && n.Deadline <= s.Clock; n, ok = s.expiring.Min() {
 		s.discard(w, n)
 	}

@@ -3,6 +3,7 @@ package manifest
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
@@ -43,12 +44,26 @@ type Merge struct {
 	TargetName  string         `cbor:"10,keyasint"`
 	Verdict     Verdict        `cbor:"11,keyasint,omitempty"`
 	Report      Report         `cbor:"12,keyasint"`
+
+	Actor     string            `cbor:"13,keyasint,omitempty"`
+	Labels    map[string]string `cbor:"14,keyasint,omitempty"`
+	Since     *branch.Cut       `cbor:"15,keyasint,omitempty"` // a held cut in the source's history
+	SinceName string            `cbor:"16,keyasint,omitempty"`
+	Diffing   bool              `cbor:"17,keyasint,omitempty"`
+	Against   *branch.Cut       `cbor:"18,keyasint,omitempty"` // of the target, for a diff against one that is no ancestor
+	Reverts   branch.MergeID    `cbor:"19,keyasint,omitempty"`
+	Undoing   *branch.Undo      `cbor:"20,keyasint,omitempty"` // that merge's
+	Keep      time.Duration     `cbor:"21,keyasint,omitempty"` // how long it can be reverted
+	Undo      *branch.Undo      `cbor:"22,keyasint,omitempty"` // its own, once it is committed
+	Ended     int64             `cbor:"23,keyasint,omitempty"` // as Started
 }
 
 // Report is what a merge changes, or why it cannot.
 type Report struct {
 	Counts    map[branch.Store]int `cbor:"1,keyasint,omitempty"`
 	Conflicts []branch.Conflict    `cbor:"2,keyasint,omitempty"`
+	Carries   []string             `cbor:"3,keyasint,omitempty"` // the source's ancestors whose changes it brings too
+	Written   branch.Written       `cbor:"4,keyasint"`
 	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
 }
 
@@ -58,6 +73,24 @@ type Decide struct {
 	Verdict  Verdict        `cbor:"2,keyasint"`
 	ClosedAt branch.Version `cbor:"3,keyasint,omitempty"` // in the target's shard
 	Report   Report         `cbor:"4,keyasint"`
+	Before   *branch.Cut    `cbor:"5,keyasint,omitempty"` // see branch.Undo
+	Ended    int64          `cbor:"6,keyasint,omitempty"`
+}
+
+// NotKept is the error for a revert of a merge that keeps nothing for one.
+func NotKept(id branch.MergeID) *branch.Error {
+	return branch.ErrNotFound.Withf("merge %d cannot be reverted: it never landed, has been reverted already, or is no longer kept; `tine log` shows those that can", id)
+}
+
+// cuts returns those that m holds.
+func (m *Merge) cuts() []*branch.Cut {
+	cuts := []*branch.Cut{m.Cut, m.Since, m.Against}
+	for _, undo := range []*branch.Undo{m.Undoing, m.Undo} {
+		if undo != nil {
+			cuts = append(cuts, undo.Before)
+		}
+	}
+	return slices.DeleteFunc(cuts, func(cut *branch.Cut) bool { return cut == nil })
 }
 
 func (m *Merge) save(w consensus.Writer) { put(w, key(mergeRecord, uint64(m.ID)), m) }
@@ -69,8 +102,11 @@ func (m *Merge) outcome() Outcome {
 
 func (s *State) linkMerge(m *Merge) {
 	s.merges.Set(m.ID, m)
-	s.holdCut(m.Cut.Rows.Marker)
+	for _, cut := range m.cuts() {
+		s.holdCut(cut.Rows.Marker)
+	}
 	s.node(m.Cut.Branch).dependants++
+	s.node(m.Target).dependants++
 }
 
 // intend queues m. If an attempt for the same request is under way, it returns that one instead.
@@ -94,19 +130,31 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 		return Outcome{Err: err}
 	}
 	target, err := s.live(m.Target)
+	if m.Against != nil {
+		target, err = s.admit(m.Against)
+	}
 	switch {
 	case err != nil:
 		return Outcome{Err: err}
 	case s.Hold.Stands() && !m.DryRun:
 		return Outcome{Err: branch.ErrDetaching}
-	case !source.descendsFrom(target):
-		return Outcome{Err: branch.ErrInvalid.Withf("%q is not an ancestor of %q", target.Name, source.Name)}
+	case m.Reverts != 0 && s.Kept(m.Reverts) == nil:
+		return Outcome{Err: NotKept(m.Reverts)}
+	case m.Since != nil && s.cuts[m.Since.Rows.Marker] == nil:
+		return Outcome{Err: branch.ErrDiscarded.Withf("%q has been discarded", m.SinceName)}
+	case source == target && m.Reverts == 0:
+		return Outcome{Err: branch.ErrInvalid.Withf("%q is on both sides; name another branch", source.Name)}
 	case queued >= MaxQueue:
 		return Outcome{Err: branch.ErrBusy.Withf("%d merges are waiting on %q; try again", queued, target.Name)}
 	}
 	m.ID, m.Request, m.SourceName, m.TargetName = s.NextMerge, request, source.Name, target.Name
 	s.NextMerge++
-	s.addCut(w, m.Cut)
+	if m.Reverts != 0 {
+		m.Undoing = s.Kept(m.Reverts).Undo
+	}
+	for _, cut := range m.cuts() {
+		s.addCut(w, cut)
+	}
 	s.linkMerge(m)
 	m.save(w)
 	return m.outcome()
@@ -142,29 +190,57 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 		m.Verdict, m.Report = Aborted, Report{}
 	}
 	if m.Verdict == Committed {
-		for _, cut := range s.receipts.knowledge(s.layers(m)) {
-			s.addReceipt(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
-		}
+		s.commit(w, m, d)
 	}
 	m.save(w)
 	if !s.HasTurn(m) { // so it has staged nothing
-		s.finish(w, m.ID)
+		s.finish(w, m.ID, 0)
 	}
 	return m.outcome()
+}
+
+// commit gives the target its receipts, and keeps what a revert needs.
+func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
+	s.Format = format
+	plan := s.Plan(m.ID)
+	for _, cut := range brought(plan) {
+		s.addReceipt(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
+	}
+	if d.Report.Written.Generation != "" {
+		s.borrow(w, plan)
+	}
+	m.Ended = max(d.Ended, m.Started)
+	if d.Before == nil {
+		return
+	}
+	if _, err := s.admit(d.Before); err == nil {
+		m.Undo = &branch.Undo{Before: d.Before, Rows: d.Report.Written}
+		s.addCut(w, d.Before)
+		s.holdCut(d.Before.Rows.Marker)
+	}
 }
 
 // finish ends a decided merge whose staging has been revealed or undone. Only
 // now does its request have an outcome, so a retry never reports a merge that
 // is not yet visible.
-func (s *State) finish(w consensus.Writer, id branch.MergeID) {
+func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Version) {
 	m, ok := s.merges.Get(id)
 	if !ok || m.Verdict == Undecided {
 		return
 	}
 	s.merges.Delete(id)
 	w.Delete(key(mergeRecord, uint64(id)))
-	s.releaseCut(w, m.Cut.Rows.Marker)
+	if m.Undo != nil {
+		m.Undo = &branch.Undo{Before: m.Undo.Before, Rows: m.Undo.Rows, Revealed: revealed}
+	}
+	if m.Verdict == Committed {
+		s.log(w, m)
+	}
+	for _, cut := range m.cuts() {
+		s.releaseCut(w, cut.Rows.Marker)
+	}
 	s.node(m.Cut.Branch).dependants--
+	s.node(m.Target).dependants--
 	if m.Verdict != Aborted {
 		s.remember(w, m.Request, m.outcome())
 	}
@@ -181,45 +257,4 @@ func (s *State) finish(w consensus.Writer, id branch.MergeID) {
 		w.Delete(key(endedRecord, uint64(s.recent[0].ID)))
 		s.recent = s.recent[1:]
 	}
-}
-
-// layers returns the source's cut, then that of each ancestor below the target.
-func (s *State) layers(m *Merge) []*branch.Cut {
-	layers := []*branch.Cut{m.Cut}
-	for ancestor, cut := range s.node(m.Cut.Branch).view.Ancestors() {
-		if ancestor.Branch == m.Target {
-			break
-		}
-		layers = append(layers, cut)
-	}
-	return layers
-}
-
-// Plan returns what the stores need to stage a merge, or nil if it has finished.
-// Once the merge has its turn, the plan no longer changes.
-func (s *State) Plan(id branch.MergeID) *branch.Merge {
-	m, ok := s.merges.Get(id)
-	if !ok {
-		return nil
-	}
-	plan := &branch.Merge{
-		Source: &s.node(m.Cut.Branch).view, Target: &s.node(m.Target).view,
-		Layers: s.layers(m), Received: branch.Knowledge{},
-	}
-	if !m.DryRun {
-		plan.ID = id
-	}
-	plan.Known = s.receipts.knowledge(plan.Layers)
-	for of := range plan.Known {
-		if cut := s.receipts.latest(m.Target, of); cut != nil {
-			plan.Received[of] = cut
-		}
-	}
-	for ancestor, cut := range plan.Source.Ancestors() {
-		plan.Known.Learn(cut)
-		if ancestor == plan.Target {
-			plan.Base = cut
-		}
-	}
-	return plan
 }

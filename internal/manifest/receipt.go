@@ -52,19 +52,8 @@ func (s *State) linkReceipt(r receipt) {
 	}
 }
 
-func (rs receipts) latest(target, of branch.ID) *branch.Cut {
-	if list := rs.of[target][of]; len(list) > 0 {
-		return list[len(list)-1].Cut
-	}
-	return nil
-}
-
 func (s *State) addReceipt(w consensus.Writer, r receipt) {
-	if known := s.receipts.latest(r.Target, r.Cut.Branch); known != nil && known.Covers(r.Cut) {
-		return
-	}
 	r.Holds = s.cuts[r.Cut.Rows.Marker] != nil
-	s.Format = format
 	s.linkReceipt(r)
 	put(w, r.key(), r)
 	s.thinReceipts(w, r.Target, r.Cut.Branch)
@@ -124,6 +113,27 @@ func (rs receipts) knowledge(layers []*branch.Cut) branch.Knowledge {
 		known.Learn(layer)
 		for _, list := range rs.of[layer.Branch] {
 			for _, r := range list {
+				if r.At <= layer.Index {
+					known.Learn(r.Cut)
+				}
+			}
+		}
+	}
+	return known
+}
+
+// among is knowledge, for only the branches that other has.
+func (rs receipts) among(layers []*branch.Cut, other branch.Knowledge) branch.Knowledge {
+	known := branch.Knowledge{}
+	for _, layer := range layers {
+		if other[layer.Branch] != nil {
+			known.Learn(layer)
+		}
+		if rs.of[layer.Branch] == nil {
+			continue
+		}
+		for of := range other {
+			for _, r := range rs.of[layer.Branch][of] {
 				if r.At <= layer.Index {
 					known.Learn(r.Cut)
 				}

@@ -26,6 +26,8 @@ const (
 	outcomeRecord = 'o' // request id
 	receiptRecord = 'r' // target, branch, version
 	ageRecord     = 't' // clock, request id
+	entryRecord   = 'l' // target, merge id counted down
+	keptRecord    = 'u' // merge id
 )
 
 func key(kind byte, numbers ...uint64) []byte {
@@ -65,6 +67,7 @@ func LoadState(r consensus.Reader) (*State, error) {
 		each(r, hostRecord, func(h *Host) { s.hosts.Set(h.ID, h) }),
 		each(r, cutRecord, func(cut *branch.Cut) { s.cuts[cut.Rows.Marker] = &heldCut{Cut: cut} }),
 		each(r, branchRecord, func(b Branch) { s.link(b) }),
+		each(r, keptRecord, s.linkKept),
 		each(r, mergeRecord, s.linkMerge),
 		each(r, endedRecord, func(m Merge) { s.recent = append(s.recent, m) }),
 		each(r, tokenRecord, s.tokens.link),

@@ -33,6 +33,10 @@ type State struct {
 	hosts    btree.Map[branch.HostID, *Host]
 	tokens   *tokens
 
+	kept      btree.Map[branch.MergeID, *Kept]
+	keptUntil time.Duration // no Kept expires sooner
+	borrowers map[branch.ID]*node
+
 	onDiscard func(branch.ID) // may be nil
 }
 
@@ -60,6 +64,8 @@ type root struct {
 // NewState returns the state of a cluster that has not been founded.
 func NewState() *State {
 	return &State{
+		borrowers: map[branch.ID]*node{},
+
 		names:    map[string]*node{},
 		expiring: btree.NewBTreeGOptions(expiresSooner, btree.Options{NoLocks: true}),
 		unfenced: map[branch.ID]*node{},
@@ -88,6 +94,8 @@ type Command struct {
 	Decide  *Decide         `cbor:"11,keyasint,omitempty"`
 	Finish  branch.MergeID  `cbor:"12,keyasint,omitempty"`
 	Hold    branch.Hold     `cbor:"13,keyasint,omitempty"`
+
+	Revealed branch.Version `cbor:"17,keyasint,omitempty"` // is part of Finish; see branch.Undo
 
 	AddHost    *Host       `cbor:"14,keyasint,omitempty"`
 	HostHealth *HostHealth `cbor:"15,keyasint,omitempty"`
@@ -156,7 +164,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.Decide != nil:
 		return s.decide(w, c.Decide)
 	case c.Finish != 0:
-		s.finish(w, c.Finish)
+		s.finish(w, c.Finish, c.Revealed)
 	case c.Hold != 0:
 		s.Hold = max(s.Hold, c.Hold)
 	case c.CreateDatabase != nil:

@@ -149,7 +149,7 @@ func (s *script) run(line string) []string {
 		c.Finish = branch.MergeID(number(words[0]))
 	case "plan":
 		p := s.state.Plan(branch.MergeID(number(words[0])))
-		return []string{fmt.Sprintf("layers %v base %v known %v received %v", s.names(p.Layers...), s.names(p.Base),
+		return []string{fmt.Sprintf("layers %v base %v known %v received %v", s.names(p.Layers...), s.names(p.Base.Cut),
 			s.names(slices.Collect(maps.Values(p.Known))...), s.names(slices.Collect(maps.Values(p.Received))...))}
 	case "show":
 		return s.show()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 
@@ -30,10 +31,15 @@ func checkFork(r api.ForkRequest) error {
 		return branch.ErrInvalid.Withf("the count must be at least 1, not %d", r.Count)
 	case r.Count > maxCount:
 		return branch.ErrLimit.Withf("one call makes at most %d forks; fork a snapshot several times for more of one cut", maxCount)
-	case len(r.Labels) > maxLabels:
-		return branch.ErrLimit.Withf("a branch takes at most %d labels", maxLabels)
 	}
-	for key, value := range r.Labels {
+	return cmp.Or(checkLabels(r.Labels), checkTTL(r.TTLSeconds))
+}
+
+func checkLabels(labels map[string]string) error {
+	if len(labels) > maxLabels {
+		return branch.ErrLimit.Withf("a branch or a merge takes at most %d labels", maxLabels)
+	}
+	for key, value := range labels {
 		if key == "" {
 			return branch.ErrInvalid.Withf("a label needs a key")
 		}
@@ -41,7 +47,7 @@ func checkFork(r api.ForkRequest) error {
 			return branch.ErrLimit.Withf("label %.40q is longer than %d bytes, key and value together", key, maxLabelBytes)
 		}
 	}
-	return checkTTL(r.TTLSeconds)
+	return nil
 }
 
 func checkTTL(seconds float64) error {
@@ -68,7 +74,7 @@ func checkLimit(limit, most int) error {
 	return nil
 }
 
-func checkMerge(r api.MergeRequest) error {
+func checkMerge(r branch.MergeOptions) error {
 	for _, x := range r.Exclude {
 		if !slices.Contains([]branch.Store{branch.Rows, branch.Files, branch.Objects}, x.Store) || x.Name == "" {
 			return branch.ErrInvalid.Withf("an exclusion needs a store (rows, files or objects) and a table, path or key prefix, not %q and %q", x.Store, x.Name)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -42,6 +43,9 @@ type Config struct {
 	PoolSize    int   `toml:"pool_size"`
 	MemoryBytes int64 `toml:"memory_bytes"`
 
+	RevertWindow string `toml:"revert_window"` // how long a merge can be reverted, such as "24h"
+	revertWindow time.Duration
+
 	TLS       TLS       `toml:"tls"`
 	SQLLimits SQLLimits `toml:"sql_limits"`
 }
@@ -57,6 +61,11 @@ const (
 
 // complete fills in the defaults, and checks what has none.
 func (c Config) complete() (Config, error) {
+	window, invalid := time.ParseDuration(cmp.Or(c.RevertWindow, DefaultRevertWindow.String()))
+	if invalid != nil || checkTTL(window.Seconds()) != nil {
+		return c, branch.ErrInvalid.Withf("the revert window must be a duration such as 24h, or 0 to keep nothing, not %q", c.RevertWindow)
+	}
+	c.revertWindow = window
 	for _, required := range [][2]string{
 		{"name", c.Name}, {"dir", c.Dir}, {"token", c.Token}, {"database", c.Database}, {"files", c.Files}, {"objects", c.Objects},
 	} {

@@ -49,7 +49,7 @@ func (n *node) serveControl() (stop func()) {
 
 func controlOp(r *http.Request) string {
 	switch op := strings.TrimPrefix(r.URL.Path, "/v1/"); op {
-	case "fork", "open", "renew", "discard", "list", "diff", "merge":
+	case "fork", "open", "renew", "discard", "list", "diff", "merge", "log", "revert":
 		return op
 	}
 	return ""

@@ -8,7 +8,6 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
-	"github.com/tinedb/tine/internal/protocol/merge"
 )
 
 // How long a control call waits for a cluster that cannot answer it. Merges and
@@ -107,24 +106,6 @@ func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, erro
 	}
 	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, cmp.Or(r.Limit, defaultDiff))
 	return api.DiffReply{Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts}, err
-}
-
-// Merge implements api.Service.
-func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, error) {
-	if err := checkMerge(r); err != nil {
-		return api.MergeReply{}, err
-	}
-	record, err := n.merger.Merge(ctx, merge.Request{
-		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, DryRun: r.DryRun,
-		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine},
-	})
-	if err != nil {
-		return api.MergeReply{}, err
-	}
-	return api.MergeReply{
-		Branch: record.SourceName, Into: record.TargetName, Landed: record.Verdict == manifest.Committed,
-		Counts: record.Report.Counts, Conflicts: append([]api.Conflict{}, record.Report.Conflicts...), Joined: record.Report.Joined,
-	}, nil
 }
 
 // readManifest runs fn on a state that includes every call acknowledged so far.

@@ -119,6 +119,23 @@ class ClientTest(unittest.TestCase):
 
 
 class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
+    async def test_a_merge_is_logged_and_reverted(self):
+        table = unique()
+        async with tine.AsyncClient() as client, client.fork(count=2) as (winner, trial):
+            sql(winner, f"CREATE TABLE {table} (n int PRIMARY KEY)")
+            first = await winner.merge(trial.name, after_merge=0)
+            async with winner.snapshot() as checkpoint:
+                sql(winner, f"INSERT INTO {table} VALUES (1)")
+                with self.assertRaises(tine.Overtaken):
+                    await winner.merge(trial.name, after_merge=0)
+                second = await winner.merge(trial.name, since=checkpoint.name, after_merge=first.id, labels={"step": "2"}, keep=60)
+            (entry,) = await client.log(trial.name, labels={"step": "2"})
+            self.assertEqual(
+                (entry.id, entry.since, entry.revertible_until - entry.time), (second.id, checkpoint.name, timedelta(minutes=1))
+            )
+            self.assertEqual((await client.revert(second.id)).reverts, second.id)
+            self.assertEqual(sql(trial, f"SELECT n FROM {table}"), [])
+
     async def test_a_snapshot_stands_still(self):
         labels = {"run": unique()}
         async with tine.AsyncClient() as client:

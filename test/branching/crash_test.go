@@ -57,13 +57,21 @@ func prepareMerge(t *testing.T) *interrupted {
 
 // begin sends the merge to the coordinator alone, and returns once it has obeyed the fault at step.
 func (m *interrupted) begin(step, fault string) (reply <-chan api.MergeReply, abandon func()) {
+	return m.beginCall(step, fault, m.merge)
+}
+
+func (m *interrupted) merge(ctx context.Context, c *client.Client) (api.MergeReply, error) {
+	return c.Merge(ctx, m.request)
+}
+
+func (m *interrupted) beginCall(step, fault string, call func(context.Context, *client.Client) (api.MergeReply, error)) (reply <-chan api.MergeReply, abandon func()) {
 	direct, err := client.New(client.Config{URL: "http://" + shared.Plan.Nodes[0].Control, Token: shared.Plan.Token, RetryFor: time.Minute})
 	require.NoError(m.t, err)
 	reached := shared.Arm(m.t, "merge."+step, fault)
 	ctx, abandon := context.WithCancel(m.t.Context())
 	replies := make(chan api.MergeReply, 1)
 	go func() {
-		reply, _ := direct.Merge(ctx, m.request)
+		reply, _ := call(ctx, direct)
 		replies <- reply
 	}()
 	require.Eventually(m.t, reached, time.Minute, time.Millisecond)
@@ -122,6 +130,38 @@ func TestCoordinatorIsPaused(t *testing.T) {
 			resume()
 			require.True(t, (<-reply).Landed)
 			m.requireLandsOnce()
+		})
+	}
+}
+
+// A refresh of a branch, and then its revert, each lose their coordinator on either side of the verdict.
+func TestRefreshAndRevertSurviveTheirCoordinator(t *testing.T) {
+	for _, step := range mergeSteps[3:6] {
+		t.Run(step.name, func(t *testing.T) {
+			m := prepareMerge(t)
+			main, prepared := m.main, m.source
+			main.set("fix", "1")
+			m.main, m.before, m.after = prepared, m.after, everywhere("changed", "new", "added", "new", "fix", "1")
+			m.request.Branch, m.request.Into, m.request.KeepSeconds = main.Name, prepared.Name, anHour
+			interrupt := func(call func(context.Context, *client.Client) (api.MergeReply, error)) api.MergeReply {
+				shared.Hold(t, coordinator)
+				defer shared.Up(t, coordinator)
+				_, abandon := m.beginCall(step.name, "kill", call)
+				abandon()
+				m.requireEnded(step.decided)
+				reply, err := call(t.Context(), shared.Client)
+				require.NoError(t, err)
+				require.Equal(t, m.after, prepared.read())
+				return reply
+			}
+			merged := interrupt(m.merge)
+			m.before, m.after = m.after, m.before
+			undone := interrupt(func(ctx context.Context, c *client.Client) (api.MergeReply, error) {
+				return c.Revert(ctx, api.RevertRequest{RequestID: m.request.RequestID + "r", Merge: merged.ID})
+			})
+			log := prepared.log().Merges
+			require.Len(t, log, 2)
+			require.Equal(t, []uint64{undone.ID, merged.ID}, []uint64{log[0].ID, log[1].ID})
 		})
 	}
 }

@@ -78,6 +78,11 @@ func (s *site) discard() {
 	require.NoError(s.t, shared.Client.Discard(s.t.Context(), api.DiscardRequest{Branches: []string{s.Name}}))
 }
 
+// discardLate is discard for a test's cleanup, when its context has ended.
+func (s *site) discardLate() {
+	require.NoError(s.t, shared.Client.Discard(context.Background(), api.DiscardRequest{Branches: []string{s.Name}}))
+}
+
 func (s *site) merge(request api.MergeRequest) api.MergeReply {
 	s.t.Helper()
 	request.Branch = s.Name
@@ -200,6 +205,11 @@ func (s *site) readObjects(ctx context.Context, into contents) error {
 		into[place{branch.Objects, strings.TrimPrefix(*item.Key, s.path(""))}] = string(value)
 	}
 	return nil
+}
+
+// owns reports whether a conflict or a change is at one of the site's places.
+func (s *site) owns(table, key string) bool {
+	return table == s.area || strings.HasPrefix(key, s.path(""))
 }
 
 // placeOf undoes the way in which a conflict or a change names a place.

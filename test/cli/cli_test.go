@@ -127,7 +127,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		{"nowhere", []string{"env", "nowhere"}},
 		{"nowhere", []string{"diff", "nowhere"}},
 		{"nowhere", []string{"merge", "nowhere"}},
-		{"ancestor", []string{"merge", "main", "--into", taken}},
+		{"on both sides", []string{"merge", taken, "--into", taken}},
 		{"rows:TABLE", []string{"merge", taken, "--exclude", "build/"}},
 		{"main", []string{"discard", taken, "main"}},
 		{"--dir", []string{"dev"}},

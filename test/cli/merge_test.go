@@ -70,3 +70,15 @@ func TestDiffAndMerge(t *testing.T) {
 	require.Contains(t, shared.Tine(t, args...), "1 row, 1 file, 0 objects")
 	require.Equal(t, 222, price())
 }
+
+func TestLogAndRevert(t *testing.T) {
+	prepared, trial := shared.Fork(t, "main"), shared.Fork(t, "main")
+	require.NoError(t, client.OpenFiles(prepared.Doors, prepared.Credentials).WriteFile(t.Context(), "seed", nil, 0o644))
+	winner := shared.Fork(t, prepared.Name)
+	merge := []string{"merge", winner.Name, "--into", trial.Name, "--label", "step=7", "--keep", "1m", "--after-merge", "0"}
+	require.Contains(t, shared.Tine(t, append(merge, "--dry-run")...), "also carries the changes that "+winner.Name+" inherited from "+prepared.Name)
+	id := fmt.Sprint(asJSON[api.MergeReply](t, merge...).ID)
+	require.Regexp(t, `\n`+id+` +\S+ +`+winner.Name+` +admin +0 rows, 1 file, 0 objects +within \S+ +step=7\n`, shared.Tine(t, "log", trial.Name))
+	require.Contains(t, shared.Tine(t, "revert", id), "merged the revert of "+id+" into "+trial.Name)
+	require.Regexp(t, `(?s)revert of `+id+`.*done by`, shared.Tine(t, "log", trial.Name))
+}

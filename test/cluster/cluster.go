@@ -119,7 +119,8 @@ func (c *Cluster) launch() error {
 		args = append(args, "--failover")
 	}
 	cmd := exec.Command(c.Bin, append(args, c.options.Flags...)...)
-	cmd.Env = append(append(os.Environ(), c.FaultEnv()), c.options.Env...)
+	// Tests wait for storage to come back, so a merge is kept only briefly unless it asks for longer.
+	cmd.Env = append(append(os.Environ(), "TINE_REVERT_WINDOW=1ms", c.FaultEnv()), c.options.Env...)
 	var complaints strings.Builder
 	ready := make(signal, 1)
 	cmd.Stdout, cmd.Stderr = ready, &complaints

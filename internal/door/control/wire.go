@@ -24,6 +24,7 @@ var statuses = map[branch.Code]int{
 	branch.ErrNotFound.Code:    http.StatusNotFound,
 	branch.ErrExists.Code:      http.StatusConflict,
 	branch.ErrReadOnly.Code:    http.StatusConflict,
+	branch.ErrOvertaken.Code:   http.StatusConflict,
 	branch.ErrDiscarded.Code:   http.StatusGone,
 	branch.ErrLimit.Code:       http.StatusRequestEntityTooLarge,
 	branch.ErrUnsupported.Code: http.StatusUnprocessableEntity,

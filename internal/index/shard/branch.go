@@ -23,6 +23,7 @@ type Branch struct {
 	Detached bool           `cbor:"12,keyasint,omitempty"`
 	Newest   blob.ID        `cbor:"13,keyasint,omitempty"` // the greatest upload that it has committed
 	Leaving  bool           `cbor:"14,keyasint,omitempty"` // Frozen can no longer be thawed
+	Revealed branch.Version `cbor:"20,keyasint,omitempty"` // of the latest merge, if it wrote anything
 
 	dropped bool
 	wrote   *filter // only in a Machine's memory

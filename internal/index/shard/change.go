@@ -151,8 +151,10 @@ func (s State) changedKeys(head branch.Version, q *Query) (keys []string, ok boo
 	if q.Since == 0 || q.From != "" {
 		return nil, false
 	}
-	ok = s.chain(head, q.Since, func(_ branch.Version, change *Change) bool {
-		keys = append(keys, change.Keys...)
+	ok = s.chain(head, q.Since, func(at branch.Version, change *Change) bool {
+		if at <= q.At {
+			keys = append(keys, change.Keys...)
+		}
 		return len(keys) <= maxChain
 	})
 	slices.Sort(keys)

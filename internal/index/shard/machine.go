@@ -170,7 +170,7 @@ func (s *step) run(c Command) Result {
 	case c.Close != nil:
 		result.Version, result.Err = s.closeMerge(c.Close)
 	case c.Reveal != nil:
-		s.finishMerge(c.Reveal, true)
+		result.Version = s.finishMerge(c.Reveal, true)
 	case c.Unstage != nil:
 		s.finishMerge(c.Unstage, false)
 	case c.Grant != nil:

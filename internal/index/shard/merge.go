@@ -82,19 +82,23 @@ func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
 	return s.now, nil
 }
 
-func (s *step) finishMerge(m *MergeStep, reveal bool) {
+// finishMerge returns the version that stamps what the latest merge revealed.
+func (s *step) finishMerge(m *MergeStep, reveal bool) branch.Version {
 	b := s.Branch(m.Target)
 	if b.dropped {
-		return
+		return 0
 	}
 	if b.Merge == m.ID {
+		b.Revealed = 0
 		if writes := s.stagedWrites(m.Target); reveal && len(writes) > 0 {
 			s.change(&b, Change{Branch: m.Target}, writes, nil)
+			b.Revealed = s.now
 		}
 		s.unstage(m.Target, &b)
 	}
 	b.Finished = max(b.Finished, m.ID)
 	s.save(m.Target, &b)
+	return b.Revealed
 }
 
 func (s State) stagedWrites(id branch.ID) []Version {

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"time"
@@ -46,7 +47,7 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	fault.Point("merge.intended")
 
 	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused}
-	plan, failure := m.awaitTurn(ctx, record)
+	plan, failure := m.awaitTurn(ctx, record, r.After)
 	if failure == nil {
 		plan.Options = r.Options
 		decision.Report, failure = do(ctx, plan)
@@ -54,11 +55,11 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	if failure == nil && !r.DryRun && len(decision.Report.Conflicts) == 0 {
 		defer time.AfterFunc(closeTimeout, giveUp).Stop()
 		decision.Verdict = manifest.Committed
-		decision.ClosedAt, failure = m.close(ctx, plan)
+		failure = m.closeKeeping(ctx, plan, r.Keep, &decision)
 	}
 	if fault.Planted("reveal-refused") && failure == nil && !r.DryRun && decision.Verdict == manifest.Refused {
 		_, _ = m.Index.CloseMerge(ctx, plan.Target, plan.ID)
-		_ = m.Index.Reveal(ctx, plan.Target, plan.ID)
+		_, _ = m.Index.Reveal(ctx, plan.Target, plan.ID)
 	}
 	if failure != nil {
 		if m.overruled(record.ID) || ctx.Err() != nil {
@@ -82,21 +83,11 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 
 // intend cuts the source and queues the merge, unless the request has an attempt already.
 func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.Merge, error) {
-	record := &manifest.Merge{Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Started: time.Now().UnixMilli()}
-	var home branch.HostID
-	source, err := m.Manifest.Lookup(ctx, r.Source)
-	if err == nil {
-		m.Manifest.Read(func(s *manifest.State) {
-			record.Target, err = chooseTarget(s, source, r)
-			home = s.Branch(record.Target).Host
-		})
+	record := &manifest.Merge{
+		Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Diffing: r.readOnly, Started: time.Now().UnixMilli(),
+		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep,
 	}
-	if err == nil {
-		record.Cut, err = m.Cutter.Take(ctx, source)
-	}
-	if err == nil && !r.readOnly {
-		record.Cut, err = m.gather(ctx, source, record.Cut, home)
-	}
+	err := m.cutSides(ctx, r, record)
 	var outcome manifest.Outcome
 	if err == nil {
 		outcome, err = m.Manifest.Do(ctx, manifest.Command{Request: r.ID, Intend: record})
@@ -106,9 +97,66 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 	return outcome.Merge, err
 }
 
-// gather copies the source to the target's server before the merge joins the queue, where others
+// cutSides fills in the record's target, and the cuts that it reads.
+func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge) error {
+	source, target, err := m.sides(ctx, r, record)
+	if err != nil {
+		return err
+	}
+	record.Target = target.Branch
+	if r.readOnly && !source.DescendsFrom(target.Branch) {
+		if record.Against, err = m.gather(ctx, target, source.Host); err != nil {
+			return err
+		}
+	}
+	if r.readOnly {
+		target = source
+	}
+	record.Cut, err = m.gather(ctx, source, target.Host)
+	return err
+}
+
+func (m *Merger) sides(ctx context.Context, r Request, record *manifest.Merge) (source, target *branch.View, err error) {
+	if r.Reverts != 0 {
+		target, err = m.reverted(ctx, r.Reverts)
+		return target, target, err
+	}
+	if source, err = m.Manifest.Lookup(ctx, r.Source); err != nil {
+		return nil, nil, err
+	}
+	if source.Branch == branch.Main { // whose lookup does not wait to hear of the target
+		if err := m.Manifest.Sync(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	m.Manifest.Read(func(s *manifest.State) {
+		var id branch.ID
+		if id, err = chooseTarget(s, source, r); err == nil && r.Since != "" {
+			record.Since, err = findSince(s, source, r)
+		}
+		target = s.View(id)
+	})
+	return source, target, err
+}
+
+func findSince(s *manifest.State, source *branch.View, r Request) (*branch.Cut, error) {
+	base, err := s.Named(r.Since)
+	if err != nil {
+		return nil, err
+	}
+	if cut := s.Precedes(base.ID, source); cut != nil {
+		return cut, nil
+	}
+	return nil, branch.ErrInvalid.Withf("%q is not in the history of %q; name one of its ancestors, or a snapshot taken of it", r.Since, r.Source)
+}
+
+// gather cuts the source, and copies it to the target's server before the merge joins the queue, where others
 // would wait for that. It returns a cut that reclaim is unlikely to have overtaken meanwhile.
-func (m *Merger) gather(ctx context.Context, source *branch.View, cut *branch.Cut, home branch.HostID) (*branch.Cut, error) {
+func (m *Merger) gather(ctx context.Context, source *branch.View, home branch.HostID) (*branch.Cut, error) {
+	cut, err := m.Cutter.Take(ctx, source)
+	if err != nil {
+		return nil, err
+	}
 	began := time.Now()
 	if err := m.Rows.Gather(ctx, home, source, cut); err != nil || time.Since(began) < time.Second {
 		return cut, err
@@ -117,8 +165,8 @@ func (m *Merger) gather(ctx context.Context, source *branch.View, cut *branch.Cu
 }
 
 func chooseTarget(s *manifest.State, source *branch.View, r Request) (branch.ID, error) {
-	if source.Branch == branch.Main {
-		return 0, branch.ErrInvalid.Withf("main has no ancestor; name one of its forks")
+	if source.Branch == branch.Main && r.Target == "" {
+		return 0, branch.ErrInvalid.Withf("main has no ancestor; name one of its forks, or the other branch")
 	}
 	if r.Target == "" {
 		for ancestor := range source.Ancestors() {
@@ -129,7 +177,7 @@ func chooseTarget(s *manifest.State, source *branch.View, r Request) (branch.ID,
 	}
 	target, err := s.Named(r.Target)
 	if target.ReadOnly && !r.readOnly {
-		return 0, branch.ErrReadOnly.Withf("%q is a snapshot and cannot be merged into; choose another ancestor", r.Target)
+		return 0, branch.ErrReadOnly.Withf("%q is a snapshot and cannot be merged into; choose another branch", r.Target)
 	}
 	return target.ID, err
 }
@@ -149,24 +197,30 @@ func (m *Merger) follow(ctx context.Context, earlier *manifest.Merge) (*manifest
 	return earlier, nil
 }
 
-func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge) (plan *branch.Merge, err error) {
+func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge, after *branch.MergeID) (plan *branch.Merge, err error) {
+	var stale error
 	err = m.Manifest.Await(ctx, func(s *manifest.State) bool {
 		if _, recorded := s.Merge(record.ID); recorded && !record.DryRun && !s.HasTurn(record) {
 			return false
 		}
 		plan = s.Plan(record.ID)
+		if last := s.Branch(record.Target).LastMerge; after != nil && last != *after {
+			stale = branch.ErrOvertaken.Withf("the latest merge into %q is %d, not %d, so nothing was merged; check against what it holds now", record.TargetName, last, *after)
+		} else if record.Reverts != 0 && s.Kept(record.Reverts) == nil {
+			stale = manifest.NotKept(record.Reverts)
+		}
 		return true
 	})
 	if err == nil && plan == nil {
 		err = errInterrupted
 	}
-	return plan, err
+	return plan, cmp.Or(err, stale)
 }
 
 func (m *Merger) close(ctx context.Context, plan *branch.Merge) (branch.Version, error) {
 	at, err := m.Index.CloseMerge(ctx, plan.Target, plan.ID)
 	if err == nil && fault.Planted("reveal-before-decide") {
-		err = m.Index.Reveal(ctx, plan.Target, plan.ID)
+		_, err = m.Index.Reveal(ctx, plan.Target, plan.ID)
 	}
 	fault.Point("merge.closed")
 	return at, err

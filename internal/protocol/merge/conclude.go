@@ -23,8 +23,9 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 	if plan == nil {
 		return outcome.Merge, nil
 	}
+	var revealed branch.Version
 	if outcome.Merge.Verdict == manifest.Committed {
-		err = m.reveal(ctx, plan)
+		revealed, err = m.reveal(ctx, plan)
 	} else {
 		err = errors.Join(m.Index.Unstage(ctx, plan.Target, plan.ID), m.Rows.Abort(ctx, plan.Target.Host, plan.ID))
 	}
@@ -32,16 +33,16 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 		return nil, err
 	}
 	fault.Point("merge.resolved")
-	_, err = m.Manifest.Do(ctx, manifest.Command{Finish: plan.ID})
+	_, err = m.Manifest.Do(ctx, manifest.Command{Finish: plan.ID, Revealed: revealed})
 	fault.Point("merge.finished")
 	return outcome.Merge, err
 }
 
 // reveal shows rows first. Until the files follow, the target is closed, so a
 // reader who has seen the new rows waits for them rather than seeing the old.
-func (m *Merger) reveal(ctx context.Context, plan *branch.Merge) error {
+func (m *Merger) reveal(ctx context.Context, plan *branch.Merge) (branch.Version, error) {
 	if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil {
-		return err
+		return 0, err
 	}
 	fault.Point("merge.rows-committed")
 	return m.Index.Reveal(ctx, plan.Target, plan.ID)

@@ -7,7 +7,7 @@ import (
 	"github.com/tinedb/tine/internal/manifest"
 )
 
-// Diff is what a branch has changed since it left an ancestor.
+// Diff is what a branch has changed since it left an ancestor, or how it differs from any other.
 type Diff struct {
 	Against string
 	Changes []branch.Change // at most the limit for each store
@@ -15,7 +15,7 @@ type Diff struct {
 }
 
 // Diff compares a cut of source with what it inherited from the ancestor named
-// against, by default the nearest live one. It runs as a dry run of a merge, so
+// against, by default the nearest live one, or with a cut of any other branch. It runs as a dry run of a merge, so
 // that its cut is kept from reclaim for as long as it reads.
 func (m *Merger) Diff(ctx context.Context, source, against string, limit int) (Diff, error) {
 	var diff Diff

@@ -1,4 +1,4 @@
-// Package merge lands a branch's changes in an ancestor, in every store or in none.
+// Package merge lands a branch's changes in another, in every store or in none.
 //
 // A merge stages its changes in each store where nobody sees them, closes the
 // target to whoever could see only part, and then one manifest entry decides it.
@@ -8,7 +8,9 @@ package merge
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/rpc"
@@ -22,6 +24,7 @@ import (
 // Rows is the database's part in a merge.
 type Rows interface {
 	Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error)
+	Cut(context.Context, *branch.View) (branch.RowCut, error)
 	// Gather makes a cut of a branch readable on a server.
 	Gather(context.Context, branch.HostID, *branch.View, *branch.Cut) error
 	Stage(context.Context, *branch.Merge) (branch.Staging, error)
@@ -61,7 +64,13 @@ func New(config Config) *Merger {
 type Request struct {
 	ID      *manifest.Request
 	Source  string
-	Target  string // default: the nearest ancestor that is live and can be written
+	Target  string          // default: the nearest ancestor that is live and can be written
+	Since   string          // an ancestor or snapshot of the source, whose changes are left out
+	Reverts branch.MergeID  // in place of the three above
+	After   *branch.MergeID // if set, what the target's latest merge must be
+	Actor   string
+	Labels  map[string]string
+	Keep    time.Duration // how long the merge can be reverted
 	DryRun  bool
 	Options branch.MergeOptions
 
@@ -76,7 +85,7 @@ func (m *Merger) Merge(ctx context.Context, r Request) (*manifest.Merge, error) 
 
 // stage puts the plan's changes in every store, unseen, or reports its conflicts.
 func (m *Merger) stage(ctx context.Context, plan *branch.Merge) (manifest.Report, error) {
-	report, err := m.stageIndex(ctx, plan)
+	report, carried, err := m.stageIndex(ctx, plan)
 	if err != nil {
 		return report, err
 	}
@@ -91,7 +100,24 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge) (manifest.Report
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema
 	}
+	report.Written, report.Carries = staging.Written, m.ancestors(plan, append(carried, staging.Carried...))
 	report.Conflicts = append(staging.Conflicts, report.Conflicts...)
 	report.Joined = append(staging.Joined, report.Joined...)
 	return report, err
+}
+
+// ancestors names the source's ancestors among some branches, nearest first. A snapshot stands for the branch that it is of.
+func (m *Merger) ancestors(plan *branch.Merge, ids []branch.ID) (names []string) {
+	source := plan.Source
+	for source.ReadOnly {
+		source = source.Parent
+	}
+	m.Manifest.Read(func(s *manifest.State) {
+		for _, cut := range plan.Layers {
+			if cut.Branch != source.Branch && slices.Contains(ids, cut.Branch) {
+				names = append(names, s.Branch(cut.Branch).Name)
+			}
+		}
+	})
+	return names
 }

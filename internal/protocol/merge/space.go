@@ -3,7 +3,6 @@ package merge
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"strings"
 	"time"
 
@@ -56,35 +55,4 @@ func describeObject(e *index.Entry) json.RawMessage {
 	}
 	text, _ := json.Marshal(map[string]any{"size": e.Size, "etag": e.ETag, "modified": time.Unix(0, e.Modified).UTC()})
 	return text
-}
-
-// ours returns, in key order, the nearest version of each key written in the plan's layers.
-func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) ([]index.Record, error) {
-	var records []index.Record
-	layer := plan.Source
-	for _, cut := range plan.Layers {
-		written, err := m.Index.Written(ctx, layer, cut, space.id)
-		if err != nil {
-			return nil, err
-		}
-		records, layer = append(records, written...), layer.Parent
-	}
-	slices.SortStableFunc(records, func(a, b index.Record) int { return strings.Compare(a.Key, b.Key) })
-	records = slices.CompactFunc(records, func(a, b index.Record) bool { return a.Key == b.Key })
-	records = slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) })
-	return space.exclude(records, plan.Options.Exclude)
-}
-
-// bases returns what the source inherited from the target at each record's key.
-func (m *Merger) bases(ctx context.Context, plan *branch.Merge, space Space, records []index.Record) ([]*index.Entry, error) {
-	entries := make([]*index.Entry, len(records))
-	if len(records) == 0 {
-		return entries, nil
-	}
-	return entries, m.Index.ReadCut(ctx, plan.Target, plan.Base, func(r index.Reader) error {
-		for i, record := range records {
-			entries[i] = r.Get(space.id, record.Key).Entry
-		}
-		return nil
-	})
 }

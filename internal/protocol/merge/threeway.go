@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,19 +24,26 @@ func has(known branch.Knowledge, version index.Record) bool {
 	return sees(version.Stamp) || sees(version.Origin)
 }
 
-// stageIndex stages files and objects in one transaction on the target's shard.
-func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report manifest.Report, err error) {
-	news := make([][]index.Record, len(m.Spaces))
+// stageIndex stages files and objects in one transaction on the target's shard. It also returns the branches that wrote them.
+func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report manifest.Report, writers []branch.ID, err error) {
+	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
 	for i, space := range m.Spaces {
 		if news[i], err = m.ours(ctx, plan, space); err != nil {
-			return report, err
+			return report, nil, err
 		}
-		news[i] = slices.DeleteFunc(news[i], func(ours index.Record) bool { return has(plan.Received, ours) })
+		if omitted[i], err = m.builtOnOmitted(ctx, plan, space, news[i]); err != nil {
+			return report, nil, err
+		}
+		for _, ours := range news[i] {
+			if !slices.Contains(writers, ours.Stamp.Branch) {
+				writers = append(writers, ours.Stamp.Branch)
+			}
+		}
 	}
 	threeWay := func(txn index.Txn) error {
 		report = manifest.Report{Counts: map[branch.Store]int{}}
 		for i, space := range m.Spaces {
-			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i])
+			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i])
 			if err != nil {
 				return err
 			}
@@ -57,11 +63,11 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report man
 	if errors.Is(err, errUndo) {
 		err = nil
 	}
-	return report, err
+	return report, writers, err
 }
 
 // mergeSpace lands each of news in the target, or reports why it cannot.
-func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record) (branch.Staging, error) {
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted map[string]*index.Entry) (branch.Staging, error) {
 	choices := map[string]branch.Side{}
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
@@ -73,7 +79,16 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	)
 	for _, ours := range news {
 		theirs := txn.Get(space.id, ours.Key)
-		if theirs.Stamp != (index.Stamp{}) && !has(plan.Known, theirs) && !fault.Planted("skip-conflict-check") {
+		contended := theirs.Stamp != (index.Stamp{}) && !has(plan.Known, theirs)
+		var detail string
+		if earlier, builtOn := omitted[ours.Key]; builtOn && !contended {
+			same, err := space.same(ctx, earlier, theirs.Entry)
+			if err != nil {
+				return staging, err
+			}
+			contended, detail = !same, branch.BuiltOnOmitted
+		}
+		if contended && !fault.Planted("skip-conflict-check") {
 			same, err := space.same(ctx, ours.Entry, theirs.Entry)
 			if err != nil {
 				return staging, err
@@ -86,7 +101,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			if choices[id] != branch.Ours {
 				contested = append(contested, ours)
 				staging.Conflicts = append(staging.Conflicts, branch.Conflict{
-					ID: id, Store: space.store, Kind: branch.BothChanged, Key: name,
+					ID: id, Store: space.store, Kind: branch.BothChanged, Key: name, Detail: detail,
 					Ours: space.describe(ours.Entry), Theirs: space.describe(theirs.Entry),
 				})
 				continue
@@ -97,7 +112,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		if ours.Entry != nil || theirs.Entry != nil {
 			staging.Changes++
 		}
-		ours.Origin = cmp.Or(ours.Origin, ours.Stamp)
+		ours.Origin = originOf(plan, ours)
 		landing = append(landing, ours)
 	}
 	bases, err := m.bases(ctx, plan, space, contested)

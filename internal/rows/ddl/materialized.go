@@ -44,7 +44,12 @@ func (e *evolution) fillView(catalog *schema.Catalog, view *schema.View) Step {
 
 // refreshed reports whether a branch has filled or emptied a materialized view between two of its generations.
 func refreshed(earlier, later *schema.View) bool {
-	id := func(v *schema.View) int64 { return cmp.Or(v.Rows, &schema.Table{}).ID }
+	id := func(v *schema.View) int64 {
+		if v.Rows != nil && v.Rows.Private {
+			return cmp.Or(v.Rows.Family, v.Rows.ID) // for a merge's copy, that of the rows which it copied
+		}
+		return cmp.Or(v.Rows, &schema.Table{}).ID
+	}
 	return id(earlier) != id(later) || earlier.Unfilled != later.Unfilled
 }
 

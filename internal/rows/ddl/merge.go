@@ -21,6 +21,8 @@ type Merge struct {
 
 	Changes   []branch.Change
 	Conflicts []branch.Conflict
+
+	unfit []string // what Restate could not put in the target's terms
 }
 
 // Diff lists how ours differs from base.
@@ -29,6 +31,7 @@ func Diff(base, ours *schema.Catalog) []branch.Change {
 		return nil
 	}
 	m := Merge{Base: base, Ours: ours, Theirs: base}
+	m.Restate()
 	m.Run(base)
 	return m.Changes
 }
@@ -67,6 +70,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 		}
 	}
 	m.checkLabels(merged)
+	m.checkStorage(merged)
 	m.checkTrimmings(current)
 	m.checkNames(m.Ours, merged)
 	if m.ToBranch { // main's own definitions follow a rename

@@ -9,16 +9,46 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// agreedLayers returns the source's lineage as far as the target has received it.
-func agreedLayers(plan *branch.Merge) (layers lineage) {
-	for _, cut := range plan.Layers {
-		if received := plan.Received[cut.Branch]; received != nil && received.Covers(cut) {
-			layers = append(layers, layer{cut.Branch, cut})
-		} else if received != nil {
-			layers = append(layers, layer{cut.Branch, received})
+// readCatalogs reads the schema at each of the plan's instants. Of two that are
+// agreed, it takes the second if only that has changed the schema since they parted.
+func (st *staging) readCatalogs(ctx context.Context) (err error) {
+	read := func(layers lineage) (catalog *schema.Catalog) {
+		if err == nil {
+			catalog, err = st.store.catalogAt(ctx, layers)
+		}
+		return catalog
+	}
+	plan := st.plan
+	st.agreedAt = lineageAt(plan.Agreed[0])
+	if len(plan.Agreed) > 1 {
+		second := lineageAt(plan.Agreed[1])
+		if first, parted := read(st.agreedAt), read(parting(st.agreedAt, second)); err == nil && first.Generation == parted.Generation {
+			st.agreedAt = second
 		}
 	}
-	return append(layers, lineageOf(plan.Target, plan.Base)...)
+	st.ours, st.agreed = read(lineageOf(plan.Source, plan.Layers[0])), read(st.agreedAt)
+	st.base, st.left = read(lineageAt(plan.Base)), read(lineageAt(plan.Left))
+	if plan.Since != nil {
+		st.since = read(lineageAt(*plan.Since))
+	}
+	return err
+}
+
+// parting returns the latest instant that is in both lineages.
+func parting(a, b lineage) lineage {
+	for b.of(a[0].Branch).Cut == nil {
+		a = a[1:]
+	}
+	if other := b.of(a[0].Branch); a[0].Cut.Covers(other.Cut) {
+		return append(lineage{other}, a[1:]...)
+	}
+	return a
+}
+
+// descends reports whether the agreed schema is one that the source has had, and the target an ancestor. All three then store things alike.
+func (st *staging) descends() bool {
+	inherited := lineageOf(st.plan.Source, st.plan.Layers[0]).of(st.agreedAt[0].Branch).Cut
+	return st.plan.Undo != nil || st.plan.Upward() && inherited != nil && inherited.Covers(st.agreedAt[0].Cut)
 }
 
 func (st *staging) altering() bool { return st.ours.Generation != st.agreed.Generation }
@@ -49,8 +79,19 @@ func (st *staging) exclude(name string) error {
 // alter changes the target's schema around the landing of the rows.
 func (st *staging) alter(ctx context.Context, land func() error) error {
 	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow()}
+	if err := st.checkApart(); err != nil {
+		return err
+	}
+	if !st.descends() {
+		m.Restate()
+	}
 	merged := m.Run(st.found)
 	st.Schema, st.Conflicts = len(m.Changes), m.Conflicts
+	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
+		if err := st.fitStorage(ctx, merged); err != nil {
+			return err
+		}
+	}
 	for _, table := range merged.Tables {
 		if theirs := schema.Counterpart(st.found.Tables, table); table.Private && (theirs == nil || !theirs.Continues(table)) {
 			st.whole[table.Serial()] = table.Family

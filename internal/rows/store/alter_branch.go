@@ -33,21 +33,15 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 			return err
 		}
 	}
+	if err := st.fillViews(ctx, m, merged); err != nil {
+		return err
+	}
 	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged); err != nil {
 		return err
 	}
-	sources, _ := layersOf(st.plan.Layers).arrays()
-	if _, err := st.conn.Exec(ctx, script("adopt_schema"), st.plan.Target.Branch, merged.Generation, sources); err != nil {
+	sources, _ := layersOf(st.plan.Layers).Branches().arrays()
+	if _, err := st.conn.Exec(ctx, script("adopt_schema"), st.plan.Target.Branch, merged.Generation, sources, st.plan.Upward()); err != nil {
 		return err
-	}
-	for _, view := range m.Refreshed(merged) {
-		if view.Rows == nil {
-			continue
-		}
-		l := newLanding(st.plan, view.Rows, nil, tableAt{view.Rows, st.target})
-		if _, err := st.conn.Exec(ctx, render("write versions", l)); err != nil {
-			return err
-		}
 	}
 	st.theirs = merged
 	if err := land(); err != nil || len(st.Conflicts) > 0 {

@@ -87,7 +87,7 @@ func TestAMergeLandsWhileMainsSchemaKeepsChanging(t *testing.T) {
 	plan := w.plan(a, main)
 	staging, err := retry.WhileBusy(ctx, func() (branch.Staging, error) { return w.Stage(ctx, plan) })
 	require.NoError(t, err)
-	require.Equal(t, branch.Staging{Schema: 2}, staging)
+	require.Equal(t, branch.Staging{Schema: 2, Written: staging.Written}, staging)
 	require.NoError(t, w.Commit(ctx, plan.ID))
 }
 

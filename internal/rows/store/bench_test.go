@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
@@ -58,7 +57,7 @@ func BenchmarkMerge(b *testing.B) {
 				next += c.written / 3
 				plan := w.plan(a, main)
 				spent, began := w.serverCPU(), time.Now()
-				require.Equal(b, branch.Staging{Changes: c.written}, w.run(plan))
+				require.Equal(b, c.written, w.run(plan).Changes)
 				waits, cpu = append(waits, time.Since(began)), cpu+w.serverCPU()-spent
 			}
 			slices.Sort(waits)

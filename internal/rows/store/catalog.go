@@ -74,6 +74,9 @@ func (s *Store) catalogSince(ctx context.Context, layers lineage) (*schema.Catal
 func (s *Store) catalogAt(ctx context.Context, layers lineage) (_ *schema.Catalog, err error) {
 	var generation string
 	cut := layers[0].Cut
+	if cut != nil && cut.Rows.Marker == 0 { // it was derived from another
+		cut = nil
+	}
 	if cut != nil {
 		generation, _ = s.catalogs.generations.GetIfPresent(cut.Rows.Marker)
 	}

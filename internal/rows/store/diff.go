@@ -12,7 +12,7 @@ import (
 )
 
 // Diff lists at most limit each of the rows and parts of the schema that the
-// plan's source changed since it left the target, and counts them all.
+// plan's source changed since the plan's base, and counts them all.
 func (s *Store) Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error) {
 	counts := map[branch.Store]int{branch.Rows: 0}
 	changes, err := s.diff(ctx, plan, limit, counts)
@@ -24,7 +24,7 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 	if err != nil {
 		return nil, err
 	}
-	base, err := s.catalogAt(ctx, lineageOf(plan.Target, plan.Base))
+	base, err := s.catalogAt(ctx, lineageAt(plan.Base))
 	if err != nil {
 		return nil, err
 	}
@@ -32,19 +32,26 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 		counts[branch.Schema] = len(altered)
 		defer func() { changes = slices.Concat(altered[:min(len(altered), limit)], changes) }()
 	}
-	tables, err := s.written(ctx, plan, ours)
-	if err != nil {
-		return nil, err
+	tables := ours.Tables
+	if !plan.Comparing {
+		if tables, err = s.written(ctx, plan, ours); err != nil {
+			return nil, err
+		}
 	}
 	for _, table := range tables {
-		l := newLanding(plan, table, schema.Counterpart(base.Tables, table), tableAt{Table: table})
-		l.Received = nil
+		earlier := schema.Counterpart(base.Tables, table)
+		var query string
+		if plan.Comparing {
+			query = render("difference", compare(plan, table, earlier))
+		} else {
+			query = render("diff", newLanding(plan, table, earlier, tableAt{Table: table}))
+		}
 		var (
 			key           string
 			before, after []byte
 			count         int
 		)
-		result, _ := s.merges.Query(ctx, render("diff", l), max(limit-len(changes), 1))
+		result, _ := s.merges.Query(ctx, query, max(limit-len(changes), 1))
 		_, err := pgx.ForEachRow(result, []any{&key, &before, &after, &count}, func() error {
 			change := branch.Change{Store: branch.Rows, Op: branch.Modified, Table: table.Display(), Key: key, Before: orNull(before), After: orNull(after)}
 			if before == nil {
@@ -63,6 +70,34 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 		counts[branch.Rows] += count
 	}
 	return changes, nil
+}
+
+// comparison is the argument of the template "difference".
+type comparison struct {
+	Sides         []stretch // the source's, and the base's if that has the table
+	Keyed, Ledger bool      // only the keys, or the entries, that the sides do not share can differ
+}
+
+func compare(plan *branch.Merge, ours, base *schema.Table) comparison {
+	side := func(table *schema.Table, own, other lineage) stretch {
+		return stretch{Rows: tableAt{table, own}, Floor: other.Main(), Other: other}
+	}
+	source, other := layersOf(plan.Layers), lineageAt(plan.Base)
+	c := comparison{Sides: []stretch{side(ours, source, other)}}
+	if base != nil {
+		c.Sides = append(c.Sides, side(base, other, source))
+		c.Ledger = len(ours.Key) == 0 && ours.ID == base.ID
+		c.Keyed = len(ours.Key) > 0 && (ours.ID == base.ID || !ours.Private && !base.Private && ours.Family == base.Family)
+	}
+	return c
+}
+
+// Identity returns the columns by which one side's rows are paired with the other's.
+func (comparison) Identity(side stretch) []*schema.Column {
+	if len(side.Rows.Key) == 0 {
+		return columnsOf(side.Rows.Table)
+	}
+	return side.Rows.KeyColumns()
 }
 
 func orNull(document []byte) []byte {

@@ -2,9 +2,7 @@ package rowstore
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,15 +16,20 @@ import (
 
 // landing is one table's part in a merge, and the argument of its templates.
 type landing struct {
-	Ours, Base, Theirs tableAt // Ours has only the layers below the target; Base may have no Table
-	Left               layer   // the target, when the source's lineage left it
-	Known, Received    lineage
-	Skipped            []string // keys that stay as the target has them
-	Vacated            string   // true of a version v that goes with a partition of main's, and does not land
+	Ours, Base, Theirs    tableAt // Ours has only the plan's layers; Base may have no Table
+	Left                  layer   // the target, as far as the source knows it; without a cut if it does not
+	Known, Received       lineage
+	MainHad, MainHas, Had lineage // as in branch.Merge
+	Omitted               stretch // what the plan's Since leaves out
+	Undo                  *branch.Undo
+	Copies                bool     // ours is every row that the source shows
+	Skipped               []string // keys that stay as the target has them
+	Vacated               string   // true of a version v that goes with a partition of main's, and does not land
 
-	Shared []*schema.Column // the target's columns that the source has too
-	Added  []*schema.Column // and the others
-	source map[*schema.Column]*schema.Column
+	Shared   []*schema.Column // the target's columns that the source has too
+	Added    []*schema.Column // and the others
+	unfilled []*schema.Column // those of Added whose defaults cannot run, and need not
+	source   map[*schema.Column]*schema.Column
 
 	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
 	fired, silenced, checked []ddl.Trigger
@@ -39,12 +42,18 @@ type landing struct {
 func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *landing {
 	l := &landing{
 		Ours:     tableAt{ours, layersOf(plan.Layers)},
-		Base:     tableAt{base, lineageOf(plan.Target, plan.Base)},
+		Base:     tableAt{base, lineageAt(plan.Base)},
 		Theirs:   theirs,
-		Left:     layer{plan.Target.Branch, plan.Base},
-		Known:    layersOf(slices.Collect(maps.Values(plan.Known))),
-		Received: layersOf(slices.Collect(maps.Values(plan.Received))),
+		Left:     layer{plan.Target.Branch, plan.Known[plan.Target.Branch]},
+		Known:    layersKnown(plan.Known),
+		Received: layersKnown(plan.Received),
+		MainHad:  layersKnown(plan.MainHad),
+		MainHas:  layersKnown(plan.MainHas),
+		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
+	}
+	if plan.Undo != nil {
+		l.Ours.Layers = lineageOf(plan.Source, plan.Layers[0])
 	}
 	for _, column := range columnsOf(theirs.Table) {
 		if l.source[column] = ours.ColumnByID(theirs.ColumnID(column)); l.source[column] == nil {
@@ -59,8 +68,18 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *l
 var varcharLength = regexp.MustCompile(`^(character varying)\(\d+\)`)
 
 // Value is SQL for a shared column's value in the source's version v.
-func (l *landing) Value(c *schema.Column) string {
-	value, stored := "("+l.source[c].FromVersion("v")+")", c.Stored
+func (l *landing) Value(c *schema.Column) string { return l.convert(c, l.source[c].FromVersion("v")) }
+
+// Found is SQL for it in the source's row r, which was looked up by the key of o.
+func (l *landing) Found(c *schema.Column) string {
+	if slices.Contains(l.Ours.Key, l.source[c].Name) {
+		return l.convert(c, "o."+l.source[c].Field)
+	}
+	return l.convert(c, "r."+l.source[c].Field)
+}
+
+func (l *landing) convert(c *schema.Column, value string) string {
+	value, stored := "("+value+")", c.Stored
 	switch {
 	case l.uncast && c.Equal == "":
 		return value
@@ -93,7 +112,7 @@ func relabel(c, from *schema.Column, value string) string {
 func (l *landing) Fill(c *schema.Column) string {
 	value := cmp.Or(c.Default, "NULL")
 	switch {
-	case !l.Theirs.Layers.IsMainNow(): // a branch's defaults can run only in the branch
+	case !l.Theirs.Layers.IsMainNow() && (!hasMainsDefault(c) || slices.Contains(l.unfilled, c)): // a branch's defaults can run only in the branch
 		value = cmp.Or(c.Missing, "NULL")
 	case c.Generated != "":
 		inputs := aliased(l.Shared, "o")
@@ -122,7 +141,7 @@ func (l *landing) KeyOf(row string) string {
 
 // HasBase reports whether the rows that the source inherited can be found by key.
 func (l *landing) HasBase() bool {
-	return l.Base.Table != nil && len(l.Base.Key) > 0 && l.Base.Family == l.Ours.Family && len(l.Theirs.Key) > 0
+	return l.Base.Table != nil && len(l.Base.Key) > 0 && ddl.Related(l.Base.Table, l.Ours.Table) && len(l.Theirs.Key) > 0
 }
 
 // Writable returns the columns that an INSERT into main names.
@@ -150,15 +169,4 @@ func (l *landing) Indexed() *schema.Column {
 func (l *landing) holds(refusal *pgconn.PgError) bool {
 	name := schema.Name{Schema: refusal.SchemaName, Name: refusal.TableName}
 	return l.Theirs.Name == name || l.Theirs.Partition(name) != nil
-}
-
-// written returns the tables of catalog that have versions in the plan's layers.
-func (s *Store) written(ctx context.Context, plan *branch.Merge, catalog *schema.Catalog) ([]*schema.Table, error) {
-	ids := make([]int64, len(catalog.Tables))
-	for i, table := range catalog.Tables {
-		ids[i] = table.ID
-	}
-	branches, _ := layersOf(plan.Layers).arrays()
-	ids, err := collect[int64](ctx, s.merges, `SELECT tine.written($1, $2)`, ids, branches)
-	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
 }

@@ -131,7 +131,7 @@ func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 	if c == nil || c.Generated != "" {
 		return nil
 	}
-	query := compareColumn(tableAt{agreed, agreedLayers(st.plan)}, was, w.tableAt, c)
+	query := compareColumn(tableAt{agreed, st.agreedAt}, was, w.tableAt, c)
 	l := newLanding(st.plan, w.Table, nil, w.tableAt)
 	var wrote bool
 	var err error
@@ -150,8 +150,7 @@ func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 	if !query.Keyed || !w.Continues(agreed) {
 		query.Keys = ""
 	}
-	alone := &schema.Table{Columns: []schema.Column{*c}}
-	inert, err := ddl.Inert(ctx, st.conn, w.catalog, alone, columnsOf(alone))
+	inert, err := st.inertDefault(ctx, w.catalog, c)
 	if err != nil {
 		return err
 	} else if inert && c.Default != "" {
@@ -192,17 +191,18 @@ func (st *staging) sourceWrote(ctx context.Context, ours *schema.Table) (bool, e
 
 // targetWrite identifies the target's latest change to a table's rows that the source has not seen, if there is one.
 func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
-	writes := render("target writes", newLanding(st.plan, theirs, nil, tableAt{theirs, st.target}))
+	l := newLanding(st.plan, theirs, nil, tableAt{theirs, st.target})
+	writes := render("target writes", l)
 	write, err := one[string](ctx, st.conn, "SELECT coalesce((SELECT tine_xid FROM ("+writes+") w ORDER BY 1 DESC LIMIT 1)::text, '')")
-	base, agreed := schema.Counterpart(st.base.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
-	if st.target.IsMainNow() && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
+	base, agreed := schema.Counterpart(st.left.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
+	if (st.target.IsMainNow() || l.Unknown().HasMain()) && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
 		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
 	}
-	if err != nil || write == "" || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(agreedLayers(st.plan)) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
+	if err != nil || write == "" || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(st.agreedAt) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
 		return write, err
 	}
 	// Main's ledger does not say which entries the source's own merges made, so only the rows can tell.
-	differs, err := one[bool](ctx, st.conn, render("ledgers differ", []tableAt{{agreed, agreedLayers(st.plan)}, {theirs, st.target}}))
+	differs, err := one[bool](ctx, st.conn, render("ledgers differ", []tableAt{{agreed, st.agreedAt}, {theirs, st.target}}))
 	if !differs {
 		write = ""
 	}

@@ -182,6 +182,7 @@ func TestDiffAndDryRun(t *testing.T) {
 
 	plan := w.plan(b, main)
 	plan.ID = 0
-	require.Equal(t, branch.Staging{Changes: 4}, w.run(plan))
+	staging := w.run(plan)
+	require.Equal(t, branch.Staging{Changes: 4, Carried: []branch.ID{a.Branch}, Written: staging.Written}, staging)
 	require.Equal(t, "(1,a) (2,b) (3,later)", w.rows(main, "customers"))
 }

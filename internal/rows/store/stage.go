@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -22,15 +23,17 @@ var errAgain = errors.New("staging must start again")
 // covers keys that do not exist yet, which cannot be locked. A branch has no
 // such history, and is locked as a whole instead.
 type staging struct {
-	store      *Store
-	plan       *branch.Merge
-	target     lineage
-	base, ours *schema.Catalog
-	agreed     *schema.Catalog // the latest of the source's that the target has taken in
-	written    []*schema.Table
-	set        []uint32        // the sequences that the source has set, by OID
-	excluded   map[uint32]bool // tables, by serial
-	choices    map[string]branch.Side
+	store       *Store
+	plan        *branch.Merge
+	target      lineage
+	base, ours  *schema.Catalog
+	agreed      *schema.Catalog // the latest that both sides have
+	agreedAt    lineage
+	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
+	written     []*schema.Table
+	set         []uint32        // the sequences that the source has set, by OID
+	excluded    map[uint32]bool // tables, by serial
+	choices     map[string]branch.Side
 
 	// What earlier tries have learned.
 	replace   map[uint32]bool // main's tables, by OID, whose rows cannot be updated in place
@@ -54,12 +57,17 @@ type staging struct {
 // Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
 func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	st, err := s.newStaging(ctx, plan)
-	if err != nil || len(st.written) == 0 && len(st.set) == 0 && !st.altering() {
+	if err != nil || len(st.written) == 0 && len(st.set) == 0 && !st.altering() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
+		return branch.Staging{}, classify("merging rows", err)
+	}
+	carried, err := st.carried(ctx)
+	if err != nil {
 		return branch.Staging{}, classify("merging rows", err)
 	}
 	for err = errAgain; errors.Is(err, errAgain); {
 		err = durably(ctx, s.merges, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 	}
+	st.Carried = carried
 	return st.Staging, classify("merging rows", err)
 }
 
@@ -68,16 +76,8 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 	for _, choice := range plan.Options.Choices {
 		st.choices[choice.Conflict] = choice.Take
 	}
-	if st.base, err = s.catalogAt(ctx, lineageOf(plan.Target, plan.Base)); err != nil {
+	if err := st.readCatalogs(ctx); err != nil {
 		return nil, err
-	}
-	if st.ours, err = s.catalogAt(ctx, lineageOf(plan.Source, plan.Layers[0])); err != nil {
-		return nil, err
-	}
-	if st.agreed = st.base; st.altering() {
-		if st.agreed, err = s.catalogAt(ctx, agreedLayers(plan)); err != nil {
-			return nil, err
-		}
 	}
 	for _, exclusion := range plan.Options.Exclude {
 		if exclusion.Store == branch.Rows || exclusion.Store == branch.Schema {
@@ -86,7 +86,12 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 			}
 		}
 	}
-	if st.set, err = s.setSequences(ctx, layersOf(plan.Layers)); err != nil {
+	if plan.Undo != nil {
+		err = st.checkRevertible()
+	} else {
+		st.set, err = s.setSequences(ctx, layersOf(plan.Layers))
+	}
+	if err != nil {
 		return nil, err
 	}
 	st.written, err = s.written(ctx, plan, st.ours)
@@ -164,6 +169,11 @@ func (st *staging) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if st.plan.Undo != nil {
+		if err := st.checkLedgers(ctx); err != nil || len(st.Conflicts) > 0 {
+			return err
+		}
+	}
 	if st.altering() {
 		err = st.alter(ctx, func() error { return st.land(ctx, began) })
 	} else if err = st.checkLosses(ctx, st.found); err == nil {
@@ -172,13 +182,16 @@ func (st *staging) run(ctx context.Context) error {
 	if err != nil || len(st.Conflicts) > 0 || st.plan.ID == 0 {
 		return err
 	}
+	if err := st.noteWritten(ctx); err != nil || st.plan.Undo != nil {
+		return err
+	}
 	return st.report(branch.Schema, st.advanceSequences(ctx))
 }
 
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context, began string) error {
 	steps := []func(context.Context) error{
-		st.pair, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkConstraints, st.describeConflicts, st.checkTriggerEvents,
+		st.pair, st.checkFills, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkConstraints, st.describeConflicts, st.checkTriggerEvents,
 		func(ctx context.Context) error { return st.checkConstraintTriggers(ctx, began) },
 	}
 	for _, step := range steps {
@@ -188,6 +201,7 @@ func (st *staging) land(ctx context.Context, began string) error {
 	}
 	for _, l := range st.landings {
 		var err error
+		before := st.Changes
 		switch {
 		case len(st.Conflicts) > 0:
 			return nil
@@ -196,6 +210,7 @@ func (st *staging) land(ctx context.Context, began string) error {
 		default:
 			err = st.applyToBranch(ctx, l)
 		}
+		st.noteLedger(l, st.Changes-before)
 		if err = st.report(branch.Rows, err); err != nil {
 			return err
 		}
@@ -225,9 +240,12 @@ func (st *staging) pair(ctx context.Context) error {
 		theirs := schema.Counterpart(st.theirs.Tables, ours)
 		_, whole := st.whole[ours.Serial()]
 		switch {
-		case theirs != nil && theirs.Continues(ours):
+		case theirs != nil && ddl.Related(theirs, ours):
 			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target})
 			l.whole = whole
+			if whole && !st.target.IsMainNow() {
+				l.copyWhole(st.plan)
+			}
 			if gone, ok := st.vacated[theirs.Serial()]; ok {
 				l.Vacated = gone.holds(ours, func(c *schema.Column) string { return c.FromVersion("v") })
 			}

@@ -54,7 +54,8 @@ func (st *staging) sortTriggers(ctx context.Context) error {
 
 func (st *staging) sortTrigger(ctx context.Context, l *landing, g ddl.Trigger, concerned bool) error {
 	toMain, replicated := st.target.IsMainNow(), g.Enabled != "O"
-	if toMain && replicated && concerned && (g.Enabled == "R" || !g.Known) && st.choices[firingConflict(l, "").ID] != branch.Ours {
+	fires := toMain && replicated && st.plan.Undo == nil
+	if fires && concerned && (g.Enabled == "R" || !g.Known) && st.choices[firingConflict(l, "").ID] != branch.Ours {
 		l.fired = append(l.fired, g)
 		return nil
 	} else if toMain && replicated {
@@ -64,7 +65,7 @@ func (st *staging) sortTrigger(ctx context.Context, l *landing, g ddl.Trigger, c
 	case !concerned || g.Enabled == "R":
 	case g.Constraint:
 		return st.sortConstraintTrigger(ctx, l, g)
-	case !g.Ran && (g.Known || !toMain || !replicated):
+	case !g.Ran && (g.Known || !fires):
 		st.schemaConflict(l.Theirs.Table, "trigger "+g.Name, "the target has added or changed this trigger, which has not seen the source's rows", g.Definition, branch.Ours)
 	}
 	return nil

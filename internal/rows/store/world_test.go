@@ -130,15 +130,27 @@ func (w *world) plan(source, target *branch.View) *branch.Merge {
 	w.merges++
 	plan := &branch.Merge{
 		ID: w.merges, Source: source, Target: target, Layers: []*branch.Cut{w.cut(source)},
-		Known: branch.Knowledge{}, Received: maps.Clone(w.receipts[target.Branch]),
+		Known: branch.Knowledge{}, Received: branch.Knowledge{},
 	}
+	maps.Copy(plan.Received, w.receipts[target.Branch])
 	for ancestor, cut := range source.Ancestors() {
 		if ancestor == target {
-			plan.Base = cut
-		} else if plan.Base == nil {
+			plan.Left = branch.Instant{View: target, Cut: cut}
+		}
+		if plan.Left.View == nil {
 			plan.Layers = append(plan.Layers, cut)
+		} else {
+			plan.Received.Learn(cut)
 		}
 		plan.Known.Learn(cut)
+	}
+	plan.Base, plan.Agreed = plan.Left, []branch.Instant{plan.Left}
+	for view, i := source, 0; i < len(plan.Layers) && plan.Agreed[0] == plan.Left; view, i = view.Parent, i+1 {
+		if received := plan.Received[view.Branch]; received != nil && received.Covers(plan.Layers[i]) {
+			plan.Agreed[0] = branch.Instant{View: view, Cut: plan.Layers[i]}
+		} else if received != nil {
+			plan.Agreed[0] = branch.Instant{View: view, Cut: received}
+		}
 	}
 	for _, cut := range w.brought(plan) {
 		plan.Known.Learn(cut)

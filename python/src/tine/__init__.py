@@ -7,8 +7,8 @@ with tine.Client().fork(count=16, ttl=600) as group:
 
 from ._async import AsyncBranch, AsyncClient, AsyncGroup
 from ._client import Branch, Client, Group
-from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, TineError, Unavailable
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, MergeResult, Token
+from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, Overtaken, TineError, Unavailable
+from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, MergeResult, Token
 
 __all__ = [
     "Access",
@@ -30,8 +30,10 @@ __all__ = [
     "Group",
     "Invalid",
     "Joined",
+    "LogEntry",
     "MergeResult",
     "NotFound",
+    "Overtaken",
     "TineError",
     "Token",
     "Unavailable",

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._client import Branch, Client, Duration, Group
-from ._types import BranchInfo, Choice, Diff, Exclusion, Json, MergeResult, Token
+from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, MergeResult, Token
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -117,6 +117,22 @@ class AsyncClient:
     async def revoke_token(self, name: str) -> None:
         await _call(self._client.revoke_token, name)
 
+    async def log(
+        self, branch: str = "main", *, labels: Mapping[str, str] | None = None, limit: int | None = None, before: int | None = None
+    ) -> builtins.list[LogEntry]:
+        return await _call(self._client.log, branch, labels=labels, limit=limit, before=before)
+
+    async def revert(
+        self,
+        merge: int,
+        *,
+        dry_run: bool = False,
+        exclude: Iterable[Exclusion] = (),
+        choices: Iterable[Choice] = (),
+        labels: Mapping[str, str] | None = None,
+    ) -> MergeResult:
+        return await _call(self._client.revert, merge, dry_run=dry_run, exclude=exclude, choices=choices, labels=labels)
+
     async def status(self) -> Json:
         return await _call(self._client.status)
 
@@ -153,8 +169,13 @@ class AsyncBranch:
         combine: bool = False,
         exclude: Iterable[Exclusion] = (),
         choices: Iterable[Choice] = (),
+        since: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        after_merge: int | None = None,
+        keep: Duration | None = None,
     ) -> MergeResult:
-        return await _call(self._branch.merge, into, dry_run=dry_run, combine=combine, exclude=exclude, choices=choices)
+        merge = functools.partial(self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep)
+        return await _call(merge, into, dry_run=dry_run, combine=combine, exclude=exclude, choices=choices)
 
     async def renew(self, ttl: Duration | None) -> None:
         await _call(self._branch.renew, ttl)

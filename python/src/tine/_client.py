@@ -15,7 +15,7 @@ from typing import Any, Self
 
 from ._errors import TineError
 from ._transport import Transport
-from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, Json, MergeResult, Token, decode
+from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, LogEntry, MergeResult, Token, decode
 
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
@@ -119,6 +119,26 @@ class Client:
         """Ends a token at once."""
         self._change("revoke-token", name=name)
 
+    def log(
+        self, branch: str = "main", *, labels: Mapping[str, str] | None = None, limit: int | None = None, before: int | None = None
+    ) -> builtins.list[LogEntry]:
+        """The merges that a branch has taken and that carry all the labels, newest first: up to `limit`, by default 100."""
+        reply = self._transport.call("log", {"branch": branch, "labels": dict(labels or {}), "limit": limit, "before": before})
+        return [*map(LogEntry.from_reply, reply["merges"])]
+
+    def revert(
+        self,
+        merge: int,
+        *,
+        dry_run: bool = False,
+        exclude: Iterable[Exclusion] = (),
+        choices: Iterable[Choice] = (),
+        labels: Mapping[str, str] | None = None,
+    ) -> MergeResult:
+        """Undoes a merge, in every store or in none. Later writes to what it wrote are conflicts."""
+        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)]}
+        return MergeResult.from_reply(self._change("revert", merge=merge, dry_run=dry_run, labels=dict(labels or {}), **settled))
+
     def status(self) -> Json:
         """Nodes, stores and merges, as `tine status --json` prints them."""
         return self._transport.call("status", {})
@@ -154,7 +174,7 @@ class Branch:
         return self._client.fork(self.name, name=name, ttl=ttl, snapshot=True)[0]
 
     def diff(self, against: str | None = None, *, limit: int | None = None, patch: bool = False) -> Diff:
-        """What this branch has changed since it left an ancestor, by default the nearest."""
+        """What this branch has changed since it left an ancestor, by default the nearest, or how it differs from any other."""
         reply = self._client._transport.call("diff", {"branch": self.name, "against": against, "limit": limit, "patch": patch or None})
         return decode(Diff, reply, changes=[decode(Change, change) for change in reply["changes"]])
 
@@ -166,8 +186,16 @@ class Branch:
         combine: bool = False,
         exclude: Iterable[Exclusion] = (),
         choices: Iterable[Choice] = (),
+        since: str | None = None,
+        labels: Mapping[str, str] | None = None,
+        after_merge: int | None = None,
+        keep: Duration | None = None,
     ) -> MergeResult:
-        """Lands this branch's changes in an ancestor, by default the nearest, in every store or in none."""
+        """Lands this branch's changes in another, by default its nearest ancestor, in every store or in none.
+
+        `since` leaves out what an ancestor or snapshot holds. With `after_merge`, it raises `Overtaken` unless that
+        is the id of the target's latest merge, or 0 for none. `keep` is how long the merge can be reverted.
+        """
         reply = self._client._change(
             "merge",
             branch=self.name,
@@ -176,9 +204,12 @@ class Branch:
             combine=combine or None,
             exclude=[*map(asdict, exclude)],
             choices=[*map(asdict, choices)],
+            since=since,
+            labels=dict(labels or {}),
+            after_merge=after_merge,
+            keep_seconds=_seconds(keep),
         )
-        joined = [decode(Joined, item) for item in reply.get("joined", ())]
-        return decode(MergeResult, reply, conflicts=[decode(Conflict, conflict) for conflict in reply["conflicts"]], joined=joined)
+        return MergeResult.from_reply(reply)
 
     def renew(self, ttl: Duration | None) -> None:
         """Gives the branch a new time to live, counted from now. None means for ever."""

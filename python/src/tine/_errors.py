@@ -37,6 +37,12 @@ class Discarded(TineError):
     code = "discarded"
 
 
+class Overtaken(TineError):
+    """The target has taken another merge than the one in `after_merge`. Nothing was changed."""
+
+    code = "overtaken"
+
+
 class Busy(TineError):
     """The cluster stayed overloaded. Nothing was changed."""
 

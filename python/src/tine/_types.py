@@ -2,7 +2,7 @@
 
 import dataclasses
 import os
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, Literal, TypeVar
@@ -175,3 +175,35 @@ class MergeResult:
     counts: Mapping[Store, int]
     conflicts: list[Conflict]
     joined: list[Joined] = dataclasses.field(default_factory=list)
+    id: int | None = None
+    """In the target's log, if it landed."""
+    carries: Sequence[str] = ()
+    """The source's ancestors whose changes it brings too."""
+    reverts: int | None = None
+
+    @staticmethod
+    def from_reply(reply: Json) -> "MergeResult":
+        joined = [decode(Joined, item) for item in reply.get("joined", ())]
+        return decode(MergeResult, reply, conflicts=[decode(Conflict, conflict) for conflict in reply["conflicts"]], joined=joined)
+
+
+@dataclass(frozen=True)
+class LogEntry:
+    """A merge that landed. `revertible_until` is None once it can no longer be reverted."""
+
+    id: int
+    time: datetime
+    branch: str
+    into: str
+    actor: str
+    counts: Mapping[Store, int]
+    labels: Mapping[str, str] = field(default_factory=dict)
+    since: str | None = None
+    carries: Sequence[str] = ()
+    reverts: int | None = None
+    reverted_by: int | None = None
+    revertible_until: datetime | None = None
+
+    @staticmethod
+    def from_reply(reply: Json) -> "LogEntry":
+        return decode(LogEntry, reply, **{k: datetime.fromisoformat(reply[k]) for k in ("time", "revertible_until") if k in reply})

@@ -42,6 +42,9 @@ func (r *Router) bequeath(ctx context.Context, home *server, plan *branch.Merge)
 	if err != nil || len(own) == 0 {
 		return err
 	}
+	if !plan.Upward() { // it takes none of them, and may not outlive their owner
+		return errors.Join(home.borrow(ctx, plan.Source), home.follower.Borrow(ctx, own))
+	}
 	var sources []branch.ID
 	for view, i := plan.Source, 0; i < len(plan.Layers); view, i = view.Parent, i+1 {
 		if sources = append(sources, view.Branch); view.Host == home.Host() {

@@ -3,15 +3,25 @@
 {{/* The source's versions that the target has not received. */}}
 {{define "versions"}}
 SELECT * FROM (
+{{- if .Undo}}{{template "replaced" .}}{{else}}
     SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch,
            coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from, v.tine_deleted
            {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
+    {{template "unreceived versions" .}}
+    {{- if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
+    {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
+{{- end}}
+) o {{with .Skipped}}WHERE {{$.KeyOf "o"}} <> ALL ({{texts .}}){{end}}
+{{end}}
+
+{{/* Those that branches wrote, but for a ledger's entries that arrive as main's. */}}
+{{define "unreceived versions"}}
     FROM {{.Ours.Versions}} v
     WHERE {{template "is nearest" .Ours}}
       AND NOT {{.Received.Has "v.tine_branch" "v.tine_from"}} AND NOT {{.Received.Has "v.tine_origin_branch" "v.tine_origin_from"}}
+      {{- if not .Ours.Key}} AND NOT {{.MainHas.Has "coalesce(v.tine_origin_branch, v.tine_branch)" "coalesce(v.tine_origin_from, v.tine_from)"}}{{end}}
       {{- with .Vacated}} AND NOT {{.}}{{end}}
-) o {{with .Skipped}}WHERE {{$.KeyOf "o"}} <> ALL ({{texts .}}){{end}}
-{{end}}
+{{- end}}
 
 {{/* What they come to. In a ledger, additions and removals of one row cancel. */}}
 {{define "ours"}}
@@ -104,8 +114,8 @@ LEFT JOIN LATERAL (
     WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND NOT {{.Left.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0) LIMIT 1) m ON true
 WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}}
 {{- else}}
-SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "their version" .}}) t
-WHERE NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
+WHERE NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- end}}{{end}}
 
 {{/* The rows that a ledger loses, and how many copies of each. */}}
@@ -125,11 +135,12 @@ wanted AS (
 {{define "target writes"}}
 {{- if not .Theirs.Layers.IsMainNow}}
 SELECT tine_from AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.Versions}} t
-WHERE tine_branch = {{.Left.Branch}} AND tine_to = '9223372036854775807'
-  AND NOT {{.Left.Sees "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
-{{- else}}
+WHERE {{(.Theirs.Layers.Beyond .Known).Holds "t"}}
+  AND NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+{{- if .Unknown.HasMain}} UNION ALL{{end}}{{end}}
+{{- if or .Theirs.Layers.IsMainNow .Unknown.HasMain}}
 SELECT tine_to AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
-WHERE {{.Left.Misses "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
+WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
 {{- if .Theirs.Key}} AND NOT EXISTS (
     SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "h"}}
       AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}} OFFSET 0)

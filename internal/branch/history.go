@@ -1,0 +1,40 @@
+package branch
+
+// Instant is a branch as one of its own cuts shows it, with all that it inherits.
+type Instant struct {
+	View *View
+	Cut  *Cut
+}
+
+// Cuts returns the instant's own cut, and then that of each ancestor.
+func (i Instant) Cuts() []*Cut {
+	cuts := []*Cut{i.Cut}
+	for _, cut := range i.View.Ancestors() {
+		cuts = append(cuts, cut)
+	}
+	return cuts
+}
+
+// Undo locates what one merge wrote in its target, and what that replaced.
+type Undo struct {
+	// Before was taken while the merge had locked all that it writes. It is exact for those keys,
+	// and may be a different instant in each store for any other.
+	Before *Cut    `cbor:"1,keyasint"`
+	Rows   Written `cbor:"2,keyasint"`
+	// Revealed stamps the merge's files and objects. It is zero if there are none.
+	Revealed Version `cbor:"3,keyasint,omitempty"`
+}
+
+// Written identifies a merge's writes in the database.
+type Written struct {
+	Xid        uint64 `cbor:"1,keyasint,omitempty"` // zero if there are none
+	Generation string `cbor:"2,keyasint,omitempty"` // of the schema that it left, if it changed that
+	// Ledgers counts its rows in each of main's tables without a key, by serial.
+	// Reclaim cancels one of those against a later removal, and leaves no other trace.
+	Ledgers map[uint32]int `cbor:"3,keyasint,omitempty"`
+}
+
+// After returns Before with the merge's writes added. No marker holds its snapshot.
+func (u *Undo) After() *Cut {
+	return &Cut{Branch: u.Before.Branch, Rows: RowCut{Snapshot: u.Before.Rows.Snapshot.With(u.Rows.Xid)}, Index: max(u.Before.Index, u.Revealed)}
+}

@@ -1,0 +1,172 @@
+package manifest
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Plan returns what the stores need to stage a merge, or nil if it has finished.
+// Once the merge has its turn, the plan no longer changes.
+func (s *State) Plan(id branch.MergeID) *branch.Merge {
+	m, ok := s.merges.Get(id)
+	if !ok {
+		return nil
+	}
+	plan := &branch.Merge{Source: &s.node(m.Cut.Branch).view, Target: &s.node(m.Target).view}
+	if !m.DryRun {
+		plan.ID = id
+	}
+	switch {
+	case m.Undoing != nil:
+		planRevert(plan, m.Undoing)
+	case m.Against != nil:
+		planComparison(plan, m)
+	default:
+		s.planMerge(plan, m)
+	}
+	return plan
+}
+
+// planRevert takes the target as it was before a merge for the source, and as that merge left it for the base.
+func planRevert(plan *branch.Merge, undo *branch.Undo) {
+	after := branch.Instant{View: plan.Target, Cut: undo.After()}
+	plan.Undo, plan.Layers, plan.Known = undo, []*branch.Cut{undo.Before}, knowledgeOf(after.Cuts())
+	plan.Base, plan.Left, plan.Agreed = after, after, []branch.Instant{after}
+}
+
+func planComparison(plan *branch.Merge, m *Merge) {
+	plan.Base, plan.Comparing = branch.Instant{View: plan.Target, Cut: m.Against}, true
+	plan.Layers = branch.Instant{View: plan.Source, Cut: m.Cut}.Cuts()
+	plan.Known, plan.Received = knowledgeOf(plan.Layers), knowledgeOf(plan.Base.Cuts())
+}
+
+func (s *State) planMerge(plan *branch.Merge, m *Merge) {
+	source := branch.Instant{View: plan.Source, Cut: m.Cut}
+	target := branch.Instant{View: plan.Target, Cut: &branch.Cut{Branch: m.Target, Index: math.MaxUint64}}
+	plan.Layers = unshared(source.Cuts(), target.Cuts())
+	// What both sides inherit has brought nothing that either could meet again, so its receipts are left out.
+	plan.Known = s.receipts.knowledge(plan.Layers)
+	for _, cut := range source.Cuts() {
+		plan.Known.Learn(cut)
+	}
+	plan.Left = latestIn(target, plan.Known)
+	if m.Diffing {
+		plan.Base, plan.Received = plan.Left, s.receipts.among(plan.Left.Cuts(), plan.Known)
+		return
+	}
+	plan.Received = s.receipts.among(target.Cuts(), plan.Known)
+	if known := plan.Known[m.Target]; known != nil {
+		plan.Received[m.Target] = known
+	}
+	if m.Since != nil {
+		plan.Since, plan.Had = &branch.Instant{View: &s.node(m.Since.Branch).view, Cut: m.Since}, maps.Clone(plan.Received)
+		for _, cut := range s.receipts.among(plan.Since.Cuts(), plan.Known) {
+			plan.Received.Learn(cut)
+		}
+	}
+	s.findBase(plan, latestIn(source, plan.Received))
+	if main := plan.Known[branch.Main]; !plan.Received[branch.Main].Covers(main) {
+		plan.MainHad = s.receipts.knowledge([]*branch.Cut{plan.Received[branch.Main]})
+		plan.MainHas = s.receipts.knowledge([]*branch.Cut{main})
+		delete(plan.MainHad, branch.Main)
+		delete(plan.MainHas, branch.Main)
+	}
+	plan.Borrows = s.borrowed(plan.Layers) != nil
+}
+
+// findBase chooses between the latest instant of the source's lineage that the target has, and the reverse.
+func (s *State) findBase(plan *branch.Merge, ours branch.Instant) {
+	holds := func(a, b branch.Instant) bool { return s.receipts.among(a.Cuts(), plan.Known).Covers(b.Cut) }
+	switch {
+	case plan.Since != nil, holds(ours, plan.Left):
+		plan.Agreed = []branch.Instant{ours}
+	case holds(plan.Left, ours):
+		plan.Agreed = []branch.Instant{plan.Left}
+	default:
+		plan.Agreed = []branch.Instant{ours, plan.Left}
+	}
+	if plan.Base = plan.Agreed[0]; s.cuts[plan.Base.Cut.Rows.Marker] == nil { // a receipt of an earlier release
+		plan.Base, plan.Tangled = plan.Left, true
+	}
+	var cuts []*branch.Cut
+	for _, instant := range plan.Agreed {
+		cuts = append(cuts, instant.Cuts()...)
+	}
+	common := s.receipts.among(cuts, plan.Known)
+	for id, received := range plan.Received {
+		plan.Tangled = plan.Tangled || !common.Covers(received) && !common.Covers(plan.Known[id])
+	}
+}
+
+// unshared returns the cuts of the source's lineage that hold more than the target's lineage does.
+func unshared(source, target []*branch.Cut) []*branch.Cut {
+	inherited := knowledgeOf(target[1:])
+	for i, cut := range source {
+		if i > 0 && (cut.Branch == target[0].Branch || inherited.Covers(cut)) {
+			return source[:i]
+		} else if inherited[cut.Branch] != nil {
+			return source[:i+1]
+		}
+	}
+	return source
+}
+
+// latestIn returns the latest instant of a lineage that some knowledge holds.
+func latestIn(lineage branch.Instant, known branch.Knowledge) branch.Instant {
+	for known[lineage.View.Branch] == nil {
+		lineage = branch.Instant{View: lineage.View.Parent, Cut: lineage.View.Cut}
+	}
+	if cut := known[lineage.View.Branch]; lineage.Cut.Index == math.MaxUint64 || !cut.Covers(lineage.Cut) {
+		lineage.Cut = cut
+	}
+	return lineage
+}
+
+func knowledgeOf(cuts []*branch.Cut) branch.Knowledge {
+	known := branch.Knowledge{}
+	for _, cut := range cuts {
+		known.Learn(cut)
+	}
+	return known
+}
+
+// brought returns the cuts that a plan's target takes in, in the order of their branches.
+func brought(plan *branch.Merge) (cuts []*branch.Cut) {
+	if plan.Undo != nil {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(plan.Known)) {
+		if !plan.Received.Covers(plan.Known[id]) {
+			cuts = append(cuts, plan.Known[id])
+		}
+	}
+	return cuts
+}
+
+// Precedes returns the cut at which a base stands in the history of a branch: an ancestor, or a snapshot of it or of one.
+func (s *State) Precedes(base branch.ID, view *branch.View) *branch.Cut {
+	for _, cut := range view.Ancestors() {
+		if cut.Branch == base {
+			return cut
+		}
+	}
+	taken := s.View(base)
+	if !taken.ReadOnly {
+		return nil
+	}
+	for taken.Parent.ReadOnly {
+		taken = taken.Parent
+	}
+	if taken.Parent == view {
+		return taken.Cut
+	}
+	for _, cut := range view.Ancestors() {
+		if cut.Covers(taken.Cut) {
+			return taken.Cut
+		}
+	}
+	return nil
+}

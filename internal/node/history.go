@@ -1,0 +1,102 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/protocol/merge"
+)
+
+const (
+	// DefaultRevertWindow is how long a merge can be reverted, unless the node or the request says otherwise.
+	DefaultRevertWindow = 24 * time.Hour
+	defaultLog          = 100
+)
+
+// Merge implements api.Service.
+func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, error) {
+	request := merge.Request{
+		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, Since: r.Since, DryRun: r.DryRun,
+		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels, Keep: n.config.revertWindow,
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine},
+	}
+	if r.KeepSeconds != nil {
+		if err := checkTTL(*r.KeepSeconds); err != nil {
+			return api.MergeReply{}, err
+		}
+		request.Keep = life(*r.KeepSeconds).TTL
+	}
+	return n.merge(ctx, request)
+}
+
+// Revert implements api.Service.
+func (n *node) Revert(ctx context.Context, r api.RevertRequest) (api.MergeReply, error) {
+	if r.Merge == 0 {
+		return api.MergeReply{}, branch.ErrInvalid.Withf("name the merge to revert by its id, which `tine log` shows")
+	}
+	return n.merge(ctx, merge.Request{
+		ID: manifest.NewRequest(r.RequestID, r), Reverts: branch.MergeID(r.Merge), DryRun: r.DryRun, Labels: r.Labels,
+		Keep: n.config.revertWindow, Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices},
+	})
+}
+
+func (n *node) merge(ctx context.Context, request merge.Request) (api.MergeReply, error) {
+	if err := cmp.Or(checkMerge(request.Options), checkLabels(request.Labels)); err != nil {
+		return api.MergeReply{}, err
+	}
+	n.manifest.Read(func(s *manifest.State) { request.Actor = s.Actor(manifest.BearerOf(ctx)) })
+	record, err := n.merger.Merge(ctx, request)
+	if err != nil {
+		return api.MergeReply{}, err
+	}
+	reply := api.MergeReply{
+		Branch: record.SourceName, Into: record.TargetName, Landed: record.Verdict == manifest.Committed, Reverts: uint64(record.Reverts),
+		Counts: record.Report.Counts, Conflicts: append([]api.Conflict{}, record.Report.Conflicts...), Carries: record.Report.Carries,
+		Joined: record.Report.Joined,
+	}
+	if reply.Landed {
+		reply.ID = uint64(record.ID)
+	}
+	return reply, nil
+}
+
+// Log implements api.Service.
+func (n *node) Log(ctx context.Context, r api.LogRequest) (api.LogReply, error) {
+	reply := api.LogReply{Branch: cmp.Or(r.Branch, branch.MainName), Merges: []api.LogEntry{}}
+	var target manifest.Branch
+	err := cmp.Or(checkLimit(r.Limit, maxPage), n.readManifest(ctx, func(s *manifest.State) (err error) {
+		target, err = s.Named(reply.Branch)
+		return cmp.Or(err, mayReach(ctx, s, target.ID))
+	}))
+	if err != nil {
+		return reply, err
+	}
+	reply.Last = uint64(target.LastMerge)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err = n.manifest.Log(ctx, target.ID, branch.MergeID(r.Before), func(e manifest.Entry) bool {
+		switch {
+		case e.ID > target.LastMerge || !carries(e.Labels, r.Labels):
+		case len(reply.Merges) == cmp.Or(r.Limit, defaultLog):
+			reply.Next = reply.Merges[len(reply.Merges)-1].ID
+		default:
+			reply.Merges = append(reply.Merges, api.LogEntry{
+				ID: uint64(e.ID), Time: time.UnixMilli(e.Time).UTC(), Branch: e.Source, Into: reply.Branch, Since: e.Since, Actor: e.Actor,
+				Labels: e.Labels, Counts: e.Counts, Carries: e.Carries, Reverts: uint64(e.Reverts), RevertedBy: uint64(e.RevertedBy),
+			})
+		}
+		return reply.Next == 0
+	})
+	n.manifest.Read(func(s *manifest.State) {
+		for i, entry := range reply.Merges {
+			if kept := s.Kept(branch.MergeID(entry.ID)); kept != nil {
+				reply.Merges[i].RevertibleUntil = time.UnixMilli(kept.Expires).UTC()
+			}
+		}
+	})
+	return reply, err
+}

@@ -1,0 +1,144 @@
+package merge
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// ours returns, in key order, the source's version of each key that may differ from the target's.
+func (m *Merger) ours(ctx context.Context, plan *branch.Merge, space Space) (records []index.Record, err error) {
+	source := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}
+	switch {
+	case plan.Undo != nil:
+		records, err = m.replaced(ctx, source, plan.Undo.Revealed, space)
+	case plan.Comparing:
+		records, err = m.differing(ctx, source, plan, space)
+	default:
+		records, err = m.beyond(ctx, source, plan.Received, space)
+		records = slices.DeleteFunc(records, func(ours index.Record) bool { return has(plan.Received, ours) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	records = slices.DeleteFunc(records, func(r index.Record) bool { return !space.mergeable(r.Key) })
+	return space.exclude(records, plan.Options.Exclude)
+}
+
+// beyond returns the nearest version of at least each key that a lineage has written past some knowledge.
+func (m *Merger) beyond(ctx context.Context, at branch.Instant, known branch.Knowledge, space Space) ([]index.Record, error) {
+	cuts := at.Cuts()
+	for len(cuts) > 0 && known.Covers(cuts[len(cuts)-1]) {
+		cuts = cuts[:len(cuts)-1]
+	}
+	var records []index.Record
+	for i, cut := range cuts {
+		var since branch.Version
+		if floor := known[cut.Branch]; floor != nil && i == len(cuts)-1 { // any other layer may hide what lies under it
+			since = floor.Index
+		}
+		written, err := m.Index.WrittenBetween(ctx, at.View, since, cut.Index, space.id)
+		if err != nil {
+			return nil, err
+		}
+		records, at.View = append(records, written...), at.View.Parent
+	}
+	return nearest(records), nil
+}
+
+func nearest(records []index.Record) []index.Record {
+	slices.SortStableFunc(records, func(a, b index.Record) int { return strings.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(records, func(a, b index.Record) bool { return a.Key == b.Key })
+}
+
+// replaced returns what the target had before a merge, at each key that it revealed. These land as new writes.
+func (m *Merger) replaced(ctx context.Context, before branch.Instant, revealed branch.Version, space Space) ([]index.Record, error) {
+	if revealed == 0 {
+		return nil, nil
+	}
+	records, err := m.Index.WrittenBetween(ctx, before.View, revealed-1, revealed, space.id)
+	if err != nil {
+		return nil, err
+	}
+	records, err = m.read(ctx, before, space, records)
+	for i := range records {
+		records[i].Stamp, records[i].Origin = index.Stamp{}, index.Stamp{}
+	}
+	return records, err
+}
+
+// differing returns the source's version of each key whose contents are not those of the plan's base.
+func (m *Merger) differing(ctx context.Context, source branch.Instant, plan *branch.Merge, space Space) ([]index.Record, error) {
+	ahead, err := m.beyond(ctx, source, plan.Received, space)
+	if err != nil {
+		return nil, err
+	}
+	behind, err := m.beyond(ctx, plan.Base, plan.Known, space)
+	if err != nil {
+		return nil, err
+	}
+	records, err := m.read(ctx, source, space, nearest(append(ahead, behind...)))
+	if err != nil {
+		return nil, err
+	}
+	bases, err := m.bases(ctx, plan, space, records)
+	var differing []index.Record
+	for i := 0; i < len(records) && err == nil; i++ {
+		var same bool
+		if same, err = space.same(ctx, records[i].Entry, bases[i]); !same {
+			differing = append(differing, records[i])
+		}
+	}
+	return differing, err
+}
+
+// read returns an instant's version of each record's key.
+func (m *Merger) read(ctx context.Context, at branch.Instant, space Space, records []index.Record) ([]index.Record, error) {
+	if len(records) == 0 {
+		return nil, nil
+	}
+	found := make([]index.Record, len(records))
+	return found, m.Index.ReadCut(ctx, at.View, at.Cut, func(r index.Reader) error {
+		for i, record := range records {
+			found[i] = r.Get(space.id, record.Key)
+		}
+		return nil
+	})
+}
+
+// bases returns what both sides last had in common at each record's key.
+func (m *Merger) bases(ctx context.Context, plan *branch.Merge, space Space, records []index.Record) ([]*index.Entry, error) {
+	found, err := m.read(ctx, plan.Base, space, records)
+	entries := make([]*index.Entry, len(records))
+	for i, record := range found {
+		entries[i] = record.Entry
+	}
+	return entries, err
+}
+
+// builtOnOmitted returns the keys of news whose version before them is one that the plan leaves out, and what that holds.
+func (m *Merger) builtOnOmitted(ctx context.Context, plan *branch.Merge, space Space, news []index.Record) (map[string]*index.Entry, error) {
+	if plan.Since == nil {
+		return nil, nil
+	}
+	earlier, err := m.read(ctx, *plan.Since, space, news)
+	omitted := map[string]*index.Entry{}
+	for _, record := range earlier {
+		if record.Stamp != (index.Stamp{}) && !has(plan.Had, record) {
+			omitted[record.Key] = record.Entry
+		}
+	}
+	return omitted, err
+}
+
+// originOf returns the identity that a version keeps in the target. One that main
+// holds goes by main's stamp once the source can no longer vouch for its origin.
+func originOf(plan *branch.Merge, ours index.Record) index.Stamp {
+	if ours.Origin == (index.Stamp{}) || ours.Stamp.Branch == branch.Main && !has(plan.Known, index.Record{Stamp: ours.Origin}) {
+		return ours.Stamp
+	}
+	return ours.Origin
+}

@@ -1,0 +1,111 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// One object can be stored in several ways: a branch keeps its own tables, columns and types apart, and a merge into
+// main makes them anew. When the three sides of a Merge do not descend from each other, that must not pass for a change.
+
+// Restate rewrites Ours and Base so that whatever they share with the target, or with each other, is stored as it is there.
+func (m *Merge) Restate() {
+	base, ours := *m.Base, *m.Ours
+	base.Tables, ours.Tables = slices.Clone(base.Tables), slices.Clone(ours.Tables)
+	for i, b := range m.Base.Tables {
+		if t := schema.Counterpart(m.Theirs.Tables, b); m.ToBranch && t != nil && Related(b, t) {
+			base.Tables[i] = storedAs(b, b, t)
+		}
+		if j := slices.IndexFunc(ours.Tables, func(o *schema.Table) bool { return o.Serial() == b.Serial() }); j >= 0 && Related(ours.Tables[j], b) {
+			ours.Tables[j] = storedAs(ours.Tables[j], b, base.Tables[i])
+		}
+	}
+	ours.Views = twins(m, m.Base.Views, ours.Views, m.Theirs.Views, true)
+	ours.Functions = twins(m, m.Base.Functions, ours.Functions, m.Theirs.Functions, true)
+	ours.Sequences = twins(m, m.Base.Sequences, ours.Sequences, m.Theirs.Sequences, !m.ToBranch)
+	ours.Types = twins(m, m.Base.Types, ours.Types, m.Theirs.Types, !m.ToBranch)
+	base.Views = twins(m, m.Base.Views, m.Base.Views, m.Theirs.Views, true)
+	m.Base, m.Ours = &base, &ours
+}
+
+// Related reports whether two generations of a table have keys and values that mean the same.
+func Related(a, b *schema.Table) bool { return a.Continues(b) || b.Continues(a) }
+
+// storedAs returns t in the side tables of like. So is each column that holds what it does in base, and there what it does in like.
+func storedAs(t, base, like *schema.Table) *schema.Table {
+	stored := *t
+	stored.ID, stored.Family, stored.Private, stored.OID, stored.Origin = like.ID, like.Family, like.Private, like.OID, like.Origin
+	stored.Columns = slices.Clone(t.Columns)
+	for i := range stored.Columns {
+		c := &stored.Columns[i]
+		c.ID = t.ColumnID(c)
+		was, l := base.ColumnByID(c.ID), like.ColumnByID(c.ID)
+		if sameValues(t, c, base, was) && sameValues(base, was, like, l) {
+			c.Field, c.Type, c.Declared, c.Stored, c.Converted = l.Field, l.Type, l.Declared, l.Stored, l.Converted
+			c.Extra, c.Missing, c.Was, c.Convert = l.Extra, l.Missing, l.Was, l.Convert
+		}
+	}
+	return &stored
+}
+
+// sameValues reports whether two columns have one type, and neither is computed from the other.
+func sameValues(at *schema.Table, a *schema.Column, bt *schema.Table, b *schema.Column) bool {
+	if a == nil || b == nil || declared(a) != declared(b) || a.Collation != b.Collation {
+		return false
+	}
+	return at.ID != bt.ID || a.Field == b.Field || Root(a).Field != Root(b).Field
+}
+
+// Root returns the column from which c is computed, or c itself.
+func Root(c *schema.Column) *schema.Column {
+	for c.Was != nil {
+		c = c.Was
+	}
+	return c
+}
+
+// twins returns ours, with each object that it has not changed replaced by the one that the target, or else the base, has
+// made of it. One that it has changed is a conflict, unless it can take its twin's place.
+func twins[T interface {
+	schema.Described
+	object
+}](m *Merge, base, ours, theirs []T, replaceable bool) []T {
+	var none T
+	ours = slices.Clone(ours)
+	for i, o := range ours {
+		b, t := schema.Counterpart(base, o), schema.Counterpart(theirs, o)
+		switch {
+		case b == none || o.Head().OID == b.Head().OID && o.Head().OID == cmp.Or(t, b).Head().OID:
+		case define(o) != define(b):
+			if t != none && !replaceable && o.Head().OID != t.Head().OID {
+				m.unfit = append(m.unfit, signature(o))
+			}
+		case t != none && define(t) == define(b):
+			ours[i] = t
+		default:
+			ours[i] = b
+		}
+	}
+	return ours
+}
+
+// checkStorage reports what the source has changed or used in its own copy of a type or sequence, where the target has another.
+func (m *Merge) checkStorage(merged *schema.Catalog) {
+	const advice = "; fork main afresh, and make the change there"
+	for _, label := range m.unfit {
+		m.conflict("", label, "the source has changed its own copy of this, and the target has another"+advice, "", "", "", false, false)
+	}
+	for _, table := range merged.Tables {
+		for _, c := range table.Columns {
+			names := mentions(declared(&c))
+			if !m.ToBranch || c.Declared == "" || c.Declared == c.Type || len(names) != 1 {
+				continue
+			}
+			if slices.ContainsFunc(merged.Types, func(t *schema.Type) bool { return t.Name == names[0] && t.Real == nil && t.Origin != nil }) {
+				m.conflict(table.Display(), "column "+c.Name, "it has the source's own copy of its type, and the target has main's"+advice, "", defineColumn(&c), "", false, false)
+			}
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package rowstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A branch reads main's tables as of its own cut for life, so it cannot take main's later schema changes as main
+// stores them. A new column becomes one that the side tables lack, if the rows that do not land all have one value
+// in it. A table that is new, or that fits no other way, is copied into side tables of the target's own.
+
+// fitStorage makes the tables of merged ones that the target, a branch, can read.
+func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error {
+	for i, table := range merged.Tables {
+		ours, theirs := schema.Counterpart(st.ours.Tables, table), schema.Counterpart(st.found.Tables, table)
+		if ours == nil || st.excluded[table.Serial()] {
+			continue
+		}
+		fitted, err := table, error(nil)
+		if theirs != nil && table.ID == theirs.ID {
+			fitted, err = st.fitColumns(ctx, table, ours, theirs)
+		} else if !ours.Private {
+			fitted = nil
+		}
+		if err == nil && fitted == nil {
+			fitted, err = st.makeCopy(ctx, table, ours)
+			st.whole[table.Serial()] = ours.Family
+			if schema.Counterpart(st.written, ours) == nil {
+				st.written = append(st.written, ours)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		merged.Tables[i] = fitted
+	}
+	return nil
+}
+
+// fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
+func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
+	if ours.Private && ours.ID == theirs.ID || !ddl.Related(ours, theirs) {
+		return table, nil
+	}
+	l := newLanding(st.plan, ours, nil, tableAt{Table: ours})
+	if agreed := schema.Counterpart(st.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && ours.ID != ours.Family && (agreed == nil || agreed.ID != ours.ID) {
+		return nil, nil // main's ledger was begun anew
+	}
+	fitted := table
+	for i, c := range columnsOf(table) {
+		id, root := table.ColumnID(c), ddl.Root(c)
+		had := theirs.ColumnByID(id)
+		if root.Extra || had != nil && ddl.Root(had).Field == root.Field && ddl.Root(had).Stored == root.Stored && !ddl.Root(had).Extra {
+			continue
+		}
+		if had != nil || c != root || c.Generated != "" || c.Identity != "" || c.Equal != "" {
+			return nil, nil
+		}
+		missing, ok, err := st.restingValue(ctx, l, ours.ColumnByID(id))
+		if err != nil || !ok {
+			return nil, err
+		}
+		copied := *fitted
+		copied.Columns = slices.Clone(fitted.Columns)
+		copied.Columns[i].ID, copied.Columns[i].Extra, copied.Columns[i].Missing = id, true, missing
+		fitted = &copied
+	}
+	return fitted, nil
+}
+
+// fillQuery is the argument of the template "resting values".
+type fillQuery struct {
+	Landing *landing
+	Rows    tableAt
+	Column  *schema.Column
+}
+
+// restingValue returns the literal that a new column has in every row which does not land, if there is one.
+// The default cannot tell: a migration often drops it once it has filled the table.
+func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Column) (literal string, ok bool, err error) {
+	type counted struct {
+		Value *string
+		Rows  int64
+	}
+	query := fillQuery{l, tableAt{l.Ours.Table, lineageOf(st.plan.Source, st.plan.Layers[0])}, c}
+	result, _ := st.conn.Query(ctx, render("resting values", query))
+	values, err := pgx.CollectRows(result, pgx.RowToStructByPos[counted])
+	if err != nil || len(values) > 1 {
+		return "", false, err
+	}
+	constant, err := st.inertDefault(ctx, st.ours, c)
+	switch {
+	case err != nil:
+		return "", false, err
+	case len(values) == 0 && c.Default == "":
+		return "", !c.NotNull, nil
+	case len(values) == 0 && constant:
+		values = make([]counted, 1)
+		err = st.conn.QueryRow(ctx, "SELECT ("+ddl.Realize(st.ours, c.Default)+")::"+c.Stored+"::text").Scan(&values[0].Value)
+	case len(values) == 0 || values[0].Rows == 1 && !constant:
+		return "", false, nil
+	}
+	if values[0].Value != nil {
+		literal = schema.Literal(*values[0].Value)
+	}
+	return literal, true, err
+}
+
+// makeCopy returns table in new side tables of the target's, which the rows of ours are to fill.
+func (st *staging) makeCopy(ctx context.Context, table, ours *schema.Table) (*schema.Table, error) {
+	copied := *table
+	copied.Private, copied.Family, copied.Origin, copied.OID, copied.Columns = true, ours.Family, ours.Origin, ours.OID, slices.Clone(table.Columns)
+	for i := range copied.Columns {
+		c := &copied.Columns[i]
+		c.ID = table.ColumnID(c)
+		if ours.ColumnByID(c.ID) != nil || c.Was != nil {
+			c.Extra, c.Missing, c.Was, c.Convert = false, "", nil, nil
+		}
+	}
+	return &copied, st.conn.QueryRow(ctx, `SELECT tine.create_private($1, $2)`, st.plan.Target.Branch, &copied).Scan(&copied.ID)
+}
+
+// fillViews gives the target the rows of each materialized view that the source has refreshed.
+func (st *staging) fillViews(ctx context.Context, m *ddl.Merge, merged *schema.Catalog) error {
+	for _, view := range m.Refreshed(merged) {
+		if view.Rows == nil {
+			continue
+		}
+		copied := *view
+		if !view.Rows.Private {
+			var err error
+			if copied.Rows, err = st.makeCopy(ctx, view.Rows, view.Rows); err != nil {
+				return err
+			}
+			copied.Rows.Family = view.Rows.ID
+			merged.Views[slices.Index(merged.Views, view)] = &copied
+		}
+		l := newLanding(st.plan, view.Rows, nil, tableAt{copied.Rows, st.target})
+		l.copyWhole(st.plan)
+		if _, err := st.conn.Exec(ctx, render("write versions", l)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFills reports the columns that the target, a branch, has from main and the source lacks, if only the branch could compute their defaults.
+func (st *staging) checkFills(ctx context.Context) error {
+	for _, l := range st.landings {
+		for _, c := range l.Added {
+			if st.target.IsMainNow() || !hasMainsDefault(c) {
+				continue
+			}
+			inert, err := st.inertDefault(ctx, st.theirs, c)
+			if err != nil {
+				return err
+			} else if inert && c.Identity == "" || slices.Contains(harmlessDefaults, c.Default) {
+				continue
+			}
+			events, err := one[ddl.Events](ctx, st.conn, render("events", l))
+			if err != nil {
+				return err
+			} else if events&ddl.Inserts != 0 || c.Generated != "" && events != 0 {
+				return branch.ErrUnsupported.Withf("the source lacks column %s of %s, whose default only a merge into main can compute; "+
+					"merge main into the source first, or leave the table out", c.Name, l.Theirs.Display())
+			}
+			l.unfilled = append(l.unfilled, c)
+		}
+	}
+	return nil
+}
+
+// inertDefault reports whether a column's default is immutable, and runs none of the user's code.
+func (st *staging) inertDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (bool, error) {
+	alone := &schema.Table{Columns: []schema.Column{*c}}
+	return ddl.Inert(ctx, st.conn, catalog, alone, columnsOf(alone))
+}
+
+// harmlessDefaults are not immutable, but run no code of the user's.
+var harmlessDefaults = []string{"now()", "CURRENT_TIMESTAMP", "CURRENT_DATE", "gen_random_uuid()"}
+
+// hasMainsDefault reports whether a column that the side tables have gets a value in a row that does not name it.
+func hasMainsDefault(c *schema.Column) bool {
+	return !c.Extra && c.Missing == "" && (c.Default != "" || c.Identity != "")
+}
+
+// checkApart refuses the schema changes that only a merge into an ancestor can carry.
+func (st *staging) checkApart() error {
+	plan := st.plan
+	if plan.Undo != nil || st.target.IsMainNow() || plan.Upward() && !plan.Borrows {
+		return nil
+	}
+	if !plan.Upward() && plan.Tangled && st.found.Generation != st.agreed.Generation {
+		return branch.ErrUnsupported.Withf("both branches have changed the schema, and their merges have crossed, so they have no common schema to start from; merge one into main, and main into the other")
+	}
+	for view := plan.Source; view.Parent != nil; view = view.Parent {
+		if view.Host != branch.MainHost || plan.Target.Host != branch.MainHost {
+			return branch.ErrUnsupported.Withf("on row hosts, a branch's schema changes can be merged only into its ancestors; merge into main, or leave the tables out")
+		}
+	}
+	return nil
+}

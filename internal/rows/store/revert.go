@@ -1,0 +1,68 @@
+package rowstore
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A revert is a merge whose source is the target as it was before another merge, and whose base is that
+// state with the other's transaction added. Its rows are found by that transaction's id, so they include
+// whatever its triggers wrote, and no trigger fires again.
+
+// noteWritten records what a revert of the staged merge will need.
+func (st *staging) noteWritten(ctx context.Context) (err error) {
+	st.Written.Xid = st.xid
+	if st.altering() {
+		st.Written.Generation, err = generationOf(ctx, st.conn, st.target)
+	}
+	return err
+}
+
+// noteLedger counts rows that the merge has written to a table of main's, if that has no key.
+func (st *staging) noteLedger(l *landing, changes int) {
+	if len(l.Theirs.Key) > 0 || changes == 0 || l.whole || !st.target.IsMainNow() {
+		return
+	}
+	if st.Written.Ledgers == nil {
+		st.Written.Ledgers = map[uint32]int{}
+	}
+	st.Written.Ledgers[l.Theirs.Serial()] = changes
+}
+
+// checkRevertible refuses to undo what a merge did to the schema, if the values that it replaced cannot be put back.
+func (st *staging) checkRevertible() error {
+	if made := st.plan.Undo.Rows.Generation; made != "" && made != st.agreed.Generation {
+		return branch.ErrUnsupported.Withf("what this merge did to the schema has been changed again, so it can no longer be reverted")
+	}
+	for _, before := range st.ours.Tables {
+		after := schema.Counterpart(st.agreed.Tables, before)
+		lost := func(c schema.Column) bool {
+			now := after.ColumnByID(before.ColumnID(&c))
+			return now == nil || now.Field != c.Field || now.Stored != c.Stored
+		}
+		if after == nil || after.ID != before.ID || dropsPartition(before, after) || slices.ContainsFunc(before.Columns, lost) {
+			return branch.ErrUnsupported.Withf("the merge dropped or rewrote %s or part of it, which a revert cannot bring back; leave the table out to revert the rest", before.Display())
+		}
+	}
+	return nil
+}
+
+// checkLedgers reports main's tables without a key in which a later write has undone some of the merge's.
+func (st *staging) checkLedgers(ctx context.Context) error {
+	for _, table := range st.ours.Tables {
+		wrote := st.plan.Undo.Rows.Ledgers[table.Serial()]
+		if wrote == 0 || st.excluded[table.Serial()] {
+			continue
+		}
+		left, err := one[int](ctx, st.conn, "SELECT count(*) "+render("undone writes", newLanding(st.plan, table, nil, tableAt{Table: table})))
+		if err != nil {
+			return err
+		} else if left < wrote {
+			st.tableConflict(table, "this table has no key, and rows that the merge wrote to it have changed since, so only the others can be reverted", "", branch.Ours)
+		}
+	}
+	return nil
+}

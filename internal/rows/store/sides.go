@@ -1,0 +1,182 @@
+package rowstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A merge between any two branches can meet main's writes on either side: those between the cut
+// of main that one side inherits and the latest that the other knows. They have no versions, so
+// main's history stands in. It has them, since a fork or a receipt holds each of the two cuts.
+
+// stretch is what a lineage holds of a table beyond another's, and the argument of some templates.
+type stretch struct {
+	Rows  tableAt
+	Of    *schema.Table // the generation whose keys are looked up
+	Floor layer         // the cut of main that the other has
+	Other lineage
+}
+
+// HasMain reports whether main can have written to the table in the stretch.
+func (s stretch) HasMain() bool {
+	main := s.Rows.Layers.Main()
+	return !s.Rows.Private && main.Branch == branch.Main && !s.Floor.Cut.Covers(main.Cut)
+}
+
+// beginning is a cut of main that holds nothing.
+var beginning = layer{branch.Main, &branch.Cut{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: 1, Xmax: 1}}}}
+
+func lineageAt(instant branch.Instant) lineage { return lineageOf(instant.View, instant.Cut) }
+
+func layersKnown(known branch.Knowledge) lineage { return layersOf(slices.Collect(maps.Values(known))) }
+
+// of returns a branch's layer, which has no cut if there is none.
+func (l lineage) of(id branch.ID) layer {
+	if i := slices.IndexFunc(l, func(l layer) bool { return l.Branch == id }); i >= 0 {
+		return l[i]
+	}
+	return layer{Branch: id}
+}
+
+// Beyond returns the layers that hold more than other does.
+func (l lineage) Beyond(other lineage) lineage {
+	cuts := branch.Knowledge{}
+	for _, layer := range other {
+		cuts[layer.Branch] = layer.Cut
+	}
+	return slices.DeleteFunc(slices.Clone(l), func(l layer) bool { return l.Cut != nil && cuts.Covers(l.Cut) })
+}
+
+// OnMain is main's part of ours.
+func (l *landing) OnMain() stretch {
+	s := stretch{Rows: tableAt{l.Ours.Table, lineage{l.Ours.Layers.Main()}}, Of: l.Ours.Table, Floor: l.Received.of(branch.Main)}
+	if l.Copies {
+		s.Floor = beginning
+	}
+	return s
+}
+
+// Unknown is the part of the target, a branch, that the source does not know.
+func (l *landing) Unknown() stretch {
+	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Known.of(branch.Main)}
+}
+
+// Cancels reports whether main may bring a ledger's entries back to the target.
+func (l *landing) Cancels() bool {
+	return len(l.MainHas) > 0 && len(l.Theirs.Key) == 0 && l.Theirs.Layers != nil
+}
+
+// copyWhole makes the landing bring every row that the source shows.
+func (l *landing) copyWhole(plan *branch.Merge) {
+	l.Copies, l.Received, l.MainHas = true, nil, nil
+	l.Ours.Layers = lineageOf(plan.Source, plan.Layers[0])
+}
+
+// written returns the tables of catalog in which the plan's source may have something to land.
+func (s *Store) written(ctx context.Context, plan *branch.Merge, catalog *schema.Catalog) ([]*schema.Table, error) {
+	ids := make([]int64, len(catalog.Tables))
+	for i, table := range catalog.Tables {
+		ids[i] = table.ID
+	}
+	var err error
+	if branches, _ := layersOf(plan.Layers).Branches().arrays(); plan.Undo != nil || branches == nil {
+		ids = nil
+	} else if ids, err = collect[int64](ctx, s.merges, `SELECT tine.written($1, $2)`, ids, branches); err != nil {
+		return nil, err
+	}
+	var batch pgx.Batch
+	for _, table := range catalog.Tables {
+		var query string
+		switch {
+		case plan.Undo == nil && plan.MainHas == nil:
+			continue
+		case plan.Undo != nil:
+			query = "SELECT " + render("undone writes", newLanding(plan, table, nil, tableAt{Table: table}))
+		case len(table.Key) == 0: // it may have cancellations
+			ids = append(ids, table.ID)
+		default:
+			if main := newLanding(plan, table, nil, tableAt{Table: table}).OnMain(); main.HasMain() {
+				query = render("main's keys", main)
+			}
+		}
+		if query != "" {
+			batch.Queue("SELECT EXISTS (" + query + ")").QueryRow(func(row pgx.Row) error {
+				var found bool
+				err := row.Scan(&found)
+				if found {
+					ids = append(ids, table.ID)
+				}
+				return err
+			})
+		}
+	}
+	if batch.Len() > 0 {
+		err = s.merges.SendBatch(ctx, &batch).Close()
+	}
+	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
+}
+
+// checkSides reports the keys that only a merge with a base left out, or one that brings main's writes, can be refused for.
+func (st *staging) checkSides(ctx context.Context) error {
+	for _, l := range st.landings {
+		r := rule{kind: branch.BothChanged, landing: l}
+		switch {
+		case l.whole:
+			continue
+		case l.Cancels():
+			r.query, r.detail = render("unreturned", l), "main took this change from the target, and does not hold it now"
+		case st.since != nil && len(l.Theirs.Key) > 0:
+			earlier := schema.Counterpart(st.since.Tables, l.Ours.Table)
+			if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
+				continue
+			}
+			l.Had = layersKnown(st.plan.Had)
+			l.Omitted = stretch{Rows: tableAt{earlier, lineageAt(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.of(branch.Main)}
+			r.query, r.detail = render("built on omitted", l), branch.BuiltOnOmitted
+		default:
+			continue
+		}
+		if _, err := st.enforce(ctx, r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// carried returns the source's ancestors whose rows or schema changes the merge brings.
+func (st *staging) carried(ctx context.Context) (ids []branch.ID, err error) {
+	ancestors := layersOf(st.plan.Layers[1:]).Beyond(layersKnown(st.plan.Received))
+	if len(ancestors) == 0 {
+		return nil, nil
+	}
+	for _, table := range st.written {
+		l := newLanding(st.plan, table, nil, tableAt{Table: table})
+		query := render("writers", l)
+		if l.OnMain().HasMain() {
+			query += " UNION SELECT 1 WHERE EXISTS (" + render("news of main", l) + ")"
+		}
+		writers, err := collect[branch.ID](ctx, st.store.merges, query)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, writers...)
+	}
+	later, whole := st.agreed, lineageOf(st.plan.Source, st.plan.Layers[0])
+	for i := len(ancestors); i > 0 && st.altering(); i-- {
+		earlier := later
+		if later, err = st.store.catalogAt(ctx, whole[i:]); err != nil {
+			return nil, err
+		} else if later.Generation != earlier.Generation {
+			ids = append(ids, whole[i].Branch)
+		}
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id branch.ID) bool { return id == st.plan.Source.Branch }), nil
+}

@@ -1,0 +1,141 @@
+{{/* What a merge reads beyond its source's own versions: main's writes, and what another merge replaced. The argument is a landing, unless it says otherwise. */}}
+
+{{define "key fields"}}{{range $i, $c := .KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}}{{end}}
+
+{{/* The keys, or a ledger's entries, that main wrote after Floor and by the cut that Rows has of it. The argument is a stretch. */}}
+{{define "main's keys"}}
+{{- $main := .Rows.Layers.Main}}
+SELECT {{template "key fields" .Rows}} FROM {{.Rows.History}} WHERE {{.Floor.Misses "tine_to"}} AND {{$main.Sees "tine_to"}}
+{{- if .Rows.Key}}
+UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Floor.Misses "tine_xid"}} AND {{$main.Sees "tine_xid"}}
+{{- end}}{{end}}
+
+{{/* The stamp and origin of the last of those writes to the key of row o. Reclaim may have left only an earlier one, which
+     the same cuts see. An origin counts only if the next write shows that nothing came between. The argument is a stretch. */}}
+{{define "main's stamp"}}
+{{- $main := .Rows.Layers.Main}}{{$t := .Rows.Table}}
+SELECT 1::int8 AS tine_branch, coalesce(m.tine_xid, h.tine_to) AS tine_from, m.tine_origin_branch, m.tine_origin_from
+FROM (SELECT) one
+LEFT JOIN LATERAL (
+    SELECT * FROM (
+        SELECT tine_to, tine_order FROM {{$t.History}} h
+        WHERE {{within $t .Of "o"}} AND {{.Floor.Misses "h.tine_to"}} AND {{$main.Sees "h.tine_to"}} {{historyOrder $t}} OFFSET 0) h
+    ORDER BY tine_order DESC LIMIT 1) h ON true
+LEFT JOIN LATERAL (
+    SELECT * FROM (
+        SELECT tine_from, tine_order FROM {{$t.History}} h WHERE {{within $t .Of "o"}} AND {{$main.Misses "h.tine_to"}} {{historyOrder $t}} OFFSET 0) h
+    ORDER BY tine_order LIMIT 1) next ON true
+LEFT JOIN LATERAL (
+    SELECT * FROM {{$t.Origins}} m
+    WHERE {{same $t "m" .Of "o"}} AND NOT {{.Floor.Sees "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
+      AND (next.tine_order IS NULL OR next.tine_from = m.tine_xid) LIMIT 1) m ON true
+WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
+{{end}}
+
+{{/* The stamp and origin of the version that a lineage shows at the key of row o, unless it is main's and no later than Floor. The argument is a stretch. */}}
+{{define "stamp"}}
+SELECT * FROM ((
+    SELECT tine_branch, tine_from, tine_origin_branch, tine_origin_from FROM {{.Rows.Versions}} v
+    WHERE {{same .Rows.Table "v" .Of "o"}} AND {{.Rows.Layers.Holds "v"}} ORDER BY v.tine_branch DESC, v.tine_to DESC LIMIT 1)
+{{- if .HasMain}} UNION ALL ({{template "main's stamp" .}}){{end}}) nearest LIMIT 1
+{{end}}
+
+{{/* The values of row r, whose key is that of row o. */}}
+{{define "found values"}}{{range .Shared}}, {{$.Found .}} AS {{.Field}}{{end}}{{end}}
+
+{{/* Main's rows that the source shows and the target has not received, as in "versions". In a copy that is all
+     of them, and one that no history dates takes a stamp that every cut sees. */}}
+{{define "news of main"}}
+{{- $main := .OnMain}}
+{{- if .Ours.Key}}
+SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vouched THEN s.tine_origin_from ELSE coalesce(s.tine_from, '3') END,
+    r.tine_weight IS NULL {{template "found values" .}}
+FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r{{else}}{{template "main's keys" $main}}{{end}}) o
+LEFT JOIN LATERAL (SELECT *, {{.Known.Has "s.tine_origin_branch" "s.tine_origin_from"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
+LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
+WHERE NOT {{.Received.Has "s.tine_origin_branch" "s.tine_origin_from"}}
+  AND NOT EXISTS (SELECT FROM {{.Ours.Versions}} v WHERE {{same .Ours.Table "v" .Ours.Table "o"}} AND {{.Ours.Layers.Holds "v"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0)
+{{- else if .Copies}}
+SELECT 1, '3'::xid8, r.tine_weight < 0 {{template "found values" .}} FROM ({{template "rows" $main.Rows}}) r
+{{- else}}
+SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
+    SELECT tine_to, tine_absent {{template "main values" .Ours}} FROM {{.Ours.History}} m
+    WHERE {{$main.Floor.Misses "m.tine_to"}} AND {{.Ours.Layers.Main.Sees "m.tine_to"}}) r
+{{- end}}{{end}}
+
+{{/* Main's ledger has no origins, so it brings back what it took from the target. These entries cancel the
+     target's first copies. Their origin is one that every branch has received, so they travel no further. */}}
+{{define "cancellations"}}
+{{- $branch := "coalesce(v.tine_origin_branch, v.tine_branch)"}}{{$from := "coalesce(v.tine_origin_from, v.tine_from)"}}
+SELECT 1, '2'::xid8, NOT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}}{{end}} FROM {{.Theirs.Versions}} v
+WHERE {{.Theirs.Layers.Holds "v"}} AND {{.MainHas.Has $branch $from}} AND NOT {{.MainHad.Has $branch $from}}
+{{end}}
+
+{{/* The rows whose cancellation nothing makes up for: main either left them out, or has removed them since. */}}
+{{define "unreturned"}}
+SELECT min({{.KeyOf "o"}}), '', NULL::json FROM (SELECT *, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "versions" .}}) o) o
+GROUP BY {{digest .Shared "o"}} HAVING sum(weight) * sum(weight) FILTER (WHERE tine_origin_branch = 1 AND tine_origin_from = '2') > 0
+{{end}}
+
+{{/* What the merge that a revert undoes wrote, as history or as versions. */}}
+{{define "undone writes"}}
+{{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
+{{- else}}FROM {{.Ours.History}} m WHERE tine_to = '{{.Undo.Rows.Xid}}'{{end}}
+{{- end}}
+
+{{/* What it replaced, as in "versions". These are new writes of the target's own. */}}
+{{define "replaced"}}
+SELECT {{.Left.Branch}}::int8 AS tine_origin_branch, pg_current_xact_id() AS tine_origin_from,
+{{- if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}}
+FROM (SELECT DISTINCT {{template "key fields" .Ours}} {{template "undone writes" .}}) o
+LEFT JOIN LATERAL ({{template "row by key" .Ours.KeyedAs .Ours.Table}}) r ON true
+{{- else if .Ours.Layers.Branches}} r.added AS tine_deleted {{template "found values" .}}
+FROM (SELECT NOT tine_deleted AS added {{range .Ours.Columns}}, {{.FromVersion "m"}} AS {{.Field}}{{end}} {{template "undone writes" .}}) r
+{{- else}} r.added AS tine_deleted {{template "found values" .}}
+FROM (SELECT tine_absent AS added {{template "main values" .Ours}} {{template "undone writes" .}}) r
+{{- end}}{{end}}
+
+{{/* The keys whose version before ours is one that the merge leaves out, unless neither that nor the target has the row. */}}
+{{define "built on omitted"}}
+SELECT {{.KeyOf "o"}}, s.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Omitted}}) s
+WHERE NOT {{.Had.Has "s.tine_branch" "s.tine_from"}} AND NOT {{.Had.Has "s.tine_origin_branch" "s.tine_origin_from"}}
+  AND (EXISTS ({{template "row by key" .Omitted.Rows.KeyedAs .Theirs.Table}}) OR EXISTS ({{template "their row" .}}))
+{{end}}
+
+{{/* The branches that wrote ours. */}}
+{{define "writers"}}SELECT DISTINCT v.tine_branch {{template "unreceived versions" .}}{{end}}
+
+{{/* Up to two of the values that a column has in the source's rows which do not land, and how many have each. The argument is a fillQuery. */}}
+{{define "resting values"}}
+SELECT value, sum(weight)::int8 FROM (
+    SELECT r.{{.Column.Field}}::text COLLATE "C" AS value, tine_weight AS weight FROM ({{template "rows" .Rows}}) r
+    UNION ALL SELECT o.{{.Column.Field}}::text COLLATE "C", -1 FROM ({{template "ours" .Landing}}) o WHERE NOT tine_deleted
+) counted GROUP BY 1 HAVING sum(weight) > 0 LIMIT 2
+{{end}}
+
+{{/* How two states of a table differ, as in "diff". The argument is a comparison. Without Keyed, every row is compared. */}}
+{{define "difference"}}
+WITH {{if .Keyed}}keys AS ({{range $i, $side := .Sides}}{{if $i}} UNION {{end}}
+    SELECT {{template "key fields" .Rows}} FROM {{.Rows.Versions}} v WHERE {{template "is unshared" .}}
+    {{- if .HasMain}} UNION {{template "main's keys" .}}{{end}}{{end}}),{{end}}
+net AS (
+    SELECT key, value, sum(weight) AS weight FROM ({{range $i, $side := .Sides}}{{if $i}} UNION ALL{{end}}
+        SELECT {{json ($.Identity .) "r"}}::text AS key, {{json (columns .Rows.Table) "r"}}::text AS value,
+            {{if $i}}-{{end}}tine_weight AS weight
+        FROM {{if $.Keyed}}keys o, LATERAL ({{template "row by key" .Rows.KeyedAs (index $.Sides 0).Rows.Table}})
+        {{- else if $.Ledger}}(
+            SELECT CASE WHEN v.tine_deleted THEN -1 ELSE 1 END AS tine_weight {{range .Rows.Columns}}, {{.FromVersion "v"}} AS {{.Field}}{{end}}
+            FROM {{.Rows.Versions}} v WHERE {{template "is unshared" .}}
+            {{- if .HasMain}}
+            UNION ALL SELECT CASE WHEN m.tine_absent THEN 1 ELSE -1 END {{template "main values" .Rows}} FROM {{.Rows.History}} m
+            WHERE {{.Floor.Misses "m.tine_to"}} AND {{.Rows.Layers.Main.Sees "m.tine_to"}}{{end}})
+        {{- else}}({{template "rows" .Rows}}){{end}} r{{end}}
+    ) sides GROUP BY 1, 2 HAVING sum(weight) <> 0
+)
+SELECT key, before::json, after::json, count(*) OVER () FROM (
+    SELECT key, max(value) FILTER (WHERE weight < 0) AS before, max(value) FILTER (WHERE weight > 0) AS after, max(abs(weight)) AS copies FROM net GROUP BY key
+) changed, generate_series(1, copies) ORDER BY key::jsonb LIMIT $1
+{{end}}
+
+{{/* Whether version v is in a stretch's lineage, and not in the other's. */}}
+{{define "is unshared"}}{{(.Rows.Layers.Beyond .Other).Holds "v"}} AND NOT {{.Other.Has "v.tine_branch" "v.tine_from"}}{{end}}

@@ -1,0 +1,57 @@
+# Merging into any branch, and reverting
+
+## Problem
+
+A merge could only go up the tree. So a prepared branch could not take main's changes, a winner could not be tested on today's main,
+and nothing could be undone. The options below were settled by counter-example. None of the rejected ones was built.
+
+## What lands
+
+The rule in [merge.md](merge.md) compares version vectors, and never needed the target to be an ancestor. Criss-cross histories need no merge
+base for it either: a key whose two versions are concurrent is a conflict. What was missing was main. Its rows have no versions, and it kept only its latest receipt for each branch.
+
+| Option for bringing main's changes to a branch | Against it |
+|---|---|
+| Move the branch's cut of main forward | Every cache, shortcut and open session relies on a view never changing. |
+| Merge the branch into a new fork of main, and swap their names | Credentials and mounts belong to an id. |
+| **Read main's history between the two cuts, and land that as versions** | The branch stores what it takes. |
+
+A receipt holds its cut, so both ends of that stretch of history are kept. Reclaim keeps only a key's first row after each cut, which is enough:
+the same cuts see it as see the true last write. The origin is another matter. Main keeps one for each key, so an older fork's row may pass for main's own write.
+The model test found that within its first four seeds, as a conflict that it had not predicted. It errs only towards a conflict, or towards a
+row landing again over a version that its source had seen and turned down. Versioned origins would end it, for a new format of every table's side tables.
+
+A table without a key has no origins on main at all, so a refresh brought the branch's own rows back a second time. Receipts say which of the branch's entries main had
+taken between the two cuts, and the merge cancels those. If nothing comes back to match one, main either removed the row or was told to leave it out. The first
+design followed main, and would have deleted a branch's rows after `--exclude`. It is a conflict.
+
+## Schemas
+
+A schema has no versions, so it does need a base: the later of the source's latest instant that the target has, and the reverse. Where neither holds the other, the one that changed the
+schema serves. Between branches that share a third by different routes, there may be none, and the merge is refused.
+
+One table can then be stored three ways: as a branch made it, as main remade it, and as a refresh copied it. The base and the source are restated in the target's storage before
+they are compared. A column that main added takes its value from the rows and not from its default, which Django drops as soon as it has filled them.
+
+An ancestor outlives its source, and so takes over the tables that the source made. A trial does not: discarding it would have dropped the winner's
+tables. It borrows them, which keeps the winner's record. Two branches can borrow from each other, so reclaim traces those links and does not count them.
+
+## Revert
+
+| Option | Against it |
+|---|---|
+| Keep the source, and restore its base | The base is not what was replaced, after a `--choose` or a trigger. |
+| Copy what is replaced to a hidden branch | Every merge writes twice. Later writes could be found only by value, which misses a write of the same value. |
+| Cut the target before the merge | A writer can come between the cut and the merge. |
+| **Cut the target's rows while the merge is prepared** | Each merge keeps a cut of its target for a day. |
+
+A prepared merge has locked every row that it writes, so a snapshot taken then is exact for those. The shard's position at the close is exact for files and objects. The snapshot is taken
+while the shard closes, so the merge waits for one commit and not for two. Main's history already has the merge's rows under its transaction id, including those that triggers wrote.
+
+A revert is then an ordinary plan: its source is that cut, and its base is the cut with the one transaction added. Conflicts, constraints, choices and crash recovery are the merge's own.
+
+Reclaim cancels a keyless table's addition against a later removal, which hid an engineer's update of a merged row from the revert. A merge therefore notes how many such rows it wrote.
+
+## The model
+
+`TestRandomTrees` now merges any branch into any other, diffs any two, and either reverts main's merges or keeps a table without a key. Its model still has no vectors in it.
