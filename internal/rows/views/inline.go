@@ -18,6 +18,7 @@ type Read struct {
 	Whole  bool // no index can help
 
 	Searches []Search // for Few
+	Own      bool     // for Key: a last column, tine_place, says where the row is if it is the branch's own version
 }
 
 // A Search is a condition that can fail, but not on a live row while main has an index on its expression.
@@ -79,17 +80,27 @@ func (r Read) Source() source {
 	return s
 }
 
+// Generation is the parameter with the branch's own schema generation.
+func (r Read) Generation() string { return fmt.Sprintf("$%d::pg_catalog.text", r.Params+5) }
+
+// Discards is the parameter with Lineage.Discards.
+func (r Read) Discards() string { return fmt.Sprintf("$%d::pg_catalog.int8", r.Params+6) }
+
+// Marked is false if a function runs the prepared statement by its name, and so could give it another lineage.
+func (r Read) Marked() string {
+	return fmt.Sprintf("pg_catalog.starts_with(pg_catalog.current_query(), '%s')", r.Mark)
+}
+
 // Gate must hold wherever an inline query is used. It gives every parameter its type.
 // As a subquery, it is evaluated once and before any row is read.
 // It also takes ACCESS SHARE on the tables.
 func (r Read) Gate(tables ...*schema.Table) string {
 	s := r.Source()
-	// A function could run the prepared statement by its name, and give it another lineage.
-	locks := fmt.Sprintf("(pg_catalog.starts_with(pg_catalog.current_query(), '%s') OR tine_run.unsealed()) AND ", r.Mark)
+	locks := fmt.Sprintf("(%s OR tine_run.unsealed()) AND ", r.Marked())
 	for _, t := range tables {
 		locks += fmt.Sprintf("(pg_catalog.pg_try_advisory_xact_lock_shared(tine_run.table_key(%[1]s, %[2]d, 1)) OR tine_run.join_readers(%[1]s, %[2]d)) AND ", s.Branch, t.ID)
 	}
-	generation, discards := fmt.Sprintf("$%d::pg_catalog.text", r.Params+5), fmt.Sprintf("$%d::pg_catalog.int8", r.Params+6)
+	generation, discards := r.Generation(), r.Discards()
 	quickly := fmt.Sprintf("tine_run.undisturbed(%s, %s, %s)", s.Branch, generation, discards)
 	if r.Whole {
 		quickly = "false" // it would rule out a parallel plan

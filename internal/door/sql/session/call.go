@@ -35,6 +35,7 @@ type call struct {
 	last     bool // a Sync follows
 
 	opens     bool  // nothing precedes it in its transaction
+	indirect  bool  // its direct form has failed
 	committed bool  // it is a procedure that has, and so cannot be repeated
 	start     int64 // where its output starts in the client's stream
 }

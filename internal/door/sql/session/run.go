@@ -56,6 +56,7 @@ func (s *Session) plan(c *call) {
 	}
 	if !c.resumes() {
 		s.planner.plan(c)
+		s.tryDirectly(c)
 	}
 }
 
@@ -139,7 +140,9 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c {
 		return false
 	}
-	if p.branch.Stale(p.home.ctx, p.failure) {
+	if p.failedDirectly(c) {
+		c.indirect = true
+	} else if p.branch.Stale(p.home.ctx, p.failure) {
 		tries.stale++
 	} else if p.failure.Code != rewrite.CodeRetry {
 		return false

@@ -37,7 +37,7 @@ func (d *draws) claim(st *statement) {
 
 func (d *draws) before(c *call) {
 	reads := c.statement.Has(sqltext.ReadsDrawn)
-	if c.plan.Writes || reads {
+	if c.plan.Writes && !c.plan.Direct || reads {
 		d.claim(c.statement)
 	}
 	if reads && len(d.values) > 0 && d.pipe.status != aborted {
@@ -48,7 +48,7 @@ func (d *draws) before(c *call) {
 
 func (d *draws) after(c *call) {
 	st := c.statement
-	if d.pipe.branch != nil && c.plan.Writes && (st.Has(sqltext.Draws) || st.Kind == sqltext.Query && !st.Has(sqltext.Writes)) {
+	if d.pipe.branch != nil && c.plan.Writes && !c.plan.Direct && (st.Has(sqltext.Draws) || st.Kind == sqltext.Query && !st.Has(sqltext.Writes)) {
 		d.save(c)
 	}
 	if st.Has(sqltext.ForgetsDrawn) {

@@ -19,6 +19,7 @@ type transaction struct {
 	serial serial
 
 	wrote   bool
+	direct  bool             // its one statement has taken the commit lock
 	bound   string           // the branch's token, once the backend has it
 	opening string           // the BEGIN, until another statement follows it
 	begun   string           // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
@@ -119,7 +120,9 @@ func (t *transaction) beforeCommit() {
 	if s.touched || s.unsettled || s.pinned || s.settings.hidesWarnings {
 		p.own(forceDurabilitySQL)
 	}
-	p.own(p.home.commitLockSQL)
+	if !t.direct {
+		p.own(p.home.commitLockSQL)
+	}
 	fault.Point("sql.commit")
 }
 
@@ -166,7 +169,7 @@ func (t *transaction) advance(c *call) {
 		}
 		t.afterControl(st)
 	default:
-		t.wrote = t.wrote || c.plan.Writes
+		t.wrote, t.direct = t.wrote || c.plan.Writes, c.plan.Direct
 	}
 }
 

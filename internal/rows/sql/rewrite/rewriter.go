@@ -102,7 +102,9 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 		}),
 		statements: otter.Must(&otter.Options[statementKey, *Statement]{
 			MaximumWeight: cacheBytes,
-			Weigher:       func(key statementKey, s *Statement) uint32 { return uint32(len(key.sql) + len(s.SQL) + 256) },
+			Weigher: func(key statementKey, s *Statement) uint32 {
+				return uint32(len(key.sql) + len(s.SQL) + len(s.direct) + 256)
+			},
 		}),
 	}
 }
@@ -169,10 +171,12 @@ type Statement struct {
 	RunsCode     bool // it runs a view, function or trigger of the user's
 	Commits      bool // it may end transactions by itself
 	Opaque       bool // it may leave state in the session
+	Direct       bool // see Directly
 	CreatesTemp  []string
 
 	literals   []string // lifted out of the text, as the first parameters
 	original   string
+	direct     string   // SQL in the direct form, if it has one
 	optional   paramSet // parameters that switch a condition off by being NULL
 	modifies   string   // the command that a snapshot refuses
 	target     string   // the table that it writes
@@ -193,7 +197,7 @@ func (s *Statement) ReadsTable() bool { return s.readsTable }
 func (s *Statement) CommandTag(server []byte) []byte {
 	tag := []byte(s.Tag)
 	switch s.Tag {
-	case "MERGE", "SELECT":
+	case "MERGE", "SELECT", "UPDATE":
 		return append(tag, server[max(0, strings.LastIndexByte(string(server), ' ')):]...)
 	}
 	return tag

@@ -141,6 +141,7 @@ func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
 	read.Key = src.key(pinned)
 	note := t.noteRead(src, pinned)
 	return func() {
+		t.direct(n.GetUpdateStmt(), src.table, read, src.alias)
 		*where = and(*where, note, expression(t.builder.Visible(src.table, read, src.alias)), expression(read.Gate(src.table)))
 	}
 }

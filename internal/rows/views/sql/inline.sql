@@ -20,14 +20,14 @@ GRANT SELECT ON {{.Self}} TO {{.Role}}
 A live row that has come this far with a recent xmin is rare, so its probe is a
 function, which costs nothing until it is called. */}}
 {{define "point"}}{{$c := .Arg.Source}}{{$key := .Arg.Matches .Keys}}
-SELECT {{list .All "@field AS @name"}} FROM (
-    (SELECT r.tine_deleted {{each .All ", @version AS @field"}} FROM {{.Need "sealed versions"}} r
+SELECT {{list .All "@field AS @name"}} {{if .Arg.Own}}, tine_place{{end}} FROM (
+    (SELECT r.tine_deleted {{if .Arg.Own}}, CASE WHEN r.tine_branch = {{$c.Branch}} THEN r.tine_place END AS tine_place{{end}} {{each .All ", @version AS @field"}} FROM {{.Need "sealed versions"}} r
      WHERE {{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
 {{- if not .Private}}
     UNION ALL
-    SELECT false{{with .Recorded}}, {{.}}{{end}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
+    SELECT false {{if .Arg.Own}}, NULL{{end}}{{with .Recorded}}, {{.}}{{end}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
     UNION ALL
-    SELECT NOT {{$c.Old "r"}} AND {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}) {{each .All ", @main"}}
+    SELECT NOT {{$c.Old "r"}} AND {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}) {{if .Arg.Own}}, NULL{{end}} {{each .All ", @main"}}
     FROM {{.Need "sealed live"}} r WHERE {{$key}}
     LIMIT 1
 {{- end}}

@@ -101,19 +101,22 @@ END $$;
 
 -- Counts a row against the branch's limit. A row stands for 256 kB with a
 -- chance in proportion to its size, so nearly all rows cost no write.
-CREATE OR REPLACE FUNCTION tine_run.account(bytes int) RETURNS bool
+CREATE OR REPLACE FUNCTION tine_run.account(own int8, bytes int, allowed int8) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
-    INSERT INTO tine_run.written VALUES (tine_run.branch(), greatest(bytes, 262144));
-    IF (SELECT sum(w.bytes) FROM tine_run.written w WHERE branch = tine_run.branch()) > tine_run.field(7)::int8 THEN
-        RAISE 'this branch is at its limit of % of rows written', pg_size_pretty(tine_run.field(7)::int8)
+    INSERT INTO tine_run.written VALUES (own, greatest(bytes, 262144));
+    IF (SELECT sum(w.bytes) FROM tine_run.written w WHERE branch = own) > allowed THEN
+        RAISE 'this branch is at its limit of % of rows written', pg_size_pretty(allowed)
         USING ERRCODE = 'configuration_limit_exceeded', HINT = 'Fork it and go on in the fork, or raise the node''s limit.';
     END IF;
     RETURN true;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.goes_free(bytes int) RETURNS bool
+LANGUAGE sql RETURN timestamp_hash(clock_timestamp()::timestamp) & 262143 >= bytes;
+
 CREATE OR REPLACE FUNCTION tine_run.charge(bytes int) RETURNS bool
-LANGUAGE sql RETURN timestamp_hash(clock_timestamp()::timestamp) & 262143 >= bytes OR tine_run.account(bytes);
+LANGUAGE sql RETURN tine_run.goes_free(bytes) OR tine_run.account(tine_run.branch(), bytes, tine_run.field(7)::int8);
 
 -- A setting of Tine's that lasts for the transaction, and rolls back with savepoints.
 CREATE OR REPLACE FUNCTION tine_run.recall(name text) RETURNS text

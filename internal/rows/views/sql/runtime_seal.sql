@@ -10,15 +10,23 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.outermost(stack text) RETURNS bool
 LANGUAGE sql STABLE RETURN strpos(stack, E'\n') = 0 OR split_part(stack, E'\n', 2) ~ '^(unnamed )?portal ' OR tine_run.unsealed();
 
-CREATE OR REPLACE FUNCTION tine_run.sealed() RETURNS bool
-LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Fails unless, besides, a node has sealed that statement.
+CREATE OR REPLACE FUNCTION tine_run.signed(stack text) RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 DECLARE
     statement text := current_query();
     signature text := encode(sha256(textsend(left(statement, 26) || substr(statement, 94)) || tine_run.key()), 'hex');
+BEGIN
+    RETURN tine_run.outermost(stack) AND ((substr(statement, 27, 67) = signature || '*/ ') IS TRUE OR tine_run.unsealed());
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.sealed() RETURNS bool
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
     stack text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
-    RETURN tine_run.outermost(stack) AND ((substr(statement, 27, 67) = signature || '*/ ') IS TRUE OR tine_run.unsealed());
+    RETURN tine_run.signed(stack);
 END $$;
 
 -- Whether every live row of a table is in an index on an expression, given the name and field of each column in it.

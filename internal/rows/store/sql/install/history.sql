@@ -100,10 +100,11 @@ BEGIN
             tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
             tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s', ' AND '));
     END IF;
-    -- Without enable_seqscan, a plan made while the history was empty would scan it for ever.
+    -- Without enable_seqscan, a plan made while the history was empty would scan it for ever. Without
+    -- plan_cache_mode, a table with a few hot keys has the trigger's INSERT planned again for every row.
     EXECUTE format($sql$
         CREATE OR REPLACE FUNCTION tine_rows.record%s() RETURNS trigger LANGUAGE plpgsql
-        SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS %L
+        SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS %L
     $sql$, t.id, format($sql$
         #variable_conflict use_column
         DECLARE

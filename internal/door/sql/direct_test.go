@@ -1,0 +1,56 @@
+package sqldoor
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+const appendNote = "UPDATE t SET note = note || $1 WHERE id = $2"
+
+func TestALoneUpdateByKeyFiresNoTrigger(t *testing.T) {
+	door := startDoor(t, Config{})
+	conn := door.connect(t, fork(t))
+	for _, want := range []string{"one+", "one++"} {
+		require.Equal(t, want, value[string](t, conn, appendNote+" RETURNING note", "+", 1))
+		awaitCount(t, 1, `query ~ 'INSERT INTO \w+\.direct\d+' AND state = 'idle' AND backend_start > '`+door.opened.Format(time.RFC3339Nano)+`'`)
+	}
+	require.Equal(t, "UPDATE 0", must(conn.Exec(t.Context(), appendNote, "+", 9)).String())
+}
+
+func TestDirectUpdatesLoseNoWrite(t *testing.T) {
+	doors, id := []testDoor{startDoor(t, Config{}), startDoor(t, Config{})}, fork(t)
+	var writers errgroup.Group
+	for i := range 6 {
+		conn := doors[i%2].connect(t, id)
+		writers.Go(func() (err error) {
+			for n := 0; n < 50 && err == nil; n++ {
+				if i == 0 {
+					_, err = conn.Exec(t.Context(), "BEGIN; UPDATE t SET note = note || '+' WHERE id = 1; COMMIT")
+				} else {
+					_, err = conn.Exec(t.Context(), appendNote, "+", 1)
+				}
+			}
+			return err
+		})
+	}
+	require.NoError(t, writers.Wait())
+	require.Equal(t, "one"+strings.Repeat("+", 300), value[string](t, doors[0].connect(t, id), "SELECT note FROM t WHERE id = 1"))
+}
+
+func TestDirectUpdatesMeetFencesAndLimits(t *testing.T) {
+	door, id := startDoor(t, Config{Limits: Limits{Bytes: 1 << 20}}), fork(t)
+	conn := door.connect(t, id)
+	exec(t, conn, appendNote, "+", 1)
+	_, err := conn.Exec(t.Context(), appendNote, strings.Repeat("+", 2<<20), 1)
+	requireCode(t, sqlstate.ConfigurationLimit, err)
+	require.NoError(t, store.Fence(t.Context(), []branch.ID{id}))
+	_, err = conn.Exec(t.Context(), appendNote, "+", 1)
+	require.ErrorContains(t, err, "discarded")
+}

@@ -1,0 +1,25 @@
+package session
+
+import (
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// tryDirectly gives a call the direct form of its plan, if it has one and is a whole transaction. That form takes the
+// commit lock itself, draws from no sequence and needs no context, so nothing of the door's goes with it.
+func (s *Session) tryDirectly(c *call) {
+	p := &s.pipe
+	whole := c.values != nil && c.execute && c.last && c.limit == 0 && c.portal == "" && p.betweenTransactions()
+	if !whole || c.indirect || p.failed() || !strings.HasPrefix(s.transaction.defaultIsolation(), "read ") {
+		return
+	}
+	if direct := c.plan.Directly(); direct != nil {
+		c.plan = direct
+	}
+}
+
+// failedDirectly reports whether the call's failure says only that it needs its general form.
+func (p *pipe) failedDirectly(c *call) bool {
+	return c.plan.Direct && p.culprit == c && p.failure.Code != sqlstate.Canceled && p.failure.Code != sqlstate.LockNotAvailable
+}

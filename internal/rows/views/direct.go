@@ -1,0 +1,63 @@
+package views
+
+// A direct write is an UPDATE of one row by its key that is a whole transaction. It is a single sealed statement, with no
+// trigger and no token: it reads the row, tries the locks that the triggers would take, and inserts the next version.
+//
+// It only ever succeeds or fails. It waits for nothing, and its errors say nothing. So whoever runs it must, on failure, run
+// the statement in its general form, which waits or says what is wrong. Its snapshot precedes its locks. That is safe because
+// it can break no constraint between rows, and a write that came in between has left an open version for it to collide with.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// byteLimit is what a branch may write.
+type byteLimit int64
+
+func (l byteLimit) identity() string { return fmt.Sprint(int64(l)) }
+
+type directUpdate struct {
+	Read  Read
+	Row   string
+	Limit byteLimit
+}
+
+// DirectUpdate returns an INSERT that writes the row with read's key afresh, or "" if assigning
+// these columns takes more than that. Its query has the branch, and then each of the table's columns.
+func (b *Builder) DirectUpdate(of *schema.Table, set []string, read Read, alias string, maxBytes int64) string {
+	t := b.table(of)
+	narrowed := t.Assigning(Variant{InPlace: "UPDATE", Set: set})
+	if read.Key == nil || !t.writesInPlace(set) || narrowed.HasConstraints() || t.RowSecurity ||
+		len(t.Extras())+len(t.Unverifiable()) > 0 || !slices.ContainsFunc(t.Keys(), hashable) || slices.ContainsFunc(t.Breaches(), needsToken) {
+		return ""
+	}
+	read.Own = true
+	return render("direct update", t.With(directUpdate{read, schema.Quote(alias), byteLimit(maxBytes)}))
+}
+
+func needsToken(expression string) bool {
+	return strings.Contains(expression, "tine_run.") || strings.Contains(expression, Prefix)
+}
+
+// Breaches are conditions on tine_new, one of which is true if the template "check row" would refuse it.
+func (t table) Breaches() (breaches []string) {
+	for _, c := range t.Columns {
+		if rule := t.LabelRule(c); rule != nil {
+			breaches = append(breaches, "("+rule.Stranger+") IS NOT NULL")
+		}
+		for _, rule := range t.DomainRules(c) {
+			breaches = append(breaches, rule.Broken)
+		}
+	}
+	for _, required := range t.Required() {
+		breaches = append(breaches, required.Broken)
+	}
+	for _, check := range t.Conditions() {
+		breaches = append(breaches, "NOT ("+t.Expression(check.Expression, "tine_new")+")")
+	}
+	return breaches
+}

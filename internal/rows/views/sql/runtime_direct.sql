@@ -1,0 +1,29 @@
+-- What a direct write does in place of tine_run.begin_write and tine_run.lock. See direct.go.
+
+-- Volatile, so that its snapshot follows the caller's locks.
+CREATE OR REPLACE FUNCTION tine_run.admit_now(branch int8, generation text) RETURNS bool
+LANGUAGE plpgsql AS $$ BEGIN RETURN tine_run.admit(branch, generation); END $$;
+
+DO $$ BEGIN -- the role cannot call tine.lock_key
+    EXECUTE format($sql$
+        CREATE OR REPLACE FUNCTION tine_run.begin_directly(branch int8, tbl int8, generation text, discards int8) RETURNS bool
+        LANGUAGE sql RETURN tine_run.read_committed() AND pg_try_advisory_xact_lock_shared(%L::int8 - branch)
+            AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 3))
+            AND (pg_sequence_last_value('tine.last_hold') %% 2 = 1) IS NOT TRUE
+            AND (pg_sequence_last_value('tine.last_fence') <= discards AND generation = '' AND pg_sequence_last_value('tine.last_altered') < branch
+                 OR tine_run.admit_now(branch, generation))
+    $sql$, tine.lock_key(0));
+END $$;
+
+-- NO KEY UPDATE, if the table is not crowded and nobody holds the row.
+CREATE OR REPLACE FUNCTION tine_run.lock_directly(branch int8, tbl int8, hash int8) RETURNS bool
+LANGUAGE sql RETURN pg_try_advisory_xact_lock(tine_run.table_key(branch, tbl, 0) # hash) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
+
+CREATE OR REPLACE FUNCTION tine_run.account_directly(branch int8, bytes int, allowed int8) RETURNS bool
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stack text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    RETURN tine_run.signed(stack) AND tine_run.account(branch, bytes, allowed);
+END $$;
