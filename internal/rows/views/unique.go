@@ -102,7 +102,7 @@ func (u unique) Hash() string {
 			values = append(values, value)
 		}
 	}
-	return "hash_record_extended(ROW(" + strings.Join(values, ", ") + "), 0)"
+	return hashOf(strings.Join(values, ", "))
 }
 
 // Probe finds the row, other than tine_old, with which tine_new collides.

@@ -80,8 +80,10 @@ func (t table) Hash(row string) string {
 	if values == "" {
 		return "2"
 	}
-	return "hash_record_extended(ROW(" + values + "), 0)"
+	return hashOf(values)
 }
+
+func hashOf(values string) string { return "hash_record_extended(ROW(" + values + "), 0)" }
 
 // Recorded lists the columns of a row r of the history. That holds NULL for a virtual column whose
 // expression failed, so a NULL is computed again, and fails as it would have on main.

@@ -44,6 +44,10 @@ DECLARE
     tine_op text := TG_OP;
     tine_before text;
     tine_done bool;
+{{- if .NotesPending}}
+    tine_had CONSTANT bool := false; -- for an INSERT that does not come to put
+    tine_has CONSTANT bool := true;
+{{- end}}
 BEGIN
     IF tine_op = 'INSERT' THEN -- nothing has checked the fence or the schema yet
         tine_done := tine_run.held() <> '';
@@ -82,7 +86,15 @@ BEGIN
     {{- end}}
     END IF;
 {{- end}}
+{{- if .AddsQuickly}}
+    IF tine_op = 'INSERT' AND {{.Need "add"}}(tine_new) THEN
+    {{- template "note pending" .}}
+    ELSE
+        tine_done := {{.Need "put"}}(tine_old, tine_new, {{.Level}});
+    END IF;
+{{- else}}
     tine_done := {{.Need "put"}}(tine_old, tine_new, {{.Level}});
+{{- end}}
 {{- if .KeepsRows $v}}
     tine_done := tine_run.put_off(-({{.Level}}), '', '{{.Subject $v}} ' || tine_op, '', NULL, tine_run.pack(tine_old), tine_run.pack(tine_new));
 {{- end}}
@@ -207,7 +219,8 @@ END $$
 
 {{define "check uniques"}}
 {{- range .Uniques}}
-    IF (NOT tine_had OR {{.Changed}}) AND {{$.Need "rival" .}}(tine_new, tine_old, false) IS DISTINCT FROM NULL THEN
+    IF (NOT tine_had OR {{.Changed}}) {{if and $.IsInPlace .Quick}}AND NOT {{$.Need "untaken" .}}(tine_new){{end}}
+       AND {{$.Need "rival" .}}(tine_new, tine_old, false) IS DISTINCT FROM NULL THEN
         {{template "unique collision" $.With .}}
     END IF;
 {{- end}}

@@ -4,6 +4,9 @@ CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL CHECK (n >= 0), code varchar(
 INSERT INTO t SELECT n, n, 'a', 1, 'glad' FROM generate_series(1, 9) n;
 CREATE TABLE pairs (a text, b int, note text, PRIMARY KEY (b, a));
 INSERT INTO pairs VALUES ('x', 1, NULL), ('y', 1, NULL);
+CREATE TABLE parents (id bigint PRIMARY KEY, name text UNIQUE);
+INSERT INTO parents VALUES (1, 'a'), (2, 'b'), (3, 'c');
+CREATE TABLE children (id serial PRIMARY KEY, parent int REFERENCES parents, b int, a text, FOREIGN KEY (a, b) REFERENCES pairs (a, b) MATCH FULL);
 -- fork
 UPDATE t SET n = n + 1 WHERE id = 1;
 UPDATE t SET n = n + 1, price = 1.239, code = 12 WHERE id = 1 RETURNING *;
@@ -32,23 +35,50 @@ RESET default_transaction_read_only;
 DELETE FROM t WHERE id = 4;
 UPDATE t SET n = 5 WHERE id = 4;
 -- It waits for whoever holds the row, the table, or many rows.
-BEGIN; -- @b
-SELECT n FROM t WHERE id = 5 FOR SHARE; -- @b
+BEGIN /* @b */;
+SELECT n FROM t WHERE id = 5 FOR SHARE /* @b */;
 UPDATE t SET n = n * 2 WHERE id = 6;
-UPDATE t SET n = n * 2 WHERE id = 5 RETURNING n; -- @waits
-UPDATE t SET n = n + 1 WHERE id = 5; -- @b
-COMMIT; -- @b
-BEGIN; -- @b
-LOCK t IN SHARE MODE; -- @b
-UPDATE t SET n = n * 2 WHERE id = 5 RETURNING n; -- @waits
-COMMIT; -- @b
+UPDATE t SET n = n * 2 WHERE id = 5 RETURNING n /* @waits */;
+UPDATE t SET n = n + 1 WHERE id = 5 /* @b */;
+COMMIT /* @b */;
+BEGIN /* @b */;
+LOCK t IN SHARE MODE /* @b */;
+UPDATE t SET n = n * 2 WHERE id = 5 RETURNING n /* @waits */;
+COMMIT /* @b */;
 INSERT INTO t (id, n) SELECT n, 0 FROM generate_series(100, 500) n;
-BEGIN; -- @b
-SELECT count(*) FROM (SELECT FROM t WHERE id >= 100 ORDER BY id FOR UPDATE) held; -- @b
-UPDATE t SET n = n + 1 WHERE id = 500 RETURNING n; -- @waits
-DELETE FROM t WHERE id >= 100; -- @b
-COMMIT; -- @b
-ALTER TABLE t ADD CHECK (n < 50); -- @b
+BEGIN /* @b */;
+SELECT count(*) FROM (SELECT FROM t WHERE id >= 100 ORDER BY id FOR UPDATE) held /* @b */;
+UPDATE t SET n = n + 1 WHERE id = 500 RETURNING n /* @waits */;
+DELETE FROM t WHERE id >= 100 /* @b */;
+COMMIT /* @b */;
+ALTER TABLE t ADD CHECK (n < 50) /* @b */;
 UPDATE t SET n = 50 WHERE id = 7;
 UPDATE t SET n = 49 WHERE id = 7;
 SELECT * FROM t ORDER BY id;
+-- Quick answers give way to exact ones.
+INSERT INTO children (parent, a, b) VALUES (1, 'x', 1), (NULL, NULL, NULL);
+INSERT INTO children (parent, a) VALUES (1, 'x');
+INSERT INTO children (parent) VALUES (4);
+INSERT INTO children (id) VALUES (1);
+DELETE FROM parents WHERE id = 3;
+INSERT INTO children (parent) VALUES (3);
+INSERT INTO parents VALUES (3, 'c'), (4, NULL), (5, NULL);
+INSERT INTO parents VALUES (6, 'd'), (7, 'd');
+INSERT INTO parents VALUES (2, 'e');
+UPDATE parents SET name = 'a' WHERE id = 2;
+UPDATE parents SET name = 'z' WHERE id = 1;
+UPDATE parents SET name = 'z' WHERE id = 2;
+UPDATE parents SET name = 'a' WHERE id = 2;
+BEGIN /* @b */;
+INSERT INTO children (parent, a, b) VALUES (2, 'y', 1) RETURNING id /* @b */;
+UPDATE parents SET name = 'new' WHERE id = 4 /* @b */;
+DELETE FROM pairs WHERE a = 'y' AND b = 1 /* @waits */;
+COMMIT /* @b */;
+BEGIN /* @b */;
+INSERT INTO children (parent) VALUES (5) /* @b */;
+DELETE FROM parents WHERE id = 5 /* @waits */;
+COMMIT /* @b */;
+BEGIN /* @b */;
+INSERT INTO parents VALUES (8, 'newer') /* @b */;
+UPDATE parents SET name = 'newer' WHERE id = 5 /* @waits */;
+COMMIT /* @b */;
