@@ -36,6 +36,11 @@ func newEpochs(snapshots []branch.Snapshot, horizon branch.Snapshot) epochs {
 	return e
 }
 
+// firstMissed returns the first transaction that the horizon or one of the snapshots does not see.
+func (e epochs) firstMissed() int64 {
+	return e.starts[slices.IndexFunc(e.counts, func(count *int32) bool { return count == nil || *count > 0 })]
+}
+
 // missed returns by how much the number of snapshots that miss a transaction changes at each id.
 func missed(snapshots []branch.Snapshot) map[int64]int32 {
 	steps := map[int64]int32{0: 0}

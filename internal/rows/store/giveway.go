@@ -20,9 +20,9 @@ func (s *Store) giveWay(ctx context.Context, watches func() bool) {
 		if watches != nil && !watches() {
 			continue
 		}
-		ended, err := s.decisions.Exec(ctx, script("give_way"))
-		if err == nil && ended.RowsAffected() > 0 {
-			slog.Info("ended branch transactions that held up a schema change on main", "count", ended.RowsAffected())
+		ended, err := collect[bool](ctx, s.decisions, script("give_way")) // Exec would have it planned every time
+		if err == nil && len(ended) > 0 {
+			slog.Info("ended branch transactions that held up a schema change on main", "count", len(ended))
 		}
 	}
 }

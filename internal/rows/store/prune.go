@@ -85,6 +85,9 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	p := &pruning{}
 	p.planHistory(before, keep)
 	p.planVersions(before.On(s.host), own)
+	if err := s.whenFree(ctx, script("large_histories"), p.epochs.firstMissed()); err != nil {
+		return err
+	}
 	tables, err := collect[sideTables](ctx, s.reclaim, script("occupied"))
 	if err != nil {
 		return err

@@ -51,6 +51,9 @@ var defaultSettings = map[string]string{
 	"max_wal_size":              "4GB",
 	"random_page_cost":          "1.1",
 	"jit":                       "off",
+	// A commit waits a millisecond for others to share its flush, if any are under way. It is as durable when acknowledged.
+	"commit_delay":    "1000",
+	"commit_siblings": "1",
 	// Containers often have a /dev/shm too small for parallel queries.
 	"min_dynamic_shared_memory": "64MB",
 }

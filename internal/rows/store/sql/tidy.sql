@@ -1,9 +1,12 @@
 -- Statements that give back the space of deleted versions. Autovacuum would come
--- only once a minute, and never shrinks the indexes of a table that has emptied.
+-- only once a minute, and never shrinks the indexes of a table that has emptied. A vacuum has every
+-- connection plan its statements again, so a table in use waits half a minute for the next, unless much is dead.
 SELECT format('VACUUM (SKIP_LOCKED, ANALYZE %s) %s', (pg_stat_get_mod_since_analyze(oid) > 10 * greatest(reltuples, 1000))::text, oid::regclass)
 FROM pg_class
 WHERE relnamespace IN ('tine'::regnamespace, 'tine_rows'::regnamespace) AND relkind = 'r'
   AND pg_stat_get_dead_tuples(oid) > 1000 + pg_stat_get_live_tuples(oid) / 2
+  AND (pg_stat_get_dead_tuples(oid) > 100000 OR pg_stat_get_live_tuples(oid) = 0
+       OR (pg_stat_get_last_vacuum_time(oid) > now() - interval '30 seconds') IS NOT TRUE)
 UNION ALL
 -- Branches keep their plans. One made for a table that was empty may use the wrong index.
 SELECT format('ANALYZE (SKIP_LOCKED) %s', oid::regclass) FROM pg_class

@@ -82,6 +82,33 @@ BEGIN
     RETURN oldest;
 END $$;
 
+-- Empties a large history at a stroke if all of it precedes a transaction, as after a bulk load. TRUNCATE
+-- ignores snapshots, so every one in use must be recent enough to see the fences of the branches that read it.
+CREATE OR REPLACE FUNCTION tine.clear_history(id int8, before xid8) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    history CONSTANT text := 'tine_rows.h' || id;
+    needed CONSTANT text := format('SELECT EXISTS (SELECT FROM %s WHERE tine_to >= $1)', history);
+    recent CONSTANT xid := pg_snapshot_xmax(pg_current_snapshot())::xid;
+    stays bool;
+BEGIN
+    EXECUTE needed INTO stays USING before;
+    IF stays THEN
+        RETURN;
+    END IF;
+    PERFORM pg_sleep(0.25); -- for short statements to end
+    IF NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND backend_type = 'client backend'
+                   AND pid <> pg_backend_pid() AND age(backend_xmin) > age(recent)) THEN
+        EXECUTE format('LOCK %s NOWAIT', history);
+        EXECUTE needed INTO stays USING before;
+        IF NOT stays THEN
+            EXECUTE 'TRUNCATE ' || history;
+        END IF;
+    END IF;
+EXCEPTION WHEN lock_not_available THEN
+    NULL; -- its rows are deleted one by one instead
+END $$;
+
 -- Deletes the markers that precede the horizon and are not kept. The manifest refuses any fork from them.
 CREATE OR REPLACE FUNCTION tine.prune_markers(horizon int8, kept int8[]) RETURNS void
 LANGUAGE plpgsql AS $$
