@@ -1,11 +1,14 @@
 package views
 
-// A direct write is an UPDATE of one row by its key that is a whole transaction. It is a single sealed statement, with no
-// trigger and no token: it reads the row, tries the locks that the triggers would take, and inserts the next version.
+// A direct write is an UPDATE of one table that is a whole transaction. It is a single sealed statement, with no trigger and
+// no token: it reads the rows, tries the locks that the triggers would take, and inserts the next versions.
 //
-// It only ever succeeds or fails. It waits for nothing, and its errors say nothing. So whoever runs it must, on failure, run
-// the statement in its general form, which waits or says what is wrong. Its snapshot precedes its locks. That is safe because
-// it can break no constraint between rows, and a write that came in between has left an open version for it to collide with.
+// It waits for no lock of Tine's, and its errors say nothing. So whoever runs it must, on failure, run the statement in
+// its general form, which waits or says what is wrong. Its snapshot precedes its locks. That is safe because it can
+// break no constraint between rows, and a write that came in between has left an open version for it to collide with.
+//
+// Only its first 200 rows are locked. If there are more, it shows at the last one that nobody else holds any lock in
+// the branch. Whoever locked one of them meanwhile, and did not write it, has then finished, and so came first.
 
 import (
 	"fmt"
@@ -22,21 +25,22 @@ func (l byteLimit) identity() string { return fmt.Sprint(int64(l)) }
 
 type directUpdate struct {
 	Read  Read
-	Row   string
+	Row   string // the alias of Rows
+	Rows  string
 	Limit byteLimit
 }
 
-// DirectUpdate returns an INSERT that writes the row with read's key afresh, or "" if assigning
+// DirectUpdate returns an INSERT that writes the rows of a Read afresh, or "" if assigning
 // these columns takes more than that. Its query has the branch, and then each of the table's columns.
 func (b *Builder) DirectUpdate(of *schema.Table, set []string, read Read, alias string, maxBytes int64) string {
 	t := b.table(of)
 	narrowed := t.Assigning(Variant{InPlace: "UPDATE", Set: set})
-	if read.Key == nil || !t.writesInPlace(set) || narrowed.HasConstraints() || t.RowSecurity ||
+	if !t.writesInPlace(set) || narrowed.HasConstraints() || t.RowSecurity ||
 		len(t.Extras())+len(t.Unverifiable()) > 0 || !slices.ContainsFunc(t.Keys(), hashable) || slices.ContainsFunc(t.Breaches(), needsToken) {
 		return ""
 	}
 	read.Own = true
-	return render("direct update", t.With(directUpdate{read, schema.Quote(alias), byteLimit(maxBytes)}))
+	return render("direct update", t.With(directUpdate{read, schema.Quote(alias), b.Inline(of, read), byteLimit(maxBytes)}))
 }
 
 func needsToken(expression string) bool {

@@ -14,8 +14,9 @@ func (s *Session) tryDirectly(c *call) {
 	if !whole || c.indirect || p.failed() || !strings.HasPrefix(s.transaction.defaultIsolation(), "read ") {
 		return
 	}
-	if direct := c.plan.Directly(); direct != nil {
-		c.plan = direct
+	// What is wrong with the client's parameters is for the general form to say.
+	if direct := c.plan.Directly(); direct != nil && c.values.Count() == direct.Params && len(c.statement.types) <= 4*direct.Params {
+		c.plan, c.args = direct, p.branch.Args(direct)
 	}
 }
 

@@ -18,12 +18,14 @@ func (s *Statement) Directly() *Statement {
 	}
 	direct := *s
 	direct.SQL, direct.Tag, direct.Direct, direct.NeedsContext = s.direct, "UPDATE", true, false
+	direct.inline, direct.Scans = true, s.directScans
 	return &direct
 }
 
-// direct notes that form of an UPDATE by key, which has been translated but for its visibility.
+// direct notes that form of an UPDATE, which has been translated but for its visibility.
 func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.Read, alias string) {
-	if s == nil || t.serializable || t.usesToken || t.calls || !t.movable(s, table) {
+	// Rows that have been returned may have reached the client before a later one fails.
+	if s == nil || read.Key == nil && len(s.ReturningList) > 0 || t.serializable || t.usesToken || t.calls || !t.movable(s, table) {
 		return
 	}
 	text := t.builder.DirectUpdate(table, targetNames(s.TargetList), read, alias, t.branch.rewriter.options.MaxBytes)
@@ -37,7 +39,9 @@ func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.R
 		at := slices.Index(columnNames(table), n.GetResTarget().Name)
 		query.TargetList[1+at].GetResTarget().Val = n.GetResTarget().Val
 	}
-	query.WhereClause, insert.ReturningList = and(clone(s.WhereClause), query.WhereClause), s.ReturningList
+	query.FromClause = append(query.FromClause, s.FromClause...) // the guards
+	query.WhereClause, insert.ReturningList = and(s.WhereClause, query.WhereClause), s.ReturningList
+	t.result.Params, t.result.directScans = read.Params, read.Whole
 	t.result.direct = t.branch.rewriter.runtime.Seal(t.mark(), deparse(statement))
 }
 
@@ -63,7 +67,8 @@ func (t *Translation) movable(s *pg.UpdateStmt, table *schema.Table) bool {
 			used[v.ParamRef.Number] = true
 			return again
 		case *pg.Node_FuncCall:
-			return !t.builtin(v.FuncCall.Funcname, plainFunctions...) || v.FuncCall.Over != nil
+			plain := t.builtin(v.FuncCall.Funcname, plainFunctions...) || isLaterCheck(n) || t.guards.Owns(v.FuncCall)
+			return !plain || v.FuncCall.Over != nil
 		case *pg.Node_SubLink, *pg.Node_SetToDefault, *pg.Node_MultiAssignRef, *pg.Node_CurrentOfExpr, *pg.Node_GroupingFunc,
 			*pg.Node_JsonObjectAgg, *pg.Node_JsonArrayAgg, *pg.Node_JsonArrayQueryConstructor:
 			return true

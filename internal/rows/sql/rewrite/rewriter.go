@@ -174,20 +174,21 @@ type Statement struct {
 	Direct       bool // see Directly
 	CreatesTemp  []string
 
-	literals   []string // lifted out of the text, as the first parameters
-	original   string
-	direct     string   // SQL in the direct form, if it has one
-	optional   paramSet // parameters that switch a condition off by being NULL
-	modifies   string   // the command that a snapshot refuses
-	target     string   // the table that it writes
-	inline     bool
-	tempOIDs   bool // it may make a temporary table that holds OIDs
-	readsTable bool
-	writesTemp bool
-	namesRole  bool     // of replication
-	schemaless bool     // it is the same under any schema
-	final      bool     // it cannot be run again, so the schema must be confirmed first
-	fieldCalls []string // fields that have the names of the user's functions
+	literals    []string // lifted out of the text, as the first parameters
+	original    string
+	direct      string   // SQL in the direct form, if it has one
+	optional    paramSet // parameters that switch a condition off by being NULL
+	modifies    string   // the command that a snapshot refuses
+	target      string   // the table that it writes
+	inline      bool
+	directScans bool
+	tempOIDs    bool // it may make a temporary table that holds OIDs
+	readsTable  bool
+	writesTemp  bool
+	namesRole   bool     // of replication
+	schemaless  bool     // it is the same under any schema
+	final       bool     // it cannot be run again, so the schema must be confirmed first
+	fieldCalls  []string // fields that have the names of the user's functions
 }
 
 // ReadsTable reports whether the statement names a versioned table.

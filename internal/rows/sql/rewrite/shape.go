@@ -123,7 +123,10 @@ func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
 	query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: r}}}, WhereClause: *where, TargetList: *returning}
 	sources, read := t.sources(query), views.Read{Params: countParams(n), Mark: t.mark()}
 	src := sources[0]
-	if src.table == nil || read.Params > maxParams || mayFoldAway(query) || !src.indexed(src.listed(sources)) {
+	if src.table == nil || read.Params > maxParams || mayFoldAway(query) {
+		return nil
+	}
+	if read.Few = src.indexed(src.listed(sources)); !read.Few && (n.GetUpdateStmt() == nil || len(*returning) > 0) {
 		return nil
 	}
 	expanded := expandStars(*returning, src.alias, columnNames(src.table), true)
@@ -135,6 +138,10 @@ func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
 			slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "tine_") })
 	}) {
 		return nil
+	}
+	if !read.Few {
+		read.Whole = !src.mayUseIndex(query)
+		return func() { t.direct(n.GetUpdateStmt(), src.table, read, src.alias) }
 	}
 	t.bare, t.result.Params, t.result.inline = r, read.Params, true
 	pinned := src.pinned(sources, 0)

@@ -7,11 +7,15 @@ LANGUAGE plpgsql AS $$ BEGIN RETURN tine_run.admit(branch, generation); END $$;
 DO $$ BEGIN -- the role cannot call tine.lock_key
     EXECUTE format($sql$
         CREATE OR REPLACE FUNCTION tine_run.begin_directly(branch int8, tbl int8, generation text, discards int8) RETURNS bool
-        LANGUAGE sql RETURN tine_run.read_committed() AND pg_try_advisory_xact_lock_shared(%L::int8 - branch)
+        LANGUAGE sql RETURN tine_run.read_committed() AND pg_try_advisory_xact_lock_shared(%1$L::int8 - branch)
             AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 3))
             AND (pg_sequence_last_value('tine.last_hold') %% 2 = 1) IS NOT TRUE
             AND (pg_sequence_last_value('tine.last_fence') <= discards AND generation = '' AND pg_sequence_last_value('tine.last_altered') < branch
-                 OR tine_run.admit_now(branch, generation))
+                 OR tine_run.admit_now(branch, generation));
+
+        -- Whether no other open transaction has written to the branch, or locked a row of it. None can until this one ends.
+        CREATE OR REPLACE FUNCTION tine_run.write_alone(branch int8) RETURNS bool
+        LANGUAGE sql RETURN pg_try_advisory_xact_lock(%1$L::int8 - branch)
     $sql$, tine.lock_key(0));
 END $$;
 
