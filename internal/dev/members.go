@@ -115,6 +115,8 @@ func (m members) nodes() []process {
 			Database: m.plan.DatabaseURL(),
 			Files:    drivers.StandinURL("file", m.plan.StandinSecret, m.plan.Files),
 			Objects:  drivers.StandinURL("s3", m.plan.StandinSecret, m.plan.Objects),
+
+			RevertWindow: os.Getenv("TINE_REVERT_WINDOW"),
 		}))
 	}
 	return nodes

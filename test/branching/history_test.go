@@ -14,13 +14,7 @@ import (
 
 var anHour = new(time.Hour.Seconds())
 
-func (s *site) snapshot() *site {
-	made, err := shared.Client.Branches(s.t.Context(), api.ForkRequest{From: s.Name, Snapshot: true})
-	require.NoError(s.t, err)
-	snapshot := open(s.t, s.area, made[0])
-	s.t.Cleanup(snapshot.discardLate)
-	return snapshot
-}
+func (s *site) snapshot() *site { return open(s.t, s.area, shared.Snapshot(s.t, s.Name)) }
 
 func (s *site) unset(key string) {
 	for _, store := range stores {

@@ -78,11 +78,6 @@ func (s *site) discard() {
 	require.NoError(s.t, shared.Client.Discard(s.t.Context(), api.DiscardRequest{Branches: []string{s.Name}}))
 }
 
-// discardLate is discard for a test's cleanup, when its context has ended.
-func (s *site) discardLate() {
-	require.NoError(s.t, shared.Client.Discard(context.Background(), api.DiscardRequest{Branches: []string{s.Name}}))
-}
-
 func (s *site) merge(request api.MergeRequest) api.MergeReply {
 	s.t.Helper()
 	request.Branch = s.Name

@@ -240,7 +240,7 @@ func (w *world) merge(m *model) {
 	request := api.MergeRequest{Into: target.Name}
 	kept := w.reverts && target.parent == nil
 	if kept {
-		request.KeepSeconds = new(600.0)
+		request.KeepSeconds = anHour
 	}
 	reply := m.merge(request)
 	doubtful := w.doubtful(m, target)

@@ -184,7 +184,7 @@ func (r *Rig) plan() error {
 	}
 	for _, m := range r.nodes {
 		m.args = []string{
-			"node", "--name", m.name, "--dir", m.disk.data(), "--memory-bytes", fmt.Sprint(r.Memory), "--peers", strings.Join(peers, ","),
+			"node", "--name", m.name, "--dir", m.disk.data(), "--memory-bytes", fmt.Sprint(r.Memory), "--revert-window", "1s", "--peers", strings.Join(peers, ","),
 			"--database", r.DatabaseURL, "--files", r.BlobURLs[0], "--objects", r.BlobURLs[1],
 		}
 		for i, listener := range []string{"peer", "control", "sql", "s3", "file"} {
