@@ -73,9 +73,11 @@ func TestAnAgentReachesOnlyItsOwnBranches(t *testing.T) {
 		denied[client.Branch](t)(agent.Branch(ctx, outside))
 		denied[api.MergeReply](t)(agent.Merge(ctx, api.MergeRequest{Branch: own.Name, Into: outside}))
 		denied[api.MergeReply](t)(agent.Merge(ctx, api.MergeRequest{Branch: own.Name, Into: outside, DryRun: true}))
+		denied[api.MergeReply](t)(agent.Merge(ctx, api.MergeRequest{Branch: outside, Into: own.Name}))
 	}
 	denied[api.MergeReply](t)(agent.Merge(ctx, api.MergeRequest{Branch: own.Name}))
 	denied[api.DiffReply](t)(agent.Diff(ctx, api.DiffRequest{Branch: sibling.Name}))
+	denied[api.DiffReply](t)(agent.Diff(ctx, api.DiffRequest{Branch: own.Name, Against: sibling.Name}))
 	require.ErrorIs(t, agent.Discard(ctx, api.DiscardRequest{Branches: []string{steps[0].Name, sibling.Name}}), client.ErrDenied)
 	require.Equal(t, everywhere("k", "step"), open(t, main.area, steps[0]).read(), "a refused discard takes nothing")
 	require.Empty(t, main.read())
