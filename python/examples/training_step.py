@@ -1,4 +1,4 @@
-"""One training step: prepare a task, fork a group, run a command in each, score from snapshots, merge the winner.
+"""One training step: prepare a task, fork a group, run a command in each, score from snapshots, check and land the winner.
 
 Needs `tine` and `psql` on PATH, boto3, and a cluster in TINE_URL and TINE_TOKEN.
 """
@@ -37,6 +37,11 @@ async def rollout(branch: tine.AsyncBranch, discount: int) -> int:
     return -abs(total - BEST_TOTAL) if consistent else -BEST_TOTAL
 
 
+async def check(trial: tine.AsyncBranch) -> bool:
+    """Runs on a fresh fork of main that has taken the winner."""
+    return await asyncio.to_thread(sql, trial, "SELECT min(cents) > 0 FROM example_prices") == "t"
+
+
 async def step(client: tine.AsyncClient) -> None:
     sql(await client.branch("main"), "CREATE TABLE IF NOT EXISTS example_prices (item text PRIMARY KEY, cents int NOT NULL)")
     async with client.fork(ttl=600, labels={"role": "task"}) as (task,):
@@ -46,12 +51,12 @@ async def step(client: tine.AsyncClient) -> None:
         async with task.fork(count=4, ttl=600, labels={"role": "rollout"}) as group:
             scores = await asyncio.gather(*(rollout(branch, 50 * (i + 1)) for i, branch in enumerate(group)))
             winner = group[scores.index(max(scores))]
-            result = await winner.merge("main", exclude=[tine.Exclusion("files", "task/build")])
+            result = await tine.AsyncQueue(client).land(winner, check, exclude=[tine.Exclusion("files", "task/build")])
 
     print(f"scores {scores}")
     for conflict in result.conflicts:
         print(f"conflict in {conflict.store} at {conflict.key}: ours {conflict.ours}, theirs {conflict.theirs}")
-    print(f"{winner.name} {'landed' if result.landed else 'was refused'}: {dict(result.counts)}")
+    print(f"{winner.name} {'landed' if result.landed else 'was turned away'}")
 
 
 if __name__ == "__main__":

@@ -10,6 +10,7 @@ import threading
 import unittest
 import urllib.request
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import boto3
@@ -64,6 +65,32 @@ class ClientTest(unittest.TestCase):
             self.assertEqual({info.expires for info in self.client.list(labels)}, {None})
         self.assertEqual(self.client.list(labels), [])
         self.assertEqual(sql(self.main, f"SELECT n FROM {table}"), [])
+
+    def test_a_queue_checks_winners_together(self):
+        table = unique()
+        sql(self.main, f"CREATE TABLE {table} (n int PRIMARY KEY)")
+        with self.client.fork() as (target,), target.fork(count=5) as group, ThreadPoolExecutor(5) as threads:
+            for branch, n in zip(group, [-1, 60, 70, 1, 1], strict=True):
+                sql(branch, f"INSERT INTO {table} VALUES ({n})")
+
+            def check(trial):
+                return sql(trial, f"SELECT min(n) > 0 AND sum(n) < 100 FROM {table}")[0][0]
+
+            queue = tine.Queue(self.client, target.name)
+            landings = [*threads.map(lambda winner: queue.land(winner, check), group)]
+            self.assertEqual([sum(x.landed for x in part) for part in (landings[:1], landings[1:3], landings[3:])], [0, 1, 1])
+            self.assertEqual([len(x.conflicts) for x in landings if not x.landed], [0, 0, 1])
+            self.assertIn(sql(target, f"SELECT sum(n) FROM {table}"), ([(61,)], [(71,)]))
+        self.assertEqual(self.client.list({"queue": target.name}), [])
+
+    def test_a_scoped_token_forks_and_cannot_merge(self):
+        token = self.client.create_token(["fork", "discard"])
+        with tine.Client(token=token.secret) as trainer:
+            with trainer.fork() as (branch,):
+                self.assertRaises(tine.Denied, branch.merge)
+            self.assertIn(token.name, [listed.name for listed in self.client.tokens()])
+            self.client.revoke_token(token.name)
+            self.assertRaises(tine.Denied, trainer.fork)
 
     def test_mount_run_and_objects(self):
         name = unique()

@@ -5,9 +5,10 @@ with tine.Client().fork(count=16, ttl=600) as group:
         branch.run(["make", "test"])
 """
 
-from ._async import AsyncBranch, AsyncClient, AsyncGroup
+from ._async import AsyncBranch, AsyncClient, AsyncGroup, AsyncQueue
 from ._client import Branch, Client, Group
 from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, Overtaken, TineError, Unavailable
+from ._queue import Landing, Queue
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, MergeResult, Token
 
 __all__ = [
@@ -15,6 +16,7 @@ __all__ = [
     "AsyncBranch",
     "AsyncClient",
     "AsyncGroup",
+    "AsyncQueue",
     "Branch",
     "BranchInfo",
     "Busy",
@@ -30,10 +32,12 @@ __all__ = [
     "Group",
     "Invalid",
     "Joined",
+    "Landing",
     "LogEntry",
     "MergeResult",
     "NotFound",
     "Overtaken",
+    "Queue",
     "TineError",
     "Token",
     "Unavailable",

@@ -7,12 +7,13 @@ import functools
 import os
 import ssl
 import subprocess
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
 from ._client import Branch, Client, Duration, Group
+from ._queue import Landing, Queue
 from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, MergeResult, Token
 
 P = ParamSpec("P")
@@ -213,3 +214,27 @@ class AsyncGroup(tuple[AsyncBranch, ...]):
 
     async def discard(self) -> None:
         await _call(self._group.discard)
+
+
+class AsyncQueue:
+    """As `Queue`, with a check that is a coroutine function."""
+
+    def __init__(self, client: AsyncClient, target: str = "main") -> None:
+        self._queue = Queue(client._client, target)
+
+    async def land(
+        self,
+        winner: AsyncBranch,
+        check: Callable[[AsyncBranch], Coroutine[Any, Any, bool]],
+        *,
+        since: str | None = None,
+        combine: bool = False,
+        exclude: Iterable[Exclusion] = (),
+        labels: Mapping[str, str] | None = None,
+    ) -> Landing:
+        loop = asyncio.get_running_loop()
+
+        def checked(trial: Branch) -> bool:
+            return asyncio.run_coroutine_threadsafe(check(AsyncBranch(trial)), loop).result()
+
+        return await _call(self._queue.land, winner._branch, checked, since=since, combine=combine, exclude=exclude, labels=labels)
