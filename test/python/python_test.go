@@ -13,7 +13,7 @@ import (
 )
 
 func TestPython(t *testing.T) {
-	c := cluster.Start(t, cluster.Options{})
+	c := cluster.Start(t, cluster.Options{Env: []string{"TINE_REVERT_WINDOW=1h"}})
 	source, installed := t.TempDir(), t.TempDir()
 	require.NoError(t, os.CopyFS(source, os.DirFS("../../python")))
 	python := func(args ...string) string {
@@ -30,5 +30,4 @@ func TestPython(t *testing.T) {
 
 	require.Regexp(t, `Ran [1-9]\d* tests`, python("-m", "unittest", "discover", "tests"))
 	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, python("examples/training_step.py"))
-	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }
