@@ -20,12 +20,21 @@ var usualFaults = map[string]string{
 	"discards": "point,point,pause:node,kill:node,partition:node",
 	"commits":  "strand",
 	"edits":    "restart,kill:node,pause:mount,reset:mount",
+	"answers":  "pause:node,freeze:node,partition:node,one-way:node,no-database,restart,kill:node,kill:primary",
+	"anywhere": "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
+	"combine":  "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
+	"appends":  "restart,kill:node,freeze:node,power-loss:all,pause:mount,reset:mount,reset:node",
+	"medley": "merge-point,merge-point,merge-point,merge-point,point,no-database,no-database,freeze,one-way,pause:node,pause:mount,partition:node," +
+		"bridge:node,reset:node,restart,kill:node,kill:primary,strand,power-loss:node,power-loss:all,power-loss:all,empty-disk:node,double:node",
 }
 
 // hostFaults are added to those if there are row hosts.
 var hostFaults = map[string]string{
 	"merges":   ",kill:host,host-point",
 	"discards": ",kill:host,partition:host,host-point",
+	"anywhere": ",kill:host,host-point",
+	"combine":  ",kill:host,host-point",
+	"medley":   ",power-loss:host,host-point,both",
 }
 
 func runCommand() *cobra.Command {
@@ -78,6 +87,7 @@ func runCommand() *cobra.Command {
 					group.Go(func() error { defer stop(); return r.pass(during) })
 					group.Go(func() error { defer stop(); recovers(cluster.Inflict(ctx, during, schedule)); return nil })
 					turning.Go(func() { recovers(cluster.Turn(ctx, during, r.Seed)) })
+					group.Go(func() error { cluster.CountRecalled(during); return nil })
 					cluster.Harass(during, r.Seed, r.scenario)
 					return group.Wait()
 				})

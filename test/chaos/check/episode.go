@@ -27,6 +27,8 @@ const (
 	Overload     Promise = "overload"  // a node passed its memory budget, or failed a request that it should have refused
 	FreshKeys    Promise = "keys"      // two acknowledged writes drew one number from a sequence
 	Answer       Promise = "answer"    // a sound request failed as if it were not
+	NoHang       Promise = "hang"      // a client with no timeout was left waiting
+	Appends      Promise = "append"    // an append was lost, repeated, torn or moved
 	NoLeak       Promise = "leak"
 	NoCrash      Promise = "crash"
 	Undecided    Promise = "undecided" // the checker could not tell
@@ -56,11 +58,14 @@ func Episode(e *h.Episode) (violations []Violation) {
 	if i := slices.IndexFunc(e.Ops, func(op h.Op) bool { return op.Wrong }); i >= 0 {
 		violations = append(violations, Violation{Answer, e.Ops[i].String()})
 	}
+	if i := slices.IndexFunc(e.Ops, func(op h.Op) bool { return op.Hung }); i >= 0 {
+		violations = append(violations, Violation{NoHang, e.Ops[i].String()})
+	}
 	branches := split(e)
 	for _, name := range slices.Sorted(maps.Keys(branches)) {
 		b := branches[name]
 		steps, v := b.steps(branches)
-		if v = cmp.Or(v, b.access(), b.provenance(steps)); v == nil {
+		if v = cmp.Or(v, b.access(), ledger(b.ops), b.provenance(steps)); v == nil {
 			v = b.order(steps)
 		}
 		if v != nil {
@@ -119,6 +124,10 @@ func (b *branch) steps(branches map[string]*branch) (steps []step, _ *Violation)
 		switch {
 		case op.Kind == h.Discard, op.Outcome == h.Failed, op.Outcome == h.Unknown && (op.Kind == h.Read || op.Kind == h.Fork):
 			continue
+		case op.Kind == h.Append, op.Kind == h.Tail:
+			continue
+		case op.Kind == h.Merge && op.Base != nil:
+			s.bring(maps.Clone(op.Values), stateOf(op.Base))
 		case op.Kind == h.Fork:
 			s.Values = branches[op.Other].inherited
 		case op.Kind == h.Merge:
@@ -153,9 +162,14 @@ func (b *branch) changes(target *branch, merge *step) bool {
 	if merge.Outcome == h.Done {
 		b.received[target] = stateOf(ours)
 	}
-	maps.DeleteFunc(ours, func(c h.Cell, v h.Value) bool { return v == base[c] })
-	merge.Values, merge.base = ours, base
+	merge.bring(ours, base)
 	return true
+}
+
+// bring makes the step a merge of what differs from a base.
+func (s *step) bring(ours h.Values, base state) {
+	maps.DeleteFunc(ours, func(c h.Cell, v h.Value) bool { return v == base[c] })
+	s.Values, s.base = ours, base
 }
 
 // access checks that the branch is there until it is discarded, and no longer.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -19,6 +20,7 @@ type Totals struct {
 	Ops, Unknown               int
 	Rollouts, Abandoned        int
 	Turnovers                  int
+	Recalled, Appends          int
 	Landed, Refused            int
 	Interrupted, Twice         int // merges whose call had to be sent again; and a third time
 	Discards, Raced, ForkRaced int // Raced: with a read in flight; ForkRaced: with a fork of it too
@@ -33,6 +35,7 @@ type Report struct {
 	totals     Totals
 	violations int
 	errors     map[string]int
+	ways       map[string]map[string]int // merges that name a base, by way and outcome
 	drawn      map[int64]time.Duration   // when each number was
 	interrupts map[string]map[string]int // by point and action
 	faults     []h.Span
@@ -43,7 +46,10 @@ type Report struct {
 
 // NewReport returns a Report that passes each violation to found.
 func NewReport(found func(Violation)) *Report {
-	return &Report{found: found, errors: map[string]int{}, drawn: map[int64]time.Duration{}, interrupts: map[string]map[string]int{}}
+	return &Report{
+		found: found, errors: map[string]int{}, drawn: map[int64]time.Duration{},
+		interrupts: map[string]map[string]int{}, ways: map[string]map[string]int{},
+	}
 }
 
 // Add checks and counts one entry.
@@ -71,6 +77,8 @@ func (r *Report) Add(entry h.Entry) {
 		r.stalls = append(r.stalls, *entry.Stall)
 	case entry.Crash != nil:
 		violations = []Violation{{NoCrash, fmt.Sprintf("%s at %v: %s", entry.Crash.On, entry.Crash.From, entry.Crash.Name)}}
+	case entry.Recalled > 0:
+		r.totals.Recalled += entry.Recalled
 	case entry.Turnover != nil:
 		r.totals.Turnovers++
 	case entry.Flood != nil:
@@ -111,7 +119,7 @@ func (r *Report) count(e *h.Episode) {
 	t.Ops += len(e.Ops)
 	t.Abandoned += len(e.Abandoned)
 	for _, op := range e.Ops {
-		if op.Outcome == h.Unknown && op.Kind != h.Read && !op.Gone {
+		if op.Outcome == h.Unknown && op.Kind != h.Read && op.Kind != h.Tail && !op.Gone {
 			t.Unknown++
 		}
 		if op.Note != "" && !op.Gone {
@@ -125,7 +133,10 @@ func (r *Report) count(e *h.Episode) {
 		switch op.Kind {
 		case h.Fork:
 			t.Rollouts += one(!op.Gone)
+		case h.Append:
+			t.Appends += one(op.Outcome == h.Done)
 		case h.Merge:
+			r.countWay(op)
 			t.Landed += one(op.Outcome == h.Done)
 			t.Refused += one(op.Outcome == h.Refused)
 			t.Interrupted += one(op.Sent > 1)
@@ -136,6 +147,17 @@ func (r *Report) count(e *h.Episode) {
 			t.ForkRaced += one(during(h.Read) && during(h.Fork))
 		}
 	}
+}
+
+func (r *Report) countWay(merge h.Op) {
+	if merge.Way == "" {
+		return
+	}
+	if r.ways[merge.Way] == nil {
+		r.ways[merge.Way] = map[string]int{}
+	}
+	r.ways[merge.Way][string(merge.Outcome)]++
+	r.ways[merge.Way]["interrupted"] += one(merge.Sent > 1)
 }
 
 func one(holds bool) int {
@@ -171,6 +193,13 @@ func (r *Report) Print(out io.Writer) {
 		n := r.interrupts[point]
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", point, n["abandon"], n["kill"], n["pause"], n["stall"])
 	}
+	if len(r.ways) > 0 {
+		fmt.Fprintln(w, "\nKind of merge\tlanded\tconflicted\tdeclined\tinterrupted")
+	}
+	for _, way := range slices.Sorted(maps.Keys(r.ways)) {
+		n := r.ways[way]
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\n", way, n[string(h.Done)], n[string(h.Refused)], n[string(h.Failed)], n["interrupted"])
+	}
 	r.printWaits(w)
 	if len(r.floods) > 0 {
 		fmt.Fprintln(w, "\nFlood of\tserved\trefused\tpeak MiB\tbudget")
@@ -187,6 +216,12 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(w, "Rollouts\t%d, of which %d failed (%.3f%%)\n", t.Rollouts, t.Abandoned, 100*float64(t.Abandoned)/float64(max(t.Rollouts, 1)))
 	fmt.Fprintf(w, "Merges\t%d landed and %d were refused; %d were interrupted, %d of them more than once\n", t.Landed, t.Refused, t.Interrupted, t.Twice)
 	fmt.Fprintf(w, "Discards\t%d; %d raced a read, and %d a fork as well\n", t.Discards, t.Raced, t.ForkRaced)
+	if t.Recalled > 0 {
+		fmt.Fprintf(w, "Kept answers\tat least %d reads were given one\n", t.Recalled)
+	}
+	if t.Appends > 0 {
+		fmt.Fprintf(w, "Appends\t%d\n", t.Appends)
+	}
 	if t.Turnovers > 0 {
 		fmt.Fprintf(w, "Row hosts\t%d were added and removed\n", t.Turnovers)
 	}
@@ -211,6 +246,9 @@ func (r *Report) printWaits(w io.Writer) {
 	}
 	waits := map[string]map[string][]time.Duration{}
 	probes := []string{"manifest", "files", "objects", "rows"}
+	if slices.ContainsFunc(r.stalls, func(s h.Span) bool { return strings.HasPrefix(s.Name, "relayed") }) {
+		probes = append(probes, "relayed objects", "relayed rows")
+	}
 	for _, fault := range r.faults {
 		if waits[fault.Name] == nil {
 			waits[fault.Name] = map[string][]time.Duration{}
@@ -225,7 +263,7 @@ func (r *Report) printWaits(w io.Writer) {
 			waits[fault.Name][probe] = append(waits[fault.Name][probe], longest[probe])
 		}
 	}
-	fmt.Fprintln(w, "\nLongest wait in s, median/worst\ttimes\tmanifest\tfiles\tobjects\trows")
+	fmt.Fprintln(w, "\nLongest wait in s, median/worst\ttimes\t"+strings.Join(probes, "\t"))
 	for _, name := range slices.Sorted(maps.Keys(waits)) {
 		fmt.Fprintf(w, "%s\t%d", name, len(waits[name]["rows"]))
 		for _, probe := range probes {

@@ -63,7 +63,7 @@ type Kind string
 
 // The operations. A fork's cut and a merge's changes are not in their own
 // records: the new branch is read in full before it is written, and a source
-// before it is merged.
+// before it is merged. Only a merge that has a Base says what it brings.
 const (
 	Read    Kind = "read"    // Values, all at one instant
 	Write   Kind = "write"   // Values, all at one instant; Absent deletes
@@ -71,6 +71,8 @@ const (
 	Fork    Kind = "fork"    // makes Other of Branch
 	Merge   Kind = "merge"   // Other into Branch
 	Discard Kind = "discard" // Branch
+	Append  Kind = "append"  // one of Records, to the area's ledger
+	Tail    Kind = "tail"    // reads all the ledger's Records
 )
 
 // Outcome is what the reply promised.
@@ -101,6 +103,10 @@ type Op struct {
 	Outcome   Outcome       `json:"outcome"`
 	Values    Values        `json:"values,omitempty"`
 	Expect    Value         `json:"expect,omitempty"`
+	Base      Values        `json:"base,omitempty"` // of a merge: what both sides last had, and Values is all of the source
+	Way       string        `json:"way,omitempty"`  // of such a merge, for the report
+	Records   []Value       `json:"records,omitempty"`
+	Hung      bool          `json:"hung,omitempty"`  // a client with no timeout had no reply within the patience
 	Drawn     int64         `json:"drawn,omitempty"` // from a sequence of main's, by a write
 	Conflicts []Cell        `json:"conflicts,omitempty"`
 	Host      string        `json:"host,omitempty"`  // of a fork
@@ -114,6 +120,12 @@ func (o Op) String() string {
 	text := fmt.Sprintf("%.6f-%.6f %s %s %s %s %v %s", o.Call.Seconds(), o.Return.Seconds(), o.Branch, o.Door, o.Kind, o.Other, o.Values, o.Outcome)
 	if o.Kind == Swap {
 		text += fmt.Sprint(" expecting ", o.Expect)
+	}
+	if o.Base != nil {
+		text += fmt.Sprint(" ", o.Way, " from ", o.Base)
+	}
+	if o.Records != nil {
+		text += fmt.Sprint(" ", o.Records)
 	}
 	if o.Conflicts != nil {
 		text += fmt.Sprint(" ", o.Conflicts)
@@ -177,6 +189,7 @@ type Entry struct {
 	Turnover  *Span    `json:"turnover,omitempty"`  // a row host was added and removed
 	Flood     *Flood   `json:"flood,omitempty"`
 	Holding   *Holding `json:"holding,omitempty"`
+	Recalled  int      `json:"recalled,omitempty"` // more reads of rows that a door answered from its cache
 }
 
 // Start opens a history.

@@ -61,19 +61,25 @@ var faults = []fault{
 	{"both", "host", (*blow).both},
 }
 
+// named are dealt only if asked for by name, so that each seed of "all" keeps its meaning.
+var named = []fault{
+	{"no-database", "node", (*blow).noDatabase},
+	{"freeze", "node primary host", (*blow).freeze},
+}
+
 // Card is a fault and the role that it will strike.
 type Card struct {
 	fault
 	role string
 }
 
-// Deck returns the faults that a list such as "kill,pause:node" names. "all" is every one that the cluster has a member for.
+// Deck returns the faults that a list such as "kill,pause:node" names. "all" is every one of faults that the cluster has a member for.
 func (c Config) Deck(list string) (deck []Card, err error) {
 	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
 		before := len(deck)
-		for _, f := range faults {
+		for i, f := range slices.Concat(faults, named) {
 			for _, role := range strings.Fields(f.roles) {
-				if c.allows(f.kind, role) && (name == "all" || name == f.kind || name == f.kind+":"+role) {
+				if c.allows(f.kind, role) && (name == "all" && i < len(faults) || name == f.kind || name == f.kind+":"+role) {
 					deck = append(deck, Card{f, role})
 				}
 			}
@@ -236,6 +242,20 @@ func (b *blow) strand() error {
 func (b *blow) oneWay() error {
 	outward := b.rand.IntN(2) == 0
 	return b.cutOff(b.others(), outward, !outward)
+}
+
+// noDatabase parts a node from the database servers alone, in one direction or both.
+func (b *blow) noDatabase() error {
+	way := b.rand.IntN(4)
+	return b.cutOff(slices.Concat(b.databases()...), way != 0, way != 1)
+}
+
+// freeze stops a whole machine. The kernel of one that is only paused still acknowledges packets.
+func (b *blow) freeze() error {
+	b.victim.signal(syscall.SIGSTOP)
+	defer b.victim.signal(syscall.SIGCONT)
+	others := append(b.members(), clients, b.mounts[0], b.mounts[1])
+	return b.cutOff(slices.DeleteFunc(others, func(m *member) bool { return m == b.victim }), true, true)
 }
 
 // bridge parts the victim from some of the others, while the rest reach both sides.

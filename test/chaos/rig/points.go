@@ -83,14 +83,17 @@ func (b *blow) strikeAt(points []string) error {
 	return nil
 }
 
-// Harass keeps interrupting single requests until ctx ends. In the scenario "merges" it abandons
+// Harass keeps interrupting single requests until ctx ends. In the scenarios about merges it abandons
 // them at every step, and in "discards" it stalls requests and reclaim long enough to overtake
-// each other. Otherwise it stalls any step briefly, which widens races of microseconds.
+// each other. Otherwise it stalls any step briefly, which widens races of microseconds. A medley has the first and the last.
 func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 	random, everyPoint := rand.New(rand.NewPCG(seed, 2)), r.everyPoint()
-	for ctx.Err() == nil {
+	for medley := scenario == "medley"; ctx.Err() == nil; {
+		if medley {
+			scenario = []string{"merges", "mixed", "mixed", "mixed"}[random.IntN(4)]
+		}
 		switch stall := fmt.Sprint(random.IntN(6000), "ms"); scenario {
-		case "merges":
+		case "merges", "anywhere", "combine":
 			action := "abandon"
 			if random.IntN(10) == 0 {
 				action = fmt.Sprint(random.IntN(500), "ms")

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"strconv"
 
 	h "github.com/tinedb/tine/test/chaos/history"
@@ -56,3 +57,19 @@ func first(op *h.Op) (h.Cell, h.Value) {
 
 // pathOf is a cell's file or object key.
 func pathOf(area string, c h.Cell) string { return fmt.Sprint(area, "/keys/", c.Key()) }
+
+// fileOf is a cell's file, which may be nested in three directories of its own.
+func fileOf(area string, c h.Cell, nested bool) string {
+	if nested {
+		return pathOf(area, c) + "/in/deep/file"
+	}
+	return pathOf(area, c)
+}
+
+// prune removes a nested file's directories, for as long as they are empty.
+func prune(file string, remove func(dir string) error) {
+	dir := path.Dir(file)
+	for path.Base(dir) != "keys" && remove(dir) == nil {
+		dir = path.Dir(dir)
+	}
+}

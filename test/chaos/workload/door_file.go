@@ -17,7 +17,7 @@ func (s *session) viaFiles(ctx context.Context, op *h.Op) (err error) {
 	op.Door = "file"
 	files := filesOf(s.branch.Via(s.turn))
 	c, v := first(op)
-	name := pathOf(s.area, c)
+	name := fileOf(s.area, c, s.nested)
 	switch {
 	case len(op.Values) > 1:
 		var entries []fs.FileInfo
@@ -28,12 +28,15 @@ func (s *session) viaFiles(ctx context.Context, op *h.Op) (err error) {
 	case op.Kind == h.Read:
 		var data []byte
 		if data, err = files.ReadFile(ctx, name); err == nil {
-			saw(op, s.area, c, data)
+			s.saw(op, c, data)
 		}
 	case v == h.Absent:
 		err = files.Remove(ctx, name)
+		if err == nil && s.nested {
+			prune(name, func(dir string) error { return files.Remove(ctx, dir) })
+		}
 	default:
-		err = files.WriteFile(ctx, name, contents(s.area, c, v), 0o644)
+		err = files.WriteFile(ctx, name, s.contents(c, v), 0o644)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && v == h.Absent:

@@ -36,6 +36,7 @@ type mount struct {
 type order struct {
 	Area   string
 	Op     h.Op
+	Nested bool
 	Rename bool
 	Hold   time.Duration // for which a file stays open before and after it is written
 	Error  string
@@ -91,7 +92,7 @@ func (m *mount) close() {
 func (s *session) viaMount(_ context.Context, op *h.Op) error {
 	op.Door = h.Mount
 	var reply order
-	if err := s.mounted.orders.Encode(order{Area: s.area, Op: *op, Rename: s.rand.IntN(2) == 0, Hold: s.hold}); err != nil {
+	if err := s.mounted.orders.Encode(order{Area: s.area, Op: *op, Nested: s.nested, Rename: s.rand.IntN(2) == 0, Hold: s.hold}); err != nil {
 		return err
 	}
 	if err := s.mounted.replies.Decode(&reply); err != nil {
@@ -121,8 +122,17 @@ func Hand(dir string) error {
 
 func (o *order) carryOut(dir string) (err error) {
 	op := &o.Op
+	if op.Kind == h.Append || op.Kind == h.Tail {
+		return useLedger(filepath.Join(dir, ledgerOf(o.Area)), op)
+	}
 	c, v := first(op)
-	name := filepath.Join(dir, pathOf(o.Area, c))
+	name := filepath.Join(dir, fileOf(o.Area, c, o.Nested))
+	if o.Nested && op.Kind == h.Write && v != h.Absent {
+		if err := os.MkdirAll(filepath.Dir(name), 0o755); err != nil {
+			op.Outcome = h.Failed
+			return err
+		}
+	}
 	switch {
 	case len(op.Values) > 1:
 		var entries []fs.DirEntry
@@ -137,6 +147,9 @@ func (o *order) carryOut(dir string) (err error) {
 		}
 	case v == h.Absent:
 		err = syscall.Unlink(name)
+		if err == nil && o.Nested {
+			prune(name, syscall.Rmdir)
+		}
 	case o.Rename:
 		draft := filepath.Join(dir, o.Area, fmt.Sprint("draft", v))
 		if err = overwrite(draft, contents(o.Area, c, v), 0); err != nil {

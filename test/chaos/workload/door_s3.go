@@ -77,13 +77,13 @@ func (s *session) request(ctx context.Context, objects *s3.Client, op *h.Op) (er
 		if err != nil {
 			return err
 		}
-		saw(op, s.area, c, data)
+		s.saw(op, c, data)
 	case v == h.Absent:
 		_, err = objects.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: key})
 	case c.Key() != swapKey && s.branch.Name != h.Main && s.rand.IntN(6) == 0:
 		err = s.upload(ctx, objects, op)
 	default:
-		put := &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(contents(s.area, c, v))}
+		put := &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(s.contents(c, v))}
 		if op.Kind == h.Swap {
 			put.IfMatch = aws.String(fmt.Sprintf(`"%x"`, md5.Sum(contents(s.area, c, op.Expect))))
 		}
@@ -104,7 +104,7 @@ func (s *session) upload(ctx context.Context, objects *s3.Client, op *h.Op) erro
 		return err
 	}
 	part, err := objects.UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(contents(s.area, c, v)),
+		Bucket: bucket, Key: key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(s.contents(c, v)),
 	})
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 const (
 	createTable = `CREATE TABLE IF NOT EXISTS chaos (area text, key int, value text NOT NULL, drawn int8, PRIMARY KEY (area, key));
+		CREATE TABLE IF NOT EXISTS chaos_joined (area text PRIMARY KEY, v0 text, v1 text, v2 text);
 		CREATE SEQUENCE IF NOT EXISTS chaos_numbers`
 	upsertRow     = `INSERT INTO chaos VALUES ($1, $2, $3) ON CONFLICT (area, key) DO UPDATE SET value = excluded.value`
 	upsertDrawing = `INSERT INTO chaos VALUES ($1, $2, $3, nextval('chaos_numbers'))
@@ -43,6 +44,8 @@ func (s *session) viaSQL(ctx context.Context, op *h.Op) error {
 		op.Outcome = h.Failed
 	case c.Store() == h.Schema:
 		err = s.define(ctx, op)
+	case s.joined:
+		err = s.joinedRow(ctx, op)
 	case s.hasty && op.Kind != h.Read:
 		err = s.interrupt(ctx, op)
 	default:
@@ -80,6 +83,12 @@ func (s *session) statement(ctx context.Context, op *h.Op) (err error) {
 		}
 	case v == h.Absent:
 		_, err = s.conn.Exec(ctx, `DELETE FROM chaos WHERE area = $1 AND key = $2`, s.area, c.Key())
+	case len(op.Values) == 1 && s.updates:
+		var tag pgconn.CommandTag
+		tag, err = s.conn.Exec(ctx, `UPDATE chaos SET value = $3 WHERE area = $1 AND key = $2`, s.area, c.Key(), value)
+		if err == nil && tag.RowsAffected() == 0 {
+			_, err = s.conn.Exec(ctx, upsertRow, s.area, c.Key(), value)
+		}
 	case len(op.Values) == 1 && s.rand.IntN(4) == 0:
 		err = s.conn.QueryRow(ctx, upsertDrawing, s.area, c.Key(), value).Scan(&op.Drawn)
 	case len(op.Values) == 1 && s.rand.IntN(3) > 0:

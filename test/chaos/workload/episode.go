@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http/httptrace"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +24,8 @@ import (
 type episode struct {
 	*run
 	area    string
+	nested  bool // each file lies in directories of its own, which come and go with it
+	joined  bool // a store's cells are the columns of one row, or the lines of one file or object
 	written atomic.Int32
 	homes   sync.Map // the row hosts that its branches have had
 	named   atomic.Int32
@@ -34,6 +35,7 @@ type episode struct {
 	seeds   *rand.Rand
 	history h.Episode
 	ended   map[string]bool
+	logs    map[string][]uint64 // the ids of the merges with a base that each branch took
 }
 
 func (e *episode) open(b client.Branch) *session {
@@ -95,7 +97,7 @@ func (e *episode) inDoubt(branch string) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return slices.ContainsFunc(e.history.Ops, func(op h.Op) bool {
-		return op.Branch == branch && op.Outcome == h.Unknown && op.Kind != h.Read
+		return op.Branch == branch && op.Outcome == h.Unknown && op.Kind != h.Read && op.Kind != h.Append && op.Kind != h.Tail
 	})
 }
 
@@ -189,13 +191,15 @@ func (s *session) merge(into client.Branch) (landed bool) {
 func cellsOf(conflicts []api.Conflict) (cells []h.Cell) {
 	for _, conflict := range conflicts {
 		var row struct{ Key int }
-		key, err := strconv.Atoi(path.Base(conflict.Key))
+		_, below, _ := strings.Cut(conflict.Key, "/keys/")
+		name, _, _ := strings.Cut(below, "/")
+		key, err := strconv.Atoi(name)
 		switch {
 		case conflict.Store == "rows" && schemaCells(fmt.Sprint(conflict)) == nil && json.Unmarshal([]byte(conflict.Key), &row) == nil:
 			cells = append(cells, h.Rows.Cell(row.Key))
 		case conflict.Store == "schema" || conflict.Store == "rows":
 			cells = append(cells, schemaCells(fmt.Sprint(conflict))...)
-		case err != nil || !strings.Contains(conflict.Key, "/keys/"):
+		case err != nil:
 		case conflict.Store == "files":
 			cells = append(cells, h.Files.Cell(key))
 		case conflict.Store == "objects":

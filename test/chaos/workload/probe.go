@@ -44,6 +44,13 @@ func (r *run) probe(e *episode, running *sync.WaitGroup) {
 			}
 		}
 	}
+	for i := 0; r.Stock && i < min(len(forks), 3); i++ { // their first doors differ
+		for store, name := range map[h.Store]string{h.Rows: "relayed rows", h.Objects: "relayed objects"} {
+			if s := e.open(forks[i].branch.Via(i)); s.takeEnv() {
+				watch(name, func() error { return s.do(h.Write, false, store.Cell(1)) })
+			}
+		}
+	}
 	watch("manifest", func() error {
 		return r.insist(r.life, func(ctx context.Context) error {
 			return r.Client.Renew(ctx, api.RenewRequest{Branches: names})

@@ -37,6 +37,7 @@ type Config struct {
 
 	Scenario Scenario
 	Schemas  bool // change the schema as well
+	Stock    bool // add clients that have only what `tine env` gives them, and no timeout
 	Seed     uint64
 	Episodes int           // at once
 	Think    time.Duration // the mean pause between a client's operations
@@ -83,6 +84,14 @@ func Run(ctx context.Context, config Config, during func() error) error {
 		return fmt.Errorf("setting up: %w", err)
 	}
 
+	if r.Stock {
+		stop, err := r.startRelay()
+		if err != nil {
+			return fmt.Errorf("starting the relay: %w", err)
+		}
+		defer stop()
+	}
+
 	var running sync.WaitGroup
 	running.Go(r.watchHosts)
 	if r.Schemas {
@@ -95,7 +104,7 @@ func Run(ctx context.Context, config Config, during func() error) error {
 		running.Go(func() {
 			for !r.ending() {
 				e := r.newEpisode(prefix, count.Add(1))
-				e.play(r.Scenario)
+				r.Scenario(e)
 				running.Go(func() {
 					if e.later.Wait(); ctx.Err() == nil {
 						r.Log.Add(h.Entry{Episode: &e.history})
@@ -123,7 +132,10 @@ func Run(ctx context.Context, config Config, during func() error) error {
 
 func (r *run) newEpisode(prefix string, n uint64) *episode {
 	area := fmt.Sprint(prefix, "-", n)
-	return &episode{run: r, area: area, seeds: rand.New(rand.NewPCG(r.Seed, n)), history: h.Episode{Area: area, Schema: r.Schemas && n > 0}, ended: map[string]bool{}}
+	return &episode{
+		run: r, area: area, seeds: rand.New(rand.NewPCG(r.Seed, n)), history: h.Episode{Area: area, Schema: r.Schemas && n > 0},
+		ended: map[string]bool{}, logs: map[string][]uint64{},
+	}
 }
 
 func (r *run) ending() bool {
@@ -177,6 +189,9 @@ func (r *run) clear(area string) error {
 		}
 		return errors.Join(removeAll(ctx, filesOf(r.main), area), inDatabase(ctx, r.DatabaseURL, func(conn *pgx.Conn) error {
 			_, err := conn.Exec(ctx, `DELETE FROM chaos WHERE area = $1`, area)
+			if err == nil {
+				_, err = conn.Exec(ctx, `DELETE FROM chaos_joined WHERE area = $1`, area)
+			}
 			if err == nil && r.Schemas {
 				_, err = conn.Exec(ctx, inArea(dropSchema, area))
 			}

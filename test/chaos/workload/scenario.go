@@ -12,19 +12,47 @@ import (
 	h "github.com/tinedb/tine/test/chaos/history"
 )
 
-// Scenario is what each episode does with its root, which is main or a fork of it.
-type Scenario func(root *session)
+// Scenario is what each episode does.
+type Scenario func(e *episode)
 
 // Scenarios are the scenarios by name.
 var Scenarios = map[string]Scenario{
-	"mixed":    mixed,
-	"merges":   merges,
-	"discards": discards,
-	"commits":  commits,
-	"edits":    edits,
+	"mixed":    rooted(mixed),
+	"merges":   rooted(merges),
+	"discards": rooted(discards),
+	"commits":  rooted(commits),
+	"edits":    rooted(edits),
+	"answers":  rooted(answers),
+	"anywhere": rooted(anywhere),
+	"combine":  combining,
+	"appends":  rooted(appends),
+	"medley":   medley,
 }
 
-func (e *episode) play(scenario Scenario) {
+func rooted(work func(root *session)) Scenario { return func(e *episode) { e.play(work) } }
+
+// medley gives each episode one of the other scenarios, and to some of them nested files or a schema that changes.
+func medley(e *episode) {
+	choice := e.seeds.IntN(12)
+	e.nested = e.seeds.IntN(2) == 0
+	e.history.Schema = e.history.Schema && e.seeds.IntN(2) == 0
+	switch {
+	case choice < 2:
+		e.play(mixed)
+	case choice < 5:
+		e.history.Schema = false // a branch with a schema of its own keeps no answers
+		e.play(answers)
+	case choice < 9:
+		e.play(anywhere)
+	case choice < 11:
+		combining(e)
+	default:
+		e.play(appends)
+	}
+}
+
+// play does the work on a root, which is main or a fork of it.
+func (e *episode) play(work func(root *session)) {
 	root := e.open(e.main)
 	end := root.close
 	if root.rand.IntN(3) == 0 {
@@ -40,7 +68,7 @@ func (e *episode) play(scenario Scenario) {
 		return filesOf(root.branch).MkdirAll(ctx, path.Dir(pathOf(e.area, 0)), 0o755)
 	})) && (!e.history.Schema || e.must("making the table", root.makeTable())) {
 		_, _ = root.cycle(1), root.cycle(2)
-		scenario(root)
+		work(root)
 	}
 	root.linger(end)
 }
@@ -127,6 +155,7 @@ func mixed(root *session) {
 	}
 	busy.add(func(s *session) error { return s.dabble(swapKey) })
 	busy.add((*session).glance)
+	busy.addStock(func(s *session) error { return s.dabble(swapKey) })
 	busy.add(func(s *session) error { time.Sleep(5 * s.Think); return s.snapshot() })
 	root.rollouts(3, func(s *session, key int) {
 		others := s.crowd()

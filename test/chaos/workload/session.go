@@ -30,6 +30,9 @@ type session struct {
 	timeout  time.Duration // of a first attempt. Only a patient client hears what a stalled node has to say.
 	turn     int           // picks the node
 	direct   bool
+	stock    bool          // it has one address for each door, and no timeout
+	updates  bool          // it changes a row by UPDATE, where there is one
+	text     []byte        // of the joined file or object that is on its way
 	hasty    bool          // it interrupts its own SQL writes
 	latency  time.Duration // of the last that it let finish
 	conn     *pgx.Conn
@@ -58,6 +61,12 @@ func (s *session) do(kind h.Kind, deletes bool, cells ...h.Cell) error {
 			door = s.viaMount
 		}
 	}
+	if s.joined {
+		door = s.joining(door)
+	}
+	if s.stock {
+		limit = s.Patience
+	}
 	for deadline, pause := time.Now().Add(s.patience), 10*time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
 		op := h.Op{Kind: kind, Branch: s.branch.Name, Values: h.Values{}}
 		for _, c := range cells {
@@ -69,8 +78,12 @@ func (s *session) do(kind h.Kind, deletes bool, cells ...h.Cell) error {
 			op.Expect = s.last[cells[0]]
 		}
 		ctx, cancel := context.WithTimeout(s.life, limit)
-		err := s.record(&op, func() error { return door(ctx, &op) })
-		if ctx.Err() != nil {
+		err := s.record(&op, func() error {
+			err := door(ctx, &op)
+			op.Hung = s.stock && err != nil && ctx.Err() != nil && s.life.Err() == nil
+			return err
+		})
+		if ctx.Err() != nil && !s.stock {
 			limit = min(2*limit, longestAttempt)
 		}
 		cancel()
@@ -92,6 +105,9 @@ func (s *session) do(kind h.Kind, deletes bool, cells ...h.Cell) error {
 }
 
 func (s *session) list(store h.Store) error {
+	if s.nested && store == h.Files { // no one call lists them
+		return s.do(h.Read, false, store.Cell(s.rand.IntN(h.Keys)))
+	}
 	return s.do(h.Read, false, store.Cell(0), store.Cell(1), store.Cell(2))
 }
 
