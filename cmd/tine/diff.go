@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,23 +12,36 @@ import (
 )
 
 func init() {
-	var request api.DiffRequest
+	var (
+		request api.DiffRequest
+		patch   string
+	)
 	cmd := &cobra.Command{
 		Use:               "diff BRANCH",
 		Short:             "Show what a branch changed in each store",
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeBranches,
 		RunE: withClient(func(cmd *cobra.Command, c *client.Client, args []string) error {
-			request.Branch = args[0]
+			request.Branch, request.Patch = args[0], patch != ""
+			if !slices.Contains([]string{"", "all", "files", "objects"}, patch) {
+				return fmt.Errorf("cannot make a patch of %q; use --patch, --patch=files or --patch=objects", patch)
+			}
 			reply, err := c.Diff(cmd.Context(), request)
 			if err != nil {
 				return err
+			}
+			for i, change := range reply.Changes {
+				if patch != "all" && patch != string(change.Store) {
+					reply.Changes[i].Patch = ""
+				}
 			}
 			return report(cmd, reply, func(w io.Writer) { printDiff(w, reply) })
 		}),
 	}
 	branchFlag(cmd, &request.Against, "against", "the branch or snapshot to compare with (default the nearest live ancestor)")
 	atLeast(cmd.Flags(), &request.Limit, "limit", 1000, 1, "the most changes to list for each store")
+	cmd.Flags().StringVar(&patch, "patch", "", "add a unified diff of the listed text files and objects, or of one `store`")
+	cmd.Flags().Lookup("patch").NoOptDefVal = "all"
 	jsonFlag(cmd)
 	root.AddCommand(cmd)
 }
@@ -44,4 +58,7 @@ func printDiff(w io.Writer, diff api.DiffReply) {
 		fmt.Fprintf(w, "and %d more; raise --limit to list them\n", unlisted)
 	}
 	fmt.Fprintf(w, "against %s: %s\n", diff.Against, formatCounts(diff.Counts))
+	for _, change := range diff.Changes {
+		fmt.Fprint(w, change.Patch)
+	}
 }

@@ -25,6 +25,7 @@ type transaction struct {
 	seen   []*Entry // that were read, and have contents
 	writes []write
 	slots  map[string]int // in writes, by key
+	stored []blob.Extent  // by a merge
 }
 
 type write struct {
@@ -87,6 +88,8 @@ func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) 
 	t.layer.set(w.key, w.record)
 }
 
+func (t *transaction) Upload(extents []blob.Extent) { t.stored = append(t.stored, extents...) }
+
 // prepare fills in what the transaction read and wrote.
 func (t *transaction) prepare(c *shard.Commit) error {
 	c.Base, c.Reads = t.layer.head, shard.Join(t.reads)
@@ -108,7 +111,8 @@ func (t *transaction) prepare(c *shard.Commit) error {
 		return branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
 	}
 	if c.Merge != 0 {
-		return nil // the merge's cuts keep the blobs that it lands
+		c.Uploads = blobsOf(&Entry{Extents: t.stored})
+		return nil // the merge's cuts keep the other blobs that it lands
 	}
 	return t.findUploads(c)
 }

@@ -1,6 +1,10 @@
 package index
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/tinedb/tine/internal/blob"
+)
 
 // Reader is one branch's view at one instant. It is valid only inside the
 // function that it was passed to, which may run more than once and so must have
@@ -22,4 +26,6 @@ type Txn interface {
 	Put(space Space, key string, entry *Entry)
 	// Land is Put for a merge, which records where the version came from.
 	Land(space Space, key string, entry *Entry, origin Stamp)
+	// Upload names contents that a merge has stored for its target. Other transactions need not.
+	Upload(extents []blob.Extent)
 }

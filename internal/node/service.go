@@ -104,7 +104,7 @@ func (n *node) Diff(ctx context.Context, r api.DiffRequest) (api.DiffReply, erro
 	if err := checkLimit(r.Limit, maxDiff); err != nil {
 		return api.DiffReply{}, err
 	}
-	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, cmp.Or(r.Limit, defaultDiff))
+	diff, err := n.merger.Diff(ctx, r.Branch, r.Against, cmp.Or(r.Limit, defaultDiff), r.Patch)
 	return api.DiffReply{Against: diff.Against, Changes: append([]api.Change{}, diff.Changes...), Counts: diff.Counts}, err
 }
 

@@ -26,7 +26,9 @@ var (
 // write is one write of one place. An empty value is a deletion.
 type write struct {
 	value string
-	entry int // the row that it also added to a table without a key, if any
+	place place
+	after map[*write]bool // what its writer had seen
+	entry int             // the row that it also added to a table without a key, if any
 	// Main keeps the origin of only its latest merged row of a key. A fork's older one may then count as main's own write.
 	landedOnMain, blurred bool
 }
@@ -62,6 +64,19 @@ func (m *model) threeWay(target *model) (landing map[place]*write, conflicts []p
 		}
 	}
 	return landing, conflicts
+}
+
+// onlyTouched reports whether a write gives a file the contents of a latest write that both branches have seen.
+func (m *model) onlyTouched(other *model, w *write) bool {
+	var common []*write
+	for seen := range m.seen {
+		if seen.place == w.place && other.seen[seen] {
+			common = append(common, seen)
+		}
+	}
+	return w.place.store == branch.Files && w.value != "" && slices.ContainsFunc(common, func(base *write) bool {
+		return base.value == w.value && !slices.ContainsFunc(common, func(later *write) bool { return later.after[base] })
+	})
 }
 
 // landedMerge is what a merge wrote, and what that replaced.
@@ -179,8 +194,9 @@ func (w *world) revert() {
 		before, now := cmp.Or(undone.replaced[p], &write{}).value, main.current[p]
 		switch {
 		case p.store == branch.Rows && before == "" && wrote.value == "": // it changed no row
-		case now == wrote:
-			restored[p] = &write{value: before}
+		case now != wrote && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
+		case now == wrote, p.store == branch.Files && now.value != "" && now.value == wrote.value:
+			restored[p] = &write{value: before, place: p, after: maps.Clone(main.seen)}
 		case p.store == branch.Rows || now.value != before:
 			conflicts = append(conflicts, p)
 		}
@@ -200,7 +216,7 @@ func (w *world) revert() {
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next := &write{}
+	next := &write{place: p, after: maps.Clone(m.seen)}
 	if m.contents()[p] != "" && w.rand.IntN(3) == 0 {
 		m.remove(p)
 	} else {
@@ -250,6 +266,14 @@ func (w *world) merge(m *model) {
 			delete(landing, p)
 		}
 	}
+	var touched []place // a criss-cross may leave these in conflict, so the reply says which are not
+	conflicts = slices.DeleteFunc(conflicts, func(p place) bool {
+		settled := !slices.Contains(m.contested(reply), p) && (m.onlyTouched(target, m.current[p]) || m.onlyTouched(target, target.current[p]))
+		if settled {
+			touched = append(touched, p)
+		}
+		return settled
+	})
 	require.ElementsMatch(w.t, conflicts, m.contested(reply))
 	require.Equal(w.t, len(conflicts) == 0, reply.Landed)
 	if !reply.Landed {
@@ -267,6 +291,12 @@ func (w *world) merge(m *model) {
 		w.t.Logf("and takes %v", request.Choices)
 		reply = m.site.merge(request)
 		require.True(w.t, reply.Landed)
+	}
+	for _, p := range touched {
+		ours := m.current[p]
+		if m.onlyTouched(target, target.current[p]) && (!m.onlyTouched(target, ours) || target.read()[p] == ours.value) {
+			landing[p] = ours
+		}
 	}
 	if kept {
 		w.merges = append(w.merges, landedMerge{reply.ID, landing, maps.Clone(target.current)})

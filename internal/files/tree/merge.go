@@ -4,11 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -28,7 +26,7 @@ func (t *Tree) Same(ctx context.Context, a, b *index.Entry) (bool, error) {
 
 func sameAttributes(a, b *index.Entry) bool {
 	return a.Mode == b.Mode && a.UID == b.UID && a.GID == b.GID && (isDir(a) || a.Size == b.Size) &&
-		a.Target == b.Target && slices.Equal(a.Links, b.Links) && maps.Equal(blob.UserAttributes(a.Meta), blob.UserAttributes(b.Meta))
+		a.Target == b.Target && slices.Equal(a.Links, b.Links) && sameLabels(a, b)
 }
 
 // Land writes a merge's records, sets the times of the directories that gain or

@@ -17,14 +17,14 @@ type Diff struct {
 // Diff compares a cut of source with what it inherited from the ancestor named
 // against, by default the nearest live one, or with a cut of any other branch. It runs as a dry run of a merge, so
 // that its cut is kept from reclaim for as long as it reads.
-func (m *Merger) Diff(ctx context.Context, source, against string, limit int) (Diff, error) {
+func (m *Merger) Diff(ctx context.Context, source, against string, limit int, patch bool) (Diff, error) {
 	var diff Diff
 	request := Request{Source: source, Target: against, DryRun: true, readOnly: true}
 	record, err := m.run(ctx, request, func(ctx context.Context, plan *branch.Merge) (_ manifest.Report, err error) {
 		diff.Changes, diff.Counts, err = m.Rows.Diff(ctx, plan, limit)
 		for _, space := range m.Spaces {
 			if err == nil {
-				err = m.diffSpace(ctx, plan, space, limit, &diff)
+				err = m.diffSpace(ctx, plan, space, limit, patch, &diff)
 			}
 		}
 		return manifest.Report{}, err
@@ -36,13 +36,16 @@ func (m *Merger) Diff(ctx context.Context, source, against string, limit int) (D
 	return diff, nil
 }
 
-func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space, limit int, diff *Diff) error {
+func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space, limit int, patch bool, diff *Diff) error {
 	records, err := m.ours(ctx, plan, space)
 	if err != nil {
 		return err
 	}
 	bases, err := m.bases(ctx, plan, space, records)
-	count := 0
+	if err != nil {
+		return err
+	}
+	count, patcher := 0, patcher{space: space}
 	for i, ours := range records {
 		op := branch.Modified
 		switch {
@@ -53,13 +56,17 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 		case ours.Entry == nil:
 			op = branch.Deleted
 		}
-		if count++; count <= limit {
-			diff.Changes = append(diff.Changes, branch.Change{
-				Store: space.store, Op: op, Key: space.name(ours.Key),
-				Before: space.describe(bases[i]), After: space.describe(ours.Entry),
-			})
+		if count++; count > limit {
+			continue
 		}
+		change := branch.Change{Store: space.store, Op: op, Key: space.name(ours.Key), Before: space.describe(bases[i]), After: space.describe(ours.Entry)}
+		if patch {
+			if change.Patch, err = patcher.patch(ctx, ours.Key, bases[i], ours.Entry); err != nil {
+				return err
+			}
+		}
+		diff.Changes = append(diff.Changes, change)
 	}
 	diff.Counts[space.store] = count
-	return err
+	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
 func TestExclusionsOfFilesAndObjects(t *testing.T) {
@@ -28,7 +29,7 @@ func TestExclusionsOfFilesAndObjects(t *testing.T) {
 		{"cache", refused, refused},
 		{"*.[py", refused, refused},
 	} {
-		for _, space := range []Space{Files(nil), Objects(nil)} {
+		for _, space := range []Space{Files(tree.New(nil, nil)), Objects(bucket.New(nil, nil))} {
 			want, key := c.objects, func(name string) string { return name }
 			if space.store == branch.Files {
 				want, key = c.files, tree.Key

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -23,6 +24,8 @@ type Space struct {
 	describe  func(*index.Entry) json.RawMessage
 	same      func(ctx context.Context, a, b *index.Entry) (bool, error)
 	land      func(index.Txn, []index.Record) []branch.Conflict
+	blobs     *blob.Store
+	joinEntry func(base, ours, theirs *index.Entry, contents []byte) *index.Entry
 }
 
 // Files returns the Space of a file tree.
@@ -30,7 +33,7 @@ func Files(t *tree.Tree) Space {
 	return Space{
 		id: index.Files, store: branch.Files,
 		mergeable: tree.Mergeable, name: tree.Path, describe: tree.Describe, same: t.Same, land: tree.Land,
-		under: underPath,
+		under: underPath, blobs: t.Blobs(), joinEntry: tree.Join,
 	}
 }
 
@@ -39,7 +42,7 @@ func Objects(b *bucket.Bucket) Space {
 	return Space{
 		id: index.Objects, store: branch.Objects,
 		mergeable: func(string) bool { return true }, name: func(key string) string { return key },
-		under: strings.HasPrefix, describe: describeObject, same: b.Same,
+		under: strings.HasPrefix, describe: describeObject, same: b.Same, blobs: b.Blobs(), joinEntry: bucket.Join,
 		land: func(txn index.Txn, records []index.Record) []branch.Conflict {
 			for _, record := range records {
 				txn.Land(index.Objects, record.Key, record.Entry, record.Origin)

@@ -42,16 +42,23 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report man
 	}
 	threeWay := func(txn index.Txn) error {
 		report = manifest.Report{Counts: map[branch.Store]int{}}
+		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range m.Spaces {
 			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i])
 			if err != nil {
 				return err
 			}
-			report.Counts[space.store] = staging.Changes
+			report.Counts[space.store], made[i] = staging.Changes, staging.made
+			report.Joined = append(report.Joined, staging.Joined...)
 			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
 		}
 		if plan.ID == 0 || len(report.Conflicts) > 0 {
 			return errUndo
+		}
+		for i, space := range m.Spaces {
+			if err := space.storeMade(ctx, txn, plan.Target.Branch, made[i]); err != nil {
+				return err
+			}
 		}
 		return nil
 	}
@@ -67,16 +74,12 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report man
 }
 
 // mergeSpace lands each of news in the target, or reports why it cannot.
-func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted map[string]*index.Entry) (branch.Staging, error) {
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted map[string]*index.Entry) (outcome, error) {
 	choices := map[string]branch.Side{}
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
 	}
-	var (
-		staging   branch.Staging
-		landing   []index.Record
-		contested []index.Record
-	)
+	var staging outcome
 	for _, ours := range news {
 		theirs := txn.Get(space.id, ours.Key)
 		contended := theirs.Stamp != (index.Stamp{}) && !has(plan.Known, theirs)
@@ -99,7 +102,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 				continue
 			}
 			if choices[id] != branch.Ours {
-				contested = append(contested, ours)
+				staging.contested = append(staging.contested, ours)
 				staging.Conflicts = append(staging.Conflicts, branch.Conflict{
 					ID: id, Store: space.store, Kind: branch.BothChanged, Key: name, Detail: detail,
 					Ours: space.describe(ours.Entry), Theirs: space.describe(theirs.Entry),
@@ -113,12 +116,11 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			staging.Changes++
 		}
 		ours.Origin = originOf(plan, ours)
-		landing = append(landing, ours)
+		staging.landing = append(staging.landing, ours)
 	}
-	bases, err := m.bases(ctx, plan, space, contested)
-	for i, base := range bases {
-		staging.Conflicts[i].Base = space.describe(base)
+	if err := m.settle(ctx, txn, plan, space, news, &staging); err != nil {
+		return staging, err
 	}
-	staging.Conflicts = append(staging.Conflicts, space.land(txn, landing)...)
-	return staging, err
+	staging.Conflicts = append(staging.Conflicts, space.land(txn, staging.landing)...)
+	return staging, nil
 }

@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,7 +26,11 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
 			continue
 		}
-		r := rule{kind: branch.BothChanged, query: render("contested", l), landing: l}
+		if err := st.joinRows(ctx, l); err != nil {
+			return err
+		}
+		st.checkRejoined(l)
+		r := rule{kind: branch.BothChanged, query: l.unjoined(render("contested", l)), landing: l}
 		if len(l.Theirs.Key) == 0 {
 			r.detail = "the target no longer has this row"
 		}
@@ -78,6 +83,7 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 		}
 		conflict := branch.Conflict{Store: branch.Rows, Kind: r.kind, Table: l.Theirs.Display(), Key: found.Key, Detail: r.detail, Theirs: found.Holder}
 		conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, found.Key, r.detail+found.Identity+string(found.Holder))
+		conflict.Detail = cmp.Or(conflict.Detail, l.joins.refused[found.Key])
 		reported := slices.ContainsFunc(st.Conflicts, func(c branch.Conflict) bool { return c.Table == conflict.Table && c.Key == conflict.Key })
 		switch choice := st.choices[conflict.ID]; {
 		case choice == branch.Theirs:

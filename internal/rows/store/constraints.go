@@ -98,12 +98,12 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 	return conditions, details
 }
 
-// checkRules leaves out the conditions that the source has enforced itself.
+// checkRules leaves out the conditions that the source has enforced itself, on the very rows that land.
 func checkRules(l *landing) (rules []rule) {
 	enforced, _ := checks(l.Ours.Table)
 	conditions, details := checks(l.Theirs.Table)
 	for i, condition := range conditions {
-		if len(l.Added) > 0 || !slices.Contains(enforced, condition) {
+		if len(l.Added) > 0 || l.Joining() || !slices.Contains(enforced, condition) {
 			condition.Landing = l
 			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, landing: l})
 		}

@@ -34,6 +34,8 @@ type landing struct {
 	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
 	fired, silenced, checked []ddl.Trigger
 
+	joins joins
+
 	owner  string // whose rights its statements run with, if not Tine's
 	whole  bool   // our rows are all that the target's table is to hold
 	uncast bool   // the target does not have our types yet

@@ -132,14 +132,8 @@ func (st *staging) checkSides(ctx context.Context) error {
 			continue
 		case l.Cancels():
 			r.query, r.detail = render("unreturned", l), "main took this change from the target, and does not hold it now"
-		case st.since != nil && len(l.Theirs.Key) > 0:
-			earlier := schema.Counterpart(st.since.Tables, l.Ours.Table)
-			if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
-				continue
-			}
-			l.Had = layersKnown(st.plan.Had)
-			l.Omitted = stretch{Rows: tableAt{earlier, lineageAt(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.of(branch.Main)}
-			r.query, r.detail = render("built on omitted", l), branch.BuiltOnOmitted
+		case st.findOmitted(l):
+			r.query, r.detail = l.unjoined(render("built on omitted", l)), branch.BuiltOnOmitted
 		default:
 			continue
 		}
@@ -148,6 +142,20 @@ func (st *staging) checkSides(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// findOmitted gives a landing what the merge leaves out of its table, and reports whether rows can be built on that.
+func (st *staging) findOmitted(l *landing) bool {
+	if st.since == nil || len(l.Theirs.Key) == 0 {
+		return false
+	}
+	earlier := schema.Counterpart(st.since.Tables, l.Ours.Table)
+	if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
+		return false
+	}
+	l.Had = layersKnown(st.plan.Had)
+	l.Omitted = stretch{Rows: tableAt{earlier, lineageAt(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.of(branch.Main)}
+	return true
 }
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings.

@@ -47,6 +47,7 @@ type staging struct {
 	theirs     *schema.Catalog    // and now
 	whole      map[uint32]int64   // by serial, the family of each of our tables that replaces the target's rows
 	vacated    map[uint32]vacancy // by serial
+	joinable   map[uint32]int     // by serial, the rows that could be joined under the target's old schema
 	landings   []*landing
 	fired      *landing // the latest whose triggers have fired
 	cells      []cell
@@ -101,6 +102,7 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	st.conn, st.whole, st.cells, st.fired, st.Staging = conn, map[uint32]int64{}, nil, nil, branch.Staging{}
+	st.joinable = map[uint32]int{}
 	if err := st.begin(ctx); err != nil {
 		_, failed := conn.Exec(ctx, "ROLLBACK")
 		return errors.Join(err, failed)
@@ -191,7 +193,8 @@ func (st *staging) run(ctx context.Context) error {
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context, began string) error {
 	steps := []func(context.Context) error{
-		st.pair, st.checkFills, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkConstraints, st.describeConflicts, st.checkTriggerEvents,
+		st.pair, st.checkFills, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkConstraints,
+		st.listJoins, st.describeConflicts, st.checkTriggerEvents,
 		func(ctx context.Context) error { return st.checkConstraintTriggers(ctx, began) },
 	}
 	for _, step := range steps {

@@ -83,6 +83,7 @@ func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.
 			return err
 		}
 	}
+	stale = stale || st.plan.Options.Combine && st.target.IsMainNow() // it has seen no joined row
 	for ; !stale && len(reads) > 0; reads = reads[1:] {
 		write, err := st.targetWrite(ctx, reads[0])
 		if err != nil {

@@ -82,9 +82,10 @@ WHERE found.copy <= ((SELECT copies FROM wanted) ->> found.digest)::int8 AND tin
 {{end}}
 
 {{/* Records where main's new rows came from, and tells whether anyone else has
-     changed one of their keys since $1, the snapshot that preceded the checks. */}}
+     changed one of their keys since $1, the snapshot that preceded the checks.
+     A joined row came from nowhere else, and was locked before it was read. */}}
 {{define "record origins"}}
-WITH o AS ({{template "ours" .}}), recorded AS (
+WITH o AS (SELECT * FROM ({{template "ours" .}}) o {{if .Joining}}WHERE tine_origin_from IS NOT NULL{{end}}), recorded AS (
     INSERT INTO {{.Theirs.Origins}} (tine_after, tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}})
     SELECT coalesce(
         (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" .}} AND {{template "own history"}} {{template "in key order" .}}) h),

@@ -1,7 +1,9 @@
 {{/* The three sides of one table's merge. The argument is a landing, and columns are named by the target's fields. */}}
 
 {{/* The source's versions that the target has not received. */}}
-{{define "versions"}}
+{{define "versions"}}{{if .Joining}}{{template "joined versions" .}}{{else}}{{template "unjoined versions" .}}{{end}}{{end}}
+
+{{define "unjoined versions"}}
 SELECT * FROM (
 {{- if .Undo}}{{template "replaced" .}}{{else}}
     SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch,

@@ -1,0 +1,43 @@
+package gitrepo
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// The limits of one repository's merge. A repository is a branch's own data, so every size in it is checked before it is believed.
+const (
+	maxBytes = 512 << 20 // read, inflated or made
+	maxItem  = 128 << 20 // one file or object
+	maxDepth = 4096      // of deltas, and of directories
+	overhead = 1 << 10   // charged for each item, which bounds their number
+)
+
+var errTooLarge = fmt.Errorf("joining it takes more than %d MiB of git's data, or %d MiB of one item", maxBytes>>20, maxItem>>20)
+
+// budget is the bytes that a merge may still hold.
+type budget int64
+
+func (b *budget) spend(size int64) error {
+	if size < 0 || size > maxItem || size+overhead > int64(*b) {
+		return errTooLarge
+	}
+	*b -= budget(size + overhead)
+	return nil
+}
+
+// read returns a file's contents, or nil if there is no such file.
+func (b *budget) read(dir fs.FS, name string) ([]byte, error) {
+	info, err := fs.Stat(dir, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err == nil {
+		err = b.spend(info.Size())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return fs.ReadFile(dir, name)
+}

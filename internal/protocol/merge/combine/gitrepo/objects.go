@@ -1,0 +1,167 @@
+package gitrepo
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/format/objfile"
+	"github.com/go-git/go-git/v5/plumbing/object"
+)
+
+var errMissing = errors.New("is missing")
+
+// loaded is an object's kind and contents.
+type loaded struct {
+	kind     plumbing.ObjectType
+	contents []byte
+}
+
+// objects are those of both sides, and those that the merge makes.
+type objects struct {
+	ours, theirs state
+	left         *budget
+	packs        map[string]*pack // by the name of their index, which is a hash of their contents
+	cache        map[plumbing.Hash]loaded
+	made         map[plumbing.Hash]bool
+	wanted       []wish
+}
+
+func newObjects(ours, theirs state, left *budget) *objects {
+	return &objects{ours: ours, theirs: theirs, left: left, packs: map[string]*pack{}, cache: map[plumbing.Hash]loaded{}, made: map[plumbing.Hash]bool{}}
+}
+
+func looseName(hash plumbing.Hash) string {
+	return "objects/" + hash.String()[:2] + "/" + hash.String()[2:]
+}
+
+// find reports whether a side has an object, and in which pack if it is not loose.
+func (o *objects) find(side state, hash plumbing.Hash) (_ *pack, found bool, err error) {
+	if side.has(looseName(hash)) {
+		return nil, true, nil
+	}
+	for _, name := range side.packs {
+		if o.packs[name] == nil {
+			if o.packs[name], err = openPack(side.dir, name, o.left); err != nil {
+				return nil, false, fmt.Errorf("reading %s: %w", name, err)
+			}
+		}
+		if found, err = o.packs[name].index.Contains(hash); found || err != nil {
+			return o.packs[name], found, err
+		}
+	}
+	return nil, false, nil
+}
+
+func (o *objects) read(hash plumbing.Hash) (loaded, error) {
+	if cached, ok := o.cache[hash]; ok {
+		return cached, nil
+	}
+	for _, side := range []state{o.ours, o.theirs} {
+		var got loaded
+		pack, found, err := o.find(side, hash)
+		switch {
+		case err != nil:
+		case !found:
+			continue
+		case pack != nil:
+			got, err = pack.read(hash, 0)
+		default:
+			got, err = o.readLoose(side, hash)
+		}
+		if err == nil && plumbing.ComputeHash(got.kind, got.contents) != hash {
+			err = errors.New("it is damaged")
+		}
+		if err != nil {
+			return loaded{}, fmt.Errorf("reading git object %s: %w", hash, err)
+		}
+		o.cache[hash] = got
+		return got, nil
+	}
+	return loaded{}, fmt.Errorf("git object %s %w", hash, errMissing)
+}
+
+func (o *objects) readLoose(side state, hash plumbing.Hash) (loaded, error) {
+	stored, err := o.left.read(side.dir, looseName(hash))
+	if err != nil {
+		return loaded{}, err
+	}
+	r, err := objfile.NewReader(bytes.NewReader(stored))
+	if err != nil {
+		return loaded{}, err
+	}
+	defer r.Close()
+	kind, size, err := r.Header()
+	if err == nil {
+		err = o.left.spend(size)
+	}
+	if err != nil {
+		return loaded{}, err
+	}
+	contents := make([]byte, size)
+	_, err = io.ReadFull(r, contents)
+	return loaded{kind, contents}, err
+}
+
+// decode reads an object into a commit, tree or tag.
+func (o *objects) decode(hash plumbing.Hash, into object.Object) error {
+	got, err := o.read(hash)
+	if err == nil {
+		err = o.left.spend(int64(len(got.contents)))
+	}
+	if err != nil {
+		return err
+	}
+	var encoded plumbing.MemoryObject
+	encoded.SetType(got.kind)
+	_, _ = encoded.Write(got.contents) // to memory
+	if err := into.Decode(&encoded); err != nil {
+		return fmt.Errorf("reading git object %s: %w", hash, err)
+	}
+	return nil
+}
+
+func (o *objects) commit(hash plumbing.Hash) (*object.Commit, error) {
+	var commit object.Commit
+	return &commit, o.decode(hash, &commit)
+}
+
+// entries returns a tree's. The zero hash has none.
+func (o *objects) entries(hash plumbing.Hash) ([]object.TreeEntry, error) {
+	if hash.IsZero() || hash == plumbing.ComputeHash(plumbing.TreeObject, nil) { // git need not store the empty tree
+		return nil, nil
+	}
+	var tree object.Tree
+	err := o.decode(hash, &tree)
+	return tree.Entries, err
+}
+
+func (o *objects) encode(made object.Object) (plumbing.Hash, error) {
+	var encoded plumbing.MemoryObject
+	if err := made.Encode(&encoded); err != nil {
+		return plumbing.ZeroHash, err
+	}
+	r, _ := encoded.Reader() // from memory
+	contents, _ := io.ReadAll(r)
+	return o.add(loaded{made.Type(), contents})
+}
+
+func (o *objects) add(made loaded) (plumbing.Hash, error) {
+	hash := plumbing.ComputeHash(made.kind, made.contents)
+	o.cache[hash], o.made[hash] = made, true
+	return hash, o.left.spend(int64(len(made.contents)))
+}
+
+// loose returns the file that holds an object by itself.
+func (l loaded) loose() ([]byte, error) {
+	var out bytes.Buffer
+	w := objfile.NewWriter(&out)
+	if err := w.WriteHeader(l.kind, int64(len(l.contents))); err != nil {
+		return nil, err
+	}
+	_, err := w.Write(l.contents)
+	err = errors.Join(err, w.Close())
+	return out.Bytes(), err
+}

@@ -1,0 +1,252 @@
+package merge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/protocol/merge/combine"
+)
+
+// maxJoined bounds the contents that one merge makes in one store, since it holds them until it is sure to stage.
+const maxJoined = 512 << 20
+
+var (
+	errTooMuch    = fmt.Errorf("a merge joins at most %d MiB in one store", maxJoined>>20)
+	errAttributes = errors.New("both sides changed its attributes, or it has hard links")
+	errCrossed    = errors.New("each side has taken a merge that the other lacks, which leaves the base in doubt")
+)
+
+// joiner settles keys of one space that both sides wrote, by what they hold. It serves one run of a transaction.
+//
+// What it makes lands with no origin, as the target's own write. No other branch's history holds
+// that, so no later merge replaces it unasked. The next join starts from the source as the target
+// last received it, and so brings only what is new.
+//
+// After a criss-cross there are two bases, each of which lacks something. From one that lacks a change,
+// a side's undoing of that change would go unseen. So a key is settled only if every base gives one result.
+type joiner struct {
+	*Merger
+	txn   index.Txn
+	plan  *branch.Merge
+	space Space
+
+	landing   map[string]index.Record
+	conflicts map[string]branch.Conflict
+	joined    []branch.Joined
+	made      map[string][]byte       // the contents of landing entries that have no extents yet
+	size      int                     // of made
+	staged    map[*index.Entry]string // the digests of the git indexes that have been read
+}
+
+// outcome is what a merge does in one space.
+type outcome struct {
+	branch.Staging
+	landing   []index.Record
+	contested []index.Record // ours, for each of the conflicts
+	made      map[string][]byte
+}
+
+// settle takes from the outcome each conflict that is none, and with Combine each that can be joined.
+func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, o *outcome) error {
+	bases, err := m.bases(ctx, plan, space, o.contested)
+	if err != nil || len(o.contested) == 0 && !plan.Options.Combine {
+		return err
+	}
+	j := &joiner{
+		Merger: m, txn: txn, plan: plan, space: space,
+		landing: map[string]index.Record{}, conflicts: map[string]branch.Conflict{}, made: map[string][]byte{}, staged: map[*index.Entry]string{},
+	}
+	for _, record := range o.landing {
+		j.landing[record.Key] = record
+	}
+	others := make([]index.Record, len(bases))
+	if len(plan.Agreed) > 1 && !plan.Tangled {
+		if others, err = m.read(ctx, plan.Agreed[1], space, o.contested); err != nil {
+			return err
+		}
+	}
+	for i, ours := range o.contested {
+		conflict := o.Conflicts[i]
+		conflict.Base = space.describe(bases[i])
+		settled, err := j.settleKey(ctx, ours, []*index.Entry{bases[i], others[i].Entry}[:min(len(plan.Agreed), 2)], &conflict)
+		if err != nil {
+			return err
+		} else if !settled {
+			j.conflicts[ours.Key] = conflict
+		}
+	}
+	if plan.Options.Combine && space.id == index.Files && !plan.Tangled {
+		if err := j.joinRepositories(ctx, news); err != nil {
+			return err
+		}
+	}
+	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made}
+	for _, key := range slices.Sorted(maps.Keys(j.conflicts)) {
+		o.Conflicts = append(o.Conflicts, j.conflicts[key])
+	}
+	for _, key := range slices.Sorted(maps.Keys(j.landing)) {
+		if o.landing = append(o.landing, j.landing[key]); j.landing[key].Entry != nil || j.theirs(key) != nil {
+			o.Changes++
+		}
+	}
+	return nil
+}
+
+func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, key).Entry }
+
+// settleKey decides a key that both sides wrote, or gives its conflict the reason why not.
+func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*index.Entry, conflict *branch.Conflict) (settled bool, err error) {
+	theirs, name := j.theirs(ours.Key), conflict.Key
+	if dir, _ := splitGit(name); dir != "" && j.space.id == index.Files && strings.HasSuffix(name, ".lock") && ours.Entry == nil {
+		return false, awaitGit(dir, time.Unix(0, theirs.Modified)) // the source has let go of a lock that the target now holds
+	}
+	resembles := func(entry *index.Entry, others ...*index.Entry) (alike bool) {
+		for _, other := range others {
+			if err == nil {
+				alike, err = j.alike(ctx, name, entry, other)
+			}
+			if !alike || err != nil {
+				return false
+			}
+		}
+		return alike
+	}
+	switch {
+	case j.space.id == index.Files && isGitIndex(name) && resembles(ours.Entry, theirs):
+		return true, nil
+	case j.plan.Tangled && j.plan.Options.Combine:
+		conflict.Detail = errCrossed.Error()
+		return false, err
+	case j.plan.Tangled, j.space.id != index.Files && !j.plan.Options.Combine, j.space.needsTimes(name, ours.Entry, theirs):
+		return false, err
+	case resembles(ours.Entry, bases...):
+		return true, nil
+	case resembles(theirs, bases...):
+		ours.Origin = originOf(j.plan, ours)
+		j.landing[ours.Key] = ours
+		return true, nil
+	case err != nil || !j.plan.Options.Combine || !j.space.joinable(name):
+		return false, err
+	}
+	refusal, err := j.joinLines(ctx, ours.Key, bases, ours.Entry, theirs)
+	if err != nil || refusal != nil {
+		conflict.Detail = fmt.Sprint(refusal)
+		return false, err
+	}
+	j.joined = append(j.joined, branch.Joined{Store: j.space.store, Kind: branch.Lines, Key: name})
+	return true, nil
+}
+
+// joinLines lands a key's text with both sides' edits, or returns a refusal. The error is the store's.
+func (j *joiner) joinLines(ctx context.Context, key string, bases []*index.Entry, ours, theirs *index.Entry) (refusal, err error) {
+	sides := append([]*index.Entry{ours, theirs}, bases...)
+	texts := make([][]byte, len(sides))
+	for i, side := range sides {
+		if side == nil || !side.Mode.IsRegular() {
+			return combine.ErrNotEdited, nil
+		} else if side.Size > combine.MaxText {
+			return combine.ErrTooLarge, nil
+		}
+		if texts[i], err = j.space.contents(ctx, side); err != nil {
+			return nil, err
+		}
+	}
+	var joined *index.Entry
+	var contents []byte
+	for i, base := range bases {
+		text, refusal := combine.Lines(texts[2+i], texts[0], texts[1])
+		if refusal != nil {
+			return refusal, nil
+		}
+		entry := j.space.joinEntry(base, ours, theirs, text)
+		if entry == nil {
+			return errAttributes, nil
+		}
+		if joined != nil {
+			if same, err := j.space.same(ctx, withoutContents(joined), withoutContents(entry)); !same || !bytes.Equal(contents, text) {
+				return errCrossed, err
+			}
+		}
+		joined, contents = entry, text
+	}
+	return j.make(key, joined, contents), nil
+}
+
+func withoutContents(entry *index.Entry) *index.Entry {
+	bare := *entry
+	bare.Size, bare.Extents = 0, nil
+	return &bare
+}
+
+// make lands an entry whose contents are yet to be stored, unless there are too many of those.
+func (j *joiner) make(key string, entry *index.Entry, contents []byte) (refusal error) {
+	if j.size += len(contents); j.size > maxJoined {
+		return errTooMuch
+	}
+	entry.Size, entry.Extents = int64(len(contents)), nil
+	j.landing[key], j.made[key] = index.Record{Key: key, Entry: entry}, contents
+	return nil
+}
+
+// chosen returns the side that the plan takes at a key, or "". A key that is still in conflict
+// refuses the merge whatever else is done with it, and so counts as the target's.
+func (j *joiner) chosen(key string) branch.Side {
+	if _, refused := j.conflicts[key]; refused {
+		return branch.Theirs
+	}
+	return j.choice(branch.ConflictID(j.space.store, "", j.space.name(key), fmt.Sprint(j.txn.Get(j.space.id, key).Stamp)))
+}
+
+func (j *joiner) choice(conflict string) (side branch.Side) {
+	for _, choice := range j.plan.Options.Choices {
+		if choice.Conflict == conflict {
+			side = choice.Take
+		}
+	}
+	return side
+}
+
+// storeMade stores the contents that a join has made, packed together, and points their landed entries at them.
+//
+// It is the last step before staging, so a refusal or a dry run stores nothing. They are the target's
+// uploads: unstaging releases them, and if they are never staged they expire like any other.
+func (s Space) storeMade(ctx context.Context, txn index.Txn, target branch.ID, made map[string][]byte) error {
+	if len(made) == 0 {
+		return nil
+	}
+	keys := slices.Sorted(maps.Keys(made))
+	var all bytes.Buffer
+	for _, key := range keys {
+		all.Write(made[key])
+	}
+	stored, err := s.blobs.Write(ctx, target, &all)
+	if err != nil {
+		return fmt.Errorf("storing joined %s: %w", s.store, err)
+	}
+	txn.Upload(stored)
+	fault.Point("merge.joins-stored")
+	var offset int64
+	for _, key := range keys {
+		entry := *txn.Get(s.id, key).Entry
+		entry.Extents = blob.Slice(stored, offset, entry.Size)
+		txn.Put(s.id, key, &entry)
+		offset += entry.Size
+	}
+	return nil
+}
+
+func (s Space) contents(ctx context.Context, entry *index.Entry) ([]byte, error) {
+	contents := bytes.NewBuffer(make([]byte, 0, entry.Size))
+	err := s.blobs.Read(ctx, contents, entry.Extents, 0, entry.Size)
+	return contents.Bytes(), err
+}

@@ -1,0 +1,253 @@
+package merge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
+	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
+)
+
+// lockPatience is how long after git took a lock in the target a merge still waits for it, and does not refuse.
+const lockPatience = 10 * time.Second
+
+// awaitGit has the merge tried again if a lock in the target is new enough to be a running command's.
+func awaitGit(dir string, locked time.Time) error {
+	if time.Since(locked).Abs() < lockPatience {
+		return branch.ErrBusy.Withf("git is at work in the target's %q; try again", dir)
+	}
+	return nil
+}
+
+// splitGit splits a path inside a git directory into that directory and the rest. Both are empty for any other.
+func splitGit(name string) (dir, inside string) {
+	before, after, found := strings.Cut("/"+name, "/.git/")
+	if !found {
+		return "", ""
+	}
+	return (before + "/.git")[1:], after
+}
+
+// isGitIndex reports whether a path is the index of a repository, of a submodule or of a linked working tree.
+func isGitIndex(name string) bool {
+	_, inside := splitGit(name)
+	return inside == "index" || path.Base(inside) == "index" && (strings.HasPrefix(inside, "modules/") || strings.HasPrefix(inside, "worktrees/"))
+}
+
+// repository is one git directory that the source has written in.
+type repository struct {
+	*joiner
+	dir     string
+	written []string // the keys of those files that gitrepo decides
+	now     time.Time
+}
+
+func (j *joiner) joinRepositories(ctx context.Context, news []index.Record) error {
+	written := map[string][]string{}
+	for _, record := range news {
+		if dir, inside := splitGit(tree.Path(record.Key)); gitrepo.Managed(inside) {
+			written[dir] = append(written[dir], record.Key)
+		}
+	}
+	for _, dir := range slices.Sorted(maps.Keys(written)) {
+		r := repository{j, dir, written[dir], time.Now()}
+		err := j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error { return r.join(ctx, ours) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verdict is what gitrepo makes of a repository, from one base.
+type verdict struct {
+	gitrepo.Result
+	refusal error
+	absent  bool // a side has made or removed the repository
+}
+
+func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v verdict, _ error) {
+	var sides [3]*tree.FS
+	for i, reader := range []index.Reader{base, ours, r.txn} {
+		if reader.Get(index.Files, r.key("HEAD")).Entry == nil {
+			return verdict{absent: true}, nil
+		}
+		sides[i] = tree.NewFS(ctx, reader, r.space.blobs, r.dir)
+	}
+	request := gitrepo.Request{Base: sides[0], Ours: sides[1], Theirs: sides[2], Now: r.now}
+	request.Choice = func(name string) branch.Side { return r.chosen(tree.Key(filewire.Join(r.root(), name))) }
+	r.Manifest.Read(func(s *manifest.State) { request.Source = s.Branch(r.plan.Source.Branch).Name })
+	v.Result, v.refusal = gitrepo.Merge(request)
+	return v, cmp.Or(sides[0].Err(), sides[1].Err(), sides[2].Err())
+}
+
+// merge returns the verdict on which every base agrees.
+func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, _ error) {
+	for i, base := range r.plan.Agreed {
+		var v verdict
+		err := r.Index.ReadCut(ctx, base.View, base.Cut, func(base index.Reader) (err error) {
+			v, err = r.mergeFrom(ctx, base, ours)
+			return err
+		})
+		if err != nil || v.absent {
+			return v, err
+		}
+		if v.refusal = cmp.Or(all.refusal, v.refusal); i > 0 && v.refusal == nil && !v.Equal(all.Result) {
+			v.refusal = errCrossed
+		}
+		v.Diverged = v.Diverged || all.Diverged
+		all = v
+	}
+	return all, nil
+}
+
+// join replaces the source's changes to the repository's own files with what gitrepo makes of both sides'.
+func (r repository) join(ctx context.Context, ours index.Reader) error {
+	v, err := r.merge(ctx, ours)
+	if err != nil || v.absent {
+		return err
+	}
+	result, refusal := v.Result, v.refusal
+	contested := slices.ContainsFunc(r.written, func(key string) bool { return r.chosen(key) != "" })
+	if !contested && !result.Diverged {
+		return nil // the source's files land as they would without Combine
+	}
+	if locked, ok := errors.AsType[*gitrepo.LockedError](refusal); ok {
+		if err := awaitGit(r.dir, locked.Since); err != nil {
+			return err
+		}
+	}
+	if errors.Is(refusal, gitrepo.ErrFormat) {
+		r.explain(refusal)
+		return nil
+	}
+	for _, key := range r.written {
+		delete(r.landing, key)
+		delete(r.conflicts, key)
+	}
+	if refusal = cmp.Or(refusal, r.checkRest()); refusal == nil {
+		refusal = r.land(result, ours)
+	}
+	if refusal != nil {
+		r.refuse(refusal)
+	}
+	return nil
+}
+
+func (r repository) key(inside string) string { return tree.Key(r.dir + "/" + inside) }
+
+// root returns the path of the working tree.
+func (r repository) root() string {
+	root, _ := filewire.Split(r.dir)
+	return root
+}
+
+// explain tells each conflict over one of the repository's files why it was not joined.
+func (r repository) explain(refusal error) {
+	for _, key := range r.written {
+		if conflict, ok := r.conflicts[key]; ok {
+			conflict.Detail = refusal.Error()
+			r.conflicts[key] = conflict
+		}
+	}
+}
+
+// others returns the keys in the git directory that land or conflict as ordinary files.
+func (r repository) others() []string {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(r.landing)), maps.Keys(r.conflicts))
+	return slices.DeleteFunc(keys, func(key string) bool { return !strings.HasPrefix(tree.Path(key), r.dir+"/") })
+}
+
+// checkRest refuses the source's other files that would name objects which the target may not get.
+func (r repository) checkRest() error {
+	for _, key := range r.others() {
+		_, inside := splitGit(tree.Path(key))
+		if (strings.HasPrefix(inside, "worktrees/") || inside == "shallow") && r.landing[key].Entry != nil {
+			return errors.New("the source has changed a linked working tree, or the depth of a shallow history")
+		}
+	}
+	return nil
+}
+
+// refuse reports the repository as one conflict, since a choice for each of its files would break it.
+func (r repository) refuse(refusal error) {
+	for _, key := range r.others() {
+		delete(r.landing, key)
+		delete(r.conflicts, key)
+		delete(r.made, key)
+	}
+	id := branch.ConflictID(branch.Files, string(branch.Commits), r.dir, fmt.Sprint(r.txn.Get(index.Files, r.key("logs/HEAD")).Stamp))
+	if r.choice(id) != branch.Theirs {
+		null := tree.Describe(nil)
+		r.conflicts[tree.Key(r.dir)] = branch.Conflict{
+			ID: id, Store: branch.Files, Kind: branch.BothChanged, Key: r.dir, Base: null, Ours: null, Theirs: null,
+			Detail: refusal.Error() + "; take theirs to land the source's files without its commits",
+		}
+	}
+}
+
+// land adds the result to what lands. New files are owned like the git directory, and as open to others as its HEAD.
+func (r repository) land(result gitrepo.Result, ours index.Reader) (refusal error) {
+	for _, name := range result.Delete {
+		if key := r.key(name); r.theirs(key) != nil {
+			r.landing[key] = index.Record{Key: key}
+		}
+	}
+	for _, name := range result.Copy {
+		entry := *ours.Get(index.Files, r.key(name)).Entry
+		entry.Links = nil // a local clone shares its objects
+		r.landing[r.key(name)] = index.Record{Key: r.key(name), Entry: &entry}
+		refusal = cmp.Or(refusal, r.makeRoom(name))
+	}
+	for _, name := range slices.Sorted(maps.Keys(result.Write)) {
+		entry := r.like(r.theirs(r.key("HEAD")))
+		if strings.HasPrefix(name, "objects/") {
+			entry.Mode &^= 0o222
+		}
+		refusal = cmp.Or(refusal, r.makeRoom(name), r.make(r.key(name), entry, result.Write[name]))
+	}
+	if refusal != nil {
+		return refusal
+	}
+	for _, joined := range result.Joined {
+		r.joined = append(r.joined, branch.Joined{Store: branch.Files, Kind: branch.Commits, Key: r.dir + "/" + joined.Ref, Detail: joined.Detail})
+	}
+	return nil
+}
+
+func (r repository) like(model *index.Entry) *index.Entry {
+	now := r.now.UnixNano()
+	return &index.Entry{
+		Mode: model.Mode & (fs.ModeDir | fs.ModePerm), UID: model.UID, GID: model.GID, Owned: model.Owned,
+		Inode: filewire.NewInode(), Modified: now, Changed: now,
+	}
+}
+
+// makeRoom makes the directories above a file. Git removes those that gc has emptied.
+func (r repository) makeRoom(name string) (refusal error) {
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		key := r.key(dir)
+		entry := r.theirs(key)
+		if record, lands := r.landing[key]; lands {
+			entry = record.Entry
+		}
+		if entry == nil {
+			r.landing[key] = index.Record{Key: key, Entry: r.like(r.theirs(tree.Key(r.dir)))}
+		} else if !entry.Mode.IsDir() {
+			return fmt.Errorf("%q is not a directory", dir)
+		}
+	}
+	return nil
+}

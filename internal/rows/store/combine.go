@@ -1,0 +1,267 @@
+package rowstore
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A row that both sides updated is joined if no column changed on both. Two changes to the
+// same value are no exception: each side may have added one to a count.
+//
+// The values that a joined row takes from the target are read once, while its row is locked, and are
+// then laid over the source's version wherever a statement reads that. So every check sees the row
+// that will land. It lands with no origin, as the target's own write, which no later merge has seen.
+
+// The limits of what is joined in one table, since its statements carry those values.
+const (
+	maxJoinedRows  = 50_000
+	maxJoinedBytes = 32 << 20
+)
+
+// joins is a landing's part in that.
+type joins struct {
+	rows    map[string]joinedRow    // by key
+	refused map[string]string       // why each other key that both sides updated is not joined
+	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
+	bases   []tableAt               // two after a criss-cross
+}
+
+type joinedRow struct {
+	taken  map[string]*string // the text of each value that is not the source's, by field
+	detail string
+}
+
+// columnChanges is a row of the query "changed columns", in the order of the shared columns.
+type columnChanges struct {
+	Ours, Theirs []bool
+	Values       []*string
+}
+
+// Joining reports whether any of the landing's rows is joined.
+func (l *landing) Joining() bool { return len(l.joins.rows) > 0 }
+
+// Taken is SQL for what each joined row takes, by key.
+func (l *landing) Taken() string {
+	taken := map[string]map[string]*string{}
+	for key, row := range l.joins.rows {
+		taken[key] = row.taken
+	}
+	text, _ := json.Marshal(taken) //nolint:errchkjson // strings always marshal
+	return schema.Literal(string(text)) + "::jsonb"
+}
+
+// Text is SQL for a column's value as text, which every type has, though not every type has equality.
+func (*landing) Text(c *schema.Column, row string) string {
+	return fmt.Sprintf(`CASE num_nulls(%[1]s.%[2]s) WHEN 0 THEN format('%%s', %[1]s.%[2]s) COLLATE "C" END`, row, c.Field)
+}
+
+// Bases returns the table at each instant that both sides have.
+func (l *landing) Bases() []tableAt { return l.joins.bases }
+
+// OmittedDetail is SQL for the detail of such a conflict, which is part of its id.
+func (*landing) OmittedDetail() string { return schema.Literal(branch.BuiltOnOmitted) }
+
+// Changed is SQL for whether a column of row o or t differs from the base. Where two
+// bases differ, or there is none, the sides must hold one value or both have changed it.
+func (l *landing) Changed(c *schema.Column, row string) string {
+	differs := func(a, b string) string { return fmt.Sprintf("(%s IS DISTINCT FROM %s)", a, b) }
+	var was []string
+	for i, base := range l.joins.bases {
+		if column := base.ColumnByID(l.Theirs.ColumnID(c)); column != nil {
+			was = append(was, l.Text(column, fmt.Sprint("b", i)))
+		}
+	}
+	apart := differs(l.Text(c, "o"), l.Text(c, "t"))
+	switch {
+	case c.Generated != "":
+		return "false"
+	case len(was) == 0 && l.joins.fresh[c]:
+		return fmt.Sprint(row == "o")
+	case len(was) == 0:
+		return apart
+	case len(was) == 1:
+		return differs(l.Text(c, row), was[0])
+	}
+	return fmt.Sprintf("(%s AND %s OR %s AND %s)", differs(l.Text(c, row), was[0]), differs(l.Text(c, row), was[1]), differs(was[0], was[1]), apart)
+}
+
+// Generated returns the shared columns that are computed from the others.
+func (l *landing) Generated() []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(l.Shared), func(c *schema.Column) bool { return c.Generated == "" })
+}
+
+// joinRows joins what it can of a landing's contested rows.
+func (st *staging) joinRows(ctx context.Context, l *landing) error {
+	if !st.plan.Options.Combine || !l.HasBase() || st.plan.Tangled {
+		return nil
+	}
+	if ready, err := st.readyToJoin(ctx, l); !ready || err != nil {
+		return err
+	}
+	found := joins{rows: map[string]joinedRow{}, refused: map[string]string{}}
+	obstacle, err := st.obstacle(ctx, l)
+	if err != nil {
+		return err
+	}
+	var key, identity string
+	var text []byte
+	size := 0
+	result, _ := st.conn.Query(ctx, render("changed columns", l), maxJoinedRows+1)
+	_, err = pgx.ForEachRow(result, []any{&key, &identity, &text}, func() error {
+		if size += len(key) + len(text); size > maxJoinedBytes || len(found.rows)+len(found.refused) == maxJoinedRows {
+			obstacle = fmt.Sprintf("a merge joins at most %d rows of a table, and %d MiB of their values", maxJoinedRows, maxJoinedBytes>>20)
+		}
+		if st.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), key, identity)] != "" {
+			return nil
+		}
+		var changes columnChanges
+		if err := json.Unmarshal(text, &changes); err != nil {
+			return err
+		}
+		if row, clash := l.join(changes); clash == "" && obstacle == "" {
+			found.rows[key] = row
+		} else {
+			found.refused[key] = cmp.Or(clash, obstacle)
+		}
+		return nil
+	})
+	if l.joins = found; err != nil || !l.Joining() || l.uncast {
+		return err
+	}
+	return st.generate(ctx, l)
+}
+
+// readyToJoin finds the landing's bases, and locks main's rows that it will write.
+func (st *staging) readyToJoin(ctx context.Context, l *landing) (ready bool, err error) {
+	l.joins = joins{fresh: map[*schema.Column]bool{}, bases: []tableAt{l.Base}}
+	for _, instant := range st.plan.Agreed[1:] {
+		catalog, err := st.store.catalogAt(ctx, lineageAt(instant))
+		if err != nil {
+			return false, err
+		}
+		table := schema.Counterpart(catalog.Tables, l.Ours.Table)
+		if table == nil || table.Family != l.Base.Family {
+			return false, nil
+		}
+		l.joins.bases = append(l.joins.bases, tableAt{table, lineageAt(instant)})
+	}
+	before := schema.Counterpart(st.found.Tables, l.Theirs.Table)
+	for _, c := range l.Shared {
+		l.joins.fresh[c] = before == nil || before.ColumnByID(l.Theirs.ColumnID(c)) == nil
+	}
+	st.findOmitted(l)
+	if st.target.IsMainNow() && st.plan.ID != 0 && !l.uncast {
+		_, err = st.write(ctx, l.owner, render("lock our keys", l))
+	}
+	return true, err
+}
+
+// join returns the joined row, or why there is none.
+func (l *landing) join(changes columnChanges) (row joinedRow, clash string) {
+	row.taken = map[string]*string{}
+	var ours, theirs, both []*schema.Column
+	for i, c := range l.Shared {
+		switch {
+		case changes.Theirs[i] && (changes.Ours[i] || c.Equal != ""): // a key may be spelt anew, and stay equal
+			both = append(both, c)
+		case changes.Ours[i]:
+			ours = append(ours, c)
+		case changes.Theirs[i]:
+			theirs = append(theirs, c)
+			if !l.uncast {
+				row.taken[c.Field] = changes.Values[i]
+			}
+		}
+	}
+	if len(both) > 0 {
+		return row, "both sides changed " + names(both)
+	}
+	row.detail = fmt.Sprintf("ours %s; theirs %s", cmp.Or(names(ours), "none"), cmp.Or(names(theirs), "none"))
+	return row, ""
+}
+
+// obstacle says why no joined row could be checked in the landing's table. A branch's functions run only in its own sessions.
+func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
+	if st.target.IsMainNow() {
+		return "", nil
+	}
+	expressions := []string{join(l.Generated(), " ", func(c *schema.Column) string { return c.Default })}
+	for _, part := range l.Theirs.Parts() {
+		for _, check := range part.Checks {
+			expressions = append(expressions, check.Expression)
+		}
+		for _, index := range part.Indexes {
+			if index.Unique || index.Excludes() {
+				expressions = append(expressions, index.Predicate, join(index.Keys, " ", func(key schema.IndexKey) string { return key.Expression }))
+			}
+		}
+	}
+	triggers, err := ddl.Triggers(st.theirs, l.Theirs.Table)
+	if err != nil {
+		return "", err
+	}
+	pure, err := ddl.Pure(ctx, st.conn, st.theirs, strings.Join(expressions, " "))
+	if !pure || slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return g.Constraint }) {
+		return "the joined row needs a function that only a merge into main can run", err
+	}
+	return "", err
+}
+
+// generate computes the generated columns of the joined rows.
+func (st *staging) generate(ctx context.Context, l *landing) error {
+	if len(l.Generated()) == 0 {
+		return nil
+	}
+	findings, err := st.find(ctx, l.owner, ddl.Realize(st.theirs, render("generated values", l)))
+	for _, found := range findings {
+		taken := l.joins.rows[found.Key].taken
+		if err := json.Unmarshal(found.Holder, &taken); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// unjoined narrows a query of contested keys to those that are not joined.
+func (l *landing) unjoined(contested string) string {
+	if !l.Joining() {
+		return contested
+	}
+	return fmt.Sprintf("SELECT * FROM (%s) c (key) WHERE key <> ALL (%s)", contested, texts(slices.Sorted(maps.Keys(l.joins.rows))))
+}
+
+// listJoins reports the joined rows.
+func (st *staging) listJoins(context.Context) error {
+	st.Joined = nil
+	for _, l := range st.landings {
+		for _, key := range slices.Sorted(maps.Keys(l.joins.rows)) {
+			if !slices.Contains(l.Skipped, key) && len(st.Joined) < branch.MaxConflicts {
+				st.Joined = append(st.Joined, branch.Joined{Store: branch.Rows, Kind: branch.Columns, Table: l.Theirs.Display(), Key: key, Detail: l.joins.rows[key].detail})
+			}
+		}
+	}
+	return nil
+}
+
+// checkRejoined refuses a table in which rows that could be joined before its schema changed no longer are.
+// The change may have hidden that they were contested, and the source's versions would then land whole.
+func (st *staging) checkRejoined(l *landing) {
+	if l.uncast {
+		st.joinable[l.Ours.Serial()] = len(l.joins.rows)
+	} else if len(l.joins.rows)+len(l.joins.refused) < st.joinable[l.Ours.Serial()] {
+		conflict := bareConflict(branch.Rows, branch.BothChanged, l.Theirs.Display(), "rows", "rows that both sides changed cannot be joined across this change to their table; merge without combining")
+		conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, conflict.Detail)
+		st.Conflicts = append(st.Conflicts, conflict)
+	}
+}
