@@ -38,6 +38,7 @@ func init() {
 			request.AllowOther = allowOther
 			quiet := func(io.Writer) {}
 			if foreground {
+				go procs.Follow(cmd.Context())
 				return mount.NewHost().Serve(cmd.Context(), request, func() {
 					_ = report(cmd, mount.Mounted{Dir: request.Dir, PID: os.Getpid()}, quiet)
 				})
