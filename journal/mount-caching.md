@@ -37,7 +37,7 @@ Two ways of invalidating names one by one were worked through and not built:
 - **Relist a directory when its guard is renewed, and notify the differences.** The kernel sometimes asks
   for a directory's attributes while holding that same lock, and the request does not say so.
 
-`READDIRPLUS` is off. Most listings are not followed by a `stat` of every entry, and it would be a
+`READDIRPLUS` names no file, except to a [helper](scouts.md). Most listings are not followed by a `stat` of every entry, and it would be a
 second way for names to reach the kernel, with its own race against the epoch.
 
 Four faults were planted, one at a time: guards that never expire, no epoch, no dropping of pages, and no
@@ -90,13 +90,13 @@ its next request for 100 µs. 50,000 files, at a load of 35 to 135, the mount's 
 
 We expected the third to gain, since waking the caller is a quarter of a lookup's cost and needs no lock. It showed nothing on that machine, and was removed.
 
-That epoll has since become one for the whole process: see [mount-descriptors.md](mount-descriptors.md).
+That epoll has since gone: see [mount-cpu.md](mount-cpu.md).
 
 On an idle machine, with 100,000 files, the warm `grep` then took 5.2 times the disk's time, where 0.1.0 took 12. The first `git status` did not gain:
 21 times the disk's, and 13 in a sibling whose listings were cached.
 
-The first `git status` is still a `LOOKUP` for each file. `READDIRPLUS` cannot help, since git calls `lstat` on every file before it lists a
-directory, unless the mount process lists its own mount, and a process that is killed while it waits for itself cannot exit.
+The first `git status` was still a `LOOKUP` for each file. `READDIRPLUS` cannot help, since git calls `lstat` on every file before it lists a
+directory, unless the mount process lists its own mount, and a process that is killed while it waits for itself cannot exit. A [helper process](scouts.md) now does.
 
 ## Threads
 

@@ -10,7 +10,7 @@ in the socket's backlog for as long as the others lasted, because the process co
 
 | Was | Is | Costs |
 |---|---|---|
-| An epoll for each mount | One for the process, which still reports a device only when asked | A goroutine hand-off when an idle mount wakes; not measured. A busy mount does not sleep |
+| An epoll for each mount | One for the process, which still reports a device only when asked | A goroutine hand-off when an idle mount wakes: 5% of its CPU. Devices have since [moved to Go's poller](mount-cpu.md) |
 | A connection for each caller | `kill(pid, 0)` four times a second. A pidfd is a descriptor too | A dead caller's mount stays until it is reaped, and for good if its pid is in a namespace that the process cannot see |
 
 The process counts its mounts, and refuses one while it still has descriptors to say so. Arrivals hold two each, so at most
