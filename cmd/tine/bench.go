@@ -56,7 +56,7 @@ func init() {
 	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and read times this often")
 	cmd.MarkFlagsMutuallyExclusive("rollouts", "duration")
 	shared.declare(cmd)
-	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchPlain(&shared), benchSum(&shared))
+	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchQueries(&shared), benchPlain(&shared), benchSum(&shared))
 	root.AddCommand(cmd)
 }
 
