@@ -8,14 +8,14 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// A Read says how a statement reads a keyed table. Key counts before Order, Order before Few, and Few before Whole.
+// A Read says how a statement reads a keyed table. Scan counts before Key, Key before Order, and Order before Few.
 type Read struct {
 	Params int      // the statement's own parameters, which those of Lineage.Args follow
 	Mark   string   // of the statement, for Gate
 	Key    []string // expressions that the columns of the key must equal
 	Few    bool     // an index will find just a few rows
 	Order  *Order
-	Whole  bool // no index can help
+	Scan   Scan
 
 	Searches []Search // for Few
 	Own      bool     // for Key: a last column, tine_place, says where the row is if it is the branch's own version
@@ -34,6 +34,7 @@ type Order struct {
 	Count            string         // of the rows wanted, as an int8
 	Column           *schema.Column // the first of By; never null
 	Descending       bool
+	Columns          []*schema.Column // all that Where and By name
 }
 
 // End is a value that no other follows in this order, or empty if the type has none.
@@ -102,7 +103,7 @@ func (r Read) Gate(tables ...*schema.Table) string {
 	}
 	generation, discards := r.Generation(), r.Discards()
 	quickly := fmt.Sprintf("tine_run.undisturbed(%s, %s, %s)", s.Branch, generation, discards)
-	if r.Whole {
+	if r.Scan != 0 {
 		quickly = "false" // it would rule out a parallel plan
 	}
 	return fmt.Sprintf("(SELECT %s(%s OR tine_run.admit(%s, %s) OR false AND pg_catalog.num_nulls(%s, %s, %s, %s) = 0))",
@@ -149,14 +150,14 @@ func (b *Builder) Visible(t *schema.Table, read Read, alias string) string {
 func (b *Builder) Inline(t *schema.Table, read Read) string {
 	form := "many"
 	switch {
+	case read.Scan != 0:
+		form = read.Scan.form()
 	case read.Key != nil:
 		form = "point"
 	case read.Order != nil:
 		form = "first"
 	case read.Few:
 		form = "few"
-	case read.Whole:
-		form = "whole"
 	}
 	return render(form, b.table(t).With(read))
 }

@@ -106,7 +106,7 @@ func (s *Session) queueBind(c *call) {
 	case p.failed():
 	case c.values != nil:
 		if c.plan.Scans {
-			p.own(rewrite.ScansSQL, "on")
+			p.own(rewrite.ScansSQL, c.plan.ScanMode)
 		}
 		b.Begin('B').String(c.portal).String(prepared.Name).Values(c.values, c.args).End()
 		p.expect(reply{to: 'B', hidden: c.simple, call: c})

@@ -228,7 +228,7 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	if statement.tempOIDs {
 		b.tempOIDs = true
 	}
-	return statement, nil
+	return b.scanning(ctx, statement, scope, doubt), nil
 }
 
 func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, error) {

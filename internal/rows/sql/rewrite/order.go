@@ -46,6 +46,12 @@ func (t *Translation) order(s *pg.SelectStmt, src *source) *views.Order {
 	if s.LimitOffset != nil {
 		order.Count = "(" + order.Count + " + least(coalesce(" + deparseExpression(s.LimitOffset) + "::int8, 0), 1::int8 << 61))"
 	}
+	inspect(pg.MakeListNode(append(conjuncts(s.WhereClause), s.SortClause...)), func(n *pg.Node) bool {
+		if c := src.columnOf(n, sources); c != nil && !slices.Contains(order.Columns, c) {
+			order.Columns = append(order.Columns, c)
+		}
+		return true
+	})
 	if s.WhereClause != nil {
 		order.Where = deparseExpression(s.WhereClause)
 	}

@@ -58,6 +58,9 @@ var (
 		`SELECT * FROM a WHERE n > ? AND 10 / (n + 1) < 9 ORDER BY id`,
 		`SELECT * FROM a WHERE (? IS NULL OR id = ?) AND (b = ? OR NULL IS NULL) ORDER BY id`,
 		`SELECT n, count(*) FROM log GROUP BY n ORDER BY n`,
+		`SELECT n FROM log ORDER BY n LIMIT ?`,
+		`SELECT b.n, count(a.id), sum(part) FROM b LEFT JOIN a ON a.b = b.id AND a.n > ? GROUP BY 1 ORDER BY 1`,
+		`WITH c AS (SELECT n FROM log UNION ALL SELECT n FROM b) SELECT id FROM a WHERE n IN (TABLE c) AND NOT EXISTS (SELECT FROM b WHERE b.id = a.b) ORDER BY 1`,
 	}
 )
 
@@ -72,7 +75,16 @@ func fill(random *rand.Rand, patterns []string) string {
 // A chain of forks must read like one plain database that took the same writes,
 // while main, each ancestor and a sibling go on changing.
 func TestReadsAgreeWithPlainTables(t *testing.T) {
-	w, plain := newWorld(t, smallSchema, Options{}), newDatabase(t, smallSchema)
+	for name, options := range map[string]Options{"small": {}, "large": {LargeTable: -1, FewChanges: 30}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			readsAgree(t, options)
+		})
+	}
+}
+
+func readsAgree(t *testing.T, options Options) {
+	w, plain := newWorld(t, smallSchema, options), newDatabase(t, smallSchema)
 	random := rand.New(rand.NewPCG(1, 1))
 	view, parent := w.root, w.main
 	compare := func(s *session, rounds int) {

@@ -6,6 +6,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -31,8 +32,8 @@ const (
 	BindSessionSQL = views.BindSessionSQL
 	// CatchUpSQL takes a new lock. Until then, a transaction does not hear of overloads that Tine has since created.
 	CatchUpSQL = "SELECT pg_catalog.pg_relation_size('pg_catalog.pg_seclabel')"
-	// ScansSQL takes "on" or "off". Before PostgreSQL 18, a scan that is planned while they are off is never parallel.
-	ScansSQL = "SELECT pg_catalog.set_config('enable_seqscan', $1, true) IS NULL"
+	// ScansSQL takes Statement.ScanMode, and then "off". In between, a run has a plan for its own parameters, which may read whole tables.
+	ScansSQL = "SELECT tine_run.plan_for($1)"
 	// CommitSQL takes Branch.Token too, and fails if the branch was discarded while the transaction wrote to it.
 	CommitSQL = "SELECT tine_run.may_commit($1)"
 )
@@ -47,6 +48,8 @@ const cacheBytes = 32 << 20
 type Options struct {
 	MaxBytes int64
 	Hooks    Hooks
+	// LargeTable is a number of rows, and FewChanges one of versions that a scan may keep in memory. See scan.go.
+	LargeTable, FewChanges int64
 }
 
 // Rewriter serves all the branches of one node.
@@ -59,6 +62,7 @@ type Rewriter struct {
 	spaces     *otter.Cache[spaceKey, *space]
 	statements *otter.Cache[statementKey, *Statement]
 	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
+	sizes      *otter.Cache[int64, int64]     // by the table's ID
 
 	setBaseline sync.Once
 	baseline    map[string]string // see defaults.go
@@ -93,7 +97,9 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	if options.MaxBytes == 0 {
 		options.MaxBytes = DefaultMaxBytes
 	}
+	options.LargeTable, options.FewChanges = cmp.Or(options.LargeTable, defaultLargeTable), cmp.Or(options.FewChanges, defaultFewChanges)
 	return &Rewriter{
+		sizes: newSizes(),
 		store: store, runtime: views.NewRuntime(store), options: options,
 		spaces: otter.Must(&otter.Options[spaceKey, *space]{MaximumSize: 256}),
 		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
@@ -164,6 +170,7 @@ type Statement struct {
 
 	NeedsContext bool
 	Scans        bool // it should be bound between two runs of ScansSQL
+	ScanMode     string
 	Short        bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like
 	Writes       bool
 	Retryable    bool // it may raise CodeRetry
@@ -188,6 +195,7 @@ type Statement struct {
 	namesRole   bool     // of replication
 	schemaless  bool     // it is the same under any schema
 	final       bool     // it cannot be run again, so the schema must be confirmed first
+	scans       *scans   // if it may read much of its tables
 	fieldCalls  []string // fields that have the names of the user's functions
 }
 

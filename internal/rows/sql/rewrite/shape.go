@@ -42,6 +42,9 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 	if params > maxParams {
 		return nil
 	}
+	if finish := t.shapeScans(s, params); finish != nil {
+		return finish
+	}
 	for _, n := range s.WithClause.GetCtes() {
 		t.ctes = append(t.ctes, n.GetCommonTableExpr())
 	}
@@ -65,8 +68,6 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 			read.Few = src.few || len(read.Searches) > 0 || src.indexed(src.listed(sources)) || t.stopsEarly(s)
 			if len(sources) == 1 && !src.few {
 				read.Order = t.order(s, src)
-				read.Whole = read.Order == nil && !read.Few && !src.mayUseIndex(s)
-				gate.Whole = read.Whole
 			}
 		}
 		reads[src.item], notes, tables = read, append(notes, t.noteRead(src, pinned)), append(tables, src.table)
@@ -77,8 +78,6 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 	t.reads, t.result.Params, t.result.inline = reads, params, true
 	t.result.Short = !t.serializable && isShort(s, sources, reads)
 	return func() {
-		gate.Whole = gate.Whole && !t.runsCode && !t.usesToken // only the inline form is known to be fit for parallel workers
-		t.result.Scans = gate.Whole
 		s.WhereClause = and(s.WhereClause, and(notes...), expression(gate.Gate(tables...)))
 	}
 }

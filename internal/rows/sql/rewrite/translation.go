@@ -48,10 +48,11 @@ type Translation struct {
 	guarding bool // the statement may read versioned rows
 	bound    *bind.Result
 	guards   *guard.Guard
-	several  bool                    // it may write a table in more than one place
-	reads    map[*pg.Node]views.Read // the tables that are read inline
-	placed   map[*pg.RangeVar]bool   // the tables whose ctid is named
-	bare     *pg.RangeVar            // the table that is written without its general view
+	several  bool                         // it may write a table in more than one place
+	reads    map[*pg.Node]views.Read      // the tables that are read inline
+	forms    map[*schema.Table]views.Scan // see scan.go
+	placed   map[*pg.RangeVar]bool        // the tables whose ctid is named
+	bare     *pg.RangeVar                 // the table that is written without its general view
 
 	// What changes during it.
 	ctes      []*pg.CommonTableExpr  // in scope

@@ -58,7 +58,7 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
 {{- if not .Private}}
     WHEN 0 THEN {{if .Arg.Order}}false{{else}}{{$c.Old $u}}
         OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{end}}
-    WHEN 1 THEN {{$c.Kept $u}}
+    WHEN 1 THEN ({{$c.Kept $u}}){{with .Arg.Order}}{{if not .Column.Equal}} IS TRUE{{end}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees $u}} END
 AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
@@ -87,7 +87,7 @@ SELECT {{list .All "@version AS @name"}} FROM {{.Need "sealed versions"}} r
 WHERE {{$c.Sees "r"}} AND NOT r.tine_deleted AND NOT EXISTS (SELECT {{$written}} AND {{$same}} AND s.tine_branch > r.tine_branch)
 {{- if not .Private}}
 UNION ALL
-SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.Kept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
+SELECT {{.Recorded}} FROM {{.Need "sealed history"}} r WHERE {{$c.AllKept "r"}} AND NOT r.tine_absent AND NOT EXISTS (SELECT {{$written}} AND {{$same}})
 UNION ALL
 SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
     SELECT FROM (
@@ -100,16 +100,18 @@ SELECT {{list .All "@main"}} FROM {{.Need "sealed live"}} r WHERE NOT EXISTS (
 {{define "many"}}{{template "keyed rows" .With .Arg.Source}}{{end}}
 
 {{/* ORDER BY with LIMIT. A merge of the layers would search the whole history for
-its first visible row. Main's first rows bound what the other layers can add. */}}
+its first visible row. Main's first rows bound what the other layers can add. One that main has
+rewritten counts too, if the row that it replaced is the same to this query. */}}
 {{define "first"}}{{$c := .Arg.Source}}{{$o := .Arg.Order}}
 WITH tine_first AS MATERIALIZED (
     SELECT * FROM (
-        SELECT {{list .All "@main AS @name"}} FROM {{.Need "sealed live"}} r
-        WHERE ({{$c.Old "r"}} OR NOT {{.Need "changed"}}({{list .Keys "r.@field"}}, {{$c.Cut}}))
+    {{- $unchanged := printf "(%s OR NOT %s(%s, %s))" ($c.Old "r") (.Need "changed") (list .Keys "r.@field") $c.Cut}}
+        SELECT {{list .All "@main AS @name"}}, {{$unchanged}} AS tine_unchanged FROM {{.Need "sealed live"}} r
+        WHERE {{with $o.Compared}}({{$c.Old "r"}} OR {{$.Need "alike" .}}({{list $.Keys "r.@field"}}, {{$c.Cut}} {{each . ", r.@field"}})){{else}}{{$unchanged}}{{end}}
           AND NOT EXISTS (SELECT FROM {{.Need "sealed versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
     ) {{$o.Alias}} WHERE {{$o.Where}} ORDER BY {{$o.By}} LIMIT {{$o.Count}}
 )
-SELECT * FROM tine_first
+SELECT {{list .All "@name"}} FROM tine_first WHERE tine_unchanged
 UNION ALL
 {{$last := printf "(SELECT %s FROM tine_first OFFSET greatest(%s, 1) - 1)" (quote $o.Column.Name) $o.Count -}}
 SELECT * FROM ({{template "few" .}} AND u.{{$o.Column.Field}} {{if $o.Descending}}>={{else}}<={{end}}

@@ -34,7 +34,7 @@ CREATE VIEW {{.Self}} AS SELECT *, {{.HolderOID "tine_t"}} AS tableoid FROM ({{t
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
-{{define "all rows"}}{{if .Key}}{{template "keyed rows" .With .Context}}{{else}}{{template "ledger rows" .}}{{end}}{{end}}
+{{define "all rows"}}{{if .Key}}{{template "keyed rows" .With .Context}}{{else if .PartitionBy}}{{template "ledger rows" .}}{{else}}{{template "flat ledger rows" .}}{{end}}{{end}}
 {{define "place"}}{{if .Placed}}, tine_run.place(tine_layer, tine_ctid) AS ctid{{end}}{{end}}
 
 {{/* The CASE folds away in each arm. Under it, an EXISTS is not made a join: the
@@ -49,7 +49,7 @@ WHERE {{$c.Gate}} AND NOT u.tine_deleted
 {{- if not .Private}}
     WHEN 0 THEN {{$c.Old "u"}} OR NOT EXISTS (
         SELECT FROM {{.Window $c "history"}} h WHERE {{all .Keys "h.@field @equal u.@field"}} AND {{$c.After "h"}} OFFSET 0)
-    WHEN 1 THEN {{$c.Kept "u"}}
+    WHEN 1 THEN {{$c.AllKept "u"}}
 {{- end}}
     WHEN 2 THEN {{$c.Sees "u"}} END
   AND CASE u.tine_layer
@@ -76,6 +76,47 @@ SELECT {{list .All "@field"}} {{template "place" .}} FROM (
     FROM entries JOIN removed USING (tine_row)
     WHERE NOT tine_deleted AND EXISTS (SELECT FROM removed)
 ) numbered WHERE tine_copy > tine_copies
+{{end}}
+
+{{/* The same as one union, whose layers can be read by index and in order. It needs a ctid to tell rows apart, which partitions do not give.
+What main has added cancels only recent rows and history, so the other rows need no test unless the lineage has removed some. */}}
+{{define "flat ledger rows"}}{{$c := .Context}}
+SELECT {{list .All "u.@field AS @name"}} {{template "place" .}} FROM {{.Need "layers"}} u
+WHERE {{$c.Gate}} AND NOT u.tine_deleted AND CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c.After "u"}} ELSE {{$c.Sees "u"}} END
+  AND ((u.tine_layer = 2 OR u.tine_layer = 0 AND {{$c.Old "u"}}) AND NOT EXISTS (SELECT FROM {{.Versions}} s WHERE s.tine_deleted AND {{$c.Sees "s"}})
+       OR (u.tine_layer, u.tine_ctid) NOT IN (SELECT * FROM {{.Need "cancelled"}}()))
+{{end}}
+
+{{/* The entries that others remove: first those that main has added since the cut, and then the nearest of the rest. */}}
+{{define "cancelled"}}{{$c := .Variables}}
+CREATE FUNCTION {{.Self}}() RETURNS TABLE (layer int, place tid) {{template "definer"}} STABLE ROWS 10
+SET enable_nestloop = off SET enable_mergejoin = off AS $$
+DECLARE
+    tine_own int8 := tine_run.verified_branch();
+    tine_branches int8[] := tine_run.field(3);
+    tine_snapshots pg_snapshot[] := tine_run.field(4);
+    tine_cut pg_snapshot := tine_run.field(5);
+    tine_age int := {{$c.Age}};
+    tine_removes bool := EXISTS (SELECT FROM {{.Versions}} s WHERE s.tine_deleted AND {{$c.Sees "s"}});
+BEGIN
+    IF NOT tine_removes {{if not .Private}}AND NOT EXISTS (SELECT FROM {{.History}} h WHERE h.tine_absent AND {{$c.After "h"}}){{end}} THEN
+        RETURN;
+    END IF;
+    RETURN QUERY WITH entries AS NOT MATERIALIZED (
+        SELECT tine_layer, tine_ctid, tine_deleted, {{.Image "u.@field"}} AS tine_row,
+            tine_layer = 1 OR tine_layer = 0 AND NOT tine_run.precedes(tine_xmin, {{$c.Horizon}}, tine_age) AS tine_recent
+        FROM {{.Need "layers"}} u WHERE CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c.After "u"}} ELSE {{$c.Sees "u"}} END
+    ), removed AS (
+        SELECT tine_row, count(*) FILTER (WHERE tine_layer = 1) AS tine_by_main, count(*) FILTER (WHERE tine_layer = 2) AS tine_by_lineage
+        FROM entries WHERE tine_deleted GROUP BY tine_row
+    ), marked AS (
+        SELECT *, tine_recent AND row_number() OVER (PARTITION BY tine_row, tine_recent ORDER BY tine_layer DESC, tine_ctid DESC) <= tine_by_main AS tine_added
+        FROM entries JOIN removed USING (tine_row) WHERE NOT tine_deleted AND (tine_removes OR tine_recent)
+    )
+    SELECT tine_layer, tine_ctid FROM (
+        SELECT *, row_number() OVER (PARTITION BY tine_row, tine_added ORDER BY tine_layer DESC, tine_ctid DESC) AS tine_copy FROM marked
+    ) numbered WHERE tine_added OR tine_copy <= tine_by_lineage;
+END $$
 {{end}}
 
 {{/* The row with the key of tine_row, or NULL. */}}

@@ -58,7 +58,7 @@ BEGIN
             tine_place tid, -- these two are of use only to the transaction itself: see tine.create_recorder
             tine_file oid
             %2$s);
-        CREATE INDEX h%1$s_to ON tine_rows.h%1$s (tine_to)
+        CREATE INDEX h%1$s_to ON tine_rows.h%1$s (tine_to, tine_from)
     $sql$, t.id, tine.each(t.columns, ', %1$s %3$s%4$s', ''));
     IF t.key <> '{}' THEN
         -- An origin holds until its key has history after tine_after.

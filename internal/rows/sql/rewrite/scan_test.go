@@ -1,0 +1,79 @@
+package rewrite
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+func TestAnUntouchedScanNoticesAnyWrite(t *testing.T) {
+	w := newWorld(t, smallSchema, Options{LargeTable: -1})
+	const sum = `SELECT sum(10 / (n + 1)) FROM a`
+	for name, write := range map[string]func(own *session){
+		"the branch's": func(own *session) { own.must(`DELETE FROM a WHERE id = 5`) },
+		"main's":       func(*session) { w.main.must(`UPDATE a SET n = -1 WHERE id = 5`) },
+	} {
+		view := w.fork(w.root)
+		s := w.open(view)
+		want := s.must(sum)
+		statement, err := s.branch.Rewrite(t.Context(), sum, s.scope)
+		require.NoError(t, err)
+		require.Contains(t, statement.SQL, "overtaken", name)
+		write(w.open(view))
+		_, err = s.send(statement, s.branch.Args(statement))
+		require.ErrorContains(t, err, CodeRetry, name)
+		require.Equal(t, name == "main's", want == s.must(sum), name)
+		w.main.must(`UPDATE a SET n = 0 WHERE id = 5`)
+	}
+}
+
+func TestEveryScanIsParallel(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT n, n % 10 FROM generate_series(1, 20000) n; ANALYZE`, Options{LargeTable: -1, FewChanges: 20})
+	s := w.open(w.fork(w.root))
+	s.script(`SET enable_seqscan = on; SET plan_cache_mode = force_custom_plan; SET min_parallel_table_scan_size = 0; SET parallel_setup_cost = 50`)
+	const count = `SELECT count(*) FROM t WHERE n < 5`
+	var forms []*Statement
+	for _, step := range [][2]string{{`SELECT 1`, "10000"}, {`UPDATE t SET n = 9 WHERE id = 1`, "9999"}, {`DELETE FROM t WHERE id <= 100`, "9950"}} {
+		s.must(step[0])
+		statement, err := s.branch.Rewrite(t.Context(), count, s.scope)
+		require.NoError(t, err)
+		require.NotContains(t, forms, statement)
+		require.Regexp(t, `Parallel (Seq|Index|Bitmap).* on t `, s.plan(statement), step[0])
+		require.Equal(t, step[1], s.must(count))
+		forms = append(forms, statement)
+	}
+	require.Equal(t, sqlstate.Denied, plainOutcome(s, `SELECT tine_run.survey('|2|{2}|{}|1:1:', '{1}', 1)`))
+}
+
+func plainOutcome(s *session, sql string) string {
+	bare := *s
+	bare.branch = nil
+	return bare.outcome(sql)
+}
+
+// The server counts the rows that it reads.
+func TestAPageCostsWhatItReturns(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, day int NOT NULL, n int); CREATE TABLE log (day int); CREATE INDEX ON t (day); CREATE INDEX ON log (day);
+		INSERT INTO t SELECT n, -n, 0 FROM generate_series(1, 3000) n; INSERT INTO log SELECT day FROM t; ANALYZE`, Options{})
+	s := w.open(w.fork(w.root))
+	w.main.script(`UPDATE t SET n = 1; UPDATE t SET day = -5000 WHERE id = 7; INSERT INTO log VALUES (5); ANALYZE`)
+	s.script(`BEGIN`)
+	read := func() int {
+		count, err := strconv.Atoi(plainOutcome(s, `SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM pg_class WHERE relnamespace::regnamespace::text IN ('public', 'tine_rows')`))
+		require.NoError(t, err)
+		return count
+	}
+	for sql, want := range map[string]string{
+		`SELECT id, n FROM t ORDER BY id LIMIT 2`:  "1 0; 2 0",
+		`SELECT id, n FROM t ORDER BY day LIMIT 2`: "3000 0; 2999 0",
+		`SELECT day FROM log ORDER BY day LIMIT 2`: "-3000; -2999",
+	} {
+		before := read()
+		require.Equal(t, want, s.must(sql))
+		assert.Less(t, read()-before, 100, sql)
+	}
+}

@@ -1,0 +1,73 @@
+package views
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// PostgreSQL has no statistics for a union of layers, and runs no correlated probe in parallel. So before a statement
+// that reads much of a large table, the session surveys how much of each has been written, and picks a form to suit.
+//
+// What must hold: a survey is advice. Hashed and Joined are right whatever has been written, and Untouched checks again
+// in the statement's own snapshot, before it reads a row.
+
+// A Scan is one of those forms, as tine_run.survey spells it. The zero Scan is none.
+type Scan byte
+
+// The forms.
+const (
+	Untouched Scan = '0' // main's table alone
+	Hashed    Scan = '1' // the keys that hide rows are kept in memory
+	Joined    Scan = '2' // they are joined, on disk if need be
+)
+
+// SurveySQL takes a token, an array of the IDs of tables that are not private, and the number of versions that is too many to be Hashed.
+const SurveySQL = `SELECT tine_run.survey($1, $2, $3)`
+
+// For returns the form that serves a table in place of s, or none.
+func (s Scan) For(t *schema.Table) Scan {
+	unfit := func(c *schema.Column) bool {
+		return !hashable(c) || strings.ContainsAny(c.Stored, ".[") || c.Equal != "OPERATOR(pg_catalog.=)"
+	}
+	switch {
+	case s == Untouched:
+	case len(t.Key) == 0:
+		return 0
+	case slices.ContainsFunc(t.KeyColumns(), unfit):
+		return Joined
+	}
+	return s
+}
+
+func (s Scan) form() string {
+	return map[Scan]string{Untouched: "untouched", Hashed: "hashed", Joined: "whole"}[s]
+}
+
+// Size estimates a table's rows, from the server's statistics.
+func (r *Runtime) Size(ctx context.Context, id int64) (rows int64, err error) {
+	err = r.store.Pool().QueryRow(ctx, file("size"), id).Scan(&rows)
+	return rows, err
+}
+
+// AllKept is Kept for a scan of the history, whose index then passes over the rows that main has added since the cut.
+func (s source) AllKept(row string) string {
+	return fmt.Sprintf("%s AND %s.tine_from < pg_catalog.pg_snapshot_xmax(%s)", s.Kept(row), row, s.Cut)
+}
+
+// compared are the columns by which a query filters and orders.
+type compared []*schema.Column
+
+func (c compared) identity() string { return each(c, "@field", ",") }
+
+// Compared returns those of an Order, or nil if they cannot be looked for in the history.
+func (o *Order) Compared() identified {
+	const most = 30 // a function has 100 arguments, and a key 32 columns
+	if len(o.Columns) > most || slices.ContainsFunc(o.Columns, func(c *schema.Column) bool { return c.Extra }) {
+		return nil
+	}
+	return compared(o.Columns)
+}

@@ -1,0 +1,47 @@
+-- Choosing how to read large tables. See scan.go.
+
+-- A digit for each table: 0 if neither main since the cut nor the token's lineage has written it, 1 if they have written fewer
+-- than so many versions, and 2 otherwise. It is only advice, so it gives none where it would have to fail.
+CREATE OR REPLACE FUNCTION tine_run.survey(token text, tables int8[], few int) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET tine.context = '' AS $$
+DECLARE
+    id int8;
+    written int;
+    digits text := '';
+BEGIN
+    PERFORM set_config('tine.context', split_part(token, E'\n', 1), true);
+    PERFORM tine_run.verified_branch();
+    FOREACH id IN ARRAY tables LOOP
+        EXECUTE format($sql$
+            SELECT count(*) FROM (
+                SELECT FROM tine_rows.v%1$s WHERE tine_branch = ANY ($1) AND pg_visible_in_snapshot(tine_from, $2[array_position($1, tine_branch)])
+                UNION ALL SELECT FROM tine_rows.h%1$s WHERE tine_to >= pg_snapshot_xmin($3) AND NOT pg_visible_in_snapshot(tine_to, $3)
+                LIMIT $4) changes
+        $sql$, id) INTO written USING tine_run.field(3)::int8[], tine_run.field(4)::pg_snapshot[], tine_run.field(5)::pg_snapshot, few;
+        digits := digits || CASE written WHEN 0 THEN '0' WHEN few THEN '2' ELSE '1' END;
+    END LOOP;
+    RETURN digits;
+EXCEPTION WHEN undefined_table OR deadlock_detected THEN
+    RETURN '';
+END $$;
+
+-- For a table that was first written between the survey and the statement.
+CREATE OR REPLACE FUNCTION tine_run.overtaken() RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
+BEGIN
+    RETURN tine_run.lost_race();
+END $$;
+
+-- Sets the planner up for a statement that reads 'plain' tables or 'layered' ones, or with 'off' puts it back.
+-- With no statistics for a union, it takes a tenth of a hash table to be in each bucket, and would sort or probe instead.
+CREATE OR REPLACE FUNCTION tine_run.plan_for(tables text) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    names CONSTANT text[] := '{enable_seqscan,plan_cache_mode,enable_mergejoin,cpu_operator_cost}';
+    wanted text[] := CASE tables WHEN 'plain' THEN '{on,force_custom_plan}' WHEN 'layered' THEN '{on,force_custom_plan,off,0.00001}'
+        ELSE pg_catalog.current_setting('tine.planner') END;
+BEGIN
+    PERFORM pg_catalog.set_config('tine.planner', ARRAY(SELECT pg_catalog.current_setting(name) FROM pg_catalog.unnest(names) name)::text, true);
+    PERFORM pg_catalog.set_config(names[i], wanted[i], true) FROM pg_catalog.generate_subscripts(wanted, 1) i;
+    RETURN true;
+END $$;
