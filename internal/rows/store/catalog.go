@@ -129,7 +129,15 @@ func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.
 
 // Alter prepares a schema change in a branch. A *pgconn.PgError is the statement's own fault.
 func (s *Store) Alter(ctx context.Context, request ddl.Request) (*ddl.Change, error) {
-	change, err := s.planner.Plan(ctx, request)
+	return s.noteChange(s.planner.Plan(ctx, request))
+}
+
+// Empty prepares the replacement of some tables by empty ones.
+func (s *Store) Empty(ctx context.Context, request ddl.Request, tables []*schema.Table) (*ddl.Change, error) {
+	return s.noteChange(s.planner.Empty(ctx, request, tables))
+}
+
+func (s *Store) noteChange(change *ddl.Change, err error) (*ddl.Change, error) {
 	if err == nil {
 		s.catalogs.byGeneration.Set(change.Catalog.Generation, change.Catalog)
 	}

@@ -58,13 +58,23 @@ func (t *Translation) alter() {
 	}
 	change := must(b.rewriter.store.Alter(t.Context, request))
 
-	steps, counts := append([]step{}, t.settledSteps(statement)...), false
+	steps := append([]step{}, t.settledSteps(statement)...)
 	for _, notice := range change.Notices {
 		steps = append(steps, step{Code: notice.Code, Message: notice.Message, Detail: notice.Detail})
 	}
 	if dropsTemp != "" {
 		steps = append(steps, step{SQL: dropsTemp})
 	}
+	call, counts := t.takeSteps(steps, change)
+	t.result.SQL, t.result.Tag = "INSERT INTO tine_run.tally SELECT FROM pg_catalog.generate_series(1, "+call+")", change.Tag
+	if counts {
+		t.result.Tag = "SELECT"
+	}
+}
+
+// takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.
+func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, counts bool) {
+	b := t.branch
 	later := *b // the branch as each step finds it
 	for _, s := range change.Steps {
 		next := step{SQL: s.SQL, Counts: s.Counts, Moves: s.Moves}
@@ -85,9 +95,5 @@ func (t *Translation) alter() {
 		}
 		steps, counts = append(steps, next), counts || s.Counts
 	}
-	call := "tine_run.alter(" + schema.Literal(string(must(json.Marshal(steps)))) + ")"
-	t.result.SQL, t.result.Tag = "INSERT INTO tine_run.tally SELECT FROM pg_catalog.generate_series(1, "+call+")", change.Tag
-	if counts {
-		t.result.Tag = "SELECT"
-	}
+	return "tine_run.alter(" + schema.Literal(string(must(json.Marshal(steps)))) + ")", counts
 }

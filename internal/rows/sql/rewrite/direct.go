@@ -18,7 +18,7 @@ func (s *Statement) Directly() *Statement {
 	}
 	direct := *s
 	direct.SQL, direct.Tag, direct.Direct, direct.NeedsContext = s.direct, "UPDATE", true, false
-	direct.inline, direct.Scans = true, s.directScans
+	direct.inline, direct.Scans, direct.ScanMode = true, s.directScans, "shared"
 	return &direct
 }
 
@@ -41,7 +41,7 @@ func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.R
 	}
 	query.FromClause = append(query.FromClause, s.FromClause...) // the guards
 	query.WhereClause, insert.ReturningList = and(s.WhereClause, query.WhereClause), s.ReturningList
-	t.result.Params, t.result.directScans = read.Params, read.Whole
+	t.result.Params, t.result.directScans = read.Params, read.Scan != 0
 	t.result.direct = t.branch.rewriter.runtime.Seal(t.mark(), deparse(statement))
 }
 

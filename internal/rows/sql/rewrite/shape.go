@@ -139,7 +139,9 @@ func (t *Translation) shapeWrite(n *pg.Node) (finish func()) {
 		return nil
 	}
 	if !read.Few {
-		read.Whole = !src.mayUseIndex(query)
+		if !src.mayUseIndex(query) {
+			read.Scan = views.Joined
+		}
 		return func() { t.direct(n.GetUpdateStmt(), src.table, read, src.alias) }
 	}
 	t.bare, t.result.Params, t.result.inline = r, read.Params, true

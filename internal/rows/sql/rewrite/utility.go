@@ -245,10 +245,17 @@ func (t *Translation) truncate(n *pg.Node) {
 			relations = append(relations, Relation{Name: child.Name, Table: child})
 		}
 	}
+	replaced := t.replaceable(relations)
 	for _, stage := range views.TruncateStages {
 		for _, relation := range relations {
+			if stage != "BEFORE" && slices.Contains(replaced, relation.Table) { // which takes the lock
+				continue
+			}
 			steps = append(steps, checkSettled(relation.Table, "TRUNCATE"), t.builder.Truncate(relation.Table, relation.Partition).SQL()+"('"+stage+"')")
 		}
+	}
+	if replaced != nil {
+		steps = append(steps, t.emptied(replaced))
 	}
 	t.noteWrite("TRUNCATE TABLE")
 	var statements []string

@@ -1,0 +1,34 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// MayEmpty reports whether Empty can take a table.
+func MayEmpty(t *schema.Table) bool {
+	return !t.RowSecurity && !t.HasRules && !t.Inherited && len(t.Inherits) == 0
+}
+
+// Empty gives some of the request's tables new side tables, with no rows. It is a rebuild that copies nothing, and merges as one.
+func (p *Planner) Empty(ctx context.Context, r Request, tables []*schema.Table) (*Change, error) {
+	next := *r.Catalog
+	next.Tables = slices.Clone(next.Tables)
+	err := pgx.BeginFunc(ctx, p.Admin, func(tx pgx.Tx) error {
+		e := &evolution{Request: r, tx: tx}
+		for _, table := range tables {
+			empty := *table
+			empty.Columns = slices.Clone(table.Columns)
+			if err := e.rebuild(ctx, rebuild{from: table, to: &empty}); err != nil {
+				return err
+			}
+			next.Tables[slices.Index(next.Tables, table)] = &empty
+		}
+		return Register(ctx, tx, r.Branch, r.Catalog, &next)
+	})
+	return &Change{Catalog: &next, Steps: []Step{entering(r.Branch, r.Own, &next)}}, err
+}
