@@ -76,7 +76,7 @@ func (g *Guard) noteMixed(e *pg.Node) {
 
 // listsHarmlessly judges the casts by which IN gives several variables one type. A check makes them before any row is read.
 func (g *Guard) listsHarmlessly(e *pg.Node, operands []*pg.Node, checks *[]*pg.Node) bool {
-	variables := slices.DeleteFunc(slices.Clone(operands), func(n *pg.Node) bool { return !g.mixed[n.Node] && !g.Owns(n.GetFuncCall()) })
+	variables := slices.DeleteFunc(slices.Clone(operands), func(n *pg.Node) bool { return !g.mixed[n.GetNode()] && !g.Owns(n.GetFuncCall()) })
 	if e.GetAExpr().GetKind() != pg.A_Expr_Kind_AEXPR_IN || len(variables) < 2 {
 		return true
 	}
