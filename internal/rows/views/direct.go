@@ -32,6 +32,7 @@ type directUpdate struct {
 
 // DirectUpdate returns an INSERT that writes the rows of a Read afresh, or "" if assigning
 // these columns takes more than that. Its query has the branch, and then each of the table's columns.
+// The rows come from its first WITH query, if it has one.
 func (b *Builder) DirectUpdate(of *schema.Table, set []string, read Read, alias string, maxBytes int64) string {
 	t := b.table(of)
 	narrowed := t.Assigning(Variant{InPlace: "UPDATE", Set: set})

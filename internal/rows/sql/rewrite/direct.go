@@ -39,6 +39,9 @@ func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.R
 		at := slices.Index(columnNames(table), n.GetResTarget().Name)
 		query.TargetList[1+at].GetResTarget().Val = n.GetResTarget().Val
 	}
+	if insert.WithClause != nil {
+		query = insert.WithClause.Ctes[0].GetCommonTableExpr().Ctequery.GetSelectStmt()
+	}
 	query.FromClause = append(query.FromClause, s.FromClause...) // the guards
 	query.WhereClause, insert.ReturningList = and(s.WhereClause, query.WhereClause), s.ReturningList
 	t.result.Params, t.result.directScans = read.Params, read.Scan != 0

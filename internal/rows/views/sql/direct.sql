@@ -1,26 +1,38 @@
-{{/* An UPDATE, as an INSERT of its rows' next versions. See direct.go. */}}
+{{/* An UPDATE, as an INSERT of its rows' next versions. See direct.go. A row that the branch has written
+before must have that version closed first. For one row that is a function, which costs nothing unless it is called. */}}
 {{define "direct update"}}{{$r := .Arg.Read}}{{$c := $r.Source}}{{$u := .Arg.Row}}
 {{- $lock := printf "tine_run.lock_directly(%s, %d, pg_catalog.%s)" $c.Branch .ID (.Hash $u)}}
-{{- $last := "pg_catalog.lead(true) OVER () IS NULL"}}
-INSERT INTO {{.Need "direct" .Arg.Limit}} AS {{$u}} (tine_branch {{each .All ", @name"}})
-SELECT CASE WHEN 
 {{- if $r.Key}}
-    {{$lock}} AND tine_run.lock_commit() IS NOT NULL
-{{- else}}
-    CASE WHEN pg_catalog.row_number() OVER () <= 200 THEN {{$lock}} WHEN {{$last}} THEN tine_run.write_alone({{$c.Branch}}) ELSE true END
-    AND (NOT {{$last}} OR tine_run.lock_commit() IS NOT NULL)
+{{template "direct target" .}}
+SELECT CASE WHEN {{$lock}} AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.lock_commit() IS NOT NULL
+       THEN {{$c.Branch}} END {{range .All}}, {{$u}}.{{quote .Name}}{{end}}
+{{template "direct source" .}}
+{{- else}}{{$last := "pg_catalog.lead(true) OVER () IS NULL"}}
+WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), tine_closed AS (
+    UPDATE {{.Need "closable"}} SET tine_to = pg_catalog.pg_current_xact_id()
+    WHERE (tine_to = '{{open}}') IS TRUE AND tine_place = ANY (ARRAY(
+        SELECT (SELECT r.tine_place FROM {{.Need "sealed versions"}} r
+                WHERE r.tine_branch = {{$c.Branch}} AND {{all .Keys "r.@field @equal tine_old.@name"}} AND r.tine_to = '{{open}}') FROM tine_old))
+    RETURNING 1)
+{{template "direct target" .}}
+SELECT CASE WHEN CASE WHEN pg_catalog.row_number() OVER () <= 200 THEN {{$lock}} WHEN {{$last}} THEN tine_run.write_alone({{$c.Branch}}) ELSE true END
+             AND (NOT {{$last}} OR tine_run.lock_commit() IS NOT NULL)
+       THEN {{$c.Branch}} END {{range .All}}, {{$u}}.{{quote .Name}}{{end}}
+FROM tine_old {{$u}} WHERE (SELECT pg_catalog.count(*) FROM tine_closed) >= 0
 {{- end}}
-    AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) THEN {{$c.Branch}} END
-    {{range .All}}, {{$u}}.{{quote .Name}}{{end}}
-{{if $r.Key -}}
-FROM ({{.Arg.Rows}}) {{$u}}
-{{- else -}}
-FROM (SELECT *, (SELECT r.tine_place FROM {{.Need "sealed versions"}} r
-                 WHERE r.tine_branch = {{$c.Branch}} AND {{all .Keys "r.@field @equal tine_t.@name"}} AND r.tine_to = '{{open}}') AS tine_place
-      FROM ({{.Arg.Rows}}) tine_t) {{$u}}
-{{- end}}
+{{end}}
+
+{{define "direct target"}}INSERT INTO {{.Need "direct" .Arg.Limit}} AS {{.Arg.Row}} (tine_branch {{each .All ", @name"}}){{end}}
+
+{{define "direct source"}}{{$r := .Arg.Read}}{{$c := $r.Source}}
+FROM ({{.Arg.Rows}}) {{.Arg.Row}}
 WHERE (SELECT {{$r.Marked}} AND tine_run.begin_directly({{$c.Branch}}, {{.ID}}, {{$r.Generation}}, {{$r.Discards}})
        OR tine_run.lost_race() OR false AND pg_catalog.num_nulls({{$c.Cut}}) = 0)
+{{end}}
+
+{{define "closable"}}
+CREATE VIEW {{.Self}} AS SELECT ctid AS tine_place, tine_to FROM {{.Versions}} WHERE tine_run.sealed();
+GRANT SELECT, UPDATE ON {{.Self}} TO {{.Role}}
 {{end}}
 
 {{/* Takes versions from a sealed statement. The check option runs once the row has its columns' types. */}}
