@@ -1,7 +1,18 @@
 {{/* Quick answers to a constraint's usual case. Each takes the locks that the exact search would, and then looks in a
-fresh snapshot. True is certain. False says nothing, and the exact search follows. See quick.go. */}}
+fresh snapshot. True is certain. False says nothing, and the exact search follows. See quick.go.
 
-{{/* Stores a new row, if it collides with nothing and has all its parents. */}}
+The caller takes the locks. Under a definer's search_path, tine_run.lock would plan all its expressions again. */}}
+
+{{/* Stores tine_new, if it collides with nothing and has all its parents. */}}
+{{define "is added" -}}
+tine_run.read_committed()
+{{- range .Uniques}} AND {{template "lock value" $.With .}}{{end}}
+{{- range .References}} AND ({{.Excused}} OR tine_run.lock({{.Parent.ID}}, ~{{.ParentHash}}, false, 'w')){{end}} AND {{.Need "add"}}(tine_new)
+{{- end}}
+
+{{/* No other row has the value of a unique index that tine_new has just been given, in place. */}}
+{{define "is untaken"}}tine_run.read_committed() AND {{template "lock value" .}} AND {{.Need "untaken" .Arg}}(tine_new){{end}}
+
 {{define "add"}}
 CREATE FUNCTION {{.Self}}(tine_new {{.Row}}) RETURNS bool {{template "definer"}} AS $$
 DECLARE
@@ -12,29 +23,20 @@ DECLARE
     tine_snapshots pg_snapshot[] := tine_run.field(4);
 {{- end}}
 BEGIN
-    IF tine_run.read_committed()
-    {{- range .Uniques}} AND {{template "lock value" $.With .}}{{end}}
-    {{- range .References}} AND ({{.Excused}} OR tine_run.lock({{.Parent.ID}}, ~{{.ParentHash}}, false, 'w')){{end}} THEN
-        INSERT INTO {{.Versions}} (tine_branch {{each .All ", @field"}}) SELECT tine_own {{each .All ", tine_new.@name"}}
-        WHERE true {{range .Uniques}} AND {{template "no row has" $.With .}}{{end}}
-        {{- range .References}} AND ({{.Excused}} OR {{template "a row has" .Parent.With .ParentValues}}){{end}};
-        RETURN FOUND AND tine_run.charge(128 + pg_column_size(tine_new));
-    END IF;
-    RETURN false;
+    INSERT INTO {{.Versions}} (tine_branch {{each .All ", @field"}}) SELECT tine_own {{each .All ", tine_new.@name"}}
+    WHERE true {{range .Uniques}} AND {{template "no row has" $.With .}}{{end}}
+    {{- range .References}} AND ({{.Excused}} OR {{template "a row has" .Parent.With .ParentValues}}){{end}};
+    RETURN FOUND AND tine_run.charge(128 + pg_column_size(tine_new));
 END $$
 {{end}}
 
-{{/* Whether no other row has the value of a unique index that tine_new has just been given, in place. */}}
 {{define "untaken"}}
 CREATE FUNCTION {{.Self}}(tine_new {{.Row}}) RETURNS bool {{template "definer"}} AS $$
 DECLARE
     tine_branches int8[] := CASE WHEN tine_run.verified_branch() > 0 THEN tine_run.field(3) END;
     tine_cut pg_snapshot := tine_run.field(5);
 BEGIN
-    IF tine_run.read_committed() AND {{template "lock value" .}} THEN
-        RETURN {{template "no row has" .InPlace}};
-    END IF;
-    RETURN false;
+    RETURN {{template "no row has" .InPlace}};
 END $$
 {{end}}
 

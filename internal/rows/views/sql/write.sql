@@ -87,7 +87,7 @@ BEGIN
     END IF;
 {{- end}}
 {{- if .AddsQuickly}}
-    IF tine_op = 'INSERT' AND {{.Need "add"}}(tine_new) THEN
+    IF tine_op = 'INSERT' AND {{template "is added" .}} THEN
     {{- template "note pending" .}}
     ELSE
         tine_done := {{.Need "put"}}(tine_old, tine_new, {{.Level}});
@@ -219,7 +219,7 @@ END $$
 
 {{define "check uniques"}}
 {{- range .Uniques}}
-    IF (NOT tine_had OR {{.Changed}}) {{if and $.IsInPlace .Quick}}AND NOT {{$.Need "untaken" .}}(tine_new){{end}}
+    IF (NOT tine_had OR {{.Changed}}) {{if and $.IsInPlace .Quick}}AND NOT ({{template "is untaken" $.With .}}){{end}}
        AND {{$.Need "rival" .}}(tine_new, tine_old, false) IS DISTINCT FROM NULL THEN
         {{template "unique collision" $.With .}}
     END IF;
