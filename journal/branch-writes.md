@@ -60,6 +60,8 @@ ask whether the row has changed. It inserts the new version, and the unique inde
 The last two rows ran side by side. The guess had been 2.6. The trigger is still two fifths of the time: the row's locks, checking the token twice, and the insert. Setting up the statement is another sixth.
 Inserts, and updates of a unique column, still pay for a search of all three layers for each constraint.
 
+[direct-writes.md](direct-writes.md) takes the trigger away from the commonest updates.
+
 ## Bugs found
 
 - `INSERT … ON CONFLICT DO NOTHING` that met a row took no lock, and so never checked the fence. A test that runs every form of statement on a fenced branch found it.

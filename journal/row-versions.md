@@ -72,7 +72,7 @@ examines everything once when it becomes the reclaimer.
 In a ledger, an addition and a removal cancel only if one round sees both. A hot row of a table without a key therefore leaves
 two entries a round for as long as an older fork lives.
 
-Reclaim runs `VACUUM` itself once a third of a side table is dead. Autovacuum comes once a minute at best, which at the target rate is half a million
+Reclaim runs `VACUUM` itself once a third of a side table is dead, though [not too often](direct-writes.md#housekeeping). Autovacuum comes once a minute at best, which at the target rate is half a million
 dead rows.
 
 ## A mistake
