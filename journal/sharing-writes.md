@@ -62,6 +62,7 @@ took the nodes from 456 to 438 ms and the stand-ins from 116 to 112.
 
 **Huge pages.** The kernel gave them only on request, and Go does not ask. Collapsing a running cluster's memory and code from outside took the nodes from 588 to 540 ms
 and the stand-ins from 136 to 123, while PostgreSQL, left alone, moved by 1%. The servers now ask for themselves, and pay about 1% for it while their heaps grow.
+A node with a budget under about 1.5 GiB does not, since they make idle memory resident.
 [The first try](rollout-cpu.md#built-and-dropped) had timed a pointer chase in a loop, which never starts cold.
 
 **Logs lengthened ahead.** The write that adds zeros passed the file's end, so it blocked a thread. Each one reset Go's monitor thread to polling every 20 µs.

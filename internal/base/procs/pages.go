@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	// largeRun is more than a thread's stack, and less than the heap or a memtable.
 	largeRun   = 12 << 20
 	pagesEvery = 2 * time.Second
+	// Huge pages make idle memory resident, for which a memory limit under this has no room.
+	roomyLimit = 1 << 30
 )
 
 // keepPagesHuge asks for huge pages under the program's large memory, until ctx ends. A server that
@@ -29,6 +32,9 @@ func keepPagesHuge(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker:
+		}
+		if debug.SetMemoryLimit(-1) < roomyLimit {
+			return
 		}
 		mappings, _ := os.ReadFile("/proc/self/maps")
 		present := map[uintptr]bool{}
