@@ -1,7 +1,11 @@
 package combine_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -157,8 +161,8 @@ func TestWinnersLandWhileAnEngineerCommits(t *testing.T) {
 	}
 	var engineer sync.WaitGroup
 	var worked cluster.Result
-	// Git refuses a commit if HEAD moves under it.
-	work := main.command(`for ((i = 0; ; i++)); do echo $i >notes; until save engineer$i; do :; done; echo engineer$i; test ! -e ../stop$0 || break; done`)
+	// Git refuses a commit if HEAD or the index moves under it.
+	work := main.command(`for ((i = 0; ; i++)); do echo $i >notes; until git add notes && git commit -qm engineer$i; do :; done; echo engineer$i; test ! -e ../stop$0 || break; done`)
 	engineer.Go(func() { worked = cluster.Run(t, work) })
 	func() {
 		defer engineer.Wait()
@@ -173,4 +177,33 @@ func TestWinnersLandWhileAnEngineerCommits(t *testing.T) {
 	require.ElementsMatch(t, append(want, strings.Fields(worked.Stdout)...), strings.Fields(subjects))
 	require.Equal(t, "notes\n", main.sh(`git log --no-merges --grep engineer --format= --name-only | sort -u`))
 	require.Equal(t, fmt.Sprintln(winners), main.sh(`git show HEAD:code | grep -c winner`))
+}
+
+// Git commit reads the index, and only then takes its lock.
+func TestAnIndexThatWasReadBeforeAMergeCannotBeWrittenBack(t *testing.T) {
+	target := onMain(t).fork()
+	target.sh(repository)
+	source := target.fork()
+	source.sh(`put 1 ours; save ours`)
+	git := filepath.Join(target.root, target.area, ".git")
+	lock := func() error {
+		file, err := os.OpenFile(git+"/index.lock", os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Close(), os.Remove(file.Name()))
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_, err := os.ReadFile(git + "/index")
+	require.NoError(t, err)
+	target.sh(`put 60 theirs; save theirs`)
+	require.NoError(t, lock(), "a program's own children may write the index")
+
+	_, err = os.ReadFile(git + "/index")
+	require.NoError(t, err)
+	source.combine()
+	target.sh(`git status`)
+	require.ErrorIs(t, lock(), os.ErrExist)
+	require.NoError(t, lock())
 }

@@ -32,6 +32,7 @@ func writeFlags(openFlags uint32) uint32 {
 }
 
 func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	m.noteReading(in.Pid, m.nodes[in.NodeId])
 	return m.status(m.open(m.nodes[in.NodeId], in, out))
 }
 

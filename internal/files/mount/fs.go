@@ -42,10 +42,11 @@ type fileSystem struct {
 	unborn map[*node]bool
 	opened map[*node]bool
 
-	trackDue time.Time          // zero if no round is due
-	seen     branch.Version     // the latest that tracking has shown
-	streaks  map[uint32]*streak // by thread
-	beaten   bool               // to a reserved name
+	trackDue   time.Time            // zero if no round is due
+	seen       branch.Version       // the latest that tracking has shown
+	streaks    map[uint32]*streak   // by thread
+	gitIndexes map[string]*gitIndex // by directory
+	beaten     bool                 // to a reserved name
 
 	sweep  sweep
 	scan   scan
@@ -61,7 +62,7 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 	m := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, lastID: root.id,
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
-		unborn: map[*node]bool{}, opened: map[*node]bool{}, streaks: map[uint32]*streak{},
+		unborn: map[*node]bool{}, opened: map[*node]bool{}, streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{},
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}},
 	}
 	m.scan.errands = map[*node]*errand{}

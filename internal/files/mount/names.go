@@ -124,7 +124,9 @@ func (m *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	var n *node
 	var err error
 	exclusive, since := in.Flags&syscall.O_EXCL != 0, m.past()
-	if exclusive && !m.reserves(in.Pid, m.nodes[in.NodeId], name) || name == blob.Reserved {
+	if index := m.gitIndexes[m.nodes[in.NodeId].path]; exclusive && name == gitIndexLock && index != nil {
+		n, err = m.lockIndex(in, index)
+	} else if exclusive && !m.reserves(in.Pid, m.nodes[in.NodeId], name) || name == blob.Reserved {
 		n, err = m.make(&in.InHeader, name, fileMode(in.Mode), "")
 	} else {
 		n, err = m.conceive(in, name)
