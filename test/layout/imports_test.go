@@ -107,6 +107,7 @@ func TestEachDependencyHasItsOwners(t *testing.T) {
 	owners := map[string][]string{
 		"internal/standin":          {"internal/standin", "internal/dev", "cmd"},
 		"github.com/hanwen/go-fuse": {"internal/files/mount"},
+		"github.com/go-git":         {"internal/protocol/merge/combine/gitrepo"},
 		"go.etcd.io/raft":           {"internal/consensus"},
 		"github.com/pganalyze":      {"internal/rows", "internal/door/sql"},
 		"github.com/jackc":          {"internal/rows", "internal/door/sql", "internal/standin", "internal/bench", "internal/dev"},
