@@ -30,4 +30,5 @@ func TestPython(t *testing.T) {
 
 	require.Regexp(t, `Ran [1-9]\d* tests`, python("-m", "unittest", "discover", "tests"))
 	require.Regexp(t, `scores \[-200, -100, 0, -100\]\n\S+ landed`, python("examples/training_step.py"))
+	checkQueueExample(t, c, python("examples/merge_queue.py"))
 }
