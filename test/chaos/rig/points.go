@@ -88,6 +88,10 @@ func (b *blow) strikeAt(points []string) error {
 // each other. Otherwise it stalls any step briefly, which widens races of microseconds. A medley has the first and the last.
 func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 	random, everyPoint := rand.New(rand.NewPCG(seed, 2)), r.everyPoint()
+	steps := mergePoints
+	if scenario == "combine" || scenario == "medley" {
+		steps = append(slices.Clone(steps), "merge.joins-stored")
+	}
 	for medley := scenario == "medley"; ctx.Err() == nil; {
 		if medley {
 			scenario = []string{"merges", "mixed", "mixed", "mixed"}[random.IntN(4)]
@@ -98,7 +102,7 @@ func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 			if random.IntN(10) == 0 {
 				action = fmt.Sprint(random.IntN(500), "ms")
 			}
-			r.arm(ctx, mergePoints[random.IntN(len(mergePoints))], action, 100*time.Millisecond)
+			r.arm(ctx, steps[random.IntN(len(steps))], action, 100*time.Millisecond)
 		case "discards":
 			r.arm(ctx, racePoints[random.IntN(len(racePoints))], stall, 100*time.Millisecond)
 			if sleep(ctx, 300*time.Millisecond); random.IntN(20) == 0 {

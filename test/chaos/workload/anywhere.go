@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -23,7 +24,10 @@ func anywhere(root *session) {
 	defer busy.disperse()
 	still := root.rand.IntN(3) == 0
 	if !still {
-		busy.add(func(s *session) error { time.Sleep(10 * s.Think); return s.cycle(swapKey) })
+		busy.add(func(s *session) error {
+			time.Sleep(4 * s.Think)
+			return s.do(h.Write, false, h.Store(s.rand.IntN(int(h.Schema))).Cell(swapKey))
+		})
 	}
 	for i := 0; i < 3 && !root.ending(); i++ {
 		child, err := root.fork(root.branch, false)
@@ -70,6 +74,9 @@ func (s *session) edit(key int, deletes bool) {
 		key = s.rand.IntN(h.Keys)
 	}
 	for store := range h.Store(s.history.Stores()) {
+		if store == h.Schema && s.rand.IntN(2) == 0 {
+			key = 0 // the view: the others are dropped first, which no revert undoes
+		}
 		_ = s.do(h.Write, deletes && store != h.Schema && s.rand.IntN(5) == 0, store.Cell(key))
 	}
 }
@@ -182,11 +189,11 @@ func (e *episode) settle(op *h.Op, send func(ctx context.Context, id string) (ap
 		case reply.Landed:
 			id = reply.ID
 		case e.Schemas && slices.ContainsFunc(reply.Conflicts, aboutSchema):
-			op.Outcome, op.Note = h.Failed, fmt.Sprint("declined: ", reply.Conflicts)
+			op.Outcome, op.Note = h.Failed, "declined: "+describe(reply.Conflicts)
 		default:
 			op.Outcome, op.Conflicts = h.Refused, e.contested(op, reply.Conflicts)
 			if len(op.Conflicts) < len(reply.Conflicts) {
-				op.Note = fmt.Sprint(reply.Conflicts)
+				op.Note = describe(reply.Conflicts)
 			}
 		}
 		return nil
@@ -199,14 +206,26 @@ func (e *episode) settle(op *h.Op, send func(ctx context.Context, id string) (ap
 	return id
 }
 
+// aboutSchema reports whether a conflict is of a table's shape, and not that both sides changed one cell.
 func aboutSchema(c api.Conflict) bool {
-	return c.Store == "schema" || c.Store == "rows" && (!strings.Contains(c.Key, "area") || schemaCells(fmt.Sprint(c)) != nil)
+	if schemaCells(c.Table+" "+c.Key) != nil {
+		return c.Kind != "both_changed"
+	}
+	return c.Store == "schema" || c.Store == "rows" && !strings.Contains(c.Key, "area")
+}
+
+func describe(conflicts []api.Conflict) (text string) {
+	for _, c := range conflicts {
+		text += fmt.Sprintf("[%s %s %s %s: %s]", c.Store, c.Kind, c.Table, c.Key, c.Detail)
+	}
+	return text
 }
 
 // contested returns the cells that conflicts name. It has none if one is of another area, which neither side's clients wrote.
 func (e *episode) contested(merge *h.Op, conflicts []api.Conflict) (cells []h.Cell) {
+	ours := regexp.MustCompile(e.area + `\b`)
 	for _, conflict := range conflicts {
-		if !strings.Contains(conflict.Key, e.area+"/") && !strings.Contains(conflict.Key, e.area+`"`) {
+		if !ours.MatchString(conflict.Table + " " + conflict.Key) {
 			return nil
 		}
 	}
