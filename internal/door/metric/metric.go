@@ -33,6 +33,9 @@ var (
 // SQLQuery times the SQL door from a client's first message to ReadyForQuery.
 var SQLQuery = For("sql", "query")
 
+// SQLRecalled counts the reads that it answers without PostgreSQL.
+var SQLRecalled = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_recalled_total", Help: "Reads that were given an answer which the node had kept."})
+
 // SQLLogin times it from a client's connecting to its first ReadyForQuery.
 var SQLLogin = For("sql", "login")
 

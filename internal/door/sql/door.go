@@ -24,6 +24,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
@@ -43,6 +44,9 @@ type Config struct {
 	PoolSize int
 	TLS      *tls.Config // if set, clients must use it
 	Limits   Limits
+	// With Writers, which all of a cluster's doors must have or lack, it keeps up to AnswerBytes of branches' answers for each server.
+	Writers     answers.Writers
+	AnswerBytes int64
 }
 
 // Limits bound what one branch can take of a node.

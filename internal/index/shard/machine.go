@@ -41,6 +41,7 @@ type Command struct {
 	Follow *Follow        `cbor:"17,keyasint,omitempty"`
 	Freeze *Freeze        `cbor:"18,keyasint,omitempty"`
 	Hold   branch.Hold    `cbor:"19,keyasint,omitempty"`
+	Claim  *Claim         `cbor:"23,keyasint,omitempty"`
 }
 
 // Alters returns the branches whose present c may change for a reader.
@@ -49,11 +50,13 @@ func (c *Command) Alters() []branch.ID {
 	case c.Commit != nil && c.Commit.Merge == 0:
 		return []branch.ID{c.Commit.Branch}
 	case c.Close != nil:
-		return []branch.ID{c.Close.Target}
+		return withRows(c.Close.Target)
+	case c.Claim != nil:
+		return []branch.ID{RowsOf(c.Claim.Branch)}
 	case c.Reveal != nil:
 		return []branch.ID{c.Reveal.Target}
 	}
-	return c.Fence
+	return withRows(c.Fence...)
 }
 
 // Encode returns the command as Apply takes it.
@@ -177,6 +180,8 @@ func (s *step) run(c Command) Result {
 		result.Err = s.grant(c.Grant)
 	case c.Release != nil:
 		s.release(c.Release)
+	case c.Claim != nil:
+		result.Err = s.claim(c.Claim)
 	case c.Fence != nil:
 		result.Err = s.fence(c.Fence)
 	case c.Drop != nil:

@@ -78,6 +78,7 @@ func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
 		return b.ClosedAt, nil
 	}
 	b.Merge, b.Closed, b.ClosedAt = m.ID, true, s.now
+	b.RowWriter = branch.SeveralRowWriters
 	s.save(m.Target, &b)
 	return s.now, nil
 }

@@ -34,6 +34,8 @@ type call struct {
 	limit    int
 	last     bool // a Sync follows
 
+	hearing *hearing // set while its answer may be kept
+
 	opens     bool  // nothing precedes it in its transaction
 	indirect  bool  // its direct form has failed
 	committed bool  // it is a procedure that has, and so cannot be repeated

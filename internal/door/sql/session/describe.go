@@ -15,7 +15,14 @@ var errSpelledBinary = sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "a 
 	"Cast it to oid or text.")
 
 // describe makes a RowDescription speak of the client's statement. It may overwrite it.
-func describe(description []byte, plan *rewrite.Statement) []byte {
+// It returns the message's type, which is NoData if all the results are hidden ones.
+func describe(description []byte, plan *rewrite.Statement) (byte, []byte) {
+	if plan.Mute {
+		return 'n', nil
+	}
+	if plan.Hidden > 0 {
+		description = wire.CutDescription(description, plan.Hidden)
+	}
 	fields := wire.Fields{Rest: description}
 	if fields.Int16() == len(plan.Origins) {
 		for _, origin := range plan.Origins {
@@ -26,9 +33,9 @@ func describe(description []byte, plan *rewrite.Statement) []byte {
 		}
 	}
 	if plan.Spelled != nil {
-		return describeSpelled(description, plan.Spelled)
+		return 'T', describeSpelled(description, plan.Spelled)
 	}
-	return description
+	return 'T', description
 }
 
 // describeSpelled gives columns that the plan has turned into text their own types again.

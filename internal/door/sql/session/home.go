@@ -10,18 +10,21 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // HomeConfig describes a Home.
 type HomeConfig struct {
-	Store     *rowstore.Store
-	Keeper    *pool.Keeper // of that server
-	PoolSize  int
-	Limits    Limits
-	Discards  func() int64 // as Store.Discards of main's server
-	Databases Databases    // if nil, a branch has only its first
+	Store       *rowstore.Store
+	Keeper      *pool.Keeper // of that server
+	PoolSize    int
+	Limits      Limits
+	Discards    func() int64    // as Store.Discards of main's server
+	Writers     answers.Writers // if nil, no answer is kept
+	AnswerBytes int64
+	Databases   Databases // if nil, a branch has only its first
 }
 
 // Home is what sessions share when they run on one server as one role: main's, or the branches'.
@@ -30,6 +33,7 @@ type Home struct {
 	ctx           context.Context
 	pool          *pool.Pool
 	rewriter      *rewrite.Rewriter // nil for main's
+	answers       *answers.Cache    // likewise
 	commitLockSQL string
 
 	road      road
@@ -53,6 +57,9 @@ func NewMainHome(ctx context.Context, config HomeConfig) *Home {
 func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) *Home {
 	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: "SELECT tine_run.lock_commit()"}
 	h.rewriter = rewrite.New(config.Store, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks})
+	if config.Writers != nil {
+		h.answers = answers.New(ctx, config.Store, config.Writers, config.AnswerBytes)
+	}
 	login := h.rewriter.ConnConfig()
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
 	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)

@@ -139,7 +139,11 @@ func (s *Session) onDescribe(fields *wire.Fields) {
 		}
 	case s.pipe.makeRoom(len(name)):
 		s.pipe.backend.Begin('D').Byte('P').String(string(name)).End()
-		s.pipe.expect(reply{to: 'D'})
+		var bound *call
+		if len(name) == 0 {
+			bound = s.transaction.unnamed
+		}
+		s.pipe.expect(reply{to: 'D', call: bound})
 	}
 }
 

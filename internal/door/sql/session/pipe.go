@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -53,6 +54,7 @@ type pipe struct {
 	client   client
 	home     *Home
 	branch   *rewrite.Branch // nil on main
+	known    *answers.Branch // nil on main, and if the door keeps no answers
 	database branch.ID       // the branch behind the database that the session is in
 	id       uint32          // the process id that the client was told
 	furnish  func()          // gives a fresh backend the session's state

@@ -35,6 +35,7 @@ func (pl *planner) plan(c *call) {
 	p, scope, st := pl.pipe, &pl.state.scope, c.statement
 	scope.Serializable, scope.Types = pl.serial.lowered != "", st.types
 	scope.Describing = c.values == nil
+	scope.Watched = p.known != nil && (c.values == nil || c.isWhole())
 	if c.values != nil {
 		scope.Nulls = c.isNull
 		defer func() { scope.Nulls = nil }()

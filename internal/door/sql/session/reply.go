@@ -59,7 +59,7 @@ func (p *pipe) relay(r *reply) {
 		switch {
 		case err != nil:
 			p.lose(err)
-		case kind == 'D' && !r.hidden, kind == 'd':
+		case kind == 'D' && !r.hidden && !r.call.readsRow(size), kind == 'd':
 			if err := p.backend.Relay(p.client.Conn, size); err != nil {
 				p.end(ErrClientGone) // in mid-message, so nothing more can be said
 			}
@@ -94,6 +94,15 @@ func (p *pipe) relayMessage(r *reply, kind byte, body []byte) bool {
 		if r.rows != nil {
 			*r.rows = append(*r.rows, wire.Row(body))
 		}
+		if r.hidden {
+			return false
+		}
+		if shown := p.cutRow(r.call, body); shown != nil {
+			p.client.Put(kind, shown)
+		}
+		if p.client.Unflushed() >= wire.BufferSize {
+			p.flush()
+		}
 		return false
 	case 'G':
 		p.client.Put(kind, body)
@@ -110,7 +119,10 @@ func (p *pipe) relayMessage(r *reply, kind byte, body []byte) bool {
 		}
 	case 'T', 'n':
 		if c := r.call; kind == 'T' && c != nil {
-			body = describe(body, c.plan)
+			kind, body = describe(body, c.plan)
+			if !r.hidden {
+				c.hear(kind, body)
+			}
 		}
 		if r.describe != nil {
 			r.describe.SetColumns(kind, body)
@@ -139,6 +151,9 @@ func (p *pipe) onComplete(r *reply, kind byte, body []byte) {
 		}
 		kind, body = 'C', append(slices.Clip(c.plan.CommandTag(tag)), 0)
 	}
+	if c != nil {
+		c.hear(kind, body)
+	}
 	if c != nil && c.simple && c.last {
 		p.withheld = wire.Append(p.withheld[:0], kind, body)
 		return
@@ -155,6 +170,9 @@ func (p *pipe) relayAsync(c *call, kind byte, body []byte) {
 	case 'S':
 		p.onParameterStatus(body)
 	case 'N':
+		if c != nil {
+			c.hearing = nil
+		}
 		p.onNotice(c, body)
 	case 'A':
 		var n pgproto3.NotificationResponse

@@ -90,7 +90,7 @@ func (p *pipe) lead(riders []*rider) {
 		if prepared == nil || st.alias != "" && !prepared.Matches(st.origin) {
 			continue
 		}
-		b.Begin('B').String("").String(prepared.Name).Values(c.values, c.args).End()
+		b.Begin('B').String("").String(prepared.Name).Values(c.values.WithResults(c.plan.Hidden), c.args).End()
 		if c.describe {
 			b.Begin('D').Byte('P').String("").End()
 		}
@@ -128,12 +128,20 @@ func (p *pipe) carry(r *rider) {
 		case kind == '2' && c.simple:
 			continue
 		case kind == 'T':
-			client.Put(kind, describe(body, c.plan))
-			continue
-		case kind == '2', kind == 'D':
+			_, body = describe(body, c.plan)
+			c.hear(kind, body)
 			client.Put(kind, body)
 			continue
+		case kind == '2':
+			client.Put(kind, body)
+			continue
+		case kind == 'D':
+			if whole {
+				client.Put(kind, p.cutRow(c, body))
+			}
+			continue
 		case kind == 'C' && whole:
+			c.hear(kind, body)
 			client.Put(kind, body)
 			r.answered, c.statement.parsed = true, true
 			return

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -23,11 +24,15 @@ func (s *Session) run(c *call) {
 		s.state.touched = true
 	}
 	s.plan(c)
+	if s.recall(c) {
+		return
+	}
 	p.lease.Reading = s.isShort(c)
 	if p.lease.Reading {
 		answered, lane := s.ride(c)
 		defer p.home.road.vacate(lane)
 		if answered {
+			c.keep()
 			return
 		}
 	}
@@ -44,6 +49,9 @@ func (s *Session) run(c *call) {
 		}
 		s.checkPatience(&tries)
 		s.plan(c)
+	}
+	if !p.failed() {
+		c.keep()
 	}
 	if c.parse != nil && p.failed() && !c.statement.parsed {
 		c.parse()
@@ -66,6 +74,7 @@ func (s *Session) attempt(c *call) guard {
 	if p.failed() {
 		return guard{}
 	}
+	t.announce(c)
 	t.reserve(c)
 	if !p.makeRoom(len(c.statement.Text) + len(c.values)) {
 		return guard{}
@@ -76,6 +85,9 @@ func (s *Session) attempt(c *call) guard {
 	}
 	g := t.guard(c)
 	c.start = -1
+	if c.hearing != nil {
+		c.hearing.result = answers.Result{}
+	}
 	p.expect(reply{call: c, mark: true})
 	t.before(c)
 	if !c.resumes() {
@@ -88,7 +100,7 @@ func (s *Session) attempt(c *call) guard {
 		s.planner.after(c)
 	}
 	t.unguard(g)
-	if g.kind == unguarded {
+	if g.kind == unguarded && c.hearing == nil {
 		return g
 	}
 	if c.last && !p.implicit {
@@ -108,7 +120,7 @@ func (s *Session) queueBind(c *call) {
 		if c.plan.Scans {
 			p.own(rewrite.ScansSQL, c.plan.ScanMode)
 		}
-		b.Begin('B').String(c.portal).String(prepared.Name).Values(c.values, c.args).End()
+		b.Begin('B').String(c.portal).String(prepared.Name).Values(c.values.WithResults(c.plan.Hidden), c.args).End()
 		p.expect(reply{to: 'B', hidden: c.simple, call: c})
 		if c.plan.Scans {
 			p.own(rewrite.ScansSQL, "off")

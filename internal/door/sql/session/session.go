@@ -40,6 +40,9 @@ func New(conn *wire.Conn, tenant *Tenant, database branch.Access, id uint32) *Se
 	p.status, p.synced = idle, true
 	p.lease.Holder, p.lease.Share = p, &tenant.share
 	p.database = database.View.Branch
+	if cache := tenant.Home.answers; cache != nil {
+		p.known = cache.Open(database)
+	}
 	s.state.start(p, tenant.Home.Keeper.Account(p))
 	s.transaction.pipe, s.transaction.state = p, &s.state
 	s.planner = planner{
@@ -105,6 +108,10 @@ func (s *Session) Serve() error {
 // Close rolls back what the client has left open, and releases its locks.
 func (s *Session) Close() {
 	p := &s.pipe
+	if p.known != nil {
+		defer p.known.Close()
+		defer s.transaction.retire(p.synced && len(p.replies) == 0)
+	}
 	if p.backend != nil {
 		fit := p.synced && len(p.replies) == 0 && s.state.portable() && p.client.interrupted.Load() == nil
 		p.release(fit && (p.status == idle || p.rollBack()))

@@ -18,13 +18,15 @@ type transaction struct {
 	state  *state
 	serial serial
 
-	wrote   bool
-	direct  bool             // its one statement has taken the commit lock
-	bound   string           // the branch's token, once the backend has it
-	opening string           // the BEGIN, until another statement follows it
-	begun   string           // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
-	looked  bool             // a statement has checked the branch's schema
-	portals map[string]*call // those that the client may execute again
+	wrote     bool
+	direct    bool             // its one statement has taken the commit lock
+	announced bool             // see announce
+	bound     string           // the branch's token, once the backend has it
+	opening   string           // the BEGIN, until another statement follows it
+	begun     string           // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
+	looked    bool             // a statement has checked the branch's schema
+	portals   map[string]*call // those that the client may execute again
+	unnamed   *call            // that bound the unnamed portal
 }
 
 func (t *transaction) openImplicit() {
@@ -174,6 +176,9 @@ func (t *transaction) advance(c *call) {
 }
 
 func (t *transaction) notePortal(c *call) {
+	if c.portal == "" {
+		t.unnamed = c
+	}
 	if c.execute && c.limit == 0 {
 		delete(t.portals, c.portal)
 		return
@@ -230,7 +235,9 @@ func (t *transaction) sync() {
 
 // settle runs between transactions.
 func (t *transaction) settle(committed bool) {
+	t.retire(true)
 	t.wrote, t.bound, t.opening, t.begun, t.looked, t.portals = false, "", "", "", false, nil
+	t.unnamed = nil
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)

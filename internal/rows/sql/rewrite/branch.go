@@ -53,6 +53,7 @@ type Scope struct {
 	NoArgs       bool                 // the statement must take no parameters but the client's
 	Describing   bool                 // the statement is to be described, and not run
 	Serializable bool                 // the transaction must note what it reads
+	Watched      bool                 // the statement may be given hidden results
 	Nulls        func(param int) bool // whether one of the client's parameters is NULL; nil while unknown
 	Idle         bool                 // no transaction is open
 	Discards     int64                // as in views.Lineage
@@ -203,7 +204,7 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	if b.translations.alterations != nil {
 		return b.translateAltering(ctx, sql, scope, doubt)
 	}
-	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, 0, scope.Types, scope.tempOIDs}
+	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, scope.Watched, 0, scope.Types, scope.tempOIDs}
 	statement, ok := r.statements.GetIfPresent(key)
 	if !ok && !scope.NoArgs && scope.Types == "" {
 		statement, ok = b.withLiteralsLifted(ctx, key, scope, doubt)
@@ -262,6 +263,9 @@ func (b *Branch) withLiteralsLifted(ctx context.Context, key statementKey, scope
 	statement.original, statement.literals, statement.Params = original, values, 0
 	return &statement, true
 }
+
+// Inherited reports whether the session takes the branch to have the schema with which it was forked.
+func (b *Branch) Inherited() bool { return b.generation == "" && !b.altering }
 
 // Args returns the parameters that follow the client's, as text.
 func (b *Branch) Args(s *Statement) []string {

@@ -18,6 +18,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -87,6 +88,7 @@ type statementKey struct {
 	sql, temp    string
 	noArgs       bool
 	serializable bool
+	watched      bool
 	given        paramSet // see Statement.optional
 	types        string
 	tempOIDs     bool
@@ -168,6 +170,13 @@ type Statement struct {
 	// Origins, if not nil, has for each result the column of the branch's catalogs that it is, or zeros.
 	Origins []bind.Origin
 
+	// Read is set if the answer can be kept, and Write if the statement writes to no more than one table.
+	Read  *answers.Read
+	Write *answers.Write
+	// Hidden is the number of results, after the client's, that are for those two. Mute says that the client asked for none.
+	Hidden int
+	Mute   bool
+
 	NeedsContext bool
 	Scans        bool // it should be bound between two runs of ScansSQL
 	ScanMode     string
@@ -198,6 +207,9 @@ type Statement struct {
 	scans       *scans   // if it may read much of its tables
 	fieldCalls  []string // fields that have the names of the user's functions
 }
+
+// Literals returns the values that have been lifted out of the text.
+func (s *Statement) Literals() []string { return s.literals }
 
 // ReadsTable reports whether the statement names a versioned table.
 func (s *Statement) ReadsTable() bool { return s.readsTable }

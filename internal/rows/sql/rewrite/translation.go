@@ -32,6 +32,7 @@ type Translation struct {
 	paramTypes   string   // see Scope.Types
 	noArgs       bool
 	serializable bool
+	watched      bool     // see Scope.Watched
 	given        paramSet // the optional parameters that are not NULL
 
 	// Where the statement stands.
@@ -86,7 +87,7 @@ type shared struct {
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
 	t := &Translation{
 		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs, serializable: scope.Serializable,
-		paramTypes: scope.Types, tempOIDs: scope.tempOIDs,
+		paramTypes: scope.Types, watched: scope.Watched, tempOIDs: scope.tempOIDs,
 		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, describing: scope.Describing, idle: scope.Idle, doubt: doubt},
 	}
 	t.builder = b.space.Builder(translator{t})
@@ -129,6 +130,7 @@ func (t *Translation) run(sql string) (*Statement, error) {
 		(namesAlias.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
+	result.settleWatch()
 	return &result, nil
 }
 
@@ -148,7 +150,9 @@ func (t *Translation) translate(statement *pg.Node) {
 	}
 	s := statement.GetSelectStmt()
 	var finish func()
+	t.watch(statement)
 	t.prepare(statement)
+	t.confirmWatch(statement)
 	if !t.noArgs && len(t.placed) == 0 {
 		finish = t.shape(statement)
 	}

@@ -1,0 +1,188 @@
+package session
+
+// A branch's read is answered by the door, if PostgreSQL has already given an answer that still
+// holds. In return the door reports all that its sessions write. See package answers.
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/tinedb/tine/internal/door/metric"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/answers"
+)
+
+// maxQuestion bounds the parameters of a read whose answer is kept.
+const maxQuestion = 4 << 10
+
+// hearing gathers the answer to a call, as it is relayed.
+type hearing struct {
+	miss   *answers.Miss
+	read   *answers.Read // of the plan that missed
+	result answers.Result
+}
+
+// isWhole reports whether a call runs its statement from start to end, so that the door sees every row.
+func (c *call) isWhole() bool { return c.values != nil && c.execute && c.limit == 0 && c.portal == "" }
+
+// Param counts the literals that the plan has lifted, which a statement with parameters of its own never has.
+func (c *call) Param(n int) ([]byte, bool) {
+	if c.plan.Params == 0 && n <= len(c.args) {
+		return append([]byte{}, c.args[n-1]...), false
+	}
+	return c.values.Param(n)
+}
+
+// watching reports whether the door can compare the session's values with those that it has from elsewhere.
+func (p *pipe) watching() bool {
+	return p.known != nil && p.branch.Inherited() && p.encodings.server == "UTF8"
+}
+
+// mayRecall reports whether a call is a read that needs nothing of a backend, and would leave nothing there.
+func (s *Session) mayRecall(c *call) bool {
+	p, t := &s.pipe, &s.transaction
+	if p.failed() || c.plan.Read == nil || !p.watching() || !c.isWhole() || !c.last || c.parse != nil && c.statement.alias != "" ||
+		!p.synced || len(p.replies) > 0 || !s.state.portable() || s.state.unsettled || !isLight(c) || len(c.values) > maxQuestion {
+		return false
+	}
+	for n := range c.values.Count() {
+		if value, inBinary := c.values.Param(n + 1); !inBinary && sqltext.NamesTheClock(string(value)) {
+			return false
+		}
+	}
+	return p.status == idle || p.status == open && !p.implicit && t.lightAfterReads()
+}
+
+// question tells a call from all that could have another answer from the same rows.
+func (s *Session) question(c *call) answers.Question {
+	var room [512]byte
+	text := append(room[:0], c.plan.Read.ID[:]...)
+	parts := append([]string{c.statement.types, s.state.settings.encoded, ""}, c.plan.Literals()...)
+	if origin := c.statement.origin; origin != nil {
+		parts[2] = origin.Types
+		text = binary.BigEndian.AppendUint64(append(text, 1), origin.Columns)
+	} else {
+		text = append(text, 0)
+	}
+	text = binary.AppendUvarint(text, uint64(len(parts)))
+	for _, part := range parts {
+		text = append(binary.AppendUvarint(text, uint64(len(part))), part...)
+	}
+	if text = append(text, 0); c.describe {
+		text[len(text)-1] = 1
+	}
+	return sha256.Sum256(append(text, c.values...))
+}
+
+// recall reports whether it has answered the call. If it has not, it may arrange for the answer to be kept.
+func (s *Session) recall(c *call) bool {
+	p := &s.pipe
+	if !s.mayRecall(c) {
+		return false
+	}
+	answer, miss := p.known.Find(c.plan.Read, s.question(c))
+	if miss != nil {
+		c.hearing = &hearing{miss: miss, read: c.plan.Read}
+	}
+	if answer == nil {
+		return false
+	}
+	if c.parse != nil {
+		p.client.Put('1', nil)
+	}
+	if !c.simple {
+		p.client.Put('2', nil)
+	}
+	p.client.Raw(answer)
+	c.statement.parsed = true
+	metric.SQLRecalled.Inc()
+	return true
+}
+
+// hear notes one message of a call's answer, as the client is given it.
+func (c *call) hear(kind byte, body []byte) {
+	h := c.hearing
+	switch {
+	case h == nil:
+	case len(h.result.Answer)+len(body) > answers.MaxBytes, h.read != c.plan.Read:
+		c.hearing = nil
+	default:
+		h.result.Answer = wire.Append(h.result.Answer, kind, body)
+	}
+}
+
+// readsRow reports whether the door must look at a DataRow of some size, and not just pass it on. c may be nil.
+func (c *call) readsRow(size int) bool {
+	if c == nil {
+		return false
+	}
+	if size > answers.MaxBytes {
+		c.hearing = nil
+	}
+	return c.hearing != nil || c.plan.Hidden > 0
+}
+
+// cutRow deals with the hidden results of a DataRow, and returns the rest, which is nil if the client is to see none.
+func (p *pipe) cutRow(c *call, body []byte) []byte {
+	var room [8][]byte
+	hidden := room[:0]
+	if c.plan.Hidden > 0 {
+		body, hidden = wire.CutRow(body, c.plan.Hidden, hidden)
+	}
+	if c.plan.Write != nil && p.known != nil {
+		p.known.Wrote(c.plan.Write, hidden)
+	}
+	if h := c.hearing; h != nil {
+		h.result.Rows++
+		h.result.Hidden = append(h.result.Hidden[:0], hidden...)
+		for i, value := range hidden {
+			h.result.Hidden[i] = slices.Clone(value)
+		}
+	}
+	if c.plan.Mute {
+		return nil
+	}
+	c.hear('D', body)
+	return body
+}
+
+// keep follows a call that has been answered in full.
+func (c *call) keep() {
+	if h := c.hearing; h != nil && h.read == c.plan.Read {
+		h.miss.Keep(c, h.result)
+	}
+	c.hearing = nil
+}
+
+// announce precedes each attempt at a call, and says what it may write.
+func (t *transaction) announce(c *call) {
+	p, plan := t.pipe, c.plan
+	writes := plan.Writes || plan.RunsCode || plan.Opaque || plan.Commits
+	if p.known == nil || !writes || c.values == nil && !c.execute || c.statement.Kind == sqltext.Notify {
+		return
+	}
+	if err := p.known.Claim(p.waitContext); err != nil {
+		p.fail(err)
+		return
+	}
+	if !t.announced {
+		p.known.BeginWrite()
+		t.announced = true
+	}
+	switch {
+	case plan.Write == nil || !p.watching():
+		p.known.WillWriteAnything()
+	case plan.Hidden == 0 || !c.isWhole():
+		p.known.WillWriteAnywhere(plan.Write.Table)
+	}
+}
+
+// retire follows a transaction. over says that the server is known to be done with all that it was sent.
+func (t *transaction) retire(over bool) {
+	if t.announced {
+		t.pipe.known.EndWrite(over)
+		t.announced = false
+	}
+}

@@ -1,0 +1,233 @@
+package answers
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const (
+	// A table's marks are loaded once it has been read so often: at first, and after they have been forgotten.
+	firstPatience, laterPatience = 2, 16
+	loadTimeout                  = 5 * time.Second
+	// maxOwnMarks bounds what is kept of one table in one branch.
+	maxOwnMarks = 3 * maxLoaded
+	// A read waits askTimeout to hear who writes its branch. After a failure, none asks for askAgainAfter.
+	askTimeout, askAgainAfter = 100 * time.Millisecond, time.Second
+)
+
+// A Branch is what one door knows of a branch's own writes. Its sessions share it.
+//
+// While any of them has a transaction that may have written, nothing is answered, kept or loaded. So at
+// all other times the marks hold every row that this door has written, and every such write has ended.
+type Branch struct {
+	cache    *Cache
+	access   branch.Access
+	family   scope
+	sessions int // under cache.mu
+	claimed  atomic.Bool
+
+	mu       sync.Mutex
+	hopeless bool  // it is written elsewhere too, has its own schema, or has a write of unknown outcome
+	writing  int   // transactions
+	epoch    epoch // rises as each of them starts
+	own      scope // changes whenever marks are forgotten
+	tables   map[int64]*written
+	patience int
+	askAfter time.Time
+}
+
+// written is what is known of one table.
+type written struct {
+	inherited *inheritance // nil until the marks are complete
+	marks     marks
+	reads     int // since a load last failed
+	loading   bool
+	rows      int // that the load found
+}
+
+// Claim must succeed before the door runs anything that may write to the branch.
+func (b *Branch) Claim(wait func() (context.Context, context.CancelFunc)) error {
+	if b.claimed.Load() || b.access.View.ReadOnly {
+		return nil
+	}
+	ctx, cancel := wait()
+	defer cancel()
+	c, view := b.cache, b.access.View
+	writer, promised := c.writers.PromisedRowWriter(view.Branch)
+	var err error
+	if !promised {
+		writer, err = c.writers.RowWriter(ctx, view)
+	}
+	if err == nil && writer != c.writer && writer != branch.SeveralRowWriters {
+		err = c.writers.ClaimRows(ctx, view, c.writer)
+	}
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	b.claimed.Store(true)
+	return nil
+}
+
+// BeginWrite precedes a transaction's first statement that may write. Each such statement
+// is then either preceded by WillWriteAnything or WillWriteAnywhere, or has all its rows passed to Wrote.
+func (b *Branch) BeginWrite() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.writing++
+	b.epoch++
+}
+
+// WillWriteAnything forgets what the branch has written, which later reads will load again.
+func (b *Branch) WillWriteAnything() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for id := range b.tables {
+		b.forget(id)
+	}
+}
+
+// WillWriteAnywhere does so for one table.
+func (b *Branch) WillWriteAnywhere(table *Table) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.forget(table.ID)
+}
+
+func (b *Branch) forget(table int64) {
+	if t := b.tables[table]; t != nil {
+		b.patience = max(b.patience, laterPatience, t.rows) // so that a load costs less than the reads that lead to it
+		b.own = b.cache.newScope()
+		delete(b.tables, table)
+	}
+}
+
+// Wrote takes the hidden results of one row.
+func (b *Branch) Wrote(w *Write, hidden [][]byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t := b.tables[w.Table.ID]
+	if t == nil { // any load will start later, and find the row
+		return
+	}
+	t.marks = t.marks.with(mark{0, b.epoch, someRow})
+	for _, column := range w.Set {
+		t.marks = t.marks.with(mark{0, b.epoch, anyValue(place(column))})
+	}
+	for column, value := range hidden {
+		if value != nil {
+			t.marks = t.marks.with(w.Table.mark(column, value, b.epoch))
+		}
+	}
+	if len(t.marks) > maxOwnMarks {
+		t.marks = unknown(b.epoch)
+	}
+}
+
+// EndWrite follows the transaction. Unless it is surely over, it may commit at any time to come.
+func (b *Branch) EndWrite(over bool) {
+	if !over {
+		b.cache.doubt(b.access)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.writing--
+	b.hopeless = b.hopeless || !over
+}
+
+// alone reports whether the branch is live, and nobody but this door has written its rows, at an instant during the call.
+func (b *Branch) alone() bool {
+	c := b.cache
+	writer, promised := c.writers.PromisedRowWriter(b.access.View.Branch)
+	if !promised {
+		var known bool
+		writer, known = b.askWriter()
+		if !known {
+			return false
+		}
+	}
+	if writer == branch.NoRowWriter || writer == c.writer {
+		return true
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hopeless = true
+	return false
+}
+
+func (b *Branch) askWriter() (_ branch.RowWriter, known bool) {
+	b.mu.Lock()
+	after := b.askAfter
+	b.mu.Unlock()
+	if time.Now().Before(after) {
+		return 0, false
+	}
+	ctx, cancel := context.WithTimeout(b.cache.ctx, askTimeout)
+	defer cancel()
+	writer, err := b.cache.writers.RowWriter(ctx, b.access.View)
+	if err != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.askAfter = time.Now().Add(askAgainAfter)
+	}
+	return writer, err == nil
+}
+
+// knows reports whether the marks of all that a query reads are complete, and sees to it that they will be. The lock is held.
+func (b *Branch) knows(read *Read) bool {
+	if b.hopeless || b.writing > 0 {
+		return false
+	}
+	all := true
+	for _, source := range read.Sources {
+		t := b.tables[source.Table.ID]
+		if t == nil {
+			t = new(written)
+			b.tables[source.Table.ID] = t
+		}
+		if t.inherited != nil {
+			continue
+		}
+		all = false
+		t.reads++
+		if t.reads >= b.patience && !t.loading {
+			t.loading = true
+			go b.load(source.Table, t)
+		}
+	}
+	return all
+}
+
+// load adds what was written before it started to the marks that t has gathered since.
+func (b *Branch) load(table *Table, t *written) {
+	c, view := b.cache, b.access.View
+	c.loads <- struct{}{}
+	defer func() { <-c.loads }()
+	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
+	defer cancel()
+	var inherited *inheritance
+	own, rows, err := c.loadLayers(ctx, view, table, []int64{int64(view.Branch)})
+	unsound := errors.Is(err, errUnsound)
+	if err == nil {
+		inherited, err = c.inherit(ctx, view, table)
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t.loading, t.reads, b.hopeless = false, 0, b.hopeless || unsound
+	if err != nil {
+		slog.Debug("answers are not kept for now", "branch", view.Branch, "error", err)
+		b.patience = min(2*max(b.patience, laterPatience), maxLoaded)
+		return
+	}
+	for _, gathered := range t.marks {
+		own = own.with(gathered)
+	}
+	t.inherited, t.marks, t.rows = inherited, own, rows
+}

@@ -1,0 +1,102 @@
+package answers
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tinedb/tine/internal/branch"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+// Writers is the record, in each branch's shard, of who writes its rows. See package index.
+type Writers interface {
+	ClaimRows(context.Context, *branch.View, branch.RowWriter) error
+	RowWriter(context.Context, *branch.View) (branch.RowWriter, error)
+	PromisedRowWriter(branch.ID) (branch.RowWriter, bool)
+}
+
+// maxLoads bounds the queries for marks that run at once.
+const maxLoads = 2
+
+// Cache serves one door's branches on one database server.
+type Cache struct {
+	ctx     context.Context
+	store   *rowstore.Store
+	writers Writers
+	writer  branch.RowWriter
+	serial  atomic.Uint64 // names chains and scopes
+	loads   chan struct{}
+
+	entries      *otter.Cache[entryKey, *entry]
+	chains       *otter.Cache[tableKey, *chain]
+	inheritances *otter.Cache[inheritanceKey, *inheritance]
+	families     *otter.Cache[family, scope]
+
+	mu       sync.Mutex
+	branches map[branch.ID]*Branch       // that have sessions
+	doubted  map[branch.ID]branch.Access // that have none, and may yet be written by one that they had
+}
+
+// New returns a Cache of that many bytes, whose work ends with ctx.
+func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int64) *Cache {
+	var random [8]byte
+	_, _ = rand.Read(random[:])
+	share := uint64(bytes / 8)
+	return &Cache{
+		ctx: ctx, store: store, writers: writers, writer: branch.RowWriter(binary.BigEndian.Uint64(random[:]) | 2),
+		loads: make(chan struct{}, maxLoads), branches: map[branch.ID]*Branch{}, doubted: map[branch.ID]branch.Access{},
+		entries: otter.Must(&otter.Options[entryKey, *entry]{
+			MaximumWeight: 6 * share, Weigher: func(_ entryKey, e *entry) uint32 { return e.bytes() },
+		}),
+		chains: otter.Must(&otter.Options[tableKey, *chain]{
+			MaximumWeight: share, Weigher: func(_ tableKey, ch *chain) uint32 { return ch.known.Load().bytes },
+		}),
+		inheritances: otter.Must(&otter.Options[inheritanceKey, *inheritance]{
+			MaximumWeight: share, Weigher: func(_ inheritanceKey, i *inheritance) uint32 { return i.bytes() },
+		}),
+		families: otter.Must(&otter.Options[family, scope]{MaximumSize: 1 << 14}),
+	}
+}
+
+// Open returns what is known of a branch other than main, for one session, which must Close it.
+func (c *Cache) Open(access branch.Access) *Branch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	id := access.View.Branch
+	b := c.branches[id]
+	if b == nil {
+		_, doubted := c.doubted[id]
+		b = &Branch{cache: c, access: access, tables: map[int64]*written{}, own: c.newScope(), patience: firstPatience, hopeless: doubted}
+		b.family, _ = c.families.SetIfAbsent(familyOf(access.View), c.newScope())
+		c.branches[id] = b
+	}
+	b.sessions++
+	return b
+}
+
+// Close ends a session's use. What the branch has written is read again for the next.
+func (b *Branch) Close() {
+	c := b.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b.sessions--
+	if b.sessions == 0 {
+		delete(c.branches, b.access.View.Branch)
+	}
+}
+
+// doubt keeps a branch from ever being answered here again.
+func (c *Cache) doubt(access branch.Access) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.doubted, func(_ branch.ID, earlier branch.Access) bool { return earlier.IsGone() })
+	c.doubted[access.View.Branch] = access
+}
+
+func (c *Cache) newScope() scope { return scope(c.serial.Add(1)) }

@@ -1,0 +1,15 @@
+// Package answers lets a door repeat what PostgreSQL has already said, to any branch of which it is still true.
+//
+// An answer comes with its needs: for each table that the query read, spans of values outside which no
+// row could have mattered. A row that has been written leaves marks: the values of its watched columns,
+// before and after. An answer holds in another view if no mark of a row in which the two views differ falls
+// within its needs. Views differ by three sets of rows, and each has its own marks:
+//
+//	chain.go    what main wrote between their cuts
+//	lineage.go  what their ancestors wrote
+//	branch.go   what they wrote themselves
+//
+// Marks may say too much, and never too little. The first two sets never change, and are read from the side
+// tables. The third is known only to a door that is the branch's sole writer, which the branch's shard vouches for.
+// Whenever anything is in doubt, the statement goes to PostgreSQL.
+package answers

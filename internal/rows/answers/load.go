@@ -1,0 +1,80 @@
+package answers
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"slices"
+	"text/template"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+//go:embed sql
+var files embed.FS
+
+var queries = template.Must(template.ParseFS(files, "sql/*.sql"))
+
+// maxLoaded is the number of written rows from which a table counts as wholly rewritten.
+const maxLoaded = 4096
+
+// onePlanSQL keeps the side tables' statistics, which are never current, from choosing a plan.
+const onePlanSQL = `SELECT set_config('enable_seqscan', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true),
+	set_config('lock_timeout', '100ms', true)`
+
+// errUnsound means that a branch has been discarded, or has changed its schema.
+var errUnsound = errors.New("the marks cannot be read")
+
+// load returns the marks that one of the queries finds, and the number of rows that left them.
+func (c *Cache) load(ctx context.Context, query string, table *Table, at epoch, args ...any) (found marks, rows int, _ error) {
+	sql := sqlfile.Render(queries, query, map[string]any{
+		"Source": views.Read{}.Source(), "Most": maxLoaded, "Private": table.Private, "KeyColumns": table.KeyColumns(), "Watched": table.Watched,
+		"Versions": table.Versions(), "Live": table.Live(), "History": table.History(),
+	})
+	var sound bool
+	values, results := make([][]string, len(table.Watched)), []any{&sound, &rows}
+	for i := range values {
+		results = append(results, &values[i])
+	}
+	var batch pgx.Batch
+	batch.Queue(onePlanSQL)
+	batch.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(results...) })
+	switch err := c.store.Pool().SendBatch(ctx, &batch).Close(); {
+	case err != nil:
+		return nil, 0, fmt.Errorf("reading what was written to %s: %w", table.Display(), err)
+	case !sound:
+		return nil, 0, errUnsound
+	case rows == 0:
+		return nil, 0, nil
+	case rows == maxLoaded:
+		return unknown(at), rows, nil
+	}
+	found = marks{{0, at, someRow}}
+	for i, column := range values {
+		for _, value := range column {
+			found = append(found, table.mark(i, []byte(value), at))
+		}
+	}
+	slices.SortFunc(found, compareMarks)
+	return slices.Compact(found), rows, nil
+}
+
+// mark takes a value that is not NULL, as text.
+func (t *Table) mark(column int, value []byte, at epoch) mark {
+	n, ok := t.Kinds[column].number(value, false)
+	if !ok {
+		return mark{0, at, anyValue(place(column))}
+	}
+	return mark{n, at, place(column)}
+}
+
+// loadLayers returns the marks of what some of a view's layers have written.
+func (c *Cache) loadLayers(ctx context.Context, view *branch.View, table *Table, writers []int64) (marks, int, error) {
+	l := views.LineageOf(view)
+	return c.load(ctx, "layers", table, 0, l.Branch, l.Branches, l.Snapshots, l.Cut, writers)
+}
