@@ -33,7 +33,7 @@ type Cache struct {
 	serial  atomic.Uint64 // names chains and scopes
 	loads   chan struct{}
 
-	entries      *otter.Cache[entryKey, *entry]
+	entries      shelves
 	chains       *otter.Cache[tableKey, *chain]
 	inheritances *otter.Cache[inheritanceKey, *inheritance]
 	families     *otter.Cache[family, scope]
@@ -48,12 +48,9 @@ func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int6
 	var random [8]byte
 	_, _ = rand.Read(random[:])
 	share := uint64(bytes / 8)
-	return &Cache{
+	c := &Cache{
 		ctx: ctx, store: store, writers: writers, writer: branch.RowWriter(binary.BigEndian.Uint64(random[:]) | 2),
 		loads: make(chan struct{}, maxLoads), branches: map[branch.ID]*Branch{}, doubted: map[branch.ID]branch.Access{},
-		entries: otter.Must(&otter.Options[entryKey, *entry]{
-			MaximumWeight: 6 * share, Weigher: func(_ entryKey, e *entry) uint32 { return e.bytes() },
-		}),
 		chains: otter.Must(&otter.Options[tableKey, *chain]{
 			MaximumWeight: share, Weigher: func(_ tableKey, ch *chain) uint32 { return ch.known.Load().bytes },
 		}),
@@ -62,6 +59,8 @@ func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int6
 		}),
 		families: otter.Must(&otter.Options[family, scope]{MaximumSize: 1 << 14}),
 	}
+	c.entries.bytes = int(6*share) / 2 / len(c.entries.each)
+	return c
 }
 
 // Open returns what is known of a branch other than main, for one session, which must Close it.

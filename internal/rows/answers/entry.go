@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// MaxBytes bounds an answer that is worth keeping.
-	MaxBytes = 32 << 10
-	// maxAge is how long a change to the server's own defaults, such as its time zone, may take to show.
-	maxAge = time.Minute
-)
+// MaxBytes bounds an answer that is worth keeping.
+const MaxBytes = 32 << 10
 
 // A Question is a digest of all that decides an answer, bar the rows.
 type Question [32]byte
@@ -21,30 +17,27 @@ type scope uint64
 
 const anyBranch scope = 0
 
-type entryKey struct {
-	question Question
-	scope    scope
-}
-
 // An entry is an answer, and what it depends on. It never changes.
 //
 // No row that the asking branch had written lies within its needs, unless its scope is that branch.
 // Nor does one that the branch's ancestors had, unless its scope is that branch or its family.
 type entry struct {
-	answer []byte
-	needs  []need // for each of the Read's Sources
-	epoch  epoch  // of the branch that asked
-	given  time.Time
+	question Question
+	answer   []byte
+	needs    []need // for each of the Read's Sources
+	epoch    epoch  // of the branch that asked
+	given    time.Time
 }
 
 type need struct {
-	spans []span
 	at    moment
+	held  [2]span // which spares the collector a pointer
+	count int
 }
 
-func (e *entry) fresh() bool { return time.Since(e.given) < maxAge }
+func (n *need) spans() []span { return n.held[:n.count] }
 
-func (e *entry) bytes() uint32 { return uint32(256 + cap(e.answer) + 96*len(e.needs)) }
+func (e *entry) bytes() int { return 160 + cap(e.answer) + 80*len(e.needs) }
 
 // A Miss is leave to keep the answer to a question, which PostgreSQL is asked next.
 type Miss struct {
@@ -76,8 +69,8 @@ func (b *Branch) Find(read *Read, question Question) ([]byte, *Miss) {
 
 func (b *Branch) search(read *Read, question Question) *entry {
 	for _, within := range [...]scope{anyBranch, b.family, b.own} {
-		e, ok := b.cache.entries.GetIfPresent(entryKey{question, within})
-		if ok && e.fresh() && b.holds(read, e, within) {
+		e := b.cache.entries.get(&question, within)
+		if e != nil && b.holds(read, e, within) {
 			return e
 		}
 	}
@@ -90,12 +83,13 @@ func (b *Branch) holds(read *Read, e *entry, within scope) bool {
 	if within == b.own {
 		own.after = e.epoch
 	}
-	for i, n := range e.needs {
+	for i := range e.needs {
+		n := &e.needs[i]
 		t := b.tables[read.Sources[i].Table.ID]
-		if t.marks.touch(n.spans, own) {
+		if t.marks.touch(n.spans(), own) {
 			return false
 		}
-		if from := t.inherited; within == anyBranch && (from.marks.touch(n.spans, always) || !from.chain.agrees(n.spans, n.at, from.at)) {
+		if from := t.inherited; within == anyBranch && (from.marks.touch(n.spans(), always) || !from.chain.agrees(n.spans(), n.at, from.at)) {
 			return false
 		}
 	}
@@ -115,9 +109,9 @@ func (m *Miss) Keep(params Params, result Result) {
 	if !b.alone() {
 		return
 	}
-	e := &entry{answer: slices.Clone(result.Answer), needs: make([]need, len(m.read.Sources)), epoch: m.epoch, given: time.Now()}
+	e := &entry{question: m.question, answer: slices.Clone(result.Answer), needs: make([]need, len(m.read.Sources)), epoch: m.epoch, given: time.Now()}
 	for i, source := range m.read.Sources {
-		e.needs[i].spans = source.spans(params, result)
+		e.needs[i] = source.need(params, result)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -127,33 +121,31 @@ func (m *Miss) Keep(params Params, result Result) {
 	for i, source := range m.read.Sources {
 		e.needs[i].at = b.tables[source.Table.ID].inherited.at
 	}
-	entries := b.cache.entries
+	entries := &b.cache.entries
 	switch {
 	case b.holds(m.read, e, anyBranch):
-		// The entry that is there is of another cut, whose families may still want it.
-		earlier, taken := entries.SetIfAbsent(entryKey{m.question, anyBranch}, e)
-		if taken {
-			return
+		other := entries.get(&m.question, anyBranch)
+		if other == nil || e.follows(other) {
+			entries.put(anyBranch, e)
 		}
-		entries.Set(entryKey{m.question, b.family}, e)
-		if e.follows(earlier) {
-			entries.Set(entryKey{m.question, anyBranch}, e)
+		if other != nil { // main keeps changing it, so it will be replaced again
+			entries.put(b.family, e)
 		}
 	case b.holds(m.read, e, b.family):
-		entries.Set(entryKey{m.question, b.family}, e)
+		entries.put(b.family, e)
 	default:
-		entries.Set(entryKey{m.question, b.own}, e)
+		entries.put(b.own, e)
 	}
 }
 
 // follows reports whether e is the likelier to be true of cuts to come.
 func (e *entry) follows(other *entry) bool {
 	own, others := e.needs[0].at, other.needs[0].at
-	return !other.fresh() || own.chain != others.chain || own.epoch >= others.epoch
+	return own.chain != others.chain || own.epoch >= others.epoch
 }
 
-// spans leaves out the bounds that it cannot work out.
-func (s Source) spans(params Params, result Result) (spans []span) {
+// need leaves out the bounds that it cannot work out.
+func (s Source) need(params Params, result Result) (n need) {
 	for _, bound := range s.Bounds {
 		kind := s.Table.Kinds[bound.Column]
 		low, hasLow := bound.Low.find(kind, params, result)
@@ -164,22 +156,22 @@ func (s Source) spans(params Params, result Result) (spans []span) {
 		if !hasHigh {
 			high = math.MaxInt64
 		}
-		spans = narrow(spans, span{low, high, place(bound.Column)}, hasLow || hasHigh)
+		if hasLow || hasHigh {
+			n.narrow(span{low, high, place(bound.Column)})
+		}
 	}
-	return spans
+	return n
 }
 
-// narrow keeps one span for each column.
-func narrow(spans []span, by span, useful bool) []span {
-	i := slices.IndexFunc(spans, func(s span) bool { return s.column == by.column })
-	switch {
-	case !useful:
-	case i < 0:
-		spans = append(spans, by)
-	default:
-		spans[i].low, spans[i].high = max(spans[i].low, by.low), min(spans[i].high, by.high)
+// narrow keeps one span for each of the first few columns.
+func (n *need) narrow(by span) {
+	switch i := slices.IndexFunc(n.spans(), func(s span) bool { return s.column == by.column }); {
+	case i >= 0:
+		n.held[i].low, n.held[i].high = max(n.held[i].low, by.low), min(n.held[i].high, by.high)
+	case n.count < len(n.held):
+		n.held[n.count] = by
+		n.count++
 	}
-	return spans
 }
 
 func (v Value) find(kind Kind, params Params, result Result) (int64, bool) {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
@@ -22,6 +23,13 @@ type hearing struct {
 	miss   *answers.Miss
 	read   *answers.Read // of the plan that missed
 	result answers.Result
+	values []byte // that result.Hidden points into
+}
+
+var hearings = sync.Pool{New: func() any { return new(hearing) }}
+
+func (h *hearing) restart() {
+	h.result.Answer, h.result.Rows = h.result.Answer[:0], 0
 }
 
 // isWhole reports whether a call runs its statement from start to end, so that the door sees every row.
@@ -84,7 +92,9 @@ func (s *Session) recall(c *call) bool {
 	}
 	answer, miss := p.known.Find(c.plan.Read, s.question(c))
 	if miss != nil {
-		c.hearing = &hearing{miss: miss, read: c.plan.Read}
+		c.hearing = hearings.Get().(*hearing)
+		c.hearing.miss, c.hearing.read = miss, c.plan.Read
+		c.hearing.restart()
 	}
 	if answer == nil {
 		return false
@@ -136,9 +146,13 @@ func (p *pipe) cutRow(c *call, body []byte) []byte {
 	}
 	if h := c.hearing; h != nil {
 		h.result.Rows++
-		h.result.Hidden = append(h.result.Hidden[:0], hidden...)
-		for i, value := range hidden {
-			h.result.Hidden[i] = slices.Clone(value)
+		h.result.Hidden, h.values = h.result.Hidden[:0], h.values[:0]
+		for _, value := range hidden {
+			if value != nil {
+				h.values = append(slices.Grow(h.values, 1), value...)
+				value = h.values[len(h.values)-len(value):]
+			}
+			h.result.Hidden = append(h.result.Hidden, value)
 		}
 	}
 	if c.plan.Mute {
@@ -152,6 +166,7 @@ func (p *pipe) cutRow(c *call, body []byte) []byte {
 func (c *call) keep() {
 	if h := c.hearing; h != nil && h.read == c.plan.Read {
 		h.miss.Keep(c, h.result)
+		hearings.Put(h)
 	}
 	c.hearing = nil
 }

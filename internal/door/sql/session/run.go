@@ -6,7 +6,6 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
-	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -86,7 +85,7 @@ func (s *Session) attempt(c *call) guard {
 	g := t.guard(c)
 	c.start = -1
 	if c.hearing != nil {
-		c.hearing.result = answers.Result{}
+		c.hearing.restart()
 	}
 	p.expect(reply{call: c, mark: true})
 	t.before(c)

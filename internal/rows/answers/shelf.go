@@ -1,0 +1,61 @@
+package answers
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+)
+
+// maxAge is how long a change to the server's own defaults, such as its time zone, may take to show.
+const maxAge = time.Minute
+
+// shelves hold the entries. Half of all reads put one, which a general cache made cost
+// as much as a hit saves: each write there wakes a goroutine to do its bookkeeping.
+type shelves struct {
+	each  [64]shelf
+	bytes int // that one generation of one shelf may hold
+}
+
+// A shelf has two generations. When the young one is full, the old one is dropped, but for what has been used since.
+type shelf struct {
+	mu         sync.Mutex
+	young, old map[uint64]*entry
+	bytes      int // of young
+}
+
+func (s *shelves) find(question *Question, within scope) (*shelf, uint64) {
+	return &s.each[int(question[8])%len(s.each)], binary.LittleEndian.Uint64(question[:]) + uint64(within)
+}
+
+// get returns nil if there is no such entry.
+func (s *shelves) get(question *Question, within scope) *entry {
+	sh, key := s.find(question, within)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	e, young := sh.young[key]
+	if !young {
+		e = sh.old[key]
+	}
+	if e == nil || e.question != *question || time.Since(e.given) > maxAge {
+		return nil
+	}
+	if !young {
+		sh.put(key, e, s.bytes)
+	}
+	return e
+}
+
+func (s *shelves) put(within scope, e *entry) {
+	sh, key := s.find(&e.question, within)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.put(key, e, s.bytes)
+}
+
+func (sh *shelf) put(key uint64, e *entry, limit int) {
+	if sh.young == nil || sh.bytes > limit {
+		sh.old, sh.young, sh.bytes = sh.young, make(map[uint64]*entry, len(sh.young)), 0
+	}
+	sh.young[key] = e
+	sh.bytes += e.bytes()
+}

@@ -1,0 +1,371 @@
+package branching_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/test/cluster"
+)
+
+// A door repeats answers that it has kept. These tests hold each to what PostgreSQL says at that moment.
+
+// In these statements, @ is the test's schema and each $n a small number.
+const shopTables = `CREATE SCHEMA @;
+	CREATE TABLE @.people (id int PRIMARY KEY, mail text UNIQUE, tag uuid, score int);
+	CREATE INDEX ON @.people (tag);
+	CREATE TABLE @.orders (id bigint PRIMARY KEY, person int, total int);
+	CREATE INDEX ON @.orders (person);
+	CREATE TABLE @.lines (o bigint REFERENCES @.orders ON DELETE CASCADE, n smallint, amount int, PRIMARY KEY (o, n));
+	CREATE TABLE @.bells (id int PRIMARY KEY);
+	CREATE FUNCTION @.bump(int) RETURNS int LANGUAGE sql AS 'UPDATE @.people SET score = score + 1 WHERE id = $1 RETURNING id';
+	CREATE FUNCTION @.sly(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN @.bump($1); END';
+	CREATE FUNCTION @.ring() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM @.bump(NEW.id); RETURN NULL; END';
+	CREATE TRIGGER ring BEFORE INSERT ON @.bells FOR EACH ROW EXECUTE FUNCTION @.ring();
+	CREATE TABLE @.chimes (id int PRIMARY KEY, rung int DEFAULT @.bump(2));
+	INSERT INTO @.people SELECT n, n, md5(n::text)::uuid, 0 FROM generate_series(0, 5) n;
+	INSERT INTO @.orders SELECT n, n / 2, n FROM generate_series(0, 7) n WHERE n <> 3;
+	INSERT INTO @.lines SELECT id, n, n FROM @.orders, generate_series(0, 1) n`
+
+var shopReads = []string{
+	`SELECT * FROM @.people WHERE id = $1`,
+	`SELECT id, score FROM @.people WHERE mail = '$1'`,
+	`SELECT id FROM @.people WHERE tag = 'C4CA4238-A0B9-2382-0DCC-509A6F75849B' ORDER BY id`,
+	`SELECT total FROM @.orders WHERE $1 = id AND total < 50`,
+	`SELECT * FROM @.orders WHERE person = $1 ORDER BY id`,
+	`SELECT total FROM @.orders WHERE id >= $1 ORDER BY id LIMIT 2`,
+	`SELECT total FROM @.orders WHERE $1 > id ORDER BY id DESC LIMIT 2 OFFSET 1`,
+	`SELECT total AS id FROM @.orders o WHERE o.id >= $1 ORDER BY id, o.id LIMIT 2`,
+	`SELECT id FROM @.orders ORDER BY person DESC, id LIMIT 2`,
+	`SELECT id FROM @.orders WHERE id = $1 OR person = 1 ORDER BY 1`,
+	`SELECT amount FROM @.lines WHERE o = $1 AND n = 1`,
+	`SELECT count(*), sum(amount) FROM @.lines WHERE o = $1`,
+	`SELECT l.amount, p.score FROM @.orders o JOIN @.people p ON p.id = o.person JOIN @.lines l ON l.o = o.id WHERE o.id = $1 ORDER BY l.n`,
+	`SELECT o.total, p.mail FROM @.orders o LEFT JOIN @.people p ON p.id = o.person AND p.score < 50 WHERE o.id = $1`,
+	`SELECT o.id FROM @.orders o LEFT JOIN @.lines l ON l.o = o.id WHERE o.person = $1 AND l.o IS NULL ORDER BY o.id`,
+	`SELECT o.id, p.score FROM @.orders o JOIN @.people p ON p.id = o.id WHERE o.person = $1 ORDER BY o.id`,
+}
+
+// The door hears of each row that these write.
+var plainWrites = []string{
+	`UPDATE @.people SET score = $2 * 13 WHERE id = $1`,
+	`UPDATE @.people SET mail = '$2' WHERE id = $1`,
+	`UPDATE @.people SET tag = md5('$2')::uuid WHERE id = $1 RETURNING score`,
+	`DELETE FROM @.people WHERE id = $1`,
+	`INSERT INTO @.people VALUES ($1, '$2', NULL, 0) ON CONFLICT DO NOTHING`,
+	`INSERT INTO @.orders VALUES ($1, nullif($2, 7), 1)`,
+	`UPDATE @.orders SET total = total + 17 WHERE id IN ($1, $2)`,
+	`UPDATE @.orders SET person = nullif($2, 7) WHERE id = $1`,
+	`UPDATE @.orders SET id = $2 WHERE id = $1`,
+	`INSERT INTO @.lines VALUES ($1, 1, $2)`,
+	`DELETE FROM @.lines WHERE o = $1 AND n IN (0, 1)`,
+}
+
+var slyWrites = []string{
+	`DELETE FROM @.orders WHERE id = $1`,
+	`UPDATE @.orders SET total = $2 WHERE person = $1`,
+	`INSERT INTO @.people VALUES ($1, NULL, NULL, $2) ON CONFLICT (id) DO UPDATE SET score = excluded.score`,
+	`INSERT INTO @.bells VALUES ($1)`,
+	`INSERT INTO @.chimes VALUES ($1) ON CONFLICT DO NOTHING`,
+	`UPDATE @.lines SET amount = @.bump($2) WHERE o = $1 AND n = 0`,
+	`SELECT @.sly($1)`,
+	`WITH gone AS (DELETE FROM @.lines WHERE o = $1) SELECT 1`,
+	`DO 'BEGIN UPDATE @.people SET score = 5; END'`,
+}
+
+// shop is one branch, with two connections to its own node, and one to another.
+type shop struct {
+	client.Branch
+	conns [3]*pgx.Conn
+}
+
+type shopping struct {
+	*testing.T
+	random *rand.Rand
+	schema string
+	shops  []*shop // main first
+}
+
+func (m *shopping) open(b client.Branch) {
+	via := byAddress(b)
+	m.shops = append(m.shops, &shop{b, [3]*pgx.Conn{cluster.SQL(m, via[0]), cluster.SQL(m, via[0]), cluster.SQL(m, via[1])}})
+}
+
+// byAddress returns a branch by way of each node in turn.
+func byAddress(b client.Branch) (via []client.Branch) {
+	for _, node := range shared.Plan.Nodes {
+		via = append(via, b.Via(slices.Index(b.Doors.SQL, node.SQL)))
+	}
+	return via
+}
+
+var quotedParam = regexp.MustCompile(`'\$\d'`)
+
+// pick returns a statement with its values, which are in the text or else parameters.
+func (m *shopping) pick(from []string) (sql string, args []any) {
+	sql = strings.ReplaceAll(from[m.random.IntN(len(from))], "@", m.schema)
+	literal := m.random.IntN(3) == 0 || quotedParam.MatchString(sql)
+	for n := 1; strings.Contains(sql, fmt.Sprint("$", n)); n++ {
+		value := m.random.IntN(8)
+		if literal {
+			sql = strings.ReplaceAll(sql, fmt.Sprint("$", n), strconv.Itoa(value))
+		} else {
+			args = append(args, value)
+		}
+	}
+	if literal {
+		args = []any{pgx.QueryExecModeSimpleProtocol}
+	}
+	return sql, args
+}
+
+func (m *shopping) query(conn *pgx.Conn, sql string, args []any) [][]any {
+	rows, _ := conn.Query(m.Context(), sql, args...)
+	all, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
+	require.NoError(m, err, sql)
+	return all
+}
+
+// read compares an answer with that of the same query in a form that is never kept.
+func (m *shopping) read(s *shop, conn *pgx.Conn) {
+	sql, args := m.pick(shopReads)
+	got, want := m.query(conn, sql, args), m.query(conn, "WITH asked AS (SELECT) "+sql, args)
+	require.Equal(m, want, got, "%s: %s %v", s.Name, sql, args)
+}
+
+func (m *shopping) write(conn *pgx.Conn, from []string) {
+	sql, args := m.pick(from)
+	if _, err := conn.Exec(m.Context(), sql, args...); err != nil {
+		var refusal *pgconn.PgError
+		require.ErrorAs(m, err, &refusal)
+		require.Contains(m, []string{"23", "25"}, refusal.Code[:2], "%s: %v", sql, err)
+	}
+}
+
+func (m *shopping) exec(conn *pgx.Conn, sql string) {
+	_, err := conn.Exec(m.Context(), strings.ReplaceAll(sql, "@", m.schema))
+	require.NoError(m, err, sql)
+}
+
+// transact reads from inside and outside a transaction, before and after it writes.
+func (m *shopping) transact(s *shop) {
+	m.exec(s.conns[0], []string{"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"}[m.random.IntN(2)])
+	for i := range 24 {
+		if i == 6 {
+			m.write(s.conns[1], plainWrites)
+		}
+		if i == 18 {
+			m.exec(s.conns[0], "SAVEPOINT s")
+			sql, args := m.pick(plainWrites)
+			if _, err := s.conns[0].Exec(m.Context(), sql, args...); err != nil {
+				m.exec(s.conns[0], "ROLLBACK TO s")
+			}
+		}
+		m.read(s, s.conns[i%2])
+	}
+	m.exec(s.conns[0], []string{"COMMIT", "ROLLBACK"}[m.random.IntN(2)])
+}
+
+func (m *shopping) step() {
+	at := 1 + m.random.IntN(len(m.shops)-1)
+	s := m.shops[at]
+	switch n := m.random.IntN(100); {
+	case n < 14:
+		m.write(m.shops[0].conns[0], plainWrites)
+	case n < 22:
+		m.open(shared.Fork(m, branch.MainName))
+	case n < 26:
+		forks, err := shared.Client.Branches(m.Context(), api.ForkRequest{From: s.Name, Count: 2})
+		require.NoError(m, err)
+		for _, fork := range forks {
+			m.open(fork)
+		}
+	case n < 28:
+		m.write(s.conns[2], plainWrites)
+	case n < 31:
+		_, err := shared.Client.Merge(m.Context(), api.MergeRequest{Branch: s.Name})
+		require.NoError(m, err)
+	case n < 38:
+		m.write(s.conns[0], slyWrites)
+	case n < 44:
+		m.transact(s)
+	default:
+		m.write(s.conns[m.random.IntN(2)], plainWrites)
+	}
+	for len(m.shops) > 6 {
+		m.discard(1 + m.random.IntN(2))
+	}
+	for range 60 {
+		s := m.shops[1+m.random.IntN(len(m.shops)-1)]
+		m.read(s, s.conns[m.random.IntN(9)/4])
+	}
+}
+
+func (m *shopping) discard(at int) {
+	s := m.shops[at]
+	m.shops = slices.Delete(m.shops, at, at+1)
+	require.NoError(m, shared.Client.Discard(m.Context(), api.DiscardRequest{Branches: []string{s.Name}}))
+	for _, conn := range s.conns {
+		sql, args := m.pick(shopReads)
+		_, err := conn.Exec(m.Context(), sql, args...)
+		require.Error(m, err, "a discarded branch has answered")
+	}
+}
+
+func TestKeptAnswersMatchPostgreSQL(t *testing.T) {
+	before := recalled(t)
+	for seed := range uint64(2) {
+		m := &shopping{T: t, random: rand.New(rand.NewPCG(seed, 0)), schema: fmt.Sprint("shop", areas.Add(1))}
+		m.open(shared.Branch(t, branch.MainName))
+		m.exec(m.shops[0].conns[0], shopTables)
+		m.open(shared.Fork(t, branch.MainName))
+		for range 120 {
+			m.step()
+		}
+		for len(m.shops) > 1 {
+			m.discard(1)
+		}
+	}
+	require.Greater(t, recalled(t)-before, 500, "too few answers were kept for the test to mean anything")
+}
+
+// recalled counts the reads that the nodes have answered by themselves.
+func recalled(t *testing.T) (total int) {
+	for _, node := range shared.Plan.Nodes {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+node.Control+"/metrics", nil)
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+shared.Plan.Token)
+		reply, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(reply.Body)
+		require.NoError(t, err)
+		require.NoError(t, reply.Body.Close())
+		found := regexp.MustCompile(`(?m)^tine_sql_recalled_total (\d+)`).FindSubmatch(body)
+		require.NotNil(t, found)
+		count, _ := strconv.Atoi(string(found[1]))
+		total += count
+	}
+	return total
+}
+
+// warm reads a row until the door has kept the answer.
+func warm(t *testing.T, conn *pgx.Conn, sql, want string) {
+	require.Eventually(t, func() bool {
+		before := recalled(t)
+		var got string
+		return assert.NoError(t, conn.QueryRow(context.Background(), sql).Scan(&got)) && assert.Equal(t, want, got) && recalled(t) > before
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestKeptAnswerEndsWithAnyWrite(t *testing.T) {
+	const change = "UPDATE %s SET v = 'new' WHERE k = 'k'"
+	for name, write := range map[string]func(s *site, elsewhere client.Branch){
+		"another node": func(s *site, elsewhere client.Branch) { open(s.t, s.area, elsewhere).exec(change) },
+		"a merge": func(s *site, _ client.Branch) {
+			child := s.fork()
+			child.exec(change)
+			child.mustLand(s)
+		},
+		"a new schema": func(s *site, _ client.Branch) {
+			open(s.t, s.area, s.Branch).exec("ALTER TABLE %s ALTER v TYPE text USING 'new'")
+		},
+		"a session that is gone": func(s *site, _ client.Branch) {
+			other := open(s.t, s.area, s.Branch)
+			other.exec("WITH changed AS (" + change + ") SELECT")
+			require.NoError(s.t, other.sql.Close(s.t.Context()))
+		},
+		"a copy": func(s *site, _ client.Branch) {
+			s.exec("TRUNCATE %s")
+			_, err := s.sql.CopyFrom(s.t.Context(), pgx.Identifier{s.area}, []string{"k", "v"}, pgx.CopyFromRows([][]any{{"k", "new"}}))
+			require.NoError(s.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			main := newSite(t)
+			main.put(place{branch.Rows, "k"}, "old")
+			via, sibling := byAddress(shared.Fork(t, branch.MainName)), byAddress(shared.Fork(t, branch.MainName))
+			s, sql := open(t, main.area, via[0]), "SELECT v FROM "+main.area+" WHERE k = 'k'"
+			warm(t, s.sql, sql, "old")
+			write(s, via[1])
+			for range 100 {
+				var got string
+				require.NoError(t, s.sql.QueryRow(t.Context(), sql).Scan(&got))
+				require.Equal(t, "new", got)
+			}
+			warm(t, cluster.SQL(t, sibling[0]), sql, "old")
+		})
+	}
+}
+
+func TestPausedNodeForgetsItsAnswers(t *testing.T) {
+	main := newSite(t)
+	main.put(place{branch.Rows, "k"}, "old")
+	sql := "SELECT v FROM " + main.area + " WHERE k = 'k'"
+	for i, node := range []string{"node1", "node2", "node3"} {
+		via := byAddress(shared.Fork(t, branch.MainName))
+		reader := cluster.SQL(t, via[i])
+		writer := open(t, main.area, via[(i+1)%3])
+		warm(t, reader, sql, "old")
+		resume := shared.Pause(t, node)
+		writer.exec("UPDATE %s SET v = 'new' WHERE k = 'k'")
+		answer := reader.PgConn().Exec(t.Context(), sql) // which is waiting when the node wakes
+		resume()
+		results, err := answer.ReadAll()
+		require.NoError(t, err)
+		require.Equal(t, "new", string(results[0].Rows[0][0]))
+	}
+}
+
+// No reader on any node may see less than a write that has been acknowledged, or that another reader has seen.
+func TestKeptAnswersRaceWrites(t *testing.T) {
+	main := newSite(t)
+	main.put(place{branch.Rows, "k"}, "")
+	via, sibling := byAddress(shared.Fork(t, branch.MainName)), byAddress(shared.Fork(t, branch.MainName))
+	var known, reads atomic.Int64
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for i, b := range []client.Branch{via[0], via[0], via[0], via[1], sibling[0]} {
+		conn := cluster.SQL(t, b)
+		readers.Go(func() {
+			for !done.Load() {
+				least, got := known.Load(), int64(0)
+				assert.NoError(t, conn.QueryRow(t.Context(), "SELECT length(v) FROM "+main.area+" WHERE k = $1", "k").Scan(&got))
+				reads.Add(1)
+				if i == 4 {
+					assert.Zero(t, got, "a sibling's write")
+				} else if assert.GreaterOrEqual(t, got, least) {
+					known.CompareAndSwap(least, got)
+				}
+			}
+		})
+	}
+	writers := []*site{open(t, main.area, via[0]), open(t, main.area, via[2])}
+	for n := int64(1); n <= 120 && !t.Failed(); n++ {
+		writers[n/110].exec("UPDATE %s SET v = $1 WHERE k = 'k'", strings.Repeat("v", int(n)))
+		known.Store(n)
+		for until := reads.Load() + 20; reads.Load() < until; {
+			runtime.Gosched()
+		}
+	}
+	done.Store(true)
+	readers.Wait()
+}
