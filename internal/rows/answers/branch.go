@@ -41,6 +41,8 @@ type Branch struct {
 	tables   map[int64]*written
 	patience int
 	askAfter time.Time
+
+	misguessed int // see MayBeMains
 }
 
 // written is what is known of one table.

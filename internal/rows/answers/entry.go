@@ -1,7 +1,6 @@
 package answers
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -29,14 +28,6 @@ type entry struct {
 	given    time.Time
 }
 
-type need struct {
-	at    moment
-	held  [2]span // which spares the collector a pointer
-	count int
-}
-
-func (n *need) spans() []span { return n.held[:n.count] }
-
 func (e *entry) bytes() int { return 160 + cap(e.answer) + 80*len(e.needs) }
 
 // A Miss is leave to keep the answer to a question, which PostgreSQL is asked next.
@@ -45,6 +36,7 @@ type Miss struct {
 	read     *Read
 	question Question
 	epoch    epoch
+	touched  bool // an answer was found, and branches have written what it needs
 }
 
 // Find returns the answer to a question, which must not be changed. If it has none, it may return a Miss.
@@ -52,44 +44,65 @@ func (b *Branch) Find(read *Read, question Question) ([]byte, *Miss) {
 	b.mu.Lock()
 	known, at := b.knows(read), b.epoch
 	var found *entry
+	var touched bool
 	if known {
-		found = b.search(read, question)
+		found, touched = b.search(read, &question)
 	}
 	b.mu.Unlock()
 	switch {
 	case !known:
 		return nil, nil
 	case found == nil:
-		return nil, &Miss{b, read, question, at}
+		return nil, &Miss{b, read, question, at, touched}
 	case b.alone(): // and so it has been all along
 		return found.answer, nil
 	}
 	return nil, nil
 }
 
-func (b *Branch) search(read *Read, question Question) *entry {
-	for _, within := range [...]scope{anyBranch, b.family, b.own} {
-		e := b.cache.entries.get(&question, within)
-		if e != nil && b.holds(read, e, within) {
-			return e
+func (b *Branch) search(read *Read, question *Question) (_ *entry, touched bool) {
+	entries := &b.cache.entries
+	if e := entries.get(question, anyBranch); e != nil {
+		touched = b.wrote(read, e.needs, always) || b.ancestorsWrote(read, e.needs)
+		if !touched && b.mainAgrees(read, e.needs) {
+			return e, false
 		}
 	}
-	return nil
+	if e := entries.get(question, b.family); e != nil && !b.wrote(read, e.needs, always) {
+		return e, false
+	}
+	if e := entries.get(question, b.own); e != nil && !b.wrote(read, e.needs, period{e.epoch, always.through}) {
+		return e, false
+	}
+	return nil, touched
 }
 
-// holds reports whether an entry of some scope is true of the branch as it is now.
-func (b *Branch) holds(read *Read, e *entry, within scope) bool {
-	own := always
-	if within == b.own {
-		own.after = e.epoch
-	}
-	for i := range e.needs {
-		n := &e.needs[i]
-		t := b.tables[read.Sources[i].Table.ID]
-		if t.marks.touch(n.spans(), own) {
-			return false
+// table may be used once the branch knows a Read, and for as long as its epoch stays the same.
+func (b *Branch) table(read *Read, source int) *written {
+	return b.tables[read.Sources[source].Table.ID]
+}
+
+func (b *Branch) wrote(read *Read, needs []need, during period) bool {
+	for i := range needs {
+		if b.table(read, i).marks.touch(needs[i].spans(), during) {
+			return true
 		}
-		if from := t.inherited; within == anyBranch && (from.marks.touch(n.spans(), always) || !from.chain.agrees(n.spans(), n.at, from.at)) {
+	}
+	return false
+}
+
+func (b *Branch) ancestorsWrote(read *Read, needs []need) bool {
+	for i := range needs {
+		if b.table(read, i).inherited.marks.touch(needs[i].spans(), always) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Branch) mainAgrees(read *Read, needs []need) bool {
+	for i := range needs {
+		if from := b.table(read, i).inherited; !from.chain.agrees(needs[i].spans(), needs[i].at, from.at) {
 			return false
 		}
 	}
@@ -103,38 +116,83 @@ type Result struct {
 	Hidden [][]byte // of the last row
 }
 
-// Keep offers the answer to as many branches as it could be true of.
+// Keep offers the branch's answer to as many branches as it could be true of.
 func (m *Miss) Keep(params Params, result Result) {
+	b := m.branch
+	m.withEntry(params, result, func(e *entry) {
+		switch {
+		case b.wrote(m.read, e.needs, always):
+			b.cache.entries.put(b.own, e)
+		case b.ancestorsWrote(m.read, e.needs):
+			b.cache.entries.put(b.family, e)
+		default:
+			b.share(e, true)
+		}
+	})
+}
+
+// MayBeMains guesses whether the branch's answer is the one that main had at its cut.
+func (m *Miss) MayBeMains(params Params) bool {
+	b := m.branch
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if m.touched || b.epoch != m.epoch || b.misguessed > maxMisguessed {
+		return false
+	}
+	for i, source := range m.read.Sources {
+		t := b.table(m.read, i)
+		if n, ok := source.likelyNeed(params); ok && (t.marks.touch(n.spans(), always) || t.inherited.marks.touch(n.spans(), always)) {
+			return false
+		}
+	}
+	return true
+}
+
+// A branch stops guessing once it has been wrong more than one time in guessOdds, by some margin.
+const guessOdds, maxMisguessed = 4, 64
+
+// KeepMains takes the answer that main had at the branch's cut, and reports whether it is the branch's too.
+func (m *Miss) KeepMains(params Params, result Result) (same bool) {
+	b := m.branch
+	m.withEntry(params, result, func(e *entry) {
+		same = !b.wrote(m.read, e.needs, always) && !b.ancestorsWrote(m.read, e.needs)
+		b.share(e, same)
+		b.misguessed = max(b.misguessed-1, 0)
+		if !same {
+			b.misguessed += guessOdds
+		}
+	})
+	return same
+}
+
+// withEntry calls keep, with the lock held, if the branch is live and nobody has written to it since the Miss.
+func (m *Miss) withEntry(params Params, result Result, keep func(*entry)) {
 	b := m.branch
 	if !b.alone() {
 		return
 	}
 	e := &entry{question: m.question, answer: slices.Clone(result.Answer), needs: make([]need, len(m.read.Sources)), epoch: m.epoch, given: time.Now()}
-	for i, source := range m.read.Sources {
-		e.needs[i] = source.need(params, result)
-	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.epoch != m.epoch {
 		return
 	}
 	for i, source := range m.read.Sources {
-		e.needs[i].at = b.tables[source.Table.ID].inherited.at
+		e.needs[i] = source.need(params, result)
+		e.needs[i].at = b.table(m.read, i).inherited.at
 	}
+	keep(e)
+}
+
+// share takes an answer that main had at the branch's cut, which may be its family's too.
+func (b *Branch) share(e *entry, family bool) {
 	entries := &b.cache.entries
-	switch {
-	case b.holds(m.read, e, anyBranch):
-		other := entries.get(&m.question, anyBranch)
-		if other == nil || e.follows(other) {
-			entries.put(anyBranch, e)
-		}
-		if other != nil { // main keeps changing it, so it will be replaced again
-			entries.put(b.family, e)
-		}
-	case b.holds(m.read, e, b.family):
+	other := entries.get(&e.question, anyBranch)
+	if other == nil || e.follows(other) {
+		entries.put(anyBranch, e)
+	}
+	if other != nil && family { // main keeps changing it, so it will be replaced again
 		entries.put(b.family, e)
-	default:
-		entries.put(b.own, e)
 	}
 }
 
@@ -142,51 +200,4 @@ func (m *Miss) Keep(params Params, result Result) {
 func (e *entry) follows(other *entry) bool {
 	own, others := e.needs[0].at, other.needs[0].at
 	return own.chain != others.chain || own.epoch >= others.epoch
-}
-
-// need leaves out the bounds that it cannot work out.
-func (s Source) need(params Params, result Result) (n need) {
-	for _, bound := range s.Bounds {
-		kind := s.Table.Kinds[bound.Column]
-		low, hasLow := bound.Low.find(kind, params, result)
-		high, hasHigh := bound.High.find(kind, params, result)
-		if !hasLow {
-			low = math.MinInt64
-		}
-		if !hasHigh {
-			high = math.MaxInt64
-		}
-		if hasLow || hasHigh {
-			n.narrow(span{low, high, place(bound.Column)})
-		}
-	}
-	return n
-}
-
-// narrow keeps one span for each of the first few columns.
-func (n *need) narrow(by span) {
-	switch i := slices.IndexFunc(n.spans(), func(s span) bool { return s.column == by.column }); {
-	case i >= 0:
-		n.held[i].low, n.held[i].high = max(n.held[i].low, by.low), min(n.held[i].high, by.high)
-	case n.count < len(n.held):
-		n.held[n.count] = by
-		n.count++
-	}
-}
-
-func (v Value) find(kind Kind, params Params, result Result) (int64, bool) {
-	switch {
-	case v.Param > 0:
-		return kind.number(params.Param(v.Param))
-	case v.Hidden == 0:
-		return kind.number(v.Literal, false)
-	case result.Rows == 0:
-		return 0, false
-	case v.Limit != nil:
-		limit, ok := v.Limit.find(Integer, params, result)
-		if !ok || limit != int64(result.Rows) {
-			return 0, false
-		}
-	}
-	return kind.number(result.Hidden[v.Hidden-1], false)
 }

@@ -16,6 +16,8 @@ type Read struct {
 	Few    bool     // an index will find just a few rows
 	Order  *Order
 	Scan   Scan
+	// MainOnly leaves out all that branches have written, from a read with Key or Few. Lineage.Cut is then the only further parameter.
+	MainOnly bool
 
 	Searches []Search // for Few
 	Own      bool     // for Key: a last column, tine_place, says where the row is if it is the branch's own version
@@ -73,6 +75,9 @@ func (l Lineage) Args(generation string) []string {
 func (r Read) Source() source {
 	param := func(n int, kind string) string { return fmt.Sprintf("$%d::pg_catalog.%s", r.Params+n, kind) }
 	s := source{Sealed: true, Gate: "true", Branch: param(1, "int8"), Branches: param(2, "int8[]"), Snapshots: param(3, "pg_snapshot[]"), Cut: param(4, "pg_snapshot")}
+	if r.MainOnly {
+		s = source{Sealed: true, Gate: "true", Cut: param(1, "pg_snapshot")}
+	}
 	s.Horizon = "pg_catalog.pg_snapshot_xmin(" + s.Cut + ")"
 	s.Age = "tine_run.age_of(" + s.Horizon + ")"
 	if r.Key == nil { // a subquery costs more to set up, and is evaluated only once
@@ -98,6 +103,9 @@ func (r Read) Marked() string {
 func (r Read) Gate(tables ...*schema.Table) string {
 	s := r.Source()
 	locks := fmt.Sprintf("(%s OR tine_run.unsealed()) AND ", r.Marked())
+	if r.MainOnly {
+		return fmt.Sprintf("(SELECT %s(true OR %s IS NULL))", locks, s.Cut)
+	}
 	for _, t := range tables {
 		locks += fmt.Sprintf("(pg_catalog.pg_try_advisory_xact_lock_shared(tine_run.table_key(%[1]s, %[2]d, 1)) OR tine_run.join_readers(%[1]s, %[2]d)) AND ", s.Branch, t.ID)
 	}

@@ -34,7 +34,8 @@ type call struct {
 	limit    int
 	last     bool // a Sync follows
 
-	hearing *hearing // set while its answer may be kept
+	hearing  *hearing // set while its answer may be kept
+	mainOnly bool     // see tryMainOnly
 
 	opens     bool  // nothing precedes it in its transaction
 	indirect  bool  // its direct form has failed

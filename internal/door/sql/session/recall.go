@@ -166,15 +166,21 @@ func (p *pipe) cutRow(c *call, body []byte) []byte {
 func (c *call) keep() {
 	if h := c.hearing; h != nil && h.read == c.plan.Read {
 		h.miss.Keep(c, h.result)
-		hearings.Put(h)
 	}
-	c.hearing = nil
+	c.stopHearing()
+}
+
+func (c *call) stopHearing() {
+	if c.hearing != nil {
+		hearings.Put(c.hearing)
+		c.hearing = nil
+	}
 }
 
 // announce precedes each attempt at a call, and says what it may write.
 func (t *transaction) announce(c *call) {
 	p, plan := t.pipe, c.plan
-	writes := plan.Writes || plan.RunsCode || plan.Opaque || plan.Commits
+	writes := plan.Writes || plan.RunsCode || plan.Opaque || plan.Commits || plan.Tag == "LOCK TABLE" // which must hold reads up
 	if p.known == nil || !writes || c.values == nil && !c.execute || c.statement.Kind == sqltext.Notify {
 		return
 	}

@@ -61,32 +61,51 @@ func (s *Session) isShort(c *call) bool {
 func (s *Session) ride(c *call) (answered bool, lane clock.Instant) {
 	p, t := &s.pipe, s.tenant
 	r := &rider{tenant: t, client: p.client.Conn, call: c, key: s.planner.keyOf(c), settings: s.state.settings.encoded}
-	if r.barred() || r.size() > maxRiderBytes || !t.riding.CompareAndSwap(false, true) {
+	if r.barred() || r.size() > maxRiderBytes {
 		return false, 0
+	}
+	if !t.riding.CompareAndSwap(false, true) {
+		return p.goAlone(r), 0
 	}
 	defer t.riding.Store(false)
 	joined, lane := p.home.road.board(r)
 	switch {
 	case joined != nil:
 		<-joined.done
+		return r.answered, lane
 	case lane == 0 && p.acquire(): // before anybody waits for it
 		joined, lane = p.home.road.gather(r)
 		if len(joined.riders) > 1 {
 			p.lead(joined.riders)
 			close(joined.done)
+			return r.answered, lane
 		}
 	}
-	return r.answered, lane
+	return p.goAlone(r), lane
+}
+
+// goAlone runs a rider that has found no company, if it is no call of the client's and so has no other way to run.
+func (p *pipe) goAlone(r *rider) bool {
+	if r.call.mainOnly && p.acquire() {
+		p.lead([]*rider{r})
+	}
+	return r.answered
 }
 
 // lead runs the riders whose statements the backend has ready, and gives the backend up.
 func (p *pipe) lead(riders []*rider) {
 	b := p.backend
-	b.AllowCancel(nil)
-	p.own(riderTimeSQL)
+	if len(riders) > 1 {
+		b.AllowCancel(nil)
+		p.own(riderTimeSQL)
+	}
+	var unprepared []*rider
 	for _, r := range riders {
 		c, st := r.call, r.call.statement
 		prepared := b.Find(r.key)
+		if prepared == nil && c.mainOnly {
+			unprepared = append(unprepared, r)
+		}
 		if prepared == nil || st.alias != "" && !prepared.Matches(st.origin) {
 			continue
 		}
@@ -96,6 +115,11 @@ func (p *pipe) lead(riders []*rider) {
 		}
 		b.Begin('E').String("").Int32(maxRiderRows).End()
 		p.expect(reply{to: 'E', rider: r})
+	}
+	for _, r := range unprepared { // for the next time
+		if b.Find(r.key) == nil {
+			p.parseNamed(r.key, r.call)
+		}
 	}
 	p.finish()
 	if !p.ended() {

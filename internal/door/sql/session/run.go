@@ -27,7 +27,10 @@ func (s *Session) run(c *call) {
 		return
 	}
 	p.lease.Reading = s.isShort(c)
-	if p.lease.Reading {
+	if p.lease.Reading && s.tryMainOnly(c) {
+		return
+	}
+	if p.lease.Reading && s.isShort(c) {
 		answered, lane := s.ride(c)
 		defer p.home.road.vacate(lane)
 		if answered {

@@ -47,6 +47,9 @@ func (s *Statement) settleWatch() {
 		return
 	}
 	s.Read.ID = sha256.Sum256([]byte(s.SQL))
+	if s.Short && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
+		s.mainOnly = &mainOnly{text: s.original}
+	}
 }
 
 // footprint returns nil for a statement that may write to more than one table.

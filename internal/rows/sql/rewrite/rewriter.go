@@ -174,8 +174,9 @@ type Statement struct {
 	Read  *answers.Read
 	Write *answers.Write
 	// Hidden is the number of results, after the client's, that are for those two. Mute says that the client asked for none.
-	Hidden int
-	Mute   bool
+	Hidden   int
+	Mute     bool
+	mainOnly *mainOnly // if it has such a form
 
 	NeedsContext bool
 	Scans        bool // it should be bound between two runs of ScansSQL

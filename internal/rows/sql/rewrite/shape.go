@@ -53,7 +53,7 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 	t.ctes = nil
 
 	reads := map[*pg.Node]views.Read{}
-	gate := views.Read{Params: params, Mark: t.mark()}
+	gate := views.Read{Params: params, Mark: t.mark(), MainOnly: t.mainOnly}
 	var notes []*pg.Node
 	var tables []*schema.Table
 	for i, src := range sources {
@@ -61,7 +61,7 @@ func (t *Translation) shape(statement *pg.Node) (finish func()) {
 			continue
 		}
 		pinned := src.pinned(sources, i)
-		read := views.Read{Params: params, Key: src.key(pinned)}
+		read := views.Read{Params: params, Key: src.key(pinned), MainOnly: t.mainOnly}
 		src.few = read.Key != nil || src.indexed(pinned)
 		if read.Key == nil {
 			read.Searches = t.searches(src, s.WhereClause)

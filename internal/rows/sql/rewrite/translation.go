@@ -33,6 +33,7 @@ type Translation struct {
 	noArgs       bool
 	serializable bool
 	watched      bool     // see Scope.Watched
+	mainOnly     bool     // see main_only.go
 	given        paramSet // the optional parameters that are not NULL
 
 	// Where the statement stands.

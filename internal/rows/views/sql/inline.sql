@@ -1,7 +1,7 @@
 {{/* Queries that the rewriter puts in place of a keyed table. They take the
 lineage as parameters, so they need no token, and each suits one shape of
 statement. A short statement's cost is mostly the setting up of its scans, so
-each form has as few as it can. */}}
+each form has as few as it can. With MainOnly, the versions are locked but never scanned. */}}
 
 {{/* These show every branch's versions, so only a sealed statement can be planned over them. See seal.go. */}}
 {{define "sealed live"}}{{template "sealed" .With (printf "%s r" .Live)}}{{end}}
@@ -22,7 +22,7 @@ function, which costs nothing until it is called. */}}
 {{define "point"}}{{$c := .Arg.Source}}{{$key := .Arg.Matches .Keys}}
 SELECT {{list .All "@field AS @name"}} {{if .Arg.Own}}, tine_place{{end}} FROM (
     (SELECT r.tine_deleted {{if .Arg.Own}}, CASE WHEN r.tine_branch = {{$c.Branch}} THEN r.tine_place END AS tine_place{{end}} {{each .All ", @version AS @field"}} FROM {{.Need "sealed versions"}} r
-     WHERE {{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1)
+     WHERE {{if .Arg.MainOnly}}false{{else}}{{$key}} AND {{$c.Sees "r"}} ORDER BY r.tine_branch DESC LIMIT 1{{end}})
 {{- if not .Private}}
     UNION ALL
     SELECT false {{if .Arg.Own}}, NULL{{end}}{{with .Recorded}}, {{.}}{{end}} FROM {{.Need "sealed history"}} r WHERE {{$key}} AND {{$c.Kept "r"}} AND NOT r.tine_absent
@@ -60,10 +60,12 @@ NOT {{$u}}.tine_deleted AND CASE {{$u}}.tine_layer
         OR NOT {{.Need "changed"}}({{.Arg.Key .Keys "" ", "}}, {{$c.Cut}}){{end}}
     WHEN 1 THEN ({{$c.Kept $u}}){{with .Arg.Order}}{{if not .Column.Equal}} IS TRUE{{end}}{{end}}{{/* or a bitmap of all that main has changed is made */}}
 {{- end}}
+{{- if .Arg.MainOnly}} ELSE false END{{else}}
     WHEN 2 THEN {{$c.Sees $u}} END
 AND ({{$u}}.tine_branch = {{$c.Branch}} OR NOT EXISTS (
     SELECT FROM {{.Need "sealed versions"}} tine_s
     WHERE {{.Arg.Key .Keys "tine_s.@field @equal " " AND "}} AND {{$c.Sees "tine_s"}} AND tine_s.tine_branch > {{$u}}.tine_branch))
+{{- end}}
 {{end}}
 
 {{/* The same for a write by key. It goes straight to the nearest version, past any that the branch has closed. */}}
@@ -108,7 +110,9 @@ WITH tine_first AS MATERIALIZED (
     {{- $unchanged := printf "(%s OR NOT %s(%s, %s))" ($c.Old "r") (.Need "changed") (list .Keys "r.@field") $c.Cut}}
         SELECT {{list .All "@main AS @name"}}, {{$unchanged}} AS tine_unchanged FROM {{.Need "sealed live"}} r
         WHERE {{with $o.Compared}}({{$c.Old "r"}} OR {{$.Need "alike" .}}({{list $.Keys "r.@field"}}, {{$c.Cut}} {{each . ", r.@field"}})){{else}}{{$unchanged}}{{end}}
+{{- if not .Arg.MainOnly}}
           AND NOT EXISTS (SELECT FROM {{.Need "sealed versions"}} s WHERE {{all .Keys "s.@field @equal r.@field"}} AND {{$c.Sees "s"}} OFFSET 0)
+{{- end}}
     ) {{$o.Alias}} WHERE {{$o.Where}} ORDER BY {{$o.By}} LIMIT {{$o.Count}}
 )
 SELECT {{list .All "@name"}} FROM tine_first WHERE tine_unchanged
