@@ -16,11 +16,13 @@ const (
 	// A table's marks are loaded once it has been read so often: at first, and after they have been forgotten.
 	firstPatience, laterPatience = 2, 16
 	loadTimeout                  = 5 * time.Second
-	// maxOwnMarks bounds what is kept of one table in one branch.
-	maxOwnMarks = 3 * maxLoaded
+	// maxOwnMarks bounds what is kept of one table in one branch, and fewMarks does so once the cache is out of room.
+	maxOwnMarks, fewMarks = 3 * maxLoaded, 256
 	// A read waits askTimeout to hear who writes its branch. After a failure, none asks for askAgainAfter.
 	askTimeout, askAgainAfter = 100 * time.Millisecond, time.Second
 )
+
+var errNoRoom = errors.New("no room for more marks")
 
 // A Branch is what one door knows of a branch's own writes. Its sessions share it.
 //
@@ -52,6 +54,7 @@ type written struct {
 	reads     int // since a load last failed
 	loading   bool
 	rows      int // that the load found
+	bytes     int // see weigh
 }
 
 // Claim must succeed before the door runs anything that may write to the branch.
@@ -106,6 +109,7 @@ func (b *Branch) forget(table int64) {
 	if t := b.tables[table]; t != nil {
 		b.patience = max(b.patience, laterPatience, t.rows) // so that a load costs less than the reads that lead to it
 		b.own = b.cache.newScope()
+		b.cache.room.Add(int64(t.bytes))
 		delete(b.tables, table)
 	}
 }
@@ -127,8 +131,21 @@ func (b *Branch) Wrote(w *Write, hidden [][]byte) {
 			t.marks = t.marks.with(w.Table.mark(column, value, b.epoch))
 		}
 	}
-	if len(t.marks) > maxOwnMarks {
+	b.weigh(t)
+}
+
+// weigh charges a table's marks to the cache, and makes one mark of them if they are too many.
+func (b *Branch) weigh(t *written) {
+	if len(t.marks) > maxOwnMarks || len(t.marks) > fewMarks && b.cache.room.Load() < 0 {
 		t.marks = unknown(b.epoch)
+	}
+	bytes := markBytes * cap(t.marks)
+	if t.inherited != nil { // which it keeps from being freed
+		bytes += markBytes * cap(t.inherited.marks)
+	}
+	if bytes != t.bytes {
+		b.cache.room.Add(int64(t.bytes - bytes))
+		t.bytes = bytes
 	}
 }
 
@@ -223,6 +240,12 @@ func (b *Branch) load(table *Table, t *written) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t.loading, t.reads, b.hopeless = false, 0, b.hopeless || unsound
+	if b.tables[table.ID] != t {
+		return
+	}
+	if err == nil && len(inherited.marks) > fewMarks && c.room.Load() < 0 {
+		err = errNoRoom
+	}
 	if err != nil {
 		slog.Debug("answers are not kept for now", "branch", view.Branch, "error", err)
 		b.patience = min(2*max(b.patience, laterPatience), maxLoaded)
@@ -232,4 +255,5 @@ func (b *Branch) load(table *Table, t *written) {
 		own = own.with(gathered)
 	}
 	t.inherited, t.marks, t.rows = inherited, own, rows
+	b.weigh(t)
 }

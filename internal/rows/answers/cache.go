@@ -7,6 +7,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -32,6 +33,8 @@ type Cache struct {
 	writer  branch.RowWriter
 	serial  atomic.Uint64 // names chains and scopes
 	loads   chan struct{}
+	room    atomic.Int64 // for the marks that branches hold, in bytes
+	started atomic.Int64 // when the server did
 
 	entries      shelves
 	chains       *otter.Cache[tableKey, *chain]
@@ -47,7 +50,7 @@ type Cache struct {
 func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int64) *Cache {
 	var random [8]byte
 	_, _ = rand.Read(random[:])
-	share := uint64(bytes / 8)
+	share := uint64(bytes / 16)
 	c := &Cache{
 		ctx: ctx, store: store, writers: writers, writer: branch.RowWriter(binary.BigEndian.Uint64(random[:]) | 2),
 		loads: make(chan struct{}, maxLoads), branches: map[branch.ID]*Branch{}, doubted: map[branch.ID]branch.Access{},
@@ -59,7 +62,8 @@ func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int6
 		}),
 		families: otter.Must(&otter.Options[family, scope]{MaximumSize: 1 << 14}),
 	}
-	c.entries.bytes = int(6*share) / 2 / len(c.entries.each)
+	c.entries.bytes = int(10*share) / 2 / len(c.entries.each)
+	c.room.Store(int64(4 * share))
 	return c
 }
 
@@ -87,6 +91,7 @@ func (b *Branch) Close() {
 	b.sessions--
 	if b.sessions == 0 {
 		delete(c.branches, b.access.View.Branch)
+		b.WillWriteAnything() // which frees their room
 	}
 }
 
@@ -96,6 +101,16 @@ func (c *Cache) doubt(access branch.Access) {
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.doubted, func(_ branch.ID, earlier branch.Access) bool { return earlier.IsGone() })
 	c.doubted[access.View.Branch] = access
+}
+
+// noteStart starts afresh if the server has. It may have been restored, and give new cuts the transaction ids of lost ones.
+func (c *Cache) noteStart(at time.Time) {
+	if before := c.started.Swap(at.UnixMicro()); before != 0 && before != at.UnixMicro() {
+		c.chains.InvalidateAll()
+		c.inheritances.InvalidateAll()
+		c.families.InvalidateAll()
+		c.entries.clear()
+	}
 }
 
 func (c *Cache) newScope() scope { return scope(c.serial.Add(1)) }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"text/template"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -37,16 +38,19 @@ func (c *Cache) load(ctx context.Context, query string, table *Table, at epoch, 
 		"Versions": table.Versions(), "Live": table.Live(), "History": table.History(),
 	})
 	var sound bool
-	values, results := make([][]string, len(table.Watched)), []any{&sound, &rows}
+	var started time.Time
+	values, results := make([][]string, len(table.Watched)), []any{&sound, &started, &rows}
 	for i := range values {
 		results = append(results, &values[i])
 	}
 	var batch pgx.Batch
 	batch.Queue(onePlanSQL)
 	batch.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(results...) })
-	switch err := c.store.Pool().SendBatch(ctx, &batch).Close(); {
-	case err != nil:
+	if err := c.store.Pool().SendBatch(ctx, &batch).Close(); err != nil {
 		return nil, 0, fmt.Errorf("reading what was written to %s: %w", table.Display(), err)
+	}
+	c.noteStart(started)
+	switch {
 	case !sound:
 		return nil, 0, errUnsound
 	case rows == 0:
@@ -61,7 +65,7 @@ func (c *Cache) load(ctx context.Context, query string, table *Table, at epoch, 
 		}
 	}
 	slices.SortFunc(found, compareMarks)
-	return slices.Compact(found), rows, nil
+	return slices.Clone(slices.Compact(found)), rows, nil
 }
 
 // mark takes a value that is not NULL, as text.

@@ -30,7 +30,13 @@ func anyValue(column place) place { return -3 - column }
 const markBytes = 16
 
 func compareMarks(a, b mark) int {
-	return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.value, b.value), cmp.Compare(a.epoch, b.epoch))
+	switch {
+	case a.place != b.place:
+		return cmp.Compare(a.place, b.place)
+	case a.value != b.value:
+		return cmp.Compare(a.value, b.value)
+	}
+	return cmp.Compare(a.epoch, b.epoch)
 }
 
 // marks are those of one table, sorted.
@@ -76,15 +82,16 @@ var always = period{math.MinInt32, math.MaxInt32}
 
 // touch reports whether a row that was written in a period may lie within all the spans.
 func (m marks) touch(spans []span, during period) bool {
-	if m.within(span{column: everyRow}, during) {
+	vague := len(m) > 0 && m[0].place < someRow // such marks sort first
+	if vague && m.within(span{column: everyRow}, during) {
 		return true
 	}
 	for _, s := range spans {
-		if !m.within(s, during) && !m.within(span{column: anyValue(s.column)}, during) {
+		if !m.within(s, during) && (!vague || !m.within(span{column: anyValue(s.column)}, during)) {
 			return false
 		}
 	}
-	return m.within(span{column: someRow}, during)
+	return len(spans) > 0 || m.within(span{column: someRow}, during)
 }
 
 // maxScan bounds the marks that are looked at for one span. Beyond it, the span counts as touched.

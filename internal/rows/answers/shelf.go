@@ -52,6 +52,15 @@ func (s *shelves) put(within scope, e *entry) {
 	sh.put(key, e, s.bytes)
 }
 
+func (s *shelves) clear() {
+	for i := range s.each {
+		sh := &s.each[i]
+		sh.mu.Lock()
+		sh.young, sh.old = nil, nil
+		sh.mu.Unlock()
+	}
+}
+
 func (sh *shelf) put(key uint64, e *entry, limit int) {
 	if sh.young == nil || sh.bytes > limit {
 		sh.old, sh.young, sh.bytes = sh.young, make(map[uint64]*entry, len(sh.young)), 0

@@ -11,8 +11,9 @@ import (
 // on whichever backend comes to run it.
 type statement struct {
 	sqltext.Statement
-	types  string         // the parameters' type OIDs, as they are on the wire
-	alias  string         // the client's name for it
+	types  string // the parameters' type OIDs, as they are on the wire
+	alias  string // the client's name for it
+	recent rewrite.Recent
 	parsed bool           // the client has been told so
 	origin *pool.Prepared // what the client was told that it takes and returns
 }

@@ -34,7 +34,7 @@ type sqlPrepared struct{ text, rewritten string }
 func (pl *planner) plan(c *call) {
 	p, scope, st := pl.pipe, &pl.state.scope, c.statement
 	scope.Serializable, scope.Types = pl.serial.lowered != "", st.types
-	scope.Describing = c.values == nil
+	scope.Describing, scope.Recent = c.values == nil, &st.recent
 	scope.Watched = p.known != nil && (c.values == nil || c.isWhole())
 	if c.values != nil {
 		scope.Nulls = c.isNull

@@ -4,9 +4,11 @@ package session
 // holds. In return the door reports all that its sessions write. See package answers.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/tinedb/tine/internal/door/metric"
@@ -65,21 +67,16 @@ func (s *Session) mayRecall(c *call) bool {
 
 // question tells a call from all that could have another answer from the same rows.
 func (s *Session) question(c *call) answers.Question {
-	var room [512]byte
-	text := append(room[:0], c.plan.Read.ID[:]...)
-	parts := append([]string{c.statement.types, s.state.settings.encoded, ""}, c.plan.Literals()...)
-	if origin := c.statement.origin; origin != nil {
-		parts[2] = origin.Types
-		text = binary.BigEndian.AppendUint64(append(text, 1), origin.Columns)
-	} else {
-		text = append(text, 0)
-	}
-	text = binary.AppendUvarint(text, uint64(len(parts)))
-	for _, part := range parts {
-		text = append(binary.AppendUvarint(text, uint64(len(part))), part...)
-	}
-	if text = append(text, 0); c.describe {
-		text[len(text)-1] = 1
+	var room [256]byte
+	text := append(append(room[:0], c.plan.Read.ID[:]...), s.state.settings.digest[:]...)
+	add := func(part string) { text = append(binary.AppendUvarint(text, uint64(len(part))), part...) }
+	told := cmp.Or(c.statement.origin, unnamed) // a named statement fails once it has other columns than the client knows
+	text = strconv.AppendBool(binary.BigEndian.AppendUint64(text, told.Columns), c.describe)
+	add(told.Types)
+	add(c.statement.types)
+	text = binary.AppendUvarint(text, uint64(len(c.plan.Literals())))
+	for _, literal := range c.plan.Literals() {
+		add(literal)
 	}
 	return sha256.Sum256(append(text, c.values...))
 }

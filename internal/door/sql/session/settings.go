@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"maps"
@@ -20,6 +21,7 @@ var doorSettings = []string{"synchronous_commit", "idle_session_timeout", "clien
 type settings struct {
 	values            map[string]string // by lower-case name
 	encoded           string            // for applySettingsSQL; "" if there are none
+	digest            [sha256.Size]byte // of encoded
 	parsing           string            // those that can change what a statement means
 	isolation         string            // the default level, if it is not the server's
 	hidesWarnings     bool
@@ -35,8 +37,9 @@ func newSettings(values map[string]string) *settings {
 		return name == "application_name" || strings.HasSuffix(name, "_timeout") || strings.Contains(name, ".")
 	})
 	isSet := func(name string) bool { return values[name] != "" && values[name] != "0" }
+	encoded := encodeJSON(values)
 	return &settings{
-		values: values, encoded: encodeJSON(values), parsing: encodeJSON(parsing), isolation: values["default_transaction_isolation"],
+		values: values, encoded: encoded, digest: sha256.Sum256([]byte(encoded)), parsing: encodeJSON(parsing), isolation: values["default_transaction_isolation"],
 		hidesWarnings:     isSet("client_min_messages"),
 		timesTransactions: isSet("idle_in_transaction_session_timeout") || isSet("transaction_timeout"),
 	}

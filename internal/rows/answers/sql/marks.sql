@@ -43,4 +43,4 @@ SELECT NOT tine.fenced($1) AND NOT tine.fenced($2), {{template "values" .}} FROM
 {{define "same"}}{{range $i, $c := .KeyColumns}}{{if $i}} AND {{end}}r.{{$c.Field}} {{$c.Equal}} k.{{$c.Field}}{{end}}{{end}}
 {{define "in versions"}}true{{range .Watched}}, {{.FromVersion "r"}} AS {{.Field}}{{end}}{{end}}
 {{define "in main"}}true{{range .Watched}}, {{.FromMain "r"}} AS {{.Field}}{{end}}{{end}}
-{{define "values"}}(SELECT count(*) FROM keys){{range .Watched}}, array_agg(r.{{.Field}}::text) FILTER (WHERE r.{{.Field}} IS NOT NULL){{end}}{{end}}
+{{define "values"}}pg_postmaster_start_time(), (SELECT count(*) FROM keys){{range .Watched}}, array_agg(r.{{.Field}}::text) FILTER (WHERE r.{{.Field}} IS NOT NULL){{end}}{{end}}

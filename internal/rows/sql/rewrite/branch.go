@@ -54,6 +54,7 @@ type Scope struct {
 	Describing   bool                 // the statement is to be described, and not run
 	Serializable bool                 // the transaction must note what it reads
 	Watched      bool                 // the statement may be given hidden results
+	Recent       *Recent              // of the prepared statement, if it is one
 	Nulls        func(param int) bool // whether one of the client's parameters is NULL; nil while unknown
 	Idle         bool                 // no transaction is open
 	Discards     int64                // as in views.Lineage
@@ -205,7 +206,7 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 		return b.translateAltering(ctx, sql, scope, doubt)
 	}
 	key := statementKey{b.space, sql, strings.Join(scope.Temp, "\x00"), scope.NoArgs, scope.Serializable, scope.Watched, 0, scope.Types, scope.tempOIDs}
-	statement, ok := r.statements.GetIfPresent(key)
+	statement, ok := scope.Recent.find(r, key)
 	if !ok && !scope.NoArgs && scope.Types == "" {
 		statement, ok = b.withLiteralsLifted(ctx, key, scope, doubt)
 	}
