@@ -43,7 +43,7 @@ const shopTables = `CREATE SCHEMA @;
 	CREATE TRIGGER ring BEFORE INSERT ON @.bells FOR EACH ROW EXECUTE FUNCTION @.ring();
 	CREATE TABLE @.chimes (id int PRIMARY KEY, rung int DEFAULT @.bump(2));
 	INSERT INTO @.people SELECT n, n, md5(n::text)::uuid, 0 FROM generate_series(0, 5) n;
-	INSERT INTO @.orders SELECT n, n / 2, n FROM generate_series(0, 7) n WHERE n <> 3;
+	INSERT INTO @.orders SELECT n, n / 2, n FROM generate_series(2, 5) n WHERE n <> 3;
 	INSERT INTO @.lines SELECT id, n, n FROM @.orders, generate_series(0, 1) n`
 
 var shopReads = []string{
@@ -53,6 +53,7 @@ var shopReads = []string{
 	`SELECT total FROM @.orders WHERE $1 = id AND total < 50`,
 	`SELECT * FROM @.orders WHERE person = $1 ORDER BY id`,
 	`SELECT total FROM @.orders WHERE id >= $1 ORDER BY id LIMIT 2`,
+	`SELECT id FROM @.orders ORDER BY id LIMIT 8`,
 	`SELECT total FROM @.orders WHERE $1 > id ORDER BY id DESC LIMIT 2 OFFSET 1`,
 	`SELECT total AS id FROM @.orders o WHERE o.id >= $1 ORDER BY id, o.id LIMIT 2`,
 	`SELECT id FROM @.orders ORDER BY person DESC, id LIMIT 2`,
