@@ -25,7 +25,7 @@ type Branch struct {
 	Leaving  bool           `cbor:"14,keyasint,omitempty"` // Frozen can no longer be thawed
 	Revealed branch.Version `cbor:"20,keyasint,omitempty"` // of the latest merge, if it wrote anything
 
-	RowWriter branch.RowWriter `cbor:"20,keyasint,omitempty"` // see Claim
+	RowWriter branch.RowWriter `cbor:"31,keyasint,omitempty"` // see Claim
 
 	dropped bool
 	wrote   *filter // only in a Machine's memory

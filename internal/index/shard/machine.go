@@ -41,7 +41,7 @@ type Command struct {
 	Follow *Follow        `cbor:"17,keyasint,omitempty"`
 	Freeze *Freeze        `cbor:"18,keyasint,omitempty"`
 	Hold   branch.Hold    `cbor:"19,keyasint,omitempty"`
-	Claim  *Claim         `cbor:"23,keyasint,omitempty"`
+	Claim  *Claim         `cbor:"31,keyasint,omitempty"`
 }
 
 // Alters returns the branches whose present c may change for a reader.
