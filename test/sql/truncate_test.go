@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
 )
 
 const largeTables = `CREATE TABLE parent (id serial PRIMARY KEY, code text UNIQUE, stamp text);
@@ -54,4 +56,21 @@ func TestTruncateOfALargeTableLosesNothingThatTheTargetWrote(t *testing.T) {
 	require.NotEmpty(t, shared.Merge(t, lateChild.Name).Conflicts)
 	require.Empty(t, shared.Merge(t, apart.Name).Conflicts)
 	require.Equal(t, []string{"21001:fired 1 0"}, connect(t, parent.DatabaseURL()).column(largeRows))
+}
+
+func TestTruncateAloneShowsInADiffAndMerges(t *testing.T) {
+	prepare(t, largeTables)
+	main, fork, sibling := connect(t, shared.Plan.DatabaseURL()), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, fork, `TRUNCATE parent CASCADE`)
+	diff, err := shared.Client.Diff(t.Context(), api.DiffRequest{Branch: fork.Name})
+	require.NoError(t, err)
+	require.Equal(t, "all rows", diff.Changes[0].Key)
+	lands(t, fork)
+	require.Equal(t, []string{"0 21000"}, main.column(largeRows))
+
+	change(t, fork, `INSERT INTO parent (code) VALUES ('a')`)
+	lands(t, fork)
+	change(t, sibling, `UPDATE parent SET stamp = 'late' WHERE id = 5`)
+	require.NotEmpty(t, shared.Merge(t, sibling.Name).Conflicts)
+	require.Equal(t, []string{"1:fired 0 21000"}, main.column(largeRows))
 }

@@ -26,6 +26,7 @@ func (p *Planner) Empty(ctx context.Context, r Request, tables []*schema.Table) 
 			if err := e.rebuild(ctx, rebuild{from: table, to: &empty}); err != nil {
 				return err
 			}
+			empty.Emptied = empty.ID
 			next.Tables[slices.Index(next.Tables, table)] = &empty
 		}
 		return Register(ctx, tx, r.Branch, r.Catalog, &next)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -22,6 +23,11 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		stored = ours
 	}
 	merged, name := *stored, ours.Display()
+	if rebuilt && ours.Emptied != base.Emptied {
+		m.Changes = append(m.Changes, branch.Change{
+			Store: branch.Schema, Op: branch.Deleted, Table: name, Key: "all rows", Before: document("TABLE " + ours.SQL()), After: document(""),
+		})
+	}
 	all := []*schema.Table{base, ours, theirs, current}
 
 	heads := pieces(m, all, kind[*schema.Object]{

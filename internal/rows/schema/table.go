@@ -20,6 +20,8 @@ type Table struct {
 	ID      int64 `json:"id"`
 	Family  int64 `json:"family"`  // the same across IDs for as long as keys and values keep their meaning
 	Private bool  `json:"private"` // made in a branch: it has Versions, but no Live or History
+	// Emptied is the ID that a branch's last TRUNCATE gave it, if any. See ddl.Planner.Empty.
+	Emptied int64 `json:"emptied,omitempty"`
 
 	Columns []Column `json:"columns"`
 	Dropped []int    `json:"dropped,omitempty"` // the numbers of columns that are gone, in order
