@@ -52,6 +52,20 @@ A revert is then an ordinary plan: its source is that cut, and its base is the c
 
 Reclaim cancels a keyless table's addition against a later removal, which hid an engineer's update of a merged row from the revert. A merge therefore notes how many such rows it wrote.
 
+## Cost
+
+`tine dev` with PostgreSQL 18, on 32 shared cores at a load average above 150, and a table of 300,000 rows. Merges of 150 rows into main took turns with and without
+keeping a cut, 40 of each. The other figures are of single calls.
+
+| Call | Time |
+|---|---|
+| A merge that keeps nothing, median | 43 ms |
+| One that can be reverted, median | 42 ms |
+| Its revert | 49 ms |
+| Main into a branch, 12,000 rows | 446 ms |
+| Again, 10 rows | 25 ms |
+| Again, after main added a column | 468 ms |
+
 ## The model
 
 `TestRandomTrees` now merges any branch into any other, diffs any two, and either reverts main's merges or keeps a table without a key. Its model still has no vectors in it.

@@ -41,6 +41,14 @@ func TestSchemaChangesTakeEveryRoute(t *testing.T) {
 		{"main makes a materialized view", insert, `CREATE MATERIALIZED VIEW total AS SELECT sum(price) FROM stock`, `TABLE total`, "(30)"},
 		{"we make a table", `CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE own (id serial PRIMARY KEY, m mood); INSERT INTO own (m) VALUES ('ok'); CREATE TABLE trail AS SELECT 5 AS n`,
 			`ALTER TABLE stock ADD note text`, `SELECT * FROM own, trail`, "(1,ok,5)"},
+		{"main dates its rows", insert, `ALTER TABLE stock ADD at timestamptz NOT NULL DEFAULT now()`, `SELECT count(at) FROM stock`, "(3)"},
+		{"main makes an enum", insert, `CREATE TYPE mood AS ENUM ('ok', 'sad'); ALTER TABLE stock ADD m mood DEFAULT 'sad'`, `SELECT id, m FROM stock`, "(1,sad) (2,sad) (3,sad)"},
+		{"main renames", insert, `ALTER TABLE stock RENAME price TO cost; ALTER TABLE stock RENAME TO goods; UPDATE goods SET cost = 0 WHERE id = 1`, `SELECT cost FROM goods`, "(0) (20) (30)"},
+		{"main truncates", insert, `TRUNCATE stock`, `TABLE stock`, "(3,9,30)"},
+		{"main makes partitions", insert, `CREATE TABLE days (day int PRIMARY KEY, item int REFERENCES stock) PARTITION BY RANGE (day);
+			CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (9); INSERT INTO days VALUES (4, 1)`, `TABLE early`, "(4,1)"},
+		{"we convert a column", `ALTER TABLE stock ALTER price TYPE int USING price * 100`, `CREATE TABLE other (n int)`, `TABLE stock`, "(1,7,1000) (2,8,2000)"},
+		{"we widen a column", `ALTER TABLE stock ALTER price TYPE bigint; UPDATE stock SET price = 1e10 WHERE id = 1`, `ALTER TABLE stock DROP shelf`, `TABLE stock`, "(1,10000000000) (2,20)"},
 		{"both add a column", `ALTER TABLE stock ADD a int DEFAULT 1; UPDATE stock SET a = 2 WHERE id = 2`, `ALTER TABLE stock ADD b int DEFAULT 3; CREATE INDEX ON stock (b)`,
 			`SELECT id, a, b FROM stock`, "(1,1,3) (2,2,3)"},
 	} {
@@ -80,6 +88,21 @@ func TestSchemaChangesTakeEveryRoute(t *testing.T) {
 	}
 }
 
+func TestARewrittenTableCannotSlipPast(t *testing.T) {
+	prepare(t, stock)
+	main, prepared := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, prepared, `UPDATE stock SET shelf = 0 WHERE id = 1`)
+	winner := shared.Fork(t, prepared.Name)
+	change(t, winner, `ALTER TABLE stock ALTER price TYPE int USING price * 100`)
+	reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: winner.Name, Into: main.Name, Since: prepared.Name})
+	require.NoError(t, err)
+	require.Len(t, reply.Conflicts, 1, "the prepared branch's row would land with the rest")
+
+	change(t, main, `ALTER TABLE stock ADD n serial`)
+	require.Len(t, tryInto(t, main, prepared).Conflicts, 1, "main's copy would replace the prepared branch's row")
+	requireRows(t, prepared, `TABLE stock`, "(1,0,10) (2,8,20)")
+}
+
 func TestABorrowedTableOutlivesEitherBranch(t *testing.T) {
 	prepare(t, stock)
 	winner, first, second := shared.Fork(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
@@ -93,6 +116,13 @@ func TestABorrowedTableOutlivesEitherBranch(t *testing.T) {
 		change(t, step.left, `INSERT INTO own DEFAULT VALUES`)
 	}
 	requireRows(t, second, `SELECT count(*) FROM own`, "(3)")
+
+	third := shared.Fork(t, "main")
+	landsIn(t, second, third)
+	change(t, third, `CREATE TABLE more (n int)`)
+	landsIn(t, third, second) // now each borrows from the other
+	require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{second.Name, third.Name}}))
+	require.Zero(t, shared.AwaitReclaim(t).Retired)
 }
 
 func TestRefreshingATableWithoutAKey(t *testing.T) {

@@ -110,6 +110,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			return err
 		}
 	}
+	if err := st.checkRewrites(ctx); err != nil {
+		return err
+	}
 	if err := st.checkLosses(ctx, merged); err != nil {
 		return err
 	}

@@ -158,6 +158,27 @@ func (st *staging) findOmitted(l *landing) bool {
 	return true
 }
 
+// checkRewrites reports the tables that the source has rewritten, and so lands whole, although the plan leaves some of their rows out.
+func (st *staging) checkRewrites(ctx context.Context) error {
+	if st.since == nil {
+		return nil
+	}
+	for _, earlier := range st.since.Tables {
+		if _, whole := st.whole[earlier.Serial()]; !whole {
+			continue
+		}
+		l := newLanding(st.plan, earlier, nil, tableAt{Table: earlier})
+		l.Ours.Layers, l.Received, l.MainHas = lineageAt(*st.plan.Since), layersKnown(st.plan.Had), nil
+		omits, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
+		if err != nil {
+			return err
+		} else if omits {
+			st.tableConflict(earlier, "the source has rewritten this table, with changes in it that the merge leaves out", "", branch.Ours)
+		}
+	}
+	return nil
+}
+
 // carried returns the source's ancestors whose rows or schema changes the merge brings.
 func (st *staging) carried(ctx context.Context) (ids []branch.ID, err error) {
 	ancestors := layersOf(st.plan.Layers[1:]).Beyond(layersKnown(st.plan.Received))
