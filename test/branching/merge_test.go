@@ -184,7 +184,7 @@ func TestBadMergesChangeNothing(t *testing.T) {
 		{api.MergeRequest{Branch: "missing"}, client.ErrNotFound},
 		{api.MergeRequest{Branch: fork.Name, Into: "missing"}, client.ErrNotFound},
 		{api.MergeRequest{Branch: fork.Name, Into: fork.Name}, client.ErrInvalid},
-		{api.MergeRequest{Branch: fork.Name, Into: sibling.Name}, client.ErrInvalid},
+		{api.MergeRequest{Branch: fork.Name, Into: sibling.Name, Since: sibling.Name}, client.ErrInvalid},
 		{api.MergeRequest{Branch: snapshot.fork().Name, Into: snapshot.Name}, client.ErrReadOnly},
 		{api.MergeRequest{Branch: fork.Name, Exclude: []api.Exclusion{{Store: "tables", Name: "t"}}}, client.ErrInvalid},
 		{api.MergeRequest{Branch: fork.Name, Choices: []api.Choice{{Conflict: "c", Take: "mine"}}}, client.ErrInvalid},

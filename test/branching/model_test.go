@@ -289,7 +289,7 @@ func (w *world) merge(m *model) {
 			request.Choices = append(request.Choices, choice)
 		}
 		w.t.Logf("and takes %v", request.Choices)
-		reply = m.site.merge(request)
+		reply = m.merge(request)
 		require.True(w.t, reply.Landed)
 	}
 	for _, p := range touched {

@@ -178,3 +178,20 @@ func TestRevertingSchemaChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoRefreshedBranchesMeet(t *testing.T) {
+	prepare(t, stock)
+	main, a, b := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, main, `CREATE TABLE tags (id int PRIMARY KEY); INSERT INTO tags VALUES (1); ALTER TABLE stock ADD n int DEFAULT 1`)
+	landsIn(t, main, b)
+	change(t, main, `INSERT INTO tags VALUES (2); CREATE TABLE notes AS SELECT 5 AS note`)
+	landsIn(t, main, a)
+	change(t, a, `ALTER TABLE tags ADD name text; INSERT INTO tags VALUES (3, 'a')`)
+	change(t, b, `INSERT INTO tags VALUES (4); UPDATE stock SET n = 2 WHERE id = 2`)
+	landsIn(t, a, b)
+	landsIn(t, b, main)
+	for _, branch := range []client.Branch{b, main} {
+		requireRows(t, branch, `TABLE tags`, "(1,) (2,) (3,a) (4,)")
+		requireRows(t, branch, `SELECT n, note FROM stock, notes`, "(1,5) (2,5)")
+	}
+}

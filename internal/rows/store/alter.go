@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -31,6 +32,33 @@ func (st *staging) readCatalogs(ctx context.Context) (err error) {
 	if plan.Since != nil {
 		st.since = read(lineageAt(*plan.Since))
 	}
+	st.tangled = plan.Tangled
+	if err != nil || !st.tangled || st.target.IsMainNow() || plan.Since != nil || !st.altering() {
+		return err
+	}
+	return st.agreeOnMain(ctx)
+}
+
+// agreeOnMain takes for the agreed schema the latest of main's that both sides have, as when each has been
+// refreshed. That is exact if what else they share, and one of the sides, adds nothing to main's schema.
+func (st *staging) agreeOnMain(ctx context.Context) (err error) {
+	ours, theirs := lineage{{branch.Main, st.plan.Known[branch.Main]}}, lineage{{branch.Main, st.plan.Received[branch.Main]}}
+	plain := func(layers, main lineage) bool {
+		own, ownErr := st.store.catalogAt(ctx, layers)
+		mains, mainErr := st.store.catalogAt(ctx, main)
+		err = cmp.Or(err, ownErr, mainErr)
+		return err == nil && len(ddl.Diff(mains, own)) == 0
+	}
+	for _, agreed := range st.plan.Agreed {
+		if layers := lineageAt(agreed); !plain(layers, lineage{layers.Main()}) && !plain(layers, parting(ours, theirs)) {
+			return err
+		}
+	}
+	if !plain(lineageOf(st.plan.Source, st.plan.Layers[0]), ours) && !plain(st.target, theirs) {
+		return err
+	}
+	st.agreedAt, st.tangled = parting(ours, theirs), false
+	st.agreed, err = st.store.catalogAt(ctx, st.agreedAt)
 	return err
 }
 

@@ -196,7 +196,7 @@ func (st *staging) checkApart() error {
 	if plan.Undo != nil || st.target.IsMainNow() || plan.Upward() && !plan.Borrows {
 		return nil
 	}
-	if !plan.Upward() && plan.Tangled && st.found.Generation != st.agreed.Generation {
+	if !plan.Upward() && st.tangled && st.found.Generation != st.agreed.Generation {
 		return branch.ErrUnsupported.Withf("both branches have changed the schema, and their merges have crossed, so they have no common schema to start from; merge one into main, and main into the other")
 	}
 	for view := plan.Source; view.Parent != nil; view = view.Parent {

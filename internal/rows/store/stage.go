@@ -28,6 +28,7 @@ type staging struct {
 	target      lineage
 	base, ours  *schema.Catalog
 	agreed      *schema.Catalog // the latest that both sides have
+	tangled     bool            // both sides may also have schema changes that agreed lacks
 	agreedAt    lineage
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
 	written     []*schema.Table
