@@ -317,6 +317,24 @@ func TestKeptAnswerEndsWithAnyWrite(t *testing.T) {
 	}
 }
 
+// Each write changes the answer without touching a row that was in it, or by way of another table.
+func TestKeptAnswerEndsWithADistantWrite(t *testing.T) {
+	m := &shopping{T: t, schema: fmt.Sprint("shop", areas.Add(1))}
+	m.exec(cluster.SQL(t, shared.Branch(t, branch.MainName)), shopTables)
+	for _, c := range []struct {
+		query, first, write string
+		rows                int
+	}{
+		{"SELECT total FROM @.orders ORDER BY id LIMIT 9", "2", "INSERT INTO @.orders VALUES (99, 1, 1)", 4},
+		{"SELECT amount FROM @.lines WHERE o = 4 AND n = 1", "1", "DELETE FROM @.orders WHERE id = 4", 0},
+	} {
+		conn, query := cluster.SQL(t, shared.Fork(t, branch.MainName)), strings.ReplaceAll(c.query, "@", m.schema)
+		warm(t, conn, query, c.first)
+		m.exec(conn, c.write)
+		require.Len(t, m.query(conn, query, nil), c.rows, c.write)
+	}
+}
+
 func TestPausedNodeForgetsItsAnswers(t *testing.T) {
 	main := newSite(t)
 	main.put(place{branch.Rows, "k"}, "old")

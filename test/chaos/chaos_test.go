@@ -59,7 +59,7 @@ var planted = []struct {
 	{"stale-read", "discard", "--faults partition:node"},
 	{"skip-revoke", "read", "--faults="},
 	{"skip-reign-wait", "read", "--faults restart,drain --gap 1s --longest-fault 4s --episodes 4"},
-	{"skip-claim", "read", "--faults="},
+	{"skip-claim", "read,isolation", "--faults= --scenario answers"},
 	{"skip-recall", "read", "--faults="},
 	{"skip-fsync", "read,crash", "--faults power-loss:all --longest-patience 40s"},
 	{"skip-blob-fsync", "durable", "--faults power-loss:all --rounds 1 --patience 10s --longest-patience 40s"},
