@@ -44,8 +44,10 @@ and at its last row tries the branch's own lock exclusively. If any other transa
 | The same rows again | 4,653 | 2,205, 2,976 | 871 | 280, 256 |
 | 69,997 rows by a range | 4,887 | 436, 356 | 233 | 375, 342 |
 
-These are two runs: the first compared the first two columns, and the second the middle two. Cascades, updates in a transaction block or with `FROM`, and
-tables to which the branch has added a column still go through the triggers.
+These are two runs: the first compared the first two columns, and the second the middle two. A column that the branch has added is kept as text in `tine_extra`, so no view can
+give it a type. Its value passes through a function that takes that type, which allows only casts that an assignment would. A backfill of 150,864 rows went from 11,766 ms to 1,243, with plain at 708.
+
+Cascades, updates in a transaction block or with `FROM`, and backfills of a column with a length or a precision still go through the triggers.
 
 ## Quick answers for inserts
 

@@ -28,20 +28,42 @@ type directUpdate struct {
 	Row   string // the alias of Rows
 	Rows  string
 	Limit byteLimit
+	set   []string
 }
 
+// Assigned is the alias whose columns stand for the values that a direct update assigns.
+const Assigned = "tine_set"
+
+// Source returns the alias that has a column's next value.
+func (d directUpdate) Source(c *schema.Column) string {
+	if slices.Contains(d.set, c.Name) {
+		return Assigned
+	}
+	return d.Row
+}
+
+type typeName string
+
+func (n typeName) identity() string { return string(n) }
+
+// TypeOf is the argument of the template "typed".
+func (table) TypeOf(c *schema.Column) typeName { return typeName(c.Stored) }
+
 // DirectUpdate returns an INSERT that writes the rows of a Read afresh, or "" if assigning
-// these columns takes more than that. Its query has the branch, and then each of the table's columns.
-// The rows come from its first WITH query, if it has one.
+// these columns takes more than that. The rows come from its first WITH query, if it has one.
 func (b *Builder) DirectUpdate(of *schema.Table, set []string, read Read, alias string, maxBytes int64) string {
 	t := b.table(of)
 	narrowed := t.Assigning(Variant{InPlace: "UPDATE", Set: set})
+	// A column that the branch has added is kept as text, and only a real one can enforce a length or a precision.
+	unfit := func(c *schema.Column) bool {
+		return slices.Contains(t.Key, c.Name) || slices.Contains(set, c.Name) && strings.Contains(c.Stored, "(")
+	}
 	if !t.writesInPlace(set) || narrowed.HasConstraints() || t.RowSecurity ||
-		len(t.Extras())+len(t.Unverifiable()) > 0 || !slices.ContainsFunc(t.Keys(), hashable) || slices.ContainsFunc(t.Breaches(), needsToken) {
+		len(t.Unverifiable()) > 0 || slices.ContainsFunc(t.Extras(), unfit) || !slices.ContainsFunc(t.Keys(), hashable) || slices.ContainsFunc(t.Breaches(), needsToken) {
 		return ""
 	}
 	read.Own = true
-	return render("direct update", t.With(directUpdate{read, schema.Quote(alias), b.Inline(of, read), byteLimit(maxBytes)}))
+	return render("direct update", t.With(directUpdate{read, schema.Quote(alias), b.Inline(of, read), byteLimit(maxBytes), set}))
 }
 
 func needsToken(expression string) bool {

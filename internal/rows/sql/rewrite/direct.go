@@ -25,7 +25,7 @@ func (s *Statement) Directly() *Statement {
 // direct notes that form of an UPDATE, which has been translated but for its visibility.
 func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.Read, alias string) {
 	// Rows that have been returned may have reached the client before a later one fails.
-	if s == nil || read.Key == nil && len(s.ReturningList) > 0 || t.serializable || t.usesToken || t.calls || !t.movable(s, table) {
+	if s == nil || read.Key == nil && len(s.ReturningList) > 0 || alias == views.Assigned || t.serializable || t.usesToken || t.calls || !t.movable(s, table) {
 		return
 	}
 	text := t.builder.DirectUpdate(table, targetNames(s.TargetList), read, alias, t.branch.rewriter.options.MaxBytes)
@@ -35,10 +35,14 @@ func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.R
 	statement := parse(text)
 	insert := statement.GetInsertStmt()
 	query := insert.SelectStmt.GetSelectStmt()
-	for _, n := range s.TargetList {
-		at := slices.Index(columnNames(table), n.GetResTarget().Name)
-		query.TargetList[1+at].GetResTarget().Val = n.GetResTarget().Val
-	}
+	inspect(pg.MakeListNode(query.TargetList), func(n *pg.Node) bool {
+		parts := nameParts(n.GetColumnRef().GetFields())
+		assigned := len(parts) == 2 && parts[0] == views.Assigned
+		if assigned {
+			n.Node = s.TargetList[slices.Index(targetNames(s.TargetList), parts[1])].GetResTarget().Val.Node
+		}
+		return !assigned
+	})
 	if insert.WithClause != nil {
 		query = insert.WithClause.Ctes[0].GetCommonTableExpr().Ctequery.GetSelectStmt()
 	}

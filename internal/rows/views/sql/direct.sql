@@ -5,7 +5,7 @@ before must have that version closed first. For one row that is a function, whic
 {{- if $r.Key}}
 {{template "direct target" .}}
 SELECT CASE WHEN {{$lock}} AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.lock_commit() IS NOT NULL
-       THEN {{$c.Branch}} END {{range .All}}, {{$u}}.{{quote .Name}}{{end}}
+       THEN {{$c.Branch}} END {{template "direct values" .}}
 {{template "direct source" .}}
 {{- else}}{{$last := "pg_catalog.lead(true) OVER () IS NULL"}}
 WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), tine_closed AS (
@@ -17,12 +17,23 @@ WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), 
 {{template "direct target" .}}
 SELECT CASE WHEN CASE WHEN pg_catalog.row_number() OVER () <= 200 THEN {{$lock}} WHEN {{$last}} THEN tine_run.write_alone({{$c.Branch}}) ELSE true END
              AND (NOT {{$last}} OR tine_run.lock_commit() IS NOT NULL)
-       THEN {{$c.Branch}} END {{range .All}}, {{$u}}.{{quote .Name}}{{end}}
+       THEN {{$c.Branch}} END {{template "direct values" .}}
 FROM tine_old {{$u}} WHERE (SELECT pg_catalog.count(*) FROM tine_closed) >= 0
 {{- end}}
 {{end}}
 
-{{define "direct target"}}INSERT INTO {{.Need "direct" .Arg.Limit}} AS {{.Arg.Row}} (tine_branch {{each .All ", @name"}}){{end}}
+{{define "direct target"}}INSERT INTO {{.Need "direct" .Arg.Limit}} AS {{.Arg.Row}} (tine_branch {{each .Fields ", @name"}} {{if .Extras}}, tine_extra{{end}}){{end}}
+
+{{/* The caller puts each assigned value in the place of tine_set's column. */}}
+{{define "direct values"}}
+{{- range .Fields}}, {{$.Arg.Source .}}.{{quote .Name}}{{end}}
+{{- with .Extras}}, pg_catalog.jsonb_object(ARRAY[
+    {{- range $i, $c := .}}{{if $i}}, {{end}}'{{.Field}}', tine_run.pack({{$.Need "typed" ($.TypeOf .)}}({{$.Arg.Source .}}.{{quote .Name}})){{end}}])
+{{- end}}
+{{- end}}
+
+{{/* Gives a value a column's type, by a cast that an assignment would make too. It is inlined. */}}
+{{define "typed"}}CREATE FUNCTION {{.Self}}({{.Arg}}) RETURNS {{.Arg}} LANGUAGE sql IMMUTABLE RETURN $1{{end}}
 
 {{define "direct source"}}{{$r := .Arg.Read}}{{$c := $r.Source}}
 FROM ({{.Arg.Rows}}) {{.Arg.Row}}
@@ -37,7 +48,7 @@ GRANT SELECT, UPDATE ON {{.Self}} TO {{.Role}}
 
 {{/* Takes versions from a sealed statement. The check option runs once the row has its columns' types. */}}
 {{define "direct"}}
-CREATE VIEW {{.Self}}_named AS SELECT tine_branch {{each .All ", @field AS @name"}} FROM {{.Versions}};
+CREATE VIEW {{.Self}}_named AS SELECT tine_branch, tine_extra {{each .All ", @version AS @name"}} FROM {{.Versions}} r;
 CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_named tine_new
 WHERE tine_run.sealed() {{range .Breaches}} AND ({{.}}) IS NOT TRUE{{end}}
   {{- $bytes := printf "128 + pg_column_size(ROW(%s))" (list .All "tine_new.@name")}}

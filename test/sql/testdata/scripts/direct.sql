@@ -108,3 +108,18 @@ UPDATE t SET n = n + 1 WHERE id >= 100 /* @waits */;
 COMMIT /* @b */;
 SELECT;
 SELECT code, count(*), sum(n), sum(price) FROM t GROUP BY 1 ORDER BY 1;
+-- Columns that the branch has added.
+ALTER TABLE t ADD label text, ADD rank int NOT NULL DEFAULT 3 CHECK (rank < 1000), ADD day date, ADD ratio float8, ADD short varchar(2), ADD doc jsonb;
+SET DateStyle = 'SQL, DMY';
+SET extra_float_digits = -5;
+UPDATE t SET label = code || id, day = '03/02/2020', ratio = 1 / 3::float8, doc = 'null';
+UPDATE t SET rank = id WHERE id > 3;
+UPDATE t SET rank = id * 2;
+UPDATE t SET rank = NULL WHERE id = 1;
+UPDATE t SET rank = 2.5, label = 7 WHERE id = 1 RETURNING *;
+UPDATE t SET rank = label WHERE id = 1;
+UPDATE t SET short = 'long' WHERE id = 2;
+UPDATE t SET short = 'ok' WHERE id = 2;
+UPDATE t SET n = 1, label = NULL WHERE id = 2 RETURNING *;
+RESET ALL;
+SELECT * FROM t WHERE id < 102 ORDER BY id;
