@@ -133,3 +133,12 @@ func TestASearchByKeyCanUseNoMirroredIndex(t *testing.T) {
 		w.sql(`ROLLBACK`)
 	}
 }
+
+func TestColumnsMayBeNamedAsWordsOfPLpgSQL(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE keyed (loop int PRIMARY KEY, by int, begin int); CREATE TABLE bare (execute int, strict int);
+		INSERT INTO keyed VALUES (1, 2, 3); INSERT INTO bare VALUES (4, 5)`)
+	before := w.fork(main)
+	w.sql(`UPDATE keyed SET loop = 6, by = 7; INSERT INTO keyed VALUES (8, 8, 8); DELETE FROM keyed; UPDATE bare SET strict = 9`)
+	require.Equal(t, "(1,2,3) (4,5)", w.rows(before, "keyed")+" "+w.rows(before, "bare"))
+}

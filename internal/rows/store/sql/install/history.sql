@@ -29,7 +29,7 @@ CREATE OR REPLACE FUNCTION tine.trigger_values(columns jsonb, source text) RETUR
 LANGUAGE sql STABLE RETURN (
     SELECT string_agg(CASE WHEN name IS NULL THEN format(', (SELECT %s FROM (SELECT %s.*) r)', "default", source)
                       WHEN generated = 'v' THEN format(', tine_%s_%s', source, field)
-                      ELSE format(', %s.%I', source, name) END, '' ORDER BY ordinal)
+                      ELSE format(', %s."%s"', source, replace(name, '"', '""')) END, '' ORDER BY ordinal)
     FROM tine.columns(columns));
 
 -- Puts a trigger's body in a block that computes those. PostgreSQL lets a row be written whose virtual column

@@ -10,9 +10,10 @@ $$;
 
 -- Formats pattern for each column and joins the results. The pattern's arguments
 -- are the field, the quoted name or else the expression, the stored type, a COLLATE clause and the equality operator.
+-- A name is always quoted, since PL/pgSQL reserves words such as BY and LOOP that quote_ident does not know.
 CREATE OR REPLACE FUNCTION tine.each(columns jsonb, pattern text, separator text DEFAULT ', ') RETURNS text
 LANGUAGE sql STABLE RETURN (
-    SELECT string_agg(format(pattern, field, coalesce(quote_ident(name), "default"), stored, ' COLLATE ' || nullif("collation", ''), equal), separator ORDER BY ordinal)
+    SELECT string_agg(format(pattern, field, coalesce('"' || replace(name, '"', '""') || '"', "default"), stored, ' COLLATE ' || nullif("collation", ''), equal), separator ORDER BY ordinal)
     FROM tine.columns(columns));
 
 CREATE OR REPLACE FUNCTION tine.key_columns(t tine.tables) RETURNS jsonb
