@@ -5,7 +5,7 @@ import "github.com/aymanbagabas/go-udiff/lcs"
 // edit replaces lines [Start, End) of one text with lines [ReplStart, ReplEnd) of another.
 type edit = lcs.Diff
 
-// searches bounds the calls of the library for one diff. Each finds about a hundred edits from
+// searches bounds the calls of the library for one diff. Each finds about fifty edits from
 // either end, and gives the rest as one. What is left after them stays one edit, which joins with less.
 const searches = 64
 

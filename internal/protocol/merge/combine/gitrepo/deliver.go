@@ -2,6 +2,9 @@ package gitrepo
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/go-git/go-git/v5/plumbing"
 	"github.com/go-git/go-git/v5/plumbing/filemode"
@@ -13,13 +16,16 @@ const unpackLimit = 100
 
 // wish is an object that the target must have, with all that it refers to.
 type wish struct {
-	hash plumbing.Hash
-	blob bool // so it need not be read
+	hash     plumbing.Hash
+	blob     bool // so it need not be read
+	optional bool // only a log names it
 }
 
 func (o *objects) want(hash plumbing.Hash) { o.wanted = append(o.wanted, wish{hash: hash}) }
 
-func (o *objects) wantBlob(hash plumbing.Hash) { o.wanted = append(o.wanted, wish{hash, true}) }
+func (o *objects) wantBlob(hash plumbing.Hash) {
+	o.wanted = append(o.wanted, wish{hash: hash, blob: true})
+}
 
 // deliver gives the target each wanted object that it lacks, as a fetch would. That includes one which
 // the source inherited and the target has since pruned. It leaves out the pack of a source that ran git gc.
@@ -31,7 +37,7 @@ func (o *objects) deliver(result *Result) error {
 		if seen[next.hash] {
 			continue
 		}
-		seen[next.hash] = true
+		seen[next.hash] = !next.optional
 		_, held, err := o.find(o.theirs, next.hash)
 		if err != nil {
 			return err
@@ -43,8 +49,10 @@ func (o *objects) deliver(result *Result) error {
 		case err != nil:
 		case o.made[next.hash]:
 			err = o.unpack(result, next.hash)
+		case !found && (next.optional || next.hash == emptyTree || o.ours.incomplete()):
+			continue
 		case !found:
-			continue // the source lacks it too: it is shallow or partial, or borrows objects
+			err = fmt.Errorf("git object %s %w from the source", next.hash, errMissing)
 		case pack != nil:
 			packed[pack] = append(packed[pack], next.hash)
 		default:
@@ -72,6 +80,12 @@ func (o *objects) deliver(result *Result) error {
 		}
 	}
 	return nil
+}
+
+// incomplete reports whether a repository may lack objects by design: it is shallow or partial, or borrows them.
+func (s state) incomplete() bool {
+	promised := func(index string) bool { return s.has(strings.TrimSuffix(index, ".idx") + ".promisor") }
+	return s.has("shallow") || s.has("objects/info/alternates") || slices.ContainsFunc(s.packs, promised)
 }
 
 func (o *objects) unpack(result *Result, hashes ...plumbing.Hash) error {
@@ -106,7 +120,7 @@ func (o *objects) wantParts(hash plumbing.Hash) error {
 		entries, err := o.entries(hash)
 		for _, entry := range entries {
 			if entry.Mode != filemode.Submodule {
-				o.wanted = append(o.wanted, wish{entry.Hash, entry.Mode != filemode.Dir})
+				o.wanted = append(o.wanted, wish{hash: entry.Hash, blob: entry.Mode != filemode.Dir})
 			}
 		}
 		return err

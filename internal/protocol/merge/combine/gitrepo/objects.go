@@ -13,6 +13,9 @@ import (
 
 var errMissing = errors.New("is missing")
 
+// emptyTree is one that git need not store.
+var emptyTree = plumbing.ComputeHash(plumbing.TreeObject, nil)
+
 // loaded is an object's kind and contents.
 type loaded struct {
 	kind     plumbing.ObjectType
@@ -130,7 +133,7 @@ func (o *objects) commit(hash plumbing.Hash) (*object.Commit, error) {
 
 // entries returns a tree's. The zero hash has none.
 func (o *objects) entries(hash plumbing.Hash) ([]object.TreeEntry, error) {
-	if hash.IsZero() || hash == plumbing.ComputeHash(plumbing.TreeObject, nil) { // git need not store the empty tree
+	if hash.IsZero() || hash == emptyTree {
 		return nil, nil
 	}
 	var tree object.Tree

@@ -250,7 +250,7 @@ func (m *merger) keepAbandoned() error {
 func (m *merger) wantLogged(log string) {
 	for line := range strings.Lines(log) {
 		if fields := strings.Fields(line); len(fields) > 1 {
-			m.objects.want(plumbing.NewHash(fields[1]))
+			m.objects.wanted = append(m.objects.wanted, wish{hash: plumbing.NewHash(fields[1]), optional: true})
 		}
 	}
 }
