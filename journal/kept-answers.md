@@ -61,12 +61,13 @@ Two clusters side by side, with and without the change, on 32 cores with a load 
 | Answers in a general-purpose cache, second run | 192 | 41% in the first | 697, 596 | 479, 510 | 4.4, 2.5 |
 | Answers in plain maps of two generations | 192 | not counted | 645, 590 | 431, 460 | 5.9, 3.9 |
 | And misses that read only main | 320 | 45% | 672, 521 | 436, 445 | 7.3, 3.8 |
+| The same at 9806472, switched off and on, with a load over 200 | 320 | 45% | 707, 545 | 426, 444 | 17, 11 |
 
-In the last run the forks' backends, writes included, went from 548 to 399 ms.
+In the third run the forks' backends, writes included, went from 548 to 399 ms. In the fourth, the cluster without it had served an earlier run, and the one with it was built with fault points.
 
 ## Wrong guesses
 
-- A hit was to halve the door's cost of a read, and the door got dearer: 85 to 106 ms for a rollout, in the last run. On so busy a machine the reads that were saved
+- A hit was to halve the door's cost of a read, and the door got dearer: 85 to 106 ms for a rollout, in the third run. On so busy a machine the reads that were saved
   had been riding in convoys, cheaply, and every look at a mark or an entry waits for memory.
 - The first version kept answers in the library that the node's other caches use. Keeping one took 16 ms for a rollout, and 8 with plain maps.
 - SCRAM's 4,096 iterations were suspected. Authentication is 1.4 ms of a rollout, and was left alone.
