@@ -124,7 +124,7 @@ func (e *evolution) transition() (*schema.Catalog, []Step) {
 			table = inert(table)
 		}
 		if e.attached != nil && e.attached.to.ID == table.ID { // it takes rows for which it has no partition yet
-			table.PartitionBy, table.Partitions = "", nil
+			table.PartitionBy, table.Partitions, table.Spread = "", nil, true
 		}
 		catalog.Tables = append(catalog.Tables, table)
 	}

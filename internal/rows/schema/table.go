@@ -38,6 +38,8 @@ type Table struct {
 	Inherits    []Name      `json:"inherits"`     // parents by INHERITS; Live holds only the table's own rows
 	Inherited   bool        `json:"inherited"`    // it has children by INHERITS
 	RowSecurity bool        `json:"row_security"`
+	// Spread says that Live has partitions although PartitionBy is empty, as it is while one is attached. A ctid then names several rows.
+	Spread bool `json:"spread,omitempty"`
 	// Refused says what it has that keeps a branch from reading or writing it exactly, if anything.
 	Refused string `json:"refused,omitempty"`
 	// Trimmings are the statements that make its policies, extended statistics and unfinished indexes, for the catalogs to show.

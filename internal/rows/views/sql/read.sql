@@ -34,7 +34,7 @@ CREATE VIEW {{.Self}} AS SELECT *, {{.HolderOID "tine_t"}} AS tableoid FROM ({{t
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
-{{define "all rows"}}{{if .Key}}{{template "keyed rows" .With .Context}}{{else if .PartitionBy}}{{template "ledger rows" .}}{{else}}{{template "flat ledger rows" .}}{{end}}{{end}}
+{{define "all rows"}}{{if .Key}}{{template "keyed rows" .With .Context}}{{else if or .PartitionBy .Spread}}{{template "ledger rows" .}}{{else}}{{template "flat ledger rows" .}}{{end}}{{end}}
 {{define "place"}}{{if .Placed}}, tine_run.place(tine_layer, tine_ctid) AS ctid{{end}}{{end}}
 
 {{/* The CASE folds away in each arm. Under it, an EXISTS is not made a join: the
