@@ -1,8 +1,19 @@
 package node
 
-import "net"
+import (
+	"context"
+	"log/slog"
+	"net"
+	"time"
 
-// gated is a door's listener. It hangs up on new clients while the node stands aside, so that they try another.
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+// A node is adrift once no quorum has answered it for adriftAfter, which is longer than an election.
+const quorumEvery, adriftAfter = 500 * time.Millisecond, 4 * time.Second
+
+// gated is a door's listener. It hangs up on new clients while the node stands aside or is adrift, so that they
+// try another. That is also how a relay learns to move the clients that it has there.
 type gated struct {
 	net.Listener
 	node *node
@@ -11,9 +22,27 @@ type gated struct {
 func (g gated) Accept() (net.Conn, error) {
 	for {
 		conn, err := g.Listener.Accept()
-		if err != nil || !g.node.open.Load() || !g.node.host.Fitness().Aside {
+		if err != nil || !g.node.open.Load() || !g.node.host.Fitness().Aside && !g.node.adrift.Load() {
 			return conn, err
 		}
 		_ = conn.Close()
+	}
+}
+
+// watchQuorum keeps n.adrift current, until ctx ends. It asks, since a node may hear the others and not be heard.
+func (n *node) watchQuorum(ctx context.Context) {
+	heard := time.Now()
+	for retry.Sleep(ctx, quorumEvery) {
+		asking, cancel := context.WithTimeout(ctx, adriftAfter)
+		err := n.healthy(asking)
+		cancel()
+		if err == nil {
+			heard = time.Now()
+		}
+		adrift := ctx.Err() == nil && time.Since(heard) >= adriftAfter
+		was := n.adrift.Swap(adrift)
+		if adrift && !was {
+			slog.Warn("turning new clients away, since no quorum answers", "error", err)
+		}
 	}
 }

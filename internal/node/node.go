@@ -38,6 +38,7 @@ type node struct {
 	sockets    sockets
 	tls        *tls.Config             // nil without TLS
 	open       atomic.Bool             // its doors are
+	adrift     atomic.Bool             // see watchQuorum
 	fail       context.CancelCauseFunc // stops the node
 	closers    []func()                // run in reverse
 
@@ -126,6 +127,7 @@ func (n *node) start(ctx context.Context) error {
 	n.open.Store(true)
 	var watching sync.WaitGroup
 	watching.Go(func() { n.watchFitness(ctx) })
+	watching.Go(func() { n.watchQuorum(ctx) })
 	n.onStop(watching.Wait)
 	slog.Info("serving", "node", n.config.Name, "control", n.advertised.Control)
 	return nil

@@ -1,9 +1,11 @@
 package operate_test
 
 import (
+	"crypto/tls"
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +109,24 @@ func TestANodeWhoseTreeIsNotMountedHandsOver(t *testing.T) {
 		return strings.Contains(why, "cannot reach the file tree")
 	})
 	s.standsAside(2)
+}
+
+// Such a node answers a relay's probes and nothing else, so the relay's clients would wait there for ever.
+func TestANodeWithoutAQuorumTurnsClientsAway(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	signalOthers := func(signal syscall.Signal) {
+		for _, other := range []int{1, 2} {
+			require.NoError(t, syscall.Kill(s.running[other].PID(), signal))
+		}
+	}
+	greets := func() bool {
+		conn, err := tls.Dial("tcp", s.addresses[0].S3, nil)
+		return err == nil && conn.Close() == nil
+	}
+	require.True(t, greets())
+	signalOthers(syscall.SIGSTOP)
+	await(t, "the door to close", func() bool { return !greets() })
+	signalOthers(syscall.SIGCONT)
+	await(t, "the door to open", greets)
 }

@@ -64,6 +64,7 @@ var faults = []fault{
 // named are dealt only if asked for by name, so that each seed of "all" keeps its meaning.
 var named = []fault{
 	{"no-database", "node", (*blow).noDatabase},
+	{"adrift", "node", func(b *blow) error { return b.cutOff(slices.DeleteFunc(b.members(), b.isVictim), true, true) }},
 	{"freeze", "node primary host", (*blow).freeze},
 }
 
@@ -153,6 +154,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 
 func (b *blow) wait() { sleep(b.ctx, b.lasting) }
 
+func (b *blow) isVictim(m *member) bool { return m == b.victim }
+
 var everyone = &member{name: "all"}
 
 func (b *blow) choose(c Card) error {
@@ -217,7 +220,7 @@ func (b *blow) others() []*member {
 	if b.rand.IntN(2) == 0 {
 		others = append(others, clients, b.mounts[0], b.mounts[1])
 	}
-	return slices.DeleteFunc(others, func(m *member) bool { return m == b.victim })
+	return slices.DeleteFunc(others, b.isVictim)
 }
 
 func (b *blow) cutOff(others []*member, outward, inward bool) (err error) {
@@ -255,7 +258,7 @@ func (b *blow) freeze() error {
 	b.victim.signal(syscall.SIGSTOP)
 	defer b.victim.signal(syscall.SIGCONT)
 	others := append(b.members(), clients, b.mounts[0], b.mounts[1])
-	return b.cutOff(slices.DeleteFunc(others, func(m *member) bool { return m == b.victim }), true, true)
+	return b.cutOff(slices.DeleteFunc(others, b.isVictim), true, true)
 }
 
 // bridge parts the victim from some of the others, while the rest reach both sides.
@@ -328,7 +331,7 @@ func (b *blow) slowDisk() (err error) {
 
 // double adds a second fault, on any node, while the first is being recovered from.
 func (b *blow) double() error {
-	others := slices.DeleteFunc(slices.Clone(b.nodes), func(m *member) bool { return m == b.victim })
+	others := slices.DeleteFunc(slices.Clone(b.nodes), b.isVictim)
 	return b.alongWith(others[b.rand.IntN(len(others))])
 }
 
