@@ -15,6 +15,15 @@ func answers(root *session) {
 		time.Sleep(30 * s.Think)
 		return s.do(h.Write, s.rand.IntN(8) == 0, h.Rows.Cell(swapKey))
 	})
+	for range 2 { // of two swaps that race, only one may win
+		busy.add(func(s *session) error {
+			time.Sleep(time.Until(time.Now().Truncate(30 * s.Think).Add(30 * s.Think)))
+			if c := h.Rows.Cell(swapKey); s.do(h.Read, false, c) == nil && s.last[c] > 0 {
+				return s.do(h.Swap, false, c)
+			}
+			return nil
+		})
+	}
 	root.rollouts(2, func(s *session, key int) {
 		readers := s.crowd()
 		read := func(s *session) error {
