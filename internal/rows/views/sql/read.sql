@@ -87,7 +87,8 @@ WHERE {{$c.Gate}} AND NOT u.tine_deleted AND CASE u.tine_layer WHEN 0 THEN true 
        OR (u.tine_layer, u.tine_ctid) NOT IN (SELECT * FROM {{.Need "cancelled"}}()))
 {{end}}
 
-{{/* The entries that others remove: first those that main has added since the cut, and then the nearest of the rest. */}}
+{{/* The entries that others remove: first those that main has added since the cut, and then the nearest of the rest.
+A row host does not know who wrote a row without a key, so there any of them may be recent. */}}
 {{define "cancelled"}}{{$c := .Variables}}
 CREATE FUNCTION {{.Self}}() RETURNS TABLE (layer int, place tid) {{template "definer"}} STABLE ROWS 10
 SET enable_nestloop = off SET enable_mergejoin = off AS $$
@@ -104,7 +105,7 @@ BEGIN
     END IF;
     RETURN QUERY WITH entries AS NOT MATERIALIZED (
         SELECT tine_layer, tine_ctid, tine_deleted, {{.Image "u.@field"}} AS tine_row,
-            tine_layer = 1 OR tine_layer = 0 AND NOT tine_run.precedes(tine_xmin, {{$c.Horizon}}, tine_age) AS tine_recent
+            tine_layer = 1 OR tine_layer = 0 AND tine_run.precedes(tine_xmin, {{$c.Horizon}}, tine_age) IS NOT TRUE AS tine_recent
         FROM {{.Need "layers"}} u WHERE CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c.After "u"}} ELSE {{$c.Sees "u"}} END
     ), removed AS (
         SELECT tine_row, count(*) FILTER (WHERE tine_layer = 1) AS tine_by_main, count(*) FILTER (WHERE tine_layer = 2) AS tine_by_lineage
