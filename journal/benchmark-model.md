@@ -2,7 +2,7 @@
 
 ## The problem
 
-The main number counts only rollouts whose every answer is right, so the benchmark must know what each
+The headline figure, rollouts an hour for each core, counts only rollouts whose every answer is right, so the benchmark must know what each
 branch holds. That is easy for a branch's own writes and hard for what it inherits: writers change main
 2,000 rows a second, merges land in it, a fork shows main at *some* instant between request and reply,
 and the writers may run on other machines. The checker must also stay small with 20,000 rollouts live.

@@ -29,5 +29,5 @@ about 50. One run each, of 0.1.0 and of the commit that added the cache. The sec
 | Every read a call | 1,103 | 445 | 428 | 1,174 | 7.7 ms |
 | Cached | 878 | 390 | 378 | 1,123 | 0.01 ms |
 
-The clients' time is not in the main number, but it fell too, so no work was moved out of sight. What remains for the nodes is the first read of
+The clients' time is not in the cost of a rollout, but it fell too, so no work was moved out of sight. What remains for the nodes is the first read of
 each directory and of each file's contents on a host, and the writes.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The manifest and every index shard are Raft groups, and every file or object write is a proposal. The main number counts
+The manifest and every index shard are Raft groups, and every file or object write is a proposal. The cost of a rollout counts
 the CPU of all nodes, so the cost of one proposal and of one linearizable read matters as much as their latency. A
 standard rollout makes 150 such writes and 1,000 such reads.
 

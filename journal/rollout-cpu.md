@@ -111,7 +111,7 @@ It shows in `tine bench forks --count 8192 --over 5s --ready` too. At `54d59ef`,
 | The same, with more headroom above one core | 532, 840 | 223, 350 |
 | Ten processors throughout | 342, 438 | 233, 199 |
 
-A first burst is slow whichever is used, and why has not been established. The main number decided it.
+A first burst is slow whichever is used, and why has not been established. The CPU for a rollout decided it.
 
 ### Built and dropped
 

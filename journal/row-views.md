@@ -2,7 +2,7 @@
 
 ## The problem
 
-A rollout makes 1,000 row reads, so PostgreSQL's CPU for each one weighs on the main number. A branch's table is three physical ones: main's live rows, main's history, and all branches'
+A rollout makes 1,000 row reads, so PostgreSQL's CPU for each one weighs on its cost. A branch's table is three physical ones: main's live rows, main's history, and all branches'
 versions. No one query over them suits every statement.
 
 ## Method

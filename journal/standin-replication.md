@@ -38,7 +38,7 @@ are signed by `s3wire` and sent directly, with no hash of the body, whose frames
 anyway. Lists and deletes, and everything to a real bucket, still use the SDK.
 
 Two cheaper designs were turned down without being built. S3 stand-ins could speak `rpc`, but then
-the main number would leave out the HTTP that a real bucket costs. The third copy could wait until a
+the cost of a rollout would leave out the HTTP that a real bucket costs. The third copy could wait until a
 blob has lived a while, but then most blobs would have two copies for their whole life.
 
 A profile under `tine bench` showed a file stand-in spending 23% in the garbage collector, because
