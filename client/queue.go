@@ -56,6 +56,7 @@ type Queue struct {
 // place is one attempt of a winner.
 type place struct {
 	merge   api.MergeRequest // from the winner's snapshot
+	guesses []guess
 	settled chan struct{}
 	landed  uint64 // the id of its merge, once settled; zero if it did not land
 }
@@ -178,6 +179,7 @@ func (q *Queue) makeTrial(ctx context.Context, own *place) (t trial, err error) 
 		}
 	}
 	if t.took.Landed {
+		own.guesses = t.guesses
 		q.waiting = append(q.waiting, own)
 	}
 	return t, nil
@@ -231,10 +233,19 @@ func (q *Queue) leave(own *place) {
 	q.settle(own)
 }
 
+// settle also takes out everyone who guessed wrongly of own. Were they left to notice by
+// themselves, new trials would rest on them meanwhile, and all could be retried for ever.
 func (q *Queue) settle(own *place) {
-	if i := slices.Index(q.waiting, own); i >= 0 {
-		q.waiting = slices.Delete(q.waiting, i, i+1)
-		close(own.settled)
+	i := slices.Index(q.waiting, own)
+	if i < 0 {
+		return
+	}
+	q.waiting = slices.Delete(q.waiting, i, i+1)
+	close(own.settled)
+	for _, behind := range slices.Clone(q.waiting) {
+		if slices.Contains(behind.guesses, guess{own, own.landed == 0}) {
+			q.settle(behind)
+		}
 	}
 }
 

@@ -24,6 +24,11 @@ That makes the queue safe against other queues and people, at the price of check
 - A verdict, good or bad, counts only once every winner ahead has done what the trial assumed. A winner that fails because of one ahead that is then turned away is checked again.
 - Direct writes to main after the trial's fork are not checked. Holding them up was the first option.
 
+## A wrong guess of ours
+
+At first each winner left the queue when it noticed that its trial was spoilt. Until then new trials took it in, and were spoilt in their turn. On a slow machine three winners chased one another
+for minutes, and none ever reached the front. Now a winner that leaves takes with it, in the same step, all that assumed otherwise, so the oldest in the queue always gets a final verdict.
+
 ## Rate
 
 `TestAQueueOverlapsChecks` has six checks wait for one another, so it ends only if they overlap. With 16 places and checks of a minute the queue's bound is 960 an hour.

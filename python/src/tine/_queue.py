@@ -44,6 +44,7 @@ class _Place:
 
     merge: Callable[..., MergeResult]
     landed: "Future[int | None]" = field(default_factory=Future)  # the id of its merge
+    guesses: dict["Future[int | None]", bool] = field(default_factory=dict)  # its trial's
 
 
 @dataclass
@@ -137,15 +138,21 @@ class Queue:
                     guesses[place.landed] = place.merge(branch.name, keep=0).landed
             took = own.merge(branch.name, keep=0)
             if took.landed:
+                own.guesses = guesses
                 self._waiting.append(own)
             undo.pop_all()
             return _Trial(branch, base, guesses, took)
 
     def _settle(self, own: _Place, merge: int | None) -> None:
+        """Also takes out everyone who guessed wrongly of `own`, so that no new trial rests on them."""
         with self._lock:
-            if own in self._waiting:
-                self._waiting.remove(own)
-                own.landed.set_result(merge)
+            if own not in self._waiting:
+                return
+            self._waiting.remove(own)
+            own.landed.set_result(merge)
+            for behind in [*self._waiting]:
+                if behind.guesses.get(own.landed) == (merge is None):
+                    self._settle(behind, None)
 
     def _fork(self, parent: str, role: str, *, snapshot: bool = False) -> Branch:
         name = f"{role}-{uuid.uuid4().hex[:12]}"
