@@ -95,10 +95,6 @@ func (b Branch) stockEnv() []string {
 		"PGPASSWORD=" + b.Credentials.Secret,
 		"PGDATABASE=" + b.Doors.Database,
 		"PGSSLMODE=" + b.sslMode(),
-		// A service or a numeric address would outrank those. With these, naming a service is an error.
-		"PGSERVICEFILE=" + os.DevNull,
-		"PGSYSCONFDIR=" + os.DevNull,
-		"PGHOSTADDR=",
 		"DATABASE_URL=" + b.DatabaseURL(),
 		"AWS_ENDPOINT_URL=" + b.S3Endpoint(),
 		"AWS_ENDPOINT_URL_S3=" + b.S3Endpoint(),     // outranks the line above, if the caller had it set
@@ -158,15 +154,16 @@ func BranchFromEnv() (b Branch, ok bool) {
 }
 
 // Overriding names the variables that would keep a stock client from following Env. Unset them.
+// Env cannot give them harmless values: lib/pq fails on an empty PGHOSTADDR, and its older releases panic if PGSERVICEFILE is set.
 func Overriding() []string {
-	return []string{"PGSERVICE", "AWS_SESSION_TOKEN", "AWS_SECURITY_TOKEN", "AWS_PROFILE", "AWS_DEFAULT_PROFILE"}
+	return []string{"PGSERVICE", "PGHOSTADDR", "AWS_SESSION_TOKEN", "AWS_SECURITY_TOKEN", "AWS_PROFILE", "AWS_DEFAULT_PROFILE"}
 }
 
 // WithoutAdmin returns environ less the Overriding variables, and those that may hold or
 // locate the operator's credentials. Of Tine's own it keeps only those known to hold no secret.
 func WithoutAdmin(environ []string) []string {
 	credentials := []string{
-		"PGHOSTADDR", "PGPASSFILE", "PGSERVICEFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLPASSWORD",
+		"PGPASSFILE", "PGSERVICEFILE", "PGSSLCERT", "PGSSLKEY", "PGSSLPASSWORD",
 		"AWS_SHARED_CREDENTIALS_FILE", "AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN",
 	}
 	harmless := []string{"TINE_URL", "TINE_DEV_DIR", "TINE_POSTGRES_BIN", "TINE_MOUNT_NO_EPOCHS"}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lib/pq"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -93,15 +94,27 @@ func TestInheritedSettingsNeverLeadToMain(t *testing.T) {
 	out := shell(t, `
 		fork=$(tine fork) services=$(mktemp)
 		trap 'rm "$services"' EXIT
-		tine env "$fork" >"$services.env"
 		eval "$(tine env main)"
 		main=$PGUSER
 		printf '[real]\nhost=%s\nport=%s\nuser=%s\npassword=%s\n' "$PGHOST" "$PGPORT" "$PGUSER" "$PGPASSWORD" >"$services"
-		export PGSERVICEFILE=$services PGSERVICE=real TINE_HOST_DATABASE=hush TINE_LATER_SETTING=hush PGPASSFILE=hush
-		(. "$services.env"; rm "$services.env"; psql -Xqc SELECT 2>/dev/null || echo refused)
+		export PGSERVICEFILE=$services PGSERVICE=real PGHOSTADDR=hush TINE_HOST_DATABASE=hush TINE_LATER_SETTING=hush PGPASSFILE=hush
 		(eval "$(tine env "$fork")"; psql -XAtc '\echo :USER' | grep -cvx "$main")
 		tine run "$fork" -- env | grep -c hush || true`)
-	require.Equal(t, "refused\n1\n0\n", out)
+	require.Equal(t, "1\n0\n", out)
+}
+
+func TestEnvironmentSuitsLibPQ(t *testing.T) {
+	for name, value := range asJSON[map[string]string](t, "env", shared.Fork(t, "main").Name) {
+		require.NotContains(t, []string{"PGHOSTADDR", "PGSERVICE", "PGSERVICEFILE", "PGSYSCONFDIR"}, name, "lib/pq 1.10 panics on it")
+		if strings.HasPrefix(name, "PG") {
+			t.Setenv(name, value)
+		}
+	}
+	connector, err := pq.NewConnector("")
+	require.NoError(t, err)
+	conn, err := connector.Connect(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
 }
 
 func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
