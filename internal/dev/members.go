@@ -84,6 +84,7 @@ func (m members) postgres(name, address string, settings map[string]string) proc
 		},
 		ready: func(context.Context) bool { return true },
 		stop:  syscall.SIGINT,
+		grace: time.Minute, // killing the server leaves its last checkpoint running, and no other can start until that ends
 	}
 }
 

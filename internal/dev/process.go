@@ -27,6 +27,7 @@ type process struct {
 	start func(ctx context.Context, log *os.File) (*child.Process, error)
 	ready func(ctx context.Context) bool
 	stop  syscall.Signal
+	grace time.Duration // between stop and SIGKILL, if not stopGrace
 }
 
 // supervise keeps p running until ctx ends. It sends one value on started:
@@ -85,7 +86,7 @@ func (d Dir) runOnce(ctx context.Context, p process, onReady func()) error {
 		return err
 	}
 	defer os.Remove(d.pidFile(p.name))
-	defer running.Stop(p.stop, stopGrace)
+	defer running.Stop(p.stop, cmp.Or(p.grace, stopGrace))
 	if err := publish(d.pidFile(p.name), fmt.Appendln(nil, running.PID())); err != nil {
 		return err
 	}

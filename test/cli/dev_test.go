@@ -4,9 +4,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +42,18 @@ func TestDevRestartsProcessesAndKeepsItsData(t *testing.T) {
 	note, err := files.ReadFile(t.Context(), "note")
 	require.NoError(t, err)
 	require.Equal(t, "kept", string(note))
+}
+
+func TestDevWaitsForTheLastCheckpoint(t *testing.T) {
+	c := cluster.Start(t, cluster.Options{})
+	const find = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+	out := cluster.Run(t, exec.Command("psql", "-XAtc", find, c.Branch(t, "main").DatabaseURL()))
+	checkpointer, err := strconv.Atoi(strings.TrimSpace(out.Stdout))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+	time.AfterFunc(8*time.Second, func() { _ = syscall.Kill(checkpointer, syscall.SIGCONT) })
+	c.Stop(syscall.SIGTERM)
+	require.ErrorIs(t, syscall.Kill(checkpointer, 0), syscall.ESRCH)
 }
 
 func TestDevLeavesOtherFilesAlone(t *testing.T) {
