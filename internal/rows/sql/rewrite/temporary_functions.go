@@ -34,6 +34,7 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	if s.SqlBody != nil && !slices.ContainsFunc(s.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "language" }) {
 		s.Options = append(s.Options, pg.MakeSimpleDefElemNode("language", pg.MakeStrNode("sql"), -1))
 	}
+	t.qualifySignature(s)
 	f := describeTempFunction(deparse(n))
 	if t.inRoutine || !f.Interpreted() {
 		panic(unsupported("a temporary function that is made inside another, or is not written in SQL or PL/pgSQL,"))
@@ -47,6 +48,49 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	s.SqlBody, s.Options = nil, parse("CREATE FUNCTION f() LANGUAGE plpgsql AS "+schema.Literal(body)).GetCreateFunctionStmt().Options
 	t.result.Writes, t.result.Opaque, t.private = true, true, true
 	return true
+}
+
+// qualifySignature spells out the schemas of the user's types and functions in a signature, as the catalog does for a lasting function.
+// The search path settles them now, and plays no part when the function is copied.
+func (t *Translation) qualifySignature(s *pg.CreateFunctionStmt) {
+	t.qualifyType(s.ReturnType)
+	inspect(pg.MakeListNode(s.Parameters), func(n *pg.Node) bool {
+		t.qualifyType(n.GetFunctionParameter().GetArgType())
+		t.qualifyType(n.GetTypeCast().GetTypeName())
+		if call := n.GetFuncCall(); len(call.GetFuncname()) == 1 {
+			name := qualified(call.Funcname)
+			if own := t.functions(name); len(own) > 0 && len(t.space.environment.Builtins(name.Name)) == 0 {
+				call.Funcname = nameNodes(own[0].Schema, name.Name)
+			}
+		}
+		return true
+	})
+}
+
+func (t *Translation) qualifyType(n *pg.TypeName) {
+	if last := len(n.GetNames()) - 1; n.GetPctType() {
+		if table := t.resolve(qualified(n.Names[:last])).Table; table != nil && table.Column(qualified(n.Names).Name) != nil {
+			plain := expression("NULL::" + table.Column(qualified(n.Names).Name).Type).GetTypeCast().TypeName
+			n.Names, n.ArrayBounds, n.PctType = plain.Names, plain.ArrayBounds, false
+		}
+	}
+	if n == nil {
+		return
+	}
+	name := qualified(n.Names)
+	if t.isTemp(name) { // the copy is made by another session
+		panic(unsupported("a temporary function that takes or returns a temporary type"))
+	}
+	if name.Schema != "" || t.space.environment.HasType(name.Name) {
+		return
+	}
+	for _, in := range t.schemasFor(name) {
+		full := schema.Name{Schema: in, Name: name.Name}
+		if _, isRelation := t.space.names.Relations[full]; isRelation || t.space.names.Types[full] != nil {
+			n.Names = nameNodes(in, name.Name)
+			return
+		}
+	}
 }
 
 // describeTempFunction gives as much of a description as a copy needs.

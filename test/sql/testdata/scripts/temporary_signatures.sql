@@ -1,0 +1,27 @@
+CREATE TYPE mood AS ENUM ('calm', 'cross');
+CREATE TABLE people (id int PRIMARY KEY, name text UNIQUE, mood mood);
+INSERT INTO people VALUES (1, 'ada', 'calm');
+CREATE VIEW names AS SELECT name FROM people;
+CREATE FUNCTION first_id() RETURNS int LANGUAGE sql AS 'SELECT min(id) FROM people';
+-- fork
+CREATE FUNCTION pg_temp.admit(n int, who text, OUT made people, OUT clash text) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO people VALUES (n, who) RETURNING * INTO made; EXCEPTION WHEN unique_violation THEN GET STACKED DIAGNOSTICS clash = PG_EXCEPTION_DETAIL; END $$;
+SELECT (admit.made).id, (admit.made).name, admit.clash FROM pg_temp.admit(2, 'bob');
+SELECT (admit.made).*, admit.clash FROM pg_temp.admit(3, 'bob');
+DROP FUNCTION pg_temp.admit(int, text);
+CREATE FUNCTION pg_temp.feeling(m mood DEFAULT 'calm'::mood, least_id int DEFAULT first_id()) RETURNS SETOF people LANGUAGE sql AS 'SELECT * FROM people WHERE mood = m AND id >= least_id';
+SELECT * FROM pg_temp.feeling();
+SELECT * FROM pg_temp.feeling('cross', 0);
+CREATE FUNCTION pg_temp.listed() RETURNS SETOF names LANGUAGE sql AS 'SELECT * FROM names';
+SELECT * FROM pg_temp.listed() ORDER BY 1;
+CREATE DOMAIN age AS int CHECK (VALUE >= 0);
+CREATE TABLE pets (id int PRIMARY KEY, age age);
+INSERT INTO pets VALUES (1, 3);
+CREATE FUNCTION pg_temp.ages(pet pets) RETURNS TABLE (age age, moods mood[]) LANGUAGE sql AS $$ SELECT pet.age, ARRAY['cross'::mood] $$;
+SELECT a.* FROM pets, pg_temp.ages(pets) a;
+CREATE FUNCTION pg_temp.whatever(p people.name%TYPE) RETURNS text LANGUAGE sql AS 'SELECT upper(p)';
+SELECT pg_temp.whatever('a');
+CREATE TEMP TABLE staged (id int);
+CREATE FUNCTION pg_temp.waiting() RETURNS SETOF staged LANGUAGE sql AS 'SELECT * FROM staged' /* @refused */;
+SET search_path = '';
+SELECT pg_temp.whatever('b');
+RESET search_path;
