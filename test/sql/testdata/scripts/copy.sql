@@ -41,3 +41,14 @@ TRUNCATE bare;
 TRUNCATE children, parents;
 INSERT INTO parents VALUES (1, 'fresh');
 INSERT INTO bare VALUES (1);
+BEGIN;
+TRUNCATE bare;
+COPY bare FROM STDIN WITH (FREEZE on) /* data
+4
+*/;
+CREATE TABLE loaded (id int PRIMARY KEY, name text);
+COPY loaded FROM STDIN (FORMAT csv, FREEZE) /* data
+1,one
+*/;
+COMMIT;
+SELECT * FROM bare, loaded;
