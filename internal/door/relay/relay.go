@@ -113,7 +113,7 @@ func (r *Relay) Open(route Route) (string, error) {
 }
 
 func (r *Relay) door(route Route, address string) (*door, error) {
-	name := fmt.Sprint(route.Kind, " ", address, route.TLS, route.Authority)
+	name := fmt.Sprintf("%s %s %t %s", route.Kind, address, route.TLS, route.Authority)
 	if d := r.doors[name]; d != nil {
 		return d, nil
 	}

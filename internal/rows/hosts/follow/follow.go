@@ -108,7 +108,18 @@ func (f *Follower) Holds(cut branch.RowCut) bool {
 
 // Reach returns once the host durably has all that a cut of main sees. If ctx ends first, it returns ErrBusy.
 func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
-	for !fault.Planted("skip-reach") {
+	if fault.Planted("skip-reach") {
+		return nil
+	}
+	if err := f.Pass(ctx, cut); err != nil {
+		return err
+	}
+	return f.admit(ctx, cut)
+}
+
+// Pass returns once the host has followed main as far as a cut, which may be one that nobody reads.
+func (f *Follower) Pass(ctx context.Context, cut branch.RowCut) error {
+	for {
 		f.mu.Lock()
 		held, moved, failure := covers(f.served, cut.Snapshot), f.moved, f.failure
 		if !held && !covers(f.wanted, cut.Snapshot) {
@@ -117,7 +128,7 @@ func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
 		}
 		f.mu.Unlock()
 		if held {
-			return f.admit(ctx, cut)
+			return nil
 		}
 		select {
 		case <-moved:
@@ -128,7 +139,6 @@ func (f *Follower) Reach(ctx context.Context, cut branch.RowCut) error {
 			return branch.ErrBusy.Withf("row host %d has not caught up with main; try again", f.id)
 		}
 	}
-	return nil
 }
 
 func (f *Follower) wake() {

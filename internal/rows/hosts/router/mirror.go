@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
 )
 
 // mirror is what a node knows of one server's mirror of one branch. Callers
@@ -62,6 +63,9 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 				if err := home.surrender(ctx, view, cut); err != nil {
 					return err
 				}
+				if err := r.catchUp(ctx, to); err != nil {
+					return err
+				}
 				return to.borrow(ctx, view)
 			})
 		})
@@ -77,4 +81,15 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 	m.copying.err = err
 	close(m.copying.done)
 	m.copying = nil
+}
+
+// catchUp has a row host follow main as far as any recorded cut. A branch that has
+// taken main's changes can use sequences and types that are later than its own cut of main.
+func (r *Router) catchUp(ctx context.Context, s *server) error {
+	if s.follower == nil {
+		return nil
+	}
+	var latest branch.RowCut
+	r.manifest.Read(func(state *manifest.State) { latest = state.Latest })
+	return s.follower.Pass(ctx, latest)
 }

@@ -166,5 +166,5 @@ LANGUAGE plpgsql AS $$
 BEGIN
     RAISE 'this statement would destroy data of % that forks still read', name
     USING ERRCODE = 'dependent_objects_still_exist',
-        HINT = 'Discard the forks that are older than this statement first.';
+        HINT = 'Discard the forks that are older than this statement first. A merge into main counts as one until it can no longer be reverted: see tine log.';
 END $$;
