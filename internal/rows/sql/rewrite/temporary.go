@@ -67,6 +67,8 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		if !t.createsTemp(v.ViewStmt.View) {
 			return false
 		}
+		// A guard would show in the view's definition, and make it a join, which cannot be written through.
+		t.guarding = t.guarding && (t.inRoutine || contains(v.ViewStmt.Query, t.mayBeVersioned))
 		t.selection(v.ViewStmt.Query.GetSelectStmt(), true)
 		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname})
 	case *pg.Node_IndexStmt:
@@ -128,6 +130,19 @@ func (t *Translation) readsTemp(query *pg.Node) bool {
 		return r != nil && t.isTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname}) &&
 			!contains(query, func(n *pg.Node) bool { return n.GetCommonTableExpr().GetCtename() == r.Relname })
 	})
+}
+
+const isTempTable = `SELECT 1 FROM pg_catalog.pg_class WHERE relnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
+	AND relname OPERATOR(pg_catalog.=) $1::pg_catalog.name AND relkind OPERATOR(pg_catalog.=) 'r'`
+
+// mayBeVersioned reports whether n may bring versioned rows into a query, as a temporary view can.
+func (t *Translation) mayBeVersioned(n *pg.Node) bool {
+	r := n.GetRangeVar()
+	if r == nil {
+		return n.GetFuncCall() != nil && len(t.bound.Of(n).Routines) > 0
+	}
+	relation := t.resolve(schema.Name{Schema: r.Schemaname, Name: r.Relname})
+	return relation.Table != nil || relation.View != nil || relation.Temp && len(t.Ask(isTempTable, r.Relname)) == 0
 }
 
 var (
