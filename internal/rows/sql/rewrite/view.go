@@ -38,13 +38,15 @@ func (t *Translation) view(view *schema.View) schema.Name {
 
 var definition = bind.Definition
 
+func isBarrier(option string) bool { return strings.HasPrefix(option, "security_barrier=") }
+
 func createView(self schema.Name, view *schema.View, query *pg.Node, rights, role string) string {
 	columns := ""
 	if len(view.Columns) > 0 {
 		columns = "(" + quoteAll(view.Columns) + ")"
 	}
 	kept := slices.DeleteFunc(slices.Clone(view.Options), func(o string) bool {
-		return !strings.HasPrefix(o, "security_barrier=") && (!strings.HasPrefix(o, "check_option=") || rights == "SELECT")
+		return !isBarrier(o) && (!strings.HasPrefix(o, "check_option=") || rights == "SELECT")
 	})
 	options := ""
 	if len(kept) > 0 {
@@ -126,6 +128,8 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 		inner.prepare(selectNode(s))
 		// A guard would make it a join, which cannot be written through.
 		variant.Set, variant.Barrier = set, variant.Barrier || !inner.guards.Safe(s.WhereClause) || !inner.guards.Safe(s.TargetList...)
+		// The planner drops a security barrier's condition when it flattens the view with triggers that lies below.
+		variant.Barrier = variant.Barrier || slices.ContainsFunc(view.Options, isBarrier)
 		inner.pointAtWriter(r, inner.target(r, command), command, variant)
 		from := s.FromClause
 		s.FromClause = nil

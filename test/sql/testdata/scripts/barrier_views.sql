@@ -1,0 +1,23 @@
+CREATE TABLE notes (id int PRIMARY KEY, audience text, body text);
+CREATE TABLE jottings (id int, audience text, body text);
+INSERT INTO notes SELECT n, (ARRAY['all', 'few'])[n % 2 + 1], 'first' FROM generate_series(1, 8) n;
+INSERT INTO jottings TABLE notes;
+CREATE VIEW open_notes WITH (security_barrier) AS SELECT id, body FROM notes WHERE audience = 'all';
+CREATE VIEW open_jottings WITH (security_barrier = on) AS SELECT id, body FROM jottings WHERE audience = 'all';
+CREATE VIEW early_notes AS SELECT * FROM notes WHERE id < 7;
+CREATE VIEW early_open_notes WITH (security_barrier) AS SELECT * FROM early_notes WHERE audience = 'all' WITH CHECK OPTION;
+CREATE VIEW late_open_notes AS SELECT * FROM open_notes WHERE id > 4;
+-- fork
+UPDATE open_notes SET body = 'second' RETURNING *;
+UPDATE open_notes SET body = 'hidden' WHERE id = 1;
+UPDATE open_jottings SET body = 'second' RETURNING *;
+UPDATE early_open_notes SET body = 'third' RETURNING *;
+UPDATE early_open_notes SET audience = 'few';
+UPDATE late_open_notes SET body = 'fourth' RETURNING *;
+TABLE notes;
+DELETE FROM late_open_notes RETURNING *;
+DELETE FROM open_notes WHERE id = 1;
+DELETE FROM early_open_notes WHERE id < 4 RETURNING *;
+DELETE FROM open_jottings RETURNING *;
+TABLE notes;
+TABLE jottings;
