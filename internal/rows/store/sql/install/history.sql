@@ -49,6 +49,9 @@ LANGUAGE sql STABLE RETURN coalesce((
 --
 -- The writer's history row has the same xmin as the row itself, which finds it near the end of
 -- the index even on a hot key. Only ids of the last 2^31 are sure to differ in those 32 bits.
+--
+-- Drawing a history order changes the writer's lastval(), which reports the session's own copy of the last
+-- sequence drawn from. So the trigger ends by drawing from tine.last_drawn, and setting that to the former value.
 CREATE OR REPLACE FUNCTION tine.create_recorder(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -111,17 +114,25 @@ BEGIN
             replaces bool := true;
             doubted bool;
             tine_entry int8;
+            tine_drawn int8 := 0;
             tine_storage oid := pg_relation_filenode(TG_RELID);
             tine_made tid := NEW.ctid;
         BEGIN
             IF starts_with(session_user, 'tine_branch') THEN
                 PERFORM tine.refuse_branch();
             END IF;
+            BEGIN
+                tine_drawn := lastval();
+            EXCEPTION WHEN object_not_in_prerequisite_state THEN
+                NULL;
+            END;
             IF TG_OP = 'TRUNCATE' THEN
                 PERFORM tine.record_leaf_removed(t, TG_RELID) FROM tine.tables t WHERE t.id = %s;
-                RETURN NULL;
+            ELSE
+                %s
             END IF;
-            %s
+            tine_entry := nextval('tine.last_drawn');
+            tine_entry := setval('tine.last_drawn', tine_drawn);
             RETURN NULL;
         END
     $sql$, t.id, tine.with_virtual_values(t, body)));

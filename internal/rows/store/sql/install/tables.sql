@@ -127,6 +127,10 @@ CREATE TABLE tine.restored_hosts (host int2, backup text, span jsonb NOT NULL, c
 -- Orders the history of one key. Transaction ids do not: they are not in commit order.
 CREATE SEQUENCE tine.history_order;
 
+-- Holds for each session what lastval() gave before Tine drew a history order. See tine.create_recorder.
+CREATE UNLOGGED SEQUENCE tine.last_drawn MINVALUE -9223372036854775808 CYCLE;
+GRANT SELECT ON tine.last_drawn TO PUBLIC;
+
 -- History rows, by tine_order, that their own transaction may yet take back. See tine.create_recorder.
 CREATE UNLOGGED TABLE tine.doubts (xact xid8, file oid, place tid, entry int8 NOT NULL, PRIMARY KEY (xact, file, place));
 
