@@ -19,7 +19,9 @@ base for it either: a key whose two versions are concurrent is a conflict. What 
 A receipt holds its cut, so both ends of that stretch of history are kept. Reclaim keeps only a key's first row after each cut, which is enough:
 the same cuts see it as see the true last write. The origin is another matter. Main keeps one for each key, so an older fork's row may pass for main's own write.
 The model test found that within its first four seeds, as a conflict that it had not predicted. It errs only towards a conflict, or towards a
-row landing again over a version that its source had seen and turned down. Versioned origins would end it, for a new format of every table's side tables.
+row landing again over a version that its source had seen and turned down. The second can lose work: that version may be an edit of the very row that replaces it. A conflict
+wherever main has merged the key again stopped that case, but gave conflicts that the model could not predict, and was left out.
+Versioned origins would end it, for a new format of every table's side tables.
 
 A table without a key has no origins on main at all, so a refresh brought the branch's own rows back a second time. Receipts say which of the branch's entries main had
 taken between the two cuts, and the merge cancels those. If nothing comes back to match one, main either removed the row or was told to leave it out. The first
