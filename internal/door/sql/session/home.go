@@ -46,9 +46,12 @@ type Home struct {
 	running   sync.WaitGroup
 }
 
+// mainCommitLockSQL spells out tine.lock_commit, which a session that has set another role may not call.
+const mainCommitLockSQL = "SELECT pg_catalog.pg_advisory_xact_lock_shared(1953066597, pg_catalog.pg_backend_pid())"
+
 // NewMainHome returns the home of main's sessions. Its work ends with ctx.
 func NewMainHome(ctx context.Context, config HomeConfig) *Home {
-	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: "SELECT tine.lock_commit()"}
+	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: mainCommitLockSQL}
 	h.pool = pool.New(config.Store.Config().Config.Copy(), config.Keeper, config.PoolSize, config.Limits.Wait)
 	return h
 }
