@@ -1,6 +1,6 @@
 # Bugs that the checker found
 
-[Guarantees](../docs/guarantees.md) describes the checker. This is what it found, in Tine and in itself.
+[The manual](../docs/checker.md) describes the checker. This is what it found, in Tine and in itself.
 
 ## In Tine
 
@@ -157,6 +157,31 @@ sequence has a value for somebody else's. Only a host's first error is kept, whi
 
 **Fix** (`341d783`). The sequence is first restarted in the same transaction, so a rollback takes the `setval` with it.
 `TestAnEnlistmentThatFailedLateCanBeRepeated` fails without that.
+
+### A row host acknowledged an update, and gave its row to no branch
+
+**Seen.** As a leak, at the end of a four-minute medley with two hosts: one version was left on a host, and its branch was null. The history showed
+a swap that had raced a write of the same row. Both were acknowledged, and no read was wrong, since the swap could have come first.
+
+**Cause.** An `UPDATE` that runs as one statement waits for no lock. When it loses a race it inserts a null branch, so that `NOT NULL` fails it and the general form runs.
+A host's side tables have no such constraint, and the door's tests of racing updates ran only on main's server.
+
+**Fix.** The view that takes those rows checks the branch itself. In `TestRacingUpdatesOnAHostAllCount`, 143 of 300 increments counted before. Only the leak count had caught
+the fault, so `answers` now has two swaps start at the same instant. It was never in a release.
+
+### Relayed clients waited on a node that was cut off
+
+**Seen.** Not as a violation: the probes that go through the relay waited 13 s in a partition of 10, where the others waited under 3. No fault lasted as
+long as the patience. With `adrift` for 83 s, they waited out the whole minute.
+
+**Cause.** The relay asks only whether a door greets it. A node stands aside when it hears of a fitter one, and a node that is cut off hears of none.
+
+**Fix.** A node asks a quorum twice a second, and hangs up on new clients after four seconds without an answer. The relay takes that for silence. The same seed then waited 4.7 s.
+
+### Doors repeated stale answers, and other branches' rows
+
+114 violations in 90 seconds of `answers`, on a build made before kept answers were committed. Two changes had each added a field to a shard's record of a branch under one CBOR key, and the
+library dropped both, so no door learned that another had written. A test now fails on any such pair.
 
 ## In the checker
 

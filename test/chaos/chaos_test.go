@@ -68,6 +68,10 @@ var planted = []struct {
 	{"stale-mirror", "read,fork", "--faults= --row-hosts 2"},
 	{"skip-host-fence", "discard,isolation,read", "--faults partition:node --row-hosts 2 --linger 1s --episodes 8 --scenario discards"},
 	{"skip-collect", "leak", "--faults= --duration 5s --longest-patience 40s"},
+	{"skip-conflict-check", "conflict", "--faults= --scenario anywhere"},
+	{"reveal-before-decide", "merge", "--faults= --scenario combine"},
+	{"skip-recall", "append", "--faults= --scenario appends"},
+	{"skip-claim", "read", "--faults= --scenario answers"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

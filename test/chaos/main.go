@@ -1,4 +1,4 @@
-// Chaos checks Tine's promises under faults. See docs/guarantees.md.
+// Chaos checks Tine's promises under faults. See docs/checker.md.
 //
 //	chaos run --tine PATH    starts a cluster, breaks it, records and checks
 //	chaos record             records and checks $TINE_URL, while something else breaks it

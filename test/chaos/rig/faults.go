@@ -86,7 +86,7 @@ func (c Config) Deck(list string) (deck []Card, err error) {
 			}
 		}
 		if len(deck) == before {
-			return nil, fmt.Errorf("this cluster has no fault called %q; docs/guarantees.md lists them", name)
+			return nil, fmt.Errorf("this cluster has no fault called %q; docs/checker.md lists them", name)
 		}
 	}
 	return deck, nil

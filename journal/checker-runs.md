@@ -1,0 +1,55 @@
+# The checker's runs
+
+[Guarantees](../docs/guarantees.md#results) has the current results. These are the earlier ones, and how the checker came to cover 0.3.0.
+
+NEW
+
+## Runs for 0.2.0
+
+No run below gave a wrong answer, lost an acknowledged write or was undecided. Five failed in other ways, and
+[bugs-found.md](bugs-found.md) explains each.
+
+Each run had an eight-core machine to itself, with PostgreSQL 18, unless it says otherwise. "Hosts" means two row hosts, and a third coming and going.
+
+| Run | Commit | Covered | Verdict |
+|---|---|---|---|
+| `mixed`, 30 minutes | `370d79a` | 3.3 million operations, 204 faults, 63,708 rollouts | Passed |
+| The same with hosts | `370d79a` | 2.9 million operations, 196 faults, 50,081 rollouts; 84 hosts added and removed | Passed |
+| The same, another seed | `c4a27ae` | 1.7 million operations, 167 faults | **Failed** at 26 minutes: a host never joined. Fixed in `341d783`. |
+| `mixed`, 12 minutes without hosts and 13 with | `7eb34d1` | 2.6 million operations, 172 faults, 49,516 rollouts | Passed |
+| `merges`, two seeds | `c4a27ae` | 10,474 merges interrupted, 3,787 more than once; mostly by abandoning the attempt, with 241 faults of processes | Passed |
+| `merges` with hosts, two seeds | `c4a27ae` | 10,278 interrupted, 4,121 more than once; 283 faults | Passed |
+| The same, one more | `7eb34d1` | 3,715 interrupted, 1,335 more than once; 85 faults | Passed |
+| `discards`, two seeds | `c4a27ae` | 101,694 discards raced both a read and a fork; 193 faults | Passed |
+| `discards` with hosts, three seeds | `c4a27ae` | 87,213 raced both; 293 faults | **Two failed**: a removed host was not emptied. Fixed in `7eb34d1`. |
+| One of those two again | `7eb34d1` | 24,964 raced both; 61 faults | Passed |
+| One host, struck every few seconds as it comes and goes; four runs on a shared machine | `7eb34d1` | 288 faults; 30 hosts added and removed | **One failed**: a host never joined |
+| That seed again, on a shared machine | `341d783` | 126 faults; 18 hosts added and removed | Passed |
+| `mixed` with hosts, 8 minutes, on a shared machine | `341d783` | 1.0 million operations, 49 faults; 25 hosts added and removed | Passed |
+| Six two-core machines, 8 minutes | `c4a27ae` | 0.5 million operations; 7 partitions, a clock jump, and 8 power cuts, 3 with the disk lost and one of all six | Passed |
+| The same with two row hosts on them | `d7dc6ec` | 0.5 million operations; the same faults | Passed |
+| `--schemas`, 12 minutes without hosts and 12 with | `d7dc6ec` | 1,309 merges, 133 faults | Passed |
+| `commits`, 6 minutes without row hosts and 6 with | `d7dc6ec` | 31,542 writes of unknown outcome; 50 primaries cut off | Passed |
+| `edits`, 5 minutes | `d7dc6ec` | 6,781 merges, 34 faults | Passed |
+| `--bucket --directory`, 10 minutes | `d7dc6ec` | 1.0 million operations, 70 faults | Passed |
+| PostgreSQL 15 with hosts, 12 minutes | `d7dc6ec` | 18,919 rollouts, 84 faults | Passed |
+| `flood`, with a budget of 512 MiB | `d7dc6ec` | 13 floods | **Failed**: 524 MiB. Fixed in `c4a27ae`. |
+| The same seed, and three more | `c4a27ae` | 50 floods; 466 MiB at most | Passed |
+| The 17 planted bugs | `d7dc6ec` | | All caught |
+
+A rollout fails if one of its operations takes a minute, retries included. The target is under 0.1%. One failed in all these runs, of
+69,024 in `merges` with hosts. The checker's clients time out and move to the next node; one that sets no timeout can hang on a dead machine.
+
+The longest wait of such a client, in seconds, in the two runs at `370d79a`: without row hosts, then with.
+
+| Fault | Control calls | Files | Objects | Rows | Target |
+|---|---|---|---|---|---|
+| A node is killed, or loses its power or disk | 1.6, 2.0 | 2.5, 2.3 | 2.7, 2.2 | 0.3, 2.2 | 3 |
+| A node is paused or cut off | 1.7, 2.2 | 2.3, **3.1** | 3.0, 3.0 | 1.1, **6.2** | 3 |
+| Main's primary is killed, or loses its power or disk | | | | 5.9, 3.9 | 15 |
+| It is paused or cut off | | | | 9.4, 7.1 | 15 |
+| A row host's primary, either way | | | | 8.4 | 15 |
+| Two nodes at once | 10.7, 5.9 | 11.7, 7.4 | 10.3, 6.8 | 1.1, 5.1 | |
+| Every server loses power | 4.6, 6.3 | 5.0, 6.5 | 4.8, 6.3 | 4.6, 7.4 | |
+
+On six machines, cutting off a node and a database server together held rows up for 13.3 s at most.
