@@ -24,7 +24,7 @@ func (m *Manifest) Lookup(ctx context.Context, name string) (view *branch.View, 
 
 // Earlier explains a call that failed with err before it reached the log. If it
 // is a retry, its branch may have gone only since the first try: then Earlier
-// returns that try's outcome. Otherwise it returns err.
+// returns that try's outcome, or its merge if that is under way. Otherwise it returns err.
 func (m *Manifest) Earlier(ctx context.Context, request *Request, err error) (Outcome, error) {
 	if !errors.Is(err, branch.ErrNotFound) && !errors.Is(err, branch.ErrDiscarded) {
 		return Outcome{}, err

@@ -160,6 +160,17 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	return m.outcome()
 }
 
+// underWay answers a repeat of a request that has no outcome yet. If its merge has been
+// queued, that may still land, although what it names has gone since.
+func (s *State) underWay(request *Request) Outcome {
+	for _, m := range s.merges.Values() {
+		if request != nil && m.Request != nil && *m.Request == *request {
+			return m.outcome()
+		}
+	}
+	return Outcome{Err: branch.ErrBusy.Withf("the request has no outcome yet")}
+}
+
 func (n *node) descendsFrom(ancestor *node) bool {
 	return n.parent != nil && (n.parent == ancestor || n.parent.descendsFrom(ancestor))
 }

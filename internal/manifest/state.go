@@ -131,7 +131,7 @@ func (s *State) Apply(w consensus.Writer, c *Command) Outcome {
 		return outcome
 	}
 	outcome := s.run(w, c)
-	if c.Intend == nil && (outcome.Err == nil || !outcome.Err.Is(branch.ErrBusy)) {
+	if c.Intend == nil && outcome.Merge == nil && (outcome.Err == nil || !outcome.Err.Is(branch.ErrBusy)) {
 		s.remember(w, c.Request, outcome)
 	}
 	put(w, key(rootRecord), s.root)
@@ -182,7 +182,7 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	case c.MoveHost != nil:
 		return s.moveHost(w, c.MoveHost)
 	default:
-		return Outcome{Err: branch.ErrBusy.Withf("the request has no outcome yet")}
+		return s.underWay(c.Request)
 	}
 	return Outcome{}
 }

@@ -165,3 +165,23 @@ func TestRefreshAndRevertSurviveTheirCoordinator(t *testing.T) {
 		})
 	}
 }
+
+// The repeat can no longer find the source, but must not say so of a merge that goes on to land.
+func TestARepeatFollowsAMergeWhoseSourceHasGone(t *testing.T) {
+	m := prepareMerge(t)
+	first, _ := m.begin("intended", "3s")
+	gone := make(chan error, 1)
+	go func() {
+		gone <- shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{m.source.Name}})
+	}()
+	require.Eventually(t, func() bool {
+		_, err := shared.Client.Branch(t.Context(), m.source.Name)
+		return err != nil
+	}, time.Minute, time.Millisecond)
+	again, err := m.merge(t.Context(), shared.Client)
+	require.NoError(t, err)
+	require.True(t, again.Landed)
+	require.Equal(t, (<-first).ID, again.ID)
+	require.NoError(t, <-gone)
+	require.Equal(t, m.after, m.main.read())
+}
