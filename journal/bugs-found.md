@@ -178,6 +178,17 @@ long as the patience. With `adrift` for 83 s, they waited out the whole minute.
 
 **Fix.** A node asks a quorum twice a second, and hangs up on new clients after four seconds without an answer. The relay takes that for silence. The same seed then waited 4.7 s.
 
+### A revert landed, and its caller was told that it could not
+
+**Seen.** Once, six minutes into a medley with hosts. A revert that was sent three times under one request id was answered "cannot be reverted", and took effect.
+
+**First guess.** The misfit was a read of a view, so a revert that had left the schema behind. The other stores showed a whole revert that the history did not have.
+
+**Cause.** The merge's one second of being revertible ran out while its revert was queued. A repeat of the call then failed before it reached the log, and asked only whether
+the request had *finished*. A merge whose source was discarded or expired meanwhile could be misreported in the same way.
+
+**Fix.** The manifest also answers with a merge of that request that is under way, and the repeat follows it. `TestARepeatFollowsAMergeWhoseSourceHasGone` makes that order of events.
+
 ### Doors repeated stale answers, and other branches' rows
 
 114 violations in 90 seconds of `answers`, on a build made before kept answers were committed. Two changes had each added a field to a shard's record of a branch under one CBOR key, and the

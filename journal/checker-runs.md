@@ -2,8 +2,6 @@
 
 [Guarantees](../docs/guarantees.md#results) has the current results. These are the earlier ones, and how the checker came to cover 0.3.0.
 
-NEW
-
 ## Runs for 0.2.0
 
 No run below gave a wrong answer, lost an acknowledged write or was undecided. Five failed in other ways, and
