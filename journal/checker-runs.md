@@ -2,6 +2,28 @@
 
 [Guarantees](../docs/guarantees.md#results) has the current results. These are the earlier ones, and how the checker came to cover 0.3.0.
 
+## Covering 0.3.0
+
+**Problem.** The checker worked out a merge's base from the tree of forks, and so knew only merges into an ancestor. Its keys were whole rows, files and objects, and all its clients had timeouts.
+
+| Choice | Why | What it leaves out |
+|---|---|---|
+| The clients record each new merge's base | A model of who has seen which write would repeat Tine's own rule, and could share its mistakes. Between a pair of branches that share nothing else, the base is simply the source of their last merge. | Crossed histories, which `TestRandomTrees` has, without faults |
+| For `--combine`, the cells are parts of one row, file or object | Joining parts is then the old compare-and-swap, so the model and the search did not change. | Edits that insert or remove lines |
+| Appends have a check of their own | The longest read fixes their order, so no search is needed. | |
+| New scenarios and faults are asked for by name | Adding to `mixed` or to the deck `all` would have changed what every old seed means. | `make chaos` alone runs none of them. |
+
+Only the first option of each was built. Four planted bugs were caught under the new scenarios, each within a minute.
+
+`mixed` was given 27 kept answers in nine minutes, since its branches are written through every node. `answers` was given 15,884 in 90 seconds. So the report counts them.
+
+| Run | Commit | Verdict |
+|---|---|---|
+| Medley with two hosts, 4 minutes | Before `39b6820` | **Failed**: a leaked row, which was a lost update |
+| `answers --stock --faults adrift`, one fault of 83 s | Before `40893b7` | **Failed**: relayed clients hung. Passed with that commit's change. |
+
+[bugs-found.md](bugs-found.md) explains these, and the failure in the current results.
+
 ## Runs for 0.2.0
 
 No run below gave a wrong answer, lost an acknowledged write or was undecided. Five failed in other ways, and
