@@ -20,7 +20,8 @@ A receipt holds its cut, so both ends of that stretch of history are kept. Recla
 the same cuts see it as see the true last write. The origin is another matter. Main keeps one for each key, so an older fork's row may pass for main's own write.
 The model test found that within its first four seeds, as a conflict that it had not predicted. It errs only towards a conflict, or towards a
 row landing again over a version that its source had seen and turned down. The second can lose work: that version may be an edit of the very row that replaces it. A conflict
-wherever main has merged the key again stopped that case, but gave conflicts that the model could not predict, and was left out.
+wherever main has merged the key again stopped that case, but gave conflicts that the model could not predict. So that rule now applies only to a source
+whose lineage has taken a merge that left rows out, which the manifest notes on the branch. Without one, a source that knows of the target's version has written over it, or chosen against it.
 Versioned origins would end it, for a new format of every table's side tables.
 
 A table without a key has no origins on main at all, so a refresh brought the branch's own rows back a second time. Receipts say which of the branch's entries main had

@@ -172,3 +172,22 @@ func (s *State) forgetMainsReceipts(w consensus.Writer) {
 		}
 	}
 }
+
+// noteDeclined marks a target whose receipts now cover rows that it was not given, here or by an earlier merge into the source.
+func (s *State) noteDeclined(w consensus.Writer, m *Merge, plan *branch.Merge) {
+	since, target := s.names[m.SinceName], s.node(m.Target)
+	afterSnapshot := m.Since != nil && (since == nil || since.ReadOnly)
+	if !target.Declined && (m.Excludes || afterSnapshot || plan.Declined) {
+		target.Declined = true
+		target.save(w)
+	}
+}
+
+func (n *node) hasDeclined() bool {
+	for ; n != nil; n = n.parent {
+		if n.Declined {
+			return true
+		}
+	}
+	return false
+}

@@ -191,3 +191,22 @@ func TestWhatARevertNeedsIsReclaimed(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 	require.LessOrEqual(t, settled(t)[branch.Rows].Versions, before[branch.Rows].Versions)
 }
+
+func TestARowWhoseOriginMainForgotReplacesNoLaterWork(t *testing.T) {
+	main, row := newSite(t), place{branch.Rows, "k"}
+	first, editor := main.fork(), main.fork()
+	first.put(row, "first")
+	first.mustLand(editor)
+	first.mustLand(main)
+	editor.put(row, "edited")
+	carrier := main.fork()
+	require.True(t, editor.merge(api.MergeRequest{Into: carrier.Name, Exclude: []api.Exclusion{{Store: branch.Rows, Name: main.area}}}).Landed)
+	carrier.mustLand(editor.fork())
+
+	second := main.fork()
+	second.put(row, "second")
+	second.mustLand(main)
+	reply := carrier.merge(api.MergeRequest{Into: editor.Name})
+	require.Equal(t, []place{row}, editor.contested(reply))
+	require.Equal(t, contents{row: "edited"}, editor.read())
+}

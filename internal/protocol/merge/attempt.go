@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -86,6 +87,7 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 	record := &manifest.Merge{
 		Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Diffing: r.readOnly, Started: time.Now().UnixMilli(),
 		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep,
+		Excludes: slices.ContainsFunc(r.Options.Exclude, func(e branch.Exclusion) bool { return e.Store == branch.Rows }),
 	}
 	err := m.cutSides(ctx, r, record)
 	var outcome manifest.Outcome

@@ -229,6 +229,9 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		if !slices.Contains(alterations, command.Subtype) {
 			return refuse("this form of ALTER TABLE (%s) is not supported", strings.TrimPrefix(command.Subtype.String(), "AT_"))
 		}
+		if command.Subtype == pg.AlterTableType_AT_SetExpression && !alter.Relation.Inh {
+			return refuse("SET EXPRESSION with ONLY is not supported")
+		}
 		if partition := command.Def.GetPartitionCmd(); partition.GetConcurrent() {
 			s.concurrent, s.detaches, partition.Concurrent = s.table, true, false
 		}

@@ -45,9 +45,14 @@ BEGIN
     versions := 0;
     bytes := 0;
     FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND pg_relation_size(oid) > 0 LOOP
-        EXECUTE format('SELECT count(*), coalesce(avg(%s), 0) FROM (SELECT * FROM %s LIMIT %s) r',
-            (SELECT string_agg(format('coalesce(pg_column_size(%I), 0)', attname), ' + ') || ' + 28'
-             FROM pg_attribute WHERE attrelid = side AND attnum > 0 AND NOT attisdropped), side, bound) INTO counted, width;
+        BEGIN
+            EXECUTE format('SELECT count(*), coalesce(avg(%s), 0) FROM (SELECT * FROM %s LIMIT %s) r',
+                (SELECT string_agg(format('coalesce(pg_column_size(%I), 0)', attname), ' + ') || ' + 28'
+                 FROM pg_attribute WHERE attrelid = side AND attnum > 0 AND NOT attisdropped), side, bound) INTO counted, width;
+        EXCEPTION WHEN undefined_table OR undefined_column OR syntax_error OR null_value_not_allowed THEN
+            CONTINUE WHEN pg_relation_size(side) IS NULL; -- reclaim has dropped it meanwhile
+            RAISE;
+        END;
         IF counted = bound THEN
             counted := greatest(counted, pg_stat_get_live_tuples(side));
         END IF;

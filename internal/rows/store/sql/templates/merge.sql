@@ -118,7 +118,16 @@ WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Known.Has "m.tine_o
 {{- else}}
 SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
 WHERE NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+{{- if and .Declined (not .Theirs.Private)}} OR {{template "may be older" .}}{{end}}
 {{- end}}{{end}}
+
+{{/* Whether row o would replace a branch's write t, and passes for main's own although a merge that the source has not
+     seen may have erased its origin. Then nothing shows that t was not written over it. */}}
+{{define "may be older"}}
+o.tine_origin_branch = 1 AND t.tine_branch <> 1 AND t.tine_origin_branch IS DISTINCT FROM 1
+  AND EXISTS (SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND m.tine_xid > o.tine_origin_from
+              AND NOT {{.Unknown.Floor.Sees "m.tine_xid"}} OFFSET 0)
+{{- end}}
 
 {{/* The rows that a ledger loses, and how many copies of each. */}}
 {{define "removals"}}
