@@ -33,3 +33,6 @@ for minutes, and none ever reached the front. Now a winner that leaves takes wit
 
 `TestAQueueOverlapsChecks` has six checks wait for one another, so it ends only if they overlap. With 16 places and checks of a minute the queue's bound is 960 an hour.
 Each winner that is turned away costs those behind it one more check.
+
+One run of the Python queue, on a crowded machine, offered 30 winners eight seconds apart. All committed to one repository and were merged with `combine`, each check slept a minute, and the eighth was bad.
+The other 29 landed in 293 s from the first arrival, which is 356 an hour. The seven behind the bad one took 121 s, and the rest 60 or 61.
