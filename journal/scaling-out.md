@@ -4,7 +4,7 @@
 
 With one database, four times the nodes served twice the rollouts, and that server was the busiest thing left. [Row hosts](row-hosts.md)
 were meant to lift the limit. Thirty-two nodes and three hosts on one machine ran the benchmark without a fault, and showed none of
-what follows. [Performance](../docs/performance.md#several-machines) has the layout and the final figures.
+what follows. [The figures of 0.2.0](figures-of-0.2.0.md#several-machines) have the layout and the final figures.
 
 ## What each run found
 
