@@ -208,7 +208,7 @@ func (r *Rig) environment() []string {
 	return []string{
 		"TINE_TOKEN=" + r.secret, "TINE_POSTGRES_PASSWORD=" + r.secret, "AWS_EC2_METADATA_DISABLED=true",
 		"TINE_FAULT_DIR=" + r.points(), "TINE_PLANTED_BUGS=" + r.Planted,
-		"TINE_WAIT_UPLOAD=20s",   // so that uploads that were never committed go within the run
+		"TINE_WAIT_UPLOAD=20s", // so that uploads that were never committed go within the run
 	}
 }
 
