@@ -56,7 +56,7 @@ type Merge struct {
 	Keep      time.Duration     `cbor:"21,keyasint,omitempty"` // how long it can be reverted
 	Undo      *branch.Undo      `cbor:"22,keyasint,omitempty"` // its own, once it is committed
 	Ended     int64             `cbor:"23,keyasint,omitempty"` // as Started
-	Excludes  bool              `cbor:"24,keyasint,omitempty"` // it leaves some table out
+	Excludes  []string          `cbor:"24,keyasint,omitempty"` // the tables that it leaves out
 }
 
 // Report is what a merge changes, or why it cannot.

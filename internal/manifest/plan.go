@@ -26,7 +26,7 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 		planComparison(plan, m)
 	default:
 		s.planMerge(plan, m)
-		plan.Declined = s.node(m.Cut.Branch).hasDeclined()
+		plan.Declined = s.node(m.Cut.Branch).declined()
 	}
 	return plan
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -87,7 +86,11 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 	record := &manifest.Merge{
 		Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Diffing: r.readOnly, Started: time.Now().UnixMilli(),
 		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep,
-		Excludes: slices.ContainsFunc(r.Options.Exclude, func(e branch.Exclusion) bool { return e.Store == branch.Rows }),
+	}
+	for _, exclusion := range r.Options.Exclude {
+		if exclusion.Store == branch.Rows {
+			record.Excludes = append(record.Excludes, exclusion.Name)
+		}
 	}
 	err := m.cutSides(ctx, r, record)
 	var outcome manifest.Outcome

@@ -19,9 +19,9 @@ type landing struct {
 	Ours, Base, Theirs    tableAt // Ours has only the plan's layers; Base may have no Table
 	Left                  layer   // the target, as far as the source knows it; without a cut if it does not
 	Known, Received       lineage
-	Declined              bool    // as branch.Merge's
-	MainHad, MainHas, Had lineage // as in branch.Merge
-	Omitted               stretch // what the plan's Since leaves out
+	declined              []string // as branch.Merge's
+	MainHad, MainHas, Had lineage  // as in branch.Merge
+	Omitted               stretch  // what the plan's Since leaves out
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
@@ -49,7 +49,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *l
 		Theirs:   theirs,
 		Left:     layer{plan.Target.Branch, plan.Known[plan.Target.Branch]},
 		Known:    layersKnown(plan.Known),
-		Declined: plan.Declined,
+		declined: plan.Declined,
 		Received: layersKnown(plan.Received),
 		MainHad:  layersKnown(plan.MainHad),
 		MainHas:  layersKnown(plan.MainHas),

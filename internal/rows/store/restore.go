@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -86,11 +88,8 @@ func Abandon(ctx context.Context, url string) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	if busy, err := one[bool](ctx, conn, `SELECT count(*) > 0 FROM pg_stat_activity
-		WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`, settings["application_name"]); err != nil {
+	if err := awaitDeserted(ctx, conn); err != nil {
 		return err
-	} else if busy {
-		return branch.ErrBusy.Withf("a node is connected to the database; stop every node first, or leave a working cluster with 'tine detach'")
 	}
 	s, err := Open(ctx, Config{URL: url})
 	if err != nil {
@@ -98,6 +97,18 @@ func Abandon(ctx context.Context, url string) error {
 	}
 	defer s.Close()
 	return s.Abandon(ctx)
+}
+
+// awaitDeserted refuses a database that a node is using. A backend outlives its client by a moment, so it waits a little.
+func awaitDeserted(ctx context.Context, conn *pgx.Conn) error {
+	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); retry.Sleep(ctx, 100*time.Millisecond) {
+		busy, err := one[bool](ctx, conn, `SELECT count(*) > 0 FROM pg_stat_activity
+			WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`, settings["application_name"])
+		if err != nil || !busy {
+			return err
+		}
+	}
+	return branch.ErrBusy.Withf("a node is connected to the database; stop every node first, or leave a working cluster with 'tine detach'")
 }
 
 // Abandon is Uninstall that first undoes every unfinished merge.
