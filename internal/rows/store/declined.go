@@ -10,6 +10,6 @@ import (
 func (l *landing) Declined() bool {
 	return slices.ContainsFunc(l.declined, func(name string) bool {
 		last := name[strings.LastIndexByte(name, '.')+1:]
-		return strings.ContainsAny(name, `*?[{"`) || strings.EqualFold(last, l.Theirs.Table.Name.Name) || name == l.Theirs.Table.Name.Name
+		return strings.ContainsAny(name, `*?[{"`) || strings.EqualFold(last, l.Theirs.Name.Name) || name == l.Theirs.Name.Name
 	})
 }
