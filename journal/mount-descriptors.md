@@ -29,3 +29,15 @@ That left larger writes, and `O_APPEND` set by `fcntl`. No request says that mor
 at the largest size, and in the page cache after a partial page. The largest size is now 1,044,480 bytes, which no program picks, and a draft that
 ends in such a place is not committed until the next piece, the writer's own `close` or `fsync`, or five seconds. Two cuts leave no trace: direct I/O
 after 256 pages of a `writev`'s small buffers, and the page cache where the caller's memory has to be paged in.
+
+Those two need the end of the call itself, and the kernel sends nothing there. What was weighed:
+
+| Sign that a call has ended | Why not, or why |
+|---|---|
+| Taking the inode's lock, which the call holds | The only notice that takes a file's lock also takes its directory's and drops its name. A system call would have the process use its own mount |
+| A `close` of the same descriptor | Processes share descriptors, as under `make -j >> log` |
+| The writer's own `close` alone | A goroutine often closes on another thread than it wrote on, and would wait five seconds |
+| `syscw` in `/proc/TID/task/TID/io`, which counts a thread's finished writes | Chosen. It is exact, and also tells a sequel from the same thread's next call |
+
+Any direct piece of 256 bytes or more, and any cached one, now has its call's number noted, at the cost of reading that file. A thread that cannot be seen there
+is taken to have finished after 250 ms of silence.

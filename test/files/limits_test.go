@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,13 +20,37 @@ import (
 
 // Each close commits whatever the mount's other writers have sent so far.
 func TestAppendsStayWhole(t *testing.T) {
-	t.Run("across pages", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, os.O_APPEND) })
-	t.Run("after fcntl", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, 0) })
-	t.Run("across requests", func(t *testing.T) { appendsStayWhole(t, 3, 2_500_001, 0) })
-	t.Run("larger than a commit", func(t *testing.T) { appendsStayWhole(t, 1, 17_000_001, os.O_APPEND) })
+	plainly := (*os.File).Write
+	t.Run("across pages", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, os.O_APPEND, plainly) })
+	t.Run("after fcntl", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, 0, plainly) })
+	t.Run("across requests", func(t *testing.T) { appendsStayWhole(t, 3, 2_500_001, 0, plainly) })
+	t.Run("larger than a commit", func(t *testing.T) { appendsStayWhole(t, 1, 17_000_001, os.O_APPEND, plainly) })
+	t.Run("from many buffers", func(t *testing.T) { appendsStayWhole(t, 60, 3000, os.O_APPEND, writeScattered) })
+	t.Run("from absent memory", func(t *testing.T) { appendsStayWhole(t, 60, 70_001, 0, writePagedOut(t)) })
 }
 
-func appendsStayWhole(t *testing.T, lines, length, flags int) {
+func writeScattered(file *os.File, line []byte) (int, error) {
+	return unix.Writev(int(file.Fd()), slices.Collect(slices.Chunk(line, 3)))
+}
+
+// writePagedOut writes from a mapping that lacks every other page.
+func writePagedOut(t *testing.T) func(*os.File, []byte) (int, error) {
+	return func(file *os.File, line []byte) (int, error) {
+		const skew = 1000
+		memory, err := unix.Mmap(-1, 0, skew+len(line), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
+		if err != nil {
+			return 0, err
+		}
+		defer func() { assert.NoError(t, unix.Munmap(memory)) }()
+		copy(memory[skew:], line)
+		for pages := range slices.Chunk(memory, 2*os.Getpagesize()) {
+			assert.NoError(t, unix.Madvise(pages[:min(len(pages), os.Getpagesize())], unix.MADV_DONTNEED))
+		}
+		return file.Write(memory[skew:])
+	}
+}
+
+func appendsStayWhole(t *testing.T, lines, length, flags int, write func(*os.File, []byte) (int, error)) {
 	const writers = 8
 	b := fork(t, "main")
 	dirs := []string{mounted(t, b), mounted(t, b)}
@@ -38,7 +63,7 @@ func appendsStayWhole(t *testing.T, lines, length, flags int) {
 				if assert.NoError(t, err) {
 					_, err = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_APPEND)
 					assert.NoError(t, err)
-					_, err = file.Write(line)
+					_, err = write(file, line)
 					assert.NoError(t, err)
 					assert.NoError(t, file.Close())
 				}

@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"bytes"
+	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -9,44 +12,107 @@ import (
 
 // The kernel may cut one write into several requests, and does not say which is the
 // last. If a commit fell between two pieces of an append, another mount's could
-// land there too. So a draft is held back while its last piece may have a sequel.
+// land there too. So a draft is held back until the call that last appended to it is known to have ended.
+//
+// A call keeps the inode locked, so it has ended once another thread writes, or its own does anything else.
+// Failing that, /proc counts the writes that each thread has finished.
 
 const (
-	// maxPiece is the most that one request writes. It fits in a request's pages
-	// however it is aligned, and no program picks it, so a piece of that size has a sequel.
+	// maxPiece is the most that one request writes. It fits in a request's pages however it is aligned.
 	maxPiece = maxTransfer - 4096
-	// sequelWait is how long a draft is held for a sequel that may not exist.
+	// minCutPiece is the least that direct I/O sends of a longer write: one byte from each of a request's pages.
+	minCutPiece = maxTransfer / 4096
+	// sequelWait is how long a draft is held for a call that sends nothing more.
 	sequelWait = 5 * time.Second
+	// blindWait stands in for it if /proc cannot tell. A sequel comes within microseconds of running again.
+	blindWait = 250 * time.Millisecond
 	// maxWriteCall is the most that Linux writes in one call.
 	maxWriteCall = 2 << 30
 )
 
-// mayHaveSequel reports whether the kernel cuts a write where this piece ends. A descriptor
-// that got O_APPEND from fcntl uses the page cache, which also cuts after a partial page.
+// writeCall identifies one system call that appends.
+type writeCall struct {
+	thread uint32
+	number int64 // how many writes the thread had finished before, or unnumbered
+}
+
+// unnumbered is for a thread that this process may not look at, or that works for io_uring.
+const unnumbered = -1
+
+// currentWrite may wait for the thread's process to exec, which closes files. That cannot happen while the thread waits for this mount.
+func currentWrite(thread uint32) writeCall {
+	counters, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/io", thread))
+	_, rest, _ := bytes.Cut(counters, []byte("syscw: "))
+	digits, _, _ := bytes.Cut(rest, []byte("\n"))
+	number, err := strconv.ParseInt(string(digits), 10, 64)
+	if err != nil {
+		number = unnumbered
+	}
+	return writeCall{thread, number}
+}
+
+// numbered reports whether the end of the call will show in /proc.
+func (c writeCall) numbered() bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", c.thread))
+	return c.number != unnumbered && !bytes.HasPrefix(name, []byte("iou-"))
+}
+
+// mayHaveSequel reports whether the kernel can have cut a write where this piece ends. A descriptor that
+// got O_APPEND from fcntl uses the page cache, which cuts wherever the caller's memory has to be paged in.
 func mayHaveSequel(in *fuse.WriteIn) bool {
-	page, cached := uint64(os.Getpagesize()), in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
-	return in.Size == maxPiece || cached && in.Offset%page != 0 && (in.Offset+uint64(in.Size))%page == 0
+	cached := in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+	return cached || in.Size >= minCutPiece
+}
+
+// beginAppend notes the end of the draft's last call, unless this piece continues it.
+// It returns the piece's own call if that may have a sequel.
+func (n *node) beginAppend(in *fuse.WriteIn) *writeCall {
+	waiting := n.draft != nil && n.draft.unfinished != nil
+	if !waiting && !mayHaveSequel(in) {
+		return nil
+	}
+	call := currentWrite(in.Pid)
+	if waiting && *n.draft.unfinished != call {
+		n.draft.unfinished = nil
+	}
+	if !mayHaveSequel(in) {
+		return nil
+	}
+	return &call
 }
 
 // held reports whether the draft may end in the middle of an append.
 func (d *draft) held() bool {
-	return d.unfinished && d.bytes <= maxWriteCall+maxDraftBytes && time.Since(time.Unix(0, d.changed)) < sequelWait
+	return d.unfinished != nil && d.bytes <= maxWriteCall+maxDraftBytes && d.quiet() < sequelWait
 }
+
+func (d *draft) quiet() time.Duration { return time.Since(time.Unix(0, d.changed)) }
 
 // awaitSequel returns once n's draft can be committed. It takes no new write from then on.
 func (m *fileSystem) awaitSequel(n *node) {
-	for d := n.draft; d != nil && n.draft == d; {
+	began := time.Now()
+	for d, pause := n.draft, time.Duration(0); d != nil && n.draft == d; pause = time.Millisecond {
 		d.due = true
 		if !d.held() {
 			return
 		}
-		m.Unlocked(func() { time.Sleep(time.Millisecond) })
+		call := d.unfinished
+		var ended, numbered bool
+		m.Unlocked(func() {
+			time.Sleep(pause)
+			ended = currentWrite(call.thread) != *call
+			numbered = ended || call.numbered()
+		})
+		givenUp := !numbered && (d.quiet() > blindWait || time.Since(began) > sequelWait)
+		if ended && d.unfinished == call || givenUp {
+			d.unfinished = nil
+		}
 	}
 }
 
 // noteIdle notes that a thread is in some other call, and so not in a write.
 func (n *node) noteIdle(thread uint32) {
 	if n.draft != nil && n.draft.author == thread && thread != 0 {
-		n.draft.unfinished = false
+		n.draft.unfinished = nil
 	}
 }

@@ -24,8 +24,8 @@ type draft struct {
 	timer   *time.Timer
 	owner   *change // that is committing it
 
-	unfinished bool // its last write is an append that may have a sequel
-	due        bool // somebody is waiting to commit it
+	unfinished *writeCall // that made its last append, if there may be a sequel
+	due        bool       // somebody is waiting to commit it
 }
 
 func (d *draft) full() bool {

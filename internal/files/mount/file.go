@@ -130,6 +130,12 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 		return 0, m.status(filewire.ErrTooLarge)
 	}
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	var unfinished *writeCall
+	if appending {
+		unfinished = n.beginAppend(in)
+	} else if n.draft != nil && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		n.draft.unfinished = nil
+	}
 	d, err := m.edit(n, func(d *draft) bool { return d.takes(appending) })
 	if err != nil {
 		return 0, m.status(err)
@@ -140,7 +146,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	if d.author = in.Pid; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
-	d.unfinished = appending && mayHaveSequel(in)
+	d.unfinished = unfinished
 	for _, part := range data {
 		d.write(off, part, appending)
 		off += int64(len(part))
