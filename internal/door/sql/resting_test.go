@@ -84,25 +84,88 @@ func TestMainUnlistensInFunctions(t *testing.T) {
 }
 
 func TestATransactionThatHasSeenAClockKeepsItsTime(t *testing.T) {
-	onMainAndFork(t, func(t *testing.T, pick func() branch.ID) {
-		door := startDoor(t, Config{PoolSize: 1})
-		for query, args := range map[string][]any{
-			"SELECT clock_timestamp()":                              nil,
-			"SELECT statement_timestamp()":                          nil,
-			"SELECT $1::text::pg_catalog.timestamptz":               {"now"},
-			"SELECT coalesce($1, to_timestamp(0))":                  {"now"},
-			"SELECT CAST('n' || 'o' || 'w' AS timestamptz) AS seen": nil,
-		} {
-			conn := door.connect(t, pick())
-			exec(t, conn, "BEGIN")
-			seen := value[time.Time](t, conn, query, args...)
-			for range crowd {
-				exec(t, door.connect(t, branch.Main), "BEGIN; SELECT FROM t")
-			}
-			require.False(t, value[time.Time](t, conn, "SELECT now()").After(seen), query)
-			exec(t, conn, "COMMIT")
+	door := startDoor(t, Config{PoolSize: 1})
+	for query, args := range map[string][]any{
+		"SELECT clock_timestamp()":                              nil,
+		"SELECT statement_timestamp()":                          nil,
+		"SELECT $1::text::pg_catalog.timestamptz":               {"now"},
+		"SELECT coalesce($1, to_timestamp(0))":                  {"now"},
+		"SELECT CAST('n' || 'o' || 'w' AS timestamptz) AS seen": nil,
+	} {
+		conn := door.connect(t, fork(t))
+		exec(t, conn, "BEGIN")
+		seen := value[time.Time](t, conn, query, args...)
+		crowdOut(t, door)
+		require.False(t, value[time.Time](t, conn, "SELECT now()").After(seen), query)
+		exec(t, conn, "COMMIT")
+	}
+}
+
+// crowdOut makes every fork's transaction park that can.
+func crowdOut(t *testing.T, door testDoor) {
+	id := fork(t)
+	for range crowd {
+		exec(t, door.connect(t, id), "BEGIN; SELECT FROM t")
+	}
+}
+
+const clockTables = `
+	CREATE TABLE stamps (id int PRIMARY KEY, at timestamptz DEFAULT now(), old timestamp DEFAULT 'now'::text::timestamp, fired timestamptz);
+	CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.fired := CURRENT_TIMESTAMP; RETURN new; END $$;
+	CREATE TRIGGER stamp BEFORE INSERT ON stamps FOR EACH ROW EXECUTE FUNCTION stamp();
+	CREATE VIEW moment AS SELECT transaction_timestamp() AS at`
+
+func TestATransactionThatIsBegunAgainKeepsItsTime(t *testing.T) {
+	admin := connect(t, behind.URL())
+	exec(t, admin, clockTables)
+	defer exec(t, admin, "DROP VIEW moment; DROP TABLE stamps; DROP FUNCTION stamp")
+	door, id := startDoor(t, Config{PoolSize: 1}), fork(t)
+	clock := func() time.Time { return value[time.Time](t, admin, "SELECT clock_timestamp()") }
+	begin := func(conn *pgx.Conn) (check func(query string)) {
+		before := clock()
+		exec(t, conn, "BEGIN")
+		after := clock()
+		return func(query string) { require.WithinRange(t, value[time.Time](t, conn, query), before, after, query) }
+	}
+
+	conn := door.connect(t, id)
+	check := begin(conn)
+	crowdOut(t, door)
+	exec(t, conn, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+	check("SELECT now()")
+	exec(t, conn, "ROLLBACK")
+	check = begin(conn)
+	crowdOut(t, door)
+	exec(t, conn, "SELECT FROM t")
+	crowdOut(t, door)
+	exec(t, conn, "INSERT INTO stamps VALUES (1); SAVEPOINT s")
+	for _, between := range []string{"SELECT", "ROLLBACK TO s", "RESET ALL", "SET datestyle = 'ISO, DMY'; SET timezone = 'Asia/Kathmandu'"} {
+		exec(t, conn, between)
+		for _, query := range []string{"now()", "* FROM pg_catalog.now()", "current_timestamp(6)", "localtimestamp::timestamptz", "current_date + current_time",
+			"at FROM moment", "at FROM stamps", "fired FROM stamps", "old AT TIME ZONE 'UTC' FROM stamps"} {
+			check("SELECT " + query)
 		}
-	})
+	}
+	exec(t, conn, "SELECT 'buy now'")
+	refused(t, conn, "40001", "SELECT 'now'::timestamptz")
+	before := clock()
+	exec(t, conn, "ROLLBACK AND CHAIN")
+	require.True(t, value[time.Time](t, conn, "SELECT now()").After(before))
+	exec(t, conn, "ROLLBACK")
+
+	// Its first statement loses a race.
+	for _, note := range []string{"now()", "'now'::timestamptz"} {
+		rival := door.connect(t, id)
+		exec(t, rival, "BEGIN; UPDATE t SET note = note || '!' WHERE id = 1")
+		check = begin(conn)
+		waiting := start(t, conn, "UPDATE t SET note = "+note+" WHERE id = 1")
+		awaitCount(t, 1, "wait_event_type = 'Lock'")
+		exec(t, rival, "COMMIT")
+		require.NoError(t, <-waiting)
+		check("SELECT note::timestamptz FROM t WHERE id = 1")
+		check("SELECT now()")
+		exec(t, conn, "COMMIT")
+	}
 }
 
 func TestRestingLocksHoldNoBackend(t *testing.T) {
@@ -175,32 +238,30 @@ func TestLockHoldersExcludeEachOtherAsTheyPark(t *testing.T) {
 }
 
 func TestTransactionsThatOnlyReadHoldNoBackend(t *testing.T) {
-	onMainAndFork(t, func(t *testing.T, pick func() branch.ID) {
-		door := startDoor(t, Config{PoolSize: 1})
-		const clock = "SELECT now()::text || (SELECT count(*) FROM t)"
-		anchored, failed, readOnly := door.connect(t, pick()), door.connect(t, pick()), door.connect(t, pick())
-		exec(t, anchored, "BEGIN")
-		before := value[string](t, anchored, clock)
-		exec(t, readOnly, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
-		refused(t, failed, "22012", "BEGIN; SELECT id / 0 FROM t")
-		readers := make([]*pgx.Conn, crowd)
-		for i := range readers {
-			readers[i] = door.connect(t, pick())
-			exec(t, readers[i], "BEGIN")
-			require.Equal(t, "one", value[string](t, readers[i], "SELECT note FROM t WHERE id = $1", 1))
-		}
-		require.Equal(t, before, value[string](t, anchored, clock))
-		exec(t, anchored, "COMMIT")
-		refused(t, failed, "25P02", "SELECT 1")
-		require.Equal(t, "ROLLBACK", must(failed.Exec(t.Context(), "COMMIT")).String())
-		require.Equal(t, "repeatable read", value[string](t, readOnly, "SHOW transaction_isolation"))
-		refused(t, readOnly, sqlstate.ReadOnly, "DELETE FROM t")
-		for _, conn := range readers {
-			exec(t, conn, "DELETE FROM t")
-			exec(t, conn, "ROLLBACK")
-			require.Equal(t, 3, value[int](t, conn, "SELECT count(*) FROM t"))
-		}
-	})
+	door := startDoor(t, Config{PoolSize: 1})
+	const clock = "SELECT now()::text || (SELECT count(*) FROM t)"
+	anchored, failed, readOnly := door.connect(t, fork(t)), door.connect(t, fork(t)), door.connect(t, fork(t))
+	exec(t, anchored, "BEGIN")
+	before := value[string](t, anchored, clock)
+	exec(t, readOnly, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+	refused(t, failed, "22012", "BEGIN; SELECT id / 0 FROM t")
+	readers := make([]*pgx.Conn, crowd)
+	for i := range readers {
+		readers[i] = door.connect(t, fork(t))
+		exec(t, readers[i], "BEGIN")
+		require.Equal(t, "one", value[string](t, readers[i], "SELECT note FROM t WHERE id = $1", 1))
+	}
+	require.Equal(t, before, value[string](t, anchored, clock))
+	exec(t, anchored, "COMMIT")
+	refused(t, failed, "25P02", "SELECT 1")
+	require.Equal(t, "ROLLBACK", must(failed.Exec(t.Context(), "COMMIT")).String())
+	require.Equal(t, "repeatable read", value[string](t, readOnly, "SHOW transaction_isolation"))
+	refused(t, readOnly, sqlstate.ReadOnly, "DELETE FROM t")
+	for _, conn := range readers {
+		exec(t, conn, "DELETE FROM t")
+		exec(t, conn, "ROLLBACK")
+		require.Equal(t, 3, value[int](t, conn, "SELECT count(*) FROM t"))
+	}
 }
 
 func TestIdleWritersStarveNobody(t *testing.T) {

@@ -156,6 +156,7 @@ func (s *Session) onExecute(fields *wire.Fields) {
 		s.run(&call{statement: bound.statement, plan: bound.plan, portal: portal, execute: true, limit: limit, last: s.peek() == 'S'})
 	case s.pipe.makeRoom(len(portal)): // a cursor, or a portal that is finished or missing
 		s.transaction.bindContext()
+		s.transaction.began.tell(&s.pipe)
 		s.transaction.begun = ""
 		s.pipe.backend.Begin('E').String(portal).Int32(limit).End()
 		s.pipe.expect(reply{to: 'E'})

@@ -24,8 +24,6 @@ var (
 	harmlessFunctionsSQL string
 	//go:embed sql/held_locks.sql
 	heldLocksSQL string
-	//go:embed sql/only_read.sql
-	onlyReadSQL string
 	//go:embed sql/overgrown.sql
 	overgrownSQL string
 	//go:embed sql/temporary.sql

@@ -5,7 +5,8 @@ package session
 //
 // That covers a branch's advisory locks (see locks.go), and a light transaction: one
 // that has only said BEGIN, or has only read tables at READ COMMITTED. Each such read had
-// a snapshot of its own, so the client cannot tell that from a transaction that began later.
+// a snapshot of its own, so only the clock could tell that from a transaction that began later.
+// A branch's is put back (see began.go). Main's SQL is not rewritten, so there only a failed transaction parks.
 
 import (
 	"regexp"
@@ -43,6 +44,8 @@ func (t *transaction) parkable() bool {
 	case p.status == idle:
 		return p.synced
 	case t.begun == "", len(t.portals) > 0, t.serial.lowered != "", s.settings.timesTransactions:
+		return false
+	case p.branch == nil && p.status == open:
 		return false
 	default:
 		return t.opening != "" || t.lightAfterReads()
@@ -83,17 +86,11 @@ func (t *transaction) park() bool {
 	return true
 }
 
-// suspend ends a light transaction on the backend. Main's SQL is not rewritten, so there the server must vouch for it.
+// suspend ends a light transaction on the backend.
 func (t *transaction) suspend() bool {
 	p := t.pipe
-	if p.branch == nil && p.status == open && t.opening == "" {
-		rows := p.query(onlyReadSQL)
-		if !p.insist() || rows == nil {
-			t.begun = ""
-			p.parkableFrom.Clear()
-			p.backend.AllowCancel(p)
-			return false
-		}
+	if p.status == open {
+		t.began.ask(p)
 	}
 	p.own("ROLLBACK")
 	return p.insist()
@@ -116,6 +113,7 @@ func (t *transaction) resume() {
 	}
 	p.own(t.begun)
 	t.opening, t.bound, t.looked = t.begun, "", false
+	t.began.move()
 	if p.insist() && was == aborted {
 		p.provoke(errCanceled)
 		p.finish()
@@ -147,6 +145,6 @@ func (t *transaction) lasts(c *call) bool {
 	case len(c.plan.CreatesTemp) > 0, st.Kind == sqltext.Prepare, st.Has(sqltext.Pins):
 		return true
 	default:
-		return p.status == open && !p.implicit && (!isLight(c) || !t.lightAfterReads())
+		return p.status == open && !p.implicit && (p.branch == nil || !isLight(c) || !t.lightAfterReads())
 	}
 }

@@ -17,6 +17,7 @@ type transaction struct {
 	pipe   *pipe
 	state  *state
 	serial serial
+	began  began
 
 	wrote     bool
 	direct    bool             // its one statement has taken the commit lock
@@ -70,6 +71,7 @@ func (t *transaction) bindAhead(c *call) {
 
 // before queues what must precede a call's own messages.
 func (t *transaction) before(c *call) {
+	t.keepTime(c)
 	if c.execute {
 		t.beforeExecute(c)
 	}
@@ -147,7 +149,7 @@ func (t *transaction) after(c *call) {
 	}
 	s.draws.after(c)
 	if c.plan.Opaque || st.Has(sqltext.SetsLocal) {
-		t.bound = ""
+		t.bound, t.began.told = "", false
 	}
 }
 
@@ -163,9 +165,11 @@ func (t *transaction) advance(c *call) {
 		p.status = open
 	case sqltext.RollbackTo:
 		p.status, t.bound, t.looked = open, "", false
+		t.began.told = false
 		t.afterControl(st)
 	case sqltext.Commit, sqltext.Rollback:
 		p.status, t.wrote, t.bound, t.looked = idle, false, "", false
+		t.began.end(p, c.last)
 		if st.Has(sqltext.Chains) {
 			p.status = open
 		}
@@ -237,7 +241,7 @@ func (t *transaction) sync() {
 func (t *transaction) settle(committed bool) {
 	t.retire(true)
 	t.wrote, t.bound, t.opening, t.begun, t.looked, t.portals = false, "", "", "", false, nil
-	t.unnamed = nil
+	t.unnamed, t.began = nil, began{}
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)
@@ -272,7 +276,10 @@ func (t *transaction) guard(c *call) guard {
 		return guard{}
 	case c.opens:
 		return guard{kind: opens}
-	case t.opening != "":
+	case t.opening != "" && !c.namesClock():
+		if !p.implicit {
+			t.began.ask(p)
+		}
 		return guard{follows, t.opening, t.begun}
 	case c.execute && !c.resumes() && (c.plan.Retryable || !t.looked):
 		t.openImplicit()
@@ -309,7 +316,7 @@ func (t *transaction) rewind(g guard) {
 	p := t.pipe
 	p.finish()
 	p.recover()
-	t.bound, t.looked = "", false
+	t.bound, t.looked, t.began.told = "", false, false
 	switch g.kind {
 	case saves:
 		p.own("ROLLBACK TO tine")
@@ -319,6 +326,7 @@ func (t *transaction) rewind(g guard) {
 		p.own("ROLLBACK")
 		p.own(g.opening)
 		p.status, t.opening, t.begun, t.wrote = open, g.opening, g.begun, false
+		t.began.move()
 		t.serial.forget()
 	default:
 		t.wrote = false

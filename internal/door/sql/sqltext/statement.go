@@ -153,6 +153,17 @@ func NamesTheClock(text string) bool {
 	return false
 }
 
+// AnyLiteral reports whether some string constant of a statement passes a test.
+func AnyLiteral(text string, test func(string) bool) bool {
+	l := lexer{text: text}
+	for t := l.next(); t.kind != end; t = l.next() {
+		if t.kind == literal && test(t.text) {
+			return true
+		}
+	}
+	return false
+}
+
 // noteCall handles the built-in functions that keep state in the session.
 func (s *Statement) noteCall(function token, arguments lexer) {
 	if function.kind == quotedWord {

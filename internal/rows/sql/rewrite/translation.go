@@ -295,12 +295,15 @@ func (t *Translation) node(n *pg.Node) bool {
 		}
 	case *pg.Node_TypeCast:
 		eachChild(v.TypeCast, t.walk)
+		clockCast(v.TypeCast)
 		t.hooked(n)
 	case *pg.Node_AExpr:
 		eachChild(v.AExpr, t.walk)
 		t.hooked(n)
 	case *pg.Node_SqlvalueFunction:
-		t.hooked(n)
+		if !t.hooked(n) {
+			clockKeyword(n)
+		}
 	case *pg.Node_RangeTableSample:
 		t.sample(n)
 	default:

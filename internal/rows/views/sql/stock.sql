@@ -15,7 +15,7 @@ BEGIN
         RETURN NULL;
     END IF;
 {{- else if eq $g.Stock "moddatetime"}}
-    new.{{quote (index $g.Arguments 0)}} := pg_catalog.now();
+    new.{{quote (index $g.Arguments 0)}} := tine_run.now();
 {{- else if eq $g.Stock "insert_username"}}
     new.{{quote (index $g.Arguments 0)}} := current_user;
 {{- else if eq $g.Stock "autoinc"}}{{range $g.Counters}}

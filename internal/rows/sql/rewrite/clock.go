@@ -1,0 +1,57 @@
+package rewrite
+
+// The door may begin a transaction again behind its client's back, and PostgreSQL cannot be told when one began.
+// So whatever reads that time is pointed at a stand-in, which can be. See runtime_clock.sql in package views.
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+)
+
+const (
+	// BeganSQL gives the time at which the transaction began, in a form that no setting affects.
+	BeganSQL = "SELECT pg_catalog.to_json(pg_catalog.now()) OPERATOR(pg_catalog.#>>) '{}'"
+	// BackdateSQL takes such a time, and makes it the transaction's.
+	BackdateSQL = "SELECT pg_catalog.set_config('tine.began', $1, true) IS NULL"
+)
+
+// clockTypes has the type of each keyword that reads the clock.
+var clockTypes = map[string]string{
+	"current_timestamp": "timestamptz", "localtimestamp": "timestamp", "current_date": "date", "current_time": "timetz", "localtime": "time",
+}
+
+// callsClock reports whether a call of a built-in function reads the transaction's time.
+func callsClock(name string, args int) bool {
+	return name == "now" || name == "transaction_timestamp" || name == "age" && args == 1
+}
+
+// clockKeyword translates CURRENT_DATE and its kin.
+func clockKeyword(n *pg.Node) {
+	value := n.GetSqlvalueFunction()
+	op, rounded := strings.CutSuffix(value.Op.String(), "_N")
+	name := syntax.Keyword(op, "SVFOP_")
+	switch {
+	case clockTypes[name] == "":
+	case rounded:
+		n.Node = expression(`CAST(tine_run."` + name + `"() AS pg_catalog.` + clockTypes[name] + `(0))`).Node
+		n.GetTypeCast().TypeName.Typmods[0] = pg.MakeAConstIntNode(int64(value.Typmod), -1)
+	default:
+		n.Node = expression(`tine_run."` + name + `"()`).Node
+	}
+}
+
+// clockCast translates 'now'::text::date and the like, which is how schemas from before PostgreSQL 10 spell those keywords.
+func clockCast(cast *pg.TypeCast) {
+	text, target := cast.GetArg().GetTypeCast(), qualified(cast.GetTypeName().GetNames()).Name
+	if text.GetArg().GetAConst().GetSval().GetSval() != "now" || qualified(text.TypeName.Names).Name != "text" || len(cast.TypeName.ArrayBounds) > 0 {
+		return
+	}
+	for _, clockType := range clockTypes {
+		if target == clockType {
+			cast.Arg = expression("tine_run.now()")
+		}
+	}
+}
