@@ -37,6 +37,8 @@ type Translator interface {
 	Statement(text, into string) string
 	// Executed returns what gives the text to run, for an EXECUTE of an expression that has been translated.
 	Executed(expression string) string
+	// Stack returns a statement that puts a stack, which a variable has just been given, in the user's words.
+	Stack(variable string) string
 	// Refused returns a statement that raises an error.
 	Refused(err error) string
 

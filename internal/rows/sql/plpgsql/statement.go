@@ -141,7 +141,7 @@ func (p *program) command(first string) {
 			p.take(p.find())
 			p.write(p.Refused(syntax.Unsupported("PG_ROUTINE_OID")))
 		}
-		p.keepThrough()
+		p.diagnostics()
 	case "end", "null", "close", "rollback":
 		p.keepThrough()
 	case "return", "assert", "raise", "open", "perform", "execute":
@@ -150,6 +150,26 @@ func (p *program) command(first string) {
 	default:
 		p.embedded()
 		p.keep(1)
+	}
+}
+
+// diagnostics keeps a GET DIAGNOSTICS, and adds what mends any stack that it gets.
+func (p *program) diagnostics() {
+	var stacks []string
+	start := 0
+	for i := range p.find() {
+		switch p.peek(i) {
+		case "diagnostics", ",":
+			start = i + 1
+		case "pg_context", "pg_exception_context":
+			if i-2 >= start {
+				stacks = append(stacks, p.text[p.tokens[start].start:p.tokens[i-2].end])
+			}
+		}
+	}
+	p.keepThrough()
+	for _, variable := range stacks {
+		p.write(p.Stack(variable))
 	}
 }
 

@@ -68,6 +68,8 @@ func (t *Translation) call(n *pg.Node) {
 		}
 	case enumFunctions[name.Name] != "" && len(own) == 0:
 		t.callEnum(f, name.Name)
+	case name.Name == "pg_typeof" && len(own) == 0:
+		t.callTypeOf(n)
 	case name.Name == "setseed":
 		t.noteState()
 	}

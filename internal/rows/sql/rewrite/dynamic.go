@@ -114,7 +114,7 @@ func (t *Translation) executed(source string) (translated string) {
 		switch {
 		case !alters:
 			for _, text := range texts {
-				translated += u.statementText(text) + ";"
+				translated += withOriginal(u.statementText(text), wanted.Text) + ";"
 			}
 		case !wanted.Alters:
 			panic(unsupported("a schema change in a trigger, view or constraint"))

@@ -1,7 +1,6 @@
 package rewrite
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // Tine's own SQLSTATEs. No exception handler in a branch can catch their class.
@@ -69,7 +69,7 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 			e.Message = writerName.ReplaceAllLiteralString(e.Message, `"`+s.target+`"`)
 		}
 	}
-	e.Where = clientFrames(e.Where)
+	e.Where = views.ClientFrames(e.Where, s.legend)
 	e.InternalQuery, e.InternalPosition = "", 0
 	if e.Position > 0 && s != nil && s.original != "" && s.original != s.SQL {
 		e.Position = s.position(int(e.Position))
@@ -81,29 +81,6 @@ func withOriginal(sql, original string) string {
 	first, rest, _ := strings.Cut(sql, " ")
 	return fmt.Sprintf("%s /*tine %x*/ %s", first, original, rest)
 }
-
-var (
-	rewrittenFrame   = regexp.MustCompile(`^SQL statement "\S+ /\*tine ([0-9a-f]*)\*/`)
-	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
-)
-
-// clientFrames keeps the lines of a context that are about the user's own functions.
-func clientFrames(where string) string {
-	var kept []string
-	for line := range strings.SplitSeq(where, "\n") {
-		if name, ok := strings.CutPrefix(line, "PL/pgSQL function "); ok && !generatedFunction.MatchString(name) {
-			kept = append(kept, triggerArguments.ReplaceAllString(generatedName.ReplaceAllString(line, ""), "()"))
-		} else if m := rewrittenFrame.FindStringSubmatch(line); m != nil {
-			original, _ := hex.DecodeString(m[1])
-			kept = append(kept, `SQL statement "`+string(original)+`"`)
-		} else if strings.HasPrefix(line, "COPY ") || strings.HasPrefix(line, "unnamed portal") {
-			kept = append(kept, line)
-		}
-	}
-	return strings.Join(kept, "\n")
-}
-
-var generatedFunction = regexp.MustCompile(`^(tine_run|tine|tine_rows|tine_g_[0-9a-f]+_[0-9a-f]+)\.`)
 
 // position finds the word at a position of SQL in the original. It returns zero if it is not there.
 func (s *Statement) position(position int) int32 {

@@ -94,7 +94,7 @@ func (p *program) Expression(text string, prints bool) string { return p.value(t
 
 func (p *program) Assigned(text string, prints bool, target []string) string {
 	if target == nil {
-		return p.value(text, prints, aliasOfOID(p.t.variables.result))
+		return p.value(text, prints || p.t.variables.result.Is(textTypes...), aliasOfOID(p.t.variables.result))
 	}
 	return p.value(text, prints, aliasOfOID(p.t.variables.named(target)))
 }
@@ -121,13 +121,13 @@ func (p *program) value(text string, prints bool, alias string) string {
 		case after == before:
 			return text
 		case len(s.FromClause) > 0 || s.WhereClause != nil || s.Larg != nil:
-			return "(" + after + ")"
+			return withOriginal("( "+after+")", text)
 		default:
 			var values []string
 			for _, n := range s.TargetList {
-				values = append(values, "("+deparseExpression(n.GetResTarget().Val)+")")
+				values = append(values, "( "+deparseExpression(n.GetResTarget().Val)+")")
 			}
-			return strings.Join(values, ", ")
+			return withOriginal(strings.Join(values, ", "), text)
 		}
 	})
 }

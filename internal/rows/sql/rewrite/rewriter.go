@@ -193,6 +193,7 @@ type Statement struct {
 
 	literals    []string // lifted out of the text, as the first parameters
 	original    string
+	space       *space
 	direct      string   // SQL in the direct form, if it has one
 	optional    paramSet // parameters that switch a condition off by being NULL
 	modifies    string   // the command that a snapshot refuses

@@ -22,9 +22,9 @@ func copyable(f *schema.Function) bool {
 }
 
 // copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
-func (t *Translation) copyName(name string, kind ...any) schema.Name {
+func (t *Translation) copyName(name schema.Name, kind ...any) schema.Name {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q", kind))
-	return schema.Name{Schema: fmt.Sprintf("%s_%x", t.builder.Name, sum[:5]), Name: name}
+	return schema.Name{Schema: fmt.Sprintf("%s_%s%x", t.builder.Name, homeTag(name.Schema), sum[:5]), Name: name.Name}
 }
 
 // routines copies all the functions that one name may mean, for PostgreSQL to choose among.
@@ -34,7 +34,7 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 	for _, f := range candidates {
 		schemas = append(schemas, f.Schema)
 	}
-	self := t.copyName(candidates[0].Name.Name, slices.Compact(schemas), overloads, t.alters)
+	self := t.copyName(candidates[0].Name, slices.Compact(schemas), overloads, t.alters)
 	t.builder.Require(self, func() string {
 		var definitions, signatures []string
 		for _, f := range candidates {
@@ -242,7 +242,7 @@ func refusal(err error) string {
 // triggers would tell it the wrong table and timing, and cannot follow the statement.
 func (x translator) TriggerFunction(name schema.Name, row string, tables views.Transitions) string {
 	t := x.t.nested(x.t.Path)
-	self := t.copyName(name.Name, name.Schema, row, tables)
+	self := t.copyName(name, name.Schema, row, tables)
 	t.builder.Require(self, func() string {
 		header := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS ", self.SQL(), fmt.Sprintf(views.TriggerParameters, row), row)
 		var definition *pg.Node

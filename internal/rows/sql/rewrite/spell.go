@@ -9,7 +9,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -161,8 +160,8 @@ func (s speller) typeOf(e *pg.Node) string {
 			return array(first(v.FuncCall.Args...))
 		case "unnest":
 			return strings.TrimSuffix(first(v.FuncCall.Args...), "[]")
-		case "pg_typeof": // only a type that the branch made is stored under another name
-			return map[bool]string{true: "regtype"}[slices.ContainsFunc(s.Catalog.Types, func(own *schema.Type) bool { return own.Real != nil })]
+		case "pg_typeof":
+			return map[bool]string{true: "regtype"}[slices.ContainsFunc(v.FuncCall.Args, s.mayBeRow)]
 		case "pg_partition_root":
 			return "regclass"
 		default:

@@ -169,7 +169,7 @@ func (t *Translation) createTempTrigger(s *pg.CreateTrigStmt) {
 	case len(s.TransitionRels) > 0:
 		panic(unsupported("a temporary table's trigger with transition tables"))
 	case i >= 0:
-		self := t.copyName(name.Name, candidates[i].Schema, "trigger")
+		self := t.copyName(name, candidates[i].Schema, "trigger")
 		t.builder.Require(self, func() string { return deparse(t.routine(candidates[i], self, views.Transitions{})) })
 		s.Funcname, t.calls = nameNodes(self.Schema, self.Name), true
 	case slices.Contains(nativeTriggers, name.Name):

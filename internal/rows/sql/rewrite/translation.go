@@ -117,6 +117,7 @@ func (t *Translation) run(sql string) (*Statement, error) {
 		return nil, err
 	}
 	result := t.result
+	result.space = t.space
 	if t.namesTypes { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
 	}

@@ -1,0 +1,94 @@
+package rewrite
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// A branch runs copies of the user's functions over rows of generated types. Wherever
+// PostgreSQL would name one of those, in a stack or by pg_typeof, a legend puts the user's name back.
+
+// homeTag stands for a function's schema in the name of its copy's.
+func homeTag(home string) string { return fmt.Sprintf("%.3x", sha256.Sum256([]byte(home))) }
+
+// legend spells names as PostgreSQL does, with no schema if that is on the search path.
+func (s *space) legend() views.Legend {
+	if known, ok := s.notes.Load(legendNote{}); ok {
+		return known.(views.Legend)
+	}
+	quote := func(name string) string { return deparseExpression(column(name)) }
+	qualifier := func(home string) string {
+		if slices.Contains(s.path, home) {
+			return ""
+		}
+		return quote(home) + "."
+	}
+	spell := func(name schema.Name) string { return qualifier(name.Schema) + quote(name.Name) }
+	legend := views.Legend{}
+	for _, table := range s.Catalog.Tables {
+		legend[fmt.Sprint(table.ID)] = spell(table.Name)
+	}
+	for _, view := range s.Catalog.Views {
+		legend[fmt.Sprint(view.OID)] = spell(view.Name)
+		if view.Rows != nil {
+			legend[fmt.Sprint(view.Rows.ID)] = spell(view.Name)
+		}
+	}
+	for _, own := range s.Catalog.Types {
+		if own.Real != nil {
+			legend[own.Real.Schema+"."+quote(own.Real.Name)] = spell(own.Name)
+		}
+	}
+	for _, home := range s.Catalog.Schemas {
+		legend["#"+homeTag(home.Name)] = qualifier(home.Name)
+	}
+	s.notes.Store(legendNote{}, legend)
+	return legend
+}
+
+type legendNote struct{}
+
+// legend is empty for a statement that has not been translated.
+func (s *Statement) legend() views.Legend {
+	if s == nil || s.space == nil {
+		return nil
+	}
+	return s.space.legend()
+}
+
+// Stack implements plpgsql.Translator.
+func (p *program) Stack(variable string) string {
+	return fmt.Sprintf("%s := %s.client_frames(%[1]s);", variable, p.t.builder.Legend(p.t.space.legend))
+}
+
+// mayBeRow reports whether an expression's type may be a generated one.
+func (t *Translation) mayBeRow(e *pg.Node) bool {
+	if t.bound == nil {
+		return true
+	}
+	kind := t.bound.Of(e).Type
+	return kind == nil || kind.Own || kind.Kind == "p" && !kind.Is("unknown")
+}
+
+// callTypeOf makes pg_typeof give the type that the branch's catalogs show.
+func (t *Translation) callTypeOf(n *pg.Node) {
+	arguments := n.GetFuncCall().Args
+	if t.hooks.Expression == nil || len(arguments) != 1 || !t.mayBeRow(arguments[0]) {
+		return
+	}
+	known := "NULL"
+	if t.bound != nil { // a partition's rows have its table's generated type
+		if kind := t.bound.Of(arguments[0]).Type; kind != nil && t.resolve(kind.Name).Partition != nil {
+			known = schema.Literal(kind.SQL())
+		}
+	}
+	n.GetFuncCall().Funcname = nameNodes("pg_catalog", "pg_typeof")
+	n.Node = expression(fmt.Sprintf("%s.client_type($1, %s)::pg_catalog.regtype", t.builder.Legend(t.space.legend), known), &pg.Node{Node: n.Node}).Node
+	t.hooked(n)
+}

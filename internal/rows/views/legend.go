@@ -1,0 +1,86 @@
+package views
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"regexp"
+	"strings"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A Legend gives the user's names for generated objects, so that a stack or a type can be shown as
+// PostgreSQL would show it. Its keys are the number in the name of a relation, the whole name of a type that a
+// branch made, and "#" with the tag in the schema of a function's copy, which stands for a qualifier.
+type Legend map[string]string
+
+// The parts of a stack, in the syntax that Go's and PostgreSQL's regular expressions share.
+var (
+	frameStart       = regexp.MustCompile(`(?:PL/pgSQL|SQL) (?:function|statement|expression|assignment) |COPY |(?:unnamed )?portal |parallel worker`)
+	ownFunction      = regexp.MustCompile(`^PL/pgSQL function (?:tine_run|tine|tine_rows|tine_g_[0-9a-f]+_[0-9a-f]+)\.`)
+	copiedFunction   = regexp.MustCompile(`^PL/pgSQL function tine_g_[0-9a-f]+_[0-9a-f]+_([0-9a-f]{6})[0-9a-f]+\.`)
+	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
+	generatedType    = regexp.MustCompile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
+	relationNumber   = regexp.MustCompile(`^tine_g_\w+\.[a-z_]+(\d+)`)
+	quotation        = regexp.MustCompile(`^(?:PL/pgSQL assignment "[^=]*= |(?:PL/pgSQL|SQL) (?:statement|expression) ")`)
+	original         = regexp.MustCompile(`/\*tine ([0-9a-f]*)\*/`)
+	foreignFrame     = regexp.MustCompile(`tine_|^while |^parallel worker|^portal |^SQL function ".*" during`)
+)
+
+// frames splits a context, in which a quoted statement may take several lines.
+func frames(stack string) (found []string) {
+	for line := range strings.SplitSeq(stack, "\n") {
+		if at := frameStart.FindStringIndex(line); found == nil || at != nil && at[0] == 0 {
+			found = append(found, line)
+		} else {
+			found[len(found)-1] += "\n" + line
+		}
+	}
+	return found
+}
+
+// ClientFrames keeps the frames of a context that are about the user's own code, in the user's own words.
+// It asks for the legend only if it needs one. sql/legend.sql does the same inside the server.
+func ClientFrames(stack string, legend func() Legend) string {
+	var kept []string
+	all := frames(stack)
+	for i, frame := range all {
+		copied, quoted, source := copiedFunction.FindStringSubmatch(frame), quotation.FindString(frame), original.FindStringSubmatch(frame)
+		switch {
+		case ownFunction.MatchString(frame), quoted != "" && i+1 < len(all) && ownFunction.MatchString(all[i+1]):
+		case copied != nil:
+			rest := triggerArguments.ReplaceAllString(frame[len(copied[0]):], "()")
+			kept = append(kept, "PL/pgSQL function "+legend()["#"+copied[1]]+generatedType.ReplaceAllStringFunc(rest, legend().name))
+		case quoted != "" && source != nil:
+			text, _ := hex.DecodeString(source[1])
+			kept = append(kept, quoted+string(text)+`"`)
+		case !foreignFrame.MatchString(frame):
+			kept = append(kept, frame)
+		}
+	}
+	return strings.Join(kept, "\n")
+}
+
+func (l Legend) name(generated string) string {
+	key := generated
+	if number := relationNumber.FindStringSubmatch(generated); number != nil {
+		key = number[1]
+	}
+	if name, ok := l[key]; ok {
+		return name
+	}
+	return generated
+}
+
+// Legend returns the schema that has the functions client_frames and client_type.
+func (b *Builder) Legend(legend func() Legend) string {
+	b.Require(schema.Name{Schema: b.Name, Name: "client_frames"}, func() string {
+		encoded, _ := json.Marshal(legend()) // of strings
+		return render("legend.sql", map[string]string{
+			"Schema": b.Name, "Legend": string(encoded), "Start": frameStart.String(), "OwnFunction": ownFunction.String(),
+			"Copy": copiedFunction.String(), "TriggerArguments": triggerArguments.String(), "Type": generatedType.String(),
+			"Quotation": quotation.String(), "Original": original.String(), "Foreign": foreignFrame.String(),
+		})
+	})
+	return b.Name
+}

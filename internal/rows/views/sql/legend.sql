@@ -1,0 +1,39 @@
+{{- /* What rewrite.clientFrames does for the door, for code that asks from inside the server. */ -}}
+CREATE FUNCTION {{.Schema}}.client_name(generated text) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN {{literal .Legend}}::pg_catalog.jsonb OPERATOR(pg_catalog.->>) coalesce(pg_catalog.substring($1, '^tine_g_\w+\.[a-z_]+(\d+)'), $1);
+
+-- The name or OID by which the branch knows a type. The second argument is the name of a row's, if the rewriter knows it.
+CREATE FUNCTION {{.Schema}}.client_type(stored regtype, known text) RETURNS text
+LANGUAGE sql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+    SELECT coalesce(known, {{.Schema}}.client_name(rtrim(stored::text, '[]')) || substring(stored::text FROM '(?:\[\])?$'), stored::oid::text)
+$$;
+
+CREATE FUNCTION {{.Schema}}.client_frames(stack text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    frames text[] := regexp_split_to_array(stack, '\n(?=' || {{literal .Start}} || ')');
+    kept text[];
+    frame text;
+    generated text;
+BEGIN
+    FOR i IN 1 .. cardinality(frames) LOOP
+        frame := frames[i];
+        IF frame ~ {{literal .OwnFunction}} THEN
+            CONTINUE;
+        ELSIF frame ~ {{literal .Copy}} THEN
+            frame := 'PL/pgSQL function ' || coalesce({{.Schema}}.client_name('#' || substring(frame FROM {{literal .Copy}})), '')
+                || regexp_replace(regexp_replace(frame, {{literal .Copy}}, ''), {{literal .TriggerArguments}}, '()');
+            FOR generated IN SELECT (regexp_matches(frame, {{literal .Type}}, 'g'))[1] ORDER BY 1 DESC LOOP
+                frame := replace(frame, generated, coalesce({{.Schema}}.client_name(generated), generated));
+            END LOOP;
+        ELSIF frame ~ {{literal .Quotation}} AND frames[i + 1] ~ {{literal .OwnFunction}} THEN
+            CONTINUE;
+        ELSIF frame ~ {{literal .Quotation}} AND frame ~ {{literal .Original}} THEN
+            frame := substring(frame FROM {{literal .Quotation}}) || convert_from(decode(substring(frame FROM {{literal .Original}}), 'hex'), 'UTF8') || '"';
+        ELSIF frame ~ {{literal .Foreign}} THEN
+            CONTINUE;
+        END IF;
+        kept := kept || frame;
+    END LOOP;
+    RETURN coalesce(array_to_string(kept, E'\n'), '');
+END $$
