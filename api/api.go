@@ -45,6 +45,8 @@ type Branch struct {
 type Credentials struct {
 	User   string `json:"user"`   // the SQL user and the S3 access key id
 	Secret string `json:"secret"` // the SQL password and the S3 secret key
+	// SQLUser, which only main has, may stand for User at the SQL door. It is the role that its statements run as.
+	SQLUser string `json:"sql_user,omitempty"`
 }
 
 // Doors lists where branches can be opened. Addresses are host:port, with the answering node's first.

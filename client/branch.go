@@ -53,13 +53,15 @@ func (b Branch) FailoverDatabaseURL() string { return b.databaseURL(strings.Join
 func (b Branch) databaseURL(host string) string {
 	u := url.URL{
 		Scheme:   "postgresql",
-		User:     url.UserPassword(b.Credentials.User, b.Credentials.Secret),
+		User:     url.UserPassword(b.sqlUser(), b.Credentials.Secret),
 		Host:     host,
 		Path:     "/" + b.Doors.Database,
 		RawQuery: "sslmode=" + b.sslMode(),
 	}
 	return u.String()
 }
+
+func (b Branch) sqlUser() string { return cmp.Or(b.Credentials.SQLUser, b.Credentials.User) }
 
 func (b Branch) sslMode() string {
 	if b.Doors.TLS {
@@ -91,7 +93,7 @@ func (b Branch) stockEnv() []string {
 	return []string{
 		"PGHOST=" + host,
 		"PGPORT=" + port,
-		"PGUSER=" + b.Credentials.User,
+		"PGUSER=" + b.sqlUser(),
 		"PGPASSWORD=" + b.Credentials.Secret,
 		"PGDATABASE=" + b.Doors.Database,
 		"PGSSLMODE=" + b.sslMode(),

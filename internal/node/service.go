@@ -32,7 +32,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	reply := api.ForkReply{Doors: doors, Branches: make([]api.Fork, len(made))}
 	n.manifest.Read(func(s *manifest.State) {
 		for i, b := range made {
-			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
+			reply.Branches[i] = api.Fork{Branch: describe(s, b, from), Credentials: n.credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
 		}
 	})
 	return reply, nil
@@ -47,7 +47,7 @@ func (n *node) Open(ctx context.Context, r api.OpenRequest) (api.OpenReply, erro
 		if err := cmp.Or(err, mayReach(ctx, s, b.ID)); err != nil {
 			return err
 		}
-		reply.Fork = api.Fork{Branch: describe(s, b, s.Branch(b.Parent).Name), Credentials: credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
+		reply.Fork = api.Fork{Branch: describe(s, b, s.Branch(b.Parent).Name), Credentials: n.credentials(s, b.ID), Nearest: n.nearest(b, doors, fitting)}
 		return nil
 	})
 	return reply, err
@@ -123,8 +123,12 @@ func life(seconds float64) manifest.Life {
 	return manifest.NewLife(time.Duration(seconds * float64(time.Second)))
 }
 
-func credentials(s *manifest.State, id branch.ID) api.Credentials {
-	return api.Credentials{User: id.User(), Secret: s.Credential(id)}
+func (n *node) credentials(s *manifest.State, id branch.ID) api.Credentials {
+	credentials := api.Credentials{User: id.User(), Secret: s.Credential(id)}
+	if id == branch.Main {
+		credentials.SQLUser = n.rows.MainLogin()
+	}
+	return credentials
 }
 
 func describe(s *manifest.State, b manifest.Branch, parent string) api.Branch {

@@ -57,8 +57,9 @@ var errShutdown = sqlstate.Hinted(sqlstate.Errorf(sqlstate.AdminShutdown, "termi
 
 // Door is one node's SQL door.
 type Door struct {
-	config  Config
-	keyring keyring
+	config    Config
+	keyring   keyring
+	mainLogin string
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -87,11 +88,12 @@ func New(config Config) *Door {
 	config.PoolSize = cmp.Or(config.PoolSize, DefaultPoolSize)
 	config.Limits = config.Limits.WithDefaults()
 	d := &Door{
-		config:   config,
-		keyring:  newKeyring(),
-		servers:  map[*rowstore.Store]*server{},
-		tenants:  map[branch.ID]*tenant{},
-		sessions: map[uint32]*guest{},
+		config:    config,
+		keyring:   newKeyring(),
+		mainLogin: config.Rows.MainLogin(),
+		servers:   map[*rowstore.Store]*server{},
+		tenants:   map[branch.ID]*tenant{},
+		sessions:  map[uint32]*guest{},
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.running.Go(d.watch)

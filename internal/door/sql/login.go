@@ -129,7 +129,11 @@ func (l *login) readParameters(minorVersion int, fields *wire.Fields) (map[strin
 
 // authenticate treats an unknown user just as it does a wrong password.
 func (l *login) authenticate(ctx context.Context, user string) (branch.Access, error) {
-	access, err := l.door.config.Directory.Open(ctx, user)
+	opened := user
+	if user == l.door.mainLogin {
+		opened = branch.Main.User()
+	}
+	access, err := l.door.config.Directory.Open(ctx, opened)
 	if errors.Is(err, branch.ErrDenied) {
 		access.Secret = string(l.door.keyring.pepper)
 	} else if err != nil {

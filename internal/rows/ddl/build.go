@@ -65,8 +65,8 @@ func (b *builder) build() Migration {
 	}
 	b.commentParts(fresh)
 	b.finish()
-	for _, table := range to.Tables {
-		for _, statement := range table.Trimmings {
+	for _, o := range objectsOf(to) {
+		for _, statement := range trimmingsOf(o) {
 			if b.faithful { // one that names what Tine does not version must not keep the rest from loading
 				b.after("%s", ifPossible(statement))
 			}
@@ -216,7 +216,7 @@ func (b *builder) object(o object, created []part) []part {
 		}
 	case *schema.Sequence:
 		if was == nil && !o.Identity {
-			b.before("CREATE %s%s", signature(o), sequenceOptions(o))
+			b.before("CREATE %s%s%s", map[bool]string{true: "UNLOGGED "}[o.Unlogged], signature(o), sequenceOptions(o))
 		}
 	case *schema.Type:
 		if was == nil {

@@ -21,7 +21,7 @@ func defineOwn(relation schema.Name, columns []schema.Column) (text string) {
 	for _, c := range columns {
 		text += fmt.Sprintf(";\nALTER %s ALTER %s%s", relation.SQL(), schema.Quote(c.Name), clause(" DEFAULT ", c.Default))
 		if c.NotNull {
-			text += " NOT NULL"
+			text += " NOT NULL" + clause(" AS ", c.Required.Name)
 		}
 	}
 	return text
@@ -44,6 +44,9 @@ func (b *builder) partitionColumns(was, t *schema.Table) {
 					had.Default, had.DomainDefault = c.Default, c.DomainDefault
 				}
 				had.NotNull = c.NotNull || had.NotNull && !old.NotNull
+				if old.NotNull {
+					had.Required = schema.Requirement{}
+				}
 			}
 			column := p.SQL() + " ALTER COLUMN " + schema.Quote(c.Name)
 			switch {
@@ -54,9 +57,12 @@ func (b *builder) partitionColumns(was, t *schema.Table) {
 				b.after("%s", setDefault("ALTER TABLE ONLY "+column, &now))
 			}
 			if now.NotNull && !had.NotNull {
-				b.after("ALTER TABLE %s SET NOT NULL", column)
+				b.after("%s", addNotNull(p.Name, &now))
 			} else if had.NotNull && !now.NotNull {
 				b.before("ALTER TABLE %s DROP NOT NULL", column)
+			}
+			if !c.NotNull {
+				b.requirements(p.Name, []schema.Column{now}, func(*schema.Column) *schema.Column { return &had })
 			}
 		}
 	}

@@ -17,12 +17,13 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 	}
 	for i := range t.Columns {
 		c := &t.Columns[i]
-		old := &schema.Column{NotNull: c.NotNull}
+		old := &schema.Column{NotNull: c.NeverNull()}
 		if was != nil {
 			old = b.column(t, was.ColumnByID(t.ColumnID(c)), c, emptied)
 		}
 		b.finishColumn(t, old, c)
 	}
+	b.requirements(t.Name, t.Columns, func(c *schema.Column) *schema.Column { return cmp.Or(was, &schema.Table{}).ColumnByID(t.ColumnID(c)) })
 	if was != nil {
 		b.options(t.Name, was.Options, t.Options)
 	}
@@ -48,7 +49,7 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 	}
 	for _, name := range t.Key {
 		if was != nil {
-			b.before("ALTER TABLE %s ALTER %s SET NOT NULL", t.SQL(), schema.Quote(name))
+			b.before("%s", addNotNull(t.Name, t.Column(name)))
 		}
 	}
 	var later []part
@@ -135,7 +136,7 @@ func (b *builder) finishColumn(t *schema.Table, was, c *schema.Column) {
 		b.after("%s", setDefault(alter, c))
 	}
 	if c.NotNull && !was.NotNull {
-		b.after("%s SET NOT NULL", alter)
+		b.after("%s", addNotNull(t.Name, c))
 	}
 	if c.Identity != "" && was.Identity == "" {
 		options := ""

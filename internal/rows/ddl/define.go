@@ -71,9 +71,7 @@ func with(options []string) string {
 func createTable(t *schema.Table) string {
 	columns := make([]string, len(t.Columns))
 	for i := range t.Columns {
-		if columns[i] = bareColumn(&t.Columns[i]); t.Columns[i].NotNull {
-			columns[i] += " NOT NULL"
-		}
+		columns[i] = bareColumn(&t.Columns[i]) + inlineNotNull(&t.Columns[i])
 	}
 	verb := "CREATE"
 	if t.Unlogged {
@@ -237,6 +235,16 @@ func partsOf(o object) (parts []part) {
 		}
 	}
 	return parts
+}
+
+func trimmingsOf(o object) []string {
+	switch o := o.(type) {
+	case *schema.Table:
+		return o.Trimmings
+	case *schema.View:
+		return o.Trimmings
+	}
+	return nil
 }
 
 // define returns the whole of an object.

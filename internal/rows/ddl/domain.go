@@ -80,9 +80,14 @@ func (b *builder) domain(was, t *schema.Type) {
 	if b.before("%s DROP DEFAULT", alter); t.Domain.Default != "" {
 		b.before("%s SET DEFAULT %s", alter, t.Domain.Default)
 	}
-	if t.Domain.NotNull {
-		b.after("%s SET NOT NULL", alter)
-	} else {
+	name := t.Domain.NotNullName
+	renamed := was.Domain != nil && was.Domain.NotNullName != name
+	if !t.Domain.NotNull || renamed {
 		b.before("%s DROP NOT NULL", alter)
+	}
+	if renamed && name != "" {
+		b.after("%s ADD CONSTRAINT %s NOT NULL", alter, schema.Quote(name))
+	} else if t.Domain.NotNull {
+		b.after("%s SET NOT NULL", alter)
 	}
 }

@@ -50,7 +50,7 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	next.Checks = stable(after.Checks, before.Checks, original.Checks, func(c schema.Check) string { return c.Name })
 
 	r := rebuild{from: original, to: next, values: map[string]string{}}
-	copies := false
+	copies := !e.renames && recomputesPartition(before, after)
 	var added []*schema.Column
 	for i := range next.Columns {
 		c := &next.Columns[i]

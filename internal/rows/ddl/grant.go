@@ -32,11 +32,17 @@ func (g *grant) name(roles ...*pg.RoleSpec) (list string) {
 	for _, role := range roles {
 		if role.Roletype == pg.RoleSpecType_ROLESPEC_PUBLIC {
 			list += ", PUBLIC"
-		} else if role.Rolename != "" && !strings.HasPrefix(role.Rolename, "tine_") {
+		} else if !isOwn(role) {
 			list, g.roles = list+", "+schema.Quote(role.Rolename), append(g.roles, schema.Quote(role.Rolename))
 		}
 	}
 	return strings.TrimPrefix(list, ", ")
+}
+
+// isOwn reports whether a role is the session's: by a keyword, by its name on the server, or by its login.
+func isOwn(role *pg.RoleSpec) bool {
+	_, isLogin := branch.ParseUser(role.Rolename)
+	return role.Rolename == "" || isLogin || strings.HasPrefix(role.Rolename, "tine_")
 }
 
 func probe(kind pg.ObjectType, targets pg.GrantTargetType, objects ...*pg.Node) *pg.GrantStmt {

@@ -66,6 +66,11 @@ func linksOf(o object) links {
 	for _, p := range partsOf(o) {
 		l.takes = append(l.takes, schema.Name{Schema: p.on.Schema, Name: p.name})
 	}
+	for _, statement := range trimmingsOf(o) {
+		if strings.HasPrefix(statement, "CREATE RULE ") {
+			l.needs = append(l.needs, mentions(statement)...)
+		}
+	}
 	switch o := o.(type) {
 	case *schema.Function:
 		l.needs = mentions(withoutBody(o))
@@ -78,6 +83,9 @@ func linksOf(o object) links {
 			l.takes = append(l.takes, partition.Name)
 		}
 		for _, column := range o.Columns {
+			if column.Required.Name != "" {
+				l.takes = append(l.takes, schema.Name{Schema: o.Schema, Name: column.Required.Name})
+			}
 			if column.Sequence != nil {
 				l.needs = append(l.needs, *column.Sequence)
 			}
@@ -172,7 +180,7 @@ func couldBeGenerated(name string, words map[string]bool) bool {
 	return false
 }
 
-var generatedSuffix = regexp.MustCompile(`_(pkey|key|idx|excl|seq|check|fkey)\d*$`)
+var generatedSuffix = regexp.MustCompile(`_(pkey|key|idx|excl|seq|check|fkey|not_null)\d*$`)
 
 func addNeeds(all []object, chosen map[object]bool) {
 	owners := map[schema.Name][]object{}

@@ -58,7 +58,9 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	}
 	tables := objects("table", m.table)
 	tables.holdsRows, tables.divisible = true, true
-	tables.rebuilt = func(base, ours *schema.Table) bool { return base.Family != ours.Family }
+	tables.rebuilt = func(base, ours *schema.Table) bool {
+		return base.Family != ours.Family || changedRequirements(base, ours)
+	}
 	tables.storage = columnIDs
 	if m.ToBranch {
 		tables.storage = func(t *schema.Table) string { return fmt.Sprint(t.ID, columnIDs(t), storageOf(t.Columns...)) }

@@ -55,6 +55,7 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 			merged.Columns[i].Converted = "" // main has those values already
 		}
 	}
+	m.requirements(&merged, base, ours, theirs, current)
 	merged.Key = nil
 	for _, key := range stored.KeyColumns() {
 		if c := merged.ColumnByID(stored.ColumnID(key)); c != nil {

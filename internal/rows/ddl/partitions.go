@@ -113,3 +113,30 @@ func (a *attachment) validations(catalog *schema.Catalog, after *schema.Table) [
 	}
 	return v.steps
 }
+
+// inAnyPartition returns a column's default, or its generation expression as the partition that a row belongs in has it.
+func inAnyPartition(t *schema.Table, c *schema.Column) string {
+	var cases string
+	for _, p := range t.Partitions {
+		if own := c.In(&p).Default; c.Generated != "" && own != c.Default && p.PartitionBy == "" {
+			cases += fmt.Sprintf(" WHEN %s THEN CAST(%s AS %s)", cmp.Or(p.Constraint, "true"), own, declared(c))
+		}
+	}
+	if cases == "" {
+		return c.Default
+	}
+	return fmt.Sprintf("CASE%s ELSE CAST(%s AS %s) END", cases, c.Default, declared(c))
+}
+
+// recomputesPartition reports whether a statement has given a partition another generation expression.
+func recomputesPartition(before, after *schema.Table) bool {
+	for _, c := range after.Columns {
+		was := before.ColumnByID(c.Field)
+		for _, p := range after.Partitions {
+			if had := before.Partition(p.Name); c.Generated != "" && was != nil && had != nil && was.In(had).Default != c.In(&p).Default {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -139,10 +139,10 @@ func (e *evolution) transition() (*schema.Catalog, []Step) {
 		var columns, values []string
 		for j := range copied.Columns {
 			c := &copied.Columns[j]
-			if value := r.values[c.Name]; c.NotNull && value != "" && value != schema.Quote(c.Name) {
+			if value := r.values[c.Name]; c.NeverNull() && value != "" && value != schema.Quote(c.Name) {
 				steps = append(steps, Step{SQL: fmt.Sprintf("SELECT FROM %s WHERE num_nulls(%s) = 1 LIMIT 1", r.from.SQL(), value), Fail: containsNulls(r.to, c)})
 			}
-			c.NotNull = slices.Contains(copied.Key, c.Name)
+			c.NotNull, c.Default = slices.Contains(copied.Key, c.Name), inAnyPartition(r.to, c)
 			if value := r.values[c.Name]; value != "" && c.Generated == "" {
 				columns, values = append(columns, schema.Quote(c.Name)), append(values, value)
 			}

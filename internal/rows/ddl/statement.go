@@ -136,8 +136,12 @@ func (s *statement) admit(node *pg.Node) (err error) {
 		owned := n.AlterOwnerStmt
 		return s.admitOwner(owned.ObjectType, owned.Object, owned.Newowner)
 	case *pg.Node_CreateSchemaStmt:
-		if create := n.CreateSchemaStmt; reserved.MatchString(create.Schemaname) || create.Authrole != nil || len(create.SchemaElts) > 0 {
-			return refuse("schemas named tine or tine_*, or created with an owner or contents, are not supported")
+		create := n.CreateSchemaStmt
+		if create.Schemaname != "" && create.Authrole != nil && isOwn(create.Authrole) {
+			create.Authrole = nil
+		}
+		if reserved.MatchString(create.Schemaname) || create.Authrole != nil || len(create.SchemaElts) > 0 {
+			return refuse("schemas named tine or tine_*, or created with another owner or with contents, are not supported")
 		}
 	case *pg.Node_IndexStmt:
 		if n.IndexStmt.Concurrent {

@@ -41,7 +41,7 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 	was := func(c *schema.Column) *schema.Column { return before.ColumnByID(after.ColumnID(c)) }
 	for i := range after.Columns {
 		c := &after.Columns[i]
-		if c.NotNull && (everything || was(c) == nil && missing(c) == "" || was(c) != nil && !was(c).NotNull) {
+		if c.NeverNull() && (everything || was(c) == nil && missing(c) == "" || was(c) != nil && !was(c).NeverNull()) {
 			v.expectNone(after.Name, "", containsNulls(after, c), "SELECT FROM %s t WHERE num_nulls(%s) = 1", v.rows(after.Name), schema.Quote(c.Name))
 		}
 	}

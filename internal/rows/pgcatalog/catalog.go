@@ -31,7 +31,7 @@ import (
 )
 
 // format is in the names of the schemas. Change it with the files in sql/.
-const format = "3"
+const format = "4"
 
 const commonSchema = "tine_catalog_" + format
 

@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // filters hide Tine in the relations that are not copied.
@@ -23,6 +25,22 @@ var filters = map[string]string{
 	"pg_stat_progress_vacuum":       "false",
 	"pg_stat_progress_analyze":      "false",
 	"pg_stat_progress_cluster":      "false",
+}
+
+// roleColumns names the columns of the views in which a branch finds its login.
+var roleColumns = map[string]struct{ Name, OID, CreatesDatabases string }{
+	"pg_roles": {"rolname", "oid", "rolcreatedb"},
+	"pg_user":  {"usename", "usesysid", "usecreatedb"},
+}
+
+var namesRelation = regexp.MustCompile(`(?i)\brelation\b`)
+
+// locks returns the query for pg_locks. Those on relations are on Tine's, and say nothing of the user's.
+func locks(t *rewrite.Translation, columns string) (string, error) {
+	if namesRelation.MatchString(t.Text()) {
+		return "", sqlstate.Errorf(sqlstate.Unsupported, "showing locks on relations is not supported in a branch")
+	}
+	return "SELECT " + columns + " FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation IS NULL OFFSET 0", nil
 }
 
 // systemViews returns the definitions of the views that must read the copies.
@@ -54,6 +72,13 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 		}
 		if name.Name == "pg_database" {
 			return c.databases(t, columns)
+		}
+		if name.Name == "pg_locks" {
+			return locks(t, columns)
+		}
+		if role := roleColumns[name.Name]; role.Name != "" {
+			t.NeedContext()
+			return render("roles", map[string]any{"Relation": name.SQL(), "Columns": columns, "Role": role}), nil
 		}
 		if filter := filters[name.Name]; filter != "" {
 			return fmt.Sprintf("SELECT %s FROM %s WHERE %s OFFSET 0", columns, name.SQL(), filter), nil

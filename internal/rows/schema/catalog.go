@@ -141,9 +141,10 @@ type View struct {
 	Definition string            `json:"definition"` // the SELECT
 	Options    []string          `json:"options"`    // such as check_option=local
 	Triggers   []Trigger         `json:"triggers"`
-	Comments   map[string]string `json:"comments,omitempty"` // on its columns, by name
-	HasRules   bool              `json:"has_rules"`          // besides its definition
-	Defaults   []Column          `json:"defaults,omitempty"` // the columns that have one, with no other fields
+	Comments   map[string]string `json:"comments,omitempty"`  // on its columns, by name
+	HasRules   bool              `json:"has_rules"`           // besides its definition
+	Defaults   []Column          `json:"defaults,omitempty"`  // the columns that have one, with no other fields
+	Trimmings  []string          `json:"trimmings,omitempty"` // as in Table
 
 	// References are the foreign keys of an extension's table.
 	References []Reference `json:"references,omitempty"`
@@ -184,6 +185,7 @@ type Sequence struct {
 	OwnerTable  *Name  `json:"owner_table"`
 	OwnerColumn string `json:"owner_column"`
 	Identity    bool   `json:"identity"`
+	Unlogged    bool   `json:"unlogged,omitempty"`
 
 	Real *Name `json:"real"` // where it was made, if in a branch
 }
@@ -235,4 +237,6 @@ type Domain struct {
 	NotNull bool    `json:"not_null"`
 	Default string  `json:"default"`
 	Checks  []Check `json:"checks"`
+	// NotNullName is set if that constraint has another name than PostgreSQL would give it.
+	NotNullName string `json:"not_null_name,omitempty"`
 }

@@ -42,7 +42,7 @@ type Table struct {
 	Spread bool `json:"spread,omitempty"`
 	// Refused says what it has that keeps a branch from reading or writing it exactly, if anything.
 	Refused string `json:"refused,omitempty"`
-	// Trimmings are the statements that make its policies, extended statistics and unfinished indexes, for the catalogs to show.
+	// Trimmings are the statements that make its policies, rules, extended statistics, storage and unfinished indexes, for the catalogs to show.
 	Trimmings []string `json:"trimmings,omitempty"`
 	HasRules  bool     `json:"has_rules"`
 	Unlogged  bool     `json:"unlogged"`
@@ -121,6 +121,7 @@ func (c Column) In(p *Partition) Column {
 	for _, own := range p.Own {
 		if own.Name == c.Name {
 			c.Default, c.DomainDefault, c.Identity, c.NotNull = own.Default, own.DomainDefault, own.Identity, own.NotNull
+			c.Required = cmp.Or(own.Required, c.Required)
 		}
 	}
 	return c
@@ -152,6 +153,8 @@ type Column struct {
 	Comment   string `json:"comment"`
 
 	DomainDefault bool `json:"domain_default,omitempty"` // Default is its type's
+	// Required is the constraint behind NotNull. It is zero before PostgreSQL 18, and in descriptions older than format 4.
+	Required Requirement `json:"required,omitzero"`
 
 	// The rest is set only by a branch's schema changes.
 	ID       string `json:"id,omitempty"`       // see Table.ColumnID
@@ -166,6 +169,17 @@ type Column struct {
 	Was     *Column  `json:"was,omitempty"`
 	Convert []string `json:"convert,omitempty"`
 }
+
+// Requirement is a NOT NULL constraint.
+type Requirement struct {
+	Name      string `json:"name"`
+	Unproven  bool   `json:"unproven,omitempty"` // NOT VALID: it holds only of rows written since
+	NoInherit bool   `json:"no_inherit,omitempty"`
+	Comment   string `json:"comment,omitempty"`
+}
+
+// NeverNull reports whether every row has a value in the column.
+func (c *Column) NeverNull() bool { return c.NotNull && !c.Required.Unproven }
 
 // ColumnID returns what identifies a column through renames, changes of type and merges.
 func (t *Table) ColumnID(c *Column) string {

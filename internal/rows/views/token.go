@@ -32,6 +32,7 @@ type Lineage struct {
 	Cut       string // of main
 	Markers   rowstore.Markers
 	Database  string // its name, if a branch has created it
+	Login     string // and then that branch's user
 	Discards  int64  // a value of Store.Discards after which the branch was seen to be live
 }
 
@@ -45,7 +46,7 @@ func LineageOf(view *branch.View) Lineage {
 	l := Lineage{Branch: fmt.Sprint(view.Branch), Branches: layers.branches(), Snapshots: layers.snapshots(), Cut: root.Cut.Rows.Snapshot.String()}
 	l.Markers = rowstore.MarkersOf(view)
 	if view.Database != nil {
-		l.Database = view.Database.Name
+		l.Database, l.Login = view.Database.Name, view.Owner().User()
 	}
 	return l
 }
@@ -89,6 +90,9 @@ func (l layerList) array(element func(layer) string) string {
 func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
 	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes, l.Discards)
 	body += fmt.Sprintf("|%d|%d", l.Markers.Main, l.Markers.Still)
+	if l.Login != "" {
+		body += "|" + l.Login
+	}
 	body += "|" + hex.EncodeToString([]byte(l.Database)) // always the last
 	signature := sha256.Sum256(append([]byte(body), r.key...))
 	return hex.EncodeToString(signature[:]) + body

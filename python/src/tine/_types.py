@@ -53,11 +53,13 @@ class Access:
     bucket: str
     region: str
     tls: bool = False
+    sql_user: str | None = None
 
     @property
     def database_url(self) -> str:
         """For psycopg, SQLAlchemy or any other PostgreSQL client."""
-        return f"postgresql://{self.user}:{self.secret}@{self.sql[0]}/{quote(self.database, safe='')}?{self._ssl}"
+        user = quote(self.sql_user or self.user, safe="")
+        return f"postgresql://{user}:{self.secret}@{self.sql[0]}/{quote(self.database, safe='')}?{self._ssl}"
 
     @property
     def s3_options(self) -> dict[str, str]:

@@ -11,7 +11,8 @@ FROM relations r JOIN pg_attribute ON attrelid = r.oid LEFT JOIN pg_attrdef ON a
 WHERE attnum > 0 AND NOT attisdropped AND relkind IN ('r', 'p', 'v')
 UNION ALL
 SELECT concat_ws(' ', 'constraint', name, conname, pg_get_constraintdef(k.oid), obj_description(k.oid, 'pg_constraint'))
-FROM relations r JOIN pg_constraint k ON conrelid = r.oid WHERE contype <> 'n'
+FROM relations r JOIN pg_constraint k ON conrelid = r.oid
+WHERE contype <> 'n' OR conislocal
 UNION ALL
 SELECT pg_get_indexdef(indexrelid) FROM relations r JOIN pg_index ON indrelid = r.oid
 UNION ALL
@@ -22,7 +23,7 @@ UNION ALL
 SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN schemas n ON n.oid = pronamespace WHERE prokind IN ('f', 'p')
 UNION ALL
 SELECT concat_ws(' ', 'domain', typname, typnotnull, typdefault, conname, pg_get_constraintdef(k.oid))
-FROM pg_type t JOIN schemas n ON n.oid = typnamespace LEFT JOIN pg_constraint k ON contypid = t.oid AND contype = 'c' WHERE typtype = 'd'
+FROM pg_type t JOIN schemas n ON n.oid = typnamespace LEFT JOIN pg_constraint k ON contypid = t.oid WHERE typtype = 'd'
 UNION ALL
 SELECT concat_ws(' ', 'enum', nspname, typname, string_agg(enumlabel, ',' order by enumsortorder))
 FROM pg_type t JOIN schemas n ON n.oid = typnamespace JOIN pg_enum ON enumtypid = t.oid GROUP BY nspname, typname

@@ -138,7 +138,7 @@ func (pl *planner) planExecute(st *statement) *rewrite.Statement {
 		known.rewritten = inner.SQL
 	}
 	plan := *execute
-	plan.Tag = inner.ExecuteTag
+	plan.Tag, plan.Spelled = inner.ExecuteTag, inner.ExecuteSpelled
 	plan.Writes, plan.Retryable, plan.Opaque = true, true, true
 	return &plan
 }

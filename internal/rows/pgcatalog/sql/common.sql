@@ -14,6 +14,15 @@ END $$;
 CREATE FUNCTION {{.Schema}}.common(object oid) RETURNS bool LANGUAGE sql STABLE
 RETURN object < 16384 AND object <> 2200 OR object = ANY ({{.Schema}}.temporary());
 
+-- The server has a temporary view or trigger only as Tine has translated it.
+CREATE FUNCTION {{.Schema}}.untranslated(definition text) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    IF definition ~ '\mtine_|\mOFFSET 0\)' THEN
+        RAISE feature_not_supported USING MESSAGE = 'showing the definition of this temporary object is not supported in a branch';
+    END IF;
+    RETURN definition;
+END $$;
+
 {{range .Tables}}
 CREATE VIEW {{$.Schema}}.{{.Name}} WITH (security_barrier) AS
 SELECT {{.Shown}} FROM pg_catalog.{{.Name}}

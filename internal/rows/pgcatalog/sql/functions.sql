@@ -8,7 +8,9 @@ $$ BEGIN RETURN (SELECT answer FROM {{$s}}.facts WHERE object = $1 AND question 
 
 {{range .Lookups}}
 CREATE FUNCTION {{$s}}.{{.Name}}({{.Arguments}}) RETURNS {{.Result}} LANGUAGE sql STABLE AS $$
-    SELECT coalesce({{$s}}.fact($1, {{.Question}})::{{.Result}}, CASE WHEN {{$common}}.common($1) THEN pg_catalog.{{.Name}}({{.Passed}}) END)
+    SELECT coalesce({{$s}}.fact($1, {{.Question}})::{{.Result}}, CASE WHEN {{$common}}.common($1) THEN
+        {{if eq .Result "text"}}{{$common}}.untranslated{{end}}(pg_catalog.{{.Name}}({{.Passed}}))
+        {{- if eq .Name "pg_column_is_updatable"}} ELSE $2 > 0 AND {{$s}}.fact($1, 'updatable false') = '28'{{/* of a table */}}{{end}} END)
 $$;
 {{end}}
 

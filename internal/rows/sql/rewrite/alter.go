@@ -22,8 +22,10 @@ type step struct {
 	Constraint string `json:"constraint,omitempty"`
 }
 
-const alterSettingsSQL = `SELECT name, pg_catalog.current_setting(name)
-	FROM pg_catalog.unnest('{TimeZone,DateStyle,IntervalStyle,lc_monetary,array_nulls,xmloption,check_function_bodies}'::text[]) name`
+const alterSettingsSQL = `SELECT name, setting
+	FROM pg_catalog.unnest('{TimeZone,timezone_abbreviations,DateStyle,IntervalStyle,lc_monetary,lc_numeric,lc_time,array_nulls,xmloption,xmlbinary,bytea_output,
+		extra_float_digits,transform_null_equals,check_function_bodies,plpgsql.extra_errors,plpgsql.extra_warnings}'::text[]) name,
+		pg_catalog.current_setting(name, true) setting WHERE setting <> ''`
 
 // alter translates a schema change into one statement that takes all its steps.
 func (t *Translation) alter() {

@@ -192,7 +192,7 @@ func (n *needs) boundByLimit() {
 	c := src.columnOf(sort.Node, n.sources)
 	bound := answers.Bound{Column: slices.Index(only.Table.Watched, c)}
 	limit, known := n.given(s.LimitCount, answers.Integer)
-	if !known || bound.Column < 0 || answers.KindOf(c) != answers.Integer || !c.NotNull || len(sort.UseOp) > 0 || renames(s.TargetList, c.Name) {
+	if !known || bound.Column < 0 || answers.KindOf(c) != answers.Integer || !c.NeverNull() || len(sort.UseOp) > 0 || renames(s.TargetList, c.Name) {
 		return
 	}
 	last := answers.Value{Hidden: n.hide(&s.TargetList, src.alias, c), Limit: &limit}

@@ -39,7 +39,7 @@ func (t *Translation) order(s *pg.SelectStmt, src *source) *views.Order {
 		by = append(by, strings.TrimPrefix(deparse(selectNode(&pg.SelectStmt{SortClause: []*pg.Node{n}})), "SELECT ORDER BY "))
 	}
 	count := &schema.Column{Stored: "bigint"}
-	if !order.Column.NotNull || order.Column.Extra || !plainValue(s.LimitCount, count) || s.LimitOffset != nil && !plainValue(s.LimitOffset, count) {
+	if !order.Column.NeverNull() || order.Column.Extra || !plainValue(s.LimitCount, count) || s.LimitOffset != nil && !plainValue(s.LimitOffset, count) {
 		return nil
 	}
 	order.By, order.Count = strings.Join(by, ", "), "least("+deparseExpression(s.LimitCount)+"::int8, 1::int8 << 61)"

@@ -162,8 +162,9 @@ type Statement struct {
 	Params int
 	Tag    string // replaces the command in the server's tag
 
-	// ExecuteTag is, for PREPARE, the Tag of its EXECUTE.
-	ExecuteTag string
+	// ExecuteTag is, for PREPARE, the Tag of its EXECUTE, and ExecuteSpelled its Spelled.
+	ExecuteTag     string
+	ExecuteSpelled []uint32
 
 	// Spelled gives, for each result that may come as text in place of a regclass or the like, that type's OID.
 	Spelled []uint32

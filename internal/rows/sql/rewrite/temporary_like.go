@@ -55,7 +55,7 @@ func likeElements(table *schema.Table, options uint32) (definitions []string) {
 			definition += " COLLATE " + c.Collation
 		}
 		if c.NotNull {
-			definition += " NOT NULL"
+			definition += nameOfNotNull(c) + " NOT NULL"
 		}
 		switch {
 		case c.Generated != "" && options&likeGenerated != 0:
@@ -78,4 +78,12 @@ func likeElements(table *schema.Table, options uint32) (definitions []string) {
 		}
 	}
 	return definitions
+}
+
+// nameOfNotNull spells the name that LIKE copies with a column's NOT NULL.
+func nameOfNotNull(c schema.Column) string {
+	if c.Required.Name == "" {
+		return ""
+	}
+	return " CONSTRAINT " + schema.Quote(c.Required.Name)
 }

@@ -99,7 +99,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 	case *pg.Node_PrepareStmt:
 		t.walkAll(v.PrepareStmt.Argtypes)
 		t.query(v.PrepareStmt.Query)
-		t.result = Statement{ExecuteTag: t.result.Tag}
+		t.result = Statement{ExecuteTag: t.result.Tag, ExecuteSpelled: t.result.Spelled}
 		return !t.inRoutine
 	case *pg.Node_ExecuteStmt:
 		t.walkAll(v.ExecuteStmt.Params)

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 //     (field), so while a tree is printed, such a row stands around each operand that may need them.
 //   - It prints some names with no quotes, so that a window called "w, (TABLE t)" would become SQL. Those are quoted
 //     first. In case there are more, text is parsed again if it has any such name, and must still have them all.
+//   - It never prints NOT DEFERRABLE, without which PostgreSQL 18's ALTER CONSTRAINT changes nothing. A clause that
+//     cannot stand there is printed in its place, and replaced.
 
 // Deparse prints a statement.
 func Deparse(statement *pg.Node) string {
@@ -28,10 +31,13 @@ func Deparse(statement *pg.Node) string {
 		return printDo(do)
 	}
 	odd := oddNames(statement, maxMessageDepth, nil)
-	p := new(printer)
+	p := &printer{quoted: map[*string]string{}}
 	defer p.restore()
 	p.prepare(statement)
 	sql := Must(pg.Deparse(&pg.ParseResult{Version: parserVersion, Stmts: []*pg.RawStmt{{Stmt: statement}}}))
+	if p.undefers {
+		sql = strings.ReplaceAll(sql, "USING INDEX "+notDeferrable, "NOT DEFERRABLE")
+	}
 	if len(odd) == 0 {
 		return sql
 	}
@@ -94,7 +100,10 @@ func oddNames(m proto.Message, room int, odd []string) []string {
 type printer struct {
 	bracketed []*pg.Node
 	quoted    map[*string]string
+	undefers  bool
 }
+
+var notDeferrable = "tine_" + strings.ToLower(rand.Text())
 
 func (p *printer) prepare(m proto.Message) {
 	EachChild(m, p.prepare)
@@ -108,11 +117,12 @@ func (p *printer) prepare(m proto.Message) {
 			n.Node, p.bracketed = &pg.Node_RowExpr{RowExpr: row}, append(p.bracketed, n)
 		}
 	}
+	if command, ok := m.(*pg.AlterTableCmd); ok && command.Subtype == pg.AlterTableType_AT_AlterConstraint && !command.Def.GetConstraint().Deferrable {
+		place := &command.Def.GetConstraint().Indexname
+		p.quoted[place], *place, p.undefers = "", notDeferrable, true
+	}
 	for _, name := range bareNames(m) {
 		if _, done := p.quoted[name]; *name != "" && !done { // a tree may have one part in two places
-			if p.quoted == nil {
-				p.quoted = map[*string]string{}
-			}
 			p.quoted[name], *name = *name, schema.Quote(*name)
 		}
 	}

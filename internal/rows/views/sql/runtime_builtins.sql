@@ -3,6 +3,10 @@
 CREATE OR REPLACE FUNCTION tine_run.current_database() RETURNS name
 LANGUAGE sql STABLE RETURN coalesce(nullif(convert_from(decode(tine_run.field(-1), 'hex'), 'UTF8'), '')::name, current_database());
 
+-- The user that the client logged in as.
+CREATE OR REPLACE FUNCTION tine_run.login() RETURNS name
+LANGUAGE sql STABLE RETURN CASE tine_run.field(-1) WHEN '' THEN 'tine' || tine_run.field(2) ELSE tine_run.field(-2) END;
+
 CREATE OR REPLACE FUNCTION tine_run."current_catalog"() RETURNS name
 LANGUAGE sql STABLE RETURN tine_run.current_database();
 

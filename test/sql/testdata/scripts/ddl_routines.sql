@@ -28,3 +28,6 @@ SELECT id FROM t WHERE size > 'small';
 ALTER TYPE mood ADD VALUE 'calm' BEFORE 'glad';
 INSERT INTO t VALUES (4, 'calm', 0);
 SELECT id, mood FROM t ORDER BY mood, id;
+SET plpgsql.extra_errors = 'shadowed_variables';
+CREATE FUNCTION shadows(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN RETURN n; END $$;
+RESET plpgsql.extra_errors;

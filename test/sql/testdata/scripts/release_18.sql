@@ -30,3 +30,7 @@ DELETE FROM unproven WHERE n = 1;
 INSERT INTO unproven VALUES (NULL, 4);
 INSERT INTO rates VALUES (1, 1), (2, 1) RETURNING *;
 UPDATE rates SET kind = 3 - kind RETURNING *;
+ALTER TABLE rates ADD thrice int GENERATED ALWAYS AS (n * 3) STORED;
+SELECT kind, n, due FROM rates ORDER BY 1, 2;
+ALTER TABLE usual ALTER due SET EXPRESSION AS (n * 5);
+SELECT kind, n, due FROM rates ORDER BY 1, 2;

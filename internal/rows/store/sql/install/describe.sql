@@ -109,6 +109,16 @@ LANGUAGE sql STABLE AS $$
     WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped ORDER BY attnum
 $$;
 
+-- The constraint behind a column's NOT NULL, which it has from PostgreSQL 18 on.
+CREATE OR REPLACE FUNCTION tine.describe_not_null(relation oid, number int2) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN tine.given('required', (
+        SELECT jsonb_build_object('name', conname) || tine.given('unproven', to_jsonb(NOT convalidated)) || tine.given('no_inherit', to_jsonb(connoinherit))
+            || tine.given('comment', to_jsonb(obj_description(oid, 'pg_constraint')))
+        FROM pg_constraint WHERE conrelid = relation AND contype = 'n' AND conkey = ARRAY[number]));
+END $$;
+
 -- Why a branch cannot use a table or partition, if it cannot.
 CREATE OR REPLACE FUNCTION tine.refused(relation oid) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
@@ -197,6 +207,21 @@ BEGIN
         SELECT format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', relation) FROM pg_class WHERE oid = relation AND relforcerowsecurity
         UNION ALL
         SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid = relation
+        UNION ALL
+        SELECT rtrim(pg_get_ruledef(oid), ';') FROM pg_rewrite WHERE ev_class = relation AND ev_type <> '1'
+        UNION ALL
+        SELECT format('ALTER TABLE ONLY %s %s %I', relation, clause, relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid,
+            LATERAL (VALUES (indisclustered, 'CLUSTER ON'), (indisreplident, 'REPLICA IDENTITY USING INDEX')) marks (marked, clause)
+        WHERE indrelid = relation AND marked
+        UNION ALL
+        SELECT format('ALTER TABLE ONLY %s REPLICA IDENTITY %s', relation, CASE relreplident WHEN 'f' THEN 'FULL' ELSE 'NOTHING' END)
+        FROM pg_class WHERE oid = relation AND relkind IN ('r', 'p') AND relreplident IN ('f', 'n')
+        UNION ALL
+        SELECT format('ALTER TABLE ONLY %s ALTER %I SET %s', relation, attname, clause) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid, unnest(ARRAY[
+            'STATISTICS ' || nullif(attstattarget, -1), '(' || array_to_string(attoptions, ', ') || ')',
+            'COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END,
+            'STORAGE ' || CASE nullif(attstorage, typstorage) WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END]) clause
+        WHERE attrelid = relation AND attnum > 0 AND clause IS NOT NULL AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)
         UNION ALL -- partitioned indexes that some partition still lacks
         SELECT string_agg(step, E';\n' ORDER BY attaches, indexrelid, step)
         FROM pg_partition_tree(relation) JOIN pg_index ON indrelid = relid AND NOT indisvalid AND NOT isleaf, LATERAL (
@@ -242,7 +267,7 @@ BEGIN
                 'equal', tine.operator(tine.equality(key_classes[array_position(key_columns, attnum)])),
                 'comment', col_description(relation, attnum),
                 'sequence', tine.relation_name(pg_get_serial_sequence(relation::regclass::text, attname)::regclass)
-            ) || rules ORDER BY attnum), '[]')
+            ) || rules || tine.describe_not_null(relation, attnum) ORDER BY attnum), '[]')
             FROM tine.column_rules(relation) rules JOIN pg_attribute ON attname = (rules ->> 'name')::name
             WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
         'partitions', (
@@ -251,7 +276,11 @@ BEGIN
                 'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
                 'constraint', pg_get_partition_constraintdef(relid))
                 || tine.given('comment', to_jsonb(obj_description(relid, 'pg_class'))) || tine.given('options', to_jsonb(p.reloptions))
-                || tine.given('own', (SELECT jsonb_agg(own) FROM tine.column_rules(relid) own WHERE own NOT IN (SELECT tine.column_rules(relation)))) ORDER BY level, p.oid)
+                || tine.given('own', (
+                    SELECT jsonb_agg(own || CASE WHEN whole.attnotnull THEN '{}' ELSE tine.describe_not_null(relid, a.attnum) END ORDER BY a.attnum)
+                    FROM tine.column_rules(relid) own JOIN pg_attribute a ON (a.attrelid, a.attname) = (relid, (own ->> 'name')::name)
+                    JOIN pg_attribute whole ON (whole.attrelid, whole.attname) = (relation, a.attname)
+                    WHERE own NOT IN (SELECT tine.column_rules(relation)))) ORDER BY level, p.oid)
             FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0))
     FROM pg_class WHERE oid = relation);
 END $$;
@@ -273,6 +302,7 @@ BEGIN
             'definition', rtrim(pg_get_viewdef(object), ';'))
             || tine.given('comments', (SELECT jsonb_object_agg(attname, description) FROM pg_attribute JOIN pg_description d
                 ON (classoid, objoid, objsubid) = ('pg_class'::regclass, attrelid, attnum) WHERE attrelid = object))
+            || tine.given('trimmings', CASE relkind WHEN 'v' THEN tine.describe_trimmings(object::regclass) END)
             || tine.given('references', (
                 SELECT jsonb_agg(jsonb_build_object('table', coalesce(pg_partition_root(confrelid)::oid, confrelid)::int8,
                     'fields', ARRAY(SELECT 'c' || attnum FROM pg_attribute WHERE attrelid = coalesce(pg_partition_root(confrelid)::oid, confrelid)
@@ -293,6 +323,7 @@ BEGIN
                 seqincrement, seqmin, seqmax, seqstart, seqcache, CASE WHEN seqcycle THEN 'CYCLE' ELSE 'NO CYCLE' END),
             'owner_table', tine.relation_name(refobjid), 'identity', deptype = 'i',
             'owner_column', (tine.column_names(refobjid, ARRAY[refobjsubid::int2]))[1])
+            || tine.given('unlogged', (SELECT to_jsonb(relpersistence = 'u') FROM pg_class WHERE oid = object))
         FROM pg_sequence LEFT JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = object
              AND refclassid = 'pg_class'::regclass AND deptype IN ('a', 'i')
         WHERE seqrelid = object);
@@ -301,20 +332,21 @@ BEGIN
             'oid', object::int8, 'kind', typtype, 'labels', labels,
             'domain', CASE typtype WHEN 'd' THEN jsonb_build_object('not_null', typnotnull, 'default', pg_get_expr(typdefaultbin, 0), 'checks', (
                 SELECT jsonb_agg(jsonb_build_object('name', conname, 'expression', pg_get_expr(conbin, 0), 'definition', pg_get_constraintdef(k.oid)) ORDER BY conname)
-                FROM pg_constraint k WHERE contypid = object AND contype = 'c')) END,
+                FROM pg_constraint k WHERE contypid = object AND contype = 'c')) || tine.given('not_null_name', to_jsonb(not_null_name)) END,
             'definition', CASE typtype
                 WHEN 'e' THEN format('CREATE TYPE %s AS ENUM (%s)', object::regtype,
                     (SELECT string_agg(quote_literal(label), ', ') FROM unnest(labels) label))
                 WHEN 'd' THEN concat_ws(' ', 'CREATE DOMAIN', object::regtype, format_type(typbasetype, typtypmod),
                     'COLLATE ' || nullif(typcollation, 0)::regcollation, 'DEFAULT ' || pg_get_expr(typdefaultbin, 0),
-                    CASE WHEN typnotnull THEN 'NOT NULL' END,
+                    'CONSTRAINT ' || quote_ident(not_null_name), CASE WHEN typnotnull THEN 'NOT NULL' END,
                     (SELECT string_agg(format('CONSTRAINT %I %s', conname, replace(pg_get_constraintdef(k.oid), ') NOT VALID', ')')), ' ' ORDER BY conname)
                      FROM pg_constraint k WHERE contypid = object AND contype = 'c'))
                 ELSE format('CREATE TYPE %s AS (%s)', object::regtype,
                     (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
                      FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped))
                 END)
-        FROM pg_type, LATERAL (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = object) e (labels)
+        FROM pg_type, LATERAL (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = object) e (labels),
+            LATERAL (SELECT min(conname::text) FROM pg_constraint WHERE contypid = object AND contype = 'n' AND conname <> typname || '_not_null') n (not_null_name)
         WHERE oid = object);
     END CASE;
 END $$;
