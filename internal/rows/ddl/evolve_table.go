@@ -44,6 +44,9 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if original.RowSecurity || original.HasRules || original.Inherited || len(original.Inherits) > 0 {
 		return refuse("changing table %q, which has row security, rules or inheritance, is not supported", original.Name.Name)
 	}
+	if err := e.checkUnenforced(original); err != nil {
+		return err
+	}
 	next.ID, next.Family, next.Private, next.Emptied = original.ID, original.Family, original.Private, original.Emptied
 	next.Indexes = stable(after.Indexes, before.Indexes, original.Indexes, func(i schema.Index) string { return i.Name })
 	carrySwitches(next, original, e.renames)

@@ -67,7 +67,7 @@ func linksOf(o object) links {
 		l.takes = append(l.takes, schema.Name{Schema: p.on.Schema, Name: p.name})
 	}
 	for _, statement := range trimmingsOf(o) {
-		if strings.HasPrefix(statement, "CREATE RULE ") {
+		if strings.HasPrefix(statement, "CREATE RULE ") || unenforced.MatchString(statement) {
 			l.needs = append(l.needs, mentions(statement)...)
 		}
 	}

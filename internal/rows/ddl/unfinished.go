@@ -22,6 +22,18 @@ func unfinished(t *schema.Table) (names []string) {
 	return names
 }
 
+var unenforced = regexp.MustCompile(`(?s)^ALTER TABLE \S.*? ADD CONSTRAINT ` + identifier + ` .* NOT ENFORCED$`)
+
+// checkUnenforced refuses a statement that names a constraint which is NOT ENFORCED. It is only a trimming, which a merge does not carry.
+func (s *statement) checkUnenforced(t *schema.Table) error {
+	for _, trimming := range t.Trimmings {
+		if match := unenforced.FindStringSubmatch(trimming); match != nil && wordsOf(s.sql)[unquote(match[1])] {
+			return refuse("changing a constraint that is not enforced is not supported")
+		}
+	}
+	return nil
+}
+
 // checkUnfinished reports those that the source has begun, which a merge would not carry.
 func (m *Merge) checkUnfinished() {
 	for _, table := range m.Ours.Tables {

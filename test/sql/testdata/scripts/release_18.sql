@@ -34,3 +34,4 @@ ALTER TABLE rates ADD thrice int GENERATED ALWAYS AS (n * 3) STORED;
 SELECT kind, n, due FROM rates ORDER BY 1, 2;
 ALTER TABLE usual ALTER due SET EXPRESSION AS (n * 5);
 SELECT kind, n, due FROM rates ORDER BY 1, 2;
+ALTER TABLE stock DROP CONSTRAINT stock_qty_check /* @refused */;

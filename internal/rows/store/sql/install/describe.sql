@@ -208,6 +208,9 @@ BEGIN
         UNION ALL
         SELECT pg_get_statisticsobjdef(oid) FROM pg_statistic_ext WHERE stxrelid = relation
         UNION ALL
+        SELECT format('ALTER TABLE %s ADD CONSTRAINT %I %s', relation, conname, pg_get_constraintdef(oid))
+        FROM pg_constraint k WHERE conrelid = relation AND conislocal AND conparentid = 0 AND to_jsonb(k) -> 'conenforced' = 'false'
+        UNION ALL
         SELECT rtrim(pg_get_ruledef(oid), ';') FROM pg_rewrite WHERE ev_class = relation AND ev_type <> '1'
         UNION ALL
         SELECT format('ALTER TABLE ONLY %s %s %I', relation, clause, relname) FROM pg_index JOIN pg_class c ON c.oid = indexrelid,
