@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -17,45 +18,51 @@ import (
 // Export writes a branch's schema and rows as a script that psql loads into an empty database.
 func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) error {
 	out := bufio.NewWriter(w)
-	layers := lineageOf(view, nil)
-	if err := outliveCrash(ctx, s.admin); err != nil {
-		return classify("exporting the database", err)
-	}
-	err := pgx.BeginTxFunc(ctx, s.admin, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
+	err := s.admin.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		if err := outliveCrash(ctx, conn); err != nil {
 			return err
 		}
-		generation, err := generationOf(ctx, tx, layers)
-		if err != nil {
-			return err
-		}
-		catalog, err := s.load(ctx, generation, layers.Main().snapshot())
-		if err != nil {
-			return err
-		}
-		extensions, err := s.planner.Extensions(ctx)
-		if err != nil {
-			return err
-		}
-		exportable, err := s.planner.Exportable(ctx, catalog, layers.Main().snapshot())
-		if err != nil {
-			return err
-		}
-		fmt.Fprint(out, script("export_header"))
-		for _, name := range ddl.Omitted(catalog, exportable) {
-			fmt.Fprintf(out, "-- Left out: %q\n", name)
-		}
-		if err := export(ctx, tx, exportable, layers, MarkersOf(view), extensions, out); err != nil {
-			return err
-		}
-		// Last, so that it also sees a table that main rewrote while this snapshot was in use.
-		_, err = tx.Exec(ctx, `SELECT tine.check_open($1)`, view.Branch)
-		return err
+		return s.underVigil(ctx, conn.Conn().PgConn().PID(), func(ctx context.Context) error {
+			return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, func(tx pgx.Tx) error { return s.exportView(ctx, tx, view, out) })
+		})
 	})
 	if err != nil {
 		return classify("exporting the database", err)
 	}
 	return out.Flush()
+}
+
+func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, out *bufio.Writer) error {
+	layers := lineageOf(view, nil)
+	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
+		return err
+	}
+	generation, err := generationOf(ctx, tx, layers)
+	if err != nil {
+		return err
+	}
+	catalog, err := s.load(ctx, generation, layers.Main().snapshot())
+	if err != nil {
+		return err
+	}
+	extensions, err := s.planner.Extensions(ctx)
+	if err != nil {
+		return err
+	}
+	exportable, err := s.planner.Exportable(ctx, catalog, layers.Main().snapshot())
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(out, script("export_header"))
+	for _, name := range ddl.Omitted(catalog, exportable) {
+		fmt.Fprintf(out, "-- Left out: %q\n", name)
+	}
+	if err := export(ctx, tx, exportable, layers, MarkersOf(view), extensions, out); err != nil {
+		return err
+	}
+	// Last, so that it also sees a table that main rewrote while this snapshot was in use.
+	_, err = tx.Exec(ctx, `SELECT tine.check_open($1)`, view.Branch)
+	return err
 }
 
 func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, markers Markers, extensions []string, out *bufio.Writer) error {
