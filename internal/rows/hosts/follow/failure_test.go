@@ -260,7 +260,8 @@ func TestAPullReadsOnlyWhatIsNew(t *testing.T) {
 	const read = `SELECT sum(pg_stat_get_xact_blocks_fetched(oid)) FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace`
 	for _, history := range []int{0, 50} {
 		w.sql(strings.Repeat(`UPDATE items SET n = n + 1; COMMIT;`, history))
-		since := w.fork().Cut.Rows.Snapshot.String()
+		cut := w.fork().Cut.Rows.Snapshot
+		since := cut.String()
 		w.sql(`UPDATE items SET n = 0 WHERE id = 200`)
 		_, err := conn.Exec(t.Context(), `BEGIN`)
 		require.NoError(t, err)
@@ -268,7 +269,8 @@ func TestAPullReadsOnlyWhatIsNew(t *testing.T) {
 		require.Equal(t, []int64{1}, ask[[]int64](w, conn.Conn(), tables.written, since))
 		_, err = conn.Exec(t.Context(), tables.copied[1].sql("fetch"), since)
 		require.NoError(t, err)
-		require.Less(t, ask[int](w, conn.Conn(), read)-before, 25)
+		// Each transaction that was open at the cut, in any database of the server, costs both statements a search.
+		require.Less(t, ask[int](w, conn.Conn(), read)-before, 20+4*len(cut.Running))
 		_, err = conn.Exec(t.Context(), `COMMIT`)
 		require.NoError(t, err)
 	}
