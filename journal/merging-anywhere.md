@@ -17,12 +17,8 @@ base for it either: a key whose two versions are concurrent is a conflict. What 
 | **Read main's history between the two cuts, and land that as versions** | The branch stores what it takes. |
 
 A receipt holds its cut, so both ends of that stretch of history are kept. Reclaim keeps only a key's first row after each cut, which is enough:
-the same cuts see it as see the true last write. The origin is another matter. Main keeps one for each key, so an older fork's row may pass for main's own write.
-The model test found that within its first four seeds, as a conflict that it had not predicted. It errs only towards a conflict, or towards a
-row landing again over a version that its source had seen and turned down. The second can lose work: that version may be an edit of the very row that replaces it. A conflict
-wherever main has merged the key again stopped that case, but gave conflicts that the model could not predict. So that rule now applies only to a source
-whose lineage has taken a merge that left rows out, which the manifest notes on the branch. Without one, a source that knows of the target's version has written over it, or chosen against it.
-Versioned origins would end it, for a new format of every table's side tables.
+the same cuts see it as see the true last write.
+The row's origin must be kept as well: [origins.md](origins.md).
 
 A table without a key has no origins on main at all, so a refresh brought the branch's own rows back a second time. Receipts say which of the branch's entries main had
 taken between the two cuts, and the merge cancels those. If nothing comes back to match one, main either removed the row or was told to leave it out. The first
@@ -71,4 +67,5 @@ keeping a cut, 40 of each. The other figures are of single calls.
 
 ## The model
 
-`TestRandomTrees` now merges any branch into any other, diffs any two, and either reverts main's merges or keeps a table without a key. Its model still has no vectors in it.
+`TestRandomTrees` merges any branch into any other, with `--since`, `--exclude` and `--combine`, diffs any two, and either reverts main's merges or keeps a table without a key.
+Its model has no vectors in it: a branch is a full copy, the set of its writes, and the set of the instants that it has taken in. It predicts every conflict and every joined value.

@@ -44,11 +44,9 @@ type Merge struct {
 
 	Left Instant // the latest of the target's lineage that the source has
 	// Agreed are the latest instants that both sides have. There are two if each has taken a merge that the other lacks.
-	Agreed []Instant
-	Base   Instant // the first of them, unless reclaim has taken it
-	// Declined names, as exclusions do, the tables in which Known may cover rows that the source was never given, so knowing of a row does not show that it wrote over it.
-	Declined []string
-	Tangled  bool // both sides also have writes that none of them holds
+	Agreed  []Instant
+	Base    Instant // the first of them, unless reclaim has taken it
+	Tangled bool    // both sides also have writes that none of them holds
 
 	// Since, if set, leaves out all that it holds. Received includes that, and Had is what the target really
 	// has. Ours is a conflict if the version of its key at Since is left out, since it was built on that.

@@ -43,7 +43,6 @@ type Branch struct {
 	Gap      branch.ID         `cbor:"14,keyasint,omitempty"` // how many of the ids just before its own have other homes
 	Database *branch.Database  `cbor:"15,keyasint,omitempty"`
 	Maker    TokenID           `cbor:"30,keyasint,omitempty"` // the token that forked it, if not the admin's
-	Declined []string          `cbor:"31,keyasint,omitempty"` // see noteDeclined
 
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go

@@ -56,7 +56,6 @@ type Merge struct {
 	Keep      time.Duration     `cbor:"21,keyasint,omitempty"` // how long it can be reverted
 	Undo      *branch.Undo      `cbor:"22,keyasint,omitempty"` // its own, once it is committed
 	Ended     int64             `cbor:"23,keyasint,omitempty"` // as Started
-	Excludes  []string          `cbor:"24,keyasint,omitempty"` // the tables that it leaves out
 }
 
 // Report is what a merge changes, or why it cannot.
@@ -218,7 +217,6 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	for _, cut := range brought(plan) {
 		s.addReceipt(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
 	}
-	s.noteDeclined(w, m, plan)
 	if d.Report.Written.Generation != "" {
 		s.borrow(w, plan)
 	}

@@ -26,7 +26,6 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 		planComparison(plan, m)
 	default:
 		s.planMerge(plan, m)
-		plan.Declined = s.node(m.Cut.Branch).declined()
 	}
 	return plan
 }

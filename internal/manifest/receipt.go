@@ -172,28 +172,3 @@ func (s *State) forgetMainsReceipts(w consensus.Writer) {
 		}
 	}
 }
-
-// maxDeclined bounds a branch's record. Past it, every table counts as declined.
-const maxDeclined = 16
-
-// noteDeclined records the tables in which a target's receipts now cover rows that it was not given, here or by an earlier merge into the source.
-func (s *State) noteDeclined(w consensus.Writer, m *Merge, plan *branch.Merge) {
-	since, target := s.names[m.SinceName], s.node(m.Target)
-	tables := slices.Concat(target.Declined, m.Excludes, plan.Declined)
-	slices.Sort(tables)
-	tables = slices.Compact(tables)
-	if afterSnapshot := m.Since != nil && (since == nil || since.ReadOnly); afterSnapshot || len(tables) > maxDeclined {
-		tables = []string{"*"}
-	}
-	if !slices.Equal(tables, target.Declined) {
-		target.Declined = tables
-		target.save(w)
-	}
-}
-
-func (n *node) declined() (tables []string) {
-	for ; n != nil; n = n.parent {
-		tables = append(tables, n.Declined...)
-	}
-	return tables
-}

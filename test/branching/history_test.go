@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
@@ -192,7 +193,7 @@ func TestWhatARevertNeedsIsReclaimed(t *testing.T) {
 	require.LessOrEqual(t, settled(t)[branch.Rows].Versions, before[branch.Rows].Versions)
 }
 
-func TestARowWhoseOriginMainForgotReplacesNoLaterWork(t *testing.T) {
+func TestARowKeepsItsOriginWhenMainMergesItAgain(t *testing.T) {
 	main, row := newSite(t), place{branch.Rows, "k"}
 	first, editor := main.fork(), main.fork()
 	first.put(row, "first")
@@ -206,7 +207,20 @@ func TestARowWhoseOriginMainForgotReplacesNoLaterWork(t *testing.T) {
 	second := main.fork()
 	second.put(row, "second")
 	second.mustLand(main)
-	reply := carrier.merge(api.MergeRequest{Into: editor.Name})
-	require.Equal(t, []place{row}, editor.contested(reply))
+	shared.AwaitPruning(t)
+	heir := editor.fork()
+	carrier.mustLand(editor)
 	require.Equal(t, contents{row: "edited"}, editor.read())
+
+	// Format 3 had lost the first origin by now, and its upgrade marks the second.
+	database, err := pgx.Connect(t.Context(), shared.Plan.DatabaseURL())
+	require.NoError(t, err)
+	defer database.Close(t.Context())
+	var origins string
+	require.NoError(t, database.QueryRow(t.Context(), `SELECT 'tine_rows.o' || id FROM tine.tables WHERE relation = $1::text::regclass`, main.area).Scan(&origins))
+	_, err = database.Exec(t.Context(), fmt.Sprintf(`DELETE FROM %[1]s WHERE tine_origin_branch = %d; INSERT INTO %[1]s SELECT tine_xid, -1, 0, '0', c1 FROM %[1]s`, origins, first.ID))
+	require.NoError(t, err)
+	if len(shared.Plan.Hosts) == 0 { // a host would have to copy the table again
+		require.Equal(t, []place{row}, heir.contested(carrier.merge(api.MergeRequest{Into: heir.Name})))
+	}
 }

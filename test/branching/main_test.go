@@ -62,7 +62,7 @@ var areas atomic.Int64
 // newSite returns an empty site on main.
 func newSite(t *testing.T) *site {
 	s := open(t, fmt.Sprint("area", areas.Add(1)), shared.Branch(t, branch.MainName))
-	s.exec("CREATE TABLE %s (k text PRIMARY KEY, v text NOT NULL)")
+	s.exec("CREATE TABLE %s (k text PRIMARY KEY, v text NOT NULL, tail text NOT NULL DEFAULT '')")
 	require.NoError(t, s.files.Mkdir(t.Context(), s.area, 0o755))
 	return s
 }
@@ -107,7 +107,8 @@ func (s *site) put(p place, value string) {
 	ctx, path := s.t.Context(), s.path(p.key)
 	switch p.store {
 	case branch.Rows:
-		s.exec("INSERT INTO %s VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET v = excluded.v", p.key, value)
+		first, _, _ := strings.Cut(value, "\n")
+		s.exec("INSERT INTO %s VALUES ($1, $2, $3) ON CONFLICT (k) DO UPDATE SET v = excluded.v, tail = excluded.tail", p.key, first, value[len(first):])
 	case branch.Files:
 		require.NoError(s.t, s.files.WriteFile(ctx, path, []byte(value), 0o644))
 	default:
@@ -151,7 +152,7 @@ func (s *site) readStore(ctx context.Context, store api.Store, into contents) er
 	switch store {
 	case branch.Rows:
 		var key, value string
-		rows, _ := s.sql.Query(ctx, "SELECT k, v FROM "+s.area)
+		rows, _ := s.sql.Query(ctx, "SELECT k, v || tail FROM "+s.area)
 		_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
 			if _, twice := into[place{store, key}]; twice {
 				return fmt.Errorf("row %q appears twice", key)

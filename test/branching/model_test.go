@@ -23,22 +23,12 @@ var (
 	steps     = flag.Int("steps", 400, "the number of steps for each seed")
 )
 
-// write is one write of one place. An empty value is a deletion.
-type write struct {
-	value string
-	place place
-	after map[*write]bool // what its writer had seen
-	entry int             // the row that it also added to a table without a key, if any
-	// Main keeps the origin of only its latest merged row of a key. A fork's older one may then count as main's own write.
-	landedOnMain, blurred bool
-}
-
-// model is a branch the slow way: a full copy of its contents, and every write that its history holds.
+// model is a branch the slow way.
 type model struct {
 	*site
-	parent  *model
-	current map[place]*write
-	seen    map[*write]bool
+	*state
+	parent *model
+	start  *state // what it inherited, until it takes a merge
 }
 
 func (m *model) contents() contents {
@@ -49,34 +39,6 @@ func (m *model) contents() contents {
 		}
 	}
 	return all
-}
-
-// threeWay returns the writes that a merge would bring to target, and the places in conflict.
-func (m *model) threeWay(target *model) (landing map[place]*write, conflicts []place) {
-	landing = map[place]*write{}
-	for p, ours := range m.current {
-		switch theirs := target.current[p]; {
-		case target.seen[ours]:
-		case theirs == nil || m.seen[theirs]:
-			landing[p] = ours
-		case p.store == branch.Rows || ours.value != theirs.value:
-			conflicts = append(conflicts, p)
-		}
-	}
-	return landing, conflicts
-}
-
-// onlyTouched reports whether a write gives a file the contents of a latest write that both branches have seen.
-func (m *model) onlyTouched(other *model, w *write) bool {
-	var common []*write
-	for seen := range m.seen {
-		if seen.place == w.place && other.seen[seen] {
-			common = append(common, seen)
-		}
-	}
-	return w.place.store == branch.Files && w.value != "" && slices.ContainsFunc(common, func(base *write) bool {
-		return base.value == w.value && !slices.ContainsFunc(common, func(later *write) bool { return later.after[base] })
-	})
 }
 
 // landedMerge is what a merge wrote, and what that replaced.
@@ -96,7 +58,7 @@ type world struct {
 	entries int
 	merges  []landedMerge // into main, not reverted
 
-	landed, refused int
+	landed, refused, joined int
 }
 
 func TestRandomTrees(t *testing.T) {
@@ -108,7 +70,7 @@ func TestRandomTrees(t *testing.T) {
 }
 
 func growTree(t *testing.T, seed uint64) {
-	main := &model{site: newSite(t), current: map[place]*write{}, seen: map[*write]bool{}}
+	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, holds: map[*state]bool{}}}
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
@@ -137,6 +99,7 @@ func growTree(t *testing.T, seed uint64) {
 	}
 	require.NotZero(t, w.landed, "no merge landed")
 	require.NotZero(t, w.refused, "no merge was refused")
+	t.Logf("%d merges landed, which joined %d places; %d were refused", w.landed, w.joined, w.refused)
 }
 
 func (w *world) check(m *model) {
@@ -191,12 +154,12 @@ func (w *world) revert() {
 	var conflicts []place
 	restored := map[place]*write{}
 	for p, wrote := range undone.wrote {
-		before, now := cmp.Or(undone.replaced[p], &write{}).value, main.current[p]
+		before, now := valueOf(undone.replaced[p]), main.current[p]
 		switch {
 		case p.store == branch.Rows && before == "" && wrote.value == "": // it changed no row
 		case now != wrote && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
 		case now == wrote, p.store == branch.Files && now.value != "" && now.value == wrote.value:
-			restored[p] = &write{value: before, place: p, after: maps.Clone(main.seen)}
+			restored[p] = &write{value: before}
 		case p.store == branch.Rows || now.value != before:
 			conflicts = append(conflicts, p)
 		}
@@ -216,11 +179,13 @@ func (w *world) revert() {
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next := &write{place: p, after: maps.Clone(m.seen)}
-	if m.contents()[p] != "" && w.rand.IntN(3) == 0 {
+	next, was := &write{}, m.contents()[p]
+	if was != "" && w.rand.IntN(4) == 0 {
 		m.remove(p)
 	} else {
-		next.value = fmt.Sprint("v", w.rand.IntN(4))
+		parts, i := partsOf(cmp.Or(was, valueFrom("a0", "b0"))), w.rand.IntN(2)
+		parts[i] = fmt.Sprint(parts[i][:1], w.rand.IntN(4))
+		next.value = valueFrom(parts...)
 		m.put(p, next.value)
 	}
 	if !w.reverts {
@@ -233,7 +198,8 @@ func (w *world) write(m *model) {
 }
 
 func (w *world) fork(m *model) {
-	child := &model{m.fork(), m, maps.Clone(m.current), maps.Clone(m.seen)}
+	start := m.cut()
+	child := &model{site: m.fork(), state: start.clone(), parent: m, start: start}
 	w.live = append(w.live, child)
 	w.t.Logf("%s forks %s", m.Name, child.Name)
 }
@@ -250,31 +216,25 @@ func (w *world) merge(m *model) {
 	if target == m {
 		return
 	}
-	landing, conflicts := m.threeWay(target)
-	w.t.Logf("%s merges into %s, conflicts %v", m.Name, target.Name, conflicts)
-
 	request := api.MergeRequest{Into: target.Name}
+	request.Combine = w.rand.IntN(2) == 0
+	rules := merging{ours: m.state, theirs: target.state, since: &state{}, combine: request.Combine}
+	switch n := w.rand.IntN(10); {
+	case n == 0:
+		rules.excluded = stores[w.rand.IntN(len(stores))]
+		request.Exclude = []api.Exclusion{{Store: rules.excluded, Name: m.area + map[api.Store]string{branch.Objects: "/"}[rules.excluded]}}
+	case n < 5 && m.start != nil && m.parent.parent != nil && slices.Contains(w.live, m.parent):
+		request.Since, rules.since = m.parent.Name, m.start
+	}
 	kept := w.reverts && target.parent == nil
 	if kept {
 		request.KeepSeconds = anHour
 	}
+	landing, conflicts := rules.outcome()
+	w.t.Logf("%s merges into %s, since %q, without %q, combining %t, conflicts %v", m.Name, target.Name, request.Since, rules.excluded, request.Combine, conflicts)
+
 	reply := m.merge(request)
-	doubtful := w.doubtful(m, target)
-	for _, p := range m.contested(reply) {
-		if slices.Contains(doubtful, p) && !slices.Contains(conflicts, p) {
-			conflicts = append(conflicts, p)
-			delete(landing, p)
-		}
-	}
-	var touched []place // a criss-cross may leave these in conflict, so the reply says which are not
-	conflicts = slices.DeleteFunc(conflicts, func(p place) bool {
-		settled := !slices.Contains(m.contested(reply), p) && (m.onlyTouched(target, m.current[p]) || m.onlyTouched(target, target.current[p]))
-		if settled {
-			touched = append(touched, p)
-		}
-		return settled
-	})
-	require.ElementsMatch(w.t, conflicts, m.contested(reply))
+	require.ElementsMatch(w.t, conflicts, m.contested(reply), "%s", reply.Conflicts)
 	require.Equal(w.t, len(conflicts) == 0, reply.Landed)
 	if !reply.Landed {
 		w.refused++
@@ -290,47 +250,14 @@ func (w *world) merge(m *model) {
 		}
 		w.t.Logf("and takes %v", request.Choices)
 		reply = m.merge(request)
-		require.True(w.t, reply.Landed)
-	}
-	for _, p := range touched {
-		ours := m.current[p]
-		if m.onlyTouched(target, target.current[p]) && (!m.onlyTouched(target, ours) || target.read()[p] == ours.value) {
-			landing[p] = ours
-		}
+		require.True(w.t, reply.Landed, "%s", reply.Conflicts)
 	}
 	if kept {
 		w.merges = append(w.merges, landedMerge{reply.ID, landing, maps.Clone(target.current)})
 	}
 	w.landed++
-	for _, p := range doubtful { // such a row may land again, but only over a write that its source has seen
-		if ours, theirs := m.current[p], target.current[p]; ours.blurred && m.seen[theirs] && landing[p] == nil && !slices.Contains(conflicts, p) {
-			theirs.blurred = true
-			if target.read()[p] != theirs.value {
-				landing[p] = ours
-			}
-		}
-	}
-	for _, landed := range landing {
-		landed.landedOnMain = landed.landedOnMain || target.parent == nil
-	}
-	maps.Copy(target.current, landing)
-	maps.Copy(target.seen, m.seen)
+	w.joined += len(reply.Joined)
+	rules.land(landing)
+	target.start = nil
 	w.check(target)
-}
-
-// doubtful returns the rows at which a merge into a branch may meet a write whose origin main has forgotten.
-func (w *world) doubtful(source, target *model) (places []place) {
-	for p, ours := range source.current {
-		theirs := target.current[p]
-		if p.store != branch.Rows || theirs == nil || target.parent == nil {
-			continue
-		}
-		for _, side := range []*write{ours, theirs} {
-			side.blurred = side.blurred || side.landedOnMain && w.live[0].current[p] != side
-		}
-		if ours.blurred || theirs.blurred {
-			places = append(places, p)
-		}
-	}
-	return places
 }

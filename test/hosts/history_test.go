@@ -43,3 +43,22 @@ func TestMergesCrossHostsInAnyDirection(t *testing.T) {
 	_, err = shared.Client.Merge(t.Context(), api.MergeRequest{Branch: child.Name, Into: trial.Name})
 	require.ErrorIs(t, err, client.ErrUnsupported)
 }
+
+func TestAHostKnowsWhereMainsRowsCameFrom(t *testing.T) {
+	main := newSite(t, shared, notes)
+	winner := main.fork("host1")
+	winner.exec(`UPDATE notes SET v = 'won' WHERE k = 1`)
+	winner.land(main)
+	winner.exec(`UPDATE notes SET v = 'won again' WHERE k = 1`)
+	main.land(winner)
+	winner.requireRows("notes", "(1,\"won again\") (2,main) (3,main)")
+
+	// A deletion of a row that main never had leaves an origin and no history.
+	author := main.fork("host1")
+	author.exec(`INSERT INTO notes VALUES (9, 'new')`)
+	eraser := author.fork("host2")
+	eraser.exec(`DELETE FROM notes WHERE k = 9`)
+	eraser.land(main)
+	main.land(author)
+	author.requireRows("notes", "(1,won) (2,main) (3,main)")
+}

@@ -87,11 +87,6 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 		Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Diffing: r.readOnly, Started: time.Now().UnixMilli(),
 		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep,
 	}
-	for _, exclusion := range r.Options.Exclude {
-		if exclusion.Store == branch.Rows {
-			record.Excludes = append(record.Excludes, exclusion.Name)
-		}
-	}
 	err := m.cutSides(ctx, r, record)
 	var outcome manifest.Outcome
 	if err == nil {

@@ -88,7 +88,8 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 		switch choice := st.choices[conflict.ID]; {
 		case choice == branch.Theirs:
 			l.Skipped, skipped = append(l.Skipped, found.Key), true
-		case choice == branch.Ours && r.kind == branch.BothChanged:
+		case r.kind == branch.BothChanged && (choice == branch.Ours || slices.Contains(l.overruled, found.Key)):
+			l.overruled = append(l.overruled, found.Key)
 		case !reported && len(st.Conflicts) < branch.MaxConflicts:
 			st.Conflicts = append(st.Conflicts, conflict)
 		}

@@ -19,12 +19,12 @@ type landing struct {
 	Ours, Base, Theirs    tableAt // Ours has only the plan's layers; Base may have no Table
 	Left                  layer   // the target, as far as the source knows it; without a cut if it does not
 	Known, Received       lineage
-	declined              []string // as branch.Merge's
-	MainHad, MainHas, Had lineage  // as in branch.Merge
-	Omitted               stretch  // what the plan's Since leaves out
+	MainHad, MainHas, Had lineage // as in branch.Merge
+	Omitted               stretch // what the plan's Since leaves out
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
+	overruled             []string // keys at which a choice takes ours, which settles every way in which both sides changed them
 	Vacated               string   // true of a version v that goes with a partition of main's, and does not land
 
 	Shared   []*schema.Column // the target's columns that the source has too
@@ -49,7 +49,6 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *l
 		Theirs:   theirs,
 		Left:     layer{plan.Target.Branch, plan.Known[plan.Target.Branch]},
 		Known:    layersKnown(plan.Known),
-		declined: plan.Declined,
 		Received: layersKnown(plan.Received),
 		MainHad:  layersKnown(plan.MainHad),
 		MainHas:  layersKnown(plan.MainHas),

@@ -1,8 +1,11 @@
 package rowstore
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -266,4 +269,82 @@ func TestTinesOwnTransactionsEndWhenTheirNodeFallsSilent(t *testing.T) {
 	}
 	w.sql(`SET statement_timeout = '15s'`)
 	w.sql(`DELETE FROM orders`)
+}
+
+// muted is a connection on which nothing more passes once silence has closed.
+type muted struct {
+	net.Conn
+	silence, end <-chan struct{}
+}
+
+func (m muted) hang() {
+	select {
+	case <-m.silence:
+		<-m.end
+	default:
+	}
+}
+
+func (m muted) Read(p []byte) (int, error)  { m.hang(); return m.Conn.Read(p) }
+func (m muted) Write(p []byte) (int, error) { m.hang(); return m.Conn.Write(p) }
+
+func TestAnExportEndsWithItsNodeButNotWithASlowReader(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t AS SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 30000) n`)
+	fork, far, silence := w.fork(main), open(t, w.address), make(chan struct{})
+	config := far.admin.Config()
+	dial := config.ConnConfig.DialFunc
+	config.ConnConfig.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		return muted{conn, silence, t.Context().Done()}, err
+	}
+	t.Cleanup(far.admin.Close)
+	var err error
+	far.admin, err = pgxpool.NewWithConfig(t.Context(), config)
+	require.NoError(t, err)
+
+	start := func(store *Store) io.Reader {
+		reader, writer := io.Pipe()
+		context.AfterFunc(t.Context(), func() { reader.Close() })
+		go func() { writer.CloseWithError(store.Export(t.Context(), fork, writer)) }()
+		_, err := io.CopyN(io.Discard, reader, 1<<20)
+		require.NoError(t, err)
+		return reader
+	}
+	slow := start(w.Store)
+	start(far)
+	const holders = `SELECT count(*)::text FROM pg_locks WHERE relation = 't'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
+	require.Equal(t, []string{"2"}, w.query(holders))
+	close(silence)
+	require.Eventually(t, func() bool { return w.query(holders)[0] == "1" }, 15*time.Second, 100*time.Millisecond)
+	_, err = io.Copy(io.Discard, slow)
+	require.NoError(t, err)
+}
+
+func TestAKeyKeepsOneOriginForEachCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)`)
+	origins := func() string {
+		w.reclaim()
+		return w.query(`SELECT count(*)::text FROM ` + w.table(main, "t").Origins())[0]
+	}
+	land := func(times int) {
+		for range times {
+			winner := w.fork(main)
+			w.put(winner, "t", "1, 1")
+			w.merge(winner, main)
+			w.discard(winner)
+		}
+	}
+	oldest := w.fork(main)
+	land(3)
+	between := w.fork(main)
+	land(3)
+	require.Equal(t, "2", origins())
+	w.sql(`UPDATE t SET n = 2`)
+	w.sql(`UPDATE t SET n = 3`)
+	require.Equal(t, "1", origins(), "the second went with the write that ended it")
+	w.discard(between)
+	require.Equal(t, "0", origins())
+	w.discard(oldest)
 }

@@ -19,6 +19,7 @@ func script(name string) string { return sqlfile.Read(scripts, name) }
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"aliased": aliased, "collate": collate, "columns": columnsOf, "digest": digest, "extras": extras, "json": asJSON,
 	"named": named, "names": names, "numbered": numbered, "quote": schema.Quote, "same": sameKey, "within": withinKey, "historyOrder": historyOrder, "texts": texts,
+	"withinOrigins": withinOrigins, "latestOrigin": latestOrigin,
 }).ParseFS(scripts, "sql/templates/*.sql"))
 
 func render(name string, data any) string { return sqlfile.Render(templates, name, data) }
@@ -88,15 +89,22 @@ func sameKey(a *schema.Table, aRow string, b *schema.Table, bRow string) string 
 // often make another look as cheap. So it asks for an order that only that index has, and may not sort.
 
 // withinKey is sameKey for a row h of a's history. Its last column is a range, since PostgreSQL leaves an equal one out of an order.
-func withinKey(a *schema.Table, b *schema.Table, bRow string) string {
-	same := sameKey(a, "h", b, bRow)
+func withinKey(a *schema.Table, b *schema.Table, bRow string) string { return within(a, "h", b, bRow) }
+
+// withinOrigins is the same for a row m of a's origins.
+func withinOrigins(a *schema.Table, b *schema.Table, bRow string) string {
+	return within(a, "m", b, bRow)
+}
+
+func within(a *schema.Table, aRow string, b *schema.Table, bRow string) string {
+	same := sameKey(a, aRow, b, bRow)
 	last, other := a.KeyColumns()[len(a.Key)-1], b.KeyColumns()[len(a.Key)-1]
 	namespace, ordinary := strings.CutSuffix(last.Equal, ".=)")
 	if !ordinary {
 		return same
 	}
 	compare := func(operator string) string {
-		return fmt.Sprintf("h.%s %s.%s) %s.%s", last.Field, namespace, operator, bRow, other.Field)
+		return fmt.Sprintf("%s.%s %s.%s) %s.%s", aRow, last.Field, namespace, operator, bRow, other.Field)
 	}
 	return strings.TrimSuffix(same, compare("=")) + compare(">=") + " AND " + compare("<=")
 }
@@ -104,6 +112,11 @@ func withinKey(a *schema.Table, b *schema.Table, bRow string) string {
 // historyOrder goes with withinKey.
 func historyOrder(t *schema.Table) string {
 	return "ORDER BY h." + t.Column(t.Key[len(t.Key)-1]).Field + ", h.tine_to"
+}
+
+// latestOrigin goes with withinOrigins.
+func latestOrigin(t *schema.Table) string {
+	return "ORDER BY m." + t.Column(t.Key[len(t.Key)-1]).Field + " DESC, m.tine_xid DESC"
 }
 
 func collate(collation string) string {

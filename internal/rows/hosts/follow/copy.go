@@ -75,6 +75,14 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if err := t.pour(ctx, "COPY "+history+" TO STDOUT", history); err != nil {
 		return err
 	}
+	if origins := fmt.Sprint("tine_rows.o", id); len(table.Key) > 0 {
+		if _, err := t.host.Exec(ctx, "DELETE FROM "+origins); err != nil {
+			return err
+		}
+		if err := t.pour(ctx, "COPY "+origins+" TO STDOUT", origins); err != nil {
+			return err
+		}
+	}
 	if table.Materialized { // which cannot be locked before the snapshot is taken, so a refresh may have come between
 		if _, err := t.main.Exec(ctx, `SELECT tine.check_open(1)`); err != nil {
 			return err

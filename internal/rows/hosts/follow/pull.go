@@ -225,6 +225,7 @@ func (a *applier) fetch(ctx context.Context, written []int64) error {
 		}
 		if len(table.Key) > 0 {
 			batch.Queue(table.sql("fetch"), text(since)).Query(a.carry(ctx, table, "apply"))
+			batch.Queue(table.sql("fetch origins"), text(since)).Query(a.carry(ctx, table, "add origins"))
 		} else {
 			batch.Queue(table.sql("fetch ledger"), text(since), true).Query(a.carry(ctx, table, "add to ledger"))
 			batch.Queue(table.sql("fetch ledger"), text(since), false).Query(a.carry(ctx, table, "remove from ledger"))
@@ -276,7 +277,7 @@ func (a *applier) queue(table *table, statement string, past, now pgtype.FlatArr
 	if len(past) >= worthPlanning {
 		a.batch.Queue(`DISCARD PLANS`) // the table may have outgrown them
 	}
-	if len(table.Key) > 0 {
+	if statement == "apply" {
 		a.batch.Queue(table.sql(statement), past, now)
 		return
 	}

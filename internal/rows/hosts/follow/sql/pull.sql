@@ -43,6 +43,15 @@ SELECT DISTINCT ON ({{list .Key "(t).@"}}) (t).* FROM pulled WHERE NOT gone ORDE
 ON CONFLICT ({{list .Key "@"}}) DO UPDATE SET tine_xmin = greatest(l.tine_xmin, excluded.tine_xmin) {{each .Live ", @ = excluded.@"}}
 {{end}}
 
+{{/* Where the rows that merges wrote came from. A merge between two branches reads that on its target's home. */}}
+{{define "fetch origins"}}
+{{template "spans"}}
+SELECT ROW(m.*)::text, NULL FROM spans, LATERAL (
+    SELECT * FROM tine_rows.o{{.ID}} WHERE tine_xid BETWEEN low AND high ORDER BY tine_xid OFFSET 0) m
+{{end}}
+
+{{define "add origins"}}INSERT INTO tine_rows.o{{.ID}} SELECT * FROM unnest($1::text[]::tine_rows.o{{.ID}}[]){{end}}
+
 {{/* A table with no key is followed by its ledger alone: first the rows added ($2), then those removed.
      The digest leaves out trailing NULLs, so that most new columns do not change it. */}}
 {{define "digest"}}sha256(textsend(rtrim(ROW({{.}})::text, ',)'))){{end}}

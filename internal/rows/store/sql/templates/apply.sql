@@ -92,9 +92,8 @@ WITH o AS (SELECT * FROM ({{template "ours" .}}) o {{if .Joining}}WHERE tine_ori
         (SELECT max(tine_order) FROM (SELECT tine_order {{template "their history" .}} {{template "in key order" .}}) h), 0),
         tine_origin_branch, tine_origin_from {{range .Theirs.KeyColumns}}, {{.Field}}{{end}}
     FROM o
-    ON CONFLICT ({{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}}) DO UPDATE
-    SET (tine_xid, tine_after, tine_origin_branch, tine_origin_from)
-      = (excluded.tine_xid, excluded.tine_after, excluded.tine_origin_branch, excluded.tine_origin_from)
+), announced AS ( -- a deletion may leave an origin and no history, which is all that row hosts watch
+    INSERT INTO tine.writes (side) SELECT {{.Theirs.ID}} WHERE EXISTS (SELECT FROM tine.followers) AND EXISTS (SELECT FROM o WHERE tine_deleted)
 )
 SELECT EXISTS (SELECT FROM o WHERE EXISTS (
     SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin($1::text::pg_snapshot)

@@ -113,20 +113,22 @@ LEFT JOIN LATERAL (
     ORDER BY tine_order DESC LIMIT 1) h ON true
 LEFT JOIN LATERAL (
     SELECT * FROM {{.Theirs.Origins}} m
-    WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND NOT {{.Left.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0) LIMIT 1) m ON true
+    WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND {{.Left.Misses "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
+    {{latestOrigin .Theirs.Table}} LIMIT 1) m ON true
 WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}}
 {{- else}}
 SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
 WHERE NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
-{{- if and .Declined (not .Theirs.Private)}} OR {{template "may be older" .}}{{end}}
+{{- if not .Theirs.Private}} OR {{template "may be older" .}}{{end}}
 {{- end}}{{end}}
 
-{{/* Whether row o would replace a branch's write t, and passes for main's own although a merge that the source has not
-     seen may have erased its origin. Then nothing shows that t was not written over it. */}}
+{{/* Format 3 kept only a key's latest origin, and its upgrade marks each of those. This is whether row o would replace
+     a branch's write t, and passes for main's own although a marked merge that the source has not seen may have
+     erased its origin. Then nothing shows that t was not written over it. */}}
 {{define "may be older"}}
-o.tine_origin_branch = 1 AND t.tine_branch <> 1 AND t.tine_origin_branch IS DISTINCT FROM 1
-  AND EXISTS (SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "o"}} AND m.tine_xid > o.tine_origin_from
-              AND NOT {{.Unknown.Floor.Sees "m.tine_xid"}} OFFSET 0)
+o.tine_origin_branch = 1 AND t.tine_branch <> 1 AND t.tine_origin_branch IS DISTINCT FROM 1 AND EXISTS (
+    SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND m.tine_after < 0
+      AND m.tine_xid > o.tine_origin_from AND NOT {{.Unknown.Floor.Sees "m.tine_xid"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
 {{- end}}
 
 {{/* The rows that a ledger loses, and how many copies of each. */}}
@@ -153,8 +155,8 @@ WHERE {{(.Theirs.Layers.Beyond .Known).Holds "t"}}
 SELECT tine_to AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
 WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
 {{- if .Theirs.Key}} AND NOT EXISTS (
-    SELECT FROM {{.Theirs.Origins}} m WHERE {{same .Theirs.Table "m" .Theirs.Table "h"}}
-      AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}} OFFSET 0)
+    SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "h"}} AND {{.Theirs.Layers.Main.Sees "m.tine_xid"}}
+      AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
 {{- end}}{{end}}{{end}}
 
 {{/* How many rows have a value that one side gave them, and a hash of those. The argument is a columnQuery.

@@ -6,7 +6,8 @@
 {{define "spans"}}unnest($1::int8[]::text[]::xid8[], $2::int8[]::text[]::xid8[]) span (low, high){{end}}
 
 {{/* A cut needs the first history row of a key that it does not see, and a merge
-     needs the last. The row before a span may have stayed only for being the last. */}}
+     needs the last. The row before a span may have stayed only for being the last.
+     An origin goes with the history that ended it, unless a cut lies between them. */}}
 {{define "prune history"}}
 WITH ended AS (
     SELECT low, h.* FROM {{template "spans"}}, LATERAL (
@@ -16,7 +17,7 @@ WITH ended AS (
     UNION
     SELECT earlier.ctid FROM (SELECT DISTINCT low, {{.Fields}} FROM ended WHERE {{template "epoch" "tine_to"}} > 0) h, LATERAL (
         SELECT ctid FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_to < low ORDER BY other.tine_to DESC LIMIT 2) earlier
-)
+), deleted AS (
 DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     WHEN {{template "epoch" "tine_to"}} = 0 THEN true
     WHEN {{template "epoch" "tine_to"}} IS NULL THEN false
@@ -27,6 +28,13 @@ DELETE FROM {{.History}} h WHERE ctid = ANY (ARRAY(TABLE examined)) AND CASE
     ELSE EXISTS (
         SELECT FROM {{.History}} other WHERE {{.SameKey}} AND other.tine_order < h.tine_order
         AND {{template "epoch" "other.tine_to"}} = {{template "epoch" "h.tine_to"}}) END
+RETURNING tine_to, tine_order, {{.Fields}}
+)
+DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
+    SELECT ended.ctid FROM deleted h, LATERAL (
+        SELECT ctid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_after BETWEEN 0 AND h.tine_order - 1
+          AND {{template "epoch" "other.tine_xid"}} >= {{template "epoch" "h.tine_to"}} OFFSET 0) ended
+    WHERE {{template "epoch" "h.tine_to"}} > 0))
 {{end}}
 
 {{/* Within an epoch, an addition and a removal of the same row cancel. */}}
@@ -44,9 +52,20 @@ DELETE FROM {{.History}} WHERE ctid = ANY (ARRAY(
     ) counted WHERE epoch = 0 OR copy <= pairs))
 {{end}}
 
+{{/* A cut needs the last origin of a key that it sees, unless every cut sees that. */}}
 {{define "prune origins"}}
-DELETE FROM {{.Origins}} o USING {{template "spans"}}
-WHERE tine_xid >= low AND tine_xid < high AND {{template "epoch" "tine_xid"}} = 0
+WITH ended AS (
+    SELECT h.* FROM {{template "spans"}}, LATERAL (
+        SELECT ctid AS tine_ctid, tine_xid, tine_after, {{template "epoch" "tine_xid"}} AS epoch, {{.Fields}}
+        FROM {{.Origins}} WHERE tine_xid >= low AND tine_xid < high OFFSET 0) h
+)
+DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
+    SELECT tine_ctid FROM ended WHERE epoch = 0
+    UNION ALL
+    SELECT earlier.ctid FROM ended h, LATERAL (
+        SELECT ctid, tine_xid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after >= 0
+        ORDER BY other.tine_xid DESC LIMIT 1) earlier
+    WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch))
 {{end}}
 
 {{/* $1 is the horizon, and $2 maps each branch to the snapshots of its kept cuts. */}}

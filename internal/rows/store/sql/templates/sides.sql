@@ -11,7 +11,7 @@ UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Origins}} WHERE {{.Flo
 {{- end}}{{end}}
 
 {{/* The stamp and origin of the last of those writes to the key of row o. Reclaim may have left only an earlier one, which
-     the same cuts see. An origin counts only if the next write shows that nothing came between. The argument is a stretch. */}}
+     the same cuts see. The argument is a stretch. */}}
 {{define "main's stamp"}}
 {{- $main := .Rows.Layers.Main}}{{$t := .Rows.Table}}
 SELECT 1::int8 AS tine_branch, coalesce(m.tine_xid, h.tine_to) AS tine_from, m.tine_origin_branch, m.tine_origin_from
@@ -22,13 +22,9 @@ LEFT JOIN LATERAL (
         WHERE {{within $t .Of "o"}} AND {{.Floor.Misses "h.tine_to"}} AND {{$main.Sees "h.tine_to"}} {{historyOrder $t}} OFFSET 0) h
     ORDER BY tine_order DESC LIMIT 1) h ON true
 LEFT JOIN LATERAL (
-    SELECT * FROM (
-        SELECT tine_from, tine_order FROM {{$t.History}} h WHERE {{within $t .Of "o"}} AND {{$main.Misses "h.tine_to"}} {{historyOrder $t}} OFFSET 0) h
-    ORDER BY tine_order LIMIT 1) next ON true
-LEFT JOIN LATERAL (
     SELECT * FROM {{$t.Origins}} m
-    WHERE {{same $t "m" .Of "o"}} AND NOT {{.Floor.Sees "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
-      AND (next.tine_order IS NULL OR next.tine_from = m.tine_xid) LIMIT 1) m ON true
+    WHERE {{withinOrigins $t .Of "o"}} AND {{.Floor.Misses "m.tine_xid"}} AND {{$main.Sees "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
+    {{latestOrigin $t}} LIMIT 1) m ON true
 WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL
 {{end}}
 

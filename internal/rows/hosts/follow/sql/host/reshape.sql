@@ -49,7 +49,7 @@ BEGIN
     IF was IS NULL THEN
         EXECUTE format('CREATE TABLE tine_main.t%1$s (%2$s); CREATE TABLE tine_rows.h%1$s (); CREATE TABLE tine_rows.v%1$s ()',
             id, CASE WHEN keyed THEN 'tine_xmin xid8' ELSE 'tine_digest bytea' END);
-        IF layout ? 'origins' THEN -- only merges into main read these, so it stays empty
+        IF layout ? 'origins' THEN
             EXECUTE format('CREATE TABLE tine_rows.o%s ()', id);
             PERFORM tine.refit('tine_rows.o' || id, NULL, layout -> 'origins');
         END IF;

@@ -13,7 +13,7 @@ SELECT id, jsonb_build_object(
     'lost', EXISTS (SELECT FROM tine.losses l WHERE l.id = sides.id),
     'indexes', (
         SELECT coalesce(jsonb_object_agg(name, definition) FILTER (WHERE definition IS NOT NULL), '{}') FROM (
-            SELECT indexrelid::regclass::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid IN (history, versions) AND indisvalid
+            SELECT indexrelid::regclass::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid IN (history, versions, origins) AND indisvalid
             UNION ALL
             SELECT format('tine_main.t%s_key', id), CASE WHEN key = '{}'
                 THEN format('CREATE INDEX t%1$s_key ON tine_main.t%1$s (tine_digest)', id)

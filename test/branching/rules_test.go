@@ -1,0 +1,169 @@
+package branching_test
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// This file is what a merge must do, stated with sets and full copies. It predicts every conflict, and tolerates none.
+
+// write is one write of one place. An empty value is a deletion. Any other has two parts, which
+// are two columns of a row, and the first and last of three lines of a file or object.
+type write struct {
+	value string
+	entry int // the row that it also added to a table without a key, if any
+}
+
+func valueOf(w *write) string { return cmp.Or(w, &write{}).value }
+
+func partsOf(value string) []string { return strings.Split(value, "\n\n") }
+
+func valueFrom(parts ...string) string { return strings.Join(parts, "\n\n") }
+
+// state is a branch at one time.
+type state struct {
+	current map[place]*write
+	seen    map[*write]bool // every write in its history
+	lineage []*state        // each instant at which it, or before that an ancestor, was forked or merged from
+	holds   map[*state]bool // those, and the instants that merges have brought
+}
+
+func (s *state) clone() *state {
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), slices.Clone(s.lineage), maps.Clone(s.holds)}
+}
+
+// cut makes the present an instant.
+func (s *state) cut() *state {
+	instant := &state{}
+	s.lineage, s.holds[instant] = append(s.lineage, instant), true
+	*instant = *s.clone()
+	return instant
+}
+
+// merging is one merge of ours into theirs. It leaves out one store, and what since holds.
+type merging struct {
+	ours, theirs, since *state
+	excluded            api.Store
+	combine             bool
+}
+
+// bases returns the latest instant of each lineage that the other side has, unless one holds
+// the other. It returns none if the sides have more in common than those hold.
+func (m merging) bases() []*state {
+	received := func(s *state) bool { return m.theirs.holds[s] || m.since.holds[s] }
+	latest := func(lineage []*state, had func(*state) bool) *state {
+		for _, s := range slices.Backward(lineage) {
+			if had(s) {
+				return s
+			}
+		}
+		panic("every two branches have parted somewhere")
+	}
+	ours, theirs := latest(m.ours.lineage, received), latest(m.theirs.lineage, func(s *state) bool { return m.ours.holds[s] })
+	bases := []*state{ours, theirs}
+	if m.since.holds != nil || ours.holds[theirs] {
+		bases = bases[:1]
+	} else if theirs.holds[ours] {
+		bases = bases[1:]
+	}
+	for s := range m.ours.holds {
+		if received(s) && !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] }) {
+			return nil
+		}
+	}
+	return bases
+}
+
+// outcome returns the writes that land, and the places in conflict.
+func (m merging) outcome() (landing map[place]*write, conflicts []place) {
+	landing = map[place]*write{}
+	for p, ours := range m.ours.current {
+		theirs, under := m.theirs.current[p], m.since.current[p]
+		builtOnOmitted := under != nil && !m.theirs.seen[under] && (under.value != valueOf(theirs) || p.store == branch.Rows && under.value != "")
+		switch {
+		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded:
+		case (theirs == nil || m.ours.seen[theirs]) && !builtOnOmitted:
+			landing[p] = ours
+		default:
+			if lands, settled := m.settle(p); !settled {
+				conflicts = append(conflicts, p)
+			} else if lands != nil {
+				landing[p] = lands
+			}
+		}
+	}
+	return landing, conflicts
+}
+
+// settle decides a place that both sides wrote. If it is settled and nothing lands, theirs stays.
+func (m merging) settle(p place) (lands *write, settled bool) {
+	ours, theirs := m.ours.current[p].value, valueOf(m.theirs.current[p])
+	var bases []string
+	for _, base := range m.bases() {
+		bases = append(bases, valueOf(base.current[p]))
+	}
+	untouched := func(value string) bool {
+		return value != "" && !slices.ContainsFunc(bases, func(base string) bool { return base != value })
+	}
+	byContents := p.store == branch.Files || p.store == branch.Objects && m.combine
+	switch {
+	case p.store != branch.Rows && ours == theirs:
+		return nil, true
+	case bases == nil:
+		return nil, false
+	case byContents && untouched(ours):
+		return nil, true
+	case byContents && untouched(theirs):
+		return m.ours.current[p], true
+	case !m.combine || ours == "" || theirs == "" || slices.Contains(bases, ""):
+		return nil, false
+	}
+	joined := make([]string, 2)
+	for i := range joined {
+		var was []string
+		for _, base := range bases {
+			was = append(was, partsOf(base)[i])
+		}
+		if joined[i] = joinPart(slices.Compact(was), partsOf(ours)[i], partsOf(theirs)[i], p.store == branch.Rows); joined[i] == "" {
+			return nil, false
+		}
+	}
+	return &write{value: valueFrom(joined...)}, true
+}
+
+// joinPart returns "" for a conflict. The same edit of a line on both sides is none, but of a column it is.
+func joinPart(was []string, ours, theirs string, column bool) string {
+	switch {
+	case ours == theirs && (!column || slices.Contains(was, ours)):
+		return ours
+	case len(was) == 1 && ours == was[0]:
+		return theirs
+	case len(was) == 1 && theirs == was[0]:
+		return ours
+	}
+	return ""
+}
+
+// land carries the merge out.
+func (m merging) land(landing map[place]*write) {
+	maps.Copy(m.theirs.current, landing)
+	for _, w := range landing {
+		m.theirs.seen[w] = true
+	}
+	m.ours.cut()
+	for w := range m.ours.seen {
+		if !m.since.seen[w] {
+			m.theirs.seen[w] = true
+		}
+	}
+	for s := range m.ours.holds {
+		if !m.since.holds[s] {
+			m.theirs.holds[s] = true
+		}
+	}
+}
