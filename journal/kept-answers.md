@@ -71,6 +71,8 @@ In the third run the forks' backends, writes included, went from 548 to 399 ms. 
   had been riding in convoys, cheaply, and every look at a mark or an entry waits for memory.
 - The first version kept answers in the library that the node's other caches use. Keeping one took 16 ms for a rollout, and 8 with plain maps.
 - SCRAM's 4,096 iterations were suspected. Authentication is 1.4 ms of a rollout, and was left alone.
+- Answers were dropped after a minute, in case the server's configuration was reloaded. A check of `pg_conf_load_time()` every 100 ms was written to shorten that, and its test
+  could not make a fork print differently: a fork keeps the settings of its cut, and they are part of the question. Both the check and the minute were removed.
 - The record of the writer was once given a field number that another change had just taken. The codec dropped both fields in silence, and every door thought itself alone.
   The model test and the history checker each caught it within seconds, and `test/layout` now looks for such pairs.
 

@@ -36,9 +36,20 @@ two round trips, but the server could then see no deadlock. It comes back before
 
 ## Transactions
 
-A `READ COMMITTED` transaction that has only read can be rolled back and begun again. Two things show: `now()` moves, and the tables' locks are gone. So
-one that could have seen the clock never parks, and none does unless the pool is crowded. PostgreSQL has no way to set a transaction's time, so "could have seen" is drawn wide: any clock, a parameter that says `now`, a cast to a type of time. Answering `BEGIN` without a backend at all would save a round trip, but
-would move `now()` on an idle node as well.
+A `READ COMMITTED` transaction that has only read can be rolled back and begun again. Two things show: `now()` moves, and the tables' locks are gone. None parks unless the pool is crowded.
+
+At first it was thought enough that one which could have seen the clock never parks. But a client has a clock of its own, and rows that others wrote after its `BEGIN` then seemed older than its `now()`.
+The same happened, on any node, when a transaction's first statement lost a race and the door began again for a new snapshot. PostgreSQL has no way to set a transaction's time.
+
+| Way | |
+|---|---|
+| Never park | Exact. Chosen for main, whose SQL is not rewritten and whose pool is its own. In branches, a few hundred idle transactions would starve the rest. |
+| Fail with `40001` whatever could read the clock after a park | Not built. That is most inserts, through their defaults. |
+| Work the time out from the door's clock | Not built. It is off by the difference of two network delays, in either direction. |
+| Ask the backend for the time, and point `now()` and its kin at a function that a setting overrides | Built. It costs one short statement before an explicit transaction's first. |
+
+All of a branch's SQL passes through the rewriter, defaults, triggers and views included, so one rule covers them. The literal `'now'` is read by the type's input function, out of any rewrite's reach.
+In a transaction that has moved, a statement or parameter that has it fails with `40001`. Text that becomes `'now'` only as it runs, and that literal inside a function, still give the later time.
 
 A transaction that has written cannot be moved. An eighth of the backends are kept from those, so statements that cannot go idle always get through. For
 other writers the choice was between waiting ten minutes for the idle limit and ending somebody. The longest idle session is ended, after ten seconds, and only for a branch that holds nothing.

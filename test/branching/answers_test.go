@@ -335,6 +335,36 @@ func TestKeptAnswerEndsWithADistantWrite(t *testing.T) {
 	}
 }
 
+// Each fork prints as the server did at its instant, whichever has asked first.
+func TestKeptAnswersAcrossAReload(t *testing.T) {
+	main := newSite(t)
+	main.exec("ALTER TABLE %s ADD raw bytea DEFAULT 'a'")
+	main.put(place{branch.Rows, "k"}, "")
+	sql := "SELECT raw FROM " + main.area + " WHERE k = 'k'"
+	printed := func(conn *pgx.Conn, sql string) string {
+		results, err := conn.PgConn().Exec(t.Context(), sql).ReadAll()
+		require.NoError(t, err)
+		return string(results[0].Rows[0][0])
+	}
+	admin, err := pgx.Connect(t.Context(), shared.Plan.DatabaseURL())
+	require.NoError(t, err)
+	defer admin.Close(t.Context())
+	forks := map[*pgx.Conn]string{cluster.SQL(t, byAddress(shared.Fork(t, branch.MainName))[0]): `\x61`}
+	for _, step := range [][2]string{{"SET bytea_output = escape", "a"}, {"RESET bytea_output", `\x61`}} {
+		require.NoError(t, admin.PgConn().Exec(t.Context(), "ALTER SYSTEM "+step[0]).Close())
+		printed(admin, "SELECT pg_reload_conf()")
+		require.Eventually(t, func() bool { return printed(admin, sql) == step[1] }, 30*time.Second, time.Millisecond)
+		forks[cluster.SQL(t, byAddress(shared.Fork(t, branch.MainName))[0])] = step[1]
+		for conn, want := range forks {
+			require.Eventually(t, func() bool {
+				before := recalled(t)
+				return assert.Equal(t, want, printed(conn, sql)) && recalled(t) > before
+			}, 30*time.Second, time.Millisecond)
+			require.Equal(t, want, printed(conn, "WITH asked AS (SELECT) "+sql))
+		}
+	}
+}
+
 func TestPausedNodeForgetsItsAnswers(t *testing.T) {
 	main := newSite(t)
 	main.put(place{branch.Rows, "k"}, "old")

@@ -1,9 +1,6 @@
 package answers
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // MaxBytes bounds an answer that is worth keeping.
 const MaxBytes = 32 << 10
@@ -25,7 +22,6 @@ type entry struct {
 	answer   []byte
 	needs    []need // for each of the Read's Sources
 	epoch    epoch  // of the branch that asked
-	given    time.Time
 }
 
 func (e *entry) bytes() int { return 160 + cap(e.answer) + 80*len(e.needs) }
@@ -171,7 +167,7 @@ func (m *Miss) withEntry(params Params, result Result, keep func(*entry)) {
 	if !b.alone() {
 		return
 	}
-	e := &entry{question: m.question, answer: slices.Clone(result.Answer), needs: make([]need, len(m.read.Sources)), epoch: m.epoch, given: time.Now()}
+	e := &entry{question: m.question, answer: slices.Clone(result.Answer), needs: make([]need, len(m.read.Sources)), epoch: m.epoch}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.epoch != m.epoch {

@@ -3,11 +3,7 @@ package answers
 import (
 	"encoding/binary"
 	"sync"
-	"time"
 )
-
-// maxAge is how long a change to the server's own defaults, such as its time zone, may take to show.
-const maxAge = time.Minute
 
 // shelves hold the entries. Half of all reads put one, which a general cache made cost
 // as much as a hit saves: each write there wakes a goroutine to do its bookkeeping.
@@ -36,7 +32,7 @@ func (s *shelves) get(question *Question, within scope) *entry {
 	if !young {
 		e = sh.old[key]
 	}
-	if e == nil || e.question != *question || time.Since(e.given) > maxAge {
+	if e == nil || e.question != *question {
 		return nil
 	}
 	if !young {

@@ -53,7 +53,7 @@ func (p *pipe) watching() bool {
 // mayRecall reports whether a call is a read that needs nothing of a backend, and would leave nothing there.
 func (s *Session) mayRecall(c *call) bool {
 	p, t := &s.pipe, &s.transaction
-	if p.failed() || c.plan.Read == nil || !p.watching() || !c.isWhole() || !c.last || c.parse != nil && c.statement.alias != "" ||
+	if p.failed() || c.plan.Read == nil || !p.watching() || !p.branch.KeepsDefaults() || !c.isWhole() || !c.last || c.parse != nil && c.statement.alias != "" ||
 		!p.synced || len(p.replies) > 0 || !s.state.portable() || s.state.unsettled || !isLight(c) || len(c.values) > maxQuestion {
 		return false
 	}

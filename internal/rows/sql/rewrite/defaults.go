@@ -27,6 +27,9 @@ func (r *Rewriter) baselineOr(defaults map[string]string) map[string]string {
 	return r.baseline
 }
 
+// KeepsDefaults reports whether the branch is out of reach of the server's configuration. One from a cut of release 0.2.0 is not.
+func (b *Branch) KeepsDefaults() bool { return len(b.defaults) > 0 }
+
 // AddDefaults adds to a login's settings those that the branch has and its backends lack.
 func (b *Branch) AddDefaults(login map[string]string) {
 	b.mayReplicate = login[BranchReplicationRole] != ""

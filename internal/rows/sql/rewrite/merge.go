@@ -64,7 +64,7 @@ func (m *merging) readSource() {
 	m.source = m.SourceRelation
 	name := nameOf(m.source)
 	if name != "" {
-		m.source = pg.MakeFullRangeVarNode("", m.read(&pg.SelectStmt{TargetList: results("*"), FromClause: []*pg.Node{m.source}}), name, -1)
+		m.source = pg.MakeFullRangeVarNode("", m.read(&pg.SelectStmt{TargetList: m.sourceResults(name), FromClause: []*pg.Node{m.source}}), name, -1)
 	} else if len(m.ReturningList) > 0 || contains(m.source, func(n *pg.Node) bool {
 		return n.GetSelectStmt().GetLimitCount() != nil || n.GetFuncCall() != nil && m.volatile(n.GetFuncCall())
 	}) {

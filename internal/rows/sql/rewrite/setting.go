@@ -3,6 +3,7 @@ package rewrite
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,6 +14,10 @@ import (
 func limitSet(s *pg.VariableSetStmt) (changed bool) {
 	if s.Kind != pg.VariableSetKind_VAR_SET_VALUE {
 		return false
+	}
+	// pg_dump gives it to set_config as a precaution, and that stays without effect.
+	if strings.EqualFold(s.Name, "restrict_nonsystem_relation_kind") && strings.Contains(strings.ToLower(strings.Join(settingValues(s), ",")), "view") {
+		panic(unsupported("keeping out views with %s", s.Name))
 	}
 	switch rule := must(setting.RuleOf(s.Name)); rule {
 	case setting.Free:

@@ -197,7 +197,10 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 		t.pointAtWriter(s.Relation, t.target(s.Relation, "COPY FROM"), "COPY FROM", views.Variant{})
 		s.Relation.Alias = nil
 		if relation.Table != nil { // its rows become versions, which cannot be frozen
-			s.Options = slices.DeleteFunc(s.Options, func(n *pg.Node) bool { return n.GetDefElem().GetDefname() == "freeze" })
+			kept := slices.DeleteFunc(slices.Clone(s.Options), func(n *pg.Node) bool { return n.GetDefElem().GetDefname() == "freeze" })
+			if len(kept) == len(s.Options)-1 { // a second is for PostgreSQL to refuse
+				s.Options = kept
+			}
 		}
 	case relation.View != nil, relation.Table != nil && relation.Table.PartitionBy != "" && relation.Partition == nil:
 		panic(sqlstate.Hinted(sqlstate.Errorf(sqlstate.WrongObject, `cannot copy from "%s"`, s.Relation.Relname), "Try the COPY (SELECT ...) TO variant."))

@@ -18,6 +18,8 @@ EXPLAIN (ANALYZE, FORMAT XML) DELETE FROM t /* @refused */;
 SELECT * FROM m;
 DELETE FROM t WHERE CURRENT OF c /* @refused */;
 MERGE INTO t USING p JOIN p1 ON random() < 0.5 ON t.id = p.id WHEN MATCHED THEN DELETE /* @refused */;
+MERGE INTO t USING generate_series(1, 2) g ON g.*::text = n::text WHEN MATCHED THEN DELETE /* @refused */;
+SET restrict_nonsystem_relation_kind = 'view' /* @refused */;
 INSERT INTO v VALUES (1) ON CONFLICT DO NOTHING /* @refused */;
 SELECT lo_create(0) /* @refused */;
 SELECT query_to_xml('TABLE t', true, true, '') /* @refused */;

@@ -24,3 +24,7 @@ WHEN NOT MATCHED THEN DO NOTHING;
 MERGE INTO stock s USING (VALUES (2), (2)) v (id) ON s.id = v.id WHEN MATCHED THEN UPDATE SET qty = 0;
 MERGE INTO people USING stock ON people.id = stock.id WHEN NOT MATCHED THEN INSERT VALUES (stock.id, 'p' || stock.id, qty);
 SELECT * FROM stock;
+MERGE INTO people USING generate_series(71, 72) g (n) ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n, g::text, g + 1);
+MERGE INTO people USING jsonb_array_elements('[72, 73]') e ON id = e::int WHEN NOT MATCHED THEN INSERT VALUES (value::int, e::text, 0);
+MERGE INTO people USING generate_series(73, 74) g ON id = g WHEN NOT MATCHED THEN INSERT VALUES (g, g::text, g.g);
+SELECT * FROM people WHERE id > 70 ORDER BY id;

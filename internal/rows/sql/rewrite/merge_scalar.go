@@ -1,0 +1,41 @@
+package rewrite
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// sourceResults returns what to read of a named source. The whole row of a function that returns a
+// scalar is that scalar, which it would not be once read from a WITH query. So it gets a column of its own.
+func (m *merging) sourceResults(name string) []*pg.Node {
+	if m.SourceRelation.GetRangeFunction() == nil {
+		return results("*")
+	}
+	whole := false
+	for _, part := range slices.Concat([]*pg.Node{m.JoinCondition}, m.MergeWhenClauses, m.ReturningList) {
+		inspect(part, func(n *pg.Node) bool {
+			if parts := nameParts(n.GetColumnRef().GetFields()); slices.Equal(parts, []string{name}) {
+				known := m.bound.Of(n)
+				whole = whole || known.Type != nil && known.From == "" && !known.Variable
+			}
+			operands := append([]*pg.Node{n.GetTypeCast().GetArg(), n.GetAExpr().GetLexpr(), n.GetAExpr().GetRexpr()}, n.GetFuncCall().GetArgs()...)
+			for _, operand := range operands {
+				if slices.Equal(nameParts(operand.GetColumnRef().GetFields()), []string{name, ""}) && len(m.bound.Of(operand).Fields) < 2 {
+					panic(sqlstate.Hinted(unsupported("%s.* as a value, in MERGE from a function,", name), "Name the column."))
+				}
+			}
+			return true
+		})
+	}
+	switch {
+	case !whole:
+		return results("*")
+	case contains(&pg.List{Items: m.ReturningList}, isStar):
+		panic(sqlstate.Hinted(unsupported("MERGE with RETURNING *, that uses the whole row of a function,"), "Name the columns."))
+	}
+	return results("*, %s", schema.Quote(name))
+}
