@@ -24,6 +24,26 @@ A fork goes on sharing the sequence while its keys are beyond all that it holds,
 | Added to a cut, with one sequence | | 15 µs |
 | With 301 that have not been called, on PostgreSQL 18 and 15 | | 0.9 ms, and 6 to 10 ms. Before 18, only a query reads such a sequence. |
 
+## What a fork shows
+
+The readings served snapshots, but a fork still showed the shared sequence, so its `last_value` moved with every sibling's insert.
+
+| Option | Against it |
+|---|---|
+| The greatest key in the branch's versions | Wrong after an explicit key, and after a `nextval` that fed no row. |
+| The door remembers | Another node, or a crash, would show a value below the branch's keys, and a dump would restore that. |
+| A versioned row for each draw | Mirrors and shortcuts would have to carry them, and a cut to read them all. |
+| **One row for each branch, sequence and backend, and each cut notes the branch's own** | Kept. No two transactions want one row. A read takes the nearest cut that has the sequence, so a branch's cut no longer reads any sequence. |
+
+A transaction writes its row at its first draw and again as it commits, so a statement of a million draws writes twice. A rollback undoes the row and not the draw. So the server
+sends the door a notice of each draw, and another of what the commit recorded, and the door records the difference afterwards. The notices also replaced reading `currval` back after each `INSERT`, which
+had missed the draws of an `UPDATE`'s trigger and of a statement that failed.
+
+## `lastval` on main
+
+Any `nextval` of Tine's in the user's session changes `lastval()`. The history's trigger used to put the old value back through a spare sequence, at the cost of a subtransaction for each row. That could not restore
+"not yet defined", and the event triggers did not do it. Now nothing draws: history is ordered by the position of the write-ahead log, and ids come from `setval` under a brief lock.
+
 ## What went wrong on the way
 
 - The cut's value is not enough. A fork holds 1 to 3 and draws 4; main sets the sequence back, and three draws later it gives 4 again. The first test found that. The fork's own keys are in its versions, but a query for

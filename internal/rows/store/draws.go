@@ -3,35 +3,33 @@ package rowstore
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Markers are the cuts that say where a branch's sequences stand. See draws.sql.
-type Markers struct {
-	Main  uint64 // its cut of main
-	Still uint64 // the cut that it shows, if it is a snapshot
-}
+// Markers are the cuts that say where a branch's sequences stand, nearest first and main's last. See draws.sql.
+type Markers []uint64
 
-// MarkersOf returns a view's. Main has none.
+// MarkersOf returns a view's. Main has none, and a cut of a snapshot says nothing.
 func MarkersOf(view *branch.View) (markers Markers) {
-	if still := Still(view); still != nil {
-		markers.Still = still.Rows.Marker
-	}
-	for _, cut := range view.Ancestors() {
-		markers.Main = cut.Rows.Marker
+	for ancestor, cut := range view.Ancestors() {
+		if !ancestor.ReadOnly {
+			markers = append(markers, cut.Rows.Marker)
+		}
 	}
 	return markers
 }
 
-// Still returns the cut that a snapshot shows, which for a snapshot of another is that one's. A fork has none.
-func Still(view *branch.View) (cut *branch.Cut) {
-	for ; view.ReadOnly; view = view.Parent {
-		cut = view.Cut
-	}
-	return cut
+// Main returns the marker of the cut of main.
+func (m Markers) Main() uint64 { return m[len(m)-1] }
+
+// String spells an array.
+func (m Markers) String() string {
+	return "{" + strings.Trim(strings.ReplaceAll(fmt.Sprint([]uint64(m)), " ", ","), "[]") + "}"
 }
 
 // Readings returns where the sequences stood at one of this server's cuts.

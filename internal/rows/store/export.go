@@ -57,7 +57,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	for _, name := range ddl.Omitted(catalog, exportable) {
 		fmt.Fprintf(out, "-- Left out: %q\n", name)
 	}
-	if err := export(ctx, tx, exportable, layers, MarkersOf(view), extensions, out); err != nil {
+	if err := export(ctx, tx, exportable, layers, view, extensions, out); err != nil {
 		return err
 	}
 	// Last, so that it also sees a table that main rewrote while this snapshot was in use.
@@ -65,7 +65,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	return err
 }
 
-func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, markers Markers, extensions []string, out *bufio.Writer) error {
+func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, view *branch.View, extensions []string, out *bufio.Writer) error {
 	write := func(statements ...string) {
 		for _, statement := range statements {
 			fmt.Fprintf(out, "%s;\n", statement)
@@ -81,15 +81,14 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 	write(migration.After...)
 	branches, snapshots := layers.arrays()
 	for _, sequence := range catalog.Sequences {
-		var last *int64
-		var called *bool
-		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.state_in(tine.position($1, $2, $3::text[]::pg_snapshot[]), $4, $5)`,
-			sequence.OID, branches, snapshots, markers.Main, markers.Still).Scan(&last, &called)
+		var last int64
+		var called bool
+		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.shown_state(tine.position($1, $2, $3::text[]::pg_snapshot[]), tine.own_readings($4), $5)`,
+			sequence.OID, branches, snapshots, view.Branch, []uint64(MarkersOf(view))).Scan(&last, &called)
 		if err != nil {
 			return err
-		} else if last != nil {
-			write(fmt.Sprintf("SELECT setval(%s, %d, %t)", schema.Literal(sequence.SQL()), *last, *called))
 		}
+		write(fmt.Sprintf("SELECT setval(%s, %d, %t)", schema.Literal(sequence.SQL()), last, called))
 	}
 	for _, view := range ddl.Filled(catalog) {
 		if view.Rows == nil {

@@ -94,7 +94,7 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "rehearse", "materialized", "types", "shared", "follow", "crashes", "followers", "defaults", "conceal"} {
 		functions += script("install/" + name)
 	}
-	first := script("install/publications")
+	first := script("install/publications") + script("install/numbers")
 	revision := fmt.Sprintf("%x", sha256.Sum256([]byte(first+functions)))
 
 	var exists bool

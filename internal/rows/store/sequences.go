@@ -35,7 +35,15 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	if st.target.IsMainNow() {
+		return nil
+	}
+	var taken []uint64
+	for _, cut := range st.plan.Layers {
+		taken = append(taken, cut.Rows.Marker)
+	}
+	_, err := st.conn.Exec(ctx, `SELECT tine.take_readings($1, $2, $3)`, st.plan.Target.Branch, []uint64(MarkersOf(st.plan.Target)), taken)
+	return err
 }
 
 // OwnSequences returns the OIDs of the sequences that the plan's source, or any of its ancestors short of main, has made or set.

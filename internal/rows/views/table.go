@@ -179,13 +179,18 @@ func partitionName(p schema.Partition) string { return schema.Literal(p.Name.Nam
 func partitionOID(p schema.Partition) string  { return fmt.Sprintf("%d::oid", p.OID) }
 
 func (t table) holder(row, kind string, value func(schema.Partition) string) string {
+	return t.holderBy(func(sql string) string { return t.Expression(sql, row) }, kind, value)
+}
+
+// holderBy is holder, given the way to translate a partition's constraint.
+func (t table) holderBy(translate func(sql string) string, kind string, value func(schema.Partition) string) string {
 	if t.PartitionBy == "" {
 		return value(t.Parts()[0])
 	}
 	holder := "(CASE WHEN false THEN NULL::" + kind
 	for _, p := range t.Partitions {
 		if p.PartitionBy == "" {
-			holder += fmt.Sprintf(" WHEN %s THEN %s", t.Expression(cmp.Or(p.Constraint, "true"), row), value(p))
+			holder += fmt.Sprintf(" WHEN %s THEN %s", translate(cmp.Or(p.Constraint, "true")), value(p))
 		}
 	}
 	return holder + " END)"

@@ -86,10 +86,10 @@ func (l layerList) array(element func(layer) string) string {
 
 // Token signs a branch's context. Its fields, as tine_run.field numbers them, are
 // the signature, the four of the lineage, the branch's own schema generation if
-// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, and its two Markers.
+// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, the marker of its cut of main, and all its Markers.
 func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
 	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes, l.Discards)
-	body += fmt.Sprintf("|%d|%d", l.Markers.Main, l.Markers.Still)
+	body += fmt.Sprintf("|%d|%s", l.Markers.Main(), l.Markers)
 	if l.Login != "" {
 		body += "|" + l.Login
 	}

@@ -85,18 +85,27 @@ func (t table) Hash(row string) string {
 
 func hashOf(values string) string { return "hash_record_extended(ROW(" + values + "), 0)" }
 
-// Recorded lists the columns of a row r of the history. That holds NULL for a virtual column whose
+// Recorded lists the columns of a row r of the history. That may hold NULL for a virtual column, as when its
 // expression failed, so a NULL is computed again, and fails as it would have on main.
 func (t table) Recorded() string {
-	inMain := func(c *schema.Column) string { return each([]*schema.Column{c}, "@main", "") }
 	values := make([]string, len(t.Columns))
 	for i, c := range t.All() {
 		values[i] = inMain(c)
-		if c.Generated == "v" && !c.Extra && !slices.ContainsFunc(t.Partitions, func(p schema.Partition) bool { return c.In(&p).Default != c.Default }) &&
-			!strings.Contains(c.Default, "tableoid") {
-			computed := t.b.translator.Expression(c.Default, func(reference []string) string { return inMain(t.Column(reference[0])) })
-			values[i] = fmt.Sprintf("coalesce(%s, (%s)::%s)", values[i], computed, c.Stored)
+		if c.Generated == "v" && !c.Extra {
+			values[i] = fmt.Sprintf("coalesce(%s, (%s)::%s)", values[i], t.ofRecorded(c.Default), c.Stored)
 		}
 	}
 	return strings.Join(values, ", ")
+}
+
+func inMain(c *schema.Column) string { return each([]*schema.Column{c}, "@main", "") }
+
+// ofRecorded translates one of the table's expressions for a row r of the history.
+func (t table) ofRecorded(sql string) string {
+	return t.b.translator.Expression(sql, func(reference []string) string {
+		if reference[0] == "tableoid" {
+			return t.holderBy(t.ofRecorded, "oid", partitionOID)
+		}
+		return inMain(t.Column(reference[0]))
+	})
 }

@@ -84,6 +84,7 @@ type pipe struct {
 	adopting    bool                      // so changed parameters are no news
 	mirroring   bool                      // so notifications are duplicates; see listens.mirror
 	relayed     func(channel string) bool // says which are
+	draws       *draws
 
 	mu          sync.Mutex // taken to change the next two fields, and by other goroutines to read them
 	backend     *pool.Backend

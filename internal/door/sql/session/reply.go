@@ -195,6 +195,10 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		p.end(errUnreplicated)
 	case notice.Code == codeLocking && p.branch != nil:
 		p.locked = true
+	case notice.Code == codeUsed && p.branch != nil:
+		p.draws.hear(notice.Message)
+	case notice.Code == codeRecorded && p.branch != nil:
+		p.draws.hearRecorded(notice.Message)
 	case notice.Code == rewrite.CodeCommits && c != nil:
 		c.committed = true
 	case notice.Code == sqlstate.ActiveTransaction && p.implicit:
@@ -273,7 +277,7 @@ func (p *pipe) translate(c *call, e *pgproto3.ErrorResponse) {
 		}
 		p.home.rewriter.Translate(plan, e)
 	}
-	if c != nil && c.statement.Has(sqltext.ReadsDrawn) && e.Code == sqlstate.Prerequisite {
+	if c != nil && p.branch == nil && c.statement.Has(sqltext.ReadsDrawn) && e.Code == sqlstate.Prerequisite {
 		e.Hint = "Tine pools connections, so an earlier transaction's value may be lost. Use RETURNING, or one transaction."
 	}
 	if c != nil && e.Position > 0 {

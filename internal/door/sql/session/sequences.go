@@ -2,24 +2,110 @@ package session
 
 import (
 	"encoding/json"
+	"strconv"
+	"strings"
 
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+)
+
+// The notices of tine_run.note_use and tine_run.record_last_use.
+const (
+	codeUsed     = "TN011"
+	codeRecorded = "TN012"
 )
 
 const (
-	readDrawnSQL    = "SELECT tine_run.drawn()"
-	restoreDrawnSQL = "SELECT pg_catalog.set_config('tine.drawn', ($1::pg_catalog.jsonb OPERATOR(pg_catalog.||) tine_run.drawn())::pg_catalog.text, true)"
+	restoreDrawnSQL = "SELECT pg_catalog.set_config('tine.drawn', ($1::pg_catalog.jsonb OPERATOR(pg_catalog.||) tine_run.drawn())::pg_catalog.text, $2)"
+	forgetDrawnSQL  = "SELECT pg_catalog.set_config('tine.drawn', '', true)"
+	recordLostSQL   = "SELECT tine_run.record_lost_uses($1)"
 )
 
 // draws makes currval and lastval answer only from this session's own draws, on whichever backend.
+//
+// In a branch the server reports every use of a sequence as it happens, so the door knows them all, whichever function
+// or trigger made them. A rollback undoes none. So the door also records those that no commit has.
 type draws struct {
 	pipe   *pipe
-	on     *pool.Backend     // where it last wrote
-	values map[string]string // in a branch; see tine_run.drawn
+	on     *pool.Backend     // where it last drew, or on main wrote
+	values map[string]string // see tine_run.drawn
+	uses   map[useKey]use    // since the last Sync outside a transaction
 }
 
-// claim makes the backend forget what others drew.
+// A useKey tells apart the uses of which tine.uses keeps the last.
+type useKey struct{ source, set string }
+
+type use struct {
+	text     string
+	recorded bool
+}
+
+// maxUses bounds what a client can make the door keep by raising the notices itself.
+const maxUses = 1 << 16
+
+// parseUse splits the text of a use into source, value, called, set and order.
+func parseUse(text string) (fields []string, ok bool) {
+	fields = strings.Split(text, " ")
+	return fields, len(fields) == 5 && len(text) < 100
+}
+
+// hear takes in the message of a codeUsed notice.
+func (d *draws) hear(message string) {
+	sequence, text, _ := strings.Cut(message, " ")
+	fields, ok := parseUse(text)
+	if !ok || len(sequence) > 10 || len(d.uses)+len(d.values) > maxUses {
+		return
+	}
+	source, value, called, set := fields[0], fields[1], fields[2], fields[3]
+	if d.uses == nil {
+		d.uses = map[useKey]use{}
+	}
+	d.uses[useKey{source, set}] = use{text: text}
+	if called == "t" {
+		d.note(sequence, value, set == "f")
+	}
+	d.on = d.pipe.backend
+	d.on.DrawnBy = d.pipe
+}
+
+func (d *draws) note(sequence, value string, drew bool) {
+	if d.values == nil {
+		d.values = map[string]string{}
+	}
+	d.values[sequence] = value
+	if drew {
+		d.values["last"] = sequence
+	}
+}
+
+// hearRecorded takes in the message of a codeRecorded notice.
+func (d *draws) hearRecorded(text string) {
+	if fields, ok := parseUse(text); ok && d.uses[useKey{fields[0], fields[3]}].text == text {
+		d.uses[useKey{fields[0], fields[3]}] = use{text, true}
+	}
+}
+
+// settle records the uses that were rolled back. If that fails they are lost, as a plain server's are in a crash.
+func (d *draws) settle(committed bool) {
+	p := d.pipe
+	var lost []string
+	for _, u := range d.uses {
+		if !committed || !u.recorded {
+			lost = append(lost, u.text)
+		}
+	}
+	d.uses = nil
+	if lost == nil {
+		return
+	}
+	p.own(rewrite.BindSQL, p.branch.Token)
+	p.own(recordLostSQL, strings.Join(lost, "\n"))
+	p.finish()
+	p.recover()
+}
+
+// claim makes the backend forget what others drew, and what this session has since drawn past.
 func (d *draws) claim(st *statement) {
 	p, b := d.pipe, d.pipe.backend
 	if p.status == aborted || b.DrawnBy == p && d.on == b {
@@ -32,42 +118,33 @@ func (d *draws) claim(st *statement) {
 			p.finish()
 		}
 	}
-	b.DrawnBy, d.on = p, b
+	b.DrawnBy = nil
+	if p.branch == nil {
+		b.DrawnBy, d.on = p, b
+	}
 }
 
 func (d *draws) before(c *call) {
-	reads := c.statement.Has(sqltext.ReadsDrawn)
-	if c.plan.Writes && !c.plan.Direct || reads {
+	if c.plan.Writes && !c.plan.Direct || c.plan.NeedsContext || c.statement.Has(sqltext.ReadsDrawn) {
 		d.claim(c.statement)
 	}
-	if reads && len(d.values) > 0 && d.pipe.status != aborted {
+}
+
+// restore goes with the branch's context, and like it is local to the transaction or not.
+func (d *draws) restore(local bool) {
+	if len(d.values) > 0 {
 		text, _ := json.Marshal(d.values)
-		d.pipe.own(restoreDrawnSQL, string(text))
+		d.pipe.own(restoreDrawnSQL, string(text), strconv.FormatBool(local))
 	}
 }
 
 func (d *draws) after(c *call) {
-	st := c.statement
-	if d.pipe.branch != nil && c.plan.Writes && !c.plan.Direct && (st.Has(sqltext.Draws) || st.Kind == sqltext.Query && !st.Has(sqltext.Writes)) {
-		d.save(c)
-	}
-	if st.Has(sqltext.ForgetsDrawn) {
-		d.values, d.on = nil, nil
-	}
-}
-
-// save follows a statement that may have drawn from a sequence. If that fails
-// its draws are unknown, so the older ones must not be taken for the latest.
-func (d *draws) save(c *call) {
 	p := d.pipe
-	if c.statement.Kind != sqltext.Query || c.limit > 0 || p.failed() {
-		d.values = nil
+	if !c.statement.Has(sqltext.ForgetsDrawn) || !p.drain() {
 		return
 	}
-	var rows [][]string
-	p.ownInto(&rows, readDrawnSQL)
-	p.expect(reply{
-		then: func() { _ = json.Unmarshal([]byte(rows[0][0]), &d.values) },
-		undo: func() { d.values = nil },
-	})
+	d.values, d.on = nil, nil
+	if p.branch != nil && p.status == open {
+		p.own(forgetDrawnSQL)
+	}
 }

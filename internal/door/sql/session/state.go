@@ -43,7 +43,7 @@ type state struct {
 }
 
 func (s *state) start(p *pipe, account *pool.Account) {
-	s.pipe, s.draws.pipe = p, p
+	s.pipe, s.draws.pipe, p.draws = p, p, &s.draws
 	s.listens.pipe, s.listens.account = p, account
 	p.relayed = s.listens.isRelayed
 	s.locks.pipe, s.locks.account = p, account

@@ -50,6 +50,7 @@ func (t *transaction) bindContext() {
 	p := t.pipe
 	if p.branch != nil && t.bound != p.branch.Token && p.status != aborted {
 		p.own(rewrite.BindSQL, p.branch.Token)
+		t.state.draws.restore(true)
 		t.bound = p.branch.Token
 	}
 }
@@ -63,6 +64,7 @@ func (t *transaction) bindAhead(c *call) {
 	}
 	t.state.draws.claim(c.statement)
 	p.own(rewrite.BindSessionSQL, p.branch.Token)
+	t.state.draws.restore(false)
 	t.state.touched, t.state.boundAhead = true, true
 	if p.finish() {
 		t.bound = p.branch.Token
@@ -245,6 +247,7 @@ func (t *transaction) settle(committed bool) {
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)
+	t.state.draws.settle(committed)
 	if t.pipe.backend != nil {
 		t.state.settle()
 	}

@@ -118,7 +118,7 @@ func Enlist(ctx context.Context, main, host *rowstore.Store) error {
 			_, err := tx.Exec(ctx, script("host/tables")+fmt.Sprintf(`
 				INSERT INTO tine.following VALUES ('%s');
 				ALTER SEQUENCE tine.marker_ids RESTART;
-				SELECT setval('tine.marker_ids', %d), setval(pg_get_serial_sequence('tine.tables', 'id'), %d)`,
+				SELECT setval('tine.marker_ids', %d), setval('tine.table_ids', %d)`,
 				identity, host.Host().Markers(), int64(host.Host())<<32))
 			if err != nil {
 				return err

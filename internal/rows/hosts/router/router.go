@@ -62,16 +62,7 @@ func (r *Router) Reach(ctx context.Context, view *branch.View) (*rowstore.Store,
 	if err != nil {
 		return nil, err
 	}
-	if still := rowstore.Still(view); still != nil && still.Rows.Host() != view.Host {
-		err = home.NeedReadings(ctx, still.Rows, func() (json.RawMessage, error) {
-			origin, err := r.server(ctx, still.Rows.Host())
-			if err != nil {
-				return nil, err
-			}
-			return origin.Readings(ctx, still.Rows)
-		})
-	}
-	return home.Store, err
+	return home.Store, nil
 }
 
 func (r *Router) gather(ctx context.Context, host branch.HostID, view *branch.View, cut *branch.Cut) (*server, error) {
@@ -94,7 +85,16 @@ func (r *Router) bring(ctx context.Context, to *server, view *branch.View, cut *
 		return to.follower.Reach(ctx, cut.Rows)
 	}
 	_, err := retry.WhileBusy(ctx, func() (struct{}, error) { return struct{}{}, r.mirror(ctx, to, view, cut) })
-	return err
+	if err != nil {
+		return err
+	}
+	return to.NeedReadings(ctx, cut.Rows, func() (json.RawMessage, error) {
+		home, err := r.server(ctx, view.Host)
+		if err != nil {
+			return nil, err
+		}
+		return home.Readings(ctx, cut.Rows)
+	})
 }
 
 // Export is rows.Store.Export on the branch's home.

@@ -13,7 +13,7 @@ UNION ALL
 SELECT format('SELECT tine.drop_annex(name) FROM (SELECT name FROM tine.annexes WHERE (name, branch) = (%L, %s) FOR UPDATE) owned', name, branch)
 FROM tine.annexes WHERE branch = ANY ($1)
 UNION ALL
-SELECT format('DELETE FROM tine.positions WHERE branch = ANY (%L)', $1)
+SELECT format('DELETE FROM tine.positions WHERE branch = ANY (%1$L); DELETE FROM tine.uses WHERE branch = ANY (%1$L)', $1)
 UNION ALL
 SELECT format('DELETE FROM tine.schemas WHERE branch = ANY (%1$L); DELETE FROM tine.lingering WHERE branch = ANY (%1$L)', $1)
 UNION ALL

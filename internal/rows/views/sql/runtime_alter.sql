@@ -79,7 +79,8 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.bind_session(context text, translations text) RETURNS bool
-LANGUAGE sql RETURN num_nulls(set_config('tine.context', context, false), set_config('tine.translations', translations, false)) = 0;
+LANGUAGE sql RETURN num_nulls(set_config('tine.context', context, false), set_config('tine.translations', translations, false),
+    context = '' AND set_config('tine.drawn', '', false) = '') = 0;
 
 -- Precedes a procedure's COMMIT, as the door's own statements precede a client's.
 CREATE OR REPLACE FUNCTION tine_run.before_commit() RETURNS void

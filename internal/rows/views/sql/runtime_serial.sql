@@ -11,7 +11,7 @@
 CREATE UNLOGGED TABLE IF NOT EXISTS tine_run.certified (
     branch   int8,
     xact     xid8 DEFAULT pg_current_xact_id(),
-    position int8 GENERATED ALWAYS AS IDENTITY, -- in the order of commits
+    position int8 NOT NULL, -- in the order of commits
     snapshot pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
     reads    int8[] NOT NULL,
     writes   int8[] NOT NULL,
@@ -102,7 +102,8 @@ DECLARE
 BEGIN
     IF tine_run.field(7) <> '0' AND reads || writes <> '{}' THEN
         PERFORM pg_advisory_xact_lock(tine_run.table_key(own, 0, 0));
-        INSERT INTO tine_run.certified (branch, reads, writes) VALUES (own, reads, writes);
+        INSERT INTO tine_run.certified (branch, position, reads, writes) OVERRIDING SYSTEM VALUE -- an identity until format 4
+        VALUES (own, tine.next_order(), reads, writes);
         first := tine_run.latest('SELECT tine_run.judge()');
         UPDATE tine_run.certified SET missed = first WHERE first IS NOT NULL AND branch = own AND xact = pg_current_xact_id();
     END IF;

@@ -1,7 +1,8 @@
--- Sequences have no versions, and setval fires no trigger. So each cut notes where they stand. That is what
--- a snapshot shows, and how a fork finds out that main has set a sequence back, or dropped it.
+-- Sequences have no versions, and setval fires no trigger. So each cut of main notes where they stand, and each cut
+-- of a branch where it has taken those that it has used. A branch shows its own last use, or else the nearest cut's
+-- reading. Main's reading is also how a fork finds out that main has set a sequence back, or dropped it.
 --
--- A reading is [last_value, is_called, file]. It is null if the sequence could not be read without waiting.
+-- A reading is [last_value, is_called], and on main its file too. It is null if the sequence could not be read without waiting.
 
 -- Changes whenever DDL restarts or reshapes a sequence. One that is gone has none.
 CREATE OR REPLACE FUNCTION tine.sequence_file(sequence oid) RETURNS int8
@@ -40,8 +41,8 @@ BEGIN
     RETURN tine.read_local(sequences);
 END $$;
 
--- The readings of all that a lineage may draw from. A cut waits for no open transaction.
-CREATE OR REPLACE FUNCTION tine.readings(lineage int8[]) RETURNS jsonb
+-- The present readings of all that a lineage may draw from. A cut waits for no open transaction.
+CREATE OR REPLACE FUNCTION tine.live_readings(lineage int8[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET lock_timeout = '1ms' SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     sequences oid[] := ARRAY(SELECT object::oid FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'sequence'));
@@ -65,6 +66,36 @@ EXCEPTION WHEN lock_not_available OR internal_error OR undefined_table THEN -- l
     RETURN readings;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.note_use(branch int8, sequence oid, backend int, value int8, called bool, at int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    INSERT INTO tine.uses VALUES ($1, $2, $3, $4, $5, $6)
+    ON CONFLICT ON CONSTRAINT uses_pkey DO UPDATE SET (value, called, at) = (excluded.value, excluded.called, excluded.at);
+END $$;
+
+-- Where a branch has taken the sequences that it has used: to the furthest value since it last set one, or the latest
+-- of one that cycles. Two sessions may note their draws in another order than they made them.
+CREATE OR REPLACE FUNCTION tine.own_readings(branch int8, unrecorded tine.uses[] DEFAULT '{}') RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_object_agg(sequence, jsonb_build_array(value, called)), '{}') FROM (
+        SELECT DISTINCT ON (sequence) sequence, value, called
+        FROM (SELECT *, max(at) FILTER (WHERE backend < 0) OVER (PARTITION BY sequence) AS set_at
+              FROM (SELECT * FROM tine.uses u WHERE u.branch = $1 UNION ALL SELECT * FROM unnest(unrecorded)) every) uses,
+            tine.sequence_options(sequence) options
+        WHERE at >= coalesce(set_at, 0)
+        ORDER BY sequence, CASE WHEN seqcycle THEN at END DESC, value * sign(coalesce(seqincrement, 1)::numeric) DESC, called DESC) last);
+END $$;
+
+-- What a cut of a lineage's first branch notes. Sequence 0 marks a branch from before uses were recorded.
+CREATE OR REPLACE FUNCTION tine.readings(lineage int8[]) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    own jsonb := CASE WHEN lineage[1] > 1 THEN tine.own_readings(lineage[1]) END;
+BEGIN
+    RETURN CASE WHEN own IS NULL OR own ? '0' THEN tine.live_readings(lineage) ELSE own END;
+END $$;
+
 -- NULL if the cut did not read the sequence.
 CREATE OR REPLACE FUNCTION tine.reading(marker int8, sequence oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
@@ -72,26 +103,46 @@ BEGIN
     RETURN (SELECT readings -> sequence::text FROM tine.draws d WHERE d.marker = reading.marker);
 END $$;
 
--- A sequence as a branch sees it: as it is now, or for a snapshot as it was at the cut still, unless
--- it has gone or gone back since the branch's cut of main.
-CREATE OR REPLACE FUNCTION tine.state_in(sequence oid, main int8, still int8, OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
+-- A sequence as a branch shows it, given its own readings and its ancestors' cuts, nearest first.
+-- One that nobody has used is at its start. The state is NULL if a cut could not read it.
+CREATE OR REPLACE FUNCTION tine.state_in(sequence oid, own jsonb, markers int8[], OUT last_value int8, OUT is_called bool)
 LANGUAGE plpgsql AS $$
 DECLARE
-    inherited jsonb := tine.reading(main, sequence);
-    shown jsonb := tine.reading(still, sequence);
+    keys CONSTANT text[] := ARRAY[sequence::text, '0'];
+    nearest CONSTANT jsonb := CASE WHEN own ?| keys THEN own ELSE (
+        SELECT readings FROM unnest(markers) WITH ORDINALITY m (marker, distance) JOIN tine.draws USING (marker)
+        WHERE readings ?| keys ORDER BY distance LIMIT 1) END;
 BEGIN
-    IF shown = 'null' OR still <> 0 AND NOT EXISTS (SELECT FROM tine.draws WHERE marker = still) THEN
-        RAISE 'this snapshot was taken while the sequence was being changed, and does not have its value' USING ERRCODE = 'feature_not_supported';
-    ELSIF shown IS NOT NULL THEN
-        SELECT shown ->> 0, 0, shown ->> 1 INTO last_value, log_cnt, is_called;
-    ELSIF still = 0 OR inherited IS NULL THEN
-        SELECT * INTO last_value, log_cnt, is_called FROM tine.sequence_state(sequence);
+    IF nearest IS NULL THEN
+        SELECT seqstart, false INTO last_value, is_called FROM tine.sequence_options(sequence);
+    ELSIF nearest ? '0' THEN
+        SELECT s.last_value, s.is_called INTO last_value, is_called FROM tine.sequence_state(sequence) s;
+    ELSE
+        SELECT nearest -> keys[1] ->> 0, nearest -> keys[1] ->> 1 INTO last_value, is_called;
     END IF;
-    IF inherited <> 'null' AND (last_value IS NULL OR (
-        SELECT NOT seqcycle AND (last_value::numeric - (inherited ->> 0)::int8) * seqincrement + is_called::int - (inherited ->> 1)::bool::int < 0
-        FROM tine.sequence_options(sequence) WHERE still <> main)) THEN
-        SELECT inherited ->> 0, 0, inherited ->> 1 INTO last_value, log_cnt, is_called;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.shown_state(sequence oid, own jsonb, markers int8[], OUT last_value int8, OUT log_cnt int8, OUT is_called bool)
+LANGUAGE plpgsql AS $$
+BEGIN
+    SELECT s.last_value, 0, s.is_called INTO last_value, log_cnt, is_called FROM tine.state_in(sequence, own, markers) s;
+    IF last_value IS NULL THEN
+        RAISE 'this branch was made while the sequence was being changed, and does not have its value'
+        USING ERRCODE = 'feature_not_supported', HINT = 'A fork has one once it calls nextval or setval.';
     END IF;
+END $$;
+
+-- Moves a merge's target, with its cuts, up to the readings of the source's cuts that it takes in.
+CREATE OR REPLACE FUNCTION tine.take_readings(target int8, markers int8[], taken int8[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    own CONSTANT jsonb := tine.own_readings(target);
+BEGIN
+    PERFORM tine.note_use(target, sequence, 0, ours.last_value, ours.is_called, tine.next_order())
+    FROM (SELECT DISTINCT jsonb_object_keys(readings)::oid FROM tine.draws WHERE marker = ANY (taken)) used (sequence),
+        tine.state_in(sequence, '{}', taken) ours, tine.state_in(sequence, own, markers) theirs, tine.sequence_options(sequence) options
+    WHERE sequence <> 0 AND ours.last_value IS NOT NULL
+      AND ((ours.last_value::numeric - theirs.last_value) / seqincrement + ours.is_called::int - theirs.is_called::int > 0) IS NOT FALSE;
 END $$;
 
 -- The last key that a lineage may hold, given the reading of its cut of main, the columns that the sequence feeds

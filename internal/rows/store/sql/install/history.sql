@@ -37,7 +37,7 @@ LANGUAGE sql STABLE RETURN (
 CREATE OR REPLACE FUNCTION tine.with_virtual_values(t tine.tables, body text) RETURNS text
 LANGUAGE sql STABLE RETURN coalesce((
     SELECT 'DECLARE ' || string_agg(format('tine_%s_%s tine_rows.h%s.%2$s%%TYPE;', source, field, t.id), ' ') || ' BEGIN ' || string_agg(format(
-        'BEGIN tine_%1$s_%2$s := (SELECT %3$s FROM (SELECT %1$s.*) r); EXCEPTION WHEN data_exception THEN NULL; END;', source, field, "default"), ' ') || body || 'END;'
+        'BEGIN tine_%1$s_%2$s := (SELECT %3$s FROM (SELECT %1$s.*, TG_RELID AS tableoid) r); EXCEPTION WHEN OTHERS THEN NULL; END;', source, field, "default"), ' ') || body || 'END;'
     FROM tine.columns(t.columns), unnest('{OLD,NEW}'::text[]) source
     WHERE generated = 'v' AND name IS NOT NULL AND (source = 'OLD' OR t.key = '{}')), body);
 
@@ -49,9 +49,6 @@ LANGUAGE sql STABLE RETURN coalesce((
 --
 -- The writer's history row has the same xmin as the row itself, which finds it near the end of
 -- the index even on a hot key. Only ids of the last 2^31 are sure to differ in those 32 bits.
---
--- Drawing a history order changes the writer's lastval(), which reports the session's own copy of the last
--- sequence drawn from. So the trigger ends by drawing from tine.last_drawn, and setting that to the former value.
 CREATE OR REPLACE FUNCTION tine.create_recorder(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -89,9 +86,10 @@ BEGIN
                         (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.xmin = OLD.xmin AND h.tine_to <> pg_current_xact_id()
                          AND h.tine_to > greatest(pg_current_xact_id()::text::int8 - 2147483648, 0)::text::xid8 ORDER BY h.tine_to DESC LIMIT 1),
                         (SELECT h.tine_to FROM tine_rows.h%1$s h WHERE %4$s AND h.tine_to <> pg_current_xact_id() ORDER BY h.tine_order DESC LIMIT 1),
-                        '0'), tine_storage, CASE WHEN %5$s THEN tine_made END, false %3$s);
+                        '0'), tine_storage, CASE WHEN %5$s THEN tine_made END, false %3$s)
+                    RETURNING tine_order INTO tine_entry;
                     IF doubted THEN
-                        INSERT INTO tine.doubts VALUES (pg_current_xact_id(), tine_storage, OLD.ctid, currval('tine.history_order'));
+                        INSERT INTO tine.doubts VALUES (pg_current_xact_id(), tine_storage, OLD.ctid, tine_entry);
                         PERFORM set_config('tine.doubting', 'on', true);
                     END IF;
                 END IF;
@@ -114,25 +112,17 @@ BEGIN
             replaces bool := true;
             doubted bool;
             tine_entry int8;
-            tine_drawn int8 := 0;
             tine_storage oid := pg_relation_filenode(TG_RELID);
             tine_made tid := NEW.ctid;
         BEGIN
             IF starts_with(session_user, 'tine_branch') THEN
                 PERFORM tine.refuse_branch();
             END IF;
-            BEGIN
-                tine_drawn := lastval();
-            EXCEPTION WHEN object_not_in_prerequisite_state THEN
-                NULL;
-            END;
             IF TG_OP = 'TRUNCATE' THEN
                 PERFORM tine.record_leaf_removed(t, TG_RELID) FROM tine.tables t WHERE t.id = %s;
             ELSE
                 %s
             END IF;
-            tine_entry := nextval('tine.last_drawn');
-            tine_entry := setval('tine.last_drawn', tine_drawn);
             RETURN NULL;
         END
     $sql$, t.id, tine.with_virtual_values(t, body)));
@@ -158,16 +148,19 @@ BEGIN
     END IF;
 END $$;
 
--- Records the rows of source, whose columns are named by field, as deleted.
+-- Records the rows of source, whose columns are named by field, as deleted. Virtual columns, which may fail,
+-- are left for readers to compute, unless they help to tell the rows apart.
 CREATE OR REPLACE FUNCTION tine.record_removed(t tine.tables, source text) RETURNS void
 LANGUAGE plpgsql AS $$
+DECLARE
+    columns CONSTANT jsonb := CASE WHEN t.key = '{}' THEN t.columns ELSE jsonb_path_query_array(t.columns, '$[*] ? (!(@.generated == "v" && @.name != null))') END;
 BEGIN
     EXECUTE format($sql$
         INSERT INTO tine_rows.h%1$s (tine_from, tine_absent %2$s)
         SELECT coalesce(previous.tine_to, '0'), false %3$s FROM %4$s l
         LEFT JOIN LATERAL (SELECT tine_to FROM tine_rows.h%1$s h WHERE %5$s ORDER BY tine_order DESC LIMIT 1) previous ON true
         WHERE previous.tine_to IS DISTINCT FROM pg_current_xact_id()
-    $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.each(t.columns, ', l.%s', ''), source,
+    $sql$, t.id, tine.each(columns, ', %s', ''), tine.each(columns, ', l.%s', ''), source,
         coalesce(tine.each(tine.key_columns(t), 'h.%1$s %5$s l.%1$s', ' AND '), 'false'));
 END $$;
 

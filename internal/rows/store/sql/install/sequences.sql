@@ -84,6 +84,7 @@ BEGIN
         INSERT INTO tine.positions VALUES (sequence, owner, DEFAULT, DEFAULT, made.sequence) ON CONFLICT DO NOTHING;
     END IF;
     PERFORM setval(made.local, value, is_called);
+    PERFORM tine.note_use(owner, made.sequence, -pg_backend_pid(), value, is_called, tine.next_order());
 END $$;
 
 -- Whether only this branch draws from a sequence, so that it can be set where it is.

@@ -54,7 +54,7 @@ BEGIN
         CREATE TABLE tine_rows.h%1$s (
             tine_from xid8,
             tine_to xid8 NOT NULL DEFAULT pg_current_xact_id(),
-            tine_order int8 NOT NULL DEFAULT nextval('tine.history_order'),
+            tine_order int8 NOT NULL DEFAULT tine.next_order(), -- transaction ids are not in commit order
             tine_absent bool NOT NULL,
             tine_place tid, -- these two are of use only to the transaction itself: see tine.create_recorder
             tine_file oid
@@ -129,7 +129,7 @@ BEGIN
         END IF;
     END IF;
     UPDATE tine.tables SET relation = NULL, former = relation, leaves = '{}',
-        retired = pg_current_xact_id(), copied = nextval('tine.history_order')
+        retired = pg_current_xact_id(), copied = tine.next_order()
     WHERE id = t.id;
     IF read THEN
         PERFORM tine.record_removed(t, 'tine_rows.l' || t.id);

@@ -25,8 +25,9 @@ CREATE TABLE tine.markers (
 CREATE INDEX ON tine.markers (branch) WHERE branch > 1;
 
 -- Descriptions of main's tables, views, functions and so on, versioned like rows.
+CREATE SEQUENCE tine.object_ids;
 CREATE TABLE tine.objects (
-    id          int8 GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    id          int8 PRIMARY KEY DEFAULT tine.next_id('tine.object_ids'),
     kind        text NOT NULL,
     object      int8 NOT NULL,               -- its OID
     from_xid    xid8 NOT NULL DEFAULT pg_current_xact_id(),
@@ -59,8 +60,9 @@ CREATE TABLE tine.schemas (
 );
 
 -- One row for each set of side tables.
+CREATE SEQUENCE tine.table_ids;
 CREATE TABLE tine.tables (
-    id       int8 GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    id       int8 PRIMARY KEY DEFAULT tine.next_id('tine.table_ids'),
     branch   int8 NOT NULL DEFAULT 1,
     relation oid UNIQUE,                     -- main's table, until retired
     former   oid,                            -- main's table after that, unless its values were converted
@@ -124,12 +126,8 @@ CREATE TABLE tine.cells (statements int NOT NULL);
 -- The markers between which each row host was backed up, if this database was restored from a backup.
 CREATE TABLE tine.restored_hosts (host int2, backup text, span jsonb NOT NULL, checked bool NOT NULL DEFAULT false, PRIMARY KEY (host, backup));
 
--- Orders the history of one key. Transaction ids do not: they are not in commit order.
-CREATE SEQUENCE tine.history_order;
-
--- Holds for each session what lastval() gave before Tine drew a history order. See tine.create_recorder.
-CREATE UNLOGGED SEQUENCE tine.last_drawn MINVALUE -9223372036854775808 CYCLE;
-GRANT SELECT ON tine.last_drawn TO PUBLIC;
+-- See tine_run.set_lastval.
+CREATE SEQUENCE tine.last_drawn MINVALUE -9223372036854775808 CYCLE;
 
 -- History rows, by tine_order, that their own transaction may yet take back. See tine.create_recorder.
 CREATE UNLOGGED TABLE tine.doubts (xact xid8, file oid, place tid, entry int8 NOT NULL, PRIMARY KEY (xact, file, place));
@@ -184,6 +182,17 @@ INSERT INTO tine.timeline VALUES ('', false);
 CREATE TABLE tine.draws (marker int8 PRIMARY KEY, readings jsonb NOT NULL);
 CREATE INDEX ON tine.annexes (branch);
 CREATE INDEX ON tine.positions (branch);
+
+-- Each branch's latest use of a sequence from each backend, so that no two transactions want one row. See tine.own_readings.
+CREATE TABLE tine.uses (
+    branch   int8,
+    sequence oid,
+    backend  int,                            -- negative if it set the sequence, and zero for a merge
+    value    int8 NOT NULL,
+    called   bool NOT NULL,
+    at       int8 NOT NULL,                  -- a tine.next_order
+    PRIMARY KEY (branch, sequence, backend)
+);
 
 -- The snapshots that row hosts have pulled, from their floors on. NULL stands for any, until a host of format 2 has pulled again.
 CREATE TABLE tine.pulls (host int NOT NULL, snapshot pg_snapshot);
