@@ -35,7 +35,7 @@ func TestCatalogsFollowWhatChangesNoAnswer(t *testing.T) {
 		CREATE RULE adds AS ON INSERT TO codes DO INSTEAD INSERT INTO shelves VALUES (1, new.code)`))
 	main := connect(t, shared.Plan.DatabaseURL())
 	const look = `
-		SELECT relname, relreplident, relpersistence, indisclustered, indisreplident, attname, nullif(attstattarget, -1), attstorage, attoptions,
+		SELECT relname, relreplident, relpersistence, indisclustered, indisreplident, attname, nullif(attstattarget, -1), attstorage, 'n_distinct=4' = ANY (attoptions) IS TRUE,
 			pg_relation_is_updatable(c.oid, false), CASE WHEN relkind IN ('r', 'v') THEN pg_column_is_updatable(c.oid, attnum, false) END
 		FROM pg_class c LEFT JOIN pg_index ON indexrelid = c.oid JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND relkind <> 'i'
 		WHERE relnamespace = 'public'::regnamespace ORDER BY 1, attnum`

@@ -221,7 +221,7 @@ BEGIN
         FROM pg_class WHERE oid = relation AND relkind IN ('r', 'p') AND relreplident IN ('f', 'n')
         UNION ALL
         SELECT format('ALTER TABLE ONLY %s ALTER %I SET %s', relation, attname, clause) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid, unnest(ARRAY[
-            'STATISTICS ' || nullif(attstattarget, -1), '(' || array_to_string(attoptions, ', ') || ')',
+            'STATISTICS ' || nullif(attstattarget, -1), (SELECT '(' || string_agg(option, ', ') || ')' FROM unnest(attoptions) option WHERE option ^@ 'n_distinct'),
             'COMPRESSION ' || CASE attcompression WHEN 'p' THEN 'pglz' WHEN 'l' THEN 'lz4' END,
             'STORAGE ' || CASE nullif(attstorage, typstorage) WHEN 'p' THEN 'PLAIN' WHEN 'e' THEN 'EXTERNAL' WHEN 'm' THEN 'MAIN' WHEN 'x' THEN 'EXTENDED' END]) clause
         WHERE attrelid = relation AND attnum > 0 AND clause IS NOT NULL AND (SELECT relkind IN ('r', 'p') FROM pg_class WHERE oid = relation)
