@@ -78,6 +78,13 @@ A node paused before its swap finds that its successor has removed the file it b
 has since been removed. It then records that, and the path is written again; if it dies first,
 the path is reported as changed outside, and main is unharmed.
 
+## Settings that cannot be read
+
+S3 returns an object's KMS encryption context to the client that puts it, and to nobody after. Copying the object onto itself does not carry it over either, by the SDK's own account of `CopyObject`.
+So it cannot be kept by any means, and 0.3.0 dropped it. Refusing all KMS objects for good would make Tine useless on buckets that encrypt by default, most of whose objects have no context.
+The operator knows, so the bucket's URL says, and until it does write-back refuses. Reading the rest of `HeadObject` and the object operations found three more losses: annotations, metadata that is
+no legal header, and the kind of checksum. All this was tested against a fake bucket, not AWS.
+
 ## Detach holds before it checks
 
 Detach froze only main, so a fork could be written between the check for unmerged work and the discard. Fencing

@@ -26,7 +26,7 @@ const (
 
 // The headers that protect a real object. No branch can set or see them, so write-back has to keep them.
 const (
-	encryptionHeader = "x-amz-server-side-encryption"
+	EncryptionHeader = "x-amz-server-side-encryption"
 	LockMode         = "x-amz-object-lock-mode"
 	LockUntil        = "x-amz-object-lock-retain-until-date"
 	LegalHold        = "x-amz-object-lock-legal-hold"
@@ -34,21 +34,21 @@ const (
 
 // ProtectionHeader reports whether a header says how an object is encrypted or locked.
 func ProtectionHeader(name string) bool {
-	return strings.HasPrefix(name, encryptionHeader) || strings.HasPrefix(name, "x-amz-object-lock-")
+	return strings.HasPrefix(name, EncryptionHeader) || strings.HasPrefix(name, "x-amz-object-lock-")
 }
 
 // Encryption returns those of an object's headers that say how it is encrypted.
 func Encryption(meta map[string]string) map[string]string {
 	headers := maps.Clone(meta)
-	maps.DeleteFunc(headers, func(name, _ string) bool { return !strings.HasPrefix(name, encryptionHeader) })
+	maps.DeleteFunc(headers, func(name, _ string) bool { return !strings.HasPrefix(name, EncryptionHeader) })
 	return headers
 }
 
 // ProtectedAs returns the headers of an object that replaces another, whose lock and
 // encryption it takes. Only a key of its own outranks encryption under the bucket's key.
 func ProtectedAs(meta, replaced map[string]string) map[string]string {
-	kind := replaced[encryptionHeader]
-	keepsOwn := meta[encryptionHeader] != "" && (kind == "" || kind == "AES256")
+	kind := replaced[EncryptionHeader]
+	keepsOwn := meta[EncryptionHeader] != "" && (kind == "" || kind == "AES256")
 	out := map[string]string{}
 	for name, value := range meta {
 		if keepsOwn || !ProtectionHeader(name) {
@@ -56,7 +56,7 @@ func ProtectedAs(meta, replaced map[string]string) map[string]string {
 		}
 	}
 	for name, value := range replaced {
-		if ProtectionHeader(name) && (!keepsOwn || !strings.HasPrefix(name, encryptionHeader)) {
+		if ProtectionHeader(name) && (!keepsOwn || !strings.HasPrefix(name, EncryptionHeader)) {
 			out[name] = value
 		}
 	}

@@ -157,6 +157,12 @@ func (m *Manifest) Do(ctx context.Context, command Command) (Outcome, error) {
 	return outcome, err
 }
 
+// RecordMarker makes nodes refuse any server that lacks a marker.
+func (m *Manifest) RecordMarker(ctx context.Context, marker branch.RowCut) error {
+	_, err := m.Do(ctx, Command{Marker: &marker})
+	return err
+}
+
 // Found creates main and the cluster's secret, unless another node already has.
 func (m *Manifest) Found(ctx context.Context, shards int) (secret string, err error) {
 	if _, err := m.Do(ctx, Command{Found: &Found{Secret: rand.Text() + rand.Text(), Shards: shards, Created: time.Now().UnixMilli()}}); err != nil {

@@ -105,6 +105,8 @@ type Command struct {
 	DropDatabase   branch.ID       `cbor:"21,keyasint,omitempty"`
 	Inherit        *Inherit        `cbor:"22,keyasint,omitempty"` // is part of Fork
 
+	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on
+
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
 }
@@ -159,6 +161,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		s.forget(w, c.Forget)
 	case c.Horizon != nil:
 		s.advance(w, c.Horizon)
+	case c.Marker != nil:
+		s.noteMarker(w, *c.Marker)
 	case c.Intend != nil:
 		return s.intend(w, c.Intend, c.Request)
 	case c.Decide != nil:

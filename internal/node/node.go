@@ -184,7 +184,10 @@ func (n *node) openStores(ctx context.Context) error {
 		n.manifest.Read(func(s *manifest.State) { cut = s.Latest })
 		return cut
 	}
-	if n.rows, err = rowstore.Open(ctx, rowstore.Config{URL: n.config.Database, Secret: secret, Latest: latest, Discards: n.manifest.Discards}); err != nil {
+	n.rows, err = rowstore.Open(ctx, rowstore.Config{
+		URL: n.config.Database, Secret: secret, Latest: latest, Record: n.manifest.RecordMarker, Discards: n.manifest.Discards,
+	})
+	if err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
 	n.onStop(n.rows.Close)

@@ -103,6 +103,47 @@ func TestForksKeepTheDefaultSettingsOfTheirInstant(t *testing.T) {
 	}
 }
 
+func TestForksKeepEverySettingOfTheirInstant(t *testing.T) {
+	prepare(t, `CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE TABLE t (id int);
+		CREATE FUNCTION tenant() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('shop.tenant', true) $$;
+		CREATE VIEW mine AS SELECT current_setting('shop.tenant', true) IS NULL AS nobody`)
+	main := connect(t, shared.Plan.DatabaseURL())
+	alter := "ALTER DATABASE " + main.column(`SELECT quote_ident(current_database())`)[0]
+	t.Cleanup(func() {
+		for _, name := range []string{"shop.tenant", "pg_trgm.similarity_threshold", "work_mem", "lock_timeout"} {
+			main.must(alter + " RESET " + name)
+		}
+	})
+	try := func(url string) (said []string) {
+		s := connect(t, url)
+		defer s.close()
+		const query = `SELECT current_setting('shop.tenant', true) IS NULL, tenant(), current_setting(lower('SHOP.tenant'), true), nobody,
+			show_limit(), current_setting('work_mem'), current_setting('lock_timeout') FROM mine`
+		for _, statement := range []string{
+			query, `SHOW shop.tenant`, `SELECT current_setting('shop.tenant')`, `SET shop.tenant = 'b'`, query,
+			`BEGIN`, `SET work_mem = '2MB'`, `RESET work_mem`, query, `RESET ALL`, `SELECT nullif(tenant(), ''), current_setting('lock_timeout')`, `COMMIT`,
+			`SELECT nullif(tenant(), ''), show_limit()`,
+		} {
+			said = append(said, statement+s.outcome(statement))
+		}
+		return said
+	}
+	wanted := map[string][]string{}
+	for _, change := range []string{`RESET work_mem`, `SET shop.tenant = 'a'`, `SET pg_trgm.similarity_threshold = 0.9`, `SET work_mem = '9MB'`, `SET lock_timeout = '1h'`} {
+		main.must(alter + " " + change)
+		wanted[shared.Fork(t, "main").DatabaseURL()] = try(shared.Plan.DatabaseURL())
+	}
+	// Open transactions take the older backends, so the rest run on new ones, which have all of that from the database.
+	for url := range wanted {
+		for range 3 {
+			connect(t, url).must(`BEGIN; INSERT INTO t VALUES (1)`)
+		}
+	}
+	for url, want := range wanted {
+		require.Equal(t, want, try(url))
+	}
+}
+
 func TestALaterLabelIsNoValueInAnEarlierFork(t *testing.T) {
 	prepare(t, `CREATE TYPE size AS ENUM ('small'); CREATE TABLE boxes (id int PRIMARY KEY, size size, note text); INSERT INTO boxes VALUES (1, 'small', 'huge')`)
 	try := func(s *session) (said []string) {

@@ -20,7 +20,7 @@ const (
 // Open returns the driver that location names. It contacts no server.
 //
 //	/path or file:///path                     a directory
-//	s3://[KEY:SECRET@]BUCKET[?endpoint=URL&region=R]
+//	s3://[KEY:SECRET@]BUCKET[?endpoint=URL&region=R&kms-context=KEY=VALUE]
 //	standin+file://SECRET@HOST:PORT,...       replicated file stand-ins
 //	standin+s3://SECRET@HOST:PORT,...         replicated S3 stand-ins
 //
@@ -65,13 +65,32 @@ func parseS3(location string) (S3Config, error) {
 	}
 	query := u.Query()
 	for name := range query {
-		if name != "endpoint" && name != "region" {
-			return S3Config{}, branch.ErrInvalid.Withf("an S3 URL takes endpoint and region, not %q", name)
+		if name != "endpoint" && name != "region" && name != "kms-context" {
+			return S3Config{}, branch.ErrInvalid.Withf("an S3 URL takes endpoint, region and kms-context, not %q", name)
 		}
 	}
+	kmsContext, err := parseContext(query["kms-context"])
 	secret, _ := u.User.Password()
 	return S3Config{
 		Bucket: u.Host, Endpoint: query.Get("endpoint"), Region: query.Get("region"),
-		AccessKey: u.User.Username(), Secret: secret,
-	}, nil
+		AccessKey: u.User.Username(), Secret: secret, KMSContext: kmsContext,
+	}, err
+}
+
+// parseContext reads pairs, or the one word none.
+func parseContext(pairs []string) (map[string]string, error) {
+	if pairs == nil {
+		return nil, nil
+	}
+	parsed := map[string]string{}
+	for _, pair := range pairs {
+		key, value, isPair := strings.Cut(pair, "=")
+		switch {
+		case isPair && key != "":
+			parsed[key] = value
+		case pair != "none" || len(pairs) > 1:
+			return nil, branch.ErrInvalid.Withf("kms-context is none, or KEY=VALUE once for each pair, not %q", pair)
+		}
+	}
+	return parsed, nil
 }

@@ -38,6 +38,8 @@ const maxDeleteBatch = 1000
 type S3Config struct {
 	Bucket, Endpoint, Region string
 	AccessKey, Secret        string
+	// KMSContext is the encryption context of its objects that are under KMS keys. It is nil if nobody has said, and empty if they have none.
+	KMSContext map[string]string
 }
 
 // s3Bucket keeps each blob in an object of its own.
@@ -45,6 +47,8 @@ type s3Bucket struct {
 	client   *s3.Client
 	name     *string
 	maxWhole int64 // the largest object that Replace sends in one request
+
+	kmsContext map[string]string // as in S3Config
 
 	heedsPut, heedsDelete atomic.Bool // known to refuse a call whose condition fails
 }
@@ -63,7 +67,9 @@ func OpenS3(ctx context.Context, c S3Config) (blob.Driver, error) {
 		return nil, fmt.Errorf("loading the AWS settings: %w", err)
 	}
 	settings.Region = cmp.Or(settings.Region, "us-east-1")
-	return newS3Bucket(settings, c.Bucket), nil
+	bucket := newS3Bucket(settings, c.Bucket)
+	bucket.kmsContext = c.KMSContext
+	return bucket, nil
 }
 
 func tuneTransport(t *http.Transport) {

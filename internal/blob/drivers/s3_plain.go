@@ -157,7 +157,13 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	}
 	headers := withHeaders(described)
 	var checksum types.ChecksumAlgorithm
-	if described[blob.LockMode] != "" || described[blob.LegalHold] != "" { // S3 locks nothing that came without one
+	if old != "" {
+		checksum, err = b.checksumOf(ctx, item.Path)
+		if err != nil {
+			return "", err
+		}
+	}
+	if checksum == "" && (described[blob.LockMode] != "" || described[blob.LegalHold] != "") { // S3 locks nothing that came without one
 		checksum = types.ChecksumAlgorithmCrc32
 	}
 	if item.Size <= b.maxWhole {
@@ -204,7 +210,10 @@ func (b *s3Bucket) uploadParts(ctx context.Context, item blob.Item, upload *stri
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, types.CompletedPart{ETag: out.ETag, PartNumber: &number, ChecksumCRC32: out.ChecksumCRC32})
+		parts = append(parts, types.CompletedPart{
+			ETag: out.ETag, PartNumber: &number, ChecksumCRC32: out.ChecksumCRC32, ChecksumCRC32C: out.ChecksumCRC32C, ChecksumCRC64NVME: out.ChecksumCRC64NVME,
+			ChecksumSHA1: out.ChecksumSHA1, ChecksumSHA256: out.ChecksumSHA256, ChecksumSHA512: out.ChecksumSHA512,
+		})
 	}
 	return parts, nil
 }

@@ -3,8 +3,13 @@ package drivers
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +19,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
 )
 
 // A put starts an object afresh, with the bucket's defaults. So whatever protected
@@ -31,12 +37,79 @@ func (b *s3Bucket) headersFor(ctx context.Context, item blob.Item, replaces bool
 		delete(headers, blob.LockMode) // S3 refuses a retention that has ended
 		delete(headers, blob.LockUntil)
 	}
-	if !replaces {
-		return headers, nil
+	if err := b.addContext(headers); err != nil || !replaces {
+		return headers, err
+	}
+	if err := b.checkAnnotations(ctx, item.Path); err != nil {
+		return nil, err
 	}
 	grants, err := b.grants(ctx, item.Path)
 	maps.Copy(headers, grants)
 	return headers, err
+}
+
+// addContext gives a put under a KMS key its encryption context. S3 tells no client which one an object
+// has, so only the bucket's URL can say, and without that nothing is written in an original's place or as its copy.
+func (b *s3Bucket) addContext(headers map[string]string) error {
+	switch {
+	case !strings.HasPrefix(headers[blob.EncryptionHeader], "aws:kms"):
+	case b.kmsContext == nil:
+		return branch.ErrInvalid.Withf("it is encrypted with a KMS key, and S3 does not tell its encryption context, which writing it would drop; " +
+			"add kms-context=none to the bucket's URL, or kms-context=KEY=VALUE for each pair")
+	case len(b.kmsContext) > 0:
+		pairs, _ := json.Marshal(b.kmsContext)
+		headers[blob.EncryptionHeader+"-context"] = base64.StdEncoding.EncodeToString(pairs)
+	}
+	return nil
+}
+
+// checkAnnotations refuses an object that has annotations. They could be put back only after a put had dropped them.
+func (b *s3Bucket) checkAnnotations(ctx context.Context, key string) error {
+	// A server that knows of none may send the object instead.
+	out, err := b.client.ListObjectAnnotations(ctx, &s3.ListObjectAnnotationsInput{Bucket: b.name, Key: &key}, withHeaders(map[string]string{"range": "bytes=0-0"}))
+	response, answered := errors.AsType[*smithyhttp.ResponseError](err)
+	switch {
+	case answered && slices.Contains(unannotated, response.HTTPStatusCode()), isCode(err, "InvalidRequest", "InvalidArgument"):
+	case err != nil:
+		return fmt.Errorf("listing the annotations of %q, which replacing it would drop: %w", key, err)
+	case len(out.Annotations) > 0:
+		return branch.ErrInvalid.Withf("it has annotations, which replacing it would drop; delete them first")
+	}
+	return nil
+}
+
+// unannotated are the answers of a server that has no such thing as annotations.
+var unannotated = []int{
+	http.StatusOK, http.StatusPartialContent, http.StatusRequestedRangeNotSatisfiable, http.StatusMethodNotAllowed, http.StatusNotImplemented,
+}
+
+// checksumOf returns the kind of checksum that an object was put with, if any. It refuses an object that has what no put can repeat.
+func (b *s3Bucket) checksumOf(ctx context.Context, key string) (types.ChecksumAlgorithm, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key, ChecksumMode: types.ChecksumModeEnabled})
+	switch {
+	case isCode(err, "NotFound"):
+		return "", blob.Changed(key)
+	case err != nil:
+		return "", err
+	case aws.ToInt32(out.MissingMeta) > 0:
+		return "", branch.ErrInvalid.Withf("it has metadata that is no legal HTTP header, which replacing it would drop")
+	}
+	for _, kind := range types.ChecksumAlgorithm("").Values() {
+		switch {
+		case rawResponse(out).Header.Get("x-amz-checksum-"+string(kind)) == "":
+		case slices.Contains(computable, kind):
+			return kind, nil
+		default:
+			return "", branch.ErrInvalid.Withf("it has a checksum of kind %s, which Tine cannot compute, and which replacing it would drop", kind)
+		}
+	}
+	return "", nil
+}
+
+// computable are the checksums that the SDK makes.
+var computable = []types.ChecksumAlgorithm{
+	types.ChecksumAlgorithmCrc32, types.ChecksumAlgorithmCrc32c, types.ChecksumAlgorithmCrc64nvme,
+	types.ChecksumAlgorithmSha1, types.ChecksumAlgorithmSha256, types.ChecksumAlgorithmSha512,
 }
 
 // grants returns an object's ACL as headers, or none if only its owner has rights.
@@ -95,6 +168,10 @@ func (b *s3Bucket) EncryptingAs(meta map[string]string) blob.Driver {
 }
 
 func (b encryptedBucket) Put(ctx context.Context, id blob.ID, stored []byte) error {
-	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)}, withHeaders(b.headers))
+	headers := maps.Clone(b.headers)
+	if err := b.addContext(headers); err != nil {
+		return err
+	}
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: objectKey(id), Body: bytes.NewReader(stored)}, withHeaders(headers))
 	return err
 }

@@ -2,6 +2,8 @@ package attach
 
 import (
 	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"maps"
@@ -23,11 +25,14 @@ import (
 	"github.com/tinedb/tine/internal/objects/bucket"
 )
 
+const contextHeader = "X-Amz-Server-Side-Encryption-Context" // which S3 never sends back
+
 // fakeBucket keeps the headers with which each object was put, as S3 keeps its settings.
 type fakeBucket struct {
 	sync.Mutex
 	objects   map[string]fakeObject
 	throttles func() bool
+	options   string // of its URL
 }
 
 type fakeObject struct {
@@ -68,6 +73,8 @@ func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuse(http.StatusNotFound, "NoSuchKey")
 	case r.Method == http.MethodDelete:
 		delete(b.objects, key)
+	case query.Has("annotation") && object.header.Get("Annotated") != "":
+		fmt.Fprint(w, "<ListObjectAnnotationsOutput><Annotations><AnnotationEntry><AnnotationName>a</AnnotationName></AnnotationEntry></Annotations></ListObjectAnnotationsOutput>")
 	case query.Has("acl"):
 		const grant = "<Grant><Grantee>%s</Grantee><Permission>%s</Permission></Grant>"
 		fmt.Fprintf(w, "<AccessControlPolicy><Owner><ID>me</ID></Owner><AccessControlList>"+grant, "<ID>me</ID>", "FULL_CONTROL")
@@ -77,6 +84,7 @@ func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, "</AccessControlList></AccessControlPolicy>")
 	default:
 		maps.Copy(w.Header(), object.header)
+		w.Header().Del(contextHeader)
 		w.Header().Set("ETag", object.etag())
 		w.Header().Set("Content-Type", bucket.DefaultContentType)
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(object.text))
@@ -87,7 +95,7 @@ func attachedBucket(t *testing.T, outer *fakeBucket) *mirror {
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	server := httptest.NewServer(outer)
 	t.Cleanup(server.Close)
-	driver, err := drivers.OpenS3(t.Context(), drivers.S3Config{Bucket: "real", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"})
+	driver, err := drivers.Open(t.Context(), "s3://test:test@real?region=us-east-1&endpoint="+server.URL+outer.options)
 	require.NoError(t, err)
 	m := newMirror(indextest.Start(t, 1, index.Config{Shards: 1}).Index(0), index.Objects, blob.NewStore(driver))
 	require.NoError(t, m.adoptAll(t.Context()))
@@ -108,12 +116,13 @@ func TestThrottledBucketIsAttachedInOneGo(t *testing.T) {
 
 func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
 	encrypted := http.Header{"X-Amz-Server-Side-Encryption": {"aws:kms"}, "X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id": {"payroll"}}
+	encrypted.Set(contextHeader, base64.StdEncoding.EncodeToString([]byte(`{"team":"hr"}`)))
 	protected := http.Header{
 		"X-Amz-Object-Lock-Mode": {"COMPLIANCE"}, "X-Amz-Object-Lock-Retain-Until-Date": {"2200-01-01T00:00:00Z"},
 		"X-Amz-Object-Lock-Legal-Hold": {"ON"}, "X-Amz-Grant-Read": {`uri="everyone"`},
 	}
 	maps.Copy(protected, encrypted)
-	outer := &fakeBucket{objects: map[string]fakeObject{"secret": {"old", protected}, "relabeled": {"old", http.Header{}}}}
+	outer := &fakeBucket{objects: map[string]fakeObject{"secret": {"old", protected}, "relabeled": {"old", http.Header{}}}, options: "&kms-context=team=hr"}
 	m, ctx := attachedBucket(t, outer), t.Context()
 	outer.Lock()
 	outer.objects["relabeled"].header.Set("X-Amz-Meta-Set", "outside")
@@ -141,4 +150,39 @@ func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
 			require.Equal(t, want[name], outer.objects[key].header[name], "%s of %s", name, key)
 		}
 	}
+}
+
+func TestWriteBackLeavesAnObjectWhoseSettingsItCannotKeep(t *testing.T) {
+	outer := &fakeBucket{objects: map[string]fakeObject{
+		"encryption context": {"old", http.Header{"X-Amz-Server-Side-Encryption": {"aws:kms"}}},
+		"annotations":        {"old", http.Header{"Annotated": {"yes"}}},
+		"no legal HTTP":      {"old", http.Header{"X-Amz-Missing-Meta": {"1"}}},
+		"XXHASH64":           {"old", http.Header{"X-Amz-Checksum-Xxhash64": {"AAAAAAAAAAA="}}},
+		"summed":             {"old", http.Header{"X-Amz-Checksum-Sha256": {sumOf("old")}}},
+	}}
+	keys := slices.Collect(maps.Keys(outer.objects))
+	m, ctx := attachedBucket(t, outer), t.Context()
+	objects := bucket.New(m.index, m.blobs)
+	for _, key := range keys {
+		entry, err := objects.Store(ctx, mainView, strings.NewReader("new"))
+		require.NoError(t, err)
+		require.NoError(t, objects.Put(ctx, mainView, key, entry, nil))
+	}
+	require.NoError(t, m.follow(ctx))
+	status, err := m.status(ctx)
+	require.NoError(t, err)
+	require.Len(t, status.Paths, 4)
+
+	outer.Lock()
+	defer outer.Unlock()
+	for _, problem := range status.Paths {
+		require.Regexp(t, "it (has|is) .*"+problem.Path, problem.Reason)
+		require.Equal(t, "old", outer.objects[problem.Path].text)
+	}
+	require.Equal(t, sumOf("new"), outer.objects["summed"].header.Get("X-Amz-Checksum-Sha256"))
+}
+
+func sumOf(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return base64.StdEncoding.EncodeToString(sum[:])
 }

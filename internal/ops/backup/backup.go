@@ -9,6 +9,7 @@ package backup
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/codec"
@@ -16,6 +17,12 @@ import (
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/rows/hosts/router"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
+)
+
+// SQL goes on during a freeze, so its commits are excused from having the manifest as their witness.
+const (
+	excuseFor     = time.Minute
+	excuseTimeout = 500 * time.Millisecond
 )
 
 type cursor struct {
@@ -32,16 +39,21 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, r a
 	var markers map[branch.HostID]branch.RowCut
 	switch groups := host.GroupIDs()[1:]; r.Step {
 	case api.BackupFreeze:
+		if err := servers.Excuse(ctx, excuseFor, true); err != nil {
+			return reply, err
+		}
 		if err = host.StepFreeze(ctx, r.ID, consensus.Freeze); err == nil {
 			markers, err = servers.Mark(ctx)
 			reply.Data = frame{Head: &head{format, r.ID, groups, markers[branch.MainHost]}, Hosts: markers}.encode()
 		}
 	case api.BackupRenew:
 		err = host.StepFreeze(ctx, r.ID, consensus.Renew)
+		excuse(ctx, servers, excuseFor)
 	case api.BackupThaw:
 		if markers, err = servers.Mark(ctx); err == nil {
 			err = host.StepFreeze(ctx, r.ID, consensus.Thaw)
 			reply.Data = frame{Thawed: new(markers[branch.MainHost]), Hosts: markers}.encode()
+			excuse(ctx, servers, 0)
 		}
 	case api.BackupRead:
 		return read(ctx, host, groups, r)
@@ -51,6 +63,14 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, r a
 		err = branch.ErrInvalid.Withf("a backup's step is freeze, renew, thaw, read or end, not %q", r.Step)
 	}
 	return reply, err
+}
+
+// excuse does its best, since the stores' own backup may have paused a server. If it fails, commits wait
+// for the thaw, or a promotion is refused for longer than it need be.
+func excuse(ctx context.Context, servers *router.Router, while time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, excuseTimeout)
+	defer cancel()
+	_ = servers.Excuse(ctx, while, false)
 }
 
 func read(ctx context.Context, host *consensus.Host, groups []consensus.GroupID, r api.BackupRequest) (reply api.BackupReply, err error) {

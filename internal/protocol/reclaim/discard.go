@@ -6,12 +6,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/share"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 )
@@ -29,38 +29,12 @@ func (r *Reclaimer) Discard(ctx context.Context, request *manifest.Request, name
 	// Wait for every discard so far on these servers: another call may have taken one of the names.
 	for _, host := range append([]branch.HostID{branch.MainHost}, outcome.Hosts...) {
 		if err == nil {
-			wait, _ := r.fencing.LoadOrStore(host, &sharedWait{})
-			err = wait.(*sharedWait).share(ctx, func(ctx context.Context) error { return r.awaitFences(ctx, host) })
+			wait, _ := r.fencing.LoadOrStore(host, &share.Round{})
+			err = wait.(*share.Round).Do(ctx, func(ctx context.Context) error { return r.awaitFences(ctx, host) })
+			if err != nil {
+				return branch.ErrUnavailable.Withf("the branches are discarded, but not every store has heard yet: %v", err)
+			}
 		}
-	}
-	return err
-}
-
-// sharedWait lets many callers rely on one wait, so that a burst of discards costs
-// time in proportion to its size. A wait serves all who came before it began.
-type sharedWait struct {
-	init  sync.Once
-	turn  chan struct{}
-	begun atomic.Uint64
-	ended uint64 // the last wait that succeeded; guarded by turn
-}
-
-func (w *sharedWait) share(ctx context.Context, wait func(context.Context) error) error {
-	w.init.Do(func() { w.turn = make(chan struct{}, 1) })
-	before := w.begun.Load()
-	select {
-	case w.turn <- struct{}{}:
-		defer func() { <-w.turn }()
-	case <-ctx.Done():
-		return branch.ErrUnavailable.Withf("the branches are discarded, but not every store has heard yet: %v", context.Cause(ctx))
-	}
-	if w.ended > before {
-		return nil
-	}
-	number := w.begun.Add(1)
-	err := wait(ctx)
-	if err == nil {
-		w.ended = number
 	}
 	return err
 }

@@ -44,7 +44,7 @@ type Reclaimer struct {
 	Blobs    map[index.Space]*blob.Store
 
 	nextHorizon *branch.Horizon
-	fencing     sync.Map // a *sharedWait for each server
+	fencing     sync.Map // a *share.Round for each server
 }
 
 // Run reclaims until ctx ends.

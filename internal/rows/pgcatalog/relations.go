@@ -43,6 +43,13 @@ func locks(t *rewrite.Translation, columns string) (string, error) {
 	return "SELECT " + columns + " FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation IS NULL OFFSET 0", nil
 }
 
+// settingsSQL shows the settings that a branch keeps elsewhere as SHOW does.
+const settingsSQL = `SELECT name, CASE WHEN name OPERATOR(pg_catalog.=) ANY ('{session_replication_role,transaction_isolation}')
+	THEN tine_run.current_setting(name) ELSE setting END AS setting, unit, category, short_desc, extra_desc, context, vartype,
+	CASE WHEN name OPERATOR(pg_catalog.=) 'session_replication_role' AND tine_run.recall('tine_session.replication_role') OPERATOR(pg_catalog.<>) ''
+	THEN 'session' ELSE source END AS source, min_val, max_val, enumvals, boot_val, reset_val, sourcefile, sourceline, pending_restart
+	FROM pg_catalog.pg_settings`
+
 // systemViews returns the definitions of the views that must read the copies.
 // It leaves out those that need rights which only the view's owner has.
 func systemViews(ctx context.Context, conn *pgx.Conn) (map[schema.Name]string, error) {
@@ -79,6 +86,9 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 		if role := roleColumns[name.Name]; role.Name != "" {
 			t.NeedContext()
 			return render("roles", map[string]any{"Relation": name.SQL(), "Columns": columns, "Role": role}), nil
+		}
+		if name.Name == "pg_settings" {
+			return settingsSQL, nil
 		}
 		if filter := filters[name.Name]; filter != "" {
 			return fmt.Sprintf("SELECT %s FROM %s WHERE %s OFFSET 0", columns, name.SQL(), filter), nil

@@ -8,6 +8,7 @@ package setting
 import (
 	_ "embed"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -43,6 +44,20 @@ func parse(list string) map[string]Rule {
 		}
 	}
 	return rules
+}
+
+// unkept are set by the door or the client for each connection, or for each transaction, or name a place on one server.
+var unkept = strings.Fields(`application_name client_encoding standard_conforming_strings synchronous_commit plan_cache_mode enable_seqscan
+	transaction_deferrable transaction_isolation transaction_read_only default_tablespace`)
+
+// Inherited lists the built-in settings that a branch has as main had them at its cut.
+func Inherited() (names []string) {
+	for name, rule := range Rules {
+		if rule != Held && !slices.Contains(unkept, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // RuleOf refuses a setting that a branch may not change. A name with a dot is an

@@ -27,19 +27,25 @@ func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
 }
 
 func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, lineage ...branch.ID) (branch.RowCut, error) {
-	var cut branch.RowCut
-	var snapshot string
-	take := func(needsDefaults bool) error {
-		return durably(ctx, pool, func(conn *pgxpool.Conn) error {
-			return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2) WHERE NOT $3 OR tine.defaults_noted()`, lineage != nil, lineage, needsDefaults).Scan(&cut.Marker, &snapshot)
-		})
-	}
-	err := take(s.host == branch.MainHost && len(lineage) > 0 && lineage[0] == branch.Main)
-	if errors.Is(err, pgx.ErrNoRows) {
-		if err = s.noteDefaults(ctx); err == nil {
-			err = take(false)
+	if s.host == branch.MainHost && len(lineage) > 0 && lineage[0] == branch.Main {
+		cut, err := s.markIf(ctx, pool, "tine.defaults_noted()", lineage)
+		if !errors.Is(err, pgx.ErrNoRows) {
+			return cut, err
+		}
+		if err := s.noteDefaults(ctx); err != nil {
+			return cut, classify("taking a cut of the database", err)
 		}
 	}
+	return s.markIf(ctx, pool, "true", lineage)
+}
+
+// markIf leaves a marker if an SQL condition holds, and otherwise fails with pgx.ErrNoRows.
+func (s *Store) markIf(ctx context.Context, pool *pgxpool.Pool, condition string, lineage []branch.ID) (branch.RowCut, error) {
+	var cut branch.RowCut
+	var snapshot string
+	err := durably(ctx, pool, func(conn *pgxpool.Conn) error {
+		return conn.QueryRow(ctx, `SELECT * FROM tine.cut($1, $2) WHERE `+condition, lineage != nil, lineage).Scan(&cut.Marker, &snapshot)
+	})
 	if err != nil {
 		return cut, classify("taking a cut of the database", err)
 	}

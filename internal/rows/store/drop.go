@@ -13,7 +13,7 @@ import (
 // ids[i] also takes in the gaps[i] ids before it, which must have other homes,
 // so that fences join up although a server is home to only some branches.
 func (s *Store) Fence(ctx context.Context, ids []branch.ID, gaps ...branch.ID) error {
-	return classify("fencing branches", durably(ctx, s.decisions, func(conn *pgxpool.Conn) error {
+	return classify("fencing branches", s.witnessed(ctx, s.decisions, func(conn *pgxpool.Conn) error {
 		_, err := conn.Exec(ctx, `SELECT tine.fence($1, $2, $3)`, ids, gaps, max(s.Discards(), 1))
 		return err
 	}))
@@ -31,7 +31,7 @@ func (s *Store) Discards() int64 {
 // Hold refuses writes to every fork's rows, or allows them again. A transaction
 // that has written already can still commit; see Writing.
 func (s *Store) Hold(ctx context.Context, hold branch.Hold) error {
-	return classify("holding the forks' writes", durably(ctx, s.decisions, func(conn *pgxpool.Conn) error {
+	return classify("holding the forks' writes", s.witnessed(ctx, s.decisions, func(conn *pgxpool.Conn) error {
 		_, err := conn.Exec(ctx, `SELECT tine.hold($1)`, int64(hold))
 		return err
 	}))

@@ -26,11 +26,18 @@ func (s *Store) prepareConnection(ctx context.Context, conn *pgx.Conn) error {
 	if err := s.checkMemory(ctx, conn); err != nil {
 		return err
 	}
-	_, err := conn.Exec(ctx, script("connection"))
-	if err == nil {
-		conn.PgConn().CustomData()[databaseOID], err = one[uint32](ctx, conn, `SELECT oid FROM pg_database WHERE datname = current_database()`)
+	if _, err := conn.Exec(ctx, script("connection")); err != nil {
+		return err
 	}
-	return err
+	var database, timeline uint32
+	err := conn.QueryRow(ctx, `SELECT oid, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8
+		FROM pg_database WHERE datname = current_database()`).Scan(&database, &timeline)
+	if err != nil {
+		return err
+	}
+	conn.PgConn().CustomData()[databaseOID] = database
+	s.witness.timeline.Store(timeline)
+	return nil
 }
 
 // prepareReader prepares a connection that takes cuts, or reads through them.
@@ -78,7 +85,7 @@ func (s *Store) checkMemory(ctx context.Context, db querier) error {
 	}
 	remembers, err := remembers(ctx, db, cut)
 	if err == nil && !remembers {
-		return branch.ErrUnavailable.Withf("the database lacks cut marker %d, so it has been restored, rolled back or replaced, and branches would read wrong rows; "+
+		return branch.ErrUnavailable.Withf("the database lacks cut marker %d, so it has been restored, rolled back or replaced, or a standby that was behind has been promoted, and branches would read wrong rows; "+
 			"bring back the server that has every commit, or give the branches up with 'tine abandon'", cut.Marker)
 	}
 	return err

@@ -65,7 +65,7 @@ func (s *Store) OwnSequences(ctx context.Context, plan *branch.Merge) ([]uint32,
 
 // Bequeath keeps for heir the sequences that this server keeps for some of its descendants.
 func (s *Store) Bequeath(ctx context.Context, owners []branch.ID, heir branch.ID) error {
-	return classify("merging rows", durably(ctx, s.merges, func(conn *pgxpool.Conn) error {
+	return classify("merging rows", s.witnessed(ctx, s.merges, func(conn *pgxpool.Conn) error {
 		_, err := conn.Exec(ctx, script("bequeath"), owners, heir)
 		return err
 	}))

@@ -67,7 +67,7 @@ func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, 
 		return branch.Staging{}, classify("merging rows", err)
 	}
 	for err = errAgain; errors.Is(err, errAgain); {
-		err = durably(ctx, s.merges, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
+		err = s.witnessed(ctx, s.merges, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 	}
 	st.Carried = carried
 	return st.Staging, classify("merging rows", err)

@@ -33,6 +33,8 @@ type Config struct {
 	// Latest, if set, returns the latest cut or horizon that the manifest has
 	// recorded. The Store connects only to a database that has it.
 	Latest func() branch.RowCut
+	// Record, if set, has the manifest record a marker, for Latest to return on every node.
+	Record func(context.Context, branch.RowCut) error
 	// Discards, if set, counts the discards that this node knows of, in an order that all nodes agree on.
 	Discards func() int64
 	// Watches, if set, says whether this node looks after the server unasked. Without that, an idle Store soon has no connections.
@@ -47,8 +49,9 @@ type Store struct {
 	discards func() int64
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
-	admin, cuts, merges, decisions, reclaim, imports, exports *pgxpool.Pool
+	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses *pgxpool.Pool
 
+	witness   witness
 	follower  *primary.Follower
 	catalogs  *catalogs
 	readings  *otter.Cache[uint64, struct{}] // the markers of other servers whose readings this one is known to have
@@ -120,6 +123,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), rehearsal: defaultRehearsal, stop: stop, closed: ctx.Done()}
+	s.witness.record = config.Record
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
 	if config.Watches != nil {
 		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second
@@ -133,6 +137,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		{&s.admin, 8, nil},
 		{&s.cuts, 8, map[string]string{"lock_timeout": "1s"}},
 		{&s.decisions, 4, nil},
+		{&s.witnesses, 1, nil},
 		{&s.merges, 8, mergeSettings},
 		{&s.reclaim, 2, reclaimSettings},
 		{&s.imports, 4, mirrorSettings},
@@ -147,7 +152,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		if p.pool == &s.decisions {
 			config.BeforeConnect = neverCancel
 		}
-		if p.pool != &s.decisions && p.pool != &s.admin { // which must be able to end a prepared merge that is in the way
+		if p.pool != &s.decisions && p.pool != &s.witnesses && p.pool != &s.admin { // which must be able to end a prepared merge that is in the way
 			config.AfterConnect = s.prepareReader
 		}
 		if *p.pool, err = pgxpool.NewWithConfig(ctx, config); err != nil {
@@ -168,7 +173,7 @@ func (s *Store) Close() {
 	s.stop()
 	s.background.Wait()
 	s.planner.Close()
-	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports} {
+	for _, pool := range []*pgxpool.Pool{s.admin, s.cuts, s.merges, s.decisions, s.reclaim, s.imports, s.exports, s.witnesses} {
 		pool.Close()
 	}
 }

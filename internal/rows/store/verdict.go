@@ -29,14 +29,17 @@ func (s *Store) Abort(ctx context.Context, id branch.MergeID) error {
 
 func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) error {
 	for {
-		err := durably(ctx, s.decisions, func(conn *pgxpool.Conn) error {
+		err := s.witnessed(ctx, s.decisions, func(conn *pgxpool.Conn) error {
 			_, err := conn.Exec(ctx, verb+" PREPARED "+transactionName(conn, id))
 			return err
 		})
 		switch sqlState(err) {
 		case "42704": // Resolved already, though perhaps unreplicated. A later commit carries it along.
-			_, err = s.mark(ctx, s.decisions)
-			return err
+			on := s.Timeline()
+			if _, err := s.mark(ctx, s.decisions); err != nil {
+				return err
+			}
+			return s.Witness(ctx, on)
 		case "55000": // Another node is resolving it.
 			time.Sleep(5 * time.Millisecond)
 		default:

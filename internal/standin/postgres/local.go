@@ -170,6 +170,7 @@ func (l *local) start(ctx context.Context, own dataCopy) error {
 	config.Settings = map[string]string{"wal_keep_size": "1GB"}
 	maps.Copy(config.Settings, l.config.Settings)
 	maps.Copy(config.Settings, map[string]string{
+		"tine.failover":                "lossless", // an election picks a server with every acknowledged commit
 		"unix_socket_directories":      l.sockets,
 		"primary_conninfo":             fmt.Sprintf("host=%s-relay port=5432 user=%s application_name=%s", l.sockets, Superuser, own.ID),
 		"restart_after_crash":          "off",

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,8 +34,9 @@ const signalTimeout = 10 * time.Second
 type Backend struct {
 	*wire.Conn
 	PID       uint32
-	Slot      string // the number in the names of its temporary tables' files
-	Isolation string // the server's default level
+	Slot      string   // the number in the names of its temporary tables' files
+	Isolation string   // the server's default level
+	Inherited []string // the custom settings that the database gave it
 
 	Statements
 	Status     map[string]string // the parameters that the server reports
@@ -84,7 +86,7 @@ func hijack(ctx context.Context, conn *pgconn.PgConn, keeper *Keeper) (*Backend,
 	row := started.Rows[0]
 	return &Backend{
 		Conn: wire.NewConn(raw.Conn), PID: raw.PID, Status: maps.Clone(raw.ParameterStatuses), keeper: keeper,
-		started: string(row[0]), Isolation: string(row[1]), Slot: string(row[2]),
+		started: string(row[0]), Isolation: string(row[1]), Slot: string(row[2]), Inherited: strings.Fields(string(row[3])),
 		Statements: Statements{prefix: "tine_" + rand.Text()[:8] + "_", named: map[Key]*Prepared{}},
 	}, nil
 }

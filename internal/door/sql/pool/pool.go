@@ -9,6 +9,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,9 @@ type Holder interface {
 
 // Pool lends the backends of one role on one server. See admission.go for who gets them.
 type Pool struct {
+	// Baseline, if set before the first lease, gives settings for each new backend.
+	Baseline func() map[string]string
+
 	config   *pgconn.Config
 	keeper   *Keeper
 	size     int
@@ -148,7 +152,7 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 		case b != nil:
 			return b, nil
 		case mayDial:
-			return dial(ctx, p.config, p.keeper)
+			return dial(ctx, p.login(), p.keeper)
 		case patience == nil:
 			patience = time.After(dialPatience)
 		}
@@ -265,4 +269,13 @@ func (p *Pool) Close() {
 	p.closed = true
 	p.mu.Unlock()
 	p.trim(func(*Backend) bool { return true })
+}
+
+func (p *Pool) login() *pgconn.Config {
+	if p.Baseline == nil {
+		return p.config
+	}
+	config := p.config.Copy()
+	maps.Copy(config.RuntimeParams, p.Baseline())
+	return config
 }

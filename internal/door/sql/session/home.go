@@ -66,6 +66,7 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	login := h.rewriter.ConnConfig()
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
 	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)
+	h.pool.Baseline = h.rewriter.Baseline
 	return h
 }
 

@@ -78,6 +78,7 @@ func startupSettings(parameters map[string]string, branch *rewrite.Branch) (*set
 	}
 	if branch != nil {
 		err = limitSettings(values)
+		delete(values, rewrite.UnsetSettings)
 		branch.AddDefaults(values)
 	}
 	return newSettings(values), err

@@ -70,6 +70,9 @@ func (s *state) note(c *call) {
 	if st.Has(sqltext.SetsLocal) || s.unsettled && st.Kind.Controls() {
 		s.unsettled, s.scopeStale = true, true
 	}
+	if st.Has(sqltext.SetsSession) {
+		s.followReset(st.Text)
+	}
 	for _, name := range st.Settings {
 		if !slices.Contains(s.custom, name) {
 			s.custom = append(s.custom, name)
@@ -109,6 +112,7 @@ func (s *state) refreshScope() {
 // adopt gives a backend from the pool this session's settings and locks, and nobody else's state.
 func (s *state) adopt() {
 	p, b := s.pipe, s.pipe.backend
+	s.disown(b.Inherited)
 	soiled := b.SoiledBy != nil && b.SoiledBy != p
 	if soiled || b.Settings != s.settings.encoded {
 		p.adopting = true
@@ -125,6 +129,7 @@ func (s *state) adopt() {
 }
 
 func (s *state) applySettings() {
+	s.unset(s.startup.values[rewrite.UnsetSettings])
 	if s.settings.encoded != "" {
 		s.pipe.own(applySettingsSQL, s.settings.encoded)
 	}

@@ -132,6 +132,21 @@ func (t *transaction) beforeCommit() {
 	fault.Point("sql.commit")
 }
 
+// afterCommit follows the message that commits, and keeps its answer from the client until the commit has its witness.
+func (t *transaction) afterCommit() {
+	p := t.pipe
+	if !t.wrote || p.failed() {
+		return
+	}
+	on := p.home.Store.Timeline()
+	p.expect(reply{then: func() {
+		if err := p.home.Store.Witness(p.home.ctx, on); err != nil {
+			p.client.Retract(p.answered)
+			p.end(sqlstate.Hinted(sqlstate.Errorf(sqlstate.OutcomeUnknown, "%v", err), errUnreplicated.Hint))
+		}
+	}})
+}
+
 // after follows a call's Execute.
 func (t *transaction) after(c *call) {
 	p, s, st := t.pipe, t.state, c.statement
@@ -144,6 +159,9 @@ func (t *transaction) after(c *call) {
 		p.stirred.Store(true)
 	}
 	s.listens.follow(st)
+	if st.Kind == sqltext.Commit {
+		t.afterCommit()
+	}
 	t.advance(c)
 	if st.Kind == sqltext.Copy || st.Kind.Controls() && p.implicit || st.Kind == sqltext.Commit && !c.last {
 		p.drain()
@@ -201,13 +219,17 @@ func (t *transaction) queueSync() {
 	if p.synced || p.ended() {
 		return
 	}
-	if p.implicit || p.status == idle {
+	commits := p.implicit || p.status == idle
+	if commits {
 		t.beforeCommit()
 	}
 	if p.implicit {
 		p.own("COMMIT")
 	}
 	p.queueSync()
+	if commits {
+		t.afterCommit()
+	}
 }
 
 // sync runs the batch to its end, reports how that went, and leaves the session serving.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
@@ -62,6 +63,18 @@ func (r *Router) Hold(ctx context.Context, hold branch.Hold) error {
 func (r *Router) Writing(ctx context.Context) ([]branch.ID, error) {
 	ids, err := everywhere(ctx, r, (*rowstore.Store).Writing)
 	return slices.Concat(slices.Collect(maps.Values(ids))...), err
+}
+
+// Excuse is rows.Store.Excuse on every server. With record, no standby that has missed it can be promoted unnoticed.
+func (r *Router) Excuse(ctx context.Context, while time.Duration, record bool) error {
+	_, err := everywhere(ctx, r, func(s *rowstore.Store, ctx context.Context) (bool, error) {
+		excused, err := s.Excuse(ctx, while)
+		if err == nil && excused && record {
+			err = s.Record(ctx)
+		}
+		return excused, err
+	})
+	return err
 }
 
 // Mark leaves a marker on every server.

@@ -85,7 +85,9 @@ func (r *Rewriter) Open(ctx context.Context, view *branch.View) (*Branch, error)
 	if err != nil {
 		return nil, err
 	}
-	r.baselineOr(defaults)
+	if err := r.settleBaseline(ctx); err != nil {
+		return nil, err
+	}
 	b := &Branch{rewriter: r, view: view, defaults: defaults, lineage: views.LineageOf(view), shortcuts: r.runtime.Shortcuts(view)}
 	return b, b.adopt(ctx, "")
 }

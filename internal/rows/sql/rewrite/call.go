@@ -65,6 +65,8 @@ func (t *Translation) call(n *pg.Node) {
 			f.Funcname, f.Args = nameNodes("tine_run", "isolation"), nil
 		} else if strings.EqualFold(setting, ReplicationRole) {
 			f.Funcname, f.Args = nameNodes("tine_run", "replication_role"), nil
+		} else if setting == "" || isCustom(setting) {
+			f.Funcname = nameNodes("tine_run", "current_setting")
 		}
 	case enumFunctions[name.Name] != "" && len(own) == 0:
 		t.callEnum(f, name.Name)

@@ -1,30 +1,58 @@
 package rewrite
 
 import (
+	"context"
 	"maps"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
 // A branch has the default settings of its cut, whatever main has set since, while a backend would take those of
-// the moment at which it connects. So all backends log in with one baseline, the defaults of the first branch
-// to be opened, and a session sets those in which its own branch differs. Custom settings are always the session's.
+// the moment at which it connects. So all backends log in with one baseline, the defaults as they were when the first branch
+// was opened, and a session sets those in which its own branch differs. Custom settings are always the session's.
 
-// ConnConfig returns the settings with which to log in as the branch role, once Open has succeeded.
-func (r *Rewriter) ConnConfig() *pgconn.Config {
-	config := r.runtime.ConnConfig()
-	maps.Copy(config.RuntimeParams, r.baselineOr(nil))
-	return config
+// UnsetSettings lists the custom settings that backends have from the database, and a branch's cut has not.
+// UnsetSQL blanks such settings, and current_setting and SHOW then take them for missing.
+const (
+	UnsetSettings = "tine_session.unset"
+	UnsetSQL      = "SELECT tine_run.unset($1)"
+)
+
+func isCustom(setting string) bool { return strings.Contains(setting, ".") }
+
+// showCustom translates a SHOW of a custom setting.
+func (t *Translation) showCustom(n *pg.Node, name string) {
+	show := parse("SELECT tine_run.current_setting('')")
+	column := show.GetSelectStmt().TargetList[0].GetResTarget()
+	column.Name, column.Val.GetFuncCall().Args[0] = name, pg.MakeAConstStrNode(name, -1)
+	n.Node, t.result.Tag = show.Node, "SHOW"
 }
 
-// baselineOr returns the baseline, which it makes of these defaults if there is none yet.
-func (r *Rewriter) baselineOr(defaults map[string]string) map[string]string {
-	r.setBaseline.Do(func() {
-		r.baseline = maps.Clone(defaults)
-		maps.DeleteFunc(r.baseline, func(name, _ string) bool { return strings.Contains(name, ".") })
-	})
-	return r.baseline
+// ConnConfig returns the settings with which to log in as the branch role, given the Baseline.
+func (r *Rewriter) ConnConfig() *pgconn.Config { return r.runtime.ConnConfig() }
+
+// Baseline returns the settings that each backend must be given at login, once Open has succeeded.
+func (r *Rewriter) Baseline() map[string]string {
+	if baseline := r.baseline.Load(); baseline != nil {
+		return *baseline
+	}
+	return nil
+}
+
+// settleBaseline makes the baseline, if there is none yet.
+func (r *Rewriter) settleBaseline(ctx context.Context) error {
+	if r.baseline.Load() != nil {
+		return nil
+	}
+	baseline, err := r.store.KeptDefaults(ctx)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(baseline, func(name, _ string) bool { return isCustom(name) })
+	r.baseline.CompareAndSwap(nil, &baseline)
+	return nil
 }
 
 // KeepsDefaults reports whether the branch is out of reach of the server's configuration. One from a cut of release 0.2.0 is not.
@@ -33,7 +61,7 @@ func (b *Branch) KeepsDefaults() bool { return len(b.defaults) > 0 }
 // AddDefaults adds to a login's settings those that the branch has and its backends lack.
 func (b *Branch) AddDefaults(login map[string]string) {
 	b.mayReplicate = login[BranchReplicationRole] != ""
-	baseline := b.rewriter.baselineOr(b.defaults)
+	baseline := b.rewriter.Baseline()
 	for name, value := range b.defaults {
 		_, given := login[name]
 		if usual, pinned := baseline[name]; !given && (!pinned || usual != value) {

@@ -65,8 +65,7 @@ type Rewriter struct {
 	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
 	sizes      *otter.Cache[int64, int64]     // by the table's ID
 
-	setBaseline sync.Once
-	baseline    map[string]string // see defaults.go
+	baseline atomic.Pointer[map[string]string] // see defaults.go
 }
 
 type spaceKey struct{ generation, searchPath string }

@@ -27,7 +27,7 @@ func (t *Translation) passes(n *pg.Node) bool {
 		t.noteState()
 		return !t.namesIsolation(n) && !namesRole(n) && (t.inRoutine || !limited)
 	case *pg.Node_VariableShowStmt:
-		return !t.namesIsolation(n) && !namesRole(n)
+		return !t.namesIsolation(n) && !namesRole(n) && !isCustom(v.VariableShowStmt.Name)
 	case *pg.Node_DiscardStmt, *pg.Node_DeallocateStmt, *pg.Node_ClosePortalStmt:
 		return !t.inRoutine
 	}
@@ -81,6 +81,10 @@ func settingValues(s *pg.VariableSetStmt) []string {
 func (t *Translation) utility(n *pg.Node) bool {
 	switch v := n.Node.(type) {
 	case *pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt, *pg.Node_TransactionStmt:
+		if name := n.GetVariableShowStmt().GetName(); isCustom(name) {
+			t.showCustom(n, name)
+			break
+		}
 		if namesRole(n) {
 			t.passRole(n)
 			break

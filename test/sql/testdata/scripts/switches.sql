@@ -67,6 +67,7 @@ SELECT tgrelid::regclass::text, tgenabled FROM pg_trigger WHERE tgname = 'seen';
 SHOW session_replication_role;
 SET session_replication_role = 'REPLICA';
 SELECT current_setting('session_replication_role');
+SELECT setting, source, current_setting(name) FROM pg_settings WHERE name = 'session_replication_role';
 INSERT INTO posts VALUES (5, 5);
 INSERT INTO posts VALUES (6, 6) /* @b */;
 INSERT INTO posts VALUES (5, 5);

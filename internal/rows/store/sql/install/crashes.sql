@@ -34,17 +34,40 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.current_timeline() RETURNS text
 LANGUAGE sql RETURN left(pg_walfile_name(pg_current_wal_lsn()), 8);
 
+CREATE OR REPLACE FUNCTION tine.has_standbys() RETURNS bool
+LANGUAGE sql STABLE RETURN current_setting('synchronous_standby_names') <> '';
+
+-- Whoever runs the servers can promise that only a standby with every commit is ever promoted.
+CREATE OR REPLACE FUNCTION tine.failover_is_lossless() RETURNS bool
+LANGUAGE sql STABLE RETURN current_setting('tine.failover', true) IS NOT DISTINCT FROM 'lossless';
+
+-- Whether a node must have the manifest record a later marker before it acknowledges a commit. See witness.go.
+-- That goes on after the standbys have gone, since one that is promoted may not know that they have.
+CREATE OR REPLACE FUNCTION tine.needs_witness() RETURNS bool
+LANGUAGE sql STABLE RETURN NOT tine.failover_is_lossless() AND coalesce((SELECT witnessed_since FROM tine.timeline) <= now(), tine.has_standbys());
+
+CREATE OR REPLACE FUNCTION tine.excuse_commits(span interval) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE tine.timeline SET (synchronous, witnessed_since) = (false, now() + span)
+    WHERE NOT tine.failover_is_lossless() AND (witnessed_since IS NOT NULL OR tine.has_standbys());
+    RETURN FOUND;
+END $$;
+
 -- Takes the database as it now is to have every commit. An operator calls this, and reclaim keeps what it notes current.
+-- A promotion is trusted once every node must have learnt that commits need a witness.
 CREATE OR REPLACE FUNCTION tine.accept_recovery() RETURNS void
 LANGUAGE sql AS $$
+    UPDATE tine.timeline SET witnessed_since = pg_conf_load_time() WHERE witnessed_since IS NULL AND tine.has_standbys();
     UPDATE tine.timeline t SET (id, synchronous) = (now.id, now.synchronous)
-    FROM (SELECT tine.current_timeline(), current_setting('synchronous_standby_names') <> '') now (id, synchronous)
+    FROM (SELECT tine.current_timeline(), tine.has_standbys() AND (tine.failover_is_lossless() OR witnessed_since < now() - interval '1 second')
+          FROM tine.timeline) now (id, synchronous)
     WHERE (t.id, t.synchronous) <> (now.id, now.synchronous)
 $$;
 SELECT tine.accept_recovery() FROM tine.timeline WHERE id = '';
 
 -- A cut proves only the commits before it. Those after it are sure to have outlived a promotion
--- only if each waited for a standby, and the recovery was not told to stop early.
+-- only if each waited for a standby and had a witness, and the recovery was not told to stop early.
 CREATE OR REPLACE FUNCTION tine.check_recovery() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -59,7 +82,7 @@ BEGIN
     WHERE CASE WHEN cardinality(fields) = 3 THEN fields[1]::int8 >= ('x' || was.id)::bit(32)::int8 END;
     IF stopped_early OR NOT was.synchronous THEN
         RAISE 'the database %, so it may lack acknowledged commits; bring back the server that has them, or go on without them by running SELECT tine.accept_recovery() on it',
-            CASE WHEN stopped_early THEN 'has been recovered to an earlier point' ELSE 'has failed over with no synchronous standby' END
+            CASE WHEN stopped_early THEN 'has been recovered to an earlier point' ELSE 'has failed over with no synchronous standby, or during a backup' END
         USING ERRCODE = 'cannot_connect_now';
     END IF;
 END $$;

@@ -1,4 +1,4 @@
--- The settings that shape answers, as a new session of main's gets them. They are an object of kind 'default',
+-- The settings that a branch inherits, as a new session of main's gets them. They are an object of kind 'default',
 -- so that a fork keeps those of its cut. No trigger announces a change, so each cut of main looks for one.
 
 CREATE OR REPLACE FUNCTION tine.defaults_stamp() RETURNS text

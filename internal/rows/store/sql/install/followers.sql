@@ -77,7 +77,8 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.custom_settings() RETURNS text[]
 LANGUAGE sql STABLE RETURN ARRAY(
     SELECT name FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
-    WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND name ~ '\.' AND name !~ '^tine\.');
+    WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) AND name ~ '\.' AND name !~ '^tine\.');
 
 -- One sequence that a failover has left corrupt, as it can an unlogged one, must not stop a host.
 CREATE OR REPLACE FUNCTION tine.readable_state(sequence oid, OUT last_value int8, OUT is_called bool) RETURNS SETOF record

@@ -174,8 +174,8 @@ INSERT INTO tine.lives VALUES (0);
 -- Side tables whose live rows a crash has taken. See crashes.sql.
 CREATE TABLE tine.losses (id int8 PRIMARY KEY);
 
--- The write-ahead log's timeline, and whether commits on it waited for a standby. See tine.check_recovery.
-CREATE TABLE tine.timeline (id text NOT NULL, synchronous bool NOT NULL);
+-- The write-ahead log's timeline, whether a promotion from it can be trusted, and since when commits have needed a witness. See crashes.sql.
+CREATE TABLE tine.timeline (id text NOT NULL, synchronous bool NOT NULL, witnessed_since timestamptz);
 INSERT INTO tine.timeline VALUES ('', false);
 
 -- Where sequences stood at each cut of this server's, and at other servers' cuts that branches here read. See draws.sql.

@@ -1,4 +1,4 @@
-package reclaim
+package share
 
 import (
 	"context"
@@ -10,14 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAWaitServesOnlyThoseWhoCameBeforeIt(t *testing.T) {
+func TestARoundServesOnlyThoseWhoCameBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var (
-			shared  sharedWait
+			shared  Round
 			callers sync.WaitGroup
 		)
 		outcomes, results := make(chan error), make(chan error, 101)
-		call := func() { results <- shared.share(t.Context(), func(context.Context) error { return <-outcomes }) }
+		call := func() { results <- shared.Do(t.Context(), func(context.Context) error { return <-outcomes }) }
 		callers.Go(call)
 		synctest.Wait()
 		for range 100 {
