@@ -26,6 +26,7 @@ func (s *site) startStandby(name string) standby {
 	require.NoError(s.t, err)
 	config.Password = s.database.Password
 	config.Settings["primary_conninfo"] = s.database.URL()
+	config.Settings["wal_retrieve_retry_interval"] = "50ms"
 	s.server.Shutdown()
 	require.NoError(s.t, exec.Command("cp", "-a", s.database.Dir, config.Dir).Run())
 	require.NoError(s.t, exec.Command("touch", filepath.Join(config.Dir, "data", "standby.signal")).Run())
@@ -51,6 +52,9 @@ func TestOnlyAStandbyWithEveryAcknowledgedCommitIsServed(t *testing.T) {
 	behind := s.startStandby("behind")
 	s.database.Settings["synchronous_standby_names"] = "ANY 1 (*)"
 	ahead := s.startStandby("ahead")
+	await(t, "both standbys", func() bool {
+		return direct(t, s.database.URL(), `SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'`) == "2"
+	})
 	s.startFounders()
 	s.tine("fork", "work")
 	work := s.branch("work").DatabaseURL()
