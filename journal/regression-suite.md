@@ -13,7 +13,33 @@ unordered rows. So each statement of 60 of its files runs in step on plain Postg
 A refusal is honest, so only statements that differ in silence were traced: both sides succeed with other results, only the fork succeeds, a merge leaves other rows, or main treats DDL differently.
 A statement that differs in both modes counts once.
 
-COUNTS
+## Causes
+
+At release 0.3.0 (38b2ef9), 145 statements differed, besides 54 queries of the catalogs. The causes were assigned by a model, from each statement and both results.
+
+| Cause | Statements | Outcome |
+|---|---|---|
+| **Tine** | **77** | |
+| Main refuses DDL on a type, or on a table's row type, that a fork holds | 33 | See [ordinary main](ordinary-main.md) |
+| `pg_locks` is empty | 11 | Refused |
+| `PG_CONTEXT` names Tine's functions | 5 | Fixed |
+| A volatile function runs another number of times | 5 | See below |
+| `restrict_nonsystem_relation_kind` is ignored | 3 | `SET` is refused |
+| A `regclass` is spelled as on main, or as a number | 2 | Fixed |
+| `SET EXPRESSION` ignores partitions' own expressions | 2 | Fixed |
+| `plpgsql.extra_errors` is ignored | 2 | Fixed |
+| A scalar function's whole row is a record in `MERGE` | 1 | Fixed, and `f.*` is refused |
+| `COPY` accepts `FREEZE` twice | 1 | Fixed |
+| `COPY` accepts `FREEZE` without a truncation, and loads the rows | 4 | Harmless, and documented |
+| Plans in notices, `current_user`, `pg_stats`, `relfilenode`, a gap in a sequence | 8 | Harmless, and documented |
+| **The comparison** | **68** | |
+| Rows that nothing orders, fed to a window, aggregate, cursor, trigger or new identity column | 33 | |
+| Tables that hold `random()`, the time or OIDs | 15 | |
+| Its own savepoint or transaction fails `COPY FREEZE` or `DETACH CONCURRENTLY` on the plain side | 13 | |
+| The sides fell out of step after an error or a refused merge | 4 | |
+| A setting or prepared statement that only one side's session still had | 3 | |
+
+The catalog queries differed in 69 comparisons of a slightly earlier run. Of those 23 were fixed, 12 are refused, 22 are harmless and 12 were the database's name.
 
 ## What was learned
 

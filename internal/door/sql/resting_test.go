@@ -147,6 +147,8 @@ func TestATransactionThatIsBegunAgainKeepsItsTime(t *testing.T) {
 		}
 	}
 	exec(t, conn, "SELECT 'buy now'")
+	refused(t, conn, "40001", "CREATE TEMP TABLE late (at timestamptz DEFAULT now())")
+	exec(t, conn, "ROLLBACK TO s")
 	refused(t, conn, "40001", "SELECT 'now'::timestamptz")
 	before := clock()
 	exec(t, conn, "ROLLBACK AND CHAIN")

@@ -11,8 +11,8 @@ import (
 )
 
 var errClockMoved = sqlstate.Hinted(
-	sqlstate.Errorf("40001", "could not read a literal such as 'now' or 'today', since the transaction has moved to another connection"),
-	"Repeat the transaction, or use now() and CURRENT_DATE.")
+	sqlstate.Errorf("40001", "could not read the clock in this way, since the transaction has been moved to another connection"),
+	"Repeat the transaction. Only literals such as 'now', and temporary tables' defaults, can fail so.")
 
 // began keeps a branch's now() at the client's BEGIN, although the door begins a transaction again
 // after parking it, and when its first statement has lost a race. It asks the backend for the
@@ -74,7 +74,7 @@ func (t *transaction) keepTime(c *call) {
 	if !b.moved || t.pipe.status != open {
 		return
 	}
-	if c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
+	if c.plan.RealClock || c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
 		t.pipe.fail(errClockMoved)
 	}
 	if t.wrote || st.Kind != sqltext.Set && !st.Kind.Controls() { // else SET TRANSACTION may yet come

@@ -301,7 +301,7 @@ func (t *transaction) guard(c *call) guard {
 		return guard{}
 	case c.opens:
 		return guard{kind: opens}
-	case t.opening != "" && !c.namesClock():
+	case t.opening != "" && !c.namesClock() && !t.state.scopeHasTemp:
 		if !p.implicit {
 			t.began.ask(p)
 		}

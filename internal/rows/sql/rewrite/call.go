@@ -58,7 +58,7 @@ func (t *Translation) call(n *pg.Node) {
 		f.Funcname, t.usesToken = nameNodes("tine_run", name.Name), true
 		t.result.Writes = t.result.Writes || name.Name == "pg_notify"
 		t.noteState()
-	case callsClock(name.Name, len(f.Args)) && len(own) == 0:
+	case callsClock(name.Name, len(f.Args)) && len(own) == 0 && t.mayReplaceClock():
 		f.Funcname = nameNodes("tine_run", name.Name)
 	case name.Name == "current_setting":
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); strings.EqualFold(setting, isolationSetting) {

@@ -28,13 +28,19 @@ func callsClock(name string, args int) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "age" && args == 1
 }
 
+// mayReplaceClock is asked of each reading of the clock. If it says no, the statement is marked for the door.
+func (t *Translation) mayReplaceClock() bool {
+	t.result.RealClock = t.result.RealClock || t.shown
+	return !t.shown
+}
+
 // clockKeyword translates CURRENT_DATE and its kin.
-func clockKeyword(n *pg.Node) {
+func (t *Translation) clockKeyword(n *pg.Node) {
 	value := n.GetSqlvalueFunction()
 	op, rounded := strings.CutSuffix(value.Op.String(), "_N")
 	name := syntax.Keyword(op, "SVFOP_")
 	switch {
-	case clockTypes[name] == "":
+	case clockTypes[name] == "", !t.mayReplaceClock():
 	case rounded:
 		n.Node = expression(`CAST(tine_run."` + name + `"() AS pg_catalog.` + clockTypes[name] + `(0))`).Node
 		n.GetTypeCast().TypeName.Typmods[0] = pg.MakeAConstIntNode(int64(value.Typmod), -1)
@@ -44,13 +50,13 @@ func clockKeyword(n *pg.Node) {
 }
 
 // clockCast translates 'now'::text::date and the like, which is how schemas from before PostgreSQL 10 spell those keywords.
-func clockCast(cast *pg.TypeCast) {
+func (t *Translation) clockCast(cast *pg.TypeCast) {
 	text, target := cast.GetArg().GetTypeCast(), qualified(cast.GetTypeName().GetNames()).Name
 	if text.GetArg().GetAConst().GetSval().GetSval() != "now" || qualified(text.TypeName.Names).Name != "text" || len(cast.TypeName.ArrayBounds) > 0 {
 		return
 	}
 	for _, clockType := range clockTypes {
-		if target == clockType {
+		if target == clockType && t.mayReplaceClock() {
 			cast.Arg = expression("tine_run.now()")
 		}
 	}

@@ -179,6 +179,7 @@ type Statement struct {
 	mainOnly *mainOnly // if it has such a form
 
 	NeedsContext bool
+	RealClock    bool // it leaves a temporary table a default that BackdateSQL cannot reach
 	Scans        bool // it should be bound between two runs of ScansSQL
 	ScanMode     string
 	Short        bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like

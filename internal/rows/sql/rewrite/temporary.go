@@ -91,6 +91,7 @@ func (t *Translation) temporary(n *pg.Node) bool {
 
 func (t *Translation) createTempTable(n *pg.Node) {
 	s := n.GetCreateStmt()
+	t.shown = true
 	if slices.ContainsFunc(s.InhRelations, func(n *pg.Node) bool { return !t.existing(n.GetRangeVar()).Temp }) {
 		panic(unsupported("a temporary table that inherits from one that is not"))
 	}
@@ -113,7 +114,7 @@ func (t *Translation) createTempTable(n *pg.Node) {
 }
 
 func (t *Translation) alterTemp(n *pg.Node) bool {
-	t.result.Writes = true
+	t.result.Writes, t.shown = true, true
 	t.walk(n)
 	return true
 }

@@ -59,6 +59,7 @@ type Translation struct {
 	// What changes during it.
 	ctes      []*pg.CommonTableExpr  // in scope
 	aliases   map[schema.Name]string // of tables that share a name
+	shown     bool                   // in a temporary table's definition, which the catalogs show as the server has it
 	allowXmax bool                   // in an upsert's RETURNING
 	checks    *[]string              // for the WHERE of the query being walked; see shared.go
 	serial    int
@@ -296,14 +297,14 @@ func (t *Translation) node(n *pg.Node) bool {
 		}
 	case *pg.Node_TypeCast:
 		eachChild(v.TypeCast, t.walk)
-		clockCast(v.TypeCast)
+		t.clockCast(v.TypeCast)
 		t.hooked(n)
 	case *pg.Node_AExpr:
 		eachChild(v.AExpr, t.walk)
 		t.hooked(n)
 	case *pg.Node_SqlvalueFunction:
 		if !t.hooked(n) {
-			clockKeyword(n)
+			t.clockKeyword(n)
 		}
 	case *pg.Node_RangeTableSample:
 		t.sample(n)

@@ -79,3 +79,5 @@ DELETE FROM light WHERE weight = 6;
 TABLE parcels;
 CREATE TEMP VIEW halves AS WITH RECURSIVE h (n) AS (SELECT weight FROM parcels WHERE kind = 'hv' UNION SELECT n / 2 FROM h) TABLE h;
 SELECT pg_get_viewdef('light'), pg_get_viewdef('halves');
+CREATE TEMP TABLE dated (at timestamptz DEFAULT now(), day date DEFAULT CURRENT_DATE);
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'dated'::regclass ORDER BY adnum;
