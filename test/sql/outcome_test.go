@@ -58,6 +58,9 @@ func (s *session) outcome(sql string) string {
 		if *messages {
 			lines = append(lines, refusal.Message, refusal.Detail, refusal.TableName, refusal.ColumnName)
 		}
+		if strings.Contains(sql, "@message") {
+			lines = append(lines, refusal.Message)
+		}
 		if strings.Contains(sql, "@context") {
 			lines = append(lines, refusal.Where)
 		}

@@ -22,6 +22,7 @@ import (
 //	@b        run it on a second connection to the same branch
 //	@waits    it waits for a lock; compare it once that connection is next needed
 //	@context  compare the context of its error too
+//	@message  compare its message too
 //	@refused  Tine refuses it with 0A000, and PostgreSQL never sees it
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/scripts/*.sql")

@@ -21,6 +21,9 @@ var (
 	copiedFunction   = regexp.MustCompile(`^PL/pgSQL function tine_g_[0-9a-f]+_[0-9a-f]+_([0-9a-f]{6})[0-9a-f]+\.`)
 	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
 	generatedType    = regexp.MustCompile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
+	generatedWriter  = regexp.MustCompile(`"((?:writer|rows|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
+	generatedSchema  = regexp.MustCompile(`(?:tine_g_\w+|tine_run)\.`)
+	qualifier        = regexp.MustCompile(`^(?:"[^"]*"|\w+)\.`)
 	relationNumber   = regexp.MustCompile(`^tine_g_\w+\.[a-z_]+(\d+)`)
 	quotation        = regexp.MustCompile(`^(?:PL/pgSQL assignment "[^=]*= |(?:PL/pgSQL|SQL) (?:statement|expression) ")`)
 	original         = regexp.MustCompile(`/\*tine ([0-9a-f]*)\*/`)
@@ -61,6 +64,16 @@ func ClientFrames(stack string, legend func() Legend) string {
 	return strings.Join(kept, "\n")
 }
 
+// ClientMessage is ClientFrames for the message of an error.
+func ClientMessage(message string, legend func() Legend) string {
+	message = generatedType.ReplaceAllStringFunc(message, func(generated string) string { return legend().name(generated) })
+	message = generatedWriter.ReplaceAllStringFunc(message, func(quoted string) string {
+		generated := Prefix + "0." + strings.Trim(quoted, `"`)
+		return `"` + strings.Trim(qualifier.ReplaceAllString(legend().name(generated), ""), `"`) + `"`
+	})
+	return generatedSchema.ReplaceAllString(message, "")
+}
+
 func (l Legend) name(generated string) string {
 	key := generated
 	if number := relationNumber.FindStringSubmatch(generated); number != nil {
@@ -72,7 +85,7 @@ func (l Legend) name(generated string) string {
 	return generated
 }
 
-// Legend returns the schema that has the functions client_frames and client_type.
+// Legend returns the schema that has the functions client_frames, client_type and sqlerrm.
 func (b *Builder) Legend(legend func() Legend) string {
 	b.Require(schema.Name{Schema: b.Name, Name: "client_frames"}, func() string {
 		encoded, _ := json.Marshal(legend()) // of strings
@@ -80,6 +93,7 @@ func (b *Builder) Legend(legend func() Legend) string {
 			"Schema": b.Name, "Legend": string(encoded), "Start": frameStart.String(), "OwnFunction": ownFunction.String(),
 			"Copy": copiedFunction.String(), "TriggerArguments": triggerArguments.String(), "Type": generatedType.String(),
 			"Quotation": quotation.String(), "Original": original.String(), "Foreign": foreignFrame.String(),
+			"Writer": generatedWriter.String(), "Generated": generatedSchema.String(), "Qualifier": qualifier.String(), "Prefix": Prefix,
 		})
 	})
 	return b.Name

@@ -345,6 +345,9 @@ func (b *binder) stored(r *pg.RangeVar) *item {
 	relation := b.Relation(schema.Name{Schema: r.GetSchemaname(), Name: r.GetRelname()})
 	it := &item{name: syntax.AliasOf(r), row: b.rowOf(relation), system: relation.View == nil, table: relation.Table}
 	it.row.Fields = originated(it.row.Fields, relation)
+	if relation.Partition != nil {
+		it.row.Partition = &relation.Name
+	}
 	if relation.Temp && b.TempColumns != nil {
 		for _, c := range b.TempColumns(relation.Name.Name) {
 			it.row.Fields = append(it.row.Fields, Column{c[0], b.Type(syntax.Expression("NULL::" + c[1]).GetTypeCast().TypeName)})

@@ -63,6 +63,8 @@ type Value struct {
 	Fields []Column
 	// Origin is the stored column that a result simply is, if any.
 	Origin Origin
+	// Partition is set on the row of one, whose Type is its table's.
+	Partition *schema.Name
 }
 
 // A Column is a column of a relation or of a result, or a field of a row.

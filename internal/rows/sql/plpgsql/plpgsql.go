@@ -37,8 +37,8 @@ type Translator interface {
 	Statement(text, into string) string
 	// Executed returns what gives the text to run, for an EXECUTE of an expression that has been translated.
 	Executed(expression string) string
-	// Stack returns a statement that puts a stack, which a variable has just been given, in the user's words.
-	Stack(variable string) string
+	// Diagnosed returns a statement that puts the stack or message that a variable has just been given in the user's words.
+	Diagnosed(variable string, stack bool) string
 	// Refused returns a statement that raises an error.
 	Refused(err error) string
 

@@ -153,24 +153,22 @@ func (p *program) command(first string) {
 	}
 }
 
-// diagnostics keeps a GET DIAGNOSTICS, and adds what mends any stack that it gets.
+// diagnostics keeps a GET DIAGNOSTICS, and adds what mends any stack or message that it gets.
 func (p *program) diagnostics() {
-	var stacks []string
+	var mends []string
 	start := 0
 	for i := range p.find() {
 		switch p.peek(i) {
 		case "diagnostics", ",":
 			start = i + 1
-		case "pg_context", "pg_exception_context":
+		case "pg_context", "pg_exception_context", "message_text":
 			if i-2 >= start {
-				stacks = append(stacks, p.text[p.tokens[start].start:p.tokens[i-2].end])
+				mends = append(mends, p.Diagnosed(p.text[p.tokens[start].start:p.tokens[i-2].end], p.peek(i) != "message_text"))
 			}
 		}
 	}
 	p.keepThrough()
-	for _, variable := range stacks {
-		p.write(p.Stack(variable))
-	}
+	p.write(strings.Join(mends, " "))
 }
 
 // simple translates a statement of PL/pgSQL's own, up to its semicolon.

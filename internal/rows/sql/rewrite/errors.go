@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	generatedName = regexp.MustCompile(`\b(tine_g_\w+|tine_run|pg_temp)\.`)
+	temporaryName = regexp.MustCompile(`\bpg_temp\.`)
 	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
 	missingCall   = regexp.MustCompile(`^function \w+\.(.+?)\(`)
 	missingHome   = regexp.MustCompile(`^function (\w+\.)`)
@@ -64,10 +64,10 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 		e.Routine = "" // it speaks for PostgreSQL, not for a function of the user's
 	}
 	if e.Routine != "exec_stmt_raise" {
-		e.Message = generatedName.ReplaceAllString(e.Message, "")
 		if s != nil && s.target != "" {
 			e.Message = writerName.ReplaceAllLiteralString(e.Message, `"`+s.target+`"`)
 		}
+		e.Message = temporaryName.ReplaceAllString(views.ClientMessage(e.Message, s.legend), "")
 	}
 	e.Where = views.ClientFrames(e.Where, s.legend)
 	e.InternalQuery, e.InternalPosition = "", 0

@@ -62,9 +62,19 @@ func (s *Statement) legend() views.Legend {
 	return s.space.legend()
 }
 
-// Stack implements plpgsql.Translator.
-func (p *program) Stack(variable string) string {
-	return fmt.Sprintf("%s := %s.client_frames(%[1]s);", variable, p.t.builder.Legend(p.t.space.legend))
+// Diagnosed implements plpgsql.Translator.
+func (p *program) Diagnosed(variable string, stack bool) string {
+	function := map[bool]string{true: "client_frames", false: "sqlerrm"}[stack]
+	return fmt.Sprintf("%s := %s.%s(%[1]s);", variable, p.t.builder.Legend(p.t.space.legend), function)
+}
+
+// rewordMessage wraps a routine's reference to SQLERRM, and reports whether n is one.
+func (t *Translation) rewordMessage(n *pg.Node) bool {
+	if t.variables == nil || !slices.Equal(nameParts(n.GetColumnRef().Fields), []string{"sqlerrm"}) {
+		return false
+	}
+	n.Node = expression(t.builder.Legend(t.space.legend) + ".sqlerrm(sqlerrm)").Node
+	return true
 }
 
 // mayBeRow reports whether an expression's type may be a generated one.
@@ -83,10 +93,8 @@ func (t *Translation) callTypeOf(n *pg.Node) {
 		return
 	}
 	known := "NULL"
-	if t.bound != nil { // a partition's rows have its table's generated type
-		if kind := t.bound.Of(arguments[0]).Type; kind != nil && t.resolve(kind.Name).Partition != nil {
-			known = schema.Literal(kind.SQL())
-		}
+	if t.bound != nil && t.bound.Of(arguments[0]).Partition != nil { // whose rows have no generated type
+		known = schema.Literal(t.bound.Of(arguments[0]).Partition.SQL())
 	}
 	n.GetFuncCall().Funcname = nameNodes("pg_catalog", "pg_typeof")
 	n.Node = expression(fmt.Sprintf("%s.client_type($1, %s)::pg_catalog.regtype", t.builder.Legend(t.space.legend), known), &pg.Node{Node: n.Node}).Node

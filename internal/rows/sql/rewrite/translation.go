@@ -285,7 +285,9 @@ func (t *Translation) node(n *pg.Node) bool {
 		t.walk(v.SubLink.Testexpr)
 		t.selection(v.SubLink.Subselect.GetSelectStmt(), v.SubLink.SubLinkType == pg.SubLinkType_ANY_SUBLINK)
 	case *pg.Node_ColumnRef:
-		t.columnRef(v.ColumnRef)
+		if !t.rewordMessage(n) {
+			t.columnRef(v.ColumnRef)
+		}
 	case *pg.Node_FuncCall:
 		if name := qualified(v.FuncCall.Funcname); t.builtin(v.FuncCall.Funcname, sequenceFunctions...) && len(t.functions(name)) == 0 {
 			t.callSequence(n, name.Name)

@@ -1,4 +1,4 @@
-{{- /* What rewrite.clientFrames does for the door, for code that asks from inside the server. */ -}}
+{{- /* What legend.go does for the door, for code that asks from inside the server. */ -}}
 CREATE FUNCTION {{.Schema}}.client_name(generated text) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
 RETURN {{literal .Legend}}::pg_catalog.jsonb OPERATOR(pg_catalog.->>) coalesce(pg_catalog.substring($1, '^tine_g_\w+\.[a-z_]+(\d+)'), $1);
 
@@ -8,13 +8,29 @@ LANGUAGE sql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp SET quot
     SELECT coalesce(known, {{.Schema}}.client_name(rtrim(stored::text, '[]')) || substring(stored::text FROM '(?:\[\])?$'), stored::oid::text)
 $$;
 
+-- A message in the user's words. It has the name of the variable that it is wrapped around, so that a result keeps its own.
+CREATE FUNCTION {{.Schema}}.sqlerrm(message text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    generated text;
+    own text;
+BEGIN
+    FOR generated IN SELECT (regexp_matches(message, {{literal .Type}}, 'g'))[1] COLLATE "C" ORDER BY 1 DESC LOOP
+        message := replace(message, generated, coalesce({{.Schema}}.client_name(generated), generated));
+    END LOOP;
+    FOR generated IN SELECT (regexp_matches(message, {{literal .Writer}}, 'g'))[1] LOOP
+        own := btrim(regexp_replace({{.Schema}}.client_name('{{.Prefix}}0.' || generated), {{literal .Qualifier}}, ''), '"');
+        message := replace(message, '"' || generated || '"', '"' || coalesce(own, generated) || '"');
+    END LOOP;
+    RETURN regexp_replace(message, {{literal .Generated}}, '', 'g');
+END $$;
+
 CREATE FUNCTION {{.Schema}}.client_frames(stack text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     frames text[] := regexp_split_to_array(stack, '\n(?=' || {{literal .Start}} || ')');
     kept text[];
     frame text;
-    generated text;
 BEGIN
     FOR i IN 1 .. cardinality(frames) LOOP
         frame := frames[i];
@@ -23,9 +39,7 @@ BEGIN
         ELSIF frame ~ {{literal .Copy}} THEN
             frame := 'PL/pgSQL function ' || coalesce({{.Schema}}.client_name('#' || substring(frame FROM {{literal .Copy}})), '')
                 || regexp_replace(regexp_replace(frame, {{literal .Copy}}, ''), {{literal .TriggerArguments}}, '()');
-            FOR generated IN SELECT (regexp_matches(frame, {{literal .Type}}, 'g'))[1] ORDER BY 1 DESC LOOP
-                frame := replace(frame, generated, coalesce({{.Schema}}.client_name(generated), generated));
-            END LOOP;
+            frame := {{.Schema}}.sqlerrm(frame);
         ELSIF frame ~ {{literal .Quotation}} AND frames[i + 1] ~ {{literal .OwnFunction}} THEN
             CONTINUE;
         ELSIF frame ~ {{literal .Quotation}} AND frame ~ {{literal .Original}} THEN

@@ -69,6 +69,19 @@ DECLARE r item; s item%ROWTYPE;
 BEGIN
     RETURN format('%s %s %s', pg_typeof(r), pg_typeof(s), pg_typeof(r) = 'item'::regtype);
 END $$;
+CREATE TABLE part (id int PRIMARY KEY, item int REFERENCES item) PARTITION BY RANGE (id);
+CREATE TABLE part_low PARTITION OF part FOR VALUES FROM (0) TO (10);
+INSERT INTO part VALUES (1, 1);
+CREATE FUNCTION said(statement text) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE m text; d text; h text; t text; s text; c text; y text;
+BEGIN
+    EXECUTE statement;
+    RETURN 'fine';
+EXCEPTION WHEN OTHERS THEN
+    GET STACKED DIAGNOSTICS m = MESSAGE_TEXT, d = PG_EXCEPTION_DETAIL, h = PG_EXCEPTION_HINT, t = TABLE_NAME, s = SCHEMA_NAME,
+        c = CONSTRAINT_NAME, y = PG_DATATYPE_NAME;
+    RETURN concat_ws('|', SQLERRM, m, d, h, t, s, c, y);
+END $$;
 -- fork
 SELECT stack();
 SELECT app.stack_of(i, (1, 'a'), l) FROM item i, app."Loose one" l WHERE id = 1;
@@ -103,3 +116,21 @@ CREATE FUNCTION app.made_here(m made) RETURNS text LANGUAGE plpgsql AS $$ BEGIN 
 SELECT app.made_here(m) FROM made m;
 SET search_path = app, public;
 SELECT pg_typeof(l) FROM "Loose one" l;
+RESET search_path;
+SELECT pg_typeof(p), (SELECT pg_typeof(q) FROM part q) FROM part_low p;
+SELECT said('SELECT i + 1 FROM item i');
+SELECT said('SELECT i::int FROM item i');
+SELECT said('SELECT stack(i) FROM item i');
+SELECT said('INSERT INTO item (absent) VALUES (1)');
+SELECT said('UPDATE item SET absent = 1');
+SELECT said('INSERT INTO item VALUES (1)');
+SELECT said('INSERT INTO item VALUES (NULL)');
+SELECT said('SELECT ''(1)''::item');
+SELECT said('SELECT note FROM item GROUP BY n');
+SELECT i + 1 FROM item i /* @message */;
+SELECT stack(i) FROM item i /* @message */;
+SELECT (i).absent FROM item i /* @message */;
+SELECT l::int FROM app."Loose one" l /* @message */;
+INSERT INTO small (absent) VALUES (1) /* @message */;
+INSERT INTO part VALUES (2, 9) /* @context */;
+SELECT '{"a": x}'::text::jsonb /* @context */;
