@@ -89,6 +89,9 @@ func (d *draws) hearRecorded(text string) {
 // settle records the uses that were rolled back. If that fails they are lost, as a plain server's are in a crash.
 func (d *draws) settle(committed bool) {
 	p := d.pipe
+	if b := p.backend; !committed && b != nil && b.DrawnBy == nil { // a cancel may have come between a draw and its notice
+		b.DrawnBy, d.on = p, b
+	}
 	var lost []string
 	for _, u := range d.uses {
 		if !committed || !u.recorded {

@@ -293,9 +293,17 @@ DECLARE
     now record := tine.sequence_state(source);
     shown record := tine.state_in(source, tine_run.own_readings(), tine_run.field(10)::int8[]);
     s pg_sequence := tine.sequence_options(source);
+    called bool;
 BEGIN
     IF value IS NULL THEN
-        PERFORM tine_run.put_position(branch, sequence, name, shape, coalesce(shown.last_value, now.last_value), coalesce(shown.is_called, now.is_called));
+        value := coalesce(shown.last_value, now.last_value);
+        called := coalesce(shown.is_called, now.is_called);
+        IF called AND value BETWEEN shape[2] AND shape[3] AND value::numeric + shape[1] BETWEEN shape[2] AND shape[3] THEN -- setval would define currval
+            PERFORM tine_run.put_position(branch, sequence, name, shape, value + shape[1], false);
+            PERFORM tine.note_use(branch, tine_run.position(sequence), -pg_backend_pid(), value, true, tine.next_order());
+        ELSE
+            PERFORM tine_run.put_position(branch, sequence, name, shape, value, called);
+        END IF;
     ELSIF (now.last_value, now.is_called, ARRAY[s.seqincrement, s.seqmin, s.seqmax, s.seqcycle::int]) IS DISTINCT FROM (value, false, shape)
           OR NOT tine.is_alone(branch, source) THEN
         PERFORM tine_run.put_position(branch, sequence, name, shape, value, false);
