@@ -73,7 +73,8 @@ func sized(get func([]byte) (int, error)) (string, error) {
 			return "", err
 		}
 		value := make([]byte, n)
-		if n, err = get(value); !errors.Is(err, unix.ERANGE) {
+		n, err = get(value)
+		if !errors.Is(err, unix.ERANGE) {
 			return string(value[:max(n, 0)]), err
 		}
 	}

@@ -147,7 +147,8 @@ func walkDir(ctx context.Context, at *os.File, prefix, after string, yield func(
 		}
 		if err == nil && item.Mode.IsDir() {
 			var child *os.File
-			if child, err = openAt(at, name, unix.O_DIRECTORY); err == nil {
+			child, err = openAt(at, name, unix.O_DIRECTORY)
+			if err == nil {
 				err = walkDir(ctx, child, item.Path+"/", below, yield)
 			}
 		}

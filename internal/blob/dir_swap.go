@@ -157,7 +157,8 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 	if err != nil {
 		return err
 	}
-	if beforeSwap(); s.Old == "" {
+	beforeSwap()
+	if s.Old == "" {
 		err = moveIfFree(temp, target)
 	} else {
 		aside := filepath.Join(d.root, Reserved, asideDir, tempPrefix(s.Path)+rand.Text())

@@ -40,7 +40,8 @@ func pieces(extents []Extent) iter.Seq[Extent] {
 				limit = frameSize
 			}
 			for end := e.Offset + e.Length; e.Offset < end; e.Offset += e.Length {
-				if e.Length = min(end-e.Offset, limit-e.Offset%limit); !yield(e) {
+				e.Length = min(end-e.Offset, limit-e.Offset%limit)
+				if !yield(e) {
 					return
 				}
 			}
@@ -52,7 +53,8 @@ func pieces(extents []Extent) iter.Seq[Extent] {
 func OnePiece(extents []Extent) bool {
 	n := 0
 	for range pieces(extents) {
-		if n++; n > 1 {
+		n++
+		if n > 1 {
 			return false
 		}
 	}
@@ -145,8 +147,10 @@ func (s *Store) fetchBlob(ctx context.Context, id ID, off, n int64) (piece, erro
 }
 
 func (s *Store) cached(key span, load func() ([]byte, error)) (data []byte, err error) {
-	if data, _ = s.cache.GetIfPresent(key); data == nil {
-		if data, err = load(); err == nil {
+	data, _ = s.cache.GetIfPresent(key)
+	if data == nil {
+		data, err = load()
+		if err == nil {
 			s.cache.Set(key, data)
 		}
 	}

@@ -92,7 +92,8 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 	for err == nil {
 		var stored []byte
 		var release func()
-		if stored, release, err = s.nextBlob(r); len(stored) == 0 {
+		stored, release, err = s.nextBlob(r)
+		if len(stored) == 0 {
 			continue
 		}
 		size := contentSize(stored)
@@ -125,7 +126,8 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 func (s *Store) nextBlob(r io.Reader) (stored []byte, release func(), err error) {
 	first := frameBuffers.Get().(*[storedFrame]byte)
 	defer frameBuffers.Put(first)
-	if stored, err = readFrames(first[:0], r); err == nil {
+	stored, err = readFrames(first[:0], r)
+	if err == nil {
 		lean := leanBuffers.Get().(*[leanSize / frameSize * storedFrame]byte)
 		defer leanBuffers.Put(lean)
 		stored, err = readFrames(append(lean[:0], stored...), r)

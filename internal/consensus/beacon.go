@@ -56,7 +56,8 @@ func (h *Host) sendBeacons(all bool) {
 	b := beacon{Sender: h.stamp(), Name: h.config.Name, Addr: h.config.Addr, Fitness: h.Fitness()}
 	for _, g := range h.groups() {
 		s, at := *g.status.Load(), g.position()
-		if s.Applied = at.Index; s.leads() {
+		s.Applied = at.Index
+		if s.leads() {
 			s.Members = &at.Members
 		}
 		if s.Replica != 0 {

@@ -28,7 +28,8 @@ func (h *Host) groups() map[GroupID]*Group { return *h.held.Load() }
 
 func (h *Host) setGroup(id GroupID, g *Group) {
 	held := maps.Clone(h.groups())
-	if held[id] = g; g == nil {
+	held[id] = g
+	if g == nil {
 		delete(held, id)
 	}
 	h.held.Store(&held)

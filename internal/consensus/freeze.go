@@ -189,7 +189,8 @@ func (g *Group) page(_ context.Context, req *pageRequest) (*Page, error) {
 	}
 	page := &Page{Group: g.ID(), Index: f.image.at.Index, Term: f.image.at.Term}
 	_ = chunks(f.image, req.From, func(pairs []pair, last bool) error {
-		if page.Pairs = pairs; !last {
+		page.Pairs = pairs
+		if !last {
 			page.Next = append(slices.Clip(pairs[len(pairs)-1].Key), 0)
 		}
 		return errPageFull

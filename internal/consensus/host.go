@@ -175,7 +175,8 @@ func (h *Host) open() error {
 	}
 	if h.identity.Load().Founding == nil && h.config.Restore != nil {
 		var err error
-		if h.backup, err = h.config.Restore(); err != nil {
+		h.backup, err = h.config.Restore()
+		if err != nil {
 			return err
 		}
 	}
@@ -196,10 +197,12 @@ func (h *Host) open() error {
 
 func (h *Host) openStores() (err error) {
 	fs := h.config.FS
-	if h.log, err = openLog(fs, fs.PathJoin(h.config.Dir, "log"), h.stir); err != nil {
+	h.log, err = openLog(fs, fs.PathJoin(h.config.Dir, "log"), h.stir)
+	if err != nil {
 		return err
 	}
-	if h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes); err != nil {
+	h.state, err = openState(fs, fs.PathJoin(h.config.Dir, "state"), h.config.CacheBytes)
+	if err != nil {
 		return err
 	}
 	if err := fs.RemoveAll(h.stagingDir()); err != nil {

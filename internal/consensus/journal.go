@@ -86,14 +86,16 @@ func (j *journal) replay(apply func(batch []byte)) (paths []string, _ error) {
 
 // append returns once batch is durable.
 func (j *journal) append(batch []byte) {
-	if j.last++; j.file == nil {
+	j.last++
+	if j.file == nil {
 		j.begin()
 	}
 	record := binary.BigEndian.AppendUint64(j.record[:0], uint64(len(batch)))
 	record = append(binary.BigEndian.AppendUint64(record, j.last), batch...)
 	binary.BigEndian.PutUint32(record, crc32.Checksum(record[4:], castagnoli))
 	check(j.file.Append(record))
-	if j.size += len(record); cap(record) <= maxSpareBytes {
+	j.size += len(record)
+	if cap(record) <= maxSpareBytes {
 		j.record = record
 	}
 }

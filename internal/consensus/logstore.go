@@ -125,7 +125,8 @@ func (l *logStore) commit(writes []logWrite) {
 // absorb moves the batch that has become durable to the backlog.
 func (l *logStore) absorb(shown bool) {
 	check(l.backlog.Apply(l.next, nil))
-	if l.next.Reset(); shown || l.backlog.Len() >= backlogBytes {
+	l.next.Reset()
+	if shown || l.backlog.Len() >= backlogBytes {
 		l.show()
 	}
 }

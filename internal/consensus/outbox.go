@@ -117,13 +117,15 @@ func (o *outbox) flush(last, commit uint64, send func(replicaID, []*pb.Message))
 		if commit >= q.awaits {
 			q.awaits = 0
 		}
-		if q.urgent, q.proposed = false, false; len(q.messages) > 0 {
+		q.urgent, q.proposed = false, false
+		if len(q.messages) > 0 {
 			holding = true
 		} else if !waiting {
 			delete(o.queues, to)
 		}
 	}
-	if o.overdue = false; holding && !o.armed && (!o.thrifty || commit < last) {
+	o.overdue = false
+	if holding && !o.armed && (!o.thrifty || commit < last) {
 		o.armed, o.armedAt = true, last
 		o.alarm.Reset(holdFor * time.Duration(1+len(o.queues)/crowd))
 	}

@@ -65,7 +65,8 @@ func (p *peers) client(name NodeName) *rpc.Client {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if client = p.clients[addr]; client == nil {
+	client = p.clients[addr]
+	if client == nil {
 		client = rpc.NewClient(addr, p.host.config.Security)
 		if dial := p.host.config.Dial; dial != nil {
 			client.Dial = dial

@@ -153,7 +153,8 @@ func (l *raftLog) restart(at position) {
 
 // exceeds reports whether the stored entries after one index and up to another take more than limit bytes.
 func (l *raftLog) exceeds(after, upTo uint64, limit int64) bool {
-	if upTo = min(upTo, must(l.LastIndex())); upTo <= after {
+	upTo = min(upTo, must(l.LastIndex()))
+	if upTo <= after {
 		return false
 	}
 	entries, err := l.Entries(after+1, upTo+1, uint64(limit))

@@ -72,10 +72,12 @@ func (g *Group) joinRound() *readRound {
 func (g *Group) advanceRounds() {
 	rs := &g.reads
 	for rs.flying == nil || g.conclude(rs.flying) {
-		if rs.flying, rs.next = rs.next, nil; rs.flying == nil {
+		rs.flying, rs.next = rs.next, nil
+		if rs.flying == nil {
 			return
 		}
-		if rs.number++; len(rs.panel) == 0 {
+		rs.number++
+		if len(rs.panel) == 0 {
 			g.ask(g.everyVoter())
 		} else {
 			g.ask(rs.panel)

@@ -44,7 +44,8 @@ func (h *Host) steward() {
 func (h *Host) whenChanged(ctx context.Context, edit func(*registry)) {
 	current := h.registry()
 	next := current.clone()
-	if edit(next); !next.equal(current) {
+	edit(next)
+	if !next.equal(current) {
 		_ = h.updateRegistry(ctx, func(r *registry) error { edit(r); return nil })
 	}
 }

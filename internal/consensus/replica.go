@@ -167,7 +167,8 @@ func (r *replica) submit() {
 	r.parked, r.parkedBytes = nil, 0
 	deadline := r.now + forwardTicks
 	if r.status.leads() {
-		if deadline = 0; r.appending.Load() > 0 {
+		deadline = 0
+		if r.appending.Load() > 0 {
 			return
 		}
 	}

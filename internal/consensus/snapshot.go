@@ -52,7 +52,8 @@ func chunks(r Reader, from []byte, fn func(pairs []pair, last bool) error) error
 	size := 0
 	for ok := c.First(); ok; ok = c.Next() {
 		pairs = append(pairs, pair{Key: bytes.Clone(c.Key()), Value: bytes.Clone(c.Value())})
-		if size += len(c.Key()) + len(c.Value()) + 8; size >= chunkBytes {
+		size += len(c.Key()) + len(c.Value()) + 8
+		if size >= chunkBytes {
 			if err := fn(pairs, false); err != nil {
 				return err
 			}
@@ -124,7 +125,8 @@ func (s *stagedSnapshot) add(c *snapshotChunk) error {
 			return err
 		}
 	}
-	if s.next++; !c.Last {
+	s.next++
+	if !c.Last {
 		return nil
 	}
 	table := s.table

@@ -86,7 +86,8 @@ func (c *cache) slot(l *layer) *slot {
 	s := &slot{layer: l}
 	if l.parent != nil {
 		s.parent = c.slot(l.parent)
-		if s.parent.children++; s.parent.leaf != nil {
+		s.parent.children++
+		if s.parent.leaf != nil {
 			c.leaves.Remove(s.parent.leaf)
 			s.parent.leaf = nil
 		}
@@ -102,7 +103,8 @@ func (c *cache) evict(s *slot) {
 	delete(c.slots, s.layer.id)
 	c.free += s.layer.bytes
 	if parent := s.parent; parent != nil {
-		if parent.children--; parent.children == 0 {
+		parent.children--
+		if parent.children == 0 {
 			parent.leaf = c.leaves.PushBack(parent)
 		}
 	}

@@ -35,7 +35,8 @@ func (x *Index) Diverged(ctx context.Context, view *branch.View, space Space, vi
 	}
 	prefix, keys := keyOf(space, ""), l.tree.Iter()
 	for from := ""; keys.Seek(prefix+from) && strings.HasPrefix(keys.Key(), prefix); {
-		if from = visit(keys.Key()[len(prefix):]); from == "" {
+		from = visit(keys.Key()[len(prefix):])
+		if from == "" {
 			break
 		}
 	}
@@ -86,7 +87,8 @@ func (x *Index) WrittenBetween(ctx context.Context, view *branch.View, since, at
 			}
 			records = append(records, record)
 		}
-		if q.From = delta.Next; q.From == "" || Space(q.From[0]) > space {
+		q.From = delta.Next
+		if q.From == "" || Space(q.From[0]) > space {
 			return records, nil
 		}
 	}

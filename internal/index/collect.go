@@ -124,7 +124,8 @@ func (x *Index) collectUploads(ctx context.Context, space Space, store *blob.Sto
 			if err != nil {
 				return err
 			}
-			if batch = append(batch, id); len(batch) == blobBatch {
+			batch = append(batch, id)
+			if len(batch) == blobBatch {
 				if err := x.deleteLeftovers(ctx, store, batch, open); err != nil {
 					return err
 				}
@@ -179,7 +180,8 @@ func (x *Index) deleteLeftovers(ctx context.Context, store *blob.Store, ids []bl
 			return err
 		}
 		for i, id := range batch {
-			if delete(open, id); uses[i] == shard.Open || uses[i] == shard.Stirred {
+			delete(open, id)
+			if uses[i] == shard.Open || uses[i] == shard.Stirred {
 				open[id] = true
 			}
 		}

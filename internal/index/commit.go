@@ -83,7 +83,8 @@ func (r *replica) committed(req *commitRequest, result shard.Result) *commitRepl
 	if err != nil { // the branch has been discarded since
 		delta, term = &shard.Delta{Head: c.Base}, 0
 	}
-	if reply.Promise = now.promise(delta, term); result.Prev != c.Base {
+	reply.Promise = now.promise(delta, term)
+	if result.Prev != c.Base {
 		reply.Delta = delta
 	}
 	return reply

@@ -28,7 +28,8 @@ func (x *Index) Backlog(ctx context.Context, space Space, limit int) (backlog Ba
 	}
 	defer now.Close()
 	for at, change := range now.Changes(now.Meta().Followed[space], now.version()) {
-		if backlog.More = limit <= 0; backlog.More {
+		backlog.More = limit <= 0
+		if backlog.More {
 			break
 		}
 		if len(backlog.Keys) == 0 {

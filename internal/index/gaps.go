@@ -35,7 +35,8 @@ func (g *gaps) at(cut branch.Version) shard.Spans {
 func (g *gaps) add(cut branch.Version, gap shard.Span) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.count++; g.byCut == nil || g.count > maxGaps {
+	g.count++
+	if g.byCut == nil || g.count > maxGaps {
 		g.byCut, g.count = map[branch.Version]shard.Spans{}, 1
 	}
 	g.byCut[cut] = shard.Join(append(slices.Clone(g.byCut[cut]), gap))
@@ -73,12 +74,14 @@ func (g *gaps) walk(main shard.State, span shard.Span, cut branch.Version, yield
 	}
 	for v, seen := range main.Walk(branch.Main, span.From, span.To, cut) {
 		if seen && !v.Deleted() {
-			if endGap(v.Key); !yield(v) {
+			endGap(v.Key)
+			if !yield(v) {
 				return false
 			}
 			continue
 		}
-		if passed++; passed == 1 {
+		passed++
+		if passed == 1 {
 			first = v.Key
 		}
 	}

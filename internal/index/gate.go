@@ -46,7 +46,8 @@ func (g *gates) acquire(ctx context.Context, id branch.ID, share int64) (release
 	leave := func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if at.users--; at.users == 0 {
+		at.users--
+		if at.users == 0 {
 			delete(g.busy, id)
 		}
 	}

@@ -146,7 +146,8 @@ func (x *Index) catchUp(ctx context.Context, home branch.ShardID, l *layer, requ
 		}
 		// Pages come from different instants, so follow the last of them with
 		// whatever has changed since the first.
-		if q.From = delta.Next; q.From == "" {
+		q.From = delta.Next
+		if q.From == "" {
 			q.Since = next.head
 		}
 	}
@@ -157,7 +158,8 @@ func (x *Index) blank(ctx context.Context, view *branch.View) (*layer, error) {
 	var parent *layer
 	if view.Parent.Branch != branch.Main {
 		var err error
-		if parent, err = x.layerAt(ctx, view.Parent, view.Cut.Index); err != nil {
+		parent, err = x.layerAt(ctx, view.Parent, view.Cut.Index)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -185,13 +187,15 @@ func (x *Index) layerAt(ctx context.Context, view *branch.View, at branch.Versio
 	loaded := x.loading.DoChan(fmt.Sprint(id), func() (_ any, err error) {
 		l := x.cache.get(layerID{view.Branch, shard.Latest})
 		if l == nil || l.head > at {
-			if l, err = x.blank(x.ctx, view); err != nil {
+			l, err = x.blank(x.ctx, view)
+			if err != nil {
 				return nil, err
 			}
 		}
 		l = l.edit()
 		l.id = id
-		if l, _, err = x.catchUp(x.ctx, view.Shard, l, ""); err != nil {
+		l, _, err = x.catchUp(x.ctx, view.Shard, l, "")
+		if err != nil {
 			return nil, err
 		}
 		x.cache.put(l)

@@ -132,7 +132,8 @@ func (l *lessor) want(id branch.ID, n int) int {
 		l.wanted = map[branch.ID]int{}
 	}
 	n += l.wanted[id]
-	if l.wanted[id] = n; n == 0 {
+	l.wanted[id] = n
+	if n == 0 {
 		delete(l.wanted, id)
 	}
 	return n

@@ -36,7 +36,8 @@ func (p *pins) add(extents []blob.Extent, n int) {
 		p.counts = map[blob.ID]int{}
 	}
 	for _, e := range extents {
-		if p.counts[e.Blob] += n; p.counts[e.Blob] == 0 {
+		p.counts[e.Blob] += n
+		if p.counts[e.Blob] == 0 {
 			delete(p.counts, e.Blob)
 		}
 	}
@@ -74,7 +75,8 @@ func (x *Index) pinned(ctx context.Context) func(blob.ID) bool {
 			ids, err := ask(ctx, &struct{}{})
 			mu.Lock()
 			defer mu.Unlock()
-			if silent = silent || err != nil; err == nil {
+			silent = silent || err != nil
+			if err == nil {
 				for _, id := range *ids {
 					found[id] = true
 				}

@@ -38,7 +38,8 @@ func (x *Index) Read(ctx context.Context, view *branch.View, fn func(Reader) err
 func (x *Index) ReadCut(ctx context.Context, view *branch.View, cut *branch.Cut, fn func(Reader) error) (err error) {
 	l := mainLayer(cut.Index)
 	if view.Branch != branch.Main {
-		if l, err = x.layerAt(ctx, view, cut.Index); err != nil {
+		l, err = x.layerAt(ctx, view, cut.Index)
+		if err != nil {
 			return err
 		}
 	}
@@ -102,7 +103,8 @@ func (x *Index) openLatest(ctx context.Context, view *branch.View, request strin
 	l := cached
 	var err error
 	if l == nil {
-		if l, err = x.blank(ctx, view); err != nil {
+		l, err = x.blank(ctx, view)
+		if err != nil {
 			return nil, err
 		}
 	}

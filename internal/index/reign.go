@@ -96,7 +96,8 @@ func (r *replica) open(g *reign) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.over = err != nil || !r.leadsIn(g.term); !g.over {
+	g.over = err != nil || !r.leadsIn(g.term)
+	if !g.over {
 		g.id = result.Version
 	}
 }
@@ -200,7 +201,8 @@ func (r *replica) change(ctx context.Context, command shard.Command, gaveUp uint
 	case <-ctx.Done():
 		return shard.Result{}, consensus.ErrNotLeader
 	}
-	if command.Reign = g.id; g.id == 0 {
+	command.Reign = g.id
+	if g.id == 0 {
 		return shard.Result{}, consensus.ErrNotLeader
 	}
 	if r.home.Shard == branch.MainShard {
@@ -214,7 +216,8 @@ func (r *replica) change(ctx context.Context, command shard.Command, gaveUp uint
 		r.silence(g, ids, g.begin(ids, gaveUp))
 		asked := time.Now()
 		var err error
-		if result, err = r.submit(r.index.ctx, writer, encoded); result.Version != 0 && r.leadsIn(g.term) {
+		result, err = r.submit(r.index.ctx, writer, encoded)
+		if result.Version != 0 && r.leadsIn(g.term) {
 			g.confirmed(asked)
 		}
 		g.finish(ids, result, err)

@@ -71,19 +71,22 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 			return false, err
 		}
 		defer func() {
-			if turn.For = 0; !sent {
+			turn.For = 0
+			if !sent {
 				_, _ = takeTurn.call(ctx, x, u.view.Shard, &turn) // it ends by itself anyway
 			}
 		}()
 	}
 
 	r, current := u.next, true
-	if u.next = nil; u.runs == 0 {
+	u.next = nil
+	if u.runs == 0 {
 		r = x.openCached(ctx, u.view)
 		current = r == nil
 	}
 	if r == nil {
-		if r, err = x.openLatest(ctx, u.view, c.Request); err != nil {
+		r, err = x.openLatest(ctx, u.view, c.Request)
+		if err != nil {
 			return false, err
 		}
 	}

@@ -37,7 +37,8 @@ func (n *node) Tree(ctx context.Context, r api.TreeRequest) (api.TreeReply, erro
 			reply.Matches++
 			t.match = reply.Matches <= maxMatches
 		}
-		if t.path = t.path || t.match; t.parent != nil {
+		t.path = t.path || t.match
+		if t.parent != nil {
 			t.parent.children = append(t.parent.children, t)
 			t.parent.descendants += 1 + t.descendants
 			t.parent.path = t.parent.path || t.path
@@ -87,7 +88,8 @@ func (n *node) twigs(search string) (twigs []*twig) {
 				}
 				byID[b.ID] = &twig{id: b.ID, parent: byID[above], match: search != "" && mentions(b, search)}
 				twigs, after = append(twigs, byID[b.ID]), b.ID
-				if more = len(twigs)%outlineStep == 0; more {
+				more = len(twigs)%outlineStep == 0
+				if more {
 					break
 				}
 			}

@@ -61,7 +61,8 @@ func (t TLS) load(advertised string) (*tls.Config, error) {
 		if err != nil {
 			return nil, err
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, branch.ErrInvalid.Withf("%s holds no PEM certificate", t.CA)
 		}
 	}

@@ -48,7 +48,8 @@ func Create(path string) (*File, error) {
 		return nil, err
 	}
 	f := &File{file: file, buffer: aligned(bulk + padding + 2*blockSize)}
-	if f.queue, err = newQueue(file); err != nil {
+	f.queue, err = newQueue(file)
+	if err != nil {
 		warned.Do(func() {
 			slog.Warn("this disk takes no direct, asynchronous writes, so writes will cost more CPU", "path", path, "cause", err)
 		})

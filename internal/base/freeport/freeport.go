@@ -21,11 +21,13 @@ func Address() (address string, err error) {
 	for range 1000 {
 		address = fmt.Sprintf("127.0.0.1:%d", first+rand.IntN(count))
 		var claim, listener net.Listener
-		if claim, err = net.Listen("unix", "@tine-port-"+address); err != nil {
+		claim, err = net.Listen("unix", "@tine-port-"+address)
+		if err != nil {
 			continue
 		}
 		claims.Store(address, claim)
-		if listener, err = net.Listen("tcp", address); err == nil {
+		listener, err = net.Listen("tcp", address)
+		if err == nil {
 			return address, listener.Close()
 		}
 	}

@@ -40,7 +40,8 @@ func keepPagesHuge(ctx context.Context) {
 		present := map[uintptr]bool{}
 		for _, run := range largeRuns(mappings) {
 			for page := (run.start + hugePage - 1) / hugePage * hugePage; page+hugePage <= run.end; page += hugePage {
-				if present[page] = true; !advised[page] {
+				present[page] = true
+				if !advised[page] {
 					_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_HUGEPAGE)
 					_, _, _ = unix.Syscall(unix.SYS_MADVISE, page, hugePage, unix.MADV_COLLAPSE)
 				}

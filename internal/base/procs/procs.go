@@ -43,7 +43,8 @@ func Follow(ctx context.Context) {
 		}
 		now, before := measure(waits), g.count
 		elapsed := now.at.Sub(last.at).Seconds()
-		if g.observe((now.cpu-last.cpu)/elapsed, (now.waited-last.waited)/elapsed); g.count != before {
+		g.observe((now.cpu-last.cpu)/elapsed, (now.waited-last.waited)/elapsed)
+		if g.count != before {
 			runtime.GOMAXPROCS(g.count)
 		}
 		last = now
@@ -64,7 +65,8 @@ func (g *governor) observe(busy, waiting float64) {
 		g.count, g.calm, g.used = min(max(2*g.count, int(waiting/burstQueue)), g.most), 0, 0
 		return
 	}
-	if g.calm, g.used = g.calm+1, g.used+busy; g.calm == calmWindows {
+	g.calm, g.used = g.calm+1, g.used+busy
+	if g.calm == calmWindows {
 		enough := int(math.Ceil(g.used / calmWindows / calmUse))
 		g.count, g.calm, g.used = min(g.count, max(enough, g.count/2, 1)), 0, 0
 	}

@@ -135,7 +135,8 @@ func (c *Client) connect() (*wire, error) {
 	conn, err := c.Dial(ctx, "tcp", c.addr)
 	if err == nil {
 		var secured net.Conn
-		if secured, err = c.security.connect(conn, c.addr); err == nil {
+		secured, err = c.security.connect(conn, c.addr)
+		if err == nil {
 			return newWire(secured), nil
 		}
 		_ = conn.Close()
@@ -202,7 +203,8 @@ func (c *Client) call(ctx context.Context, name string, body *buffer) (*buffer, 
 	s.mu.Unlock()
 
 	err := s.wire.send(frame{kind: kindCall, id: id, name: name, body: body.bytes})
-	if body.release(); err != nil {
+	body.release()
+	if err != nil {
 		s.take(id)
 		return nil, err
 	}

@@ -99,7 +99,8 @@ func (w *wire) receive(admit func(size int) bool) (frame, error) {
 	if size > MaxMessage {
 		return frame{}, tooLarge(int(size))
 	}
-	if header, err = w.reader.Peek(start); err != nil {
+	header, err = w.reader.Peek(start)
+	if err != nil {
 		return frame{}, err
 	}
 	f := frame{
@@ -125,7 +126,8 @@ func (w *wire) receive(admit func(size int) bool) (frame, error) {
 func (w *wire) intern(raw []byte) string {
 	name, ok := w.names[string(raw)]
 	if !ok {
-		if name = string(raw); len(w.names) < 256 {
+		name = string(raw)
+		if len(w.names) < 256 {
 			w.names[name] = name
 		}
 	}

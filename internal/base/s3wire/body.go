@@ -58,7 +58,8 @@ func (r *Request) OpenBody() (*Body, error) {
 
 func (b *Body) unchunk(r *Request, s *signer) {
 	size, err := strconv.ParseUint(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 63)
-	if b.Size = int64(size); err != nil {
+	b.Size = int64(size)
+	if err != nil {
 		b.Size = -1
 	}
 	b.trailer = http.Header{}
@@ -80,7 +81,8 @@ func (b *Body) MD5(header http.Header) (hash.Hash, error) {
 	var want []byte
 	if values := header.Values("Content-Md5"); values != nil {
 		var err error
-		if want, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(want) != md5.Size {
+		want, err = base64.StdEncoding.DecodeString(values[0])
+		if err != nil || len(want) != md5.Size {
 			return nil, InvalidDigest
 		}
 	}

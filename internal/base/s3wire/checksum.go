@@ -68,7 +68,8 @@ func HeaderChecksum(header http.Header) (found *Algorithm, value string, err err
 		if found != nil {
 			return nil, "", InvalidRequest.Withf("a request can have only one %s header", ChecksumPrefix)
 		}
-		if found, err = FindAlgorithm(name); err != nil {
+		found, err = FindAlgorithm(name)
+		if err != nil {
 			return nil, "", err
 		}
 		value = values[0]

@@ -39,7 +39,8 @@ func (c *chunked) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := c.source.Read(p[:min(int64(len(p)), c.left)])
-	if c.left -= int64(n); c.signer != nil {
+	c.left -= int64(n)
+	if c.signer != nil {
 		c.hash.Write(p[:n])
 	}
 	if err == nil && c.left == 0 {

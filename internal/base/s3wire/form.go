@@ -31,7 +31,8 @@ func AuthenticateForm(r *http.Request, bucket string, secrets Secrets) (*Request
 	policy := fields.Get("Policy")
 	if credential := fields.Get("X-Amz-Credential"); credential != "" {
 		var s signer
-		if s, err = newSigner(credential, fields.Get("X-Amz-Date"), secrets); err == nil {
+		s, err = newSigner(credential, fields.Get("X-Amz-Date"), secrets)
+		if err == nil {
 			err = s.check(fields.Get("X-Amz-Signature"), policy)
 		}
 	} else if accessKey := fields.Get("AWSAccessKeyId"); accessKey != "" {
@@ -78,7 +79,8 @@ func checkPolicy(fields http.Header, file *formFile) error {
 		Conditions []any
 	}
 	decoder := json.NewDecoder(base64.NewDecoder(base64.StdEncoding, strings.NewReader(fields.Get("Policy"))))
-	if decoder.UseNumber(); decoder.Decode(&policy) != nil {
+	decoder.UseNumber()
+	if decoder.Decode(&policy) != nil {
 		return errInvalidPolicy
 	}
 	if time.Now().After(policy.Expiration) {
@@ -136,7 +138,8 @@ type formFile struct {
 
 func (f *formFile) Read(p []byte) (int, error) {
 	n, err := f.ReadCloser.Read(p)
-	if f.read += int64(n); f.read > f.most {
+	f.read += int64(n)
+	if f.read > f.most {
 		return n, EntityTooLarge.Withf("the form allows at most %d bytes", f.most)
 	} else if err == io.EOF && f.read < f.least {
 		return n, EntityTooSmall.Withf("the form requires at least %d bytes", f.least)

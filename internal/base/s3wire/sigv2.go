@@ -32,7 +32,8 @@ func (r *Request) checkPresignedV2(secrets Secrets) error {
 	lines := []string{r.Method}
 	for _, name := range []string{"content-md5", "content-type"} {
 		value := cmp.Or(r.Header.Get(name), r.Query.Get(name))
-		if lines = append(lines, value); value != "" {
+		lines = append(lines, value)
+		if value != "" {
 			r.Header.Set(name, value)
 		}
 	}

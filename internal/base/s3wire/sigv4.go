@@ -150,7 +150,8 @@ func (r *Request) checkHeader(authorization string, secrets Secrets) error {
 	}
 	at, err := time.Parse(timeFormat, cmp.Or(r.Header.Get("X-Amz-Date"), r.Header.Get("Date")))
 	if err != nil {
-		if at, err = http.ParseTime(r.Header.Get("Date")); err != nil {
+		at, err = http.ParseTime(r.Header.Get("Date"))
+		if err != nil {
 			return AccessDenied.Withf("a signed request needs a valid X-Amz-Date or Date header")
 		}
 	}
@@ -161,7 +162,8 @@ func (r *Request) checkHeader(authorization string, secrets Secrets) error {
 	if payload == "" && r.ContentLength != 0 {
 		return InvalidRequest.Withf("a signed request with a body needs an x-amz-content-sha256 header")
 	}
-	if r.signer, err = newSigner(fields["Credential"], at.Format(timeFormat), secrets); err != nil {
+	r.signer, err = newSigner(fields["Credential"], at.Format(timeFormat), secrets)
+	if err != nil {
 		return err
 	}
 	return r.checkSignature(fields["Signature"], fields["SignedHeaders"], cmp.Or(payload, emptyHash))
@@ -179,7 +181,8 @@ func (r *Request) checkPresigned(secrets Secrets) error {
 	case time.Until(at) > maxSkew:
 		return AccessDenied.Withf("Request is not valid yet")
 	}
-	if r.signer, err = newSigner(r.Query.Get("X-Amz-Credential"), at.Format(timeFormat), secrets); err != nil {
+	r.signer, err = newSigner(r.Query.Get("X-Amz-Credential"), at.Format(timeFormat), secrets)
+	if err != nil {
 		return err
 	}
 	signature := r.Query.Get("X-Amz-Signature")

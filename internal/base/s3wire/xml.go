@@ -125,7 +125,8 @@ func checkElements(text []byte, known func(path string) bool) error {
 				return NotImplemented.Withf("the element %s is not supported", path)
 			}
 		case xml.EndElement:
-			if open = open[:len(open)-1]; len(open) == 0 {
+			open = open[:len(open)-1]
+			if len(open) == 0 {
 				return nil
 			}
 		}

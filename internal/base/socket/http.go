@@ -34,7 +34,8 @@ func Gather(server *http.Server) {
 		defer gatherings.Put(space)
 		c.gather(space[:0])
 		defer c.gather(nil)
-		if next.ServeHTTP(w, r); w.Header()["Content-Length"] != nil {
+		next.ServeHTTP(w, r)
+		if w.Header()["Content-Length"] != nil {
 			_ = http.NewResponseController(w).Flush() // any failure is the connection's, and shows again
 		}
 	})

@@ -170,7 +170,8 @@ func (r *Replicas) Get(ctx context.Context, id blob.ID, off, n int64) ([]byte, e
 	for answers := 0; answers < len(order); {
 		select {
 		case got := <-results:
-			if answers++; got.err == nil {
+			answers++
+			if got.err == nil {
 				return got.stored, nil
 			} else if !errors.Is(got.err, blob.ErrMissing) {
 				failures = append(failures, got.err)
@@ -267,7 +268,8 @@ func (r *Replicas) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID
 				late.Reset(CallTimeout)
 				defer late.Stop()
 				var err error
-				if heads[i], err, _ = next(); err != nil {
+				heads[i], err, _ = next()
+				if err != nil {
 					failures = append(failures, m.failed(err))
 				}
 			}

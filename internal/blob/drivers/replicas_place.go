@@ -68,7 +68,8 @@ func list(ctx context.Context, server standin, all Stretch) iter.Seq2[blob.ID, e
 				return
 			}
 			for _, id := range page {
-				if rest.From = id.Next(); !yield(id, nil) {
+				rest.From = id.Next()
+				if !yield(id, nil) {
 					return
 				}
 			}

@@ -149,7 +149,8 @@ func (m *member) hurry() {
 func (m *member) dispatch() {
 	c := &m.courier
 	c.needed = false
-	if c.due = len(c.waiting) > 0; !c.due {
+	c.due = len(c.waiting) > 0
+	if !c.due {
 		return
 	}
 	if !c.running {
@@ -200,7 +201,8 @@ func (c *courier) next(leave bool) []*parcel {
 	}
 	batch := c.waiting[:n]
 	c.waiting = slices.Clone(c.waiting[n:])
-	if c.due = len(c.waiting) > 0; !c.due && c.alarm != nil {
+	c.due = len(c.waiting) > 0
+	if !c.due && c.alarm != nil {
 		c.alarm.Stop()
 	}
 	return batch
@@ -230,7 +232,8 @@ func (m *member) deliver(batch []*parcel) error {
 
 func (m *member) report(batch []*parcel, err error) {
 	for _, p := range batch {
-		if p.err = err; p.settled.Swap(true) {
+		p.err = err
+		if p.settled.Swap(true) {
 			m.behind.Add(-p.weight())
 		}
 		p.results <- p

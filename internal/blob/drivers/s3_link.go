@@ -35,7 +35,8 @@ func dialLink(ctx context.Context, addr string) (*link, error) {
 func (l *link) exchange(request *http.Request, limit int64) (status int, answer []byte, open bool, err error) {
 	stop := context.AfterFunc(request.Context(), func() { _ = l.Close() })
 	defer func() {
-		if open = stop() && open && err == nil; !open {
+		open = stop() && open && err == nil
+		if !open {
 			_ = l.Close()
 		}
 	}()

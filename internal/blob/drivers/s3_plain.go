@@ -99,7 +99,8 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 	}
 	meta := map[string]string{}
 	for name, values := range rawResponse(out).Header {
-		if name = strings.ToLower(name); blob.ObjectHeader(name) || blob.ProtectionHeader(name) {
+		name = strings.ToLower(name)
+		if blob.ObjectHeader(name) || blob.ProtectionHeader(name) {
 			meta[name] = strings.Join(values, ",")
 		}
 	}
@@ -251,7 +252,8 @@ func (b *s3Bucket) Purge(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if batch = append(batch, types.ObjectIdentifier{Key: object.Key}); len(batch) == maxDeleteBatch {
+		batch = append(batch, types.ObjectIdentifier{Key: object.Key})
+		if len(batch) == maxDeleteBatch {
 			if err := b.deleteObjects(ctx, batch); err != nil {
 				return err
 			}

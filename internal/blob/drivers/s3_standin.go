@@ -49,7 +49,8 @@ func (s s3Standin) call(ctx context.Context, method, path string, header http.He
 		select {
 		case l, kept = <-s.idle:
 		default:
-			if l, err = dialLink(ctx, request.Host); err != nil {
+			l, err = dialLink(ctx, request.Host)
+			if err != nil {
 				return 0, nil, err
 			}
 		}

@@ -128,7 +128,8 @@ func (p *Pacer) account(id branch.ID) *account {
 	if id != p.last {
 		p.last, p.otherAt = id, p.lastAt
 	}
-	if p.lastAt = now; id == branch.Main || now.Sub(p.otherAt) > company {
+	p.lastAt = now
+	if id == branch.Main || now.Sub(p.otherAt) > company {
 		return nil
 	}
 	if now.Sub(p.pruned) > company {
@@ -137,7 +138,8 @@ func (p *Pacer) account(id branch.ID) *account {
 	}
 	a := p.accounts[id]
 	if a == nil {
-		if a = (&account{queue: make(chan struct{}, 1)}); p.accounts == nil {
+		a = (&account{queue: make(chan struct{}, 1)})
+		if p.accounts == nil {
 			p.accounts = map[branch.ID]*account{}
 		}
 		p.accounts[id] = a

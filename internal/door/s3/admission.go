@@ -61,7 +61,8 @@ func (a *admission) use(id branch.ID, n int) *allowance {
 		own = &allowance{Weighted: semaphore.NewWeighted(a.share)}
 		a.branches[id] = own
 	}
-	if own.users += n; own.users == 0 {
+	own.users += n
+	if own.users == 0 {
 		delete(a.branches, id)
 	}
 	return own

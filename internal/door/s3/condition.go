@@ -20,7 +20,8 @@ func modified(entry *index.Entry) time.Time {
 // matches reports whether a list of ETags, quoted or not, names the object.
 func matches(list string, entry *index.Entry) bool {
 	for tag := range strings.SplitSeq(list, ",") {
-		if tag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`); tag == "*" || tag == entry.ETag {
+		tag = strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`)
+		if tag == "*" || tag == entry.ETag {
 			return true
 		}
 	}

@@ -82,7 +82,8 @@ func (c *call) copyObject(asked map[string]string, condition bucket.Condition) e
 		// A copy is of one part. S3 refuses one of more than a request's size, which here keeps its parts.
 		had, joins := bucket.ChecksumOf(entry).Algorithm, strings.Contains(entry.ETag, "-") && entry.Size <= s3wire.MaxBody
 		if joins || algorithm != nil && (algorithm != had || !bucket.ChecksumOf(entry).Full) {
-			if entry, err = c.rehash(source, s3wire.Range{Length: entry.Size}, cmp.Or(algorithm, had, s3wire.DefaultAlgorithm), io.Discard); err != nil {
+			entry, err = c.rehash(source, s3wire.Range{Length: entry.Size}, cmp.Or(algorithm, had, s3wire.DefaultAlgorithm), io.Discard)
+			if err != nil {
 				return err
 			}
 		}

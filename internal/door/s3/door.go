@@ -76,10 +76,12 @@ func (c *call) serve(r *http.Request) (err error) {
 	if name == c.config.Name && key == "" && isForm(r) {
 		return c.postObject(r)
 	}
-	if c.Request, err = s3wire.Authenticate(r, c.open); err != nil {
+	c.Request, err = s3wire.Authenticate(r, c.open)
+	if err != nil {
 		return err
 	}
-	if c.key = key; r.ContentLength != 0 {
+	c.key = key
+	if r.ContentLength != 0 {
 		leave, err := c.admission.admit(c.ctx, c.view.Branch, r.ContentLength)
 		if err != nil {
 			return err

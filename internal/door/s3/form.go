@@ -21,7 +21,8 @@ func isForm(r *http.Request) bool {
 
 // postObject takes an upload from a presigned form.
 func (c *call) postObject(r *http.Request) (err error) {
-	if c.Request, err = s3wire.AuthenticateForm(r, c.config.Name, c.open); err != nil {
+	c.Request, err = s3wire.AuthenticateForm(r, c.config.Name, c.open)
+	if err != nil {
 		return err
 	}
 	c.key, c.operation = c.Header.Get("Key"), formUpload

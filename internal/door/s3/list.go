@@ -101,7 +101,8 @@ func (c *call) listObjects() error {
 	if err != nil {
 		return err
 	}
-	if l.Text("Marker", l.key(l.query.After)); page.Truncated && l.query.Delimiter != "" {
+	l.Text("Marker", l.key(l.query.After))
+	if page.Truncated && l.query.Delimiter != "" {
 		l.Text("NextMarker", l.key(page.Last))
 	}
 	for _, record := range page.Records {
@@ -117,7 +118,8 @@ func (c *call) listObjectsV2() error {
 	after, token := c.Query.Get("start-after"), c.Query.Get("continuation-token")
 	if token != "" {
 		last, err := base64.RawURLEncoding.DecodeString(token)
-		if after = string(last); err != nil {
+		after = string(last)
+		if err != nil {
 			return s3wire.InvalidArgument.Withf("the continuation token is not one that a listing returned")
 		}
 	}
@@ -126,7 +128,8 @@ func (c *call) listObjectsV2() error {
 		return err
 	}
 	l.Optional("StartAfter", l.key(c.Query.Get("start-after"))).Optional("ContinuationToken", token)
-	if l.Int("KeyCount", int64(len(page.Records)+len(page.Prefixes))); page.Truncated {
+	l.Int("KeyCount", int64(len(page.Records)+len(page.Prefixes)))
+	if page.Truncated {
 		l.Text("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(page.Last)))
 	}
 	withOwner := c.Query.Get("fetch-owner") == "true"
@@ -141,7 +144,8 @@ func (c *call) listVersions() error {
 	if err != nil {
 		return err
 	}
-	if l.Text("KeyMarker", l.key(l.query.After)).Text("VersionIdMarker", c.Query.Get("version-id-marker")); page.Truncated {
+	l.Text("KeyMarker", l.key(l.query.After)).Text("VersionIdMarker", c.Query.Get("version-id-marker"))
+	if page.Truncated {
 		l.Text("NextKeyMarker", l.key(page.Last)).Text("NextVersionIdMarker", "null")
 	}
 	for _, record := range page.Records {

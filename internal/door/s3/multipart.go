@@ -31,7 +31,8 @@ func (c *call) beginUpload() error {
 		return err
 	}
 	var sum bucket.Checksum
-	if sum.Algorithm, err = s3wire.FindAlgorithm(c.Header.Get("X-Amz-Checksum-Algorithm")); err != nil {
+	sum.Algorithm, err = s3wire.FindAlgorithm(c.Header.Get("X-Amz-Checksum-Algorithm"))
+	if err != nil {
 		return err
 	}
 	kind := c.Header.Get("X-Amz-Checksum-Type")

@@ -113,7 +113,8 @@ func (c *call) store(meta map[string]string, fallback *s3wire.Algorithm, also io
 	if err != nil {
 		return nil, err
 	}
-	if entry.ETag, entry.Meta = hex.EncodeToString(md5.Sum(nil)), meta; algorithm != nil {
+	entry.ETag, entry.Meta = hex.EncodeToString(md5.Sum(nil)), meta
+	if algorithm != nil {
 		bucket.SetChecksum(entry, bucket.Checksum{Algorithm: algorithm, Value: s3wire.Encode(sum)})
 	}
 	return entry, nil

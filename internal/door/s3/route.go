@@ -19,7 +19,8 @@ func (c *call) route(table routes) error {
 	if c.Method == http.MethodPut && c.Header.Get(copySourceHeader) != "" {
 		route += " copy"
 	}
-	if c.operation = table[route]; c.operation == nil {
+	c.operation = table[route]
+	if c.operation == nil {
 		return s3wire.NotImplemented.Withf("%s is not supported on this resource", route)
 	}
 	if err := c.checkSupported(); err != nil {

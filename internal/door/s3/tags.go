@@ -26,7 +26,8 @@ func setTags(meta map[string]string, tags url.Values) error {
 			return s3wire.InvalidTag
 		}
 	}
-	if delete(meta, blob.TagsMeta); len(tags) > 0 {
+	delete(meta, blob.TagsMeta)
+	if len(tags) > 0 {
 		meta[blob.TagsMeta] = tags.Encode()
 	}
 	return nil

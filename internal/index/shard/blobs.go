@@ -51,7 +51,8 @@ func (s State) Suspects(after blob.ID, limit int) []Suspect {
 	for key, value := range s.between(suspects.text(string(after)+"\x00"), end(suspects.key())) {
 		suspect := decode[Suspect](value)
 		suspect.Blob = blob.ID(tail(key, 0))
-		if found = append(found, suspect); len(found) == limit {
+		found = append(found, suspect)
+		if len(found) == limit {
 			break
 		}
 	}
@@ -128,7 +129,8 @@ func (s *step) unrefer(space byte, id blob.ID) {
 	old := s.ref(id)
 	now := old
 	now.versions = max(old.versions, 1) - 1
-	if s.setRef(id, old, now); now.versions > 0 {
+	s.setRef(id, old, now)
+	if now.versions > 0 {
 		return
 	}
 	s.w.Set(suspects.text(string(id)), codec.Marshal(Suspect{Space: space, Since: s.now}))

@@ -55,7 +55,8 @@ func (s *step) save(id branch.ID, b *Branch) {
 	if len(s.recent) == recentBranches {
 		clear(s.recent)
 	}
-	if s.recent[id] = *b; b.Fenced {
+	s.recent[id] = *b
+	if b.Fenced {
 		delete(s.recent, id)
 	}
 	s.w.Set(branches.of(id), codec.Marshal(b))

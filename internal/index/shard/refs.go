@@ -36,14 +36,16 @@ func (s State) ref(id blob.ID) (r ref) {
 
 // add counts a version, which is one of main's current ones or not.
 func (r *ref) add(home Home, id blob.ID, v *Version, current bool) {
-	if r.versions++; r.unmetered {
+	r.versions++
+	if r.unmetered {
 		return
 	}
 	if current {
 		r.current++
 	}
 	if r.space == 0 && (home.Shard == branch.MainShard || v.OriginBranch != 0 || home.holds(id.Owner())) {
-		if r.space = Objects; v.Key[0] == Files || v.Key[0] == FileLedger {
+		r.space = Objects
+		if v.Key[0] == Files || v.Key[0] == FileLedger {
 			r.space = Files
 		}
 	}

@@ -105,7 +105,8 @@ func (s *step) retire(r *Retire) (more bool) {
 	b, left := s.Branch(r.Branch), budget(sweepBatch)
 	var deletions []Version
 	for v := range s.Scan(r.Branch, b.Retiring, string(rune(Spaces)), Latest) {
-		if more = !left.spend(1); more {
+		more = !left.spend(1)
+		if more {
 			b.Retiring = v.Key
 			break
 		}

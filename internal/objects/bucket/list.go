@@ -57,7 +57,8 @@ func (q Query) page(r index.Reader, space index.Space, from string, suffix int) 
 	for more := q.Limit > 0; more; {
 		more = false
 		for record := range r.Scan(space, from, past(q.Prefix)) {
-			if page.Truncated = len(page.Records)+len(page.Prefixes) == q.Limit; page.Truncated {
+			page.Truncated = len(page.Records)+len(page.Prefixes) == q.Limit
+			if page.Truncated {
 				break
 			}
 			if group := q.group(record.Key[:len(record.Key)-suffix]); group != "" {

@@ -106,7 +106,8 @@ func SetChecksum(entry *index.Entry, c Checksum) {
 	}
 	meta := map[string]string{}
 	maps.Copy(meta, entry.Meta)
-	if meta[metaAlgorithm] = c.Algorithm.Name; c.Value != "" {
+	meta[metaAlgorithm] = c.Algorithm.Name
+	if c.Value != "" {
 		meta[metaChecksum] = c.Value
 	} else if c.Full {
 		meta[metaFull] = "yes"

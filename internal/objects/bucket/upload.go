@@ -147,12 +147,14 @@ func (b *Bucket) Complete(ctx context.Context, view *branch.View, u Upload, choi
 	err = b.update(ctx, view, func(txn index.Txn) error {
 		upload, err := u.get(txn)
 		if err != nil {
-			if object = txn.Get(index.Objects, u.Key).Entry; object != nil && u.ID != "" && object.Meta[metaUpload] == u.ID {
+			object = txn.Get(index.Objects, u.Key).Entry
+			if object != nil && u.ID != "" && object.Meta[metaUpload] == u.ID {
 				return nil
 			}
 			return err
 		}
-		if object, err = u.assemble(txn, upload, choices); err != nil {
+		object, err = u.assemble(txn, upload, choices)
+		if err != nil {
 			return err
 		}
 		if err := verify(object); err != nil {
@@ -183,7 +185,8 @@ func (u Upload) assemble(r index.Reader, upload *index.Entry, choices []Choice) 
 		}
 		etag, _ := hex.DecodeString(part.ETag)
 		etags.Write(etag)
-		if values[i] = ChecksumOf(part).Value; checksum.Algorithm == nil {
+		values[i] = ChecksumOf(part).Value
+		if checksum.Algorithm == nil {
 			values[i] = part.Meta[metaDefault]
 		}
 		sums[i] = s3wire.PartSum{Sum: values[i], Size: part.Size}

@@ -97,7 +97,8 @@ func (c *Cutter) start(id branch.ID) *batch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := c.next[id]
-	if c.next[id] = nil; b == nil {
+	c.next[id] = nil
+	if b == nil {
 		delete(c.next, id)
 	}
 	return b

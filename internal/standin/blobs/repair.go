@@ -39,7 +39,8 @@ func (s *server) follow(ctx context.Context, peer int) {
 			wait = min(2*wait, every)
 			continue
 		}
-		if done, wait = to, every; from.IsZero() {
+		done, wait = to, every
+		if from.IsZero() {
 			nextFull = start.Add(restFactor * max(every, time.Since(start)))
 		}
 	}

@@ -129,7 +129,8 @@ func (s *server) getObject(w http.ResponseWriter, r *s3wire.Request, id blob.ID)
 		return err
 	}
 	defer blob.Recycle(stored)
-	if span.Length = int64(len(stored)); span.Length == 0 {
+	span.Length = int64(len(stored))
+	if span.Length == 0 {
 		return s3wire.InvalidRange
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")

@@ -50,11 +50,13 @@ func Serve(ctx context.Context, l net.Listener, config Config) error {
 		return branch.ErrInvalid.Withf("the stand-in's own address, %s, is not among its peers", config.Self)
 	}
 	var err error
-	if s.set, err = drivers.OpenStandins(config.Kind, config.Secret, config.Peers); err != nil {
+	s.set, err = drivers.OpenStandins(config.Kind, config.Secret, config.Peers)
+	if err != nil {
 		return err
 	}
 	defer s.set.Close()
-	if s.disk, err = pack.Open(config.Dir); err != nil {
+	s.disk, err = pack.Open(config.Dir)
+	if err != nil {
 		return err
 	}
 	defer s.disk.Close()
@@ -132,7 +134,8 @@ func (s *server) page(ctx context.Context, stretch drivers.Stretch) ([]blob.ID, 
 		if stretch.For != nil && !s.set.Belongs(id, *stretch.For) {
 			continue
 		}
-		if ids = append(ids, id); len(ids) == drivers.PageSize {
+		ids = append(ids, id)
+		if len(ids) == drivers.PageSize {
 			break
 		}
 	}

@@ -68,7 +68,8 @@ func Open(path string) (_ *Disk, err error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	if d.dir, err = os.Open(path); err != nil {
+	d.dir, err = os.Open(path)
+	if err != nil {
 		return nil, err
 	}
 	if err := unix.Flock(int(d.dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
@@ -101,7 +102,8 @@ func (d *Disk) load(path string) error {
 			}
 		}
 	}
-	if d.large, err = blob.OpenDir(path); err != nil {
+	d.large, err = blob.OpenDir(path)
+	if err != nil {
 		return err
 	}
 	for id, err := range d.large.List(context.Background(), "", blob.EndID) {
@@ -201,7 +203,8 @@ func (d *Disk) commit(b *batch) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	offset := s.size
-	if s.size += int64(len(b.records)); err != nil {
+	s.size += int64(len(b.records))
+	if err != nil {
 		d.endSegment()
 		return err
 	}
@@ -221,10 +224,12 @@ func (d *Disk) startSegment() (err error) {
 	}
 	d.endSegment()
 	s := &segment{path: filepath.Join(d.dir.Name(), rand.Text())}
-	if d.tail, err = durable.Create(s.path + packSuffix); err != nil {
+	d.tail, err = durable.Create(s.path + packSuffix)
+	if err != nil {
 		return err
 	}
-	if s.file, err = os.OpenFile(s.path+packSuffix, os.O_RDWR, 0); err != nil {
+	s.file, err = os.OpenFile(s.path+packSuffix, os.O_RDWR, 0)
+	if err != nil {
 		return err
 	}
 	d.mu.Lock()

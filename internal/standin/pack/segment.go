@@ -85,7 +85,8 @@ func openSegment(path string) (*segment, []place, error) {
 		id, ok := parseRecord(data[offset:])
 		if !ok {
 			skip := bytes.Index(data[offset+1:], []byte(magic))
-			if offset += 1 + int64(skip); skip < 0 {
+			offset += 1 + int64(skip)
+			if skip < 0 {
 				break
 			}
 			continue
