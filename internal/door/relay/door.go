@@ -4,8 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +17,9 @@ import (
 )
 
 const (
-	probeEvery   = time.Second
+	probeEvery = 500 * time.Millisecond
+	// grace is added to a door's head start over its rivals, since being cut off costs clients their transactions.
+	grace        = time.Second
 	probeTimeout = 3 * time.Second
 	// hopelessAfter is how long a door may be silent before its clients are cut off even though no other answers.
 	hopelessAfter = 30 * time.Second
@@ -57,7 +63,8 @@ func (d *door) probe(ctx context.Context) bool {
 		return false
 	}
 	defer conn.Close()
-	return conn.SetDeadline(time.Now().Add(probeTimeout)) == nil && d.protocol.ping(conn) == nil
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	return d.protocol.ping(conn) == nil
 }
 
 func (d *door) isSilent() bool {
@@ -92,31 +99,42 @@ func (d *door) release(conn net.Conn) {
 func (d *door) watch(ctx context.Context) {
 	heard := time.Now()
 	for retry.Sleep(ctx, probeEvery) {
-		answers := d.probe(ctx)
-		if answers {
+		err := d.judge(ctx)
+		if err == nil {
 			heard = time.Now()
 		}
-		cut := !answers && (time.Since(heard) > hopelessAfter || d.anotherAnswers(ctx))
-		if !d.review(answers, cut, time.Since(heard) > 10*hopelessAfter) {
+		cut := errors.Is(err, retry.ErrOutrun) || time.Since(heard) > hopelessAfter
+		if !d.review(err == nil, cut, time.Since(heard) > 10*hopelessAfter) {
 			return
 		}
 	}
 }
 
-func (d *door) anotherAnswers(ctx context.Context) bool {
+// judge returns nil if the door answers, and retry.ErrOutrun if it does not and another does.
+func (d *door) judge(ctx context.Context) error {
 	d.mu.Lock()
-	others := d.others
+	rivals := slices.DeleteFunc(slices.Clone(d.others), func(other *door) bool { return other == d })
 	d.mu.Unlock()
-	answers := make(chan bool, len(others))
-	for _, other := range others {
-		go func() { answers <- other != d && other.probe(ctx) }()
-	}
-	for range others {
-		if <-answers {
-			return true
+	rand.Shuffle(len(rivals), reflect.Swapper(rivals))
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := retry.Judge(ctx, 0, 1+len(rivals), func(ctx context.Context, i int) error {
+		if i == 0 {
+			return d.awaitAnswer(ctx)
+		}
+		retry.Sleep(ctx, grace)
+		return rivals[i-1].awaitAnswer(ctx)
+	})
+	return err
+}
+
+func (d *door) awaitAnswer(ctx context.Context) error {
+	for !d.probe(ctx) {
+		if !retry.Sleep(ctx, probeEvery) {
+			return ctx.Err()
 		}
 	}
-	return false
+	return nil
 }
 
 // review acts on a probe, and reports whether the door still needs watching.
