@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -23,7 +22,10 @@ const (
 )
 
 // Cluster is this process's connections to one cluster's file doors.
-type Cluster struct{ doors []*door }
+type Cluster struct {
+	doors  []*door
+	routes []route // by a session's first door, then by the door that it is trying
+}
 
 // door is shunned from when a call fails until a probe succeeds, so that no
 // caller spends its time finding out that a node is still down.
@@ -48,7 +50,7 @@ func Dial(addrs []string, useTLS bool) *Cluster {
 	if useTLS {
 		security.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 	}
-	cluster := &Cluster{}
+	cluster := &Cluster{routes: make([]route, len(addrs)*len(addrs))}
 	for _, addr := range addrs {
 		d, _ := doorsByAddress.LoadOrStore(fmt.Sprint(useTLS, addr), &door{Client: rpc.NewClient(addr, security), bulk: rpc.NewClient(addr, security)})
 		cluster.doors = append(cluster.doors, d.(*door))
@@ -88,22 +90,6 @@ func (s Session) probe(ctx context.Context, door int) error {
 	return err
 }
 
-// watch returns once the door at turn should be given up, or ctx ends.
-func (s Session) watch(ctx context.Context, turn int) {
-	for doors := s.Cluster.doors; ; {
-		better, err := retry.Judge(ctx, turn, len(doors), s.probe)
-		if errors.Is(err, retry.ErrOutrun) {
-			for ; turn != better; turn = (turn + 1) % len(doors) {
-				doors[turn].shunned.Store(true)
-			}
-			doors[better].shunned.Store(false)
-		}
-		if err != nil || !retry.Sleep(ctx, probePause) {
-			return
-		}
-	}
-}
-
 // attempt has no deadline, since a write may rightly wait for a merge or a
 // lease. It is abandoned for another door if this one fails a probe.
 func attempt[Body, Reply any](ctx context.Context, s Session, turn int, method rpc.Method[Request[Body], Reply], request *Request[Body]) (*Reply, error) {
@@ -124,5 +110,9 @@ func attempt[Body, Reply any](ctx context.Context, s Session, turn int, method r
 		s.watch(ctx, turn)
 		abandon()
 	}).Stop()
-	return method.Call(ctx, client, request)
+	reply, err := method.Call(ctx, client, request)
+	if err == nil && string(method) == string(ApplyCall) { // no door can answer that by itself
+		s.route(turn).passed()
+	}
+	return reply, err
 }

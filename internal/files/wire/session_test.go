@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,4 +74,34 @@ func TestRefusalAfterALostAttemptUsesUpItsID(t *testing.T) {
 		require.Equal(t, []ApplyRequest{requests[0], requests[0], {ID: requests[0].ID}}, requests)
 		mu.Unlock()
 	}
+}
+
+func TestSlowCallsShareTheirProbes(t *testing.T) {
+	const calls, enough = 200, 2
+	var probes atomic.Int32
+	release := make(chan struct{})
+	addrs := doors(t, 3, func(_ int, server *rpc.Server) {
+		StatCall.Handle(server, func(context.Context, *Request[StatRequest]) (*StatReply, error) {
+			probes.Add(1)
+			return &StatReply{}, nil
+		})
+		ListCall.Handle(server, func(context.Context, *Request[ListRequest]) (*ListReply, error) {
+			<-release
+			return &ListReply{}, nil
+		})
+	})
+	start, failures := time.Now(), make(chan error, calls)
+	for range calls {
+		go func() {
+			_, err := Call(t.Context(), Open(addrs, false, "user", "secret"), ListCall, ListRequest{})
+			failures <- err
+		}()
+	}
+	require.Eventually(t, func() bool { return probes.Load() >= enough }, time.Minute, 10*time.Millisecond)
+	close(release)
+	for range calls {
+		require.NoError(t, <-failures)
+	}
+	rounds := 1 + int32(time.Since(start)/suspectAfter)
+	require.LessOrEqual(t, probes.Load(), 3*rounds, "a round probes each door once at most")
 }
