@@ -38,3 +38,12 @@ func ReadDir(files embed.FS, name string) string {
 	}
 	return script.String()
 }
+
+// Join spells each item, with a separator between them.
+func Join[T any](items []T, separator string, format func(T) string) string {
+	parts := make([]string, len(items))
+	for i, item := range items {
+		parts[i] = format(item)
+	}
+	return strings.Join(parts, separator)
+}

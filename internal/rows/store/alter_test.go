@@ -14,13 +14,15 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 )
 
 // Schema changes are tested through the door, in test/sql. These tests need only their bookkeeping.
 
 func (w *world) tryAlter(view *branch.View, sql string) error {
-	catalog, err := w.catalogAt(w.Context(), lineageOf(view, nil))
+	catalog, err := w.catalogAt(w.Context(), lineage.Of(view, nil))
 	require.NoError(w, err)
 	own := w.query(`SELECT coalesce(tine.own_generation($1), '')`, view.Branch)[0]
 	change, err := w.Alter(w.Context(), ddl.Request{Branch: view.Branch, Catalog: catalog, Own: own, SQL: sql, Path: []string{"public"}})
@@ -169,7 +171,7 @@ func BenchmarkDropColumn(b *testing.B) {
 				b.StartTimer()
 				w.sql(`ALTER TABLE t DROP ` + column)
 				b.StopTimer()
-				kept, err := one[float64](b.Context(), w.conn, `SELECT sum(pg_total_relation_size(oid)) / 1e6 FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r'`)
+				kept, err := ask.One[float64](b.Context(), w.conn, `SELECT sum(pg_total_relation_size(oid)) / 1e6 FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r'`)
 				require.NoError(b, err)
 				b.ReportMetric(kept, "MB-kept")
 				w.sql(`SET tine.installing = on; DROP TABLE t CASCADE`)

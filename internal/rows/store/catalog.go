@@ -8,25 +8,11 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
-
-// querier is a pool, connection or transaction.
-type querier interface {
-	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
-	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
-}
-
-func collect[T any](ctx context.Context, db querier, sql string, args ...any) ([]T, error) {
-	result, _ := db.Query(ctx, sql, args...)
-	return pgx.CollectRows(result, pgx.RowTo[T])
-}
-
-func one[T any](ctx context.Context, db querier, sql string, args ...any) (value T, err error) {
-	err = db.QueryRow(ctx, sql, args...).Scan(&value)
-	return value, err
-}
 
 // catalogs caches what never changes: the generation of a cut, and the schema of a generation.
 type catalogs struct {
@@ -43,7 +29,7 @@ func newCatalogs() *catalogs {
 
 // Catalog returns the schema that view inherits, or main's as it is now.
 func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog, error) {
-	layers := lineageOf(view, nil)
+	layers := lineage.Of(view, nil)
 	if view.Parent != nil {
 		layers = layers[1:]
 	}
@@ -61,9 +47,9 @@ func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog
 var emptyCatalog = &schema.Catalog{Generation: "0000000000000000", Schemas: []*schema.Namespace{{OID: 2200, Name: "public"}}}
 
 // catalogSince returns the schema of a lineage that began with an empty database.
-func (s *Store) catalogSince(ctx context.Context, layers lineage) (*schema.Catalog, error) {
-	branches, snapshots := layers.arrays()
-	generation, err := one[string](ctx, s.admin, `SELECT coalesce(tine.inherited_generation($1, $2::text[]::pg_snapshot[]), $3)`, branches, snapshots, emptyCatalog.Generation)
+func (s *Store) catalogSince(ctx context.Context, layers lineage.Layers) (*schema.Catalog, error) {
+	branches, snapshots := layers.Arrays()
+	generation, err := ask.One[string](ctx, s.admin, `SELECT coalesce(tine.inherited_generation($1, $2::text[]::pg_snapshot[]), $3)`, branches, snapshots, emptyCatalog.Generation)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +57,7 @@ func (s *Store) catalogSince(ctx context.Context, layers lineage) (*schema.Catal
 }
 
 // catalogAt returns the schema of a whole lineage.
-func (s *Store) catalogAt(ctx context.Context, layers lineage) (_ *schema.Catalog, err error) {
+func (s *Store) catalogAt(ctx context.Context, layers lineage.Layers) (_ *schema.Catalog, err error) {
 	var generation string
 	cut := layers[0].Cut
 	if cut != nil && cut.Rows.Marker == 0 { // it was derived from another
@@ -81,14 +67,14 @@ func (s *Store) catalogAt(ctx context.Context, layers lineage) (_ *schema.Catalo
 		generation, _ = s.catalogs.generations.GetIfPresent(cut.Rows.Marker)
 	}
 	if generation == "" {
-		if generation, err = generationOf(ctx, s.admin, layers); err != nil {
+		if generation, err = layers.Generation(ctx, s.admin); err != nil {
 			return nil, err
 		}
 		if cut != nil {
 			s.catalogs.generations.Set(cut.Rows.Marker, generation)
 		}
 	}
-	return s.load(ctx, generation, layers.Main().snapshot())
+	return s.load(ctx, generation, layers.Main().Snapshot())
 }
 
 // CatalogOf returns a generation that a branch has made, even in a transaction that is still open.
@@ -119,7 +105,7 @@ func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.
 		}
 		catalog = delta.Apply(catalog)
 	default:
-		if catalog, err = one[*schema.Catalog](ctx, s.admin, script("catalog"), generation, snapshot); err != nil {
+		if catalog, err = ask.One[*schema.Catalog](ctx, s.admin, script("catalog"), generation, snapshot); err != nil {
 			return nil, err
 		}
 	}
@@ -147,9 +133,4 @@ func (s *Store) noteChange(change *ddl.Change, err error) (*ddl.Change, error) {
 // Inspect lends fn an empty copy of a catalog under the user's own names, in a transaction that is then rolled back.
 func (s *Store) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
 	return s.planner.Inspect(ctx, catalog, fn)
-}
-
-func generationOf(ctx context.Context, db querier, layers lineage) (string, error) {
-	branches, snapshots := layers.arrays()
-	return one[string](ctx, db, `SELECT tine.generation($1, $2::text[]::pg_snapshot[])`, branches, snapshots)
 }

@@ -119,7 +119,7 @@ func TestCodeThatAnyReaderWouldRunIsRefused(t *testing.T) {
 func TestADryRunTriesTheSchemaChanges(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, `CREATE TABLE boxes (id int PRIMARY KEY)`)
-	w.rehearsal = time.Hour
+	w.lander.Rehearsal = time.Hour
 	a := w.fork(main)
 	dry := func() *branch.Merge {
 		plan := w.plan(a, main)
@@ -132,7 +132,7 @@ func TestADryRunTriesTheSchemaChanges(t *testing.T) {
 	w.sql(`INSERT INTO boxes VALUES (7)`)
 	require.Equal(t, []string{"constraint boxes boxes_id_check"}, summary(w.run(dry()).Conflicts))
 
-	w.rehearsal = 100 * time.Millisecond
+	w.lander.Rehearsal = 100 * time.Millisecond
 	w.alter(a, `CREATE FUNCTION slow() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN LOOP END LOOP; END $$`,
 		`ALTER TABLE boxes DROP CONSTRAINT boxes_id_check, ADD CHECK (slow())`)
 	_, err := w.Stage(t.Context(), dry())

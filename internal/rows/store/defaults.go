@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/setting"
 )
 
@@ -32,7 +34,7 @@ func (s *Store) readDefaults(ctx context.Context, names []string) (map[string]st
 		return nil, err
 	}
 	defer plain.Close(ctx)
-	return one[map[string]string](ctx, plain, script("defaults"), names)
+	return ask.One[map[string]string](ctx, plain, script("defaults"), names)
 }
 
 // noteDefaults gives the current defaults to later cuts. See install/defaults.sql.
@@ -52,7 +54,7 @@ func (s *Store) noteDefaults(ctx context.Context) error {
 
 // Defaults returns main's settings as of a branch's cut of it, by their names in lower case. A cut from before format 3 has none.
 func (s *Store) Defaults(ctx context.Context, view *branch.View) (map[string]string, error) {
-	catalog, err := s.catalogAt(ctx, lineage{lineageOf(view, nil).Main()})
+	catalog, err := s.catalogAt(ctx, lineage.Layers{lineage.Of(view, nil).Main()})
 	if err != nil || len(catalog.Defaults) == 0 {
 		return nil, classify("reading the database's settings", err)
 	}

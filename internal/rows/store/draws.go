@@ -3,38 +3,16 @@ package rowstore
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 )
-
-// Markers are the cuts that say where a branch's sequences stand, nearest first and main's last. See draws.sql.
-type Markers []uint64
-
-// MarkersOf returns a view's. Main has none, and a cut of a snapshot says nothing.
-func MarkersOf(view *branch.View) (markers Markers) {
-	for ancestor, cut := range view.Ancestors() {
-		if !ancestor.ReadOnly {
-			markers = append(markers, cut.Rows.Marker)
-		}
-	}
-	return markers
-}
-
-// Main returns the marker of the cut of main.
-func (m Markers) Main() uint64 { return m[len(m)-1] }
-
-// String spells an array.
-func (m Markers) String() string {
-	return "{" + strings.Trim(strings.ReplaceAll(fmt.Sprint([]uint64(m)), " ", ","), "[]") + "}"
-}
 
 // Readings returns where the sequences stood at one of this server's cuts.
 func (s *Store) Readings(ctx context.Context, cut branch.RowCut) (json.RawMessage, error) {
-	readings, err := one[json.RawMessage](ctx, s.admin, `SELECT coalesce((SELECT readings FROM tine.draws WHERE marker = $1), '{}')`, cut.Marker)
+	readings, err := ask.One[json.RawMessage](ctx, s.admin, `SELECT coalesce((SELECT readings FROM tine.draws WHERE marker = $1), '{}')`, cut.Marker)
 	return readings, classify("reading a cut's sequences", err)
 }
 
@@ -43,7 +21,7 @@ func (s *Store) NeedReadings(ctx context.Context, cut branch.RowCut, fetch func(
 	if _, ok := s.readings.GetIfPresent(cut.Marker); ok {
 		return nil
 	}
-	held, err := one[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.draws WHERE marker = $1)`, cut.Marker)
+	held, err := ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.draws WHERE marker = $1)`, cut.Marker)
 	if err == nil && !held {
 		var readings json.RawMessage
 		if readings, err = fetch(); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 )
 
 // Fence makes every later read or write of these branches fail. The fence of
@@ -59,7 +60,7 @@ func (s *Store) drop(ctx context.Context, ids []branch.ID) error {
 	if err != nil || len(quiet) == 0 {
 		return err
 	}
-	statements, err := collect[string](ctx, s.reclaim, script("drop"), quiet)
+	statements, err := ask.All[string](ctx, s.reclaim, script("drop"), quiet)
 	if err != nil {
 		return err
 	}

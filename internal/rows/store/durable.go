@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 )
 
 const warned = "warned"
@@ -49,8 +50,8 @@ func (s *Store) prepareReader(ctx context.Context, conn *pgx.Conn) error {
 }
 
 // outliveCrash keeps cuts from showing an unlogged table that a crash has emptied. See crashes.sql.
-func outliveCrash(ctx context.Context, db querier) error {
-	_, err := one[bool](ctx, db, `SELECT tine.outlive_crash() IS NULL`)
+func outliveCrash(ctx context.Context, db ask.Querier) error {
+	_, err := ask.One[bool](ctx, db, `SELECT tine.outlive_crash() IS NULL`)
 	if notInstalled(err) {
 		return nil
 	}
@@ -75,7 +76,7 @@ func neverCancel(_ context.Context, config *pgx.ConnConfig) error {
 // checkMemory refuses a database that has lost commits. It would hand out their
 // transaction ids again, and so change what every cut shows. No such loss
 // leaves a connection open, so it is enough to check new ones.
-func (s *Store) checkMemory(ctx context.Context, db querier) error {
+func (s *Store) checkMemory(ctx context.Context, db ask.Querier) error {
 	if s.latest == nil {
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
@@ -97,7 +98,7 @@ func TestMergeThatIsGivenUpOnStaysHiddenUntilAStandbyHasIt(t *testing.T) {
 	}
 	require.Error(t, briefly(func(ctx context.Context) error { return w.Commit(ctx, plan.ID) }))
 	for range 20 {
-		orders, err := one[int](t.Context(), w.conn, `SELECT count(*) FROM orders`)
+		orders, err := ask.One[int](t.Context(), w.conn, `SELECT count(*) FROM orders`)
 		require.NoError(t, err)
 		require.Equal(t, 1, orders)
 		time.Sleep(25 * time.Millisecond)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -33,15 +34,15 @@ func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) erro
 }
 
 func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, out *bufio.Writer) error {
-	layers := lineageOf(view, nil)
+	layers := lineage.Of(view, nil)
 	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
 		return err
 	}
-	generation, err := generationOf(ctx, tx, layers)
+	generation, err := layers.Generation(ctx, tx)
 	if err != nil {
 		return err
 	}
-	catalog, err := s.load(ctx, generation, layers.Main().snapshot())
+	catalog, err := s.load(ctx, generation, layers.Main().Snapshot())
 	if err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if err != nil {
 		return err
 	}
-	exportable, err := s.planner.Exportable(ctx, catalog, layers.Main().snapshot())
+	exportable, err := s.planner.Exportable(ctx, catalog, layers.Main().Snapshot())
 	if err != nil {
 		return err
 	}
@@ -65,7 +66,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	return err
 }
 
-func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage, view *branch.View, extensions []string, out *bufio.Writer) error {
+func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage.Layers, view *branch.View, extensions []string, out *bufio.Writer) error {
 	write := func(statements ...string) {
 		for _, statement := range statements {
 			fmt.Fprintf(out, "%s;\n", statement)
@@ -74,17 +75,17 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 	migration := ddl.Build(&schema.Catalog{}, catalog, nil)
 	write(slices.Concat(extensions, migration.Before)...)
 	for _, table := range catalog.Tables {
-		if err := exportRows(ctx, tx, tableAt{table, layers}, table.SQL(), out); err != nil {
+		if err := exportRows(ctx, tx, lineage.Table{Table: table, Layers: layers}, table.SQL(), out); err != nil {
 			return err
 		}
 	}
 	write(migration.After...)
-	branches, snapshots := layers.arrays()
+	branches, snapshots := layers.Arrays()
 	for _, sequence := range catalog.Sequences {
 		var last int64
 		var called bool
 		err := tx.QueryRow(ctx, `SELECT last_value, is_called FROM tine.shown_state(tine.position($1, $2, $3::text[]::pg_snapshot[]), tine.own_readings($4), $5)`,
-			sequence.OID, branches, snapshots, view.Branch, []uint64(MarkersOf(view))).Scan(&last, &called)
+			sequence.OID, branches, snapshots, view.Branch, []uint64(lineage.MarkersOf(view))).Scan(&last, &called)
 		if err != nil {
 			return err
 		}
@@ -95,7 +96,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 			return branch.ErrUnsupported.Withf("the release that made this branch kept no rows of materialized view %s; refresh it in the branch, or drop it", view.Display())
 		}
 		write("CREATE TEMP TABLE tine_view_rows (LIKE " + view.SQL() + ")")
-		if err := exportRows(ctx, tx, tableAt{view.Rows, layers}, "pg_temp.tine_view_rows", out); err != nil {
+		if err := exportRows(ctx, tx, lineage.Table{Table: view.Rows, Layers: layers}, "pg_temp.tine_view_rows", out); err != nil {
 			return err
 		}
 		write("DO "+schema.Literal(render("fill view", map[string]string{"SQL": view.SQL(), "Literal": schema.Literal(view.SQL())})), "DROP TABLE pg_temp.tine_view_rows")
@@ -104,13 +105,13 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 }
 
 // exportRows writes a COPY of a table's rows into target.
-func exportRows(ctx context.Context, tx pgx.Tx, table tableAt, target string, out *bufio.Writer) error {
-	columns := slices.DeleteFunc(columnsOf(table.Table), func(c *schema.Column) bool { return c.Generated != "" })
+func exportRows(ctx context.Context, tx pgx.Tx, table lineage.Table, target string, out *bufio.Writer) error {
+	columns := slices.DeleteFunc(lineage.Columns(table.Table), func(c *schema.Column) bool { return c.Generated != "" })
 	if len(columns) > 0 {
-		target += " (" + names(columns) + ")"
+		target += " (" + lineage.Names(columns) + ")"
 	}
 	fmt.Fprintf(out, "COPY %s FROM stdin;\n", target)
-	query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", names(columns), render("plain rows", table))
+	query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", lineage.Names(columns), render("plain rows", table))
 	if _, err := tx.Conn().PgConn().CopyTo(ctx, out, query); err != nil {
 		return err
 	}

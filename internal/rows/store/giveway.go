@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"github.com/tinedb/tine/internal/rows/ask"
 )
 
 // giveWay ends branch transactions that hold up main's DDL. One idle branch
@@ -20,7 +22,7 @@ func (s *Store) giveWay(ctx context.Context, watches func() bool) {
 		if watches != nil && !watches() {
 			continue
 		}
-		ended, err := collect[bool](ctx, s.decisions, script("give_way")) // Exec would have it planned every time
+		ended, err := ask.All[bool](ctx, s.decisions, script("give_way")) // Exec would have it planned every time
 		if err == nil && len(ended) > 0 {
 			slog.Info("ended branch transactions that held up a schema change on main", "count", len(ended))
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
 
@@ -23,13 +24,13 @@ const installLock = -1<<62 + 1
 
 // Check returns what must change before Tine can be installed, one sentence each.
 func (s *Store) Check(ctx context.Context) ([]string, error) {
-	problems, err := collect[string](ctx, s.admin, script("check"))
+	problems, err := ask.All[string](ctx, s.admin, script("check"))
 	return problems, classify("checking the database", err)
 }
 
 // Additions returns what Install would add to the database, one sentence each.
 func (s *Store) Additions(ctx context.Context) ([]string, error) {
-	additions, err := collect[string](ctx, s.admin, script("additions"))
+	additions, err := ask.All[string](ctx, s.admin, script("additions"))
 	return additions, classify("checking the database", err)
 }
 
@@ -64,7 +65,7 @@ func (s *Store) Uninstall(ctx context.Context) error {
 		return branch.ErrBusy.Withf("merge %d has not finished; let a node finish it first", staged[0])
 	}
 	return classify("removing Tine from the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
-		statements, err := collect[string](ctx, conn, script("uninstall"))
+		statements, err := ask.All[string](ctx, conn, script("uninstall"))
 		for _, statement := range statements {
 			if err := patiently(ctx, conn, statement); err != nil {
 				return err
@@ -134,7 +135,7 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 // adoptObjects describes what existed before the event triggers did.
 func adoptObjects(ctx context.Context, conn *pgx.Conn) error {
 	for {
-		statements, err := collect[string](ctx, conn, `
+		statements, err := ask.All[string](ctx, conn, `
 			SELECT format('SELECT tine.refresh(%L, %s)', kind, object) FROM (
 				SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)
 				EXCEPT SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807') missing

@@ -10,6 +10,8 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -39,14 +41,14 @@ func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut 
 			return (&mirroring{home: home, tx: tx, view: view, cut: cut, shareSequences: shareSequences}).run(ctx, s)
 		})
 	})
-	if state := sqlState(err); state == codeUnique || state == sqlstate.UndefinedTable { // it raced another mirror's belongings, or a drop
+	if state := sqlstate.Of(err); state == sqlstate.UniqueViolation || state == sqlstate.UndefinedTable { // it raced another mirror's belongings, or a drop
 		return branch.ErrBusy.Withf("copying a branch between servers: %v; try again", err)
 	}
 	return classify("copying a branch between servers", err)
 }
 
 func (m *mirroring) run(ctx context.Context, s *Store) error {
-	through, err := one[string](ctx, m.tx, `SELECT tine.open_mirror($1)`, m.view.Branch)
+	through, err := ask.One[string](ctx, m.tx, `SELECT tine.open_mirror($1)`, m.view.Branch)
 	if err != nil {
 		return err
 	}
@@ -92,12 +94,12 @@ func (m *mirroring) copySchema(ctx context.Context, s *Store) error {
 	if err := m.shareSequences(ctx); err != nil {
 		return err
 	}
-	layers := lineageOf(m.view, m.cut)
-	if _, err := s.catalogAt(ctx, lineage{layers.Main()}); err != nil { // which records the generation that they derive from
+	layers := lineage.Of(m.view, m.cut)
+	if _, err := s.catalogAt(ctx, lineage.Layers{layers.Main()}); err != nil { // which records the generation that they derive from
 		return err
 	}
-	owners, _ := layers.Branches().arrays()
-	have, err := collect[string](ctx, m.tx, `SELECT concat_ws(' ', name, branch) FROM tine.belongings WHERE branch = ANY ($1)`, owners)
+	owners, _ := layers.Branches().Arrays()
+	have, err := ask.All[string](ctx, m.tx, `SELECT concat_ws(' ', name, branch) FROM tine.belongings WHERE branch = ANY ($1)`, owners)
 	if err != nil {
 		return err
 	}
@@ -108,7 +110,7 @@ func (m *mirroring) copySchema(ctx context.Context, s *Store) error {
 	if err != nil {
 		return err
 	}
-	statements, err := collect[string](ctx, m.home.exports, script("mirror_schema"), m.view.Branch, m.cut.Rows.Snapshot.String(), owners, have)
+	statements, err := ask.All[string](ctx, m.home.exports, script("mirror_schema"), m.view.Branch, m.cut.Rows.Snapshot.String(), owners, have)
 	for _, statement := range statements {
 		if _, err := m.tx.Exec(ctx, statement); err != nil {
 			return err
@@ -138,7 +140,7 @@ func (s shipment) Into() int64 {
 
 func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
 	// Main may have added a column that only one of the servers has yet. The branch has never seen it.
-	fields, err := one[[]string](ctx, m.tx, `SELECT tine.version_fields($1)`, s.Table.ID)
+	fields, err := ask.One[[]string](ctx, m.tx, `SELECT tine.version_fields($1)`, s.Table.ID)
 	if err != nil {
 		return err
 	}
@@ -176,6 +178,6 @@ func (c *chunks) Write(row []byte) (n int, err error) {
 
 // Guests lists the branches of which this server holds a mirror, a belonging or a shortcut.
 func (s *Store) Guests(ctx context.Context) ([]branch.ID, error) {
-	ids, err := collect[branch.ID](ctx, s.reclaim, `SELECT DISTINCT tine.guests()`)
+	ids, err := ask.All[branch.ID](ctx, s.reclaim, `SELECT DISTINCT tine.guests()`)
 	return ids, classify("listing mirrors", err)
 }

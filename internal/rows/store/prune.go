@@ -9,7 +9,10 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -37,12 +40,12 @@ type sideTables struct{ schema.Table }
 func (t sideTables) Fields() string {
 	columns := t.KeyColumns()
 	if len(columns) == 0 {
-		columns = columnsOf(&t.Table)
+		columns = lineage.Columns(&t.Table)
 	}
-	return join(columns, ", ", func(c *schema.Column) string { return c.Field })
+	return sqlfile.Join(columns, ", ", func(c *schema.Column) string { return c.Field })
 }
 
-func (t sideTables) SameKey() string { return sameKey(&t.Table, "other", &t.Table, "h") }
+func (t sideTables) SameKey() string { return lineage.SameKey(&t.Table, "other", &t.Table, "h") }
 
 // Prune deletes the versions that ended before the horizon and that no kept cut sees.
 func (s *Store) Prune(ctx context.Context, keep *branch.Retention) error {
@@ -52,7 +55,7 @@ func (s *Store) Prune(ctx context.Context, keep *branch.Retention) error {
 	if err == nil {
 		err = s.prune(ctx, keep)
 	}
-	if sqlState(err) == sqlstate.UndefinedTable { // dropped meanwhile; the next round covers this one too
+	if sqlstate.Of(err) == sqlstate.UndefinedTable { // dropped meanwhile; the next round covers this one too
 		return nil
 	} else if err != nil {
 		return classify("pruning versions", err)
@@ -63,7 +66,7 @@ func (s *Store) Prune(ctx context.Context, keep *branch.Retention) error {
 
 // holdBack returns keep with a horizon that every row host has pulled.
 func (s *Store) holdBack(ctx context.Context, keep *branch.Retention) (*branch.Retention, error) {
-	horizon, err := one[string](ctx, s.reclaim, `SELECT tine.hold_back($1::text::pg_snapshot)::text`, keep.Horizon.Rows.Snapshot.String())
+	horizon, err := ask.One[string](ctx, s.reclaim, `SELECT tine.hold_back($1::text::pg_snapshot)::text`, keep.Horizon.Rows.Snapshot.String())
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +78,7 @@ func (s *Store) holdBack(ctx context.Context, keep *branch.Retention) (*branch.R
 func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	before, own := s.pruned, keep.On(s.host)
 	if before == nil || !keep.Horizon.Rows.Snapshot.Covers(before.Horizon.Rows.Snapshot) || !own.Horizon.Rows.Snapshot.Covers(before.Horizon.On(s.host).Snapshot) {
-		oldest, err := one[uint64](ctx, s.reclaim, `SELECT tine.oldest()::text::int8`)
+		oldest, err := ask.One[uint64](ctx, s.reclaim, `SELECT tine.oldest()::text::int8`)
 		if err != nil {
 			return err
 		}
@@ -88,7 +91,7 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if err := s.whenFree(ctx, script("large_histories"), p.epochs.firstMissed()); err != nil {
 		return err
 	}
-	tables, err := collect[sideTables](ctx, s.reclaim, script("occupied"))
+	tables, err := ask.All[sideTables](ctx, s.reclaim, script("occupied"))
 	if err != nil {
 		return err
 	}
@@ -204,7 +207,7 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) er
 
 // whenFree runs the statements that a query lists, and leaves any that would wait for a lock to a later round.
 func (s *Store) whenFree(ctx context.Context, query string, args ...any) error {
-	statements, err := collect[string](ctx, s.reclaim, query, args...)
+	statements, err := ask.All[string](ctx, s.reclaim, query, args...)
 	for _, statement := range statements {
 		_, err := s.reclaim.Exec(ctx, statement)
 		if errors.Is(classify("", err), branch.ErrBusy) {

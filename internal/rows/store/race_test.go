@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // begin returns another session on main, in a transaction that has run sql.
@@ -87,7 +89,7 @@ func TestMainWaitsForAStagedMerge(t *testing.T) {
 		"update":        {`UPDATE orders SET qty = qty + 1 WHERE id = 1`, "", "(1,1,10) (2,2,1) (1,b,5) (2,a,0)"},
 		"swapped row":   {`UPDATE counters SET n = n + 1 WHERE id = 1`, "", "(1,1,9) (2,2,1) (1,b,6) (2,a,0)"},
 		"cascade":       {`DELETE FROM customers WHERE id = 2`, "", "(1,1,9) (1,b,5) (2,a,0)"},
-		"parent is out": {`INSERT INTO orders VALUES (3, 3, 0)`, codeForeignKey, "(1,1,9) (2,2,1) (1,b,5) (2,a,0)"},
+		"parent is out": {`INSERT INTO orders VALUES (3, 3, 0)`, sqlstate.ForeignKeyViolation, "(1,1,9) (2,2,1) (1,b,5) (2,a,0)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -102,7 +104,7 @@ func TestMainWaitsForAStagedMerge(t *testing.T) {
 			during := w.fork(main)
 			done := w.background(c.engineer)
 			require.NoError(t, w.Commit(t.Context(), plan.ID))
-			require.Equal(t, c.state, sqlState(<-done))
+			require.Equal(t, c.state, sqlstate.Of(<-done))
 			require.Equal(t, c.want, w.rows(main, "orders")+" "+w.rows(main, "counters"))
 			require.Equal(t, "(1,1,5) (1,a,0) (2,b,0)", w.rows(during, "orders")+" "+w.rows(during, "counters"))
 		})
@@ -145,7 +147,7 @@ func TestFenceAndDrop(t *testing.T) {
 	w.discard(a)
 	for conn, sql := range map[*pgx.Conn]string{w.conn: `SELECT tine.check_open(2)`, stale: `SELECT tine.begin_write(2)`} {
 		_, err := conn.Exec(t.Context(), sql)
-		require.Equal(t, CodeDiscarded, sqlState(err))
+		require.Equal(t, CodeDiscarded, sqlstate.Of(err))
 	}
 	w.reclaim()
 	w.end(writer)
@@ -188,7 +190,7 @@ func TestTransfersUnderLoad(t *testing.T) {
 					BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s; UPDATE accounts SET n = n - 1 WHERE id = %d; RELEASE s;
 					WITH gone AS (DELETE FROM accounts WHERE id = %d RETURNING *) INSERT INTO accounts SELECT id, n + 1 FROM gone; COMMIT`,
 					random.IntN(20), 20+random.IntN(20)))
-				if sqlState(err) == "40001" {
+				if sqlstate.Of(err) == "40001" {
 					_, err = conn.Exec(t.Context(), "ROLLBACK")
 				}
 				if err != nil {
@@ -199,7 +201,7 @@ func TestTransfersUnderLoad(t *testing.T) {
 		})
 	}
 	balances := func(view *branch.View) []string {
-		return w.query(`SELECT n::text FROM (` + render("plain rows", tableAt{w.table(view, "accounts"), lineageOf(view, nil)}) + `) t ORDER BY id`)
+		return w.query(`SELECT n::text FROM (` + render("plain rows", lineage.Table{Table: w.table(view, "accounts"), Layers: lineage.Of(view, nil)}) + `) t ORDER BY id`)
 	}
 	seen := map[*branch.View][]string{}
 	for i := range 60 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -24,7 +25,7 @@ func (s *Store) owner() string { return fmt.Sprintf("%x", sha256.Sum256([]byte("
 // got as far as a later one, on this history or on another since a restore.
 func (s *Store) Between(ctx context.Context, from, to branch.RowCut) (reached, passed bool, err error) {
 	if reached, err = remembers(ctx, s.admin, from); reached {
-		passed, err = one[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.markers WHERE id >= $1)`, to.Marker)
+		passed, err = ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.markers WHERE id >= $1)`, to.Marker)
 	}
 	return reached, passed, classify("checking the database's history", err)
 }
@@ -50,7 +51,7 @@ func (s *Store) ExpectRestored(ctx context.Context, backup string, host branch.H
 // CheckRestored fails if host is not what ExpectRestored has asked for. Otherwise it calls restart, unless a node has.
 func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() error) error {
 	return classify("checking a restore", pgx.BeginFunc(ctx, s.admin, func(tx pgx.Tx) error {
-		spans, err := collect[Span](ctx, tx, `UPDATE tine.restored_hosts SET checked = true WHERE host = $1 AND NOT checked RETURNING span`, host.host)
+		spans, err := ask.All[Span](ctx, tx, `UPDATE tine.restored_hosts SET checked = true WHERE host = $1 AND NOT checked RETURNING span`, host.host)
 		if err != nil || len(spans) == 0 {
 			return err
 		}
@@ -67,8 +68,8 @@ func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() e
 	}))
 }
 
-func remembers(ctx context.Context, db querier, cut branch.RowCut) (bool, error) {
-	remembers, err := one[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
+func remembers(ctx context.Context, db ask.Querier, cut branch.RowCut) (bool, error) {
+	remembers, err := ask.One[bool](ctx, db, `SELECT tine.remembers($1, $2)`, cut.Marker, cut.Snapshot.String())
 	if notInstalled(err) {
 		return false, nil
 	}
@@ -77,7 +78,7 @@ func remembers(ctx context.Context, db querier, cut branch.RowCut) (bool, error)
 
 // notInstalled reports whether a call failed for want of one of Tine's functions.
 func notInstalled(err error) bool {
-	state := sqlState(err)
+	state := sqlstate.Of(err)
 	return state == sqlstate.UndefinedSchema || state == sqlstate.UndefinedFunction
 }
 
@@ -102,7 +103,7 @@ func Abandon(ctx context.Context, url string) error {
 // awaitDeserted refuses a database that a node is using. A backend outlives its client by a moment, so it waits a little.
 func awaitDeserted(ctx context.Context, conn *pgx.Conn) error {
 	for deadline := time.Now().Add(10 * time.Second); time.Now().Before(deadline); retry.Sleep(ctx, 100*time.Millisecond) {
-		busy, err := one[bool](ctx, conn, `SELECT count(*) > 0 FROM pg_stat_activity
+		busy, err := ask.One[bool](ctx, conn, `SELECT count(*) > 0 FROM pg_stat_activity
 			WHERE datname = current_database() AND application_name = $1 AND pid <> pg_backend_pid()`, settings["application_name"])
 		if err != nil || !busy {
 			return err

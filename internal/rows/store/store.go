@@ -22,7 +22,9 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/land"
 	"github.com/tinedb/tine/internal/rows/primary"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Config says which database a Store works on.
@@ -51,12 +53,12 @@ type Store struct {
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses *pgxpool.Pool
 
-	witness   witness
-	follower  *primary.Follower
-	catalogs  *catalogs
-	readings  *otter.Cache[uint64, struct{}] // the markers of other servers whose readings this one is known to have
-	planner   *ddl.Planner
-	rehearsal time.Duration // how long a dry run may hold main's tables for DDL
+	witness  witness
+	follower *primary.Follower
+	catalogs *catalogs
+	readings *otter.Cache[uint64, struct{}] // the markers of other servers whose readings this one is known to have
+	lander   *land.Lander
+	planner  *ddl.Planner
 
 	dropping sync.Mutex
 	pruning  sync.Mutex
@@ -97,16 +99,11 @@ var settings = map[string]string{
 }
 
 // The statistics of side tables are never current, and must not tempt the
-// planner away from indexes: merges and reclaim cost what was written.
+// planner away from indexes: reclaim and mirrors cost what was written.
 var (
 	reclaimSettings = map[string]string{"lock_timeout": "200ms", "enable_seqscan": "off", "enable_mergejoin": "off"}
 	mirrorSettings  = map[string]string{
 		"lock_timeout": "2s", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
-	}
-	mergeSettings = map[string]string{
-		"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
-		"enable_sort": "off", "enable_incremental_sort": "off", "max_parallel_workers_per_gather": "0", // see withinKey
-		"session_replication_role": "replica", // the user's triggers ran in the branch
 	}
 )
 
@@ -122,7 +119,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	follower := primary.Follow(&base.ConnConfig.Config)
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), rehearsal: defaultRehearsal, stop: stop, closed: ctx.Done()}
+	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, closed: ctx.Done()}
 	s.witness.record = config.Record
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
 	if config.Watches != nil {
@@ -138,7 +135,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		{&s.cuts, 8, map[string]string{"lock_timeout": "1s"}},
 		{&s.decisions, 4, nil},
 		{&s.witnesses, 1, nil},
-		{&s.merges, 8, mergeSettings},
+		{&s.merges, 8, land.Settings},
 		{&s.reclaim, 2, reclaimSettings},
 		{&s.imports, 4, mirrorSettings},
 		{&s.exports, 4, mirrorSettings},
@@ -160,7 +157,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 			return nil, err
 		}
 	}
-	s.follower = follower
+	s.follower, s.lander = follower, s.newLander()
 	s.background.Go(func() { follower.Run(ctx) })
 	password := sha256.Sum256([]byte("scratch databases\x00" + config.Secret))
 	s.planner = ddl.New(ddl.Config{Admin: s.admin, OnRowHost: config.Host != branch.MainHost, Describe: script("install/describe"), Password: hex.EncodeToString(password[:])})
@@ -227,19 +224,12 @@ func (s *Store) Secret() string { return s.secret }
 // CodeDiscarded is the SQLSTATE of a read or write that met a fence.
 const CodeDiscarded = "TN002"
 
-func sqlState(err error) string {
-	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return pgErr.Code
-	}
-	return ""
-}
-
 // classify gives an error from the database the code that callers act on.
 func classify(doing string, err error) error {
 	if _, ok := errors.AsType[*branch.Error](err); ok || err == nil {
 		return err
 	}
-	switch state := sqlState(err); {
+	switch state := sqlstate.Of(err); {
 	case state == CodeDiscarded:
 		return branch.ErrDiscarded
 	case state == "55P03", state == "40P01", state == "40001":

@@ -8,6 +8,8 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 const databaseOID = "database"
@@ -33,7 +35,7 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 			_, err := conn.Exec(ctx, verb+" PREPARED "+transactionName(conn, id))
 			return err
 		})
-		switch sqlState(err) {
+		switch sqlstate.Of(err) {
 		case "42704": // Resolved already, though perhaps unreplicated. A later commit carries it along.
 			on := s.Timeline()
 			if _, err := s.mark(ctx, s.decisions); err != nil {
@@ -50,7 +52,7 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 
 // Staged lists the merges that have a prepared transaction.
 func (s *Store) Staged(ctx context.Context) ([]branch.MergeID, error) {
-	ids, err := collect[branch.MergeID](ctx, s.decisions, `
+	ids, err := ask.All[branch.MergeID](ctx, s.decisions, `
 		SELECT split_part(gid, ':', 3)::int8 FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^tine:\d+:\d+$'`)
 	return ids, classify("listing staged merges", err)
 }

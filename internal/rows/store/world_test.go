@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
 
 var main = &branch.View{Branch: branch.Main}
@@ -50,7 +53,7 @@ func (w *world) sql(text string, args ...any) {
 
 func (w *world) query(text string, args ...any) []string {
 	w.Helper()
-	values, err := collect[string](w.Context(), w.conn, text, args...)
+	values, err := ask.All[string](w.Context(), w.conn, text, args...)
 	require.NoError(w, err, text)
 	return values
 }
@@ -71,7 +74,7 @@ func (w *world) fork(parent *branch.View) *branch.View {
 }
 
 func (w *world) table(view *branch.View, name string) *schema.Table {
-	catalog, err := w.catalogAt(w.Context(), lineageOf(view, nil))
+	catalog, err := w.catalogAt(w.Context(), lineage.Of(view, nil))
 	require.NoError(w, err)
 	i := slices.IndexFunc(catalog.Tables, func(t *schema.Table) bool { return t.Is(name) })
 	require.GreaterOrEqual(w, i, 0, name)
@@ -82,10 +85,10 @@ func (w *world) table(view *branch.View, name string) *schema.Table {
 func (w *world) rows(view *branch.View, name string) string {
 	w.Helper()
 	table := w.table(view, name)
-	fields := join(table.Columns, ", ", func(c schema.Column) string { return c.Field })
+	fields := sqlfile.Join(table.Columns, ", ", func(c schema.Column) string { return c.Field })
 	return strings.Join(w.query(fmt.Sprintf(
 		`SELECT r FROM (SELECT ROW(%s)::text r, sum(tine_weight) n FROM (%s) t GROUP BY 1) t, generate_series(1, abs(n)) ORDER BY r COLLATE "C"`,
-		fields, render("rows", tableAt{table, lineageOf(view, nil)}))), " ")
+		fields, render("rows", lineage.Table{Table: table, Layers: lineage.Of(view, nil)}))), " ")
 }
 
 // put writes rows in a branch. Each is a list of values for every column.
@@ -105,14 +108,14 @@ func (w *world) write(view *branch.View, name string, deleted bool, rows []strin
 	table := w.table(view, name)
 	text := fmt.Sprintf("SELECT tine.begin_write(%d);", view.Branch)
 	for _, row := range rows {
-		types := join(table.Columns, ", ", func(c schema.Column) string { return "NULL::" + c.Stored + " AS " + c.Field })
+		types := sqlfile.Join(table.Columns, ", ", func(c schema.Column) string { return "NULL::" + c.Stored + " AS " + c.Field })
 		if deleted && len(table.Key) > 0 {
 			row += strings.Repeat(", NULL", len(table.Columns)-1-strings.Count(row, ","))
 		}
 		source := fmt.Sprintf("(SELECT %s WHERE false UNION ALL SELECT %s) n", types, row)
 		if len(table.Key) > 0 {
 			text += fmt.Sprintf("UPDATE %s v SET tine_to = pg_current_xact_id() FROM %s WHERE tine_branch = %d AND tine_to = '%s' AND %s;",
-				table.Versions(), source, view.Branch, schema.Open, sameKey(table, "v", table, "n"))
+				table.Versions(), source, view.Branch, schema.Open, lineage.SameKey(table, "v", table, "n"))
 		}
 		var fields string
 		for _, column := range table.Columns {
@@ -121,7 +124,7 @@ func (w *world) write(view *branch.View, name string, deleted bool, rows []strin
 			}
 		}
 		text += fmt.Sprintf("INSERT INTO %s (tine_branch, tine_deleted, tine_extra %s) SELECT %d, %t, %s %[2]s FROM %[6]s;",
-			table.Versions(), fields, view.Branch, deleted, extras(table, "n"), source)
+			table.Versions(), fields, view.Branch, deleted, lineage.Extras(table, "n"), source)
 	}
 	w.sql(text)
 }

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
-	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
 // BindSQL gives the current transaction the branch of the token in $1. A second
@@ -30,7 +30,7 @@ type Lineage struct {
 	Branches  string // itself and its ancestors short of main, nearest first
 	Snapshots string // the cut of each of those
 	Cut       string // of main
-	Markers   rowstore.Markers
+	Markers   lineage.Markers
 	Database  string // its name, if a branch has created it
 	Login     string // and then that branch's user
 	Discards  int64  // a value of Store.Discards after which the branch was seen to be live
@@ -44,7 +44,7 @@ func LineageOf(view *branch.View) Lineage {
 		root = root.Parent
 	}
 	l := Lineage{Branch: fmt.Sprint(view.Branch), Branches: layers.branches(), Snapshots: layers.snapshots(), Cut: root.Cut.Rows.Snapshot.String()}
-	l.Markers = rowstore.MarkersOf(view)
+	l.Markers = lineage.MarkersOf(view)
 	if view.Database != nil {
 		l.Database, l.Login = view.Database.Name, view.Owner().User()
 	}

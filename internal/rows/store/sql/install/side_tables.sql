@@ -64,7 +64,7 @@ BEGIN
     IF t.key <> '{}' THEN
         -- Each merge of a key leaves an origin, which holds until the key has history after tine_after, or a later origin.
         -- Merges of one key have their ids in the order of their commits. Where reclaim deletes the history that
-        -- ended an origin, it deletes the origin too. A tine_after of -1 is no origin: see "may be older" in merge.sql.
+        -- ended an origin, it deletes the origin too. A tine_after of -1 is no origin: see "may be older" in package land.
         EXECUTE format($sql$
             CREATE INDEX h%1$s_key ON tine_rows.h%1$s (%2$s, tine_to);
             CREATE TABLE tine_rows.o%1$s (

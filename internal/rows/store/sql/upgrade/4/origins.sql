@@ -1,5 +1,5 @@
 -- Origins gain versions. Each of the old ones may have erased another, so a mark joins it: see "may be older" in
--- merge.sql. It stays only if the key's next history shows that reclaim has deleted no write between the two.
+-- package land. It stays only if the key's next history shows that reclaim has deleted no write between the two.
 -- Row hosts had no origins, so they copy again each table that has any.
 DO $$
 DECLARE

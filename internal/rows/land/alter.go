@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -6,31 +6,33 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // readCatalogs reads the schema at each of the plan's instants. Of two that are
 // agreed, it takes the second if only that has changed the schema since they parted.
 func (st *staging) readCatalogs(ctx context.Context) (err error) {
-	read := func(layers lineage) (catalog *schema.Catalog) {
+	read := func(layers lineage.Layers) (catalog *schema.Catalog) {
 		if err == nil {
-			catalog, err = st.store.catalogAt(ctx, layers)
+			catalog, err = st.CatalogAt(ctx, layers)
 		}
 		return catalog
 	}
 	plan := st.plan
-	st.agreedAt = lineageAt(plan.Agreed[0])
+	st.agreedAt = lineage.At(plan.Agreed[0])
 	if len(plan.Agreed) > 1 {
-		second := lineageAt(plan.Agreed[1])
+		second := lineage.At(plan.Agreed[1])
 		if first, parted := read(st.agreedAt), read(parting(st.agreedAt, second)); err == nil && first.Generation == parted.Generation {
 			st.agreedAt = second
 		}
 	}
-	st.ours, st.agreed = read(lineageOf(plan.Source, plan.Layers[0])), read(st.agreedAt)
-	st.base, st.left = read(lineageAt(plan.Base)), read(lineageAt(plan.Left))
+	st.ours, st.agreed = read(lineage.Of(plan.Source, plan.Layers[0])), read(st.agreedAt)
+	st.base, st.left = read(lineage.At(plan.Base)), read(lineage.At(plan.Left))
 	if plan.Since != nil {
-		st.since = read(lineageAt(*plan.Since))
+		st.since = read(lineage.At(*plan.Since))
 	}
 	st.tangled = plan.Tangled
 	if err != nil || !st.tangled || st.target.IsMainNow() || plan.Since != nil || !st.altering() {
@@ -42,40 +44,40 @@ func (st *staging) readCatalogs(ctx context.Context) (err error) {
 // agreeOnMain takes for the agreed schema the latest of main's that both sides have, as when each has been
 // refreshed. That is exact if what else they share, and one of the sides, adds nothing to main's schema.
 func (st *staging) agreeOnMain(ctx context.Context) (err error) {
-	ours, theirs := lineage{{branch.Main, st.plan.Known[branch.Main]}}, lineage{{branch.Main, st.plan.Received[branch.Main]}}
-	plain := func(layers, main lineage) bool {
-		own, ownErr := st.store.catalogAt(ctx, layers)
-		mains, mainErr := st.store.catalogAt(ctx, main)
+	ours, theirs := lineage.Layers{{Branch: branch.Main, Cut: st.plan.Known[branch.Main]}}, lineage.Layers{{Branch: branch.Main, Cut: st.plan.Received[branch.Main]}}
+	plain := func(layers, main lineage.Layers) bool {
+		own, ownErr := st.CatalogAt(ctx, layers)
+		mains, mainErr := st.CatalogAt(ctx, main)
 		err = cmp.Or(err, ownErr, mainErr)
 		return err == nil && len(ddl.Diff(mains, own)) == 0
 	}
 	for _, agreed := range st.plan.Agreed {
-		if layers := lineageAt(agreed); !plain(layers, lineage{layers.Main()}) && !plain(layers, parting(ours, theirs)) {
+		if layers := lineage.At(agreed); !plain(layers, lineage.Layers{layers.Main()}) && !plain(layers, parting(ours, theirs)) {
 			return err
 		}
 	}
-	if !plain(lineageOf(st.plan.Source, st.plan.Layers[0]), ours) && !plain(st.target, theirs) {
+	if !plain(lineage.Of(st.plan.Source, st.plan.Layers[0]), ours) && !plain(st.target, theirs) {
 		return err
 	}
 	st.agreedAt, st.tangled = parting(ours, theirs), false
-	st.agreed, err = st.store.catalogAt(ctx, st.agreedAt)
+	st.agreed, err = st.CatalogAt(ctx, st.agreedAt)
 	return err
 }
 
 // parting returns the latest instant that is in both lineages.
-func parting(a, b lineage) lineage {
-	for b.of(a[0].Branch).Cut == nil {
+func parting(a, b lineage.Layers) lineage.Layers {
+	for b.Of(a[0].Branch).Cut == nil {
 		a = a[1:]
 	}
-	if other := b.of(a[0].Branch); a[0].Cut.Covers(other.Cut) {
-		return append(lineage{other}, a[1:]...)
+	if other := b.Of(a[0].Branch); a[0].Cut.Covers(other.Cut) {
+		return append(lineage.Layers{other}, a[1:]...)
 	}
 	return a
 }
 
 // descends reports whether the agreed schema is one that the source has had, and the target an ancestor. All three then store things alike.
 func (st *staging) descends() bool {
-	inherited := lineageOf(st.plan.Source, st.plan.Layers[0]).of(st.agreedAt[0].Branch).Cut
+	inherited := lineage.Of(st.plan.Source, st.plan.Layers[0]).Of(st.agreedAt[0].Branch).Cut
 	return st.plan.Undo != nil || st.plan.Upward() && inherited != nil && inherited.Covers(st.agreedAt[0].Cut)
 }
 
@@ -178,7 +180,7 @@ func (st *staging) preview(ctx context.Context) error {
 		return err
 	}
 	for _, table := range st.written {
-		count, err := one[int](ctx, st.conn, "SELECT count(*) FROM ("+render("ours", newLanding(st.plan, table, nil, tableAt{Table: table}))+") ours")
+		count, err := ask.One[int](ctx, st.conn, "SELECT count(*) FROM ("+render("ours", newLanding(st.plan, table, nil, lineage.Table{Table: table}))+") ours")
 		if st.Changes += count; err != nil {
 			return err
 		}

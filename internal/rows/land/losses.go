@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -76,9 +78,9 @@ func (st *staging) checkSwap(ctx context.Context, agreed, ours, theirs *schema.T
 
 // checkColumns reports the columns that one side has dropped or swapped for another, if the other side has written to them.
 func (st *staging) checkColumns(ctx context.Context, agreed, ours, theirs, merged *schema.Table) error {
-	source := writer{tableAt{ours, lineageOf(st.plan.Source, st.plan.Layers[0])}, st.ours, "source"}
-	target := writer{tableAt{theirs, st.target}, st.found, "target"}
-	for _, c := range columnsOf(agreed) {
+	source := writer{lineage.Table{Table: ours, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}, st.ours, "source"}
+	target := writer{lineage.Table{Table: theirs, Layers: st.target}, st.found, "target"}
+	for _, c := range lineage.Columns(agreed) {
 		id := agreed.ColumnID(c)
 		swapped := func(t *schema.Table) bool { return t.Column(c.Name) != nil && t.ColumnID(t.Column(c.Name)) != id }
 		var err error
@@ -103,7 +105,7 @@ func (st *staging) checkColumns(ctx context.Context, agreed, ours, theirs, merge
 
 // writer is a table as one side of the merge has it.
 type writer struct {
-	tableAt
+	at      lineage.Table
 	catalog *schema.Catalog
 	side    string
 }
@@ -120,34 +122,34 @@ type columnQuery struct {
 func (q columnQuery) Sides() []columnAt { return []columnAt{q.Before, q.After} }
 
 type columnAt struct {
-	Rows     tableAt
+	Rows     lineage.Table
 	Column   *schema.Column
 	Identity []*schema.Column
 }
 
 // checkColumn reports a column of agreed if one side has written to it, unless the plan chooses the side that can be taken.
 func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *schema.Column, w writer, detail string, possible branch.Side) error {
-	c := w.ColumnByID(agreed.ColumnID(was))
+	c := w.at.ColumnByID(agreed.ColumnID(was))
 	if c == nil || c.Generated != "" {
 		return nil
 	}
-	query := compareColumn(tableAt{agreed, st.agreedAt}, was, w.tableAt, c)
-	l := newLanding(st.plan, w.Table, nil, w.tableAt)
+	query := compareColumn(lineage.Table{Table: agreed, Layers: st.agreedAt}, was, w.at, c)
+	l := newLanding(st.plan, w.at.Table, nil, w.at)
 	var wrote bool
 	var err error
 	if w.side == "source" {
 		query.Keys = render("versions", l)
-		wrote, err = st.sourceWrote(ctx, w.Table)
+		wrote, err = st.sourceWrote(ctx, w.at.Table)
 	} else {
 		var write string
 		query.Keys = render("target writes", l)
-		write, err = st.targetWrite(ctx, w.Table)
+		write, err = st.targetWrite(ctx, w.at.Table)
 		wrote = write != ""
 	}
 	if err != nil || !wrote {
 		return err
 	}
-	if !query.Keyed || !w.Continues(agreed) {
+	if !query.Keyed || !w.at.Continues(agreed) {
 		query.Keys = ""
 	}
 	inert, err := st.inertDefault(ctx, w.catalog, c)
@@ -162,17 +164,17 @@ func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 		return err
 	}
 	detail = fmt.Sprintf("%s, and the %s has written to it", detail, w.side)
-	st.schemaConflict(w.Table, "column "+was.Name, detail, identity, possible)
+	st.schemaConflict(w.at.Table, "column "+was.Name, detail, identity, possible)
 	return nil
 }
 
 // compareColumn identifies rows by the key that two generations of a table share, or else by all the other columns that they share.
-func compareColumn(before tableAt, was *schema.Column, after tableAt, c *schema.Column) columnQuery {
+func compareColumn(before lineage.Table, was *schema.Column, after lineage.Table, c *schema.Column) columnQuery {
 	query := columnQuery{Before: columnAt{Rows: before, Column: was}, After: columnAt{Rows: after, Column: c}, Blank: "NULL"}
 	query.Keyed = len(after.Key) > 0 && slices.EqualFunc(before.KeyColumns(), after.KeyColumns(), func(a, b *schema.Column) bool {
 		return before.ColumnID(a) == after.ColumnID(b)
 	})
-	for _, other := range columnsOf(after.Table) {
+	for _, other := range lineage.Columns(after.Table) {
 		earlier := before.ColumnByID(after.ColumnID(other))
 		if earlier != nil && other != c && other.Generated == "" && (!query.Keyed || slices.Contains(after.Key, other.Name)) {
 			query.Before.Identity, query.After.Identity = append(query.Before.Identity, earlier), append(query.After.Identity, other)
@@ -186,14 +188,14 @@ func (st *staging) sourceWrote(ctx context.Context, ours *schema.Table) (bool, e
 	if schema.Counterpart(st.written, ours) == nil {
 		return false, nil
 	}
-	return one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, tableAt{Table: ours}))+")")
+	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, lineage.Table{Table: ours}))+")")
 }
 
 // targetWrite identifies the target's latest change to a table's rows that the source has not seen, if there is one.
 func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
-	l := newLanding(st.plan, theirs, nil, tableAt{theirs, st.target})
+	l := newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs, Layers: st.target})
 	writes := render("target writes", l)
-	write, err := one[string](ctx, st.conn, "SELECT coalesce((SELECT tine_xid FROM ("+writes+") w ORDER BY 1 DESC LIMIT 1)::text, '')")
+	write, err := ask.One[string](ctx, st.conn, "SELECT coalesce((SELECT tine_xid FROM ("+writes+") w ORDER BY 1 DESC LIMIT 1)::text, '')")
 	base, agreed := schema.Counterpart(st.left.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
 	if (st.target.IsMainNow() || l.Unknown().HasMain()) && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
 		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
@@ -202,7 +204,7 @@ func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (strin
 		return write, err
 	}
 	// Main's ledger does not say which entries the source's own merges made, so only the rows can tell.
-	differs, err := one[bool](ctx, st.conn, render("ledgers differ", []tableAt{{agreed, st.agreedAt}, {theirs, st.target}}))
+	differs, err := ask.One[bool](ctx, st.conn, render("ledgers differ", []lineage.Table{{Table: agreed, Layers: st.agreedAt}, {Table: theirs, Layers: st.target}}))
 	if !differs {
 		write = ""
 	}

@@ -1,14 +1,15 @@
-package rowstore
+package land
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -18,10 +19,10 @@ import (
 
 // stretch is what a lineage holds of a table beyond another's, and the argument of some templates.
 type stretch struct {
-	Rows  tableAt
+	Rows  lineage.Table
 	Of    *schema.Table // the generation whose keys are looked up
-	Floor layer         // the cut of main that the other has
-	Other lineage
+	Floor lineage.Layer // the cut of main that the other has
+	Other lineage.Layers
 }
 
 // HasMain reports whether main can have written to the table in the stretch.
@@ -31,32 +32,11 @@ func (s stretch) HasMain() bool {
 }
 
 // beginning is a cut of main that holds nothing.
-var beginning = layer{branch.Main, &branch.Cut{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: 1, Xmax: 1}}}}
-
-func lineageAt(instant branch.Instant) lineage { return lineageOf(instant.View, instant.Cut) }
-
-func layersKnown(known branch.Knowledge) lineage { return layersOf(slices.Collect(maps.Values(known))) }
-
-// of returns a branch's layer, which has no cut if there is none.
-func (l lineage) of(id branch.ID) layer {
-	if i := slices.IndexFunc(l, func(l layer) bool { return l.Branch == id }); i >= 0 {
-		return l[i]
-	}
-	return layer{Branch: id}
-}
-
-// Beyond returns the layers that hold more than other does.
-func (l lineage) Beyond(other lineage) lineage {
-	cuts := branch.Knowledge{}
-	for _, layer := range other {
-		cuts[layer.Branch] = layer.Cut
-	}
-	return slices.DeleteFunc(slices.Clone(l), func(l layer) bool { return l.Cut != nil && cuts.Covers(l.Cut) })
-}
+var beginning = lineage.Layer{Branch: branch.Main, Cut: &branch.Cut{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: 1, Xmax: 1}}}}
 
 // OnMain is main's part of ours.
 func (l *landing) OnMain() stretch {
-	s := stretch{Rows: tableAt{l.Ours.Table, lineage{l.Ours.Layers.Main()}}, Of: l.Ours.Table, Floor: l.Received.of(branch.Main)}
+	s := stretch{Rows: lineage.Table{Table: l.Ours.Table, Layers: lineage.Layers{l.Ours.Layers.Main()}}, Of: l.Ours.Table, Floor: l.Received.Of(branch.Main)}
 	if l.Copies {
 		s.Floor = beginning
 	}
@@ -65,7 +45,7 @@ func (l *landing) OnMain() stretch {
 
 // Unknown is the part of the target, a branch, that the source does not know.
 func (l *landing) Unknown() stretch {
-	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Known.of(branch.Main)}
+	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Known.Of(branch.Main)}
 }
 
 // Cancels reports whether main may bring a ledger's entries back to the target.
@@ -76,19 +56,19 @@ func (l *landing) Cancels() bool {
 // copyWhole makes the landing bring every row that the source shows.
 func (l *landing) copyWhole(plan *branch.Merge) {
 	l.Copies, l.Received, l.MainHas = true, nil, nil
-	l.Ours.Layers = lineageOf(plan.Source, plan.Layers[0])
+	l.Ours.Layers = lineage.Of(plan.Source, plan.Layers[0])
 }
 
 // written returns the tables of catalog in which the plan's source may have something to land.
-func (s *Store) written(ctx context.Context, plan *branch.Merge, catalog *schema.Catalog) ([]*schema.Table, error) {
+func (ld *Lander) written(ctx context.Context, plan *branch.Merge, catalog *schema.Catalog) ([]*schema.Table, error) {
 	ids := make([]int64, len(catalog.Tables))
 	for i, table := range catalog.Tables {
 		ids[i] = table.ID
 	}
 	var err error
-	if branches, _ := layersOf(plan.Layers).Branches().arrays(); plan.Undo != nil || branches == nil {
+	if branches, _ := lineage.FromCuts(plan.Layers).Branches().Arrays(); plan.Undo != nil || branches == nil {
 		ids = nil
-	} else if ids, err = collect[int64](ctx, s.merges, `SELECT tine.written($1, $2)`, ids, branches); err != nil {
+	} else if ids, err = ask.All[int64](ctx, ld.Pool, `SELECT tine.written($1, $2)`, ids, branches); err != nil {
 		return nil, err
 	}
 	var batch pgx.Batch
@@ -98,11 +78,11 @@ func (s *Store) written(ctx context.Context, plan *branch.Merge, catalog *schema
 		case plan.Undo == nil && plan.MainHas == nil:
 			continue
 		case plan.Undo != nil:
-			query = "SELECT " + render("undone writes", newLanding(plan, table, nil, tableAt{Table: table}))
+			query = "SELECT " + render("undone writes", newLanding(plan, table, nil, lineage.Table{Table: table}))
 		case len(table.Key) == 0: // it may have cancellations
 			ids = append(ids, table.ID)
 		default:
-			if main := newLanding(plan, table, nil, tableAt{Table: table}).OnMain(); main.HasMain() {
+			if main := newLanding(plan, table, nil, lineage.Table{Table: table}).OnMain(); main.HasMain() {
 				query = render("main's keys", main)
 			}
 		}
@@ -118,7 +98,7 @@ func (s *Store) written(ctx context.Context, plan *branch.Merge, catalog *schema
 		}
 	}
 	if batch.Len() > 0 {
-		err = s.merges.SendBatch(ctx, &batch).Close()
+		err = ld.Pool.SendBatch(ctx, &batch).Close()
 	}
 	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
 }
@@ -153,8 +133,8 @@ func (st *staging) findOmitted(l *landing) bool {
 	if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
 		return false
 	}
-	l.Had = layersKnown(st.plan.Had)
-	l.Omitted = stretch{Rows: tableAt{earlier, lineageAt(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.of(branch.Main)}
+	l.Had = lineage.Known(st.plan.Had)
+	l.Omitted = stretch{Rows: lineage.Table{Table: earlier, Layers: lineage.At(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.Of(branch.Main)}
 	return true
 }
 
@@ -167,9 +147,9 @@ func (st *staging) checkRewrites(ctx context.Context) error {
 		if _, whole := st.whole[earlier.Serial()]; !whole {
 			continue
 		}
-		l := newLanding(st.plan, earlier, nil, tableAt{Table: earlier})
-		l.Ours.Layers, l.Received, l.MainHas = lineageAt(*st.plan.Since), layersKnown(st.plan.Had), nil
-		omits, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
+		l := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
+		l.Ours.Layers, l.Received, l.MainHas = lineage.At(*st.plan.Since), lineage.Known(st.plan.Had), nil
+		omits, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
 		if err != nil {
 			return err
 		} else if omits {
@@ -181,26 +161,26 @@ func (st *staging) checkRewrites(ctx context.Context) error {
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings.
 func (st *staging) carried(ctx context.Context) (ids []branch.ID, err error) {
-	ancestors := layersOf(st.plan.Layers[1:]).Beyond(layersKnown(st.plan.Received))
+	ancestors := lineage.FromCuts(st.plan.Layers[1:]).Beyond(lineage.Known(st.plan.Received))
 	if len(ancestors) == 0 {
 		return nil, nil
 	}
 	for _, table := range st.written {
-		l := newLanding(st.plan, table, nil, tableAt{Table: table})
+		l := newLanding(st.plan, table, nil, lineage.Table{Table: table})
 		query := render("writers", l)
 		if l.OnMain().HasMain() {
 			query += " UNION SELECT 1 WHERE EXISTS (" + render("news of main", l) + ")"
 		}
-		writers, err := collect[branch.ID](ctx, st.store.merges, query)
+		writers, err := ask.All[branch.ID](ctx, st.Pool, query)
 		if err != nil {
 			return nil, err
 		}
 		ids = append(ids, writers...)
 	}
-	later, whole := st.agreed, lineageOf(st.plan.Source, st.plan.Layers[0])
+	later, whole := st.agreed, lineage.Of(st.plan.Source, st.plan.Layers[0])
 	for i := len(ancestors); i > 0 && st.altering(); i-- {
 		earlier := later
-		if later, err = st.store.catalogAt(ctx, whole[i:]); err != nil {
+		if later, err = st.CatalogAt(ctx, whole[i:]); err != nil {
 			return nil, err
 		} else if later.Generation != earlier.Generation {
 			ids = append(ids, whole[i].Branch)

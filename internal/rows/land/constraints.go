@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
 
 // rule is something that the merged rows must keep to. Its query lists the keys that do not.
@@ -42,7 +44,7 @@ type foreignKeyQuery struct {
 
 type foreignKeyEnd struct {
 	IsChild             bool
-	Rows                tableAt
+	Rows                lineage.Table
 	Landing             *landing // nil if the merge does not write the table
 	Scope               string
 	Columns, Referenced []*schema.Column
@@ -90,7 +92,7 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 		}
 		for _, key := range part.ForeignKeys {
 			if key.MatchFull {
-				add(part, fmt.Sprintf("num_nulls(%s) IN (0, %d)", join(key.Columns, ", ", schema.Quote), len(key.Columns)),
+				add(part, fmt.Sprintf("num_nulls(%s) IN (0, %d)", sqlfile.Join(key.Columns, ", ", schema.Quote), len(key.Columns)),
 					fmt.Sprintf("mixes null and other values in foreign key %q", key.Name))
 			}
 		}
@@ -117,7 +119,7 @@ func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal && key.As == ""
 	})
 	detail := fmt.Sprintf("collides with another row in %q", index.Name)
-	expression := index.Predicate + join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
+	expression := index.Predicate + sqlfile.Join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
 	switch {
 	case index.Excludes() || index.Peculiar():
 		if l.Theirs.Layers.IsMainNow() && !index.Deferrable {
@@ -159,7 +161,7 @@ func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, k
 }
 
 func (st *staging) foreignKeyEnd(table *schema.Table, name schema.Name, columns []string) foreignKeyEnd {
-	end := foreignKeyEnd{Rows: tableAt{table, st.target}}
+	end := foreignKeyEnd{Rows: lineage.Table{Table: table, Layers: st.target}}
 	if partition := table.Partition(name); partition != nil {
 		end.Scope = partition.Constraint
 	}

@@ -1,25 +1,25 @@
-package rowstore
+package land
 
 import (
 	"context"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // setSequences returns the OIDs of the sequences that some layers have set.
-func (s *Store) setSequences(ctx context.Context, layers lineage) ([]uint32, error) {
-	branches, _ := layers.arrays()
-	return collect[uint32](ctx, s.merges, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
+func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]uint32, error) {
+	branches, _ := layers.Arrays()
+	return ask.All[uint32](ctx, ld.Pool, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
 }
 
 // advanceSequences moves the target's sequences past what the source may have drawn elsewhere. It moves none back.
 func (st *staging) advanceSequences(ctx context.Context) error {
-	sources, sourceCuts := lineageOf(st.plan.Source, st.plan.Layers[0]).arrays()
-	targets, targetCuts := st.target.arrays()
+	sources, sourceCuts := lineage.Of(st.plan.Source, st.plan.Layers[0]).Arrays()
+	targets, targetCuts := st.target.Arrays()
 	for _, ours := range st.ours.Sequences {
 		theirs, was := schema.Counterpart(st.theirs.Sequences, ours), schema.Counterpart(st.found.Sequences, ours)
 		owns := func(t *schema.Table) bool { return ours.OwnerTable != nil && t.Name == *ours.OwnerTable }
@@ -42,31 +42,23 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 	for _, cut := range st.plan.Layers {
 		taken = append(taken, cut.Rows.Marker)
 	}
-	_, err := st.conn.Exec(ctx, `SELECT tine.take_readings($1, $2, $3)`, st.plan.Target.Branch, []uint64(MarkersOf(st.plan.Target)), taken)
+	_, err := st.conn.Exec(ctx, `SELECT tine.take_readings($1, $2, $3)`, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target)), taken)
 	return err
 }
 
 // OwnSequences returns the OIDs of the sequences that the plan's source, or any of its ancestors short of main, has made or set.
-func (s *Store) OwnSequences(ctx context.Context, plan *branch.Merge) ([]uint32, error) {
-	layers := lineageOf(plan.Source, plan.Layers[0])
-	ours, err := s.catalogAt(ctx, layers)
+func (ld *Lander) OwnSequences(ctx context.Context, plan *branch.Merge) ([]uint32, error) {
+	layers := lineage.Of(plan.Source, plan.Layers[0])
+	ours, err := ld.CatalogAt(ctx, layers)
 	if err != nil {
-		return nil, classify("merging rows", err)
+		return nil, err
 	}
-	own, err := s.setSequences(ctx, layers.Branches())
+	own, err := ld.setSequences(ctx, layers.Branches())
 	for _, sequence := range ours.Sequences {
 		if sequence.Real != nil {
 			own = append(own, sequence.OID)
 		}
 	}
 	slices.Sort(own)
-	return slices.Compact(own), classify("merging rows", err)
-}
-
-// Bequeath keeps for heir the sequences that this server keeps for some of its descendants.
-func (s *Store) Bequeath(ctx context.Context, owners []branch.ID, heir branch.ID) error {
-	return classify("merging rows", s.witnessed(ctx, s.merges, func(conn *pgxpool.Conn) error {
-		_, err := conn.Exec(ctx, script("bequeath"), owners, heir)
-		return err
-	}))
+	return slices.Compact(own), err
 }

@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"

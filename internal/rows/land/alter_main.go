@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -28,7 +30,7 @@ func (st *staging) copyDropped(ctx context.Context, merged *schema.Catalog) erro
 	var statements []string
 	for _, theirs := range st.found.Tables {
 		table := schema.Counterpart(merged.Tables, theirs)
-		for _, c := range columnsOf(theirs) {
+		for _, c := range lineage.Columns(theirs) {
 			if _, whole := st.whole[theirs.Serial()]; table != nil && !whole && table.ColumnByID(theirs.ColumnID(c)) == nil {
 				statements = append(statements, fmt.Sprintf(`SELECT tine.copy_column(t, '%[2]s') FROM tine.tables t WHERE id = %[1]d AND tine.can_keep(t, '%[2]s')`, theirs.ID, c.Field))
 			}
@@ -120,7 +122,7 @@ func (st *staging) grant(ctx context.Context, owner string, grants []schema.Gran
 		if statement == "" || st.excluded[g.Serial] {
 			continue
 		}
-		grantor, err := one[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
+		grantor, err := ask.One[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
 		if err != nil {
 			return err
 		}
@@ -148,7 +150,7 @@ func (st *staging) change(ctx context.Context, owner string, statements []string
 }
 
 func (st *staging) describeMain(ctx context.Context) (err error) {
-	st.theirs, err = one[*schema.Catalog](ctx, st.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
+	st.theirs, err = ask.One[*schema.Catalog](ctx, st.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
 	return err
 }
 

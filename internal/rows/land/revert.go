@@ -1,10 +1,12 @@
-package rowstore
+package land
 
 import (
 	"context"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -16,7 +18,7 @@ import (
 func (st *staging) noteWritten(ctx context.Context) (err error) {
 	st.Written.Xid = st.xid
 	if st.altering() {
-		st.Written.Generation, err = generationOf(ctx, st.conn, st.target)
+		st.Written.Generation, err = st.target.Generation(ctx, st.conn)
 	}
 	return err
 }
@@ -57,7 +59,7 @@ func (st *staging) checkLedgers(ctx context.Context) error {
 		if wrote == 0 || st.excluded[table.Serial()] {
 			continue
 		}
-		left, err := one[int](ctx, st.conn, "SELECT count(*) "+render("undone writes", newLanding(st.plan, table, nil, tableAt{Table: table})))
+		left, err := ask.One[int](ctx, st.conn, "SELECT count(*) "+render("undone writes", newLanding(st.plan, table, nil, lineage.Table{Table: table})))
 		if err != nil {
 			return err
 		} else if left < wrote {

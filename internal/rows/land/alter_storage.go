@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -7,7 +7,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -48,12 +50,12 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 	if ours.Private && ours.ID == theirs.ID || !ddl.Related(ours, theirs) {
 		return table, nil
 	}
-	l := newLanding(st.plan, ours, nil, tableAt{Table: ours})
+	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})
 	if agreed := schema.Counterpart(st.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && ours.ID != ours.Family && (agreed == nil || agreed.ID != ours.ID) {
 		return nil, nil // main's ledger was begun anew
 	}
 	fitted := table
-	for i, c := range columnsOf(table) {
+	for i, c := range lineage.Columns(table) {
 		id, root := table.ColumnID(c), ddl.Root(c)
 		had := theirs.ColumnByID(id)
 		if root.Extra || had != nil && ddl.Root(had).Field == root.Field && ddl.Root(had).Stored == root.Stored && !ddl.Root(had).Extra {
@@ -77,7 +79,7 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 // fillQuery is the argument of the template "resting values".
 type fillQuery struct {
 	Landing *landing
-	Rows    tableAt
+	Rows    lineage.Table
 	Column  *schema.Column
 }
 
@@ -88,7 +90,7 @@ func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Colum
 		Value *string
 		Rows  int64
 	}
-	query := fillQuery{l, tableAt{l.Ours.Table, lineageOf(st.plan.Source, st.plan.Layers[0])}, c}
+	query := fillQuery{l, lineage.Table{Table: l.Ours.Table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}, c}
 	result, _ := st.conn.Query(ctx, render("resting values", query))
 	values, err := pgx.CollectRows(result, pgx.RowToStructByPos[counted])
 	if err != nil || len(values) > 1 {
@@ -141,7 +143,7 @@ func (st *staging) fillViews(ctx context.Context, m *ddl.Merge, merged *schema.C
 			copied.Rows.Family = view.Rows.ID
 			merged.Views[slices.Index(merged.Views, view)] = &copied
 		}
-		l := newLanding(st.plan, view.Rows, nil, tableAt{copied.Rows, st.target})
+		l := newLanding(st.plan, view.Rows, nil, lineage.Table{Table: copied.Rows, Layers: st.target})
 		l.copyWhole(st.plan)
 		if _, err := st.conn.Exec(ctx, render("write versions", l)); err != nil {
 			return err
@@ -163,7 +165,7 @@ func (st *staging) checkFills(ctx context.Context) error {
 			} else if inert && c.Identity == "" || slices.Contains(harmlessDefaults, c.Default) {
 				continue
 			}
-			events, err := one[ddl.Events](ctx, st.conn, render("events", l))
+			events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
 			if err != nil {
 				return err
 			} else if events&ddl.Inserts != 0 || c.Generated != "" && events != 0 {
@@ -179,7 +181,7 @@ func (st *staging) checkFills(ctx context.Context) error {
 // inertDefault reports whether a column's default is immutable, and runs none of the user's code.
 func (st *staging) inertDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (bool, error) {
 	alone := &schema.Table{Columns: []schema.Column{*c}}
-	return ddl.Inert(ctx, st.conn, catalog, alone, columnsOf(alone))
+	return ddl.Inert(ctx, st.conn, catalog, alone, lineage.Columns(alone))
 }
 
 // harmlessDefaults are not immutable, but run no code of the user's.

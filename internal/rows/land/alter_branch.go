@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -8,7 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -28,7 +30,7 @@ func (st *staging) mustEvaluate(ctx context.Context, table *schema.Table, expres
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	if st.found.Generation != st.agreed.Generation { // the two sides' changes may not fit together
-		err := st.store.Inspect(ctx, merged, func(*pgx.Conn) error { return nil })
+		err := st.Inspect(ctx, merged, func(*pgx.Conn) error { return nil })
 		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
@@ -39,7 +41,7 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged); err != nil {
 		return err
 	}
-	sources, _ := layersOf(st.plan.Layers).Branches().arrays()
+	sources, _ := lineage.FromCuts(st.plan.Layers).Branches().Arrays()
 	if _, err := st.conn.Exec(ctx, script("adopt_schema"), st.plan.Target.Branch, merged.Generation, sources, st.plan.Upward()); err != nil {
 		return err
 	}
@@ -75,7 +77,7 @@ func (st *staging) validateBranch(ctx context.Context) error {
 	rows := func(name schema.Name) string {
 		table := st.theirs.Table(name)
 		read = append(read, table)
-		query := "(" + render("plain rows", tableAt{table, st.target}) + ")"
+		query := "(" + render("plain rows", lineage.Table{Table: table, Layers: st.target}) + ")"
 		if partition := table.Partition(name); partition != nil && partition.Constraint != "" {
 			return "(SELECT * FROM " + query + " t WHERE " + partition.Constraint + ")"
 		}
@@ -106,7 +108,7 @@ func (st *staging) validateBranch(ctx context.Context) error {
 			} else if !needed {
 				continue
 			}
-			broken, err := one[bool](ctx, st.conn, "SELECT EXISTS ("+ddl.Realize(st.theirs, steps[i].SQL)+")")
+			broken, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+ddl.Realize(st.theirs, steps[i].SQL)+")")
 			if broken {
 				err = step.Fail
 			}

@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -11,8 +11,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Each of the target's triggers must see each write once. Those that ran in the
@@ -37,7 +40,7 @@ func (st *staging) sortTriggers(ctx context.Context) error {
 		}
 		var events ddl.Events
 		if slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return !g.Ran || g.Constraint }) {
-			if events, err = one[ddl.Events](ctx, st.conn, render("events", l)); err != nil {
+			if events, err = ask.One[ddl.Events](ctx, st.conn, render("events", l)); err != nil {
 				return err
 			}
 		}
@@ -79,7 +82,7 @@ func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.
 			triggers, _ := ddl.Triggers(st.theirs, t)
 			return !slices.ContainsFunc(triggers, func(other ddl.Trigger) bool { return other.Constraint })
 		})
-		if _, err := st.conn.Exec(ctx, "LOCK TABLE "+join(append(locked, l.Theirs.Table), ", ", (*schema.Table).SQL)+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
+		if _, err := st.conn.Exec(ctx, "LOCK TABLE "+sqlfile.Join(append(locked, l.Theirs.Table), ", ", (*schema.Table).SQL)+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
 			return err
 		}
 	}
@@ -184,12 +187,12 @@ func (st *staging) tryConstraintTriggers(ctx context.Context, began string, chec
 	if err := st.exec(ctx, enable); err != nil {
 		return 0, err
 	}
-	before, err := one[int64](ctx, st.conn, render("rows written", nil))
+	before, err := ask.One[int64](ctx, st.conn, render("rows written", nil))
 	if err != nil {
 		return 0, err
 	}
 	_, err = st.write(ctx, checked[0].owner, render("in order", writes))
-	if refusal := refusalBy(err); refusal != nil && (refusal.Code == codeUnique || refusal.Code == codeExclusion) {
+	if refusal := refusalBy(err); refusal != nil && (refusal.Code == sqlstate.UniqueViolation || refusal.Code == sqlstate.ExclusionViolation) {
 		if i := slices.IndexFunc(checked, func(l *landing) bool { return l.holds(refusal) && !st.replace[l.Theirs.OID] && len(l.Theirs.Key) > 0 }); i >= 0 {
 			st.replace[checked[i].Theirs.OID] = true // rows may be trading values
 			return 0, errAgain
@@ -201,7 +204,7 @@ func (st *staging) tryConstraintTriggers(ctx context.Context, began string, chec
 	} else if err != nil {
 		return 0, err
 	}
-	after, err := one[int64](ctx, st.conn, render("rows written", nil))
+	after, err := ask.One[int64](ctx, st.conn, render("rows written", nil))
 	if err != nil {
 		return 0, err
 	}

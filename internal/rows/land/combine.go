@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -13,7 +13,9 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
 
 // A row that both sides updated is joined if no column changed on both. Two changes to the
@@ -34,7 +36,7 @@ type joins struct {
 	rows    map[string]joinedRow    // by key
 	refused map[string]string       // why each other key that both sides updated is not joined
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
-	bases   []tableAt               // two after a criss-cross
+	bases   []lineage.Table         // two after a criss-cross
 }
 
 type joinedRow struct {
@@ -67,7 +69,7 @@ func (*landing) Text(c *schema.Column, row string) string {
 }
 
 // Bases returns the table at each instant that both sides have.
-func (l *landing) Bases() []tableAt { return l.joins.bases }
+func (l *landing) Bases() []lineage.Table { return l.joins.bases }
 
 // OmittedDetail is SQL for the detail of such a conflict, which is part of its id.
 func (*landing) OmittedDetail() string { return schema.Literal(branch.BuiltOnOmitted) }
@@ -144,9 +146,9 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 
 // readyToJoin finds the landing's bases, and locks main's rows that it will write.
 func (st *staging) readyToJoin(ctx context.Context, l *landing) (ready bool, err error) {
-	l.joins = joins{fresh: map[*schema.Column]bool{}, bases: []tableAt{l.Base}}
+	l.joins = joins{fresh: map[*schema.Column]bool{}, bases: []lineage.Table{l.Base}}
 	for _, instant := range st.plan.Agreed[1:] {
-		catalog, err := st.store.catalogAt(ctx, lineageAt(instant))
+		catalog, err := st.CatalogAt(ctx, lineage.At(instant))
 		if err != nil {
 			return false, err
 		}
@@ -154,7 +156,7 @@ func (st *staging) readyToJoin(ctx context.Context, l *landing) (ready bool, err
 		if table == nil || table.Family != l.Base.Family {
 			return false, nil
 		}
-		l.joins.bases = append(l.joins.bases, tableAt{table, lineageAt(instant)})
+		l.joins.bases = append(l.joins.bases, lineage.Table{Table: table, Layers: lineage.At(instant)})
 	}
 	before := schema.Counterpart(st.found.Tables, l.Theirs.Table)
 	for _, c := range l.Shared {
@@ -185,9 +187,9 @@ func (l *landing) join(changes columnChanges) (row joinedRow, clash string) {
 		}
 	}
 	if len(both) > 0 {
-		return row, "both sides changed " + names(both)
+		return row, "both sides changed " + lineage.Names(both)
 	}
-	row.detail = fmt.Sprintf("ours %s; theirs %s", cmp.Or(names(ours), "none"), cmp.Or(names(theirs), "none"))
+	row.detail = fmt.Sprintf("ours %s; theirs %s", cmp.Or(lineage.Names(ours), "none"), cmp.Or(lineage.Names(theirs), "none"))
 	return row, ""
 }
 
@@ -196,14 +198,14 @@ func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
 	if st.target.IsMainNow() {
 		return "", nil
 	}
-	expressions := []string{join(l.Generated(), " ", func(c *schema.Column) string { return c.Default })}
+	expressions := []string{sqlfile.Join(l.Generated(), " ", func(c *schema.Column) string { return c.Default })}
 	for _, part := range l.Theirs.Parts() {
 		for _, check := range part.Checks {
 			expressions = append(expressions, check.Expression)
 		}
 		for _, index := range part.Indexes {
 			if index.Unique || index.Excludes() {
-				expressions = append(expressions, index.Predicate, join(index.Keys, " ", func(key schema.IndexKey) string { return key.Expression }))
+				expressions = append(expressions, index.Predicate, sqlfile.Join(index.Keys, " ", func(key schema.IndexKey) string { return key.Expression }))
 			}
 		}
 	}
@@ -238,7 +240,7 @@ func (l *landing) unjoined(contested string) string {
 	if !l.Joining() {
 		return contested
 	}
-	return fmt.Sprintf("SELECT * FROM (%s) c (key) WHERE key <> ALL (%s)", contested, texts(slices.Sorted(maps.Keys(l.joins.rows))))
+	return fmt.Sprintf("SELECT * FROM (%s) c (key) WHERE key <> ALL (%s)", contested, lineage.Texts(slices.Sorted(maps.Keys(l.joins.rows))))
 }
 
 // listJoins reports the joined rows.

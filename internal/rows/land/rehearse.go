@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -6,22 +6,18 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-const defaultRehearsal = 2 * time.Second
-
-// rehearse runs a dry run's DDL and rows on main, whose users wait for its locks, for no longer than the Store allows.
+// rehearse runs a dry run's DDL and rows on main, whose users wait for its locks, for no longer than the Lander allows.
 // It then ends the session, because a function can catch a cancellation.
 func (st *staging) rehearse(ctx context.Context, run func() error) error {
 	pid, ended := st.conn.Conn().PgConn().PID(), make(chan error, 1)
-	timer := time.AfterFunc(st.store.rehearsal, func() {
-		_, err := st.store.decisions.Exec(context.WithoutCancel(ctx), `SELECT pg_terminate_backend($1)`, pid)
-		ended <- err
-	})
+	timer := time.AfterFunc(st.Rehearsal, func() { ended <- st.Terminate(context.WithoutCancel(ctx), pid) })
 	err := run()
 	if !timer.Stop() {
 		err = errors.Join(<-ended, st.conn.Conn().Close(ctx))
-	} else if sqlState(err) != "55P03" {
+	} else if sqlstate.Of(err) != "55P03" {
 		return err
 	}
 	return errors.Join(branch.ErrUnsupported.Withf("a dry run cannot tell whether this merge would land, because trying its schema changes would hold up main for too long; "+

@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -8,23 +8,24 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // Diff lists at most limit each of the rows and parts of the schema that the
 // plan's source changed since the plan's base, and counts them all.
-func (s *Store) Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error) {
+func (ld *Lander) Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error) {
 	counts := map[branch.Store]int{branch.Rows: 0}
-	changes, err := s.diff(ctx, plan, limit, counts)
-	return changes, counts, classify("comparing rows", err)
+	changes, err := ld.diff(ctx, plan, limit, counts)
+	return changes, counts, err
 }
 
-func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts map[branch.Store]int) (changes []branch.Change, err error) {
-	ours, err := s.catalogAt(ctx, lineageOf(plan.Source, plan.Layers[0]))
+func (ld *Lander) diff(ctx context.Context, plan *branch.Merge, limit int, counts map[branch.Store]int) (changes []branch.Change, err error) {
+	ours, err := ld.CatalogAt(ctx, lineage.Of(plan.Source, plan.Layers[0]))
 	if err != nil {
 		return nil, err
 	}
-	base, err := s.catalogAt(ctx, lineageAt(plan.Base))
+	base, err := ld.CatalogAt(ctx, lineage.At(plan.Base))
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +35,7 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 	}
 	tables := ours.Tables
 	if !plan.Comparing {
-		if tables, err = s.written(ctx, plan, ours); err != nil {
+		if tables, err = ld.written(ctx, plan, ours); err != nil {
 			return nil, err
 		}
 	}
@@ -44,14 +45,14 @@ func (s *Store) diff(ctx context.Context, plan *branch.Merge, limit int, counts 
 		if plan.Comparing {
 			query = render("difference", compare(plan, table, earlier))
 		} else {
-			query = render("diff", newLanding(plan, table, earlier, tableAt{Table: table}))
+			query = render("diff", newLanding(plan, table, earlier, lineage.Table{Table: table}))
 		}
 		var (
 			key           string
 			before, after []byte
 			count         int
 		)
-		result, _ := s.merges.Query(ctx, query, max(limit-len(changes), 1))
+		result, _ := ld.Pool.Query(ctx, query, max(limit-len(changes), 1))
 		_, err := pgx.ForEachRow(result, []any{&key, &before, &after, &count}, func() error {
 			change := branch.Change{Store: branch.Rows, Op: branch.Modified, Table: table.Display(), Key: key, Before: orNull(before), After: orNull(after)}
 			if before == nil {
@@ -79,10 +80,10 @@ type comparison struct {
 }
 
 func compare(plan *branch.Merge, ours, base *schema.Table) comparison {
-	side := func(table *schema.Table, own, other lineage) stretch {
-		return stretch{Rows: tableAt{table, own}, Floor: other.Main(), Other: other}
+	side := func(table *schema.Table, own, other lineage.Layers) stretch {
+		return stretch{Rows: lineage.Table{Table: table, Layers: own}, Floor: other.Main(), Other: other}
 	}
-	source, other := layersOf(plan.Layers), lineageAt(plan.Base)
+	source, other := lineage.FromCuts(plan.Layers), lineage.At(plan.Base)
 	c := comparison{Sides: []stretch{side(ours, source, other)}}
 	if base != nil {
 		c.Sides = append(c.Sides, side(base, other, source))
@@ -95,7 +96,7 @@ func compare(plan *branch.Merge, ours, base *schema.Table) comparison {
 // Identity returns the columns by which one side's rows are paired with the other's.
 func (comparison) Identity(side stretch) []*schema.Column {
 	if len(side.Rows.Key) == 0 {
-		return columnsOf(side.Rows.Table)
+		return lineage.Columns(side.Rows.Table)
 	}
 	return side.Rows.KeyColumns()
 }

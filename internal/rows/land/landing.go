@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -11,16 +11,17 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // landing is one table's part in a merge, and the argument of its templates.
 type landing struct {
-	Ours, Base, Theirs    tableAt // Ours has only the plan's layers; Base may have no Table
-	Left                  layer   // the target, as far as the source knows it; without a cut if it does not
-	Known, Received       lineage
-	MainHad, MainHas, Had lineage // as in branch.Merge
-	Omitted               stretch // what the plan's Since leaves out
+	Ours, Base, Theirs    lineage.Table // Ours has only the plan's layers; Base may have no Table
+	Left                  lineage.Layer // the target, as far as the source knows it; without a cut if it does not
+	Known, Received       lineage.Layers
+	MainHad, MainHas, Had lineage.Layers // as in branch.Merge
+	Omitted               stretch        // what the plan's Since leaves out
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
@@ -42,23 +43,23 @@ type landing struct {
 	uncast bool   // the target does not have our types yet
 }
 
-func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs tableAt) *landing {
+func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Table) *landing {
 	l := &landing{
-		Ours:     tableAt{ours, layersOf(plan.Layers)},
-		Base:     tableAt{base, lineageAt(plan.Base)},
+		Ours:     lineage.Table{Table: ours, Layers: lineage.FromCuts(plan.Layers)},
+		Base:     lineage.Table{Table: base, Layers: lineage.At(plan.Base)},
 		Theirs:   theirs,
-		Left:     layer{plan.Target.Branch, plan.Known[plan.Target.Branch]},
-		Known:    layersKnown(plan.Known),
-		Received: layersKnown(plan.Received),
-		MainHad:  layersKnown(plan.MainHad),
-		MainHas:  layersKnown(plan.MainHas),
+		Left:     lineage.Layer{Branch: plan.Target.Branch, Cut: plan.Known[plan.Target.Branch]},
+		Known:    lineage.Known(plan.Known),
+		Received: lineage.Known(plan.Received),
+		MainHad:  lineage.Known(plan.MainHad),
+		MainHas:  lineage.Known(plan.MainHas),
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 	}
 	if plan.Undo != nil {
-		l.Ours.Layers = lineageOf(plan.Source, plan.Layers[0])
+		l.Ours.Layers = lineage.Of(plan.Source, plan.Layers[0])
 	}
-	for _, column := range columnsOf(theirs.Table) {
+	for _, column := range lineage.Columns(theirs.Table) {
 		if l.source[column] = ours.ColumnByID(theirs.ColumnID(column)); l.source[column] == nil {
 			l.Added = append(l.Added, column)
 		} else {
@@ -93,7 +94,7 @@ func (l *landing) convert(c *schema.Column, value string) string {
 		value += "::text"
 		stored = varcharLength.ReplaceAllString(stored, "$1") // a cast would cut a long value short, where a write refuses it
 	}
-	return value + "::" + stored + collate(c.Collation)
+	return value + "::" + stored + lineage.Collate(c.Collation)
 }
 
 // relabel returns SQL that takes a value of column from through the changes that a target branch
@@ -118,7 +119,7 @@ func (l *landing) Fill(c *schema.Column) string {
 	case !l.Theirs.Layers.IsMainNow() && (!hasMainsDefault(c) || slices.Contains(l.unfilled, c)): // a branch's defaults can run only in the branch
 		value = cmp.Or(c.Missing, "NULL")
 	case c.Generated != "":
-		inputs := aliased(l.Shared, "o")
+		inputs := lineage.Aliased(l.Shared, "o")
 		for _, other := range l.Added {
 			if other.Generated == "" {
 				inputs += ", " + l.Fill(other) + " AS " + schema.Quote(other.Name)
@@ -137,9 +138,9 @@ func (l *landing) Fill(c *schema.Column) string {
 // KeyOf is SQL for the key of a row as users see it. Without one, that is the whole row.
 func (l *landing) KeyOf(row string) string {
 	if len(l.Theirs.Key) == 0 {
-		return asJSON(l.Shared, row) + "::text"
+		return lineage.AsJSON(l.Shared, row) + "::text"
 	}
-	return asJSON(l.Theirs.KeyColumns(), row) + "::text"
+	return lineage.AsJSON(l.Theirs.KeyColumns(), row) + "::text"
 }
 
 // HasBase reports whether the rows that the source inherited can be found by key.
@@ -149,7 +150,7 @@ func (l *landing) HasBase() bool {
 
 // Writable returns the columns that an INSERT into main names.
 func (l *landing) Writable() []*schema.Column {
-	return slices.DeleteFunc(columnsOf(l.Theirs.Table), func(c *schema.Column) bool { return c.Generated != "" })
+	return slices.DeleteFunc(lineage.Columns(l.Theirs.Table), func(c *schema.Column) bool { return c.Generated != "" })
 }
 
 // Settable returns the columns that an UPDATE of main names.

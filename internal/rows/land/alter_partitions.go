@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -45,9 +47,9 @@ func (st *staging) vacate(ctx context.Context, merged *schema.Catalog) error {
 		} else if !pure {
 			gone.condition = "true"
 		}
-		rows := render("plain rows", tableAt{ours, lineageOf(st.plan.Source, st.plan.Layers[0])})
+		rows := render("plain rows", lineage.Table{Table: ours, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])})
 		inside := gone.holds(ours, func(c *schema.Column) string { return "o." + schema.Quote(c.Name) })
-		if refilled, err := one[bool](ctx, st.conn, "SELECT EXISTS (SELECT FROM ("+rows+") o WHERE "+inside+")"); err != nil {
+		if refilled, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS (SELECT FROM ("+rows+") o WHERE "+inside+")"); err != nil {
 			return err
 		} else if refilled {
 			return branch.ErrUnsupported.Withf("%s has no key, and the source has taken a partition from it and has rows where that was; "+
@@ -70,7 +72,7 @@ type vacancy struct {
 // holds returns SQL that tells whether a row of another generation of the table is in that part.
 func (v vacancy) holds(of *schema.Table, value func(*schema.Column) string) string {
 	var columns []string
-	for _, c := range columnsOf(v.table) {
+	for _, c := range lineage.Columns(v.table) {
 		if own := of.ColumnByID(v.table.ColumnID(c)); own != nil {
 			columns = append(columns, value(own)+" AS "+schema.Quote(c.Name))
 		}

@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -10,7 +10,9 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // errAgain ends a try at staging that has learned something for the next.
@@ -23,13 +25,13 @@ var errAgain = errors.New("staging must start again")
 // covers keys that do not exist yet, which cannot be locked. A branch has no
 // such history, and is locked as a whole instead.
 type staging struct {
-	store       *Store
+	*Lander
 	plan        *branch.Merge
-	target      lineage
+	target      lineage.Layers
 	base, ours  *schema.Catalog
 	agreed      *schema.Catalog // the latest that both sides have
 	tangled     bool            // both sides may also have schema changes that agreed lacks
-	agreedAt    lineage
+	agreedAt    lineage.Layers
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
 	written     []*schema.Table
 	set         []uint32        // the sequences that the source has set, by OID
@@ -57,24 +59,24 @@ type staging struct {
 }
 
 // Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
-func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
-	st, err := s.newStaging(ctx, plan)
+func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
+	st, err := ld.newStaging(ctx, plan)
 	if err != nil || len(st.written) == 0 && len(st.set) == 0 && !st.altering() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
-		return branch.Staging{}, classify("merging rows", err)
+		return branch.Staging{}, err
 	}
 	carried, err := st.carried(ctx)
 	if err != nil {
-		return branch.Staging{}, classify("merging rows", err)
+		return branch.Staging{}, err
 	}
 	for err = errAgain; errors.Is(err, errAgain); {
-		err = s.witnessed(ctx, s.merges, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
+		err = ld.Durably(ctx, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 	}
 	st.Carried = carried
-	return st.Staging, classify("merging rows", err)
+	return st.Staging, err
 }
 
-func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging, err error) {
-	st := &staging{store: s, plan: plan, target: lineageOf(plan.Target, nil), choices: map[string]branch.Side{}, excluded: map[uint32]bool{}, replace: map[uint32]bool{}}
+func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging, err error) {
+	st := &staging{Lander: ld, plan: plan, target: lineage.Of(plan.Target, nil), choices: map[string]branch.Side{}, excluded: map[uint32]bool{}, replace: map[uint32]bool{}}
 	for _, choice := range plan.Options.Choices {
 		st.choices[choice.Conflict] = choice.Take
 	}
@@ -91,12 +93,12 @@ func (s *Store) newStaging(ctx context.Context, plan *branch.Merge) (_ *staging,
 	if plan.Undo != nil {
 		err = st.checkRevertible()
 	} else {
-		st.set, err = s.setSequences(ctx, layersOf(plan.Layers))
+		st.set, err = ld.setSequences(ctx, lineage.FromCuts(plan.Layers))
 	}
 	if err != nil {
 		return nil, err
 	}
-	st.written, err = s.written(ctx, plan, st.ours)
+	st.written, err = ld.written(ctx, plan, st.ours)
 	st.written = slices.DeleteFunc(st.written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
 	return st, err
 }
@@ -119,9 +121,9 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 		return errors.Join(err, failed)
 	}
 	switch {
-	case sqlState(err) == codeUnsafeLabel:
+	case sqlstate.Of(err) == codeUnsafeLabel:
 		return st.refuseLabels()
-	case (sqlState(err) != "" || len(st.Conflicts) > 0) && errors.Is(st.checkSchema(ctx), errAgain):
+	case (sqlstate.Of(err) != "" || len(st.Conflicts) > 0) && errors.Is(st.checkSchema(ctx), errAgain):
 		return errAgain
 	}
 	return err
@@ -129,7 +131,7 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 
 // prepare ends the transaction. PostgreSQL cannot prepare one in which a trigger has sent a notification.
 func (st *staging) prepare(ctx context.Context) error {
-	_, err := st.conn.Exec(ctx, "PREPARE TRANSACTION "+transactionName(st.conn, st.plan.ID))
+	_, err := st.conn.Exec(ctx, "PREPARE TRANSACTION "+st.TransactionName(st.conn, st.plan.ID))
 	if refusal := refusalBy(err); refusal != nil && st.fired != nil {
 		st.Conflicts = append(st.Conflicts, firingConflict(st.fired, refusal.Message))
 		return nil
@@ -144,7 +146,7 @@ func (st *staging) begin(ctx context.Context) (err error) {
 		begin += "; SELECT pg_advisory_xact_lock(tine.schema_lock())"
 	}
 	if _, err = st.conn.Exec(ctx, begin); err == nil {
-		st.found, err = st.store.catalogAt(ctx, st.target)
+		st.found, err = st.CatalogAt(ctx, st.target)
 	}
 	st.theirs = st.found
 	return err
@@ -155,7 +157,7 @@ func (st *staging) checkSchema(ctx context.Context) error {
 	layers := slices.Clone(st.target)
 	others := branch.Snapshot{Xmin: st.xid, Xmax: 1<<63 - 1, Running: []uint64{st.xid}}
 	layers[0].Cut = &branch.Cut{Rows: branch.RowCut{Snapshot: others}}
-	generation, err := generationOf(ctx, st.conn, layers)
+	generation, err := layers.Generation(ctx, st.conn)
 	if err == nil && generation != st.found.Generation {
 		st.overtaken++
 		return errAgain
@@ -245,7 +247,7 @@ func (st *staging) pair(ctx context.Context) error {
 		_, whole := st.whole[ours.Serial()]
 		switch {
 		case theirs != nil && ddl.Related(theirs, ours):
-			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), tableAt{theirs, st.target})
+			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), lineage.Table{Table: theirs, Layers: st.target})
 			l.whole = whole
 			if whole && !st.target.IsMainNow() {
 				l.copyWhole(st.plan)

@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"cmp"
@@ -10,7 +10,9 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // lockTables keeps main's writers out of what row locks and history cannot protect.
@@ -35,7 +37,7 @@ func (st *staging) lockTables(ctx context.Context) error {
 // merge's session does not recheck deferrable constraints.
 func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err error) {
 	if len(l.Theirs.Key) == 0 {
-		st.replace[l.Theirs.OID], err = one[bool](ctx, st.conn, render("has removals", l))
+		st.replace[l.Theirs.OID], err = ask.One[bool](ctx, st.conn, render("has removals", l))
 	} else if len(l.Settable()) == 0 {
 		st.replace[l.Theirs.OID] = true
 	} else if !st.replace[l.Theirs.OID] && slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return c.Identity == "a" && c.Equal == "" }) {
@@ -49,7 +51,7 @@ func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err
 }
 
 func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
-	changes, err := one[int](ctx, st.conn, render("write versions", l))
+	changes, err := ask.One[int](ctx, st.conn, render("write versions", l))
 	st.Changes += changes
 	return err
 }
@@ -86,7 +88,7 @@ func (st *staging) applyToMain(ctx context.Context, l *landing, began string) er
 	if err := st.exec(ctx, switchTriggers(l.silenced, "")); err != nil || len(l.Theirs.Key) == 0 || st.plan.ID == 0 {
 		return err
 	}
-	raced, err := one[bool](ctx, st.conn, render("record origins", l), began)
+	raced, err := ask.One[bool](ctx, st.conn, render("record origins", l), began)
 	if raced && !fault.Planted("skip-conflict-check") {
 		return branch.ErrBusy.Withf("a row of %s changed during the merge; try again", l.Theirs.Display())
 	}
@@ -95,7 +97,7 @@ func (st *staging) applyToMain(ctx context.Context, l *landing, began string) er
 
 func (st *staging) applyStep(ctx context.Context, l *landing, step string) error {
 	if step == "update" && st.fired != nil && !l.whole {
-		overwrites, err := one[bool](ctx, st.conn, render("overwrites a trigger", l))
+		overwrites, err := ask.One[bool](ctx, st.conn, render("overwrites a trigger", l))
 		if err != nil {
 			return err
 		} else if overwrites {
@@ -112,10 +114,10 @@ func (st *staging) applyStep(ctx context.Context, l *landing, step string) error
 	case len(l.fired) > 0 && !l.holds(refusal):
 		st.Conflicts = append(st.Conflicts, firingConflict(l, refusal.Message))
 		return nil
-	case step == "update" && (refusal.Code == codeUnique || refusal.Code == codeExclusion):
+	case step == "update" && (refusal.Code == sqlstate.UniqueViolation || refusal.Code == sqlstate.ExclusionViolation):
 		st.replace[l.Theirs.OID] = true // rows are trading values
 		return errAgain
-	case step == "insert" && len(l.Theirs.Key) > 0 && refusal.Code == codeUnique && !st.raced:
+	case step == "insert" && len(l.Theirs.Key) > 0 && refusal.Code == sqlstate.UniqueViolation && !st.raced:
 		st.raced = true // the checks will now see the row in the way, and name its key
 		return errAgain
 	}
@@ -131,8 +133,6 @@ func (st *staging) exec(ctx context.Context, statements []string) error {
 	return nil
 }
 
-const codeUnique, codeForeignKey, codeExclusion, codeDenied = "23505", "23503", "23P01", "42501"
-
 // violation turns the database's own refusal of a row or a schema change into a conflict.
 func violation(store branch.Store, err error) (branch.Conflict, bool) {
 	refusal, ok := errors.AsType[*pgconn.PgError](err)
@@ -140,7 +140,7 @@ func violation(store branch.Store, err error) (branch.Conflict, bool) {
 	if store == branch.Schema {
 		classes = append(classes, "0A", "2B", "3F", "42", "54", "P0")
 	}
-	if !ok || !slices.Contains(classes, refusal.Code[:2]) && refusal.Code != codeDenied {
+	if !ok || !slices.Contains(classes, refusal.Code[:2]) && refusal.Code != sqlstate.Denied {
 		return branch.Conflict{}, false
 	}
 	conflict := branch.Conflict{Store: store, Kind: branch.Constraint, Key: cmp.Or(refusal.ConstraintName, refusal.ColumnName), Detail: refusal.Message}
@@ -152,9 +152,9 @@ func violation(store branch.Store, err error) (branch.Conflict, bool) {
 		conflict.Detail += ": " + refusal.Detail
 	}
 	switch refusal.Code {
-	case codeUnique:
+	case sqlstate.UniqueViolation:
 		conflict.Kind = branch.Unique
-	case codeForeignKey:
+	case sqlstate.ForeignKeyViolation:
 		conflict.Kind = branch.ForeignKey
 	}
 	conflict.ID = branch.ConflictID(store, conflict.Table, conflict.Key, conflict.Detail)

@@ -1,4 +1,4 @@
-package rowstore
+package land
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -114,7 +115,7 @@ func (st *staging) confine(ctx context.Context, owner, kind, statement string) (
 	if kind == kindDDL {
 		tables = ddl.Named(statement)
 	}
-	undo, err := one[string](ctx, st.conn, `SELECT tine.hand_over($1, $2)`, c.Owner, tables)
+	undo, err := ask.One[string](ctx, st.conn, `SELECT tine.hand_over($1, $2)`, c.Owner, tables)
 	if err != nil {
 		return nil, err
 	}

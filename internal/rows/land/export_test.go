@@ -1,0 +1,12 @@
+package land
+
+import (
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Statement renders a template for a table that no side has altered.
+func Statement(name string, plan *branch.Merge, table *schema.Table) string {
+	return render(name, newLanding(plan, table, table, lineage.Table{Table: table, Layers: lineage.Of(plan.Target, nil)}))
+}

@@ -1,0 +1,40 @@
+// Package land is the database's part in merges and diffs: it finds what a source has written, checks
+// that against the target, and writes it in a transaction that it leaves prepared. Package rowstore commits it.
+package land
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Settings are those that a Lander's connections need. The statistics of side tables are never
+// current, and must not tempt the planner away from indexes: a merge costs what was written.
+var Settings = map[string]string{
+	"lock_timeout": "500ms", "enable_seqscan": "off", "enable_mergejoin": "off", "enable_hashjoin": "off",
+	"enable_sort": "off", "enable_incremental_sort": "off", "max_parallel_workers_per_gather": "0", // see package lineage
+	"session_replication_role": "replica", // the user's triggers ran in the branch
+}
+
+// Lander merges on one server. Its errors are the server's own.
+type Lander struct {
+	Pool      *pgxpool.Pool
+	Rehearsal time.Duration // how long a dry run may hold main's tables for DDL
+
+	// CatalogAt returns the schema of a whole lineage.
+	CatalogAt func(context.Context, lineage.Layers) (*schema.Catalog, error)
+	// Inspect lends an empty copy of a schema.
+	Inspect func(context.Context, *schema.Catalog, func(*pgx.Conn) error) error
+	// Durably lends one of Pool's connections, and fails unless what that commits or prepares is replicated.
+	Durably func(context.Context, func(*pgxpool.Conn) error) error
+	// TransactionName returns a merge's prepared transaction as a literal.
+	TransactionName func(*pgxpool.Conn, branch.MergeID) string
+	// Terminate ends a backend.
+	Terminate func(ctx context.Context, pid uint32) error
+}
