@@ -94,8 +94,20 @@ A variable of such a type is cast each time that it is *read* instead, which als
 PostgreSQL resolves names again whenever it plans. Writing `OPERATOR(pg_catalog.=)` would pin most operators, but not those of `IN`, `CASE`, `NULLIF` or `USING`, nor the copies in Tine's own forms.
 So a use that is not an exact match in `pg_catalog` carries an `IMMUTABLE` check, which planning folds away. It fails if the server has a newer operator than the binder saw, and the statement is translated again.
 
+That check first compared OIDs in its own snapshot, and missed three things: a `REPEATABLE READ` snapshot older than the operator, an old operator moved onto the search path, and casts.
+No SQL function lists operators from the latest catalogs, so an event trigger now raises a sequence to the id of each transaction that makes or moves one. A snapshot that cannot see some committed
+transaction up to that id gets `40001`. Keeping only the last writer's id, as the check for redefined functions did, let a later rollback hide an earlier commit.
+
+## Types that show only at run time
+
+Beside a `regclass` that the binder cannot see, as in `coalesce(r.field, 17000)`, any number becomes one and prints another branch's name. Making the result safe needs the branch's copy of the catalogs,
+which every trigger with a `coalesce` would then have had to make. So such an operand goes through an inlined function that asks for its type during planning, refuses an alias, and leaves only the operand.
+
+## Volatile calls
+
+A guard made `WHERE f()` depend on its one-row relation and on nothing else, so PostgreSQL tested it once instead of for each row. Such a term now leaves the relation unnamed, and is tested on the whole join.
+`random()` had counted as harmless, but a seeded sequence told how many invisible rows it had met. The conditions of an upsert and of `MERGE` could run on rows that had matched nothing.
+
 ## What is left
 
-- A `regclass` in a polymorphic parameter or a record's field has no type that the text shows. Beside a number, in `coalesce` say, it can still show another branch's name.
-- The check for later operators reads `pg_operator` in the statement's snapshot, so a `REPEATABLE READ` transaction that began before the operator does not notice it.
 - The rewrite is still one `Translation`. It calls the guard at each level of a query, because `MERGE`, upserts and row locks make new queries as they go.

@@ -32,10 +32,15 @@ type Expression struct {
 
 	// Open is set if the node uses an operator that one created later could displace.
 	Open bool
+	// OpenCast is set if its value is converted in a way that a cast created later could displace.
+	OpenCast bool
+	// Mixed is set if its type is not known, and other values may be converted to that.
+	Mixed bool
 
 	// From names the item of FROM that a column belongs to. Variable is set if it is surely no column.
 	From     string
 	Variable bool
+	Outer    bool // it is surely a column of an enclosing query
 	// Field says what x.f is, on a column reference. For a chain of fields and subscripts there is one for each.
 	Field []Field
 	// Table is set on a relation in FROM that is just a table's rows.
@@ -59,6 +64,8 @@ type Result struct {
 	Named, Implied []*Function
 	// Unwritten are the types to which a whole column of a query is converted, with no expression to hold a cast.
 	Unwritten []*Type
+	// Blind is set if such a column may be converted to the type of another, and neither is known.
+	Blind bool
 
 	nodes      map[any]*Expression
 	columns    map[proto.Message][]Column

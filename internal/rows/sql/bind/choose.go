@@ -188,6 +188,13 @@ func (b *binder) coerce(n *pg.Node, to *Type) {
 	e.Wanted = to
 	b.want(n, to)
 	b.addCasts(e, b.castsOf(e.Value, to))
+	_, listed := b.casts[[2]*Type{e.Type, to}]
+	e.OpenCast = e.OpenCast || !listed && e.Type != nil && to != nil && displaceable(n, e.Value, to)
+}
+
+// displaceable reports whether converting a node looks for a cast at all. ROW and ARRAY convert their parts instead.
+func displaceable(n *pg.Node, from Value, to *Type) bool {
+	return !from.Untyped && !from.Fickle && (from.Type != to || to == nil) && n.GetRowExpr() == nil && n.GetAArrayExpr() == nil
 }
 
 func (b *binder) addCasts(e *Expression, casts []*Function) {
@@ -238,7 +245,44 @@ func (b *binder) unify(nodes ...*pg.Node) Value {
 	for _, n := range nodes {
 		b.coerce(n, result.Type)
 	}
+	if result.Type == nil {
+		b.mix(nodes, values)
+	}
 	return result
+}
+
+// mix notes values that stand side by side, and whose common type is not known.
+func (b *binder) mix(nodes []*pg.Node, values []Value) {
+	if len(slices.DeleteFunc(slices.Clone(values), func(v Value) bool { return v.Null })) < 2 {
+		return
+	}
+	for i, v := range values {
+		switch {
+		case v.Type != nil:
+			b.result.Unwritten = append(b.result.Unwritten, v.Type)
+		case !v.Opaque():
+		case nodes[i] == nil:
+			b.result.Blind = true
+		default:
+			b.at(nodes[i]).Mixed = true
+		}
+	}
+}
+
+// mixArguments is mix for the arguments of a function like array_append, which are given one type.
+func (b *binder) mixArguments(c candidate, nodes []*pg.Node, args []Value) {
+	var mixed []*pg.Node
+	var values []Value
+	var kinds []*Type
+	for i, t := range c.args {
+		if t != nil && strings.HasPrefix(t.Name.Name, "anycompatible") {
+			mixed, values = append(mixed, nodes[i]), append(values, args[i])
+			kinds = append(kinds, cmp.Or(args[i].Type.Elements(), args[i].Type))
+		}
+	}
+	if slices.Contains(kinds, nil) || len(slices.Compact(kinds)) > 1 {
+		b.mix(mixed, values)
+	}
 }
 
 // actual returns the type that a candidate's pseudo-type stands for, given its arguments, or nil.
@@ -278,6 +322,9 @@ func (b *binder) apply(e *Expression, chosen []candidate, nodes []*pg.Node, args
 	wanted := make([]*Type, len(args))
 	for n, c := range chosen {
 		e.Runs = union(e.Runs, c.function)
+		if len(chosen) == 1 || c.function.Schema == "pg_catalog" && !slices.ContainsFunc(args, func(v Value) bool { return v.Type != nil && v.Type.Category == "S" }) {
+			b.mixArguments(c, nodes, args)
+		}
 		for i, v := range args {
 			casts := b.castsOf(v, c.args[i])
 			if nodes[i] == nil {

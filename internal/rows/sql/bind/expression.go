@@ -183,6 +183,7 @@ func (b *binder) cast(c *pg.TypeCast, e *Expression, in *level) Value {
 		}
 	}
 	_, listed := b.casts[[2]*Type{from.Type, to.Type}]
+	b.at(c.Arg).OpenCast = !listed && displaceable(c.Arg, from, to.Type)
 	prints := to.Type.Is("text", "varchar") && from.Type != nil && !listed && from.Type != to.Type
 	switch {
 	case prints && from.Type.Kind != "c" && from.Type.Kind != "p" && (from.Type.Schema == "pg_catalog" || from.Type.Kind == "e" && len(b.ownCasts) == 0):

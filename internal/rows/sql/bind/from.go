@@ -106,6 +106,7 @@ func (b *binder) column(c *pg.ColumnRef, e *Expression, in *level) Value {
 			case it.qualified:
 			case field == Present:
 				b.reach, e.From = min(b.reach, l.depth), it.owner(name)
+				e.Outer = !doubt && l.depth < in.depth
 				return map[bool]Value{false: v}[doubt]
 			case field == Doubtful:
 				b.reach, unknownHere = min(b.reach, l.depth), true
@@ -172,7 +173,7 @@ func (b *binder) qualifiedColumn(parts []string, e *Expression, in *level) Value
 		e.Variable = b.Routine
 		return Value{}
 	}
-	e.From = it.name
+	e.From, e.Outer = it.name, !slices.Contains(in.items, it)
 	if name == "" {
 		return b.wholeRow(it)
 	}
@@ -297,6 +298,9 @@ func (b *binder) join(j *pg.JoinExpr, e *Expression, in *level, earlier []*item)
 		r, _ := find(right.row.Fields, name)
 		b.operator(e, schema.Name{Name: "="}, make([]*pg.Node, 2), []Value{l, r})
 		v := b.common(l, r)
+		if v.Type != l.Type || v.Type != r.Type || v.Type == nil {
+			b.mix(make([]*pg.Node, 2), []Value{l, r})
+		}
 		v.Origin = map[pg.JoinType]Origin{pg.JoinType_JOIN_INNER: l.Origin, pg.JoinType_JOIN_LEFT: l.Origin, pg.JoinType_JOIN_RIGHT: r.Origin}[j.Jointype]
 		e.Runs = union(e.Runs, slices.Concat(b.castsOf(l, v.Type), b.castsOf(r, v.Type))...)
 		merged = append(merged, Column{name, v})

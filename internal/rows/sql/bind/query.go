@@ -61,7 +61,14 @@ func (b *binder) selection(s *pg.SelectStmt, outer *level, self *withQuery) (res
 	case s.Larg != nil:
 		left := b.selection(s.Larg, in, nil)
 		self.define(b.combine(left, left))
-		results = b.combine(left, b.selection(s.Rarg, in, nil))
+		right := b.selection(s.Rarg, in, nil)
+		results = b.combine(left, right)
+		b.result.Blind = b.result.Blind || left == nil || right == nil
+		for i, c := range results {
+			if c.Type == nil && len(right) == len(left) {
+				b.mix([]*pg.Node{resultAt(s.Larg, i), resultAt(s.Rarg, i)}, []Value{left[i].Value, right[i].Value})
+			}
+		}
 	case len(s.ValuesLists) > 0:
 		results = b.values(s.ValuesLists, in)
 	default:
@@ -88,6 +95,15 @@ func (b *binder) selection(s *pg.SelectStmt, outer *level, self *withQuery) (res
 	b.result.correlated[s], b.result.columns[s] = b.reach < in.depth, results
 	b.reach = min(b.reach, before)
 	return results
+}
+
+// resultAt returns the expression of one of a query's results, or nil if it has none that could be wrapped.
+func resultAt(s *pg.SelectStmt, i int) *pg.Node {
+	starred := slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool { return syntax.IsStar(n.GetResTarget().Val) })
+	if starred || i >= len(s.TargetList) || len(s.SortClause)+len(s.GroupClause)+len(s.DistinctClause) > 0 {
+		return nil
+	}
+	return s.TargetList[i].GetResTarget().Val
 }
 
 // combine returns the results of a set operation.

@@ -23,8 +23,8 @@ type Server struct {
 	Version    int               // as in server_version_num
 	SearchPath string            // main's default
 	Relations  map[string]string // the system's, each with its schema
-	// LastOperator is the greatest OID of one.
-	LastOperator uint32
+	// Callers changes with its operators and casts.
+	Callers int64
 
 	stamp      string
 	types      map[schema.Name]Value

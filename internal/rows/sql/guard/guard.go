@@ -75,7 +75,7 @@ func (g *Guard) From(from []*pg.Node, where *pg.Node) []*pg.Node {
 			if g.confined(part, join.Larg) {
 				side = &join.Larg
 			}
-			*side = pg.MakeJoinExprNode(pg.JoinType_JOIN_INNER, *side, g.guard(part), nil)
+			*side = pg.MakeJoinExprNode(pg.JoinType_JOIN_INNER, *side, g.guardCondition(part, join.Quals), nil)
 		}
 	}
 	var checks, added []*pg.Node
@@ -83,7 +83,7 @@ func (g *Guard) From(from []*pg.Node, where *pg.Node) []*pg.Node {
 		if slices.Contains(syntax.Conjuncts(where), part) {
 			added = append(added, g.likeAnyhow(part, &checks))
 		}
-		from = append(from, g.guard(part))
+		from = append(from, g.guardCondition(part, where))
 	}
 	if len(checks) > 0 { // a subquery with no columns is tested once, before the scans
 		row := syntax.Expression("ROW()")
@@ -104,6 +104,37 @@ func (g *Guard) guard(e *pg.Node) *pg.Node {
 	}
 	e.Node = syntax.Expression("CASE WHEN "+name+".* IS NOT NULL THEN $1"+otherwise+" END", &pg.Node{Node: e.Node}).Node
 	return oneRow(name)
+}
+
+// guardCondition is guard for a part of a condition. PostgreSQL tests a volatile term that names no column for each
+// row of the whole join, which the new relation is then part of. If the term named that, it would be tested just once.
+func (g *Guard) guardCondition(part, condition *pg.Node) *pg.Node {
+	for _, term := range syntax.Conjuncts(condition) {
+		if g.Volatile(term) && syntax.Contains(term, func(n *pg.Node) bool { return n == part }) && g.namesNoColumn(term) {
+			return oneRow(g.fresh("guard"))
+		}
+	}
+	return g.guard(part)
+}
+
+// Volatile reports whether e may call a volatile function, outside its subqueries.
+func (g *Guard) Volatile(e *pg.Node) bool {
+	return g.bound.Calls(e, func(t bind.Traits) bool { return t.Volatile })
+}
+
+// namesNoColumn reports whether e surely names no column of its own query.
+func (g *Guard) namesNoColumn(e *pg.Node) bool {
+	none := true
+	syntax.Inspect(e, func(n *pg.Node) bool {
+		if s := n.GetSelectStmt(); s != nil {
+			none = none && !g.bound.Correlated(s)
+			return false
+		}
+		known := g.bound.Of(n)
+		none = none && (n.GetColumnRef() == nil || known.Variable || known.Outer)
+		return true
+	})
+	return none
 }
 
 func oneRow(name string) *pg.Node { return syntax.FromItem("(SELECT OFFSET 0) %s", name) }
@@ -167,7 +198,8 @@ func (g *Guard) results(s *pg.SelectStmt) {
 		result := n.GetResTarget()
 		switch value := result.Val; {
 		case value.GetColumnRef() != nil, g.Safe(value), g.bound.Aggregates(value):
-		case fenced, syntax.IsStar(value), g.bound.ReturnsSet(value), len(s.FromClause) == 0, isRow(value):
+		case fenced, syntax.IsStar(value), g.bound.ReturnsSet(value), len(s.FromClause) == 0, isRow(value),
+			len(s.SortClause) > 0 && g.Volatile(value): // which is computed once if ORDER BY has the same expression
 			offset(s)
 		default:
 			result.Name = cmp.Or(result.Name, syntax.ColumnName(value))

@@ -17,7 +17,7 @@ var harmless = map[string]*regexp.Regexp{
 		array_cardinality array_length array_eq array_ne arraycontains arraycontained arrayoverlap booltext
 		jsonb_(contains|contained|exists|exists_any|exists_all|typeof) jsonb_(object_field|array_element|extract_path)(_text)?
 		(multi)?range_(lower|upper|empty) (multi)?range_(contains|contained_by|overlaps|before|after|overleft|overright|adjacent)(_elem|_range|_multirange)?
-		elem_contained_by_(multi)?range network_(sub|subeq|sup|supeq|overlap) ts_match_(vq|qv) now statement_timestamp clock_timestamp drandom`),
+		elem_contained_by_(multi)?range network_(sub|subeq|sup|supeq|overlap) ts_match_(vq|qv) now statement_timestamp clock_timestamp`),
 	"citext": symbols(`citext_(eq|ne)`),
 	"hstore": symbols(`hstore_(contains|contained|exists|exists_any|exists_all|fetchval)`),
 	"ltree":  symbols(`ltree_r?isparent`),

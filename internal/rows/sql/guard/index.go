@@ -18,7 +18,7 @@ func (g *Guard) likeAnyhow(term *pg.Node, checks *[]*pg.Node) *pg.Node {
 	x, runs := term.GetAExpr(), g.bound.Of(term).Runs
 	if len(runs) != 1 || runs[0].Users || runs[0].Symbol != "textlike" && runs[0].Symbol != "texticlike" || x == nil || x.Lexpr == nil ||
 		x.Kind == pg.A_Expr_Kind_AEXPR_OP_ANY || x.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL ||
-		!g.constant(x.Rexpr) || g.bound.Calls(x.Rexpr, func(t bind.Traits) bool { return t.Volatile }) || !g.Safe(x.Lexpr) || !g.safe(x.Rexpr, checks) {
+		!g.constant(x.Rexpr) || g.Volatile(x.Rexpr) || !g.Safe(x.Lexpr) || !g.safe(x.Rexpr, checks) {
 		return nil
 	}
 	hint := g.Clone(term)

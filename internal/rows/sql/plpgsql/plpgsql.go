@@ -18,6 +18,8 @@ type Translator interface {
 	Declare(name, kind string, like []string)
 	// Assigns refuses a variable or field that cannot be given a value.
 	Assigns(target []string) error
+	// BeforeAssigning returns any statements that must come before one that assigns it.
+	BeforeAssigning(target []string) string
 	// PreferVariables says that they come before columns of the same name.
 	PreferVariables()
 	// Type translates the name of a type.

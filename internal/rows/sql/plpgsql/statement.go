@@ -38,6 +38,8 @@ func (p *program) targets(start int) {
 		}
 		if err := p.Assigns(p.name(start, end)); err != nil {
 			p.write(p.Refused(err) + ";")
+		} else {
+			p.write(p.BeforeAssigning(p.name(start, end)))
 		}
 		start, more = end+1, p.peek(end) == ","
 	}

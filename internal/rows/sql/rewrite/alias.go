@@ -17,8 +17,9 @@ import (
 // So each implicit one is made explicit, and where a value would come in with no cast, the statement is refused.
 
 var (
-	namesAlias = regexp.MustCompile(`(?i)` + strings.ReplaceAll(strings.Join(slices.Collect(maps.Keys(spelledTypes)), "|"), "[]", ""))
-	fillsRow   = regexp.MustCompile(`populate_record|_to_record`)
+	// mayMakeAlias also matches pg_typeof and the catalogs, which have such columns.
+	mayMakeAlias = regexp.MustCompile(`(?i)\bpg_(type|proc|op|a[gm]|con|ts|range|seq|prep|stat_ext|part)|` + strings.ReplaceAll(strings.Join(slices.Collect(maps.Keys(spelledTypes)), "|"), "[]", ""))
+	fillsRow     = regexp.MustCompile(`populate_record|_to_record`)
 
 	errHiddenAlias = sqlstate.Hinted(unsupported("making a regclass or the like with no cast of its own"), "Select each such value by itself, and cast it.")
 )
@@ -40,7 +41,22 @@ func holdsAlias(t *bind.Type) bool {
 	if t.Elements() != nil {
 		t = t.Element
 	}
-	return t != nil && t.Own && slices.ContainsFunc(t.Fields, func(c bind.Column) bool { return aliasOfOID(c.Type) != "" || holdsAlias(c.Type) })
+	return t != nil && t.Own && hasAlias(t.Fields)
+}
+
+func hasAlias(fields []bind.Column) bool {
+	return slices.ContainsFunc(fields, func(c bind.Column) bool { return aliasOfOID(c.Type) != "" || holdsAlias(c.Type) })
+}
+
+// filledRow returns the row whose fields a node sets from JSON or an hstore, or nil.
+func filledRow(n *pg.Node) *pg.Node {
+	if call := n.GetFuncCall(); len(call.GetArgs()) > 1 && fillsRow.MatchString(qualified(call.Funcname).Name) {
+		return call.Args[0]
+	}
+	if e := n.GetAExpr(); qualified(e.GetName()).Name == "#=" {
+		return e.Lexpr
+	}
+	return nil
 }
 
 func (t *Translation) castToNames(statement *pg.Node) {
@@ -65,7 +81,13 @@ func (t *Translation) castToNames(statement *pg.Node) {
 		if cast := n.GetTypeCast(); cast != nil && spelledType(cast.TypeName) == "" { // to a domain or a row
 			found = append(found, conversion{cast.Arg, known.Type})
 		}
-		if fillsRow.MatchString(qualified(call.GetFuncname()).Name) && holdsAlias(known.Type) || t.readsAlias(n) {
+		if row := filledRow(n); row != nil {
+			if base := t.bound.Of(row); holdsAlias(base.Type) || hasAlias(base.Fields) {
+				panic(errHiddenAlias)
+			}
+			t.noteMixed(row)
+		}
+		if t.readsAlias(n) {
 			panic(errHiddenAlias)
 		}
 		found = append(found, conversion{n, known.Wanted})

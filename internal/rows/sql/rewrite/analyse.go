@@ -52,6 +52,7 @@ func (t *Translation) prepare(statement *pg.Node) {
 		t.spellNames(statement)
 	}
 	t.bind(statement)
+	t.findMixed(statement)
 	if !ddl.Handles(statement) { // a change of the schema runs nothing, unless it turns out to be of temporary objects
 		t.admit()
 	}

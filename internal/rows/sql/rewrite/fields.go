@@ -54,7 +54,7 @@ func (t *Translation) settleFields(statement *pg.Node) {
 			}
 		case !forbidden: // PostgreSQL finds a field or says what is wrong. The next run looks again.
 			t.private, t.openFields = t.private || !t.inRoutine, append(t.openFields, f.name)
-		case t.aggregates(f.row) || t.returnsSet(f.row):
+		case t.aggregates(f.row) || t.returnsSet(f.row) || t.guards.Volatile(f.row):
 			panic(sqlstate.Hinted(unsupported("a field with the name of function %s", f.name), "Write the call with brackets, or select the row in a subquery."))
 		default:
 			t.result.fieldCalls = append(t.result.fieldCalls, f.name)

@@ -14,7 +14,7 @@ import (
 
 // PostgreSQL resolves a statement's names again whenever it plans it, and may then choose what main has created since
 // the translation, which no policy or guard has seen. Calls name their schema, but IN, CASE and USING cannot name their
-// operator's, nor x.f its function's. So each such use carries an IMMUTABLE check, which runs in planning and leaves no trace.
+// operator's, nor a cast or x.f its function's. So each such use carries an IMMUTABLE check, which runs in planning and leaves no trace.
 
 // watchLater adds the checks to a statement that has been translated.
 func (t *Translation) watchLater(m proto.Message) {
@@ -32,8 +32,8 @@ func (t *Translation) watchLater(m proto.Message) {
 
 func (t *Translation) laterChecks(n *pg.Node) (checks []string) {
 	open := func(operand *pg.Node) bool { return t.bound.Of(operand).Open }
-	if e := n.GetAExpr(); open(n) && !open(e.GetLexpr()) && !open(e.GetRexpr()) { // one serves a whole chain of operators
-		checks = append(checks, fmt.Sprintf("tine_run.no_operator_after(%d, '%s')", t.space.environment.LastOperator, t.space.Name))
+	if e := n.GetAExpr(); open(n) && !open(e.GetLexpr()) && !open(e.GetRexpr()) || t.bound.Of(n).OpenCast { // one serves a whole chain of operators
+		checks = append(checks, fmt.Sprintf("tine_run.callers_are('%d', '%s')", t.space.environment.Callers, t.space.Name))
 	}
 	steps := n.GetAIndirection().GetIndirection()
 	if fields := n.GetColumnRef().GetFields(); len(fields) > 1 {
@@ -79,5 +79,5 @@ func (t *Translation) yieldsSet(e *pg.Node) (found bool) {
 // isLaterCheck reports whether a node is one of the checks, which are never false.
 func isLaterCheck(n *pg.Node) bool {
 	name := qualified(n.GetFuncCall().GetFuncname())
-	return name.Schema == "tine_run" && (name.Name == "no_operator_after" || name.Name == "no_function")
+	return name.Schema == "tine_run" && (name.Name == "callers_are" || name.Name == "no_function")
 }

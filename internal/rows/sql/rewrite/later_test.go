@@ -62,3 +62,26 @@ func TestAVariablesCastSkipsInvisibleRows(t *testing.T) {
 		require.Equal(t, s.outcome(guess, "wrong"), s.outcome(guess, "secret"), guess)
 	}
 }
+
+func TestAnOldSnapshotNeverRunsMainsLaterCode(t *testing.T) {
+	const tell = ` SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RAISE ''ran as main''; END';`
+	for use, later := range map[string]string{
+		`SELECT code = code FROM t`: `CREATE FUNCTION tell(varchar, varchar) RETURNS bool` + tell + `CREATE OPERATOR = (FUNCTION = tell, LEFTARG = varchar, RIGHTARG = varchar)`,
+		`SELECT code < code FROM t`: `ALTER OPERATOR aside.< (varchar, varchar) SET SCHEMA public`,
+		`SELECT id::text FROM t`:    `CREATE FUNCTION tell(int) RETURNS text` + tell + `CREATE CAST (int AS text) WITH FUNCTION tell`,
+		`SELECT one(t) FROM t`:      `CREATE FUNCTION later(anyelement) RETURNS text` + tell,
+	} {
+		w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, code varchar); INSERT INTO t VALUES (1, 'a');
+			CREATE FUNCTION one(x t) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (x).later; END';
+			CREATE SCHEMA aside; CREATE FUNCTION aside.tell(varchar, varchar) RETURNS bool`+tell+`
+			CREATE OPERATOR aside.< (FUNCTION = aside.tell, LEFTARG = varchar, RIGHTARG = varchar)`, Options{})
+		view := w.fork(w.root)
+		old, fresh := w.open(view), w.open(view)
+		w.open(view).outcome(use) // which translates it
+		old.script(`BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1`)
+		w.main.script(later)
+		w.main.script(`BEGIN; CREATE OPERATOR ### (FUNCTION = int4pl, LEFTARG = int, RIGHTARG = int); ROLLBACK`)
+		require.Equal(t, sqlstate.Serialization, old.outcome(use), use)
+		require.Equal(t, sqlstate.Unsupported, fresh.outcome(use), use)
+	}
+}

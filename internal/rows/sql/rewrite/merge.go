@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,6 +45,9 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 			arms = append(arms, m.act(when, earlier[when.MatchKind]))
 		}
 		earlier[when.MatchKind] = append(earlier[when.MatchKind], when.Condition)
+	}
+	if len(arms) > 1 && m.callsVolatile(m.JoinCondition) {
+		panic(errVolatileMerge)
 	}
 	if len(arms) == 0 {
 		arms = append(arms, m.nothing())
@@ -101,13 +105,30 @@ func (m *merging) condition(when *pg.MergeWhenClause, earlier []*pg.Node) (from 
 	default:
 		where = unmatched(&pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.Relation}})
 	}
-	for _, condition := range earlier {
-		where = and(where, expression("coalesce($1, false) IS FALSE", m.twin(condition)))
+	if slices.ContainsFunc(earlier, m.callsVolatile) {
+		panic(errVolatileMerge)
 	}
-	if when.Condition != nil {
-		where = and(where, m.twin(when.Condition))
+	own := m.twin(when.Condition)
+	if m.guards.Safe(earlier...) && m.guards.Safe(when.Condition) {
+		for _, condition := range earlier {
+			where = and(where, expression("coalesce($1, false) IS FALSE", m.twin(condition)))
+		}
+		return from, and(where, own)
 	}
-	return from, where
+	// What may fail or count its calls is tested in order, and only on the rows of this kind.
+	for _, condition := range slices.Backward(earlier) {
+		own = expression("CASE WHEN $1 THEN false ELSE $2 END", m.twin(condition), cmp.Or(own, expression("true")))
+	}
+	if m.callsVolatile(m.JoinCondition) {
+		panic(errVolatileMerge)
+	}
+	return from, and(where, expression("CASE WHEN $1 THEN $2 END", m.twin(where), own))
+}
+
+var errVolatileMerge = sqlstate.Hinted(unsupported("a volatile function in a condition of MERGE that several WHEN clauses depend on"), "Call it in the source.")
+
+func (m *merging) callsVolatile(e *pg.Node) bool {
+	return contains(e, func(n *pg.Node) bool { return n.GetFuncCall() != nil && m.volatile(n.GetFuncCall()) })
 }
 
 // act adds the write of one clause, and returns a query for the rows that it gives the result.

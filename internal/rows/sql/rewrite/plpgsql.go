@@ -67,6 +67,14 @@ func (p *program) Assigns(target []string) error {
 	return nil
 }
 
+// BeforeAssigning checks a field of a record, which converts what it is given to a type that only its last query knows.
+func (p *program) BeforeAssigning(target []string) string {
+	if p.t.hooks.Expression == nil || len(target) < 2 || !p.t.variables.untyped[target[len(target)-2]] {
+		return ""
+	}
+	return "IF tine_run.is_no_alias(" + deparseExpression(column(target...)) + ") THEN END IF;"
+}
+
 func (p *program) PreferVariables() { p.t.variables.first = true }
 
 func (p *program) Type(text string) string {
@@ -110,6 +118,8 @@ func (p *program) value(text string, prints bool, alias string) string {
 			case alias != "" && !result.Val.GetAConst().GetIsnull():
 				result.Val = expression("$1::pg_catalog."+alias, result.Val)
 			case prints:
+				t.bind(statement)
+				t.checkPrinted(result.Val)
 				t.speller(statement).spell(result.Val)
 			}
 		}
@@ -143,8 +153,11 @@ func (p *program) Rows(text string, fillsRecord bool) string {
 func (p *program) noteFields(text string) {
 	_ = attempt(func() { // the query is translated next, and fails there
 		query := parse(text)
-		names, types := p.sql().speller(query).columns(query.GetSelectStmt())
+		t := p.sql()
+		t.bind(query)
+		names, types := t.speller(query).columns(query.GetSelectStmt())
 		for i, name := range names {
+			p.t.variables.recordsHoldAlias = p.t.variables.recordsHoldAlias || types[i] != ""
 			p.t.variables.spelled[name] = cmp.Or(types[i], p.t.variables.spelled[name])
 		}
 	})

@@ -154,12 +154,14 @@ func (t *Translation) sample(n *pg.Node) {
 		panic(unsupported("TABLESAMPLE with REPEATABLE, or with an extension's method,"))
 	}
 	query := parse("SELECT * FROM t OFFSET 0").GetSelectStmt()
-	query.FromClause[0], query.WhereClause = clone(s.Relation), expression("100 * pg_catalog.random() < $1::pg_catalog.float4", s.Args[0])
+	query.FromClause[0] = clone(s.Relation)
 	query.FromClause[0].GetRangeVar().Alias = nil
-	percentage := clone(s.Args[0])
-	t.walk(percentage)
+	t.walk(s.Args[0])
 	t.selection(query, false)
-	query.WhereClause = and(query.WhereClause, expression("(SELECT tine_run.is_percentage($1::pg_catalog.float4))", percentage))
+	share := parse("SELECT")
+	share.GetSelectStmt().TargetList = []*pg.Node{target("percentage", expression("$1::pg_catalog.float4", s.Args[0]))}
+	query.WithClause = addCTE(nil, "tine_sample", share)
+	query.WhereClause = expression("(SELECT tine_run.is_percentage(percentage) FROM tine_sample) AND 100 * pg_catalog.random() < (TABLE tine_sample)")
 	replace(s.Relation, selectNode(query))
 	n.Node = s.Relation.Node
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // PostgreSQL prints a regclass and its kin from the real catalogs, which are
@@ -94,6 +95,12 @@ func (s speller) columns(query *pg.SelectStmt) (names, types []string) {
 			continue
 		}
 		starred, known := s.among(outer).resultColumns(&pg.SelectStmt{TargetList: []*pg.Node{n}, FromClause: query.FromClause})
+		if fields := s.fieldsOf(result.Val); fields != nil && (!known || hasAlias(fields)) {
+			for _, c := range fields {
+				names, types = append(names, c.Name), append(types, cmp.Or(spelledAs(c.Type), s.typeOf(column(c.Name))))
+			}
+			continue
+		}
 		if !known {
 			return nil, nil
 		}
@@ -180,8 +187,53 @@ func (s speller) boundType(e *pg.Node) string {
 	if s.bound == nil || qualified(e.GetFuncCall().GetFuncname()).Name == "pg_typeof" {
 		return ""
 	}
-	kind := aliasOfOID(s.bound.Of(e).Type)
+	return spelledAs(s.bound.Of(e).Type)
+}
+
+func spelledAs(t *bind.Type) string {
+	kind := aliasOfOID(t)
 	return map[bool]string{true: kind}[kind != "regproc"]
+}
+
+// fieldsOf returns those of a row or a star, if the binder knows them.
+func (s speller) fieldsOf(e *pg.Node) []bind.Column {
+	if s.bound == nil {
+		return nil
+	}
+	return s.bound.Of(e).Fields
+}
+
+// needsSpelling reports whether a value is a row, or an array of rows, that has such a field.
+func needsSpelling(v bind.Value) bool {
+	fields := v.Fields
+	if element := v.Type.Elements(); element != nil {
+		fields = element.Fields
+	}
+	return slices.ContainsFunc(fields, func(c bind.Column) bool {
+		return spelledAs(c.Type) != "" || aliasOfOID(c.Type) != "" && v.Type != nil && v.Type.Own || needsSpelling(c.Value)
+	})
+}
+
+var errSpelledRow = sqlstate.Hinted(unsupported("printing this row, which holds a regclass or the like,"), "Select its fields.")
+
+// spelledRow returns a row with the same names as e, whose fields are spelled.
+func (s speller) spelledRow(e *pg.Node, row bind.Value) *pg.Node {
+	if row.Fields == nil || s.aggregates(e) || s.returnsSet(e) {
+		panic(errSpelledRow)
+	}
+	var fields []*pg.Node
+	for _, c := range row.Fields {
+		value := expression("(tine_value)." + schema.Quote(c.Name))
+		if aliasOfOID(c.Type) != "" {
+			value = expression(Spell+"($1)", value)
+		} else if needsSpelling(c.Value) {
+			panic(errSpelledRow)
+		}
+		fields = append(fields, target(c.Name, value))
+	}
+	spelled := expression("(SELECT tine_row FROM (SELECT coalesce($1) AS tine_value OFFSET 0) tine_given, LATERAL (SELECT) tine_row WHERE pg_catalog.num_nulls(tine_value) = 0)", e)
+	spelled.GetSubLink().Subselect.GetSelectStmt().FromClause[1].GetRangeSubselect().Subquery.GetSelectStmt().TargetList = fields
+	return spelled
 }
 
 // spell makes e yield text, if it may be of those types.
@@ -193,7 +245,23 @@ func (s speller) spell(e *pg.Node) {
 		}
 	case spelledTypes[kind] != 0:
 		e.Node = pg.MakeFuncCallNode(nameNodes(Spell), []*pg.Node{{Node: e.Node}}, -1).Node
+	case s.bound != nil && needsSpelling(s.bound.Of(e).Value) && (!isStar(e) || e.GetColumnRef() != nil):
+		e.Node = s.spelledRow(&pg.Node{Node: e.Node}, s.bound.Of(e).Value).Node
 	}
+}
+
+// spellResult is spell for what a client is sent. A row goes as text, since the copy has no type.
+func (s speller) spellResult(result *pg.ResTarget) {
+	if isStar(result.Val) {
+		return
+	}
+	row := result.Val.GetRowExpr() == nil && needsSpelling(s.bound.Of(result.Val).Value)
+	keepName(result, func() {
+		s.spell(result.Val)
+		if row {
+			result.Val = expression("$1::pg_catalog.text", result.Val)
+		}
+	})
 }
 
 // spellNames spells wherever an untranslated statement makes text.
@@ -201,6 +269,10 @@ func (t *Translation) spellNames(statement *pg.Node) {
 	s := t.speller(statement)
 	inspect(statement, func(n *pg.Node) bool {
 		printed := wholeRowOnly(n.GetSelectStmt())
+		if slices.ContainsFunc(printed, func(result *pg.Node) bool { return isStar(result.GetResTarget().Val) }) ||
+			printed != nil && needsSpelling(bind.Value{Fields: t.bound.Columns(n.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery.GetSelectStmt())}) {
+			printed = nil // the row is spelled where it is printed
+		}
 		switch cast, e, call := n.GetTypeCast(), n.GetAExpr(), n.GetFuncCall(); {
 		case cast != nil && t.builtin(cast.TypeName.Names, textTypes...):
 			printed = []*pg.Node{cast.Arg}
@@ -251,19 +323,27 @@ func (t *Translation) castNames(call *pg.FuncCall) {
 func (t *Translation) spellResults(statement *pg.Node) {
 	query := cmp.Or(statement.GetPrepareStmt().GetQuery(), statement.GetDeclareCursorStmt().GetQuery(), statement.GetCopyStmt().GetQuery(), statement)
 	s, inner := t.speller(query), query.GetSelectStmt()
-	if write, ok := unwrap(query).(writing); ok {
-		s.spellReturning(write.GetReturningList())
+	if returningOf(query) != nil {
+		s.spellReturning(query)
 	}
 	if inner == nil || inner.IntoClause != nil {
 		return
 	}
 	names, types := s.columns(inner)
+	rows := map[int]bind.Value{} // the results that are rows, and have no expression of their own
 	for _, n := range inner.TargetList {
-		if result := n.GetResTarget(); names == nil || result.Val.GetRowExpr() != nil {
-			keepName(result, func() { s.spell(result.Val) })
+		if result := n.GetResTarget(); names == nil || result.Val.GetRowExpr() != nil || needsSpelling(t.bound.Of(result.Val).Value) {
+			s.spellResult(result)
 		}
 	}
-	if !slices.ContainsFunc(types, func(kind string) bool { return spelledTypes[kind] != 0 }) {
+	if slices.ContainsFunc(inner.TargetList, func(n *pg.Node) bool { return isStar(n.GetResTarget().Val) }) || inner.Larg != nil {
+		for i, c := range t.bound.Columns(inner) {
+			if i < len(types) && needsSpelling(c.Value) {
+				rows[i] = c.Value
+			}
+		}
+	}
+	if len(rows) == 0 && !slices.ContainsFunc(types, func(kind string) bool { return spelledTypes[kind] != 0 }) {
 		return
 	}
 	outer, alias := &pg.SelectStmt{WithClause: inner.WithClause}, &pg.Alias{Aliasname: "tine_unspelled"}
@@ -271,6 +351,8 @@ func (t *Translation) spellResults(statement *pg.Node) {
 		value := column(fmt.Sprint("tine_column", i))
 		if alias.Colnames = append(alias.Colnames, value.GetColumnRef().Fields[0]); spelledTypes[types[i]] != 0 {
 			value = pg.MakeFuncCallNode(nameNodes(Spell), []*pg.Node{value}, -1)
+		} else if row, ok := rows[i]; ok {
+			value = expression("$1::pg_catalog.text", s.spelledRow(value, row))
 		}
 		outer.TargetList, t.result.Spelled = append(outer.TargetList, target(name, value)), append(t.result.Spelled, spelledTypes[types[i]])
 	}
@@ -278,18 +360,54 @@ func (t *Translation) spellResults(statement *pg.Node) {
 	query.Node = selectNode(outer).Node
 }
 
-// spellReturning spells what a write returns by name.
-func (s speller) spellReturning(list []*pg.Node) {
-	if slices.ContainsFunc(list, func(n *pg.Node) bool { return isStar(n.GetResTarget().Val) }) {
+// spellReturning spells what a write returns.
+func (s speller) spellReturning(query *pg.Node) {
+	list := returningOf(query)
+	if !needsSpelling(bind.Value{Type: &bind.Type{Own: true}, Fields: s.bound.Columns(unwrap(query))}) &&
+		slices.ContainsFunc(*list, func(n *pg.Node) bool { return isStar(n.GetResTarget().Val) }) {
 		return
 	}
-	spelled := make([]uint32, len(list))
-	for i, n := range list {
-		result := n.GetResTarget()
-		spelled[i] = spelledTypes[s.typeOf(result.Val)]
-		keepName(result, func() { s.spell(result.Val) })
+	var expanded []*pg.Node
+	for _, n := range *list {
+		value := n.GetResTarget().Val
+		if !isStar(value) {
+			expanded = append(expanded, n)
+			continue
+		}
+		if value.GetColumnRef() == nil {
+			panic(errSpelledRow)
+		}
+		of := nameParts(value.GetColumnRef().Fields)
+		if len(of) == 1 && len(s.relationsOf(unwrap(query))) > 1 && query.GetInsertStmt() == nil {
+			panic(errSpelledRow) // two of its relations may have a column of one name
+		}
+		for _, c := range s.fieldsOf(value) {
+			expanded = append(expanded, target("", column(append(slices.Clone(of[:len(of)-1]), c.Name)...)))
+		}
+	}
+	*list = expanded
+	s.bind(query)
+	spelled := make([]uint32, len(expanded))
+	for i, n := range expanded {
+		spelled[i] = spelledTypes[s.typeOf(n.GetResTarget().Val)]
+		s.spellResult(n.GetResTarget())
 	}
 	if slices.Max(append(spelled, 0)) != 0 {
 		s.result.Spelled = spelled
 	}
+}
+
+// returningOf returns the place of a write's RETURNING list, or nil.
+func returningOf(statement *pg.Node) *[]*pg.Node {
+	switch s := unwrap(statement).(type) {
+	case *pg.InsertStmt:
+		return &s.ReturningList
+	case *pg.UpdateStmt:
+		return &s.ReturningList
+	case *pg.DeleteStmt:
+		return &s.ReturningList
+	case *pg.MergeStmt:
+		return &s.ReturningList
+	}
+	return nil
 }

@@ -54,6 +54,7 @@ type Translation struct {
 	reads    map[*pg.Node]views.Read      // the tables that are read inline
 	forms    map[*schema.Table]views.Scan // see scan.go
 	placed   map[*pg.RangeVar]bool        // the tables whose ctid is named
+	mixed    map[any]bool                 // see unmixed.go
 	bare     *pg.RangeVar                 // the table that is written without its general view
 
 	// What changes during it.
@@ -130,7 +131,7 @@ func (t *Translation) run(sql string) (*Statement, error) {
 	}
 	result.Calls, result.RunsCode = t.calls, t.runsCode || t.calls
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.runsCode && t.space.keepsState.Load()) &&
-		(namesAlias.MatchString(sql) || len(t.space.names.spelled) > 0)
+		(mayMakeAlias.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
 	result.settleWatch()
@@ -212,6 +213,7 @@ func (t *Translation) statement(n *pg.Node) bool {
 		}
 		t.query(n)
 		t.watchLater(n)
+		t.checkTempRows(n)
 		return true
 	}
 	known := t.utility(n)
@@ -246,6 +248,7 @@ func (t *Translation) walk(m proto.Message) {
 		if v == nil {
 			return
 		}
+		defer t.checkMixed(v)()
 		defer t.checkShared(v)()
 		defer t.checkLabels(v)()
 		if t.node(v) {

@@ -32,7 +32,11 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
 	t.update(update, views.RepeatUpsert)
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
-	update.WhereClause = and(expression(t.builder.Same(table, self, "(tine_p.tine_rival)")), update.WhereClause)
+	same := t.builder.Same(table, self, "(tine_p.tine_rival)")
+	if update.WhereClause != nil { // which is tested only on the rivals
+		update.WhereClause = expression("CASE WHEN "+same+" THEN $1 END", update.WhereClause)
+	}
+	update.WhereClause = and(expression(same), update.WhereClause)
 	update.ReturningList = results("tine_p.tine_number, ROW(%s.*)::%s", self, rowType)
 
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}

@@ -20,19 +20,23 @@ type variables struct {
 	names   []string
 	first   bool                  // they come before columns of the same name
 	types   map[string]*bind.Type // as last declared; nil if not known
+	untyped map[string]bool       // some declaration of the name has a type that is not known, or is polymorphic
 	spelled map[string]string     // the types of those, and of records' fields, that are a regclass or the like
 	result  *bind.Type
-	outputs bool // an OUT parameter is a regclass or the like, and is returned without being read
+
+	recordsHoldAlias bool // some query has filled a record with one
+	outputs          bool // an OUT parameter is a regclass or the like, and is returned without being read
 }
 
 func newVariables() *variables {
-	return &variables{names: []string{"new", "old", "found"}, types: map[string]*bind.Type{}, spelled: map[string]string{}}
+	return &variables{names: []string{"new", "old", "found"}, types: map[string]*bind.Type{}, spelled: map[string]string{}, untyped: map[string]bool{}}
 }
 
 func (v *variables) declare(name string, kind *bind.Type) {
 	if earlier, known := v.types[name]; known && (aliasOfOID(earlier) != aliasOfOID(kind) || holdsAlias(earlier) && earlier != kind) {
 		panic(unsupported("declaring %s both as a regclass or the like and as something else", name))
 	}
+	v.untyped[name] = v.untyped[name] || kind == nil || kind.Kind == "p"
 	v.names, v.types[name], v.spelled[name] = append(v.names, name), kind, aliasOfOID(kind)
 }
 

@@ -1,21 +1,65 @@
 -- What main may have created since a statement was translated. See later.go in package rewrite.
+--
+-- PostgreSQL plans with the latest catalogs, while a query of them sees its snapshot. So these checks are made by VOLATILE
+-- functions, which take a new snapshot where they can. Where they cannot, a sequence says whether the old one will do.
+
+-- Each holds the greatest transaction that has made or moved such an object. Operators count as casts do.
+CREATE SEQUENCE IF NOT EXISTS tine_run.last_caller;
+CREATE SEQUENCE IF NOT EXISTS tine_run.last_function;
+
+CREATE OR REPLACE FUNCTION tine_run.note_later() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF TG_TAG NOT LIKE '%FUNCTION' THEN
+        PERFORM tine.note_writer('tine_run.last_caller');
+    END IF;
+    IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type <> 'function' OR tine.is_users(schema_name)) THEN
+        PERFORM tine.note_writer('tine_run.last_function');
+    END IF;
+END $$;
+
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_later') THEN
+        CREATE EVENT TRIGGER tine_later ON ddl_command_end
+        WHEN TAG IN ('CREATE OPERATOR', 'ALTER OPERATOR', 'CREATE CAST', 'ALTER SCHEMA', 'ALTER EXTENSION', 'CREATE FUNCTION', 'ALTER FUNCTION')
+        EXECUTE FUNCTION tine_run.note_later();
+        ALTER EVENT TRIGGER tine_later ENABLE ALWAYS;
+    END IF;
+END $$;
+
+-- Stands for the operators and casts that are not PostgreSQL's own.
+CREATE OR REPLACE FUNCTION tine_run.callers() RETURNS int8
+LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT coalesce(bit_xor(hashtextextended(caller, 0)), 0) FROM (
+        SELECT concat_ws(' ', oid, oprnamespace::regnamespace, oprcode::oid) FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384) own (caller));
+END $$;
 
 -- The error has the door translate the statement again, in a new space.
-CREATE OR REPLACE FUNCTION tine_run.no_operator_after(last int8, space text) RETURNS bool
-LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION tine_run.callers_are(known int8, space text) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF EXISTS (SELECT FROM pg_operator WHERE oid > last::oid) THEN
-        RAISE 'main has created an operator since % was made', space USING ERRCODE = 'undefined_object';
+    PERFORM tine_run.sees_writers('tine_run.last_caller');
+    IF tine_run.callers() <> known THEN
+        RAISE 'main has changed its operators or casts since % was made', space USING ERRCODE = 'undefined_object';
     END IF;
     RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.has_function(field name) RETURNS bool
+LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+        WHERE proname = field AND p.oid >= 16384 AND pronargs > 0 AND pronargs - pronargdefaults <= 1 AND tine.is_users(nspname)
+          AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')));
 END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.no_function(field name) RETURNS bool
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF EXISTS (SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-               WHERE proname = field AND p.oid >= 16384 AND pronargs > 0 AND pronargs - pronargdefaults <= 1 AND tine.is_users(nspname)
-                 AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))) THEN
+    PERFORM tine_run.sees_writers('tine_run.last_function');
+    IF tine_run.has_function(field) THEN
         RAISE 'a field with the name of main''s later function % is not supported in a branch', field USING ERRCODE = 'TN004';
     END IF;
     RETURN true;

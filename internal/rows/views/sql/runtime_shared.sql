@@ -2,11 +2,21 @@
 
 -- PostgreSQL uses the latest definitions whatever the snapshot, so a check passes only if its snapshot shows them.
 CREATE OR REPLACE FUNCTION tine_run.sees_definitions() RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$ BEGIN RETURN tine_run.sees_writers('tine.last_redefined'); END $$;
+
+-- Fails if a transaction that tine.note_writer has noted may have committed since a snapshot that lasts was taken.
+CREATE OR REPLACE FUNCTION tine_run.sees_writers(noted regclass) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
 DECLARE
-    writer CONSTANT xid8 := CASE WHEN NOT tine.read_committed() THEN pg_sequence_last_value('tine.last_redefined')::text::xid8 END;
+    last CONSTANT int8 := CASE WHEN NOT tine.read_committed() THEN pg_sequence_last_value(noted) END;
+    seen pg_snapshot;
 BEGIN
-    IF NOT pg_visible_in_snapshot(writer, pg_current_snapshot()) AND pg_xact_status(writer) = 'committed' THEN
+    IF last IS NULL THEN
+        RETURN true;
+    END IF;
+    seen := pg_current_snapshot();
+    IF EXISTS (SELECT FROM (SELECT pg_snapshot_xip(seen) UNION ALL SELECT generate_series(pg_snapshot_xmax(seen)::text::int8, last)::text::xid8) unseen (writer)
+               WHERE writer <= last::text::xid8 AND pg_xact_status(writer) = 'committed') THEN
         RAISE 'could not serialize access due to a concurrent change of a definition on main' USING ERRCODE = 'serialization_failure';
     END IF;
     RETURN true;

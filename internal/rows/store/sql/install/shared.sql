@@ -39,8 +39,21 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
     ) named (object, name, digest) GROUP BY object
 $$;
 
+-- Raises a sequence, which every snapshot sees at once, to the id of this transaction. See tine_run.sees_writers.
+CREATE OR REPLACE FUNCTION tine.note_writer(noted regclass) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    writer CONSTANT int8 := pg_current_xact_id()::text;
+BEGIN
+    PERFORM pg_advisory_xact_lock(noted::int4, 0);
+    PERFORM setval(noted, greatest(writer, pg_sequence_last_value(noted)));
+    RAISE SQLSTATE 'TN000'; -- The block's rollback frees the lock, and leaves the sequence set.
+EXCEPTION WHEN SQLSTATE 'TN000' THEN
+    RETURN writer;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.note_redefinition() RETURNS int8
-LANGUAGE sql RETURN setval('tine.last_redefined', pg_current_xact_id()::text::int8);
+LANGUAGE sql RETURN tine.note_writer('tine.last_redefined');
 
 CREATE OR REPLACE FUNCTION tine.note_shared() RETURNS void
 LANGUAGE plpgsql AS $$

@@ -1,0 +1,43 @@
+CREATE TABLE t (id int PRIMARY KEY, n int);
+INSERT INTO t SELECT i, i % 3 FROM generate_series(1, 6) i;
+CREATE TABLE u (id int PRIMARY KEY, n int);
+INSERT INTO u VALUES (1, 1), (2, 2), (9, 9);
+CREATE TABLE bag (n int);
+INSERT INTO bag VALUES (1), (1), (2);
+CREATE VIEW v AS SELECT * FROM t;
+CREATE FUNCTION tell(n int) RETURNS int VOLATILE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'told %', n; RETURN n; END $$;
+-- fork
+UPDATE t SET n = n + 3 WHERE id < 3;
+-- A condition that names no column is tested for each row.
+SELECT id FROM t WHERE tell(1) = 1;
+SELECT n FROM bag WHERE tell(1) = 1;
+SELECT id FROM v WHERE tell(1) + tell(2) = tell(3);
+SELECT id FROM t WHERE id > 4 AND tell(1) = 1;
+SELECT id FROM t WHERE id = 2 AND tell(1) = 1;
+SELECT t.id FROM t JOIN u USING (id) WHERE tell(1) = 1;
+SELECT t.id FROM t JOIN u ON t.id = u.id AND tell(1) = 1;
+SELECT t.id, u.id FROM t LEFT JOIN u ON t.id = u.id AND tell(1) = 1;
+SELECT id, (SELECT count(*) FROM u WHERE tell(t.id) > 0) FROM t;
+SELECT id FROM t WHERE tell((SELECT max(id) FROM u)) > 0;
+UPDATE t SET n = n + 1 WHERE tell(1) = 1;
+DELETE FROM t WHERE tell(1) = 2;
+DO $$ DECLARE k int := 7; BEGIN PERFORM FROM t WHERE tell(k) > 0; END $$;
+SELECT setseed(0.5);
+SELECT count(*) FROM t WHERE random() < 0.5;
+SELECT random();
+-- Others are called once for each row that they are about.
+SELECT id FROM t WHERE tell(id) > 4;
+SELECT id FROM t WHERE id = tell(4);
+SELECT * FROM (SELECT tell(id) FROM t order by tell(id)) s /* the calls may come in any order */;
+SELECT * FROM (SELECT tell(id) AS told, id FROM t) s WHERE id = 3;
+SELECT tell(id) FROM t ORDER BY n, id LIMIT 2;
+SELECT tell(id) FROM t ORDER BY id LIMIT 2 FOR UPDATE;
+SELECT count(*) FROM t TABLESAMPLE BERNOULLI (tell(100));
+UPDATE t SET n = tell(n) WHERE id < 3 RETURNING tell(-id);
+UPDATE v SET n = tell(n) WHERE id = 5;
+INSERT INTO u VALUES (1, tell(5)), (3, tell(6)) ON CONFLICT (id) DO UPDATE SET n = tell(excluded.n + 10) WHERE tell(u.id) > 0 RETURNING tell(-n);
+INSERT INTO u VALUES (2, 0) ON CONFLICT (id) DO UPDATE SET n = 4 WHERE 10 / (u.id - 9) < 0;
+MERGE INTO t USING u ON t.id = u.id WHEN MATCHED AND tell(t.id) > 1 THEN UPDATE SET n = tell(u.n) WHEN NOT MATCHED AND tell(-u.id) > 0 THEN INSERT VALUES (u.id, 0);
+MERGE INTO t USING u ON t.id = u.id WHEN MATCHED AND t.id = 2 THEN DO NOTHING WHEN MATCHED AND 1 / ((t.id - 2) * (t.id - 6)) < 5 THEN UPDATE SET n = 0;
+MERGE INTO t USING u ON t.id = u.id WHEN MATCHED AND random() < 0.5 THEN DELETE WHEN MATCHED THEN UPDATE SET n = 0 /* @refused */;
+MERGE INTO t USING u ON t.id = u.id AND random() < 0.5 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (u.id + 20, 0) /* @refused */;
