@@ -56,6 +56,7 @@ const (
 	BeforeHandlers Place = iota // of an EXCEPTION clause
 	InHandler
 	BeforeCommit
+	FirstDeclaration // of the body, which takes declarations instead
 )
 
 // Translate gives up by panicking with an error, as package syntax does.
@@ -87,6 +88,7 @@ type program struct {
 	tokens    []token
 	prints    bool     // the statement turns its expressions into text
 	texts     []string // the variables of type text
+	begun     bool
 	declaring bool
 	handles   bool // WHEN may start an exception handler
 	out       strings.Builder

@@ -72,7 +72,10 @@ func (p *program) statement() {
 	case first == "#", first == "<<":
 		p.keep(3)
 	case first == "declare", first == "begin":
-		p.declaring = first == "declare"
+		if !p.begun { // a second DECLARE is allowed, and means nothing
+			p.write("DECLARE " + p.Added(FirstDeclaration))
+		}
+		p.begun, p.declaring = true, first == "declare"
 		p.keep(1)
 	case p.declaring:
 		p.declaration()

@@ -69,10 +69,12 @@ func TestAnOldSnapshotNeverRunsMainsLaterCode(t *testing.T) {
 		`SELECT code = code FROM t`: `CREATE FUNCTION tell(varchar, varchar) RETURNS bool` + tell + `CREATE OPERATOR = (FUNCTION = tell, LEFTARG = varchar, RIGHTARG = varchar)`,
 		`SELECT code < code FROM t`: `ALTER OPERATOR aside.< (varchar, varchar) SET SCHEMA public`,
 		`SELECT id::text FROM t`:    `CREATE FUNCTION tell(int) RETURNS text` + tell + `CREATE CAST (int AS text) WITH FUNCTION tell`,
+		`SELECT converted(1)`:       `CREATE FUNCTION tell(int) RETURNS date` + tell + `CREATE CAST (int AS date) WITH FUNCTION tell AS ASSIGNMENT`,
 		`SELECT one(t) FROM t`:      `CREATE FUNCTION later(anyelement) RETURNS text` + tell,
 	} {
 		w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, code varchar); INSERT INTO t VALUES (1, 'a');
 			CREATE FUNCTION one(x t) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (x).later; END';
+			CREATE FUNCTION converted(n int) RETURNS date LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
 			CREATE SCHEMA aside; CREATE FUNCTION aside.tell(varchar, varchar) RETURNS bool`+tell+`
 			CREATE OPERATOR aside.< (FUNCTION = aside.tell, LEFTARG = varchar, RIGHTARG = varchar)`, Options{})
 		view := w.fork(w.root)

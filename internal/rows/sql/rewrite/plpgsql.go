@@ -185,8 +185,9 @@ func (p *program) Refused(err error) string { return "PERFORM " + refusal(err) }
 
 func (p *program) Added(place plpgsql.Place) string {
 	return map[plpgsql.Place]string{
-		plpgsql.BeforeHandlers: "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
-		plpgsql.InHandler:      "IF tine_run.note_all_read() THEN END IF;",
-		plpgsql.BeforeCommit:   "PERFORM tine_run.before_commit();",
+		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
+		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF;",
+		plpgsql.FirstDeclaration: "tine_casts pg_catalog.bool := tine_run.no_later_cast();",
+		plpgsql.BeforeCommit:     "PERFORM tine_run.before_commit();",
 	}[place]
 }

@@ -24,6 +24,7 @@ DO $$ BEGIN
         WHEN TAG IN ('CREATE OPERATOR', 'ALTER OPERATOR', 'CREATE CAST', 'ALTER SCHEMA', 'ALTER EXTENSION', 'CREATE FUNCTION', 'ALTER FUNCTION')
         EXECUTE FUNCTION tine_run.note_later();
         ALTER EVENT TRIGGER tine_later ENABLE ALWAYS;
+        PERFORM tine.note_writer('tine_run.last_caller') FROM pg_cast WHERE oid >= 16384 LIMIT 1;
     END IF;
 END $$;
 
@@ -63,4 +64,19 @@ BEGIN
         RAISE 'a field with the name of main''s later function % is not supported in a branch', field USING ERRCODE = 'TN004';
     END IF;
     RETURN true;
+END $$;
+
+-- PL/pgSQL converts what it assigns and returns by casts that no text shows. So each body starts with this, which
+-- fails if main has since made such a cast, with a function of its own, between two types that the branch may have.
+CREATE OR REPLACE FUNCTION tine_run.no_later_cast() RETURNS bool LANGUAGE sql STABLE AS
+$$ SELECT pg_catalog.pg_sequence_last_value('tine_run.last_caller') IS NULL OR tine_run.casts_unaltered() $$;
+
+CREATE OR REPLACE FUNCTION tine_run.casts_unaltered() RETURNS bool
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM tine_run.unaltered('caller', proname) FROM pg_cast c JOIN pg_proc p ON p.oid = castfunc
+    WHERE c.oid >= 16384 AND castcontext <> 'e' AND NOT tine.in_extension('pg_proc', p.oid) AND NOT EXISTS (
+        SELECT FROM tine.objects WHERE kind = 'type' AND object IN (castsource::int8, casttarget::int8)
+        GROUP BY object HAVING NOT bool_or(tine.current_in(tine_run.field(5)::pg_snapshot, from_xid, to_xid)));
+    RETURN tine_run.sees_writers('tine_run.last_caller');
 END $$;
