@@ -232,8 +232,16 @@ func (s speller) spelledRow(e *pg.Node, row bind.Value) *pg.Node {
 		}
 		fields = append(fields, target(c.Name, value))
 	}
-	spelled := expression("(SELECT tine_row FROM (SELECT coalesce($1) AS tine_value OFFSET 0) tine_given, LATERAL (SELECT) tine_row WHERE pg_catalog.num_nulls(tine_value) = 0)", e)
-	spelled.GetSubLink().Subselect.GetSelectStmt().FromClause[1].GetRangeSubselect().Subquery.GetSelectStmt().TargetList = fields
+	name := columnName(e)
+	if reference := e.GetColumnRef(); isStar(e) && row.Type.Is("record") { // a star would be expanded, and coalesce hides a record's fields
+		reference.Fields = reference.Fields[:len(reference.Fields)-1]
+	} else if isStar(e) {
+		e = expression("coalesce($1)", e)
+	}
+	spelled := expression("(SELECT tine_row FROM (SELECT $1 AS tine_value OFFSET 0) tine_given, LATERAL (SELECT) tine_row WHERE pg_catalog.num_nulls(tine_value) = 0)", e)
+	query := spelled.GetSubLink().Subselect.GetSelectStmt()
+	query.TargetList[0].GetResTarget().Name = name
+	query.FromClause[1].GetRangeSubselect().Subquery.GetSelectStmt().TargetList = fields
 	return spelled
 }
 

@@ -18,7 +18,7 @@ import (
 
 // findMixed notes the values of an untranslated statement that are to be checked.
 func (t *Translation) findMixed(statement *pg.Node) {
-	if t.hooks.Expression == nil {
+	if t.hooks.Expression == nil || !t.inRoutine && !contains(statement, t.mayGiveAlias) {
 		return
 	}
 	inspect(statement, func(n *pg.Node) bool {
@@ -38,6 +38,17 @@ func (t *Translation) findMixed(statement *pg.Node) {
 		}
 		return true
 	})
+}
+
+// mayGiveAlias reports whether such a value could come from a node, outside a routine.
+func (t *Translation) mayGiveAlias(n *pg.Node) bool {
+	known := t.bound.Of(n)
+	if r := n.GetRangeVar(); r != nil {
+		view := t.scope().Relation(schema.Name{Schema: r.Schemaname, Name: r.Relname}).View
+		return view != nil || hasAlias(t.bound.Row(r).Fields)
+	}
+	return aliasOfOID(known.Type) != "" || holdsAlias(known.Type) || hasAlias(known.Fields) || len(known.Routines) > 0 ||
+		mayMakeAlias.MatchString(qualified(n.GetFuncCall().GetFuncname()).Name)
 }
 
 var errPolymorphicAlias = unsupported("passing a regclass or the like to a polymorphic parameter")
