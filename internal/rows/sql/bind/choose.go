@@ -322,7 +322,7 @@ func (b *binder) apply(e *Expression, chosen []candidate, nodes []*pg.Node, args
 	wanted := make([]*Type, len(args))
 	for n, c := range chosen {
 		e.Runs = union(e.Runs, c.function)
-		if len(chosen) == 1 || c.function.Schema == "pg_catalog" && !slices.ContainsFunc(args, func(v Value) bool { return v.Type != nil && v.Type.Category == "S" }) {
+		if len(chosen) == 1 || !slices.ContainsFunc(args, func(v Value) bool { return v.Type != nil && v.Type.Element == nil }) { // or it may be text's ||
 			b.mixArguments(c, nodes, args)
 		}
 		for i, v := range args {

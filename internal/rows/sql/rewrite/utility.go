@@ -213,7 +213,12 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 		if len(s.Attlist) > 0 {
 			columns = quoteAll(nameParts(s.Attlist))
 		}
+		spelled := t.hooks.Expression != nil && needsSpelling(t.bound.Row(s.Relation))
 		s.Query, s.Relation, s.Attlist = parse(fmt.Sprintf("SELECT %s FROM ONLY %s", columns, relation.Name.SQL())), nil, nil
+		if spelled {
+			t.bind(s.Query)
+			t.spellResults(s.Query)
+		}
 		t.query(s.Query)
 	}
 }

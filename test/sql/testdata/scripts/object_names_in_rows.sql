@@ -17,6 +17,7 @@ BEGIN
     ELSE RAISE NOTICE '%', r.f; RETURN '';
     END CASE;
 END $$;
+DO $$ BEGIN EXECUTE replace(pg_get_functiondef('beside'::regproc), 'beside', 'beside_number'); END $$; -- a plan keeps its types
 -- fork
 ALTER TABLE old RENAME TO renamed;
 CREATE TABLE made (id int);
@@ -36,7 +37,7 @@ DELETE FROM named RETURNING *;
 -- Where its type shows only at run time, it is refused, and other types are not.
 SELECT either(1, 2), either(1.5, 2);
 SELECT either('made'::regclass, 1259) /* @refused */;
-SELECT beside('SELECT 1 AS f', form) FROM generate_series(1, 7) form;
+SELECT beside_number('SELECT 1 AS f', form) FROM generate_series(1, 7) form;
 SELECT beside('SELECT ''made''::regclass AS f', 1) /* @refused */;
 SELECT beside('SELECT ''made''::regclass AS f', 2) /* @refused */;
 SELECT beside('SELECT ''made''::regclass AS f', 3) /* @refused */;
