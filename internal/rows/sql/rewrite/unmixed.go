@@ -27,7 +27,11 @@ func (t *Translation) findMixed(statement *pg.Node) {
 			panic(errHiddenAlias)
 		}
 		source := known.Variable || n.GetParamRef() != nil && t.inRoutine
-		if known.Mixed || t.bound.Blind && source && !isStar(n) {
+		lazy := n.GetCaseExpr() != nil || n.GetCoalesceExpr() != nil // planning may drop an operand, with its check
+		mixes := lazy && contains(n, func(part *pg.Node) bool {
+			return t.bound.Of(part).Mixed && !t.variables.isPlain(part, t.bound.Of(part))
+		})
+		if known.Mixed || mixes || t.bound.Blind && (source || lazy) {
 			t.noteMixed(n)
 		}
 		for _, argument := range t.polymorphicArguments(n) {
