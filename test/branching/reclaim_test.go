@@ -3,6 +3,7 @@ package branching_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,8 +17,10 @@ func settled(t *testing.T) map[api.Store]api.Usage {
 	shared.AwaitReclaim(t)
 	shared.AwaitPruning(t)
 	held := map[api.Store]api.Usage{}
-	for _, store := range shared.AwaitReclaim(t).Stores {
-		require.Empty(t, store.Error)
+	measured := func(status api.Status) bool { // a store that is slow to answer is reported with an error
+		return status.Discarded == 0 && !slices.ContainsFunc(status.Stores, func(s api.StoreStatus) bool { return s.Error != "" })
+	}
+	for _, store := range awaitStatus(t, measured).Stores {
 		held[store.Store] = store.Held
 	}
 	return held
