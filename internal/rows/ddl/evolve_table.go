@@ -50,6 +50,7 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	next.ID, next.Family, next.Private, next.Emptied = original.ID, original.Family, original.Private, original.Emptied
 	next.Indexes = stable(after.Indexes, before.Indexes, original.Indexes, func(i schema.Index) string { return i.Name })
 	carrySwitches(next, original, e.renames)
+	e.forgetChecks(before, after)
 	next.Checks = stable(after.Checks, before.Checks, original.Checks, func(c schema.Check) string { return c.Name })
 
 	r := rebuild{from: original, to: next, values: map[string]string{}}
@@ -89,6 +90,17 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 		e.validate(before, after, false)
 	}
 	return e.fitSideTable(ctx, next, original, added)
+}
+
+// forgetChecks drops what the transaction has put off for the foreign keys that a cascade has taken from a table.
+func (e *evolution) forgetChecks(before, after *schema.Table) {
+	for _, p := range partsOf(before) {
+		if e.cascades && p.key != nil && !slices.ContainsFunc(partsOf(after), func(kept part) bool { return kept.id() == p.id() }) {
+			e.trusted = append(e.trusted, Step{SQL: fmt.Sprintf(
+				"DELETE FROM tine_run.events WHERE xact = pg_current_xact_id() AND rule = %s AND name = %s",
+				schema.Literal(p.name), schema.Literal("child "+p.on.SQL()+p.name))})
+		}
+	}
 }
 
 // stable keeps the original text of what the statement left alone. Deparsing what was deparsed may change it.
