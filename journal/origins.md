@@ -10,6 +10,7 @@ The model test found that within four seeds, as a conflict that it had not predi
 could land again, over an edit of itself, if the source knew of that edit only through a merge that had left the table out.
 
 Row hosts had no origins at all. On a host, a branch that merged into main, edited the same row again and then took main's changes was in conflict with itself.
+Nor could the guard against the second effect fire there, so on a host the edit was replaced with no conflict. A cluster of 0.3.0 showed both, and neither once it was upgraded.
 
 ## Options
 
