@@ -197,7 +197,7 @@ func (e *evolution) bindType(c *schema.Column) {
 	if real := Realize(e.next, c.Type); real != c.Type {
 		c.Declared, c.Type = c.Type, real
 	}
-	c.Stored = Realize(e.next, c.Stored)
+	c.Stored, c.Collation = Realize(e.next, c.Stored), Realize(e.next, c.Collation)
 }
 
 // carryColumn gives c the place in the side tables that it had, and reports whether its values can stay there.

@@ -31,6 +31,14 @@ type Delta struct {
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
 func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog) error {
+	var current bool
+	if err := db.QueryRow(ctx, `SELECT tine.stay_in($1)`, parent.Era).Scan(&current); err != nil {
+		return err
+	} else if !current {
+		return failure("40001", "could not serialize access due to a concurrent change of a type on main")
+	}
+	catalog.Era, catalog.Moved = parent.Era, parent.Moved
+
 	var name [8]byte
 	_, _ = rand.Read(name[:])
 	catalog.Generation = hex.EncodeToString(name[:])
@@ -46,7 +54,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 		}
 	}
 	delta.Changed = schema.Catalog{
-		Generation: catalog.Generation, Schemas: catalog.Schemas,
+		Generation: catalog.Generation, Era: catalog.Era, Schemas: catalog.Schemas,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog),
 	}
@@ -67,9 +75,10 @@ func entering(owner branch.ID, own string, catalog *schema.Catalog) Step {
 	return Step{SQL: fmt.Sprintf("SELECT tine.set_generation(%d, '%s', '%s')", owner, own, catalog.Generation), Enters: catalog.Generation}
 }
 
-// Apply returns the generation that the delta makes of parent.
+// Apply returns the generation that the delta makes of parent, which must be of the same era.
 func (d *Delta) Apply(parent *schema.Catalog) *schema.Catalog {
 	c := d.Changed
+	c.Moved = parent.Moved
 	c.Tables, c.Views = patch(parent.Tables, c.Tables, d.Dropped), patch(parent.Views, c.Views, d.Dropped)
 	c.Functions, c.Sequences = patch(parent.Functions, c.Functions, d.Dropped), patch(parent.Sequences, c.Sequences, d.Dropped)
 	c.Types, c.Grants = patch(parent.Types, c.Types, d.Dropped), slices.Concat(parent.Grants, c.Grants)

@@ -21,12 +21,7 @@ var (
 	qualifiedName = regexp.MustCompile(identifier + `\.` + identifier)
 )
 
-func unquote(name string) string {
-	if name[0] != '"' {
-		return name
-	}
-	return strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
-}
+func unquote(name string) string { return schema.Unquote(name) }
 
 func mentions(text string) (names []schema.Name) {
 	for _, match := range qualifiedName.FindAllStringSubmatch(text, -1) {
@@ -37,13 +32,7 @@ func mentions(text string) (names []schema.Name) {
 
 // Realize points the types that deparsed SQL names at where they live.
 func Realize(c *schema.Catalog, text string) string {
-	return qualifiedName.ReplaceAllStringFunc(text, func(match string) string {
-		name := mentions(match)[0]
-		if i := slices.IndexFunc(c.Types, func(t *schema.Type) bool { return t.Name == name && t.Real != nil }); i >= 0 {
-			return c.Types[i].Real.SQL()
-		}
-		return match
-	})
+	return qualifiedName.ReplaceAllStringFunc(text, c.Respell)
 }
 
 // withoutBody drops a function's body where that is a string, in which PostgreSQL tracks no dependency.

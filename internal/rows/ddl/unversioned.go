@@ -56,6 +56,7 @@ func (p *Planner) withUnversioned(ctx context.Context, c schema.Catalog, snapsho
 	if err != nil {
 		return nil, err
 	}
+	c, all = *c.WithFirstCollations(), withMoved(all, c.Moved)
 	members, foreign := map[schema.Name]bool{}, map[schema.Name]bool{}
 	for _, u := range all {
 		name := schema.Name{Schema: u.Schema, Name: u.Name}
@@ -78,6 +79,21 @@ func (p *Planner) withUnversioned(ctx context.Context, c schema.Catalog, snapsho
 	c.Views = slices.DeleteFunc(withoutLost(c.Views, foreign), func(v *schema.View) bool { return members[v.Name] })
 	c.Sequences = slices.DeleteFunc(slices.Clone(c.Sequences), func(s *schema.Sequence) bool { return members[s.Name] })
 	return &c, nil
+}
+
+// withMoved puts the range types and collations that main has since changed in place of those that have their names now.
+func withMoved(all []unversioned, moved []schema.Move) []unversioned {
+	for _, move := range moved {
+		if move.Definition == "" || strings.HasPrefix(move.From.Schema, "tine_") {
+			continue
+		}
+		all = slices.DeleteFunc(all, func(u unversioned) bool {
+			return u.Kind == "named" && u.Schema == move.From.Schema && u.Name == move.From.Name
+		})
+		drop := map[string]string{schema.MovedCollation: "DROP COLLATION IF EXISTS " + move.From.SQL() + "; "}[move.Kind]
+		all = append(all, unversioned{Kind: "named", Schema: move.From.Schema, Name: move.From.Name, Statement: drop + move.Definition})
+	}
+	return all
 }
 
 // withoutLost leaves out the foreign tables that the server does not have, as a row host has none, and the views that read them.

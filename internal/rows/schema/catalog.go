@@ -47,7 +47,7 @@ func Literal(text string) string {
 	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(text) + "'"
 }
 
-// Catalog is one generation of the user's schema. It never changes.
+// Catalog is one generation of the user's schema, as it is spelled in one Era. It never changes.
 type Catalog struct {
 	// Generation names the contents, in 16 hex digits.
 	Generation string
@@ -60,6 +60,9 @@ type Catalog struct {
 	Grants     []Grant // that branches have made, oldest first
 	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
 	Defaults []map[string]string `json:",omitempty"`
+
+	Era   int64  `json:",omitempty"`
+	Moved []Move `json:"-"` // see Whereabouts
 }
 
 // Grant is a change of rights or of owner. A branch has a single role, so it takes effect only on main.
@@ -219,7 +222,7 @@ type Type struct {
 	Kind       string   `json:"kind"`   // pg_type.typtype: e, d or c
 	Labels     []string `json:"labels"` // of an enum, in order
 	Definition string   `json:"definition"`
-	Real       *Name    `json:"real"`             // where it lives, if a branch made or changed it
+	Real       *Name    `json:"real"`             // where it lives, if a branch made or changed it, or main has since
 	Domain     *Domain  `json:"domain,omitempty"` // missing from descriptions of format 1
 }
 

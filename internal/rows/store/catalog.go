@@ -18,6 +18,7 @@ import (
 type catalogs struct {
 	generations  *otter.Cache[uint64, string] // by marker
 	byGeneration *otter.Cache[string, *schema.Catalog]
+	eras         eras
 }
 
 func newCatalogs() *catalogs {
@@ -39,7 +40,7 @@ func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog
 			return catalog, classify("reading the schema", err)
 		}
 	}
-	catalog, err := s.catalogAt(ctx, layers)
+	catalog, err := s.knownCatalogAt(ctx, layers)
 	return catalog, classify("reading the schema", err)
 }
 
@@ -56,8 +57,17 @@ func (s *Store) catalogSince(ctx context.Context, layers lineage.Layers) (*schem
 	return s.load(ctx, generation, "")
 }
 
-// catalogAt returns the schema of a whole lineage.
-func (s *Store) catalogAt(ctx context.Context, layers lineage.Layers) (_ *schema.Catalog, err error) {
+// catalogAt returns the schema of a whole lineage, in the present era.
+func (s *Store) catalogAt(ctx context.Context, layers lineage.Layers) (*schema.Catalog, error) {
+	catalog, err := s.knownCatalogAt(ctx, layers)
+	if err != nil {
+		return nil, err
+	}
+	return s.Respell(ctx, catalog)
+}
+
+// knownCatalogAt is catalogAt for a caller that will find out if the era has ended.
+func (s *Store) knownCatalogAt(ctx context.Context, layers lineage.Layers) (_ *schema.Catalog, err error) {
 	var generation string
 	cut := layers[0].Cut
 	if cut != nil && cut.Rows.Marker == 0 { // it was derived from another
@@ -87,9 +97,9 @@ func (s *Store) CatalogOf(ctx context.Context, generation string) (*schema.Catal
 func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.Catalog, error) {
 	catalog, ok := s.catalogs.byGeneration.GetIfPresent(generation)
 	if ok {
-		return catalog, nil
+		return s.catalogs.latest(catalog), nil
 	} else if generation == emptyCatalog.Generation {
-		return emptyCatalog, nil
+		return s.Respell(ctx, emptyCatalog)
 	}
 	var parent *string
 	var delta *ddl.Delta
@@ -103,14 +113,19 @@ func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.
 		if catalog, err = s.load(ctx, *parent, ""); err != nil {
 			return nil, err
 		}
-		catalog = delta.Apply(catalog)
+		if err := s.catalogs.eras.learn(ctx, s.admin); err != nil {
+			return nil, err
+		}
+		eras := s.catalogs.eras.known()
+		delta.Changed = *delta.Changed.In(eras)
+		catalog = delta.Apply(catalog.In(eras))
 	default:
 		if catalog, err = ask.One[*schema.Catalog](ctx, s.admin, script("catalog"), generation, snapshot); err != nil {
 			return nil, err
 		}
 	}
 	s.catalogs.byGeneration.Set(catalog.Generation, catalog)
-	return catalog, nil
+	return s.catalogs.latest(catalog), nil
 }
 
 // Alter prepares a schema change in a branch. A *pgconn.PgError is the statement's own fault.

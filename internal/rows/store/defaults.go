@@ -54,7 +54,7 @@ func (s *Store) noteDefaults(ctx context.Context) error {
 
 // Defaults returns main's settings as of a branch's cut of it, by their names in lower case. A cut from before format 3 has none.
 func (s *Store) Defaults(ctx context.Context, view *branch.View) (map[string]string, error) {
-	catalog, err := s.catalogAt(ctx, lineage.Layers{lineage.Of(view, nil).Main()})
+	catalog, err := s.knownCatalogAt(ctx, lineage.Layers{lineage.Of(view, nil).Main()})
 	if err != nil || len(catalog.Defaults) == 0 {
 		return nil, classify("reading the database's settings", err)
 	}

@@ -46,6 +46,9 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if err != nil {
 		return err
 	}
+	if catalog, err = s.Respell(ctx, catalog); err != nil {
+		return err
+	}
 	extensions, err := s.planner.Extensions(ctx)
 	if err != nil {
 		return err

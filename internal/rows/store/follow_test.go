@@ -119,14 +119,15 @@ func TestAWrongGuessOfADropLeavesTheColumnLive(t *testing.T) {
 	require.Empty(t, w.query(`SELECT field FROM tine.kept`))
 }
 
-func TestWhatCannotBePreservedIsRefused(t *testing.T) {
+func TestCopiesOfTypesGoWithTheLastForkThatNeedsThem(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, awkwardSchema(t)+`;
 		CREATE TYPE inner_mood AS ENUM ('a'); CREATE TYPE outer_pair AS (moods inner_mood[]); CREATE TYPE unused AS ENUM ('a');
 		CREATE TABLE shape (a int, b int); CREATE TABLE holder (p outer_pair, s shape)`)
 	fork := w.fork(main)
 	w.alter(fork, `ALTER TABLE orders ADD own unused`)
-	statements := []string{
+	before := w.rows(fork, "customers")
+	for _, ddl := range []string{
 		`ALTER TYPE inner_mood RENAME VALUE 'a' TO 'b'`,
 		`ALTER TYPE unused RENAME VALUE 'a' TO 'b'`,
 		`ALTER TABLE shape DROP b`,
@@ -134,17 +135,16 @@ func TestWhatCannotBePreservedIsRefused(t *testing.T) {
 		`ALTER TYPE mood RENAME TO temper`,
 		`ALTER TYPE pair DROP ATTRIBUTE b`,
 		`DROP TYPE pair CASCADE`,
-	}
-	for _, ddl := range statements {
-		_, err := w.conn.Exec(t.Context(), ddl)
-		require.ErrorContains(t, err, "forks", ddl)
-		w.sql(`ROLLBACK`)
+	} {
+		w.sql(ddl)
+		w.reclaim()
+		require.Equal(t, before, w.rows(fork, "customers"), ddl)
 	}
 	w.discard(fork)
-	w.reclaim()
-	for _, ddl := range statements {
-		w.sql(ddl)
+	for range 3 { // a copy goes after those that contain it
+		w.reclaim()
 	}
+	require.Empty(t, w.query(`SELECT nspname FROM pg_namespace WHERE nspname ^@ 'tine_was'`))
 }
 
 func TestTypesThatNoForkKnowsComeAndGo(t *testing.T) {

@@ -27,7 +27,7 @@ func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 	var outermost schema.Name
 	notNull := false
 	for name := c.Type; name != "" && name != c.Stored; {
-		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Real == nil && d.Is(name) })
+		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Inherited() && d.Home().Is(name) })
 		if i < 0 { // a branch's or an extension's, whose cast raises its own errors
 			cast := t.Expression(schema.Quote(c.Name)+"::"+name+" IS NULL", "tine_new")
 			rules = slices.Insert(rules, 0, domainRule{Broken: "(" + cast + ") IS NULL"})
@@ -44,7 +44,7 @@ func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 		}
 		rules, notNull, name = append(own, rules...), notNull || domain.Domain.NotNull, ""
 		if base := baseDomain.FindStringSubmatch(domain.Definition); base != nil {
-			name = base[1]
+			name = t.b.Catalog.Respell(base[1])
 		}
 	}
 	if notNull {

@@ -2,7 +2,6 @@ package views
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -17,13 +16,13 @@ type labelRule struct {
 
 // LabelRule returns nil unless the column holds one of main's enums, or arrays of one.
 func (t table) LabelRule(c schema.Column) *labelRule {
-	name, array := strings.CutSuffix(c.Stored, "[]")
+	name, brackets := schema.SplitName(c.Stored)
 	for _, enum := range t.b.Catalog.Types {
-		if enum.Kind != "e" || enum.Real != nil || !strings.Contains(name, ".") || !enum.Is(name) {
+		if enum.Kind != "e" || !enum.Inherited() || enum.Home() != name {
 			continue
 		}
 		pattern := "CASE WHEN %[1]s::pg_catalog.text <> ALL (%[2]s) THEN %[1]s::pg_catalog.text END"
-		if array {
+		if brackets != "" {
 			pattern = "(SELECT pg_catalog.min(tine_label) FROM pg_catalog.unnest(%s::pg_catalog.text[]) tine_label WHERE tine_label <> ALL (%s))"
 		}
 		return &labelRule{enum.Name, fmt.Sprintf(pattern, t.field("tine_new", c.Name), enum.LabelArray())}

@@ -125,12 +125,12 @@ func (r *Runtime) UsersFunctions(ctx context.Context, names []string) (found []s
 
 // GenerationSQL returns the schema generation of branch $1, empty if it is the
 // inherited one, and whether the transaction has written anything.
-const GenerationSQL = `SELECT tine_run.generation($1), pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL`
+const GenerationSQL = `SELECT tine_run.generation($1), pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL, tine_run.era()`
 
 // Generation returns what GenerationSQL would outside a transaction.
-func (r *Runtime) Generation(ctx context.Context, id branch.ID) (generation string, err error) {
-	err = r.store.Pool().QueryRow(ctx, GenerationSQL, int64(id)).Scan(&generation, nil)
-	return generation, err
+func (r *Runtime) Generation(ctx context.Context, id branch.ID) (generation string, era int64, err error) {
+	err = r.store.Pool().QueryRow(ctx, GenerationSQL, int64(id)).Scan(&generation, nil, &era)
+	return generation, era, err
 }
 
 // Ceiling returns the last value that branches may draw from one of main's

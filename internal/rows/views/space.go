@@ -34,7 +34,7 @@ type Space struct {
 
 // Space returns a space in which nothing is known to exist yet.
 func (r *Runtime) Space(catalog *schema.Catalog, path []string) *Space {
-	return &Space{Name: Prefix + catalog.Generation + "_" + digest(templatesRevision, path), Catalog: catalog, runtime: r}
+	return &Space{Name: Prefix + catalog.Generation + "_" + digest(templatesRevision, path, catalog.Era), Catalog: catalog, runtime: r}
 }
 
 // Admit lets the role use a catalog's schemas, which a statement may name although it needs no generated object.
@@ -131,6 +131,9 @@ func isLocked(err error) bool {
 // create locks side tables in no set order. So it lets go of them all before a wait could end in a deadlock with main's DDL.
 func (b *Builder) create(ctx context.Context) error {
 	return b.runtime.exclusively(ctx, b.Name, func(tx pgx.Tx) error {
+		if err := b.stayInEra(ctx, tx); err != nil {
+			return err
+		}
 		result, _ := tx.Query(ctx, file("existing"), b.Name)
 		existing, err := pgx.CollectRows(result, pgx.RowTo[string])
 		if err != nil {
@@ -150,4 +153,14 @@ func (b *Builder) create(ctx context.Context) error {
 		_, err = tx.Exec(ctx, script.String())
 		return err
 	})
+}
+
+// stayInEra keeps main from moving a type until tx ends. If it already has, the space counts as dropped.
+func (s *Space) stayInEra(ctx context.Context, tx pgx.Tx) error {
+	var current bool
+	err := tx.QueryRow(ctx, `SELECT tine.stay_in($1)`, s.Catalog.Era).Scan(&current)
+	if err == nil && !current {
+		return &pgconn.PgError{Severity: "ERROR", Code: sqlstate.UndefinedSchema, Message: fmt.Sprintf("schema %s is of an era that has ended", s.Name)}
+	}
+	return err
 }

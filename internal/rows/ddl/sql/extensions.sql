@@ -8,5 +8,5 @@ UNION ALL
 SELECT format('CREATE SCHEMA IF NOT EXISTS %1$I; CREATE COLLATION IF NOT EXISTS %1$I.%2$I (provider = %3$s, deterministic = %4$s, locale = %5$L%6$s)',
     nspname, collname, CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END, collisdeterministic::text,
     coalesce(j ->> 'colllocale', j ->> 'colliculocale', collcollate), ', rules = ' || quote_literal(j ->> 'collicurules'))
-FROM pg_collation c JOIN pg_namespace n ON n.oid = collnamespace, to_jsonb(c) j WHERE nspname <> 'pg_catalog'
+FROM pg_collation c JOIN pg_namespace n ON n.oid = collnamespace, to_jsonb(c) j WHERE nspname !~ '^(pg_catalog$|tine_was_)'
 ORDER BY 1

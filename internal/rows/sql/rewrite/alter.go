@@ -47,7 +47,7 @@ func (t *Translation) alter() {
 		request.SQL, t.result.Opaque = deparse(statement), true
 	}
 	request.Committed = func() (*schema.Catalog, error) {
-		generation, err := b.rewriter.runtime.Generation(t.Context, b.view.Branch)
+		generation, _, err := b.rewriter.runtime.Generation(t.Context, b.view.Branch)
 		if err != nil {
 			return nil, err
 		} else if generation == "" {

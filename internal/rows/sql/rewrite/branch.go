@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -126,8 +127,9 @@ func (b *Branch) confirm(ctx context.Context, scope Scope) error {
 		return branch.ErrUnavailable.Withf("the branch's schema could not be read")
 	}
 	b.altering = b.altering && answer[0][1] == "t"
-	if answer[0][0] == b.generation {
-		return nil
+	era, _ := strconv.ParseInt(answer[0][2], 10, 64)
+	if _, err := b.enter(ctx, era); err != nil || answer[0][0] == b.generation {
+		return err
 	}
 	return b.adopt(ctx, answer[0][0])
 }
@@ -308,14 +310,14 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 		return e.Detail != b.generation && b.adopt(ctx, e.Detail) == nil
 	case !strings.HasPrefix(e.Code, "42") && e.Code != sqlstate.UndefinedSchema && !strings.HasPrefix(e.Code, "22") || b.space == nil:
 		return false
-	case b.dropped(e.Code, e.Message):
-		return true
-	case b.altering:
-		return false
 	}
 	// The statement may have failed in analysis, before it could check.
-	generation, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
-	return err == nil && generation != b.generation && b.adopt(ctx, generation) == nil
+	generation, era, err := b.rewriter.runtime.Generation(ctx, b.view.Branch)
+	if b.dropped(e.Code, e.Message) {
+		b.outlived(ctx, era, e)
+		return true
+	}
+	return b.outlived(ctx, era, e) || err == nil && !b.altering && generation != b.generation && b.adopt(ctx, generation) == nil
 }
 
 // behindMainsDDL reports whether the victim of a deadlock was waiting to read a table. Only a transaction

@@ -37,9 +37,9 @@ func (t *Translation) callEnum(call *pg.FuncCall, function string) {
 func (t *Translation) knownLabel() string {
 	known := "true"
 	for _, enum := range t.Catalog.Types {
-		if enum.Kind == "e" && enum.Real == nil {
+		if enum.Kind == "e" && enum.Inherited() {
 			known += fmt.Sprintf(" AND (pg_typeof($1) IS DISTINCT FROM to_regtype(%s) OR label::text = ANY (%s))",
-				schema.Literal(enum.SQL()), enum.LabelArray())
+				schema.Literal(enum.Home().SQL()), enum.LabelArray())
 		}
 	}
 	return known
@@ -61,7 +61,7 @@ func (t *Translation) checkLabels(n *pg.Node) (finish func()) {
 		return nothing
 	}
 	enum := t.space.names.Types[element.Name]
-	if enum == nil || enum.Real != nil {
+	if enum == nil || !enum.Inherited() {
 		return nothing
 	}
 	label, literal := stringConstant(n)
@@ -72,7 +72,7 @@ func (t *Translation) checkLabels(n *pg.Node) (finish func()) {
 	case literal && as == element, operand.GetAConst().GetIsnull():
 		return nothing
 	}
-	name := enum.SQL()
+	name := enum.Home().SQL()
 	if as != element {
 		name += "[]"
 	}

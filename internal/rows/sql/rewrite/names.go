@@ -1,7 +1,6 @@
 package rewrite
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -141,7 +140,7 @@ func point(r *pg.RangeVar, to schema.Name) {
 // typeName points a table's row type, or a type that a branch has made or changed, at the branch's.
 func (t *Translation) typeName(n *pg.TypeName) {
 	name := qualified(n.Names)
-	if reserved(name.Schema) && !slices.ContainsFunc(t.Catalog.Types, func(own *schema.Type) bool { return own.Real != nil && *own.Real == name }) {
+	if reserved(name.Schema) && !t.isHome(name) {
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	}
 	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.space.environment.HasType(name.Name) {
@@ -150,9 +149,8 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	t.namesObjects = true
 	for _, in := range t.schemasFor(name) {
 		if own := t.space.names.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
-			real := cmp.Or(own.Real, &own.Name)
-			t.namesTypes = true
-			n.Names = nameNodes(real.Schema, real.Name)
+			n.Names, t.namesTypes = nameNodes(own.Home().Schema, own.Home().Name), true
+			refuseLost(t.Catalog.Whereabouts(schema.MovedType, own.Name))
 			return
 		}
 	}
@@ -163,6 +161,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	case relation.View != nil && relation.View.Kind == "v":
 		real = t.view(relation.View)
 	default:
+		t.pointAtMoved(schema.MovedType, &n.Names)
 		return
 	}
 	n.Names = nameNodes(real.Schema, real.Name)

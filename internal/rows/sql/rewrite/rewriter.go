@@ -68,7 +68,10 @@ type Rewriter struct {
 	baseline atomic.Pointer[map[string]string] // see defaults.go
 }
 
-type spaceKey struct{ generation, searchPath string }
+type spaceKey struct {
+	generation, searchPath string
+	era                    int64
+}
 
 // space is a views.Space, with what is needed to resolve names in it.
 type space struct {
@@ -137,13 +140,13 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 		existing = append(existing, fmt.Sprint(environment.Callers)) // which its objects check: see later.go
 		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, path: path, names: indexNames(catalog, environment)}, nil
 	}
-	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath}, otter.LoaderFunc[spaceKey, *space](load))
+	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath, catalog.Era}, otter.LoaderFunc[spaceKey, *space](load))
 }
 
 // forget makes the next statements in a space check that their objects exist.
 func (r *Rewriter) forget(s *space, searchPath string) {
 	if s.dropped.CompareAndSwap(false, true) {
-		r.spaces.Invalidate(spaceKey{s.Catalog.Generation, searchPath})
+		r.spaces.Invalidate(spaceKey{s.Catalog.Generation, searchPath, s.Catalog.Era})
 	}
 }
 

@@ -256,6 +256,8 @@ func (t *Translation) walk(m proto.Message) {
 		}
 	case *pg.TypeName:
 		t.typeName(v)
+	case *pg.CollateClause:
+		t.pointAtMoved(schema.MovedCollation, &v.Collname)
 	case *pg.RangeVar, *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.FuncCall:
 		if r, ok := v.(*pg.RangeVar); ok && t.Resolve(r).Temp {
 			r.Schemaname = "pg_temp"

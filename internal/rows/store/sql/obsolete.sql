@@ -21,3 +21,7 @@ WHERE relname BETWEEN 'k0' AND 'k:' AND relnamespace = 'tine_rows'::regnamespace
 UNION ALL
 SELECT format('SELECT tine.drop_side_tables(%s)', id) FROM tine.tables, epochs
 WHERE epoch[width_bucket(created, starts)] = epoch[width_bucket(retired, starts)]
+UNION ALL
+SELECT format('SELECT tine.forget_copies(%L)', nspname) FROM epochs, pg_namespace
+JOIN tine.objects ON (to_xid, kind) = ('9223372036854775807', 'move') AND nspname ^@ format('tine_was_%s_', object)
+WHERE nspname ^@ 'tine_was_' AND epoch[width_bucket(from_xid, starts)] = 0 AND to_regclass('tine.following') IS NULL

@@ -35,6 +35,9 @@ BEGIN
     RETURN coalesce((SELECT s.generation FROM tine_run.schemas s WHERE s.branch OPERATOR(pg_catalog.=) $1), '');
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.era() RETURNS int8
+LANGUAGE sql STABLE SECURITY DEFINER RETURN tine.era();
+
 CREATE OR REPLACE FUNCTION tine_run.outdated(generation text) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN

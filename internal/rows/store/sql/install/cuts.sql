@@ -153,8 +153,8 @@ LANGUAGE sql STABLE RETURN ARRAY(SELECT id FROM tine.objects WHERE tine.current_
 -- Some of main's objects, as a schema.Catalog.
 CREATE OR REPLACE FUNCTION tine.catalog(objects int8[]) RETURNS jsonb
 LANGUAGE sql STABLE RETURN (
-    SELECT coalesce(jsonb_object_agg(kind || 's', descriptions), '{}') FROM (
-        SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions FROM tine.objects o WHERE id = ANY ($1) GROUP BY kind) kinds);
+    SELECT coalesce(jsonb_object_agg(CASE kind WHEN 'move' THEN 'era' ELSE kind || 's' END, CASE kind WHEN 'move' THEN to_jsonb(last) ELSE descriptions END), '{}') FROM (
+        SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions, max(object) AS last FROM tine.objects o WHERE id = ANY ($1) GROUP BY kind) kinds);
 
 CREATE OR REPLACE FUNCTION tine.digest(objects int8[]) RETURNS text
 LANGUAGE sql STABLE RETURN left(encode(sha256(array_send(objects)), 'hex'), 16);

@@ -363,6 +363,11 @@ BEGIN
         obj_description(object, CASE kind WHEN 'function' THEN 'pg_proc' WHEN 'type' THEN 'pg_type' WHEN 'schema' THEN 'pg_namespace' ELSE 'pg_class' END::name));
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.define_cast(c pg_cast) RETURNS text
+LANGUAGE sql STABLE RETURN format('CREATE CAST (%s AS %s) %s %s', c.castsource::regtype, c.casttarget::regtype,
+    CASE c.castmethod WHEN 'f' THEN 'WITH FUNCTION ' || c.castfunc::regprocedure WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,
+    CASE c.castcontext WHEN 'i' THEN 'AS IMPLICIT' WHEN 'a' THEN 'AS ASSIGNMENT' END);
+
 -- The user's objects that no description defines, since all branches use main's, with the statements that make them elsewhere.
 CREATE OR REPLACE FUNCTION tine.unversioned() RETURNS TABLE (catalog oid, object oid, home oid, name name, definition text)
 LANGUAGE sql STABLE AS $$
@@ -383,10 +388,8 @@ LANGUAGE sql STABLE AS $$
         'function = ' || oprcode, 'leftarg = ' || nullif(oprleft, 0)::regtype, 'rightarg = ' || oprright::regtype))
     FROM pg_operator WHERE oid >= 16384 AND oprcode <> 0
     UNION ALL
-    SELECT tableoid, oid, 11, '', format('CREATE CAST (%s AS %s) %s %s', castsource::regtype, casttarget::regtype,
-        CASE castmethod WHEN 'f' THEN 'WITH FUNCTION ' || castfunc::regprocedure WHEN 'i' THEN 'WITH INOUT' ELSE 'WITHOUT FUNCTION' END,
-        CASE castcontext WHEN 'i' THEN 'AS IMPLICIT' WHEN 'a' THEN 'AS ASSIGNMENT' END)
-    FROM pg_cast WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+    SELECT tableoid, oid, 11, '', tine.define_cast(k)
+    FROM pg_cast k WHERE oid >= 16384 AND NOT EXISTS (SELECT FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
         WHERE t.oid IN (castsource, casttarget) AND NOT tine.is_users(nspname) AND nspname <> 'pg_catalog')
     UNION ALL
     SELECT d.tableoid, d.oid, dictnamespace, dictname, format('CREATE TEXT SEARCH DICTIONARY %s (template = %s.%I%s)',

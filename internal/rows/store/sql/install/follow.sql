@@ -125,7 +125,7 @@ BEGIN
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
     PERFORM FROM tine.tables WHERE kind IN ('table', 'view') AND relation = object FOR UPDATE;
     description := tine.describe(kind, object);
-    PERFORM tine.check_type_change(kind, object, description);
+    PERFORM tine.follow_rename(kind, object, description);
     IF kind = 'table' AND description IS NOT NULL THEN
         description := description || tine.adopt(object, description);
     ELSIF kind = 'view' AND description ->> 'kind' = 'm' THEN
@@ -154,16 +154,15 @@ LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine schema', 0);
 CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
 LANGUAGE sql RETURN set_config('tine.installing', 'off', true);
 
+DROP FUNCTION IF EXISTS tine.let_go(text);
 -- What was kept for forks that are gone must not hold on to the user's types and functions.
-CREATE OR REPLACE FUNCTION tine.let_go(tag text) RETURNS void
+CREATE OR REPLACE FUNCTION tine.let_go() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off
 SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
     schema name;
 BEGIN
     IF tine.any_cut() THEN
-        PERFORM tine.drop_side_tables(id) FROM tine.tables
-        WHERE CASE WHEN tag IN ('DROP TYPE', 'ALTER TYPE', 'DROP COLLATION', 'DROP EXTENSION') AND retired IS NOT NULL THEN NOT tine.seen_by_cut(created) END;
         RETURN;
     END IF;
     PERFORM tine.retire(t) FROM tine.tables t
@@ -189,8 +188,8 @@ BEGIN
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
     PERFORM tine.before_refresh(pg_catalog.current_schemas(true), NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
     WHERE pg_catalog.texteq(TG_TAG, 'REFRESH MATERIALIZED VIEW');
-    IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER TABLE$|ALTER TYPE$)') AND tine.enter() THEN
-        PERFORM tine.let_go(TG_TAG) WHERE NOT drops_index;
+    IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)') AND tine.enter() THEN
+        PERFORM tine.let_go() WHERE NOT drops_index;
         PERFORM pg_catalog.set_config('tine.plan', tine.plan_ddl(TG_TAG, pg_catalog.current_schemas(true),
             NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)::pg_catalog.text, true);
         UPDATE tine.cells SET statements = pg_catalog.int4pl(statements, 1); -- for the rehearsal
@@ -343,7 +342,7 @@ BEGIN
         PERFORM CASE WHEN tine.must_preserve(name) THEN tine.refuse_loss(name) ELSE tine.drop_side_tables(id) END
         FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
         PERFORM tine.put_object(kind, object, NULL) FROM (
-            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default')
+            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move')
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
     renamed := tine.refresh_all(touched);

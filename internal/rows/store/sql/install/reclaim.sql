@@ -67,6 +67,7 @@ LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
     schema name;
 BEGIN
+    PERFORM pg_advisory_xact_lock_shared(tine.era_lock());
     FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_' || generation) LOOP
         EXECUTE format('DROP SCHEMA IF EXISTS %I CASCADE', schema);
     END LOOP;

@@ -25,6 +25,7 @@ DECLARE
     named oid[];
     converts bool;
     concurrent bool;
+    retypes bool;
     plan jsonb := '[]';
 BEGIN
     FOR s IN SELECT * FROM jsonb_to_recordset(tine.running_statements(tag, backslashes)) AS (statement text, words text[]) LOOP
@@ -33,11 +34,19 @@ BEGIN
         named := CASE WHEN tag IN ('ALTER TABLE', 'DROP TABLE', 'DROP INDEX') THEN ARRAY(SELECT r.named FROM tine.named_relations(s.words, path) r) END;
         converts := shape ~ ' alter (column |attribute )?[^ ]+ (set data type|type|set expression) ';
         concurrent := shape ~ '^ concurrently | detach partition .* concurrently $';
+        retypes := CASE
+            WHEN tag IN ('ALTER TYPE', 'ALTER DOMAIN', 'ALTER COLLATION', 'ALTER SCHEMA') THEN shape !~ ' (add value|owner to|set default|drop default|refresh version) '
+            WHEN tag = 'ALTER EXTENSION' THEN shape ~ ' set schema '
+            WHEN tag IN ('ALTER TABLE', 'DROP TABLE') THEN NOT concurrent AND (tag = 'DROP TABLE' OR shape ~ ' (add|drop|rename|type) ') AND (
+                array_position(named, NULL) IS NOT NULL OR shape ~ ' cascade '
+                OR EXISTS (SELECT FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE c.oid = ANY (named) AND tine.is_named_type(t)))
+            WHEN tag ^@ 'ALTER' THEN shape ~ ' (add|drop|rename|type) '
+            ELSE tag ~ '^DROP (TYPE|DOMAIN|COLLATION|EXTENSION|FUNCTION|ROUTINE|AGGREGATE|OPERATOR|TEXT SEARCH|OWNED|.*(VIEW|TABLE))' OR tag <> 'DROP INDEX' AND shape ~ ' cascade $' END;
         plan := plan || jsonb_build_object(
-            'rehearsal', CASE WHEN CASE tag
+            'retypes', retypes,
+            'rehearsal', CASE WHEN retypes OR CASE tag
                 WHEN 'ALTER TABLE' THEN converts OR shape ~ ' drop (?!(not|default|constraint) |(identity|expression) (,|if |$))' OR shape ~ ' drop (identity|expression) '
-                WHEN 'DROP INDEX' THEN false
-                ELSE tag IN ('DROP TABLE', 'DROP MATERIALIZED VIEW', 'DROP OWNED') OR shape ~ ' cascade $' OR tag = 'ALTER TYPE' AND shape ~ ' cascade ' END THEN s.statement END,
+                ELSE tag = 'DROP TABLE' END THEN s.statement END,
             'named', CASE WHEN array_position(named, NULL) IS NULL THEN named END,
             'converts', converts,
             -- These take only locks that let readers pass.
@@ -69,11 +78,11 @@ BEGIN
             IF statement IS NOT NULL THEN
                 PERFORM pg_catalog.set_config('tine.step', step::pg_catalog.text, true);
                 EXECUTE statement;
-                RAISE SQLSTATE 'TN0R1' USING DETAIL = '[]';
+                RAISE SQLSTATE 'TN0R1' USING DETAIL = '{}';
             END IF;
         EXCEPTION WHEN SQLSTATE 'TN0R1' THEN
             GET STACKED DIAGNOSTICS finding = PG_EXCEPTION_DETAIL;
-            step := pg_catalog.jsonb_set(step, '{losses}', finding::pg_catalog.jsonb);
+            step := pg_catalog.jsonb_concat(step, finding::pg_catalog.jsonb);
         WHEN OTHERS THEN
             IF pg_catalog.int4eq(pg_catalog.jsonb_array_length(plan::pg_catalog.jsonb), 1) THEN
                 RAISE; -- the statement's own error, with no mention of Tine's views
@@ -91,19 +100,20 @@ DECLARE
     named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
 BEGIN
     PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
+    PERFORM tine.loosen_holds() WHERE current_setting('tine.step')::jsonb -> 'retypes' = 'true';
     DELETE FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
         SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
         WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text)));
 END $$;
 
--- Ends a rehearsal, with what the catalogs now say of the tables that it has locked.
+-- Ends a rehearsal, with what the catalogs now say of types, and of the tables that it has locked.
 CREATE OR REPLACE FUNCTION tine.end_rehearsal() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     converts CONSTANT bool := current_setting('tine.step')::jsonb -> 'converts';
     locked CONSTANT oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = 'AccessExclusiveLock');
 BEGIN
-    RAISE SQLSTATE 'TN0R1' USING DETAIL = (
+    RAISE SQLSTATE 'TN0R1' USING DETAIL = jsonb_build_object('changed', tine.changed_objects(), 'losses', (
         SELECT coalesce(jsonb_agg(jsonb_build_object(
             'id', t.id,
             'whole', NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relation) OR converts AND EXISTS (
@@ -112,7 +122,7 @@ BEGIN
                 SELECT c.name FROM tine.columns(t.columns) c JOIN pg_attribute ON attrelid = t.relation AND 'c' || attnum = field
                 WHERE attisdropped AND c.name IS NOT NULL),
             'leaves', ARRAY(SELECT unnest(t.leaves) EXCEPT SELECT oid FROM pg_class WHERE oid = ANY (t.leaves))) ORDER BY t.id), '[]')
-        FROM tine.tables t WHERE relation = ANY (locked) OR leaves && locked);
+        FROM tine.tables t WHERE relation = ANY (locked) OR leaves && locked));
 END $$;
 
 -- Waits for the branches that use a table, and holds up new ones. A branch locks the versions before it locks main's
@@ -169,7 +179,8 @@ BEGIN
     IF NOT tine.enter() THEN
         RETURN;
     END IF;
-    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (losses jsonb, named oid[], exclusive bool, detached oid[]) LOOP
+    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, detached oid[]) LOOP
+        PERFORM tine.set_aside(step.changed) WHERE step.changed IS NOT NULL;
         FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, columns name[], leaves oid[]) LOOP
             SELECT * INTO t FROM tine.tables WHERE id = loss.id AND relation IS NOT NULL;
             CONTINUE WHEN NOT FOUND;
@@ -194,6 +205,6 @@ BEGIN
         PERFORM tine.exclude_readers(id) FROM (
             SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;
     END LOOP;
-    PERFORM tine.let_go(TG_TAG) WHERE TG_TAG <> 'ALTER TABLE' AND findings::jsonb @? '$[*].losses[*]';
+    PERFORM tine.let_go() WHERE TG_TAG <> 'ALTER TABLE' AND findings::jsonb @? '$[*].losses[*]';
     PERFORM tine.leave();
 END $$;

@@ -203,3 +203,6 @@ INSERT INTO tine.defaults VALUES ('', '-infinity');
 
 -- The last transaction that changed a function, a type or a shared object. See tine_run.sees_definitions.
 CREATE SEQUENCE tine.last_redefined;
+
+-- The last transaction that made an object for a branch. See tine.end_era.
+CREATE SEQUENCE tine.last_built;

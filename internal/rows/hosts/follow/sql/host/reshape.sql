@@ -12,7 +12,8 @@ LANGUAGE plpgsql AS $$
 DECLARE
     changes text;
 BEGIN
-    IF EXISTS (SELECT FROM tine.fields_of(was) w JOIN tine.fields_of(now) n USING (name) WHERE w.type <> n.type) THEN
+    IF EXISTS (SELECT FROM tine.fields_of(was) w JOIN tine.fields_of(now) n USING (name) JOIN pg_attribute ON (attrelid, attname) = (target::regclass, name)
+               WHERE n.type NOT IN (w.type, concat(format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation))) THEN
         RAISE 'a type that % uses has another name on main', target USING ERRCODE = 'dependent_objects_still_exist';
     END IF;
     SELECT string_agg(CASE WHEN n.type IS NULL THEN format('DROP %I CASCADE', name)
@@ -58,10 +59,10 @@ BEGIN
     FOR index IN SELECT key FROM jsonb_each(was -> 'indexes') WHERE value IS DISTINCT FROM layout -> 'indexes' -> key LOOP
         EXECUTE format('DROP INDEX IF EXISTS %s', index);
     END LOOP;
-    IF jsonb_path_query_array(was, '$.live[*].name') <> jsonb_path_query_array(layout, '$.live[*].name') THEN
+    IF to_regclass('tine_rows.l' || id) IS NOT NULL AND jsonb_path_query_array(was, '$.live[*].name') <> jsonb_path_query_array(layout, '$.live[*].name') THEN
         EXECUTE format('LOCK tine_rows.l%s', id); -- the view before its table, as readers do
     END IF;
-    IF tine.refit('tine_main.t' || id, was -> 'live', layout -> 'live') OR was IS NULL THEN
+    IF tine.refit('tine_main.t' || id, was -> 'live', layout -> 'live') OR to_regclass('tine_rows.l' || id) IS NULL THEN
         EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT %2$s AS tine_xmin, ctid AS tine_ctid %3$s FROM tine_main.t%1$s', id,
             CASE WHEN keyed THEN 'tine_xmin' ELSE 'NULL::xid8' END, (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
     END IF;
@@ -135,5 +136,6 @@ BEGIN
     INSERT INTO tine.objects OVERRIDING SYSTEM VALUE SELECT * FROM jsonb_populate_recordset(NULL::tine.objects, changed);
     PERFORM tine.note_redefinition() FROM jsonb_populate_recordset(NULL::tine.objects, changed)
     WHERE kind IN ('function', 'type', 'shared') AND to_xid <> '9223372036854775807' LIMIT 1;
+    PERFORM tine.follow_eras();
     UPDATE tine.following SET revision = DEFAULT;
 END $$;

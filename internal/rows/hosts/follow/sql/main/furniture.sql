@@ -3,13 +3,14 @@
 -- An object whose marks have only grown is the same object, and its amendment brings it up to date.
 -- Any other change makes it anew. An object with no definition cannot be made elsewhere.
 WITH RECURSIVE users AS (
-    SELECT oid FROM pg_namespace WHERE tine.is_users(nspname) OR nspname = 'pg_catalog'
+    SELECT oid FROM pg_namespace WHERE tine.is_users(nspname) OR nspname = 'pg_catalog' OR nspname ^@ 'tine_was_'
 ), reads_tables (oid) AS ( -- branches use copies of these functions
     SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass
     UNION
     SELECT objid FROM reads_tables JOIN pg_depend ON classid = 'pg_proc'::regclass AND refclassid = classid AND refobjid = oid
 ), objects (catalog, object, home, marks, definition, amendment) AS (
-    SELECT tableoid, oid, oid, NULL::text[], format('CREATE SCHEMA IF NOT EXISTS %I', nspname), NULL FROM pg_namespace
+    SELECT tableoid, oid, oid, NULL::text[], format('CREATE SCHEMA IF NOT EXISTS %I', nspname),
+        CASE WHEN nspname ^@ 'tine_was_' THEN format('GRANT USAGE ON SCHEMA %I TO PUBLIC', nspname) END FROM pg_namespace
     UNION ALL
     SELECT tableoid, oid, extnamespace, NULL, format('CREATE SCHEMA IF NOT EXISTS %2$s; CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %3$s',
             extname, CASE WHEN extnamespace = 11 THEN 'tine' ELSE extnamespace::regnamespace::text END, extnamespace::regnamespace),
@@ -20,11 +21,7 @@ WITH RECURSIVE users AS (
          WHERE refclassid = e.tableoid AND refobjid = e.oid)
     FROM pg_extension e
     UNION ALL
-    SELECT c.tableoid, oid, collnamespace, NULL, format('CREATE COLLATION %s (provider = %s, deterministic = %s, %s%s)', oid::regcollation,
-        CASE collprovider WHEN 'i' THEN 'icu' WHEN 'b' THEN 'builtin' ELSE 'libc' END, collisdeterministic::text,
-        coalesce('locale = ' || quote_literal(coalesce(j ->> 'colllocale', j ->> 'colliculocale')), format('lc_collate = %L, lc_ctype = %L', collcollate, collctype)),
-        ', rules = ' || quote_literal(j ->> 'collicurules')), NULL
-    FROM pg_collation c, to_jsonb(c) j WHERE oid >= 16384
+    SELECT c.tableoid, oid, collnamespace, NULL, tine.define_collation(c), NULL FROM pg_collation c WHERE oid >= 16384
     UNION ALL
     SELECT 'pg_type'::regclass, enumtypid, typnamespace, array_agg(format('%s %s', oid, enumlabel)),
         format('CREATE TYPE %s AS ENUM (%s)', enumtypid::regtype, string_agg(quote_literal(enumlabel), ', ' ORDER BY enumsortorder)),
@@ -61,6 +58,9 @@ WITH RECURSIVE users AS (
       AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype) AND oid NOT IN (TABLE reads_tables)
     UNION ALL
     SELECT catalog, object, home, CASE WHEN catalog = 'pg_type'::regclass THEN ARRAY[object::text] END, definition, NULL FROM tine.unversioned()
+    UNION ALL
+    SELECT c.tableoid, c.oid, typnamespace, NULL, tine.define_cast(c), NULL FROM pg_cast c JOIN pg_type t ON t.oid IN (castsource, casttarget)
+    WHERE typnamespace::regnamespace::text ^@ 'tine_was_'
     UNION ALL
     SELECT tableoid, oid, opcnamespace, NULL, NULL, NULL FROM pg_opclass
     UNION ALL

@@ -1,0 +1,62 @@
+package rewrite
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Main may rename, change or drop a type that a branch uses. The catalog of the next era then says where it is: see schema.Era.
+
+// pointAtMoved makes the name of a type or collation that has no description follow it.
+func (t *Translation) pointAtMoved(kind string, parts *[]*pg.Node) {
+	name := qualified(*parts)
+	for _, in := range t.schemasFor(name) {
+		move := t.Catalog.Whereabouts(kind, schema.Name{Schema: in, Name: name.Name})
+		if move == nil {
+			continue
+		}
+		refuseLost(move)
+		*parts, t.namesTypes, t.namesObjects = nameNodes(move.To.Schema, move.To.Name), true, true
+		return
+	}
+}
+
+func refuseLost(move *schema.Move) {
+	if move != nil && move.Lost {
+		panic(unsupported("using type %s, which main has dropped or moved with its extension,", move.From.Display()))
+	}
+}
+
+// isHome reports whether one of the branch's types lives under a name.
+func (t *Translation) isHome(name schema.Name) bool {
+	return slices.ContainsFunc(t.Catalog.Types, func(own *schema.Type) bool { return own.Home() == name }) ||
+		slices.ContainsFunc(t.Catalog.Moved, func(move schema.Move) bool { return move.To == name })
+}
+
+// enter moves the session on to an era, and reports whether it was in an earlier one.
+func (b *Branch) enter(ctx context.Context, era int64) (bool, error) {
+	if b.catalog.Era >= era {
+		return false, nil
+	}
+	catalog, err := b.rewriter.store.Respell(ctx, b.catalog)
+	if err == nil {
+		b.catalog, b.space, b.translations = catalog, nil, translations{}
+		b.sign()
+	}
+	return err == nil, err
+}
+
+// outlived reports whether a failed statement was spelled for an era that has ended. If it cannot be run again, its client is told to retry.
+func (b *Branch) outlived(ctx context.Context, era int64, e *pgproto3.ErrorResponse) bool {
+	moved, _ := b.enter(ctx, era)
+	if moved {
+		*e = pgproto3.ErrorResponse{Severity: e.Severity, SeverityUnlocalized: e.SeverityUnlocalized, Code: CodeRetry,
+			Message: "could not serialize access due to a concurrent change of a type on main"}
+	}
+	return moved
+}
