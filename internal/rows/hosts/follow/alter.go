@@ -32,7 +32,16 @@ type layout struct {
 
 func readLayouts(ctx context.Context, main *pgx.Conn, ids []int64) ([]layout, error) {
 	result, _ := main.Query(ctx, script("main/layouts"), ids)
-	return pgx.CollectRows(result, pgx.RowToStructByPos[layout])
+	layouts, err := pgx.CollectRows(result, pgx.RowToStructByPos[layout])
+	if err != nil {
+		return nil, err
+	}
+	// PostgreSQL spells a type by its latest name, whatever the snapshot. The host must not get that before the move that explains it.
+	var moved bool
+	if err := main.QueryRow(ctx, `SELECT tine.era() <> tine.recorded_era()`).Scan(&moved); err != nil || !moved {
+		return layouts, err
+	}
+	return nil, errAgain
 }
 
 // alter gives the host the schema that main's open transaction sees. Each step

@@ -15,6 +15,9 @@ BEGIN
 END $$;
 SELECT tine.set_era(0) WHERE to_regproc('tine.era') IS NULL;
 
+CREATE OR REPLACE FUNCTION tine.recorded_era() RETURNS int8
+LANGUAGE sql STABLE RETURN (SELECT coalesce(max(object), 0) FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'move'));
+
 CREATE OR REPLACE FUNCTION tine.era_lock() RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine era', 0);
 

@@ -40,7 +40,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.follow_eras() RETURNS void
 LANGUAGE plpgsql SET deadlock_timeout = '10s' AS $$
 DECLARE
-    latest CONSTANT int8 := (SELECT coalesce(max(object), 0) FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'move'));
+    latest CONSTANT int8 := tine.recorded_era();
 BEGIN
     IF latest <> tine.era() THEN
         PERFORM tine.end_era();
