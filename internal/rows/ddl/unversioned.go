@@ -84,12 +84,16 @@ func (p *Planner) withUnversioned(ctx context.Context, c schema.Catalog, snapsho
 // withMoved puts the range types and collations that main has since changed in place of those that have their names now.
 func withMoved(all []unversioned, moved []schema.Move) []unversioned {
 	for _, move := range moved {
+		all = slices.DeleteFunc(all, func(u unversioned) bool {
+			_, multirange, _ := strings.Cut(u.Statement, "multirange_type_name = ")
+			second, _ := schema.SplitName(multirange)
+			return u.Kind == "named" && (schema.Name{Schema: u.Schema, Name: u.Name} == move.From || second == move.From)
+		})
+	}
+	for _, move := range moved {
 		if move.Definition == "" || strings.HasPrefix(move.From.Schema, "tine_") {
 			continue
 		}
-		all = slices.DeleteFunc(all, func(u unversioned) bool {
-			return u.Kind == "named" && u.Schema == move.From.Schema && u.Name == move.From.Name
-		})
 		drop := map[string]string{schema.MovedCollation: "DROP COLLATION IF EXISTS " + move.From.SQL() + "; "}[move.Kind]
 		all = append(all, unversioned{Kind: "named", Schema: move.From.Schema, Name: move.From.Name, Statement: drop + move.Definition})
 	}
