@@ -3,13 +3,11 @@ package pgcatalog
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -24,15 +22,12 @@ func (c *Catalogs) complete(ctx context.Context, d *dump, main *pgx.Conn, users 
 	if err != nil {
 		return err
 	}
+	compiled := slices.DeleteFunc(slices.Clone(mains), func(o object) bool { return !o.Compiled || !d.uses(users, o) })
+	d.omit(compiled, c.tables)
 	if err := d.renumber(ctx, main, users, mains); err != nil {
 		return err
 	}
 	d.populate(users)
-	// On a row host, an object of its own may have the OID by which a branch knows one of main's relations.
-	relations := slices.Collect(maps.Values(relationOIDs(users)))
-	compiled := slices.DeleteFunc(mains, func(o object) bool {
-		return !o.Compiled || !d.uses(users, o) || c.store.Host() != branch.MainHost && slices.Contains(relations, o.OID)
-	})
 	if len(compiled) == 0 {
 		return nil
 	}
@@ -55,19 +50,38 @@ func (d *dump) uses(users *schema.Catalog, o object) bool {
 	return slices.ContainsFunc(d.objects, func(own object) bool { return own.key() == o.key() })
 }
 
-// graft replaces all that d says of another dump's objects.
+// omit removes all that d says of the objects that have these identities. It must precede renumber: on a
+// row host, an object of the host's may have the OID by which a branch knows one of main's relations.
+func (d *dump) omit(objects []object, tables []table) {
+	keys, omitted := map[string]bool{}, map[string]bool{}
+	for _, o := range objects {
+		keys[o.key()] = true
+	}
+	for _, o := range d.objects {
+		omitted[fmt.Sprint(o.OID)] = keys[o.key()]
+	}
+	for _, t := range withFacts(tables) {
+		result := d.tables[t.Name]
+		key := fieldOf(result, t.Key)
+		result.Rows = slices.DeleteFunc(result.Rows, func(row [][]byte) bool { return omitted[string(row[key])] })
+	}
+}
+
+// graft adds what another dump says of its objects.
 func (d *dump) graft(other *dump, tables []table) {
 	grafted := map[string]bool{}
 	for _, o := range other.objects {
 		grafted[fmt.Sprint(o.OID)] = true
 	}
-	for _, t := range append([]table{{Name: "facts", Key: "object"}}, tables...) {
+	for _, t := range withFacts(tables) {
 		result := d.tables[t.Name]
 		key := fieldOf(result, t.Key)
-		result.Rows = slices.Concat(
-			slices.DeleteFunc(result.Rows, func(row [][]byte) bool { return grafted[string(row[key])] }),
-			slices.DeleteFunc(other.tables[t.Name].Rows, func(row [][]byte) bool { return !grafted[string(row[key])] }))
+		result.Rows = append(result.Rows, slices.DeleteFunc(other.tables[t.Name].Rows, func(row [][]byte) bool { return !grafted[string(row[key])] })...)
 	}
+}
+
+func withFacts(tables []table) []table {
+	return append([]table{{Name: "facts", Key: "object"}}, tables...)
 }
 
 // restoreVolatility undoes a row host's precaution of making no function IMMUTABLE.

@@ -107,7 +107,8 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 		taken[oid] = true
 	}
 	for _, o := range mains {
-		if _, real := uncopied[o.Catalog]; real || o.Catalog == "pg_extension" || !taken[o.OID] && (o.Catalog == "pg_namespace" || o.Catalog == "pg_proc" || o.Compiled) {
+		if _, real := uncopied[o.Catalog]; real || o.Catalog == "pg_namespace" || o.Catalog == "pg_proc" || o.Catalog == "pg_extension" ||
+			o.Compiled && (o.Catalog != "pg_class" || !taken[o.OID]) {
 			shared[o.key()] = o.OID
 		}
 	}

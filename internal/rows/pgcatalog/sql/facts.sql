@@ -1,4 +1,5 @@
 -- What PostgreSQL's functions answer about the objects in $1, under the search path of the moment.
+-- On a row host, relations have main's OIDs and the rest the host's, so no two catalogs share a question that both can be asked.
 WITH RECURSIVE known (oid) AS (SELECT unnest($1::oid[])),
 styles (pretty) AS (VALUES (false), (true)),
 relations AS (SELECT pg_class.* FROM pg_class JOIN known USING (oid)),
@@ -45,9 +46,9 @@ facts (object, question, answer) AS (
         ('definition', pg_get_statisticsobjdef(oid)), ('columns', pg_get_statisticsobjdef_columns(oid))) f (question, answer)
     UNION ALL
     SELECT oid, question, answer FROM functions, LATERAL (VALUES
-        ('name', oid::regproc::text),
+        ('function name', oid::regproc::text),
         ('signature', oid::regprocedure::text),
-        ('visible', pg_function_is_visible(oid)::text),
+        ('function visible', pg_function_is_visible(oid)::text),
         ('definition', CASE WHEN prokind <> 'a' THEN pg_get_functiondef(oid) END),
         ('arguments', pg_get_function_arguments(oid)),
         ('identity', pg_get_function_identity_arguments(oid)),
@@ -58,9 +59,9 @@ facts (object, question, answer) AS (
     FROM functions, generate_series(1, coalesce(cardinality(proallargtypes), pronargs)) n WHERE pronargdefaults > 0
     UNION ALL
     SELECT oid, question, answer FROM pg_type JOIN known USING (oid), LATERAL (VALUES
-        ('name', oid::regtype::text), ('visible', pg_type_is_visible(oid)::text)) f (question, answer)
+        ('type name', oid::regtype::text), ('type visible', pg_type_is_visible(oid)::text)) f (question, answer)
     UNION ALL
-    SELECT oid, 'name', oid::regnamespace::text FROM pg_namespace JOIN known USING (oid)
+    SELECT oid, 'schema name', oid::regnamespace::text FROM pg_namespace JOIN known USING (oid)
     UNION ALL
     SELECT 0, 'schemas', current_schemas(false)::text
     UNION ALL

@@ -20,8 +20,8 @@ $$ SELECT coalesce(CASE WHEN $3 THEN {{$s}}.fact($2, 'pretty ' || pg_catalog.md5
 
 -- Only PostgreSQL knows how to spell a modifier.
 CREATE FUNCTION {{$s}}.format_type(oid, int) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT CASE WHEN $1 < 16384 OR $2 >= 0 AND {{$s}}.fact($1, 'name') IS NOT NULL THEN pg_catalog.format_type($1, $2)
-                ELSE coalesce({{$s}}.fact($1, 'name'), CASE WHEN {{$common}}.common($1) THEN pg_catalog.format_type($1, $2) END,
+    SELECT CASE WHEN $1 < 16384 OR $2 >= 0 AND {{$s}}.fact($1, 'type name') IS NOT NULL THEN pg_catalog.format_type($1, $2)
+                ELSE coalesce({{$s}}.fact($1, 'type name'), CASE WHEN {{$common}}.common($1) THEN pg_catalog.format_type($1, $2) END,
                               CASE WHEN $1 IS NOT NULL THEN '???' END) END
 $$;
 
@@ -31,13 +31,14 @@ CREATE FUNCTION {{$s}}.current_schemas(bool) RETURNS name[] LANGUAGE sql STABLE 
 $$;
 CREATE FUNCTION {{$s}}."current_schema"() RETURNS name LANGUAGE sql STABLE AS $$ SELECT ({{$s}}.current_schemas(false))[1] $$;
 
-CREATE FUNCTION {{$s}}.comment(oid, int) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
+CREATE FUNCTION {{$s}}.comment(oid, int, catalog oid) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
 BEGIN
-    RETURN (SELECT description FROM {{$s}}.pg_description WHERE objoid = $1 AND objsubid = $2
-            UNION ALL SELECT description FROM {{$common}}.pg_description WHERE objoid = $1 AND objsubid = $2 LIMIT 1);
+    RETURN (SELECT description FROM {{$s}}.pg_description WHERE objoid = $1 AND objsubid = $2 AND $3 IN (0, classoid)
+            UNION ALL SELECT description FROM {{$common}}.pg_description WHERE objoid = $1 AND objsubid = $2 AND $3 IN (0, classoid) LIMIT 1);
 END $$;
-CREATE FUNCTION {{$s}}.obj_description(oid, name = NULL) RETURNS text LANGUAGE sql STABLE AS $$ SELECT {{$s}}.comment($1, 0) $$;
-CREATE FUNCTION {{$s}}.col_description(oid, int) RETURNS text LANGUAGE sql STABLE AS $$ SELECT {{$s}}.comment($1, $2) $$;
+CREATE FUNCTION {{$s}}.obj_description(oid, name = NULL) RETURNS text LANGUAGE sql STABLE AS
+$$ SELECT {{$s}}.comment($1, 0, CASE WHEN $2 IS NULL THEN 0 ELSE pg_catalog.to_regclass('pg_catalog.' || pg_catalog.quote_ident($2))::oid END) $$;
+CREATE FUNCTION {{$s}}.col_description(oid, int) RETURNS text LANGUAGE sql STABLE AS $$ SELECT {{$s}}.comment($1, $2, 'pg_catalog.pg_class'::pg_catalog.regclass) $$;
 
 -- From a name to the object, or NULL.
 {{range .Named}}
@@ -86,7 +87,7 @@ $$;
 -- The casts to each alias of oid, and from it to text. Others' objects become 0, which has no name.
 {{range .Aliases}}
 CREATE FUNCTION {{$s}}.{{.Type}}(oid) RETURNS {{.Type}} LANGUAGE sql STABLE STRICT AS $$
-    SELECT (CASE WHEN $1 < 16384 OR {{$s}}.fact($1, 'name') IS NOT NULL OR {{$common}}.common($1) THEN $1 ELSE 0 END)::{{.Type}}
+    SELECT (CASE WHEN $1 < 16384 OR {{$s}}.fact($1, '{{.Question}}') IS NOT NULL OR {{$common}}.common($1) THEN $1 ELSE 0 END)::{{.Type}}
 $$;
 CREATE FUNCTION {{$s}}.{{.Type}}(text) RETURNS {{.Type}} LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE

@@ -11,8 +11,8 @@ type Alias struct {
 // Aliases lists them all.
 var Aliases = []Alias{
 	{"regclass", 2205, 2210, "name", "relation", "42P01"},
-	{"regtype", 2206, 2211, "name", "type", "42704"},
-	{"regproc", 24, 1008, "name", "function", "42883"},
+	{"regtype", 2206, 2211, "type name", "type", "42704"},
+	{"regproc", 24, 1008, "function name", "function", "42883"},
 	{"regprocedure", 2202, 2207, "signature", "function", "42883"},
-	{"regnamespace", 4089, 4090, "name", "schema", "3F000"},
+	{"regnamespace", 4089, 4090, "schema name", "schema", "3F000"},
 }

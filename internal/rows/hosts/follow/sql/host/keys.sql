@@ -80,8 +80,50 @@ BEGIN
     RAISE 'no keys have come from main' USING ERRCODE = 'serialization_failure', HINT = 'Run the transaction again.';
 END $$;
 
+-- A branch's pg_class shows relations under main's OIDs, beside its temporary ones under the host's. These two keep them apart.
 CREATE OR REPLACE FUNCTION tine.new_oid() RETURNS oid
-LANGUAGE sql RETURN tine.draw(0);
+LANGUAGE plpgsql AS $$
+DECLARE
+    drawn oid;
+BEGIN
+    LOOP
+        drawn := tine.draw(0);
+        EXIT WHEN NOT EXISTS (SELECT FROM pg_class WHERE oid = drawn);
+    END LOOP;
+    RETURN drawn;
+END $$;
+
+-- Moves the host's counter past any relations, of main's or of the session's branch, that it is about to reach.
+CREATE OR REPLACE FUNCTION tine.avoid_mains_oids() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    made int8[];
+    next int8;
+    beyond int8;
+BEGIN
+    IF NOT starts_with(session_user, 'tine_branch') THEN
+        RETURN;
+    END IF;
+    made := CASE WHEN current_setting('tine.context', true) <> '' THEN ARRAY(
+        WITH RECURSIVE lineage AS (
+            SELECT parent, changes FROM tine.generations WHERE generation = coalesce(nullif(tine_run.field(6), ''),
+                tine.inherited_generation(tine_run.field(3)::int8[], tine_run.field(4)::pg_snapshot[]))
+            UNION ALL SELECT g.parent, g.changes FROM lineage JOIN tine.generations g ON generation = lineage.parent)
+        SELECT jsonb_path_query(changes, 'strict $.changed.**.oid')::int8 FROM lineage) END;
+    LOOP
+        next := pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
+        SELECT max(taken) INTO beyond FROM (
+            SELECT object FROM tine.objects WHERE kind IN ('table', 'view', 'sequence')
+            UNION ALL SELECT unnest(leaves)::int8 FROM tine.tables
+            UNION ALL SELECT unnest(made)
+        ) mains (taken) WHERE taken BETWEEN next AND next + 1000;
+        EXIT WHEN beyond IS NULL;
+        PERFORM pg_nextoid('pg_class', 'oid', 'pg_class_oid_index') FROM generate_series(next, beyond);
+    END LOOP;
+END $$;
+DROP EVENT TRIGGER IF EXISTS tine_avoid_mains_oids;
+CREATE EVENT TRIGGER tine_avoid_mains_oids ON ddl_command_start WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'CREATE VIEW', 'CREATE SEQUENCE', 'CREATE INDEX', 'ALTER TABLE')
+EXECUTE FUNCTION tine.avoid_mains_oids();
 
 -- For currval. Of a sequence never drawn from here, any that the session has not drawn from will do.
 CREATE OR REPLACE FUNCTION tine.local_sequence(sequence oid) RETURNS regclass
