@@ -149,3 +149,19 @@ func TestMainDropsAnExtensionThatForksUse(t *testing.T) {
 	require.Contains(t, fork.outcome(`SELECT id FROM t WHERE name = 'ada'`), "0A000")
 	require.Equal(t, []string{"Ada"}, connect(t, shared.Fork(t, "main").DatabaseURL()).column(`SELECT name FROM t`))
 }
+
+func TestMainTakesAForeignPartition(t *testing.T) {
+	prepare(t, `CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+		CREATE TABLE t (n int) PARTITION BY LIST (n); CREATE TABLE near PARTITION OF t DEFAULT; INSERT INTO t VALUES (1)`)
+	main := connect(t, shared.Plan.DatabaseURL())
+	fork := func() *session { return connect(t, shared.Fork(t, "main").DatabaseURL()) }
+	before := fork()
+	main.must(`CREATE FOREIGN TABLE far PARTITION OF t FOR VALUES IN (9) SERVER files OPTIONS (filename '/dev/null'); INSERT INTO t VALUES (2)`)
+	during := fork()
+	require.Equal(t, []string{"1"}, before.column(`TABLE t`))
+	main.must(`DROP FOREIGN TABLE far; INSERT INTO t VALUES (3)`)
+	require.Equal(t, []string{"1"}, before.column(`TABLE t`))
+	require.Contains(t, during.outcome(`TABLE t`), "0A000")
+	require.Contains(t, during.outcome(`TABLE near`), "0A000")
+	require.Equal(t, []string{"1", "2", "3"}, fork().column(`TABLE t ORDER BY 1`))
+}

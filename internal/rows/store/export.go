@@ -49,6 +49,11 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if catalog, err = s.Respell(ctx, catalog); err != nil {
 		return err
 	}
+	for _, table := range catalog.Tables {
+		if table.Refused == "a foreign partition" { // see tine.has_foreign_rows
+			return branch.ErrUnsupported.Withf("table %s has a foreign partition, so no branch has its rows; detach that on main, and fork again", table.Display())
+		}
+	}
 	extensions, err := s.planner.Extensions(ctx)
 	if err != nil {
 		return err

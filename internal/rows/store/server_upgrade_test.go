@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -13,15 +14,18 @@ import (
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
 )
 
-// upgradeScript replaces the data directory by pg_upgrade's copy of it. $1 has the programs, and $2 is an option of initdb's.
+// upgradeScript replaces the data directory by pg_upgrade's copy of it. $1 has the old programs, $3 the new ones, and $2 and $4 say if each keeps checksums.
 const upgradeScript = `
 	mv data old; mv old/pg_hba.conf rules; echo 'local all all trust' > old/pg_hba.conf
-	"$1/initdb" -D data -U postgres -E UTF8 --no-sync $2
-	"$1/pg_upgrade" -b "$1" -B "$1" -d old -D data -U postgres -s "$PWD" --no-sync
+	case "$2 $4" in 'on '*) sums=--data-checksums;; 'off on') sums=--no-data-checksums;; *) sums=;; esac
+	"$3/initdb" -D data -U postgres -E UTF8 --no-sync $sums
+	"$3/pg_upgrade" -b "$1" -B "$3" -d old -D data -U postgres -s "$PWD" --no-sync
 	mv rules data/pg_hba.conf`
 
+const programsSQL = `SELECT setting FROM pg_config WHERE name = 'BINDIR' UNION ALL SELECT current_setting('data_checksums')`
+
+// It goes from the version under test to the newest one installed.
 func TestForksOutlivePgUpgrade(t *testing.T) {
-	t.Parallel()
 	dir, err := os.MkdirTemp("", "upgrade") // which the server's account can reach by name
 	require.NoError(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
@@ -31,10 +35,18 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	require.NoError(t, err)
 	t.Cleanup(server.Crash)
 	w := worldAt(t, config.URL(), awkwardSchema(t)+`; INSERT INTO events VALUES (1, 1, 'before')`)
-	fork, dump := w.fork(main), w.tool("pg_dump", "--schema-only", w.address)
+	fork := w.fork(main)
 	w.put(fork, "events", "2, 2, 'unmerged'")
-	settings := w.query(`SELECT setting FROM pg_config WHERE name = 'BINDIR'
-		UNION ALL SELECT CASE current_setting('data_checksums') WHEN 'on' THEN '--data-checksums' ELSE '' END`)
+	w.sql(`ALTER TYPE mood RENAME VALUE 'low' TO 'down'`)
+	customers := w.rows(fork, "customers")
+	t.Setenv("TINE_POSTGRES_BIN", "")
+	newest := &world{TB: t, conn: connect(t, postgrestest.Start(t))}
+	dump := func() string {
+		_, objects, _ := strings.Cut(newest.tool("pg_dump", "--schema-only", w.address), "-- Dumped by") // after the server's version
+		return objects
+	}
+	before, settings := dump(), append(w.query(programsSQL), newest.query(programsSQL)...)
+	require.NotContains(t, before, "tine")
 	w.Close()
 	server.Shutdown()
 
@@ -55,5 +67,12 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	w.Store = open(t, w.address)
 	require.NoError(t, w.Install(t.Context()))
 	require.Equal(t, "(1,1,before) (2,2,unmerged)", w.rows(fork, "events"))
-	require.Equal(t, dump, w.tool("pg_dump", "--schema-only", w.address))
+	require.Equal(t, before, dump())
+	w.sql(`DROP TYPE mood CASCADE`)
+	require.Equal(t, customers, w.rows(fork, "customers"))
+
+	require.NoError(t, w.Uninstall(t.Context()))
+	require.Empty(t, w.query(`SELECT inhrelid::text FROM pg_inherits WHERE inhparent < 16384
+		UNION ALL SELECT relname FROM pg_class WHERE relrewrite <> 0 UNION ALL SELECT tgname FROM pg_trigger WHERE tgparentid = oid
+		UNION ALL SELECT objoid::text FROM pg_init_privs WHERE initprivs::text ~ 'tine' OR pg_describe_object(classoid, objoid, objsubid) IS NULL`))
 }

@@ -22,7 +22,7 @@ var (
 	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
 	generatedType    = regexp.MustCompile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
 	generatedWriter  = regexp.MustCompile(`"((?:writer|rows|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
-	generatedSchema  = regexp.MustCompile(`(?:tine_g_\w+|tine_run)\.`)
+	generatedSchema  = regexp.MustCompile(`(?:tine_g_\w+|tine_was_\w+|tine_run)\.`)
 	qualifier        = regexp.MustCompile(`^(?:"[^"]*"|\w+)\.`)
 	relationNumber   = regexp.MustCompile(`^tine_g_\w+\.[a-z_]+(\d+)`)
 	quotation        = regexp.MustCompile(`^(?:PL/pgSQL assignment "[^=]*= |(?:PL/pgSQL|SQL) (?:statement|expression) ")`)

@@ -9,8 +9,5 @@ SELECT problem FROM (VALUES
      'Schemas named tine or tine_* are reserved: rename them.')
 ) checks (failed, problem) WHERE failed
 UNION ALL
-SELECT format('Tine cannot version a partition that is a foreign table: detach %s.', oid::regclass)
-FROM pg_class WHERE relkind = 'f' AND relispartition
-UNION ALL
 SELECT format('Side tables add up to seven columns to a table''s own, and PostgreSQL allows 1,600: drop some from %s.', oid::regclass)
 FROM pg_class WHERE relkind IN ('r', 'p') AND relnatts > 1593 AND relnamespace::regnamespace::text !~ '^tine(_|$)'

@@ -5,9 +5,21 @@
 -- inherits from pg_depend: queries see them, and the server, which reads its catalogs without the planner, does not.
 -- A query of Tine's that must not take Tine's objects for an extension's reads ONLY pg_depend.
 
--- Whether pg_upgrade has started this server, which it shuts to everyone else. That holds for as long as any plan.
+-- Whether pg_upgrade has started this server. That holds for as long as any plan. No setting says so, but one of its
+-- own functions, here told to change nothing, fails on any other server. One that listens on a port need not be asked.
 CREATE OR REPLACE FUNCTION tine.upgrading() RETURNS bool
-LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN current_setting('listen_addresses') = '' AND current_setting('unix_socket_permissions') = '0700';
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
+BEGIN
+    IF pg_catalog.textne(pg_catalog.current_setting('listen_addresses'), '') THEN
+        RETURN false;
+    END IF;
+    BEGIN
+        PERFORM pg_catalog.binary_upgrade_set_record_init_privs(false);
+    EXCEPTION WHEN cant_change_runtime_param THEN
+        RETURN false;
+    END;
+    RETURN true;
+END $$;
 
 CREATE OR REPLACE FUNCTION tine.is_own(schema text) RETURNS bool
 LANGUAGE sql IMMUTABLE RETURN schema ~ '^tine(_|$)';

@@ -41,11 +41,15 @@ BEGIN
             FROM pg_type WHERE oid = type);
 END $$;
 
+-- Whether a table has rows on another server, of which no history can be kept. Tine then holds none of its rows, and branches refuse it.
+CREATE OR REPLACE FUNCTION tine.has_foreign_rows(relation oid) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_foreign_table WHERE pg_partition_root(ftrelid) = pg_partition_root(relation));
+
 -- The tables that hold the rows of a table.
 CREATE OR REPLACE FUNCTION tine.leaves(relation oid) RETURNS oid[]
 LANGUAGE sql STABLE RETURN ARRAY(
     SELECT oid FROM pg_class WHERE oid = relation AND relkind = 'r'
-    UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf);
+    UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf AND NOT (SELECT tine.has_foreign_rows(relation)));
 
 -- The kind of object that a relation is described as, if any.
 CREATE OR REPLACE FUNCTION tine.relation_kind(c pg_class) RETURNS text
@@ -125,6 +129,7 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN (SELECT CASE
         WHEN relrowsecurity AND relforcerowsecurity THEN 'forced row security'
+        WHEN tine.has_foreign_rows(relation) THEN 'a foreign partition'
         WHEN relispartition AND EXISTS (SELECT FROM pg_rewrite WHERE ev_class = relation) THEN 'rules'
         WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = relation AND attgenerated = 'v') AND EXISTS (
             WITH RECURSIVE below (child) AS (SELECT relation UNION SELECT inhrelid FROM below JOIN pg_inherits ON inhparent = child)

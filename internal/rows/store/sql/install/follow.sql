@@ -62,7 +62,8 @@ BEGIN
         PERFORM tine.create_recorder(t);
     END IF;
 
-    IF description ->> 'partition_by' IS NOT NULL AND pg_get_viewdef('tine_rows.l' || t.id) ~ 'tableoid <> ALL' THEN -- see tine.preserve
+    IF description ->> 'partition_by' IS NOT NULL AND (pg_get_viewdef('tine_rows.l' || t.id) ~ 'tableoid <> ALL' -- see tine.preserve
+        OR tine.has_foreign_rows(target) <> (pg_get_viewdef('tine_rows.l' || t.id) ~ 'WHERE false;$')) THEN
         PERFORM tine.exclude_readers(t.id);
         PERFORM tine.create_live(t);
     END IF;
@@ -74,10 +75,6 @@ BEGIN
         END IF;
     END LOOP;
     FOREACH leaf IN ARRAY leaves_now LOOP
-        IF (SELECT relkind FROM pg_class WHERE oid = leaf) = 'f' THEN
-            RAISE 'Tine cannot version %, whose partition % is a foreign table', t.name, leaf::regclass
-            USING ERRCODE = 'feature_not_supported', HINT = 'Detach the foreign partition.';
-        END IF;
         IF leaf <> ALL (t.leaves) THEN
             PERFORM tine.take_in(t, leaf);
         END IF;

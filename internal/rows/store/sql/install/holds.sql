@@ -84,6 +84,14 @@ LANGUAGE sql STABLE AS $$
     WHERE meaning IS DISTINCT FROM tine.meaning(catalog, object)
 $$;
 
+-- The same list, of the extensions' functions and operators that generated views use.
+CREATE OR REPLACE FUNCTION tine.held_members() RETURNS jsonb
+LANGUAGE sql STABLE AS $$
+    SELECT jsonb_agg(jsonb_build_object('catalog', catalog, 'object', object)) FROM tine.holdable
+    WHERE catalog IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND tine.in_extension(catalog, object)
+      AND (SELECT bool_and(schema ^@ 'tine_g_') FROM tine.holds_on(catalog, object))
+$$;
+
 -- Some types and collations, with their arrays and every type that contains them.
 CREATE OR REPLACE FUNCTION tine.with_containers(types oid[], collations oid[]) RETURNS oid[]
 LANGUAGE sql STABLE AS $$

@@ -44,6 +44,8 @@ BEGIN
             ELSE tag ~ '^DROP (TYPE|DOMAIN|COLLATION|EXTENSION|FUNCTION|ROUTINE|AGGREGATE|OPERATOR|TEXT SEARCH|OWNED|.*(VIEW|TABLE))' OR tag <> 'DROP INDEX' AND shape ~ ' cascade $' END;
         plan := plan || jsonb_build_object(
             'retypes', retypes,
+            -- An update's script cannot be rehearsed, and may drop any of the extension's functions and operators.
+            'changed', CASE WHEN tag = 'ALTER EXTENSION' AND shape ~ ' update ' THEN tine.held_members() END,
             'rehearsal', CASE WHEN retypes OR CASE tag
                 WHEN 'ALTER TABLE' THEN converts OR shape ~ ' drop (?!(not|default|constraint) |(identity|expression) (,|if |$))' OR shape ~ ' drop (identity|expression) '
                 ELSE tag = 'DROP TABLE' END THEN s.statement END,

@@ -81,6 +81,10 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.create_live(t tine.tables, hidden oid[] DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF tine.has_foreign_rows(t.relation) THEN
+        PERFORM tine.empty_live(t);
+        RETURN;
+    END IF;
     EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%s AS SELECT xmin AS tine_xmin, ctid AS tine_ctid %s FROM %s %s %s',
         t.id, tine.each(t.columns, ', %2$s::%3$s%4$s AS %1$s', ''),
         (SELECT 'ONLY' FROM pg_class WHERE oid = t.relation AND relkind = 'r'), t.relation::regclass, 'WHERE tableoid <> ALL (' || quote_literal(hidden) || ')');
