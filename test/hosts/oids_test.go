@@ -12,7 +12,7 @@ import (
 // A host numbers its types, functions and temporary tables by itself, and main numbers the tables.
 func TestAHostsOIDsAreNotTakenForMains(t *testing.T) {
 	t.Parallel()
-	main := newSite(t, cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 1, Flags: quick}), `SELECT`)
+	main := newSite(t, cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 1, Flags: quick}), `SELECT 1`)
 	read := func(s *site, sql string) string {
 		value, err := s.try(sql)
 		require.NoError(t, err, sql)

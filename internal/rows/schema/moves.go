@@ -164,7 +164,7 @@ func (e Era) column(c Column, lost *bool) Column {
 	return c
 }
 
-var leadingName = regexp.MustCompile(`^("(?:[^"]|"")+"|[^ ".]+)\.("(?:[^"]|"")+"|[^ ".(\[]+)`)
+var leadingName = regexp.MustCompile(`^("(?:[^"]|"")+"|[^ ".]+)\.("(?:[^"]|"")+"|[^ ".,()\[]+)`)
 
 // SplitName reads the qualified name with which a deparsed type or collation begins. It is zero for one of pg_catalog's.
 func SplitName(text string) (name Name, rest string) {

@@ -19,7 +19,7 @@ const upgradeScript = `
 	mv data old; mv old/pg_hba.conf rules; echo 'local all all trust' > old/pg_hba.conf
 	case "$2 $4" in 'on '*) sums=--data-checksums;; 'off on') sums=--no-data-checksums;; *) sums=;; esac
 	"$3/initdb" -D data -U postgres -E UTF8 --no-sync $sums
-	"$3/pg_upgrade" -b "$1" -B "$3" -d old -D data -U postgres -s "$PWD" --no-sync
+	"$3/pg_upgrade" -b "$1" -B "$3" -d old -D data -U postgres -s "$PWD" --no-sync || { grep -h -A 20 'error:' data/pg_upgrade_output.d/*/log/*dump_*.log; exit 1; }
 	mv rules data/pg_hba.conf`
 
 const programsSQL = `SELECT setting FROM pg_config WHERE name = 'BINDIR' UNION ALL SELECT current_setting('data_checksums')`
@@ -38,6 +38,7 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	fork := w.fork(main)
 	w.put(fork, "events", "2, 2, 'unmerged'")
 	w.sql(`ALTER TYPE mood RENAME VALUE 'low' TO 'down'`)
+	w.sql(`UPDATE pg_attribute SET attoptions = NULL`) // Debian's build of 15 gives every column one that other builds reject
 	customers := w.rows(fork, "customers")
 	t.Setenv("TINE_POSTGRES_BIN", "")
 	newest := &world{TB: t, conn: connect(t, postgrestest.Start(t))}
