@@ -119,7 +119,7 @@ func TestMergesAcrossChangesOfTypes(t *testing.T) {
 		{main: `ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; ALTER TYPE kinds.mood RENAME VALUE 'high' TO 'low'`, fork: write, conflicts: true},
 		{main: `DROP TYPE kinds.mood CASCADE`, fork: write, conflicts: true},
 		{main: `SELECT`, fork: write + `; ALTER TYPE kinds.mood RENAME TO feeling`},
-		{main: `SELECT`, fork: `DROP TABLE keyed, ledger; DROP TYPE pair; ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; INSERT INTO t VALUES (3, 'was')`},
+		{main: `SELECT`, fork: `DROP TABLE keyed, ledger; DROP TYPE pair; ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; INSERT INTO t VALUES (3, 'was')`, conflicts: true},
 		{main: `SELECT`, fork: write + `; DROP VIEW cheerful; DROP TABLE keyed, ledger; DROP TYPE pair; DROP TYPE kinds.mood CASCADE`},
 	} {
 		t.Run(c.main+c.fork, func(t *testing.T) {

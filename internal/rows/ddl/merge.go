@@ -244,7 +244,7 @@ func (m *Merge) checkLabels(merged *schema.Catalog) {
 	for _, enum := range merged.Types {
 		theirs := schema.Counterpart(m.Theirs.Types, enum)
 		if !m.ToBranch && theirs != nil && slices.ContainsFunc(theirs.Labels, func(label string) bool { return !slices.Contains(enum.Labels, label) }) {
-			m.conflict("", "type "+enum.Display(), "main's forks share its enums, so a merge cannot rename or remove a label", "", define(enum), define(theirs), false, false)
+			m.conflict("", "type "+enum.Display(), "a merge cannot rename or remove a label of one of main's enums; do that on main, and fork again", "", define(enum), define(theirs), false, false)
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -42,12 +42,13 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	customers := w.rows(fork, "customers")
 	t.Setenv("TINE_POSTGRES_BIN", "")
 	newest := &world{TB: t, conn: connect(t, postgrestest.Start(t))}
-	dump := func() string {
-		_, objects, _ := strings.Cut(newest.tool("pg_dump", "--schema-only", w.address), "-- Dumped by") // after the server's version
-		return objects
+	dump := func() []string { // as a list of its objects, since versions spell a view differently
+		script := newest.tool("pg_dump", "--schema-only", w.address)
+		require.NotContains(t, script, "tine")
+		return regexp.MustCompile(`(?m)^-- Name: .*$`).FindAllString(script, -1)
 	}
 	before, settings := dump(), append(w.query(programsSQL), newest.query(programsSQL)...)
-	require.NotContains(t, before, "tine")
+	require.NotEmpty(t, before)
 	w.Close()
 	server.Shutdown()
 
