@@ -218,3 +218,16 @@ func TestCurrvalFollowsItsClient(t *testing.T) {
 	require.Equal(t, drawn, value[int](t, one, "SELECT currval('serials_id_seq')"))
 	require.Equal(t, drawn, value[int](t, one, "SELECT lastval()"))
 }
+
+func TestEveryClientOfMainHearsOfAReload(t *testing.T) {
+	door, admin := startDoor(t, Config{PoolSize: 1}), connect(t, behind.URL())
+	clients := []*pgx.Conn{door.connect(t, branch.Main), door.connect(t, branch.Main)}
+	for _, style := range []string{"iso_8601", "postgres"} {
+		exec(t, admin, "ALTER SYSTEM SET IntervalStyle = "+style)
+		exec(t, admin, "SELECT pg_reload_conf()")
+		for _, conn := range clients {
+			require.Eventually(t, func() bool { return value[string](t, conn, "SHOW IntervalStyle") == style }, time.Minute, time.Millisecond)
+			require.Equal(t, style, conn.PgConn().ParameterStatus("IntervalStyle"))
+		}
+	}
+}

@@ -51,3 +51,16 @@ func (p *pipe) greeting(startup *settings) *greeting {
 	}
 	return known
 }
+
+// retell passes on what a fresh backend reports otherwise than the client has heard. After a reload of the server's
+// configuration, a backend tells only the client that holds it. A branch keeps the settings of its cut, and needs none of this.
+func (p *pipe) retell() {
+	if p.told == nil || p.failed() {
+		return
+	}
+	for name, value := range p.backend.Status {
+		if p.told[name] != value {
+			p.tell(name, value)
+		}
+	}
+}

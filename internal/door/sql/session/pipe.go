@@ -80,6 +80,7 @@ type pipe struct {
 	// What the server has said besides replies, and what of that the client must not hear.
 	backslashes bool // standard_conforming_strings is off
 	encodings   encodings
+	told        map[string]string         // on main, the parameters that the client has been told; see retell
 	locked      bool                      // in a branch, the backend may hold advisory locks of the session's
 	adopting    bool                      // so changed parameters are no news
 	mirroring   bool                      // so notifications are duplicates; see listens.mirror
@@ -201,6 +202,7 @@ func (p *pipe) acquire() bool {
 		return false
 	}
 	p.furnish()
+	p.retell()
 	b.AllowCancel(p)
 	return !p.failed()
 }

@@ -221,6 +221,9 @@ func (p *pipe) onParameterStatus(body []byte) {
 // standard UTF-8, so the server must too.
 func (p *pipe) tell(name, value string) {
 	p.client.Begin('S').String(name).String(value).End()
+	if p.told != nil {
+		p.told[name] = value
+	}
 	switch name {
 	case "standard_conforming_strings":
 		p.backslashes = value == "off"

@@ -83,6 +83,9 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 		return p.why()
 	}
 	s.transaction.serial.server = known.isolation
+	if p.branch == nil {
+		p.told = map[string]string{}
+	}
 	for name, value := range known.status {
 		p.tell(name, value)
 	}
