@@ -71,7 +71,7 @@ func (h *Host) sendBeacons(all bool) {
 		names = h.acquaintances()
 	}
 	for _, name := range names {
-		beaconNotice.Send(h.peers.client(name), body)
+		beaconNotice.Send(h.peers.notifier(name), body)
 	}
 }
 

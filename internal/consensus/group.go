@@ -165,6 +165,9 @@ func (g *Group) View() *View {
 	if !state.enter() {
 		return &View{Reader: NewMemory()}
 	}
+	if i := state.share(g); i != nil {
+		return g.viewOf(i)
+	}
 	g.commit.RLock()
 	defer g.commit.RUnlock()
 	if g.parted != nil {
@@ -173,10 +176,13 @@ func (g *Group) View() *View {
 			runtime.KeepAlive(g)
 		}}
 	}
-	snapshot := state.db.NewSnapshot()
-	return &View{reader{snapshot, g.ID()}, g.stored, func() {
-		check(snapshot.Close())
-		state.views.Done()
+	return g.viewOf(state.capture(g))
+}
+
+func (g *Group) viewOf(i *instant) *View {
+	return &View{reader{i.snapshot, g.ID()}, i.at, func() {
+		g.host.state.leave(i)
+		g.host.state.views.Done()
 	}}
 }
 
@@ -188,6 +194,7 @@ func (g *Group) advance(to position, write func()) {
 	defer g.commit.Unlock()
 	write()
 	g.stored = to
+	g.host.state.outdate(g)
 }
 
 // announce releases those who wait for a position that both the stored state

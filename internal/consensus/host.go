@@ -276,6 +276,7 @@ func (h *Host) clock() {
 				continue
 			}
 			h.log.tick()
+			h.state.outdate(nil)
 			if h.logged.Load() >= h.config.LogBytes {
 				h.overgrown.raise()
 			}

@@ -27,13 +27,19 @@ type peers struct {
 
 	mu      sync.RWMutex
 	addrs   map[NodeName]string
-	clients map[string]*rpc.Client
+	clients map[way]*rpc.Client
 	heard   map[nodeID]*sighting
 	closed  bool
 }
 
+// A way is one connection to a node. Notices have their own, so that Raft never queues behind calls.
+type way struct {
+	addr    string
+	notices bool
+}
+
 func newPeers(h *Host) *peers {
-	p := &peers{host: h, addrs: map[NodeName]string{}, clients: map[string]*rpc.Client{}, heard: map[nodeID]*sighting{}}
+	p := &peers{host: h, addrs: map[NodeName]string{}, clients: map[way]*rpc.Client{}, heard: map[nodeID]*sighting{}}
 	maps.Copy(p.addrs, h.config.Peers)
 	p.addrs[h.config.Name] = h.config.Addr
 	return p
@@ -51,13 +57,21 @@ func (p *peers) names() []NodeName {
 	return slices.Collect(maps.Keys(p.addrs))
 }
 
-func (p *peers) client(name NodeName) *rpc.Client {
+func (p *peers) client(name NodeName) *rpc.Client { return p.dial(name, false) }
+
+func (p *peers) notifier(name NodeName) *rpc.Client { return p.dial(name, true) }
+
+func (p *peers) clientOf(node nodeID) *rpc.Client { return p.client(p.nameOf(node)) }
+
+func (p *peers) notifierOf(node nodeID) *rpc.Client { return p.notifier(p.nameOf(node)) }
+
+func (p *peers) dial(name NodeName, notices bool) *rpc.Client {
 	p.mu.RLock()
 	addr, ok := p.addrs[name]
 	if !ok {
 		addr = p.host.registry().Nodes[name].Addr
 	}
-	client := p.clients[addr]
+	client := p.clients[way{addr, notices}]
 	p.mu.RUnlock()
 	if client != nil {
 		return client
@@ -65,7 +79,7 @@ func (p *peers) client(name NodeName) *rpc.Client {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	client = p.clients[addr]
+	client = p.clients[way{addr, notices}]
 	if client == nil {
 		client = rpc.NewClient(addr, p.host.config.Security)
 		if dial := p.host.config.Dial; dial != nil {
@@ -74,16 +88,16 @@ func (p *peers) client(name NodeName) *rpc.Client {
 		if p.closed || addr == "" {
 			client.Close()
 		}
-		p.clients[addr] = client
+		p.clients[way{addr, notices}] = client
 	}
 	return client
 }
 
-func (p *peers) clientOf(node nodeID) *rpc.Client {
+func (p *peers) nameOf(node nodeID) NodeName {
 	if s := p.sighting(node); s != nil {
-		return p.client(s.Name)
+		return s.Name
 	}
-	return p.client(p.host.registry().nameOf(node))
+	return p.host.registry().nameOf(node)
 }
 
 func (p *peers) close() {
@@ -120,7 +134,7 @@ func (r *replica) send(to replicaID, messages []*pb.Message) {
 	if r.host.log.stalled() {
 		return
 	}
-	body, client := r.host.envelope(r.group.ID()), r.host.peers.clientOf(to.node())
+	body, client := r.host.envelope(r.group.ID()), r.host.peers.notifierOf(to.node())
 	defer r.host.peers.unflushed.add(client)
 	for i, m := range messages {
 		body = binary.AppendUvarint(body, uint64(proto.Size(m)))

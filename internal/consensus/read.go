@@ -122,7 +122,7 @@ func (g *Group) ask(nodes []nodeID) {
 	body := append(g.host.envelope(g.ID()), codec.Marshal(poll{Round: g.reads.number, Status: own})...)
 	for _, node := range nodes {
 		if own.Replica != 0 && node != 0 && node != own.Replica.node() {
-			questionNotice.Send(g.host.peers.clientOf(node), body)
+			questionNotice.Send(g.host.peers.notifierOf(node), body)
 		}
 	}
 }
@@ -158,7 +158,7 @@ func (g *Group) answer(question poll) {
 		r.chores.put(func() { r.outbox.hasten(asker) })
 	}
 	body := append(g.host.envelope(g.ID()), codec.Marshal(poll{Round: question.Round, Status: own})...)
-	answerNotice.Send(g.host.peers.clientOf(asker.node()), body)
+	answerNotice.Send(g.host.peers.notifierOf(asker.node()), body)
 }
 
 func (g *Group) hear(answer poll) {

@@ -22,10 +22,11 @@ type stateStore struct {
 	db      *pebble.DB
 	options *pebble.Options
 
-	mu     sync.Mutex
-	closed bool
-	parted map[*pebble.Snapshot]struct{} // the last states of removed copies
-	views  sync.WaitGroup
+	mu      sync.Mutex
+	closed  bool
+	parted  map[*pebble.Snapshot]struct{} // the last states of removed copies
+	current map[*Group]*instant
+	views   sync.WaitGroup
 }
 
 func openState(fs vfs.FS, dir string, cacheBytes int64) (*stateStore, error) {
@@ -41,7 +42,7 @@ func openState(fs vfs.FS, dir string, cacheBytes int64) (*stateStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &stateStore{db: db, options: options, parted: map[*pebble.Snapshot]struct{}{}}, nil
+	return &stateStore{db: db, options: options, parted: map[*pebble.Snapshot]struct{}{}, current: map[*Group]*instant{}}, nil
 }
 
 // reset durably empties some groups' state, and then runs fill, if any.
@@ -91,6 +92,7 @@ func (s *stateStore) close() {
 	s.closed = true
 	s.mu.Unlock()
 	s.views.Wait()
+	s.outdate(nil)
 	for snapshot := range s.parted {
 		check(snapshot.Close())
 	}

@@ -37,7 +37,7 @@ func (r *replica) watchForwarding() {
 	if r.status.leads() {
 		return
 	}
-	if leader := r.host.peers.clientOf(r.status.Lead.node()); leader != nil && leader.Breaks() != r.breaks {
+	if leader := r.host.peers.notifierOf(r.status.Lead.node()); leader != nil && leader.Breaks() != r.breaks {
 		r.breaks = leader.Breaks()
 		r.group.proposals.hurry(r.now + settleTicks)
 	}

@@ -12,6 +12,7 @@ import (
 // used first: what the cache counts is then what it holds.
 type cache struct {
 	mu     sync.Mutex
+	budget int64
 	free   int64 // bytes; negative only while one lineage alone exceeds the budget
 	slots  map[layerID]*slot
 	leaves list.List // of *slot, the most recent first
@@ -24,7 +25,14 @@ type slot struct {
 	leaf     *list.Element // nil while it has children
 }
 
-func newCache(budget int64) *cache { return &cache{free: budget, slots: map[layerID]*slot{}} }
+func newCache() *cache { return &cache{slots: map[layerID]*slot{}} }
+
+func (c *cache) resize(budget int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget, c.free = budget, c.free+budget-c.budget
+	c.fit()
+}
 
 func (c *cache) get(id layerID) *layer {
 	c.mu.Lock()
@@ -48,6 +56,10 @@ func (c *cache) put(l *layer) {
 		c.free -= l.bytes - s.layer.bytes
 		s.layer = l
 	}
+	c.fit()
+}
+
+func (c *cache) fit() {
 	for c.free < 0 && c.leaves.Len() > 1 {
 		c.evict(c.leaves.Back().Value.(*slot))
 	}

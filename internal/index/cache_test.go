@@ -35,7 +35,8 @@ func TestCacheStaysWithinBudget(t *testing.T) {
 		}
 		return l
 	}
-	before, c := heapBytes(), newCache(budget)
+	before, c := heapBytes(), newCache()
+	c.resize(budget)
 	for range 10 {
 		var parent *layer
 		for range 30 {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/share"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -50,6 +51,7 @@ type Index struct {
 	mainHead  atomic.Uint64
 	collector collector
 	pins      pins
+	probes    []share.Round // by shard
 }
 
 // New returns an Index, which can be used once it is started.
@@ -58,11 +60,17 @@ func New(config Config) *Index {
 	config.WriteLimit = cmp.Or(config.WriteLimit, 100<<30)
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
 	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))
-	x := &Index{config: config, cache: newCache(config.CacheBytes - config.CacheBytes/16)}
-	x.inherited.budget = config.CacheBytes / 32
+	x := &Index{config: config, cache: newCache(), probes: make([]share.Round, 1+config.Shards)}
+	x.SetCacheBytes(config.CacheBytes)
 	x.watches.byBranch = map[branch.ID]*watch{}
 	x.ctx, x.cancel = context.WithCancel(context.Background())
 	return x
+}
+
+// SetCacheBytes changes Config.CacheBytes.
+func (x *Index) SetCacheBytes(n int64) {
+	x.cache.resize(n - n/16)
+	x.inherited.resize(n / 32)
 }
 
 // GroupOf returns the Raft group of a shard.

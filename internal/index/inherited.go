@@ -10,9 +10,8 @@ import (
 // changes, and all the descendants of one fork read much the same keys. It keeps
 // two generations, and drops the older when the younger has filled its budget.
 type inherited struct {
-	budget int64 // bytes in a generation
-
 	mu         sync.Mutex
+	budget     int64 // bytes in a generation
 	young, old map[keyAt]*Record
 	bytes      int64 // in young
 }
@@ -39,4 +38,10 @@ func (c *inherited) put(at keyAt, record *Record) {
 	}
 	c.young[at] = record
 	c.bytes += record.bytes()
+}
+
+func (c *inherited) resize(budget int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.budget = budget
 }

@@ -81,9 +81,7 @@ func RunWhile(ctx context.Context, config Config, task func(context.Context, api
 		return err
 	}
 	slog.SetDefault(logger)
-	// Outside Go's heap are Pebble's cache and the SQL parser's heap, and the program and the memtables, which no budget shrinks.
-	const fixed = 80 << 20
-	debug.SetMemoryLimit(max(config.MemoryBytes/2, config.MemoryBytes*3/4-fixed))
+	debug.SetMemoryLimit(heapLimit(config.MemoryBytes))
 	running, fail := context.WithCancelCause(ctx)
 	n := &node{config: config, fail: fail}
 	if err := n.start(running); err != nil {
@@ -137,7 +135,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	security := rpc.Security{Token: n.config.Token, TLS: n.tls}
 	n.peers, n.manifest = rpc.NewServer(security), manifest.New()
 	n.peers.MaxBytes = n.config.MemoryBytes / 16
-	n.index = index.New(index.Config{Shards: n.config.Shards, CacheBytes: n.config.MemoryBytes / 4})
+	n.index = index.New(index.Config{Shards: n.config.Shards})
 	founders := map[consensus.NodeName]string{}
 	for name, address := range n.config.Peers {
 		founders[consensus.NodeName(name)] = address
@@ -174,10 +172,10 @@ func (n *node) openStores(ctx context.Context) error {
 			return err
 		}
 		store := blob.NewStore(driver)
-		store.SetCacheBytes(n.config.MemoryBytes / 16)
 		n.onStop(func() { _ = store.Close() })
 		n.blobs[space] = store
 	}
+	n.sizeCaches(1)
 	n.tree, n.bucket = tree.New(n.index, n.blobs[index.Files]), bucket.New(n.index, n.blobs[index.Objects])
 
 	latest := func() (cut branch.RowCut) {
@@ -226,7 +224,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	var duties sync.WaitGroup
 	ctx, endDuties := context.WithCancel(ctx)
 	duties.Go(func() { n.keepPlain(ctx, endDuties) })
-	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews} {
+	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom} {
 		duties.Go(func() { duty(ctx) })
 	}
 	n.onStop(duties.Wait)

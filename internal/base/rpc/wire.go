@@ -157,7 +157,7 @@ func (w *wire) queue(f frame) error {
 		return err
 	}
 	if w.queued == nil {
-		w.queued = newBuffer(0)
+		w.queued = growingBuffer()
 	}
 	out := w.queued.bytes
 	if len(out) > maxBacklog && len(f.body) > 0 && f.kind != kindError {

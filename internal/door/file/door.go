@@ -34,23 +34,39 @@ func New(directory branch.Directory, files *tree.Tree, ix *index.Index, pacer *p
 
 // Register serves the door on s.
 func (d *Door) Register(s *rpc.Server) {
-	handle(d, s, filewire.OpenCall, d.open)
+	handle(d, s, filewire.OpenCall, inTurn(d, d.open))
+	handle(d, s, filewire.LineageCall, inTurn(d, d.lineage))
+	handle(d, s, filewire.StatCall, inTurn(d, d.stat))
+	handle(d, s, filewire.ListCall, inTurn(d, d.list))
+	handle(d, s, filewire.ReadCall, inTurn(d, d.read))
+	handle(d, s, filewire.ApplyCall, inTurn(d, d.apply))
+	handle(d, s, filewire.StoreCall, inTurn(d, d.store))
+	handle(d, s, filewire.TrackCall, inTurn(d, d.track))
+	handle(d, s, filewire.AcquireCall, inTurn(d, d.acquire))
+	handle(d, s, filewire.ClaimCall, inTurn(d, d.claim))
+	// These are cheap, and if they were late a client would lose its leases or leave for another node.
+	handle(d, s, filewire.ProbeCall, d.probe)
 	handle(d, s, filewire.WatchCall, d.watch)
-	handle(d, s, filewire.LineageCall, d.lineage)
-	handle(d, s, filewire.StatCall, d.stat)
-	handle(d, s, filewire.ListCall, d.list)
-	handle(d, s, filewire.ReadCall, d.read)
-	handle(d, s, filewire.ApplyCall, d.apply)
-	handle(d, s, filewire.StoreCall, d.store)
-	handle(d, s, filewire.TrackCall, d.track)
-	handle(d, s, filewire.AcquireCall, d.acquire)
 	handle(d, s, filewire.ReleaseCall, d.release)
 	handle(d, s, filewire.RenewCall, d.renew)
-	handle(d, s, filewire.ClaimCall, d.claim)
+}
+
+type handler[Body, Reply any] = func(context.Context, branch.Access, *Body) (*Reply, error)
+
+// inTurn runs fn once the node has room for it.
+func inTurn[Body, Reply any](d *Door, fn handler[Body, Reply]) handler[Body, Reply] {
+	return func(ctx context.Context, access branch.Access, body *Body) (*Reply, error) {
+		leave, err := d.pacer.Enter(ctx, access.View.Branch)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+		return fn(ctx, access, body)
+	}
 }
 
 // handle serves method to callers that prove which branch they are.
-func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn func(context.Context, branch.Access, *Body) (*Reply, error)) {
+func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn handler[Body, Reply]) {
 	method.Handle(s, func(ctx context.Context, request *filewire.Request[Body]) (*Reply, error) {
 		access, err := d.directory.Open(ctx, request.User)
 		if err != nil {
@@ -87,11 +103,13 @@ func (*Door) watch(ctx context.Context, access branch.Access, _ *filewire.None) 
 	}
 }
 
+func (d *Door) probe(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.None, error) {
+	return &filewire.None{}, d.index.Probe(ctx, access.View.Shard)
+}
+
 func (d *Door) stat(ctx context.Context, access branch.Access, request *filewire.StatRequest) (*filewire.StatReply, error) {
-	if request.Path != "" { // the root is how clients probe a door, which must not seem down for one branch's excess
-		if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
-			return nil, err
-		}
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
 	}
 	entry, err := d.tree.Stat(ctx, access.View, request.Path)
 	if err != nil {

@@ -2,7 +2,7 @@
 //
 // Work is priced in time, and a branch gets a second's worth each second. Past that
 // its requests wait, in order and evenly spaced, so that no queue builds up in front
-// of what all branches share. Nothing is held while a request runs, so a slow client
+// of what all branches share. A slow client
 // blocks nobody, not even itself. Main is not paced, nor is a branch that has the node to itself.
 package pace
 
@@ -34,6 +34,8 @@ var errBusy = branch.ErrBusy.Withf("the branch is using more than its share of t
 
 // Pacer is one node's account of its branches. The zero value is ready to use.
 type Pacer struct {
+	room room
+
 	mu       sync.Mutex
 	accounts map[branch.ID]*account
 	pruned   time.Time

@@ -81,6 +81,11 @@ func (c *call) serve(r *http.Request) (err error) {
 		return err
 	}
 	c.key = key
+	leave, err := c.config.Pacer.Enter(c.ctx, c.view.Branch)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if r.ContentLength != 0 {
 		leave, err := c.admission.admit(c.ctx, c.view.Branch, r.ContentLength)
 		if err != nil {

@@ -12,6 +12,7 @@ import (
 const (
 	OpenCall    rpc.Method[Request[None], OpenReply]              = "file/1/open"
 	WatchCall   rpc.Method[Request[None], None]                   = "file/1/watch" // fails with ErrDiscarded, in time
+	ProbeCall   rpc.Method[Request[None], None]                   = "file/1/probe" // fails unless the door can reach the branch's shard
 	LineageCall rpc.Method[Request[LineageRequest], LineageReply] = "file/1/lineage"
 	StatCall    rpc.Method[Request[StatRequest], StatReply]       = "file/1/stat"
 	ListCall    rpc.Method[Request[ListRequest], ListReply]       = "file/1/list"

@@ -83,7 +83,7 @@ func (s Session) pick(turn int) int {
 func (s Session) probe(ctx context.Context, door int) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := StatCall.Call(ctx, s.Cluster.doors[door].Client, &Request[StatRequest]{User: s.User, Secret: s.Secret})
+	_, err := ProbeCall.Call(ctx, s.Cluster.doors[door].Client, &Request[None]{User: s.User, Secret: s.Secret})
 	if !errors.Is(err, branch.ErrUnavailable) {
 		return nil
 	}

@@ -32,13 +32,16 @@ func doors(t *testing.T, count int, register func(int, *rpc.Server)) (addrs []st
 func TestASessionPrefersItsFirstDoorAndLeavesOneThatHangs(t *testing.T) {
 	var answered [3]atomic.Int32
 	addrs := doors(t, 3, func(i int, server *rpc.Server) {
-		StatCall.Handle(server, func(ctx context.Context, _ *Request[StatRequest]) (*StatReply, error) {
+		answer := func(ctx context.Context) error {
 			if i == 0 {
 				<-ctx.Done()
-				return nil, ctx.Err()
 			}
+			return ctx.Err()
+		}
+		ProbeCall.Handle(server, func(ctx context.Context, _ *Request[None]) (*None, error) { return &None{}, answer(ctx) })
+		StatCall.Handle(server, func(ctx context.Context, _ *Request[StatRequest]) (*StatReply, error) {
 			answered[i].Add(1)
-			return &StatReply{}, nil
+			return &StatReply{}, answer(ctx)
 		})
 	})
 	for _, first := range []int{1, 2, 0} {
@@ -81,9 +84,9 @@ func TestSlowCallsShareTheirProbes(t *testing.T) {
 	var probes atomic.Int32
 	release := make(chan struct{})
 	addrs := doors(t, 3, func(_ int, server *rpc.Server) {
-		StatCall.Handle(server, func(context.Context, *Request[StatRequest]) (*StatReply, error) {
+		ProbeCall.Handle(server, func(context.Context, *Request[None]) (*None, error) {
 			probes.Add(1)
-			return &StatReply{}, nil
+			return &None{}, nil
 		})
 		ListCall.Handle(server, func(context.Context, *Request[ListRequest]) (*ListReply, error) {
 			<-release
