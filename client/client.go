@@ -34,6 +34,7 @@ var (
 	ErrReadOnly    = branch.ErrReadOnly
 	ErrLimit       = branch.ErrLimit
 	ErrUnsupported = branch.ErrUnsupported
+	ErrOwned       = branch.ErrOwned
 	ErrOvertaken   = branch.ErrOvertaken
 	ErrBusy        = branch.ErrBusy
 	ErrUnavailable = branch.ErrUnavailable

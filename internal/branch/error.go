@@ -27,6 +27,8 @@ var (
 	ErrUnsupported = &Error{"unsupported", "not supported"}
 	// ErrOvertaken refuses a merge that was to follow another directly, and would not.
 	ErrOvertaken = &Error{"overtaken", "the target has taken another merge"}
+	// ErrOwned refuses what a local mount of the branch is in the way of. Nothing was changed.
+	ErrOwned = &Error{"owned", "a local mount owns the branch's files"}
 	// ErrBusy means that nothing was changed, and the same request may succeed later.
 	ErrBusy = &Error{"busy", "busy; try again"}
 	// ErrUnavailable means that the outcome is unknown: retry with the same request id.

@@ -51,6 +51,7 @@ type Index struct {
 	mainHead  atomic.Uint64
 	collector collector
 	pins      pins
+	bells     bells
 	probes    []share.Round // by shard
 }
 

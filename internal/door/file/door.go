@@ -3,6 +3,7 @@ package filedoor
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
+	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/files/tree"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
@@ -36,8 +38,8 @@ func New(directory branch.Directory, files *tree.Tree, ix *index.Index, pacer *p
 func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.OpenCall, inTurn(d, d.open))
 	handle(d, s, filewire.LineageCall, inTurn(d, d.lineage))
-	handle(d, s, filewire.StatCall, inTurn(d, d.stat))
-	handle(d, s, filewire.ListCall, inTurn(d, d.list))
+	handle(d, s, filewire.StatCall, caughtUp(d, statsAsSent, inTurn(d, d.stat)))
+	handle(d, s, filewire.ListCall, caughtUp(d, listsAsOwner, inTurn(d, d.list)))
 	handle(d, s, filewire.ReadCall, inTurn(d, d.read))
 	handle(d, s, filewire.ApplyCall, inTurn(d, d.apply))
 	handle(d, s, filewire.StoreCall, inTurn(d, d.store))
@@ -49,6 +51,11 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.WatchCall, d.watch)
 	handle(d, s, filewire.ReleaseCall, d.release)
 	handle(d, s, filewire.RenewCall, d.renew)
+	// These mostly wait, for a local mount or on its behalf.
+	handle(d, s, filewire.TakeCall, d.take)
+	handle(d, s, filewire.AttendCall, d.attend)
+	handle(d, s, filewire.AnswerCall, d.answer)
+	handle(d, s, filewire.DisownCall, d.disown)
 }
 
 type handler[Body, Reply any] = func(context.Context, branch.Access, *Body) (*Reply, error)
@@ -129,6 +136,9 @@ func (d *Door) list(ctx context.Context, access branch.Access, request *filewire
 	}
 	page, err := d.tree.List(ctx, access.View, request.Dir, request.After)
 	settle(time.Duration(len(page.Items)) * pace.Listed)
+	if request.Owner != 0 { // afterwards, so that no page has another's writes
+		err = cmp.Or(owner.Check(ctx, d.index, access.View, request.Owner), err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +199,11 @@ func (d *Door) apply(ctx context.Context, access branch.Access, request *filewir
 	if err := d.payForWrite(ctx, access, len(request.Ops), size); err != nil {
 		return nil, err
 	}
-	outcome, err := d.tree.Apply(ctx, access.View, request)
+	var outcome tree.Outcome
+	err := owner.WhenFree(ctx, d.index, access.View, func() (err error) {
+		outcome, err = d.tree.Apply(ctx, access.View, request)
+		return err
+	})
 	if errors.Is(err, index.ErrApplied) {
 		return &filewire.ApplyReply{Repeated: true}, nil
 	}

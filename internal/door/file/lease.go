@@ -2,8 +2,10 @@ package filedoor
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/owner"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -12,6 +14,10 @@ func (d *Door) acquire(ctx context.Context, access branch.Access, request *filew
 	grant, err := d.index.Acquire(ctx, access.View, index.Holder(request.Holder))
 	if err != nil {
 		return nil, err
+	}
+	// A local mount changes files and recalls nothing. One that comes after this check recalls the lease first.
+	if err := owner.Check(ctx, d.index, access.View, 0); err != nil {
+		return nil, errors.Join(err, d.index.Release(ctx, access.View, index.Holder(request.Holder), grant.Lease))
 	}
 	pristine, err := d.tree.Pristine(ctx, access.View)
 	return &filewire.AcquireReply{Lease: uint64(grant.Lease), Pristine: pristine, Sole: grant.Sole}, err

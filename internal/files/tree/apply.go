@@ -10,6 +10,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/owner"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 )
@@ -50,6 +51,11 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 		if slices.ContainsFunc(request.Claims, func(claim filewire.Claim) bool { return heldAt(txn, claim) == "" }) ||
 			slices.ContainsFunc(request.Absent, func(path string) bool { return get(txn, path) != nil }) {
 			return filewire.ErrLockLost
+		}
+		if len(ops) > 0 && view.Branch != branch.Main {
+			if err := owner.Advance(txn, request.Owner, request.Number); err != nil {
+				return err
+			}
 		}
 		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
 		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.compact(ctx, view.Branch, extents) }

@@ -49,6 +49,8 @@ type OpenReply struct {
 type StatRequest struct {
 	Path   string `cbor:"1,keyasint"`
 	Inline int64  `cbor:"2,keyasint,omitempty"`
+	// AsSent reads what the branch has now, without asking a local mount for its changes. It is for that mount.
+	AsSent bool `cbor:"20,keyasint,omitempty"`
 }
 
 // StatReply has no File if nothing is at the path.
@@ -61,6 +63,7 @@ type StatReply struct {
 type ListRequest struct {
 	Dir   string `cbor:"1,keyasint"`
 	After string `cbor:"2,keyasint,omitempty"`
+	Owner Owner  `cbor:"20,keyasint,omitempty"`
 }
 
 // ListReply is one page of a directory.
@@ -87,6 +90,8 @@ type ApplyRequest struct {
 	Ops    []Op     `cbor:"3,keyasint,omitempty"`
 	Claims []Claim  `cbor:"4,keyasint,omitempty"` // that must all still stand
 	Absent []string `cbor:"5,keyasint,omitempty"` // paths that must all be free beforehand
+	Owner  Owner    `cbor:"20,keyasint,omitempty"`
+	Number int64    `cbor:"21,keyasint,omitempty"` // of the commit, among its Owner's
 }
 
 // ApplyReply tells a mount how to bring its cache up to date.

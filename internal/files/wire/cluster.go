@@ -103,8 +103,11 @@ func attempt[Body, Reply any](ctx context.Context, s Session, turn int, method r
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	wait := suspectAfter
-	if string(method) == string(RenewCall) {
+	switch string(method) {
+	case string(RenewCall):
 		wait = renewalWait
+	case string(AttendCall):
+		wait += AttendWait
 	}
 	defer time.AfterFunc(wait, func() {
 		s.watch(ctx, turn)

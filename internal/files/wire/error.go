@@ -32,6 +32,8 @@ var errnos = map[branch.Code]syscall.Errno{
 	branch.ErrReadOnly.Code:    syscall.EROFS,
 	branch.ErrLimit.Code:       syscall.EDQUOT,
 	branch.ErrUnsupported.Code: syscall.ENOTSUP,
+	branch.ErrOwned.Code:       syscall.EBUSY,
+	ErrDisowned.Code:           syscall.ESTALE,
 	ErrNotDir.Code:             syscall.ENOTDIR,
 	ErrIsDir.Code:              syscall.EISDIR,
 	ErrNotEmpty.Code:           syscall.ENOTEMPTY,

@@ -10,6 +10,7 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 )
@@ -104,8 +105,17 @@ func (c *Cutter) start(id branch.ID) *batch {
 	return b
 }
 
-// cut marks the database while the branch's files and objects stand still.
-func (c *Cutter) cut(view *branch.View) (*branch.Cut, error) {
+// cut has any local mount of the branch send its changes, and stand still.
+func (c *Cutter) cut(view *branch.View) (cut *branch.Cut, err error) {
+	err = owner.Cut(context.Background(), c.index, view, func() (_ branch.Version, err error) {
+		cut, err = c.mark(view)
+		return cut.Index, err
+	})
+	return cut, err
+}
+
+// mark marks the database while the branch's files and objects stand still.
+func (c *Cutter) mark(view *branch.View) (*branch.Cut, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), cutTimeout)
 	defer cancel()
 	cut := &branch.Cut{Branch: view.Branch}

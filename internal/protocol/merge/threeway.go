@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/owner"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 )
@@ -44,6 +45,11 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report man
 		report = manifest.Report{Counts: map[branch.Store]int{}}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range m.Spaces {
+			if space.id == index.Files && len(news[i]) > 0 {
+				if err := owner.Admit(txn, 0); err != nil {
+					return err
+				}
+			}
 			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i])
 			if err != nil {
 				return err

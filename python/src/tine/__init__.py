@@ -7,7 +7,7 @@ with tine.Client().fork(count=16, ttl=600) as group:
 
 from ._async import AsyncBranch, AsyncClient, AsyncGroup, AsyncQueue
 from ._client import Branch, Client, Group
-from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, Overtaken, TineError, Unavailable
+from ._errors import Busy, Denied, Discarded, Exists, Invalid, NotFound, Overtaken, Owned, TineError, Unavailable
 from ._queue import Landing, Queue
 from ._types import Access, BranchInfo, Change, Choice, Conflict, Diff, Exclusion, Joined, LogEntry, MergeResult, Token
 
@@ -37,6 +37,7 @@ __all__ = [
     "MergeResult",
     "NotFound",
     "Overtaken",
+    "Owned",
     "Queue",
     "TineError",
     "Token",

@@ -43,6 +43,12 @@ class Overtaken(TineError):
     code = "overtaken"
 
 
+class Owned(TineError):
+    """A local mount owns the branch's files, and is in the way or does not answer. Nothing was changed."""
+
+    code = "owned"
+
+
 class Busy(TineError):
     """The cluster stayed overloaded. Nothing was changed."""
 

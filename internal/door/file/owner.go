@@ -1,0 +1,71 @@
+package filedoor
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/pace"
+	"github.com/tinedb/tine/internal/files/owner"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+func (d *Door) take(ctx context.Context, access branch.Access, request *filewire.TakeRequest) (*filewire.TakeReply, error) {
+	if err := d.payForWrite(ctx, access, 0, 0); err != nil {
+		return nil, err
+	}
+	if err := owner.Take(ctx, d.index, access.View, request); err != nil {
+		return nil, err
+	}
+	root, err := d.tree.Stat(ctx, access.View, "")
+	if err != nil {
+		return nil, err
+	}
+	pristine, err := d.tree.Pristine(ctx, access.View)
+	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine}, err
+}
+
+func (d *Door) attend(ctx context.Context, access branch.Access, request *filewire.AttendRequest) (*filewire.Desk, error) {
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
+	}
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-access.Gone:
+			d.index.Ring(waiting, access.View)
+		case <-waiting.Done():
+		}
+	}()
+	return owner.Attend(ctx, d.index, access.View, request)
+}
+
+func (d *Door) answer(ctx context.Context, access branch.Access, answer *filewire.Answer) (*filewire.None, error) {
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
+	}
+	return &filewire.None{}, owner.Answer(ctx, d.index, access.View, answer)
+}
+
+func (d *Door) disown(ctx context.Context, access branch.Access, leaving *filewire.Owner) (*filewire.DisownReply, error) {
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
+	}
+	return owner.Disown(ctx, d.index, access.View, *leaving)
+}
+
+// caughtUp has the branch's owner send its changes before fn reads, unless the request is exempt. It waits outside the node's turns.
+func caughtUp[Body, Reply any](d *Door, exempt func(*Body) bool, fn handler[Body, Reply]) handler[Body, Reply] {
+	return func(ctx context.Context, access branch.Access, body *Body) (*Reply, error) {
+		if !exempt(body) {
+			if err := owner.CatchUp(ctx, d.index, access.View); err != nil {
+				return nil, err
+			}
+		}
+		return fn(ctx, access, body)
+	}
+}
+
+func statsAsSent(request *filewire.StatRequest) bool { return request.AsSent }
+
+func listsAsOwner(request *filewire.ListRequest) bool { return request.Owner != 0 }

@@ -1,0 +1,135 @@
+// Package owner is the cluster's side of a local mount, which owns a branch's files and sends its changes late.
+//
+// Two records in the branch's shard carry the whole protocol, so it survives the loss of any node and rests on no clock.
+// One names the owner, and bars every other writer. The other is a desk, on which readers and cuts ask for what the owner
+// has not sent yet. What must hold:
+//
+//   - Every commit of the owner takes the tree to a state that its mount really had.
+//   - Nobody reads an owned tree until the owner has answered a request made during that read.
+//   - A cut stands only if the owner says afterwards that it let nothing change meanwhile.
+//   - Only the owner or a user ends ownership. Silence does not, since a paused owner still has closed files.
+package owner
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+const (
+	// ownerKey and deskKey are in index.Claims, where no claim's key starts with a space. The owner's entry has its
+	// secret for an Inode, its place for a Target, and the number of its last commit for a Size.
+	ownerKey = " owner"
+	deskKey  = " desk"
+	// recallKey is in index.Files and is no path's. Deleting it changes nothing, but recalls every lease.
+	recallKey = "\x00\x00\x00\x00"
+
+	maxWhere = 512
+	// leaveWait is how long a writer waits for an owner that may just have been unmounted.
+	leaveWait = time.Second
+)
+
+func ownerOf(r index.Reader) *index.Entry { return r.Get(index.Claims, ownerKey).Entry }
+
+// Admit refuses a writer of the branch's files unless it is their owner, or they have none and it claims to be none.
+func Admit(r index.Reader, writer filewire.Owner) error {
+	switch entry := ownerOf(r); {
+	case writer != 0 && (entry == nil || filewire.Owner(entry.Inode) != writer):
+		return filewire.ErrDisowned
+	case writer == 0 && entry != nil:
+		return branch.ErrOwned.Withf("the local mount at %s owns the branch's files; unmount it first, or if it is gone, run 'tine release'", entry.Target)
+	}
+	return nil
+}
+
+// Advance admits a commit. An owner numbers its own, and gets index.ErrApplied for any but the next, however late it repeats one.
+func Advance(txn index.Txn, writer filewire.Owner, number int64) error {
+	if err := Admit(txn, writer); err != nil || writer == 0 {
+		return err
+	}
+	entry := *ownerOf(txn)
+	if number <= entry.Size {
+		return index.ErrApplied
+	}
+	entry.Size = number
+	txn.Put(index.Claims, ownerKey, &entry)
+	return nil
+}
+
+// Check is Admit at an instant during the call.
+func Check(ctx context.Context, ix *index.Index, view *branch.View, client filewire.Owner) error {
+	if view.Branch == branch.Main && client == 0 {
+		return nil
+	}
+	return ix.Read(ctx, view, func(r index.Reader) error { return Admit(r, client) })
+}
+
+// Take gives a branch an owner, once every other client has stopped caching it.
+func Take(ctx context.Context, ix *index.Index, view *branch.View, request *filewire.TakeRequest) error {
+	switch {
+	case view.Branch == branch.Main:
+		return branch.ErrInvalid.Withf("main is shared, so no local mount can own it; fork it first")
+	case request.Owner == 0 || len(request.Where) > maxWhere:
+		return branch.ErrInvalid.Withf("an owner needs a number, and a description of at most %d bytes", maxWhere)
+	}
+	var once index.WriteOptions // or a copy that a node had delayed could follow the owner's leaving
+	binary.BigEndian.PutUint64(once.ID[:], uint64(request.Owner))
+	err := WhenFree(ctx, ix, view, func() error {
+		return ix.Update(ctx, view, once, func(txn index.Txn) error {
+			if err := Admit(txn, 0); err != nil {
+				return err
+			}
+			txn.Put(index.Claims, ownerKey, &index.Entry{Inode: uint64(request.Owner), Target: request.Where})
+			txn.Put(index.Claims, deskKey, &index.Entry{})
+			txn.Put(index.Files, recallKey, nil)
+			return nil
+		})
+	})
+	if errors.Is(err, index.ErrApplied) {
+		return nil
+	}
+	return err
+}
+
+// WhenFree runs write, and once more if an owner was in its way and leaves within a moment.
+func WhenFree(ctx context.Context, ix *index.Index, view *branch.View, write func() error) error {
+	err := write()
+	if !errors.Is(err, branch.ErrOwned) {
+		return err
+	}
+	d := desk{ix, view}
+	now, readErr := d.read(ctx)
+	if readErr == nil && now.owner != nil {
+		_, readErr = d.await(ctx, now.owner, leaveWait, func(filewire.Desk) bool { return false })
+	}
+	if readErr != nil && !errors.Is(readErr, errLeft) {
+		return err
+	}
+	return write()
+}
+
+// Disown ends the ownership of a mount, or of any if leaving is zero. In that case it first gives the mount a moment to send what it has.
+func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving filewire.Owner) (*filewire.DisownReply, error) {
+	reply, d := &filewire.DisownReply{}, desk{ix, view}
+	if leaving == 0 {
+		now, err := d.read(ctx)
+		if err != nil || now.owner == nil {
+			return reply, err
+		}
+		leaving, reply.Where = filewire.Owner(now.owner.Inode), now.owner.Target
+		reply.Synced = d.catchUp(ctx, 2*leaveWait) == nil
+	}
+	err := d.update(ctx, func(txn index.Txn) error {
+		if Admit(txn, leaving) == nil {
+			txn.Put(index.Claims, ownerKey, nil)
+			txn.Put(index.Claims, deskKey, nil)
+		}
+		return nil
+	})
+	return reply, err
+}

@@ -1,0 +1,81 @@
+package filewire
+
+import (
+	"time"
+
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// The calls of a local mount, which owns its branch's files. Package owner has the protocol.
+const (
+	TakeCall   rpc.Method[Request[TakeRequest], TakeReply] = "file/1/take"
+	AttendCall rpc.Method[Request[AttendRequest], Desk]    = "file/1/attend"
+	AnswerCall rpc.Method[Request[Answer], None]           = "file/1/answer"
+	// DisownCall gives up the branch of the owner that it names. With no owner, it takes the branch from whoever has it.
+	DisownCall rpc.Method[Request[Owner], DisownReply] = "file/1/disown"
+)
+
+// AttendWait is the longest that AttendCall waits for news.
+const AttendWait = 4 * time.Second
+
+// ErrDisowned refuses a local mount whose branch has been taken from it.
+var ErrDisowned = &branch.Error{Code: "disowned", Message: "the branch was taken from this mount by 'tine release'; mount it again"}
+
+// Owner names one local mount. It is random, and zero for any other client.
+type Owner uint64
+
+// TakeRequest makes its sender the owner.
+type TakeRequest struct {
+	Owner Owner  `cbor:"1,keyasint"`
+	Where string `cbor:"2,keyasint"` // its machine and directory, for others' errors
+}
+
+// TakeReply describes the tree as its owner finds it.
+type TakeReply struct {
+	Root     *File `cbor:"1,keyasint"`
+	Pristine bool  `cbor:"2,keyasint,omitempty"` // as in AcquireReply
+}
+
+// DisownReply says what became of a branch's owner.
+type DisownReply struct {
+	Where  string `cbor:"1,keyasint,omitempty"` // empty if there was none
+	Synced bool   `cbor:"2,keyasint,omitempty"` // it sent its changes first
+}
+
+// AttendRequest waits for the desk to change from the version that its owner has seen.
+type AttendRequest struct {
+	Owner Owner          `cbor:"1,keyasint"`
+	Seen  branch.Version `cbor:"2,keyasint,omitempty"`
+}
+
+// Desk is where others leave their requests for an owner.
+type Desk struct {
+	Version branch.Version `cbor:"1,keyasint,omitempty"`
+	// Asked counts requests for the owner's changes. It has sent all that it had at request number Answered.
+	Asked    int64 `cbor:"2,keyasint,omitempty"`
+	Answered int64 `cbor:"3,keyasint,omitempty"`
+	// Hold is the number of the latest request that came from a cut.
+	Hold  int64 `cbor:"4,keyasint,omitempty"`
+	Stage Stage `cbor:"5,keyasint,omitempty"`
+}
+
+// Stage is how far a hold has come. It only rises.
+type Stage uint32
+
+// The stages, and who says so.
+const (
+	HoldWanted Stage = iota + 1 // the cutter
+	Holding                     // the owner: it has sent everything, and lets nothing change
+	HoldDone                    // the cutter
+	HoldKept                    // the owner: nothing changed from Holding to HoldDone
+	HoldBroken                  // the owner: it could not wait
+)
+
+// Answer is the owner's side of a Desk. It may be repeated, or come late.
+type Answer struct {
+	Owner    Owner `cbor:"1,keyasint"`
+	Answered int64 `cbor:"2,keyasint,omitempty"`
+	Hold     int64 `cbor:"3,keyasint,omitempty"`
+	Stage    Stage `cbor:"4,keyasint,omitempty"`
+}
