@@ -1,14 +1,18 @@
 package blob
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // Extent is a run of bytes in a file or object. Contents are the concatenation
-// of their extents. An extent with neither Blob nor Original is a hole of zeros.
+// of their extents. An extent with neither Blob nor Original is of zeros, but for its Patch.
 type Extent struct {
 	Blob     ID        `cbor:"1,keyasint,omitempty"`
 	Original *Original `cbor:"2,keyasint,omitempty"`
 	Offset   int64     `cbor:"3,keyasint,omitempty"` // into the blob or original
 	Length   int64     `cbor:"4,keyasint"`
+	Patch    ID        `cbor:"5,keyasint,omitempty"` // replaces some of those bytes; see patch.go
 }
 
 // Original is a file or object at its real path, as it was when Tine adopted it.
@@ -19,7 +23,21 @@ type Original struct {
 }
 
 // Hole reports whether the extent is stored nowhere.
-func (e Extent) Hole() bool { return e.Blob == "" && e.Original == nil }
+func (e Extent) Hole() bool { return e.Blob == "" && e.Original == nil && !e.Patched() }
+
+// Patched reports whether the extent has a patch.
+func (e Extent) Patched() bool { return e.Patch != "" }
+
+// Needs yields each blob that extents point into, maybe more than once.
+func Needs(extents []Extent) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for _, e := range extents {
+			if e.Blob != "" && !yield(e.Blob) || e.Patched() && !yield(e.Patch) {
+				return
+			}
+		}
+	}
+}
 
 // Size is the length of the contents that extents make up.
 func Size(extents []Extent) int64 {
@@ -76,5 +94,5 @@ func coalesce(extents []Extent) []Extent {
 }
 
 func (e Extent) continuesInto(next Extent) bool {
-	return e.Hole() && next.Hole() || e.Blob != "" && e.Blob == next.Blob && e.Offset+e.Length == next.Offset
+	return e.Blob == next.Blob && e.Patch == next.Patch && (e.Hole() || e.Offset+e.Length == next.Offset)
 }

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,6 +57,12 @@ func readFrames(stored []byte, r io.Reader) ([]byte, error) {
 		}
 	}
 	return stored, nil
+}
+
+// framed lays out one blob's contents, with room for the checksums.
+func framed(contents []byte) []byte {
+	stored, _ := readFrames(make([]byte, 0, storedSize(int64(len(contents)))), bytes.NewReader(contents))
+	return stored
 }
 
 // contentSize is the inverse of storedSize.

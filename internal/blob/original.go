@@ -51,8 +51,7 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]
 		if err := s.fetch(ctx, whole)(&contents); err != nil {
 			return err
 		}
-		stored, _ := readFrames(make([]byte, 0, storedSize(size)), &contents)
-		if err := s.put(ctx, driver, e.Blob, stored); err != nil {
+		if err := s.put(ctx, driver, e.Blob, framed(contents.Bytes())); err != nil {
 			return err
 		}
 	}
@@ -129,7 +128,7 @@ func (s *Store) Equal(ctx context.Context, a, b []Extent) (bool, error) {
 	for off := int64(0); off < size; {
 		x, y := Slice(a, off, size)[0], Slice(b, off, size)[0]
 		n := min(x.Length, y.Length)
-		if x.Blob != y.Blob || x.Offset != y.Offset {
+		if x.Blob != y.Blob || x.Patch != y.Patch || x.Offset != y.Offset {
 			n = min(n, readSize)
 			left.Reset()
 			right.Reset()

@@ -52,9 +52,9 @@ func pieces(extents []Extent) iter.Seq[Extent] {
 // OnePiece reports whether Read would have all the contents before it wrote any.
 func OnePiece(extents []Extent) bool {
 	n := 0
-	for range pieces(extents) {
+	for e := range pieces(extents) {
 		n++
-		if n > 1 {
+		if n > 1 || e.Patched() {
 			return false
 		}
 	}
@@ -75,7 +75,10 @@ func (s *Store) Read(ctx context.Context, w io.Writer, extents []Extent, off, n 
 		}
 		return ctx.Err()
 	}
-	extents = Slice(extents, off, n)
+	extents, err := s.Unpatch(ctx, Slice(extents, off, n))
+	if err != nil {
+		return err
+	}
 	long := Size(extents) > readSize
 	for e := range pieces(extents) {
 		if err := drain(readsAhead); err != nil {

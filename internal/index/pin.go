@@ -35,10 +35,10 @@ func (p *pins) add(extents []blob.Extent, n int) {
 	if p.counts == nil {
 		p.counts = map[blob.ID]int{}
 	}
-	for _, e := range extents {
-		p.counts[e.Blob] += n
-		if p.counts[e.Blob] == 0 {
-			delete(p.counts, e.Blob)
+	for id := range blob.Needs(extents) {
+		p.counts[id] += n
+		if p.counts[id] == 0 {
+			delete(p.counts, id)
 		}
 	}
 }

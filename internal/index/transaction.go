@@ -122,8 +122,8 @@ func (t *transaction) prepare(c *shard.Commit) error {
 func (t *transaction) findUploads(c *shard.Commit) error {
 	known := map[blob.ID]bool{}
 	for _, entry := range t.seen {
-		for _, extent := range entry.Extents {
-			known[extent.Blob] = true
+		for id := range blob.Needs(entry.Extents) {
+			known[id] = true
 		}
 	}
 	for _, v := range c.Writes {
@@ -143,12 +143,5 @@ func (t *transaction) findUploads(c *shard.Commit) error {
 }
 
 func blobsOf(entry *Entry) []blob.ID {
-	var ids []blob.ID
-	for _, extent := range entry.Extents {
-		if extent.Blob != "" {
-			ids = append(ids, extent.Blob)
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	return slices.Compact(slices.Sorted(blob.Needs(entry.Extents)))
 }

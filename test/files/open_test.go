@@ -167,6 +167,30 @@ func TestHoles(t *testing.T) {
 	})
 }
 
+// TestManyScatteredEdits makes enough of them to be kept as patches, over holes and over contents.
+func TestManyScatteredEdits(t *testing.T) {
+	const block, blocks = 4096, 6000
+	bothWays(t, func(dir, other string, say func(...any)) {
+		file, random := open(t, dir+"/image", os.O_CREATE|os.O_RDWR), rand.New(rand.NewPCG(5, 0))
+		say(file.WriteString(strings.Repeat("dense", block*blocks/15)))
+		say(file.Truncate(block*blocks), file.Sync())
+		for i := range 700 {
+			_, err := file.WriteAt([]byte(strings.Repeat(fmt.Sprintf("%4d", i), block/4)), random.Int64N(blocks)*block)
+			require.NoError(t, err)
+			if i%20 == 19 {
+				require.NoError(t, file.Sync())
+			}
+		}
+		seen := open(t, other+"/image", os.O_RDONLY)
+		for off := int64(block * blocks / 2); off < block*blocks; off += 7 * block {
+			say(unix.Seek(int(seen.Fd()), off, unix.SEEK_DATA))
+			say(unix.Seek(int(seen.Fd()), off, unix.SEEK_HOLE))
+		}
+		say(sh(t, other, `cp --sparse=auto image copy; sha256sum image copy`))
+		say(os.Remove(other+"/image"), whole(seen))
+	})
+}
+
 func TestTemporaryFiles(t *testing.T) {
 	bothWays(t, func(dir, other string, say func(...any)) {
 		write(t, dir+"/taken", "")

@@ -41,6 +41,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.StatCall, caughtUp(d, statsAsSent, inTurn(d, d.stat)))
 	handle(d, s, filewire.ListCall, caughtUp(d, listsAsOwner, inTurn(d, d.list)))
 	handle(d, s, filewire.ReadCall, inTurn(d, d.read))
+	handle(d, s, filewire.RunsCall, inTurn(d, d.runs))
 	handle(d, s, filewire.ApplyCall, inTurn(d, d.apply))
 	handle(d, s, filewire.StoreCall, inTurn(d, d.store))
 	handle(d, s, filewire.TrackCall, inTurn(d, d.track))
@@ -160,6 +161,25 @@ func (d *Door) read(ctx context.Context, access branch.Access, request *filewire
 	return &data, err
 }
 
+func (d *Door) runs(ctx context.Context, access branch.Access, request *filewire.ReadRequest) (*[]filewire.Range, error) {
+	if !d.sealer.valid(request.Seal, request.Extent) {
+		return nil, errBadSeal
+	}
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
+	}
+	extents, err := d.tree.Blobs().Unpatch(ctx, []blob.Extent{request.Extent})
+	var runs []filewire.Range
+	var start int64
+	for _, e := range extents {
+		if !e.Hole() {
+			runs = append(runs, filewire.Range{Offset: start, Length: e.Length})
+		}
+		start += e.Length
+	}
+	return &runs, d.explain(ctx, access, err)
+}
+
 // contents reads bytes that the branch was shown, and that may have been reclaimed since.
 func (d *Door) contents(ctx context.Context, access branch.Access, extents []blob.Extent, off, n int64) ([]byte, error) {
 	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read+time.Duration(n)*pace.Sent); err != nil {
@@ -167,13 +187,18 @@ func (d *Door) contents(ctx context.Context, access branch.Access, extents []blo
 	}
 	data := bytes.NewBuffer(make([]byte, 0, n))
 	err := d.tree.Read(ctx, data, extents, off, n)
+	return data.Bytes(), d.explain(ctx, access, err)
+}
+
+// explain says why a blob is missing, if that is what err is.
+func (d *Door) explain(ctx context.Context, access branch.Access, err error) error {
 	if !errors.Is(err, blob.ErrMissing) {
-		return data.Bytes(), err
+		return err
 	}
 	if _, err := d.tree.Stat(ctx, access.View, ""); err != nil {
-		return nil, err
+		return err
 	}
-	return nil, filewire.ErrStale.Withf("this version of the file is no longer stored; open it again")
+	return filewire.ErrStale.Withf("this version of the file is no longer stored; open it again")
 }
 
 func (d *Door) payForWrite(ctx context.Context, access branch.Access, ops, size int) error {

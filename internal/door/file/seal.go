@@ -32,7 +32,7 @@ func (s *sealer) appendSeal(seals []byte, extent blob.Extent) []byte {
 	m := s.macs.Get().(*mac)
 	defer s.macs.Put(m)
 	text := binary.AppendVarint(binary.AppendVarint(m.scratch[:0], extent.Offset), extent.Length)
-	text = appendString(text, string(extent.Blob))
+	text = appendString(appendString(text, string(extent.Blob)), string(extent.Patch))
 	if extent.Original != nil {
 		text = appendString(appendString(text, extent.Original.Path), extent.Original.Tag)
 	}

@@ -17,14 +17,14 @@ const maxGuesses = 256
 
 // chunk names the part of an extent that lies between two multiples of ChunkSize in its blob or original.
 type chunk struct {
-	blob           blob.ID
+	blob, patch    blob.ID
 	original       blob.Original
 	offset, length int64
 }
 
 func chunkAt(e blob.Extent, off int64) chunk {
 	start := (e.Offset + off) / ChunkSize * ChunkSize
-	c := chunk{blob: e.Blob, offset: max(start, e.Offset)}
+	c := chunk{blob: e.Blob, patch: e.Patch, offset: max(start, e.Offset)}
 	c.length = min(start+ChunkSize, e.Offset+e.Length) - c.offset
 	if e.Original != nil {
 		c.original = *e.Original

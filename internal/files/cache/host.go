@@ -5,12 +5,14 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/tinedb/tine/internal/blob"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 const (
 	chunkCacheBytes   = 256 << 20
 	sharedListEntries = 500_000
+	sharedRuns        = 1 << 18
 	sharedLineages    = 1 << 20 // counted in their directories
 )
 
@@ -21,6 +23,7 @@ type Host struct {
 	chunks   *otter.Cache[chunk, []byte]
 	listings *otter.Cache[inherited, *Listing]
 	lineages *otter.Cache[filewire.Base, *lineage]
+	runs     *otter.Cache[blob.Extent, []filewire.Range] // of patched holes
 	main     history
 
 	fetching flights[chunk]
@@ -46,6 +49,10 @@ func NewHost() *Host {
 		lineages: otter.Must(&otter.Options[filewire.Base, *lineage]{
 			MaximumWeight: sharedLineages, Executor: inline,
 			Weigher: func(_ filewire.Base, l *lineage) uint32 { return uint32(32 + len(l.diverged)) },
+		}),
+		runs: otter.Must(&otter.Options[blob.Extent, []filewire.Range]{
+			MaximumWeight: sharedRuns, Executor: inline,
+			Weigher: func(_ blob.Extent, runs []filewire.Range) uint32 { return uint32(16 + len(runs)) },
 		}),
 		guesses:   make(chan struct{}, maxGuesses),
 		tenancies: map[shard][]*tenancy{},

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/blob"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -55,18 +56,22 @@ func (m *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekO
 	if off < 0 || off >= n.file.Size {
 		return fuse.Status(syscall.ENXIO)
 	}
-	var start int64
-	for _, e := range n.file.Extents {
-		if start+e.Length > off && e.Hole() == (in.Whence == unix.SEEK_HOLE) {
-			out.Offset = uint64(max(start, off))
-			return fuse.OK
+	found := false
+	err := m.cache.EachStored(m.ctx, n.file, off, m.Unlocked, func(run filewire.Range) bool {
+		if in.Whence == unix.SEEK_DATA {
+			off, found = max(off, run.Offset), true
+			return false
 		}
-		start += e.Length
-	}
-	if out.Offset = uint64(start); in.Whence == unix.SEEK_DATA {
+		if run.Offset <= off {
+			off = run.Offset + run.Length
+		}
+		return run.Offset <= off
+	})
+	if err == nil && in.Whence == unix.SEEK_DATA && !found {
 		return fuse.Status(syscall.ENXIO)
 	}
-	return fuse.OK
+	out.Offset = uint64(off)
+	return m.status(err)
 }
 
 // stored is how many of a file's bytes are not holes, or may not be.
@@ -78,9 +83,12 @@ func (n *node) stored(size int64) int64 {
 	if n.draft != nil {
 		stored = int64(n.draft.bytes)
 	}
+	var patch blob.ID
 	for _, e := range n.file.Extents {
-		if !e.Hole() {
+		if e.Blob != "" {
 			stored += e.Length
+		} else if e.Patched() && e.Patch != patch {
+			stored, patch = stored+e.Patch.Size(), e.Patch
 		}
 	}
 	return min(stored, size)

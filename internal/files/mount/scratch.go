@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -38,20 +39,19 @@ func (m *fileSystem) preserve(n *node) (err error) {
 // download copies a file, leaving its holes as holes.
 func (m *fileSystem) download(to *os.File, file *filewire.File) error {
 	buf := make([]byte, min(file.Size, filecache.ChunkSize))
-	var start int64
-	for _, e := range file.Extents {
-		for off := start; off < start+e.Length && !e.Hole(); off += filecache.ChunkSize {
-			part := buf[:min(start+e.Length-off, filecache.ChunkSize)]
-			if err := m.cache.ReadAt(m.ctx, file, part, off, func(fetch func()) { fetch() }); err != nil {
-				return err
-			}
-			if _, err := to.WriteAt(part, off); err != nil {
-				return err
+	atOnce := func(fetch func()) { fetch() }
+	var failure error
+	err := m.cache.EachStored(m.ctx, file, 0, atOnce, func(run filewire.Range) bool {
+		for off, end := run.Offset, run.Offset+run.Length; off < end && failure == nil; off += filecache.ChunkSize {
+			part := buf[:min(end-off, filecache.ChunkSize)]
+			failure = m.cache.ReadAt(m.ctx, file, part, off, atOnce)
+			if failure == nil {
+				_, failure = to.WriteAt(part, off)
 			}
 		}
-		start += e.Length
-	}
-	return to.Truncate(file.Size)
+		return failure == nil
+	})
+	return cmp.Or(err, failure, to.Truncate(file.Size))
 }
 
 // editScratch is the commit of a removed file's draft.

@@ -58,7 +58,7 @@ func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.A
 			}
 		}
 		w := &writer{txn: txn, stored: stored, changed: map[string]bool{}}
-		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.compact(ctx, view.Branch, extents) }
+		w.compact = func(extents []blob.Extent) ([]blob.Extent, error) { return t.blobs.Compact(ctx, view.Branch, extents) }
 		if len(ops) == 0 || txn.Get(index.Files, writtenKey).Stamp.Branch != view.Branch {
 			txn.Put(index.Files, writtenKey, &index.Entry{})
 		}

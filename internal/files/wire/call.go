@@ -17,6 +17,7 @@ const (
 	StatCall    rpc.Method[Request[StatRequest], StatReply]       = "file/1/stat"
 	ListCall    rpc.Method[Request[ListRequest], ListReply]       = "file/1/list"
 	ReadCall    rpc.Method[Request[ReadRequest], []byte]          = "file/1/read"
+	RunsCall    rpc.Method[Request[ReadRequest], []Range]         = "file/1/runs" // the parts of the whole extent that are not holes
 	ApplyCall   rpc.Method[Request[ApplyRequest], ApplyReply]     = "file/1/apply"
 	StoreCall   rpc.Method[Request[[]byte], File]                 = "file/1/store" // for Write.Stored
 	TrackCall   rpc.Method[Request[TrackRequest], []Tracked]      = "file/1/track"

@@ -15,8 +15,9 @@ import (
 	"github.com/tinedb/tine/internal/consensus"
 )
 
-// format is the version of the commands and of the key layout.
-const format = 1
+// format is the version of the commands, the key layout and what versions hold. Each includes
+// the ones before: 2 adds extents that have a patch.
+const format = 2
 
 // Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
 type Command struct {
@@ -123,20 +124,20 @@ type Machine struct {
 // New returns the machine of the shard at home.
 func New(home Home) *Machine { return &Machine{home: home, recent: map[branch.ID]Branch{}} }
 
-// Load refuses state of another format.
+// Load refuses state of a later format.
 func (m *Machine) Load(r consensus.Reader, _ uint64) error {
 	clear(m.recent)
 	m.meta = State{r, m.home}.Meta()
-	if m.meta.Format != format {
-		return fmt.Errorf("index shard %d has format %d, and this build reads only %d", m.home.Shard, m.meta.Format, format)
+	if m.meta.Format > format {
+		return fmt.Errorf("index shard %d has format %d, and this build reads up to %d", m.home.Shard, m.meta.Format, format)
 	}
 	return nil
 }
 
 // Apply runs one encoded Command and returns a Result.
 func (m *Machine) Apply(w consensus.Writer, index uint64, data []byte) any {
-	if data[0] != format {
-		panic(fmt.Sprintf("index command of format %d; this build applies only %d", data[0], format))
+	if data[0] > format {
+		panic(fmt.Sprintf("index command of format %d; this build applies up to %d", data[0], format))
 	}
 	s := step{State: State{w, m.home}, w: w, now: branch.Version(index), meta: m.meta, recent: m.recent}
 	s.meta.Format = format
