@@ -47,6 +47,14 @@ type Expression struct {
 	Table *schema.Table
 }
 
+// FieldAt returns what is known of one step of the node.
+func (e Expression) FieldAt(step int) Field {
+	if step >= len(e.Field) {
+		return Doubtful
+	}
+	return e.Field[step]
+}
+
 // A Field says whether x.f is a field of x. If it is not, PostgreSQL reads it as f(x).
 type Field int
 

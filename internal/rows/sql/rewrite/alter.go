@@ -3,6 +3,8 @@ package rewrite
 import (
 	"encoding/json"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -27,17 +29,29 @@ const alterSettingsSQL = `SELECT name, setting
 		extra_float_digits,transform_null_equals,check_function_bodies,plpgsql.extra_errors,plpgsql.extra_warnings}'::text[]) name,
 		pg_catalog.current_setting(name, true) setting WHERE setting <> ''`
 
+// changeSchema takes a client's statement that the walk does not know.
+func (t *Translation) changeSchema(statement *pg.Node) {
+	if t.doubt != confirmed {
+		panic(errUnsure)
+	}
+	t.branch.altering = true
+	if !ddl.Handles(statement) {
+		panic(unsupported("%s", commandOf(statement)))
+	}
+	t.alter()
+}
+
 // alter translates a schema change into one statement that takes all its steps.
 func (t *Translation) alter() {
 	b := t.branch
-	t.private, t.result = true, Statement{SQL: "DO 'BEGIN END'", NeedsContext: true, Writes: true, Retryable: true, modifies: "DDL"}
-	if t.describing || b.view.ReadOnly {
+	t.ties.session, t.result = true, Statement{SQL: "DO 'BEGIN END'", NeedsContext: true, Writes: true, Retryable: true, modifies: "DDL"}
+	if t.session.Describing || b.view.ReadOnly {
 		return
 	}
 	statement := parse(t.text)
 	if alone := ddl.Alone(statement); alone != "" && t.alters {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot be executed from a function", alone))
-	} else if alone != "" && !t.idle {
+	} else if alone != "" && !t.session.Idle {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
 	}
 	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.text, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
@@ -89,7 +103,7 @@ func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, 
 		if s.Catalog == nil {
 			next.Signature = b.rewriter.runtime.Sign(b.lineage, s.SQL)
 		} else {
-			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, Temp: t.temp, NoArgs: true, Ask: t.ask}, confirmed))
+			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed))
 			next.SQL, t.result.Opaque = statement.SQL, t.result.Opaque || statement.Opaque
 		}
 		if s.Fail != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -25,7 +26,7 @@ func TestBinderAgreesWithPostgreSQL(t *testing.T) {
 	w := newWorld(t, typedSchema, Options{})
 	s := w.open(w.fork(w.root))
 	s.must(`SELECT FROM t`)
-	operands := append(columnNames(s.branch.catalog.Tables[0]), "'1'", "1", "1.5", "3000000000", "NULL")
+	operands := append(analysis.ColumnNames(s.branch.catalog.Tables[0]), "'1'", "1", "1.5", "3000000000", "NULL")
 	forms := strings.Split(`? = ?; ? + ?; ? - ?; ? || ?; ? @> ?; ? -> ?; ? % ?; coalesce(?, ?); (SELECT ? UNION ALL SELECT ?); ARRAY[?, ?]; nullif(?, ?); `+
 		`round(?, ?); date_trunc(?, ?); array_append(?, ?); -?; lower(?); abs(?); length(?); (SELECT sum(?)); (SELECT max(?)); unnest(?); text(?); (?)[1]`, "; ")
 	valid, known := 0, 0

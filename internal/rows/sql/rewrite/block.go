@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -33,14 +34,13 @@ func (t *Translation) do(s *pg.DoStmt) {
 	for _, n := range s.Args {
 		option := n.GetDefElem()
 		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
-			body := t.nested(t.Path)
-			body.temp, body.alters, body.ownBlock = t.temp, t.alters, t.text != ""
-			option.Arg = pg.MakeStrNode(body.plpgsql(ddl.Recheck(t.Catalog, text)))
+			body := t.inside(analysis.Definition, t.Path)
+			option.Arg = pg.MakeStrNode(body.plpgsql(ddl.Recheck(t.Catalog, text), t.Site == analysis.Client))
 		} else if text != "plpgsql" {
 			panic(unsupported("DO in language %s", text))
 		}
 	}
-	t.result.Writes, t.result.Retryable, t.runsCode, t.namesObjects = true, true, true, true
+	t.result.Writes, t.result.Retryable, t.uses.code, t.Meter.NamedObjects = true, true, true, true
 }
 
 var errAltersInWrite = sqlstate.Hinted(unsupported("a schema change in a function that this statement calls"), "Call it from DO, CALL or a plain SELECT.")
@@ -76,8 +76,8 @@ func (t *Translation) under(generation string, path []string) *Translation {
 		}
 		b.space = must(b.rewriter.space(t.Context, b.catalog, b.searchPath))
 	}
-	u := b.translation(t.Context, Scope{Ask: t.ask, Temp: t.temp}, confirmed).nested(path)
-	u.temp, u.alters, u.variables = t.temp, t.alters, t.variables
+	u := b.translation(t.Context, Scope{Ask: t.session.Ask, Temp: t.Temp}, confirmed).nested(path)
+	u.Temp, u.alters, u.objects.Variables = t.Temp, t.alters, t.objects.Variables
 	return u
 }
 
@@ -95,12 +95,13 @@ func (t *Translation) changesSchema(text string, early bool) bool {
 		return false
 	}
 	probe, temporary := t.nested(t.Path), false
-	probe.temp, probe.inRoutine = t.temp, true
+	probe.Temp = t.Temp
+	probe.Enter(analysis.Body)
 	err := attempt(func() {
-		probe.bind(statement)
+		probe.Bind(statement)
 		temporary = probe.statement(statement)
 	})
-	t.temp = slices.Concat(t.temp, probe.result.CreatesTemp)
+	t.Temp = slices.Concat(t.Temp, probe.result.CreatesTemp)
 	return err == nil && (!temporary || early && len(probe.result.CreatesTemp) == 0)
 }
 
@@ -132,15 +133,15 @@ func (p *program) piece(f form, translate func() string) string {
 		}
 		return text
 	}
-	t, before := p.t, p.t.namesObjects
-	t.namesObjects = false
+	t, before := p.t, p.t.Meter.NamedObjects
+	t.Meter.NamedObjects = false
 	text := try()
-	depends := t.namesObjects || failed
-	if t.namesObjects = t.namesObjects || before; !t.alters || !depends {
+	depends := t.Meter.NamedObjects || failed
+	if t.Meter.NamedObjects = t.Meter.NamedObjects || before; !t.alters || !depends {
 		return text
 	}
 	number, variants := 0, []variant{{t.Catalog.Generation, text}}
-	if t.ownBlock {
+	if p.ownBlock {
 		p.pieces++
 		number, variants = p.pieces, t.branch.translations.alterations.variants[p.pieces]
 	}

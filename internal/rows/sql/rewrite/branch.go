@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/lift"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -239,9 +240,9 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 
 func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, error) {
 	t := b.translation(ctx, scope, doubt)
-	t.given = key.given
+	t.form.Given = key.given
 	statement, err := t.run(key.sql)
-	if err == nil && !t.private {
+	if err == nil && !t.ties.session {
 		b.rewriter.statements.Set(key, statement)
 	}
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && failure.Severity != "" && b.dropped(failure.Code, failure.Message) {
@@ -267,6 +268,29 @@ func (b *Branch) withLiteralsLifted(ctx context.Context, key statementKey, scope
 	statement := *shared
 	statement.original, statement.literals, statement.Params = original, values, 0
 	return &statement, true
+}
+
+// shapeKey is a statement without its literals.
+type shapeKey struct {
+	space *space
+	text  string
+}
+
+// lift returns a statement with parameters for its literals, and their values.
+func (b *Branch) lift(sql string) (lifted string, values []string) {
+	text := lift.Scan(sql)
+	if text.Shape == "" || b.space.asksForQuery(sql) {
+		return sql, nil
+	}
+	key := shapeKey{b.space, text.Shape}
+	liftable, ok := b.rewriter.shapes.GetIfPresent(key)
+	if !ok {
+		if err := attempt(func() { liftable = text.Liftable(b.space.names.lifting) }); err != nil {
+			return sql, nil
+		}
+		b.rewriter.shapes.Set(key, liftable)
+	}
+	return text.Lift(liftable)
 }
 
 // Inherited reports whether the session takes the branch to have the schema with which it was forked.

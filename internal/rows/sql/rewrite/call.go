@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -23,39 +24,34 @@ func (s *space) asksForQuery(sql string) bool {
 	return s.names.asksForQuery || strings.Contains(sql, "_") && namesQuery.MatchString(sql)
 }
 
-// functions returns the user's functions that a name may mean.
-func (t *Translation) functions(name schema.Name) (found []*schema.Function) {
-	return t.scope().OwnFunctions(name)
-}
-
 // call translates a call whose arguments have been translated.
 func (t *Translation) call(n *pg.Node) {
 	f := n.GetFuncCall()
 	name := qualified(f.Funcname)
-	builtins, own := t.space.environment.Builtins(name.Name), t.functions(name)
+	builtins, own := t.Builtins(name.Name), t.OwnFunctions(name)
 	builtin := len(builtins) > 0
 	switch {
 	case reserved(name.Schema):
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	case len(own) > 0 && (!builtin || name.Schema != ""):
 		t.callOwn(f, own, false)
-	case slices.ContainsFunc(own, func(o *schema.Function) bool { return copyable(o) && takes(o, len(f.Args)) }) && t.mayForward(name.Name):
+	case slices.ContainsFunc(own, func(o *schema.Function) bool { return analysis.Copyable(o) && takes(o, len(f.Args)) }) && t.mayForward(name.Name):
 		t.callOwn(f, own, true)
 	case !builtin:
-		if !t.isType(name) {
+		if !t.IsType(name) {
 			err := sqlstate.Errorf(sqlstate.UndefinedFunction, "function %s does not exist", strings.Join(nameParts(f.Funcname), "."))
 			err.Position = t.position(f.Location)
 			panic(sqlstate.Hinted(err, "No function matches the given name and argument types. You might need to add explicit type casts."))
 		}
 	case slices.ContainsFunc(own, func(o *schema.Function) bool {
-		return copyable(o) && takes(o, len(f.Args)) && !policy.Plain(t.space.environment, o)
+		return analysis.Copyable(o) && takes(o, len(f.Args)) && !policy.Plain(t.Server, o)
 	}):
 		panic(unsupported("function %s, which has the name of a built-in one,", name.Name))
 	case replacedFunctions.MatchString(name.Name):
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
 			t.checkSetting(setting)
 		}
-		f.Funcname, t.usesToken = nameNodes("tine_run", name.Name), true
+		f.Funcname, t.uses.token = nameNodes("tine_run", name.Name), true
 		t.result.Writes = t.result.Writes || name.Name == "pg_notify"
 		t.noteState()
 	case callsClock(name.Name, len(f.Args)) && len(own) == 0 && t.mayReplaceClock():
@@ -94,7 +90,7 @@ func (t *Translation) homeOf(functions []*bind.Function) string {
 
 // mayForward reports whether the built-in functions of a name can be called through wrappers, beside the user's copies.
 func (t *Translation) mayForward(name string) bool {
-	server := t.space.environment
+	server := t.Server
 	return (policy.Free(server, name) || name == "lastval" || name == "setval") &&
 		!slices.ContainsFunc(server.Builtins(name), func(f *bind.Function) bool { return f.Kind != "f" })
 }
@@ -105,20 +101,13 @@ func takes(f *schema.Function, count int) bool {
 		count == 0 && f.Arguments == "" || strings.Contains(f.Arguments, "VARIADIC ")
 }
 
-// isType reports whether a call may be a cast.
-func (t *Translation) isType(name schema.Name) bool {
-	return t.space.environment.HasType(name.Name) || slices.ContainsFunc(t.schemasFor(name), func(in string) bool {
-		return t.space.names.Types[schema.Name{Schema: in, Name: name.Name}] != nil
-	})
-}
-
 func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, overloads bool) {
-	t.runsCode, t.namesObjects, t.calls, t.result.Retryable = true, true, true, true
+	t.uses.code, t.Meter.NamedObjects, t.ties.copies, t.result.Retryable = true, true, true, true
 	if slices.ContainsFunc(candidates, func(f *schema.Function) bool { return f.Volatility == "v" && f.Kind != "a" }) {
 		t.result.Writes = true
 	}
 	name := candidates[0].Name
-	if slices.ContainsFunc(candidates, copyable) {
+	if slices.ContainsFunc(candidates, analysis.Copyable) {
 		name = t.routines(candidates, overloads)
 	}
 	call.Funcname = nameNodes(name.Schema, name.Name)

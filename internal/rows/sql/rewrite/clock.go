@@ -30,8 +30,8 @@ func callsClock(name string, args int) bool {
 
 // mayReplaceClock is asked of each reading of the clock. If it says no, the statement is marked for the door.
 func (t *Translation) mayReplaceClock() bool {
-	t.result.RealClock = t.result.RealClock || t.shown
-	return !t.shown
+	t.result.RealClock = t.result.RealClock || t.clause == tempDefinition
+	return t.clause != tempDefinition
 }
 
 // clockKeyword translates CURRENT_DATE and its kin.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/recheck"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -23,9 +25,10 @@ func (s *Statement) Directly() *Statement {
 }
 
 // direct notes that form of an UPDATE, which has been translated but for its visibility.
-func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.Read, alias string) {
+func (t *Translation) direct(s *pg.UpdateStmt, write *shape.Write) {
+	table, read, alias := write.Table, write.Read, write.Alias
 	// Rows that have been returned may have reached the client before a later one fails.
-	if s == nil || read.Key == nil && len(s.ReturningList) > 0 || alias == views.Assigned || t.serializable || t.usesToken || t.calls || !t.movable(s, table) {
+	if s == nil || read.Key == nil && len(s.ReturningList) > 0 || alias == views.Assigned || t.asked.Serializable || t.needsToken() || t.ties.copies || !t.movable(s, table) {
 		return
 	}
 	text := t.builder.DirectUpdate(table, targetNames(s.TargetList), read, alias, t.branch.rewriter.options.MaxBytes)
@@ -49,7 +52,7 @@ func (t *Translation) direct(s *pg.UpdateStmt, table *schema.Table, read views.R
 	query.FromClause = append(query.FromClause, s.FromClause...) // the guards
 	query.WhereClause, insert.ReturningList = and(s.WhereClause, query.WhereClause), s.ReturningList
 	t.result.Params, t.result.directScans = read.Params, read.Scan != 0
-	t.result.direct = t.branch.rewriter.runtime.Seal(t.mark(), deparse(statement))
+	t.result.direct = t.branch.rewriter.runtime.Seal(views.Mark(t.text), deparse(statement))
 }
 
 // movable reports whether an UPDATE's expressions mean the same in INSERT ... SELECT, and can be evaluated twice unnoticed.
@@ -62,7 +65,7 @@ func (t *Translation) movable(s *pg.UpdateStmt, table *schema.Table) bool {
 		}
 		assigned = append(assigned, target.Name)
 	}
-	if slices.ContainsFunc(slices.Concat(t.bound.Named, t.bound.Implied), func(f *bind.Function) bool { return f.Users }) {
+	if slices.ContainsFunc(slices.Concat(t.Bound.Named, t.Bound.Implied), func(f *bind.Function) bool { return f.Users }) {
 		return false
 	}
 	// The clauses are analysed in another order, which could give another type to a parameter that is used twice.
@@ -74,7 +77,7 @@ func (t *Translation) movable(s *pg.UpdateStmt, table *schema.Table) bool {
 			used[v.ParamRef.Number] = true
 			return again
 		case *pg.Node_FuncCall:
-			plain := t.builtin(v.FuncCall.Funcname, plainFunctions...) || isLaterCheck(n) || t.guards.Owns(v.FuncCall)
+			plain := t.Builtin(v.FuncCall.Funcname, plainFunctions...) || recheck.IsCheck(n) || t.Guards.Owns(v.FuncCall)
 			return !plain || v.FuncCall.Over != nil
 		case *pg.Node_SubLink, *pg.Node_SetToDefault, *pg.Node_MultiAssignRef, *pg.Node_CurrentOfExpr, *pg.Node_GroupingFunc,
 			*pg.Node_JsonObjectAgg, *pg.Node_JsonArrayAgg, *pg.Node_JsonArrayQueryConstructor:

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -47,7 +48,7 @@ type dynamicSQL struct {
 // lookup starts the call that finds the translation of a text.
 func (t *Translation) lookup() string {
 	t.space.keepsState.Store(true)
-	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.temp, Alters: t.alters, Tables: t.transitions})))) + ", "
+	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.Temp, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
 // learn translates the text that a statement missed, and reports whether to run it again.
@@ -94,10 +95,10 @@ func (t *Translation) executed(source string) (translated string) {
 	var wanted dynamicSQL
 	_ = json.Unmarshal([]byte(source), &wanted)
 	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
-	u.temp, u.alters, u.inRoutine, u.outermost = slices.Concat(t.temp, wanted.Temp), wanted.Alters, true, true
-	u.transitions = wanted.Tables
+	u.Enter(analysis.Piece)
+	u.Temp, u.alters, u.transitions = slices.Concat(t.Temp, wanted.Temp), wanted.Alters, wanted.Tables
 	if known != nil {
-		u.temp = append(u.temp, known.temp...)
+		u.Temp = append(u.Temp, known.temp...)
 		defer func() { known.temp = append(known.temp, u.result.CreatesTemp...) }()
 	}
 	var texts []string

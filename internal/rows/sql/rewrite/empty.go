@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 )
 
 // TRUNCATE deletes a small table's rows one by one, which keeps the branch's schema, and so its plans, as they are.
@@ -16,10 +17,10 @@ var onTruncate = regexp.MustCompile(`\bTRUNCATE\b`)
 
 // replaceable returns the tables of a TRUNCATE that are to be emptied in that way.
 func (t *Translation) replaceable(relations []Relation) (tables []*schema.Table) {
-	if t.text == "" || t.inRoutine {
+	if t.Site != analysis.Client {
 		return nil
 	}
-	t.private = true // tables grow
+	t.ties.session = true // tables grow
 	for _, relation := range relations {
 		for _, part := range relation.Table.Parts() {
 			if slices.ContainsFunc(part.Triggers, func(g schema.Trigger) bool { return onTruncate.MatchString(g.Definition) }) {
@@ -30,7 +31,7 @@ func (t *Translation) replaceable(relations []Relation) (tables []*schema.Table)
 			tables = append(tables, table)
 		}
 	}
-	if t.describing || t.branch.view.ReadOnly {
+	if t.session.Describing || t.branch.view.ReadOnly {
 		return nil
 	}
 	return tables

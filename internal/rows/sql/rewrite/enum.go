@@ -48,10 +48,10 @@ func (t *Translation) knownLabel() string {
 // checkLabels returns what makes a literal, parameter or cast, once translated, fail for a label that main has added since the cut.
 func (t *Translation) checkLabels(n *pg.Node) (finish func()) {
 	nothing := func() {}
-	if t.bound == nil || n.GetAConst().GetSval() == nil && n.GetParamRef() == nil && n.GetTypeCast() == nil {
+	if t.Bound == nil || n.GetAConst().GetSval() == nil && n.GetParamRef() == nil && n.GetTypeCast() == nil {
 		return nothing
 	}
-	e := t.bound.Of(n)
+	e := t.Bound.Of(n)
 	as := e.Type
 	if e.Untyped {
 		as = e.Wanted
@@ -60,7 +60,7 @@ func (t *Translation) checkLabels(n *pg.Node) (finish func()) {
 	if element == nil || element.Kind != "e" {
 		return nothing
 	}
-	enum := t.space.names.Types[element.Name]
+	enum := t.Types[element.Name]
 	if enum == nil || !enum.Inherited() {
 		return nothing
 	}
@@ -76,7 +76,7 @@ func (t *Translation) checkLabels(n *pg.Node) (finish func()) {
 	if as != element {
 		name += "[]"
 	}
-	t.namesTypes = true
+	t.ties.types = true
 	return func() {
 		checked := fmt.Sprintf("tine_run.known_labels($1::%s, %s, %s, %t)", name, schema.Literal(enum.Display()), enum.LabelArray(), as != element)
 		n.Node = expression(checked, &pg.Node{Node: n.Node}).Node

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -30,12 +31,12 @@ func (t *Translation) explain(n *pg.Node) bool {
 			plain.Options = append(plain.Options, item)
 		}
 	}
-	parameters := countParams(s.Query)
+	parameters := syntax.CountParams(s.Query)
 	if known := t.statement(s.Query); !analyzes || !known {
 		t.result = Statement{}
 		return known
 	}
-	if parameters > 0 || t.inRoutine || format != "text" && format != "json" {
+	if parameters > 0 || t.Routine || format != "text" && format != "json" {
 		panic(sqlstate.Hinted(unsupported("EXPLAIN ANALYZE with parameters, in a function, or as XML or YAML"), "Write the values into the statement."))
 	}
 	texts := schema.Literal(deparse(&pg.Node{Node: &pg.Node_ExplainStmt{ExplainStmt: plain}})) + ", " + schema.Literal(deparse(n))

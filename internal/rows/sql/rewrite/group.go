@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 )
 
 // groupByKey lets a query that groups by a table's primary key name its other
@@ -24,11 +25,11 @@ func (t *Translation) groupByKey(s *pg.SelectStmt) {
 		if table == nil {
 			continue
 		}
-		names, _ := t.itemColumns(item)
+		names, _ := t.ItemColumns(item)
 		grouped := t.grouped(s, alias)
 		keyed := slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
 			return index.Constraint == "p" && !index.Deferrable && !slices.ContainsFunc(index.Keys, func(key schema.IndexKey) bool {
-				return !slices.Contains(grouped, names[slices.Index(columnNames(table), key.Column)])
+				return !slices.Contains(grouped, names[slices.Index(analysis.ColumnNames(table), key.Column)])
 			})
 		})
 		if !keyed {
@@ -52,7 +53,7 @@ func (t *Translation) grouped(s *pg.SelectStmt, alias string) (names []string) {
 		if n := int(item.GetAConst().GetIval().GetIval()); n > 0 && n <= len(s.TargetList) {
 			item = s.TargetList[n-1].GetResTarget().Val
 			if isStar(item) && n == 1 {
-				if results, ok := t.resultColumns(s); ok && len(results) > 0 {
+				if results, ok := t.ResultColumns(s); ok && len(results) > 0 {
 					item = column(slices.DeleteFunc([]string{qualified(item.GetColumnRef().Fields).Schema, results[0]}, func(s string) bool { return s == "" })...)
 				}
 			}
@@ -93,7 +94,7 @@ func groupable(stored string) bool {
 
 // groupAsText groups by a column whose type has no equality, by way of its text.
 func groupAsText(s *pg.SelectStmt, alias string, names []string, name, stored string) {
-	s.TargetList = expandStars(s.TargetList, alias, names, len(leaves(s.FromClause...)) == 1)
+	s.TargetList = analysis.ExpandStars(s.TargetList, alias, names, len(leaves(s.FromClause...)) == 1)
 	for _, use := range ungroupedUses(s, alias, name) {
 		if qualified(use.GetColumnRef().Fields).Schema == alias && !isStar(use) || len(use.GetColumnRef().Fields) == 1 && !isStar(use) {
 			use.Node = expression("$1::text::"+stored, &pg.Node{Node: use.Node}).Node

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // Hooks extend the rewriter. What they return is trusted, and any may be nil.
@@ -22,7 +23,7 @@ type Hooks struct {
 
 // Branch returns the branch that asked, and keeps the result from being shared with others.
 func (t *Translation) Branch() *branch.View {
-	t.private = true
+	t.ties.session = true
 	return t.branch.view
 }
 
@@ -37,19 +38,19 @@ func (t *Translation) Text() string { return t.text }
 
 // Ask runs a query in the session's own transaction. It returns nil on failure.
 func (t *Translation) Ask(sql string, args ...string) [][]string {
-	t.private = true
-	return t.ask(sql, args...)
+	t.ties.session = true
+	return t.session.Ask(sql, args...)
 }
 
 // NeedContext says that what a hook returns reads the branch's token.
-func (t *Translation) NeedContext() { t.usesToken = true }
+func (t *Translation) NeedContext() { t.uses.token = true }
 
 // Query translates a statement on a hook's behalf.
 func (t *Translation) Query(sql string) (translated string, err error) {
 	t.NeedContext()
 	err = attempt(func() {
 		translated = t.nested(t.Path).statementText(sql)
-		if t.inRoutine { // whose variables must not meet the names inside it
+		if t.Routine { // whose variables must not meet the names inside it
 			translated = "TABLE " + t.Require(fmt.Sprintf("query_%.8x", sha256.Sum256([]byte(sql))), func(self schema.Name, role string) string {
 				return fmt.Sprintf("CREATE VIEW %[1]s WITH (security_invoker) AS %s; GRANT SELECT ON %[1]s TO %[3]s", self.SQL(), translated, role)
 			}).SQL()
@@ -66,10 +67,5 @@ func (t *Translation) Require(name string, define func(self schema.Name, role st
 	return self
 }
 
-// keepName runs change, and gives the result the name that it had before.
-func keepName(result *pg.ResTarget, change func()) {
-	before := columnName(result.Val)
-	if change(); result.Name == "" && columnName(result.Val) != before {
-		result.Name = before
-	}
-}
+// Spell is the function that the Expression hook must supply.
+const Spell = syntax.Spell

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -70,31 +71,22 @@ func (p *program) Diagnosed(variable string, stack bool) string {
 
 // rewordMessage wraps a routine's reference to SQLERRM, and reports whether n is one.
 func (t *Translation) rewordMessage(n *pg.Node) bool {
-	if t.variables == nil || !slices.Equal(nameParts(n.GetColumnRef().Fields), []string{"sqlerrm"}) {
+	if t.objects.Variables == nil || !slices.Equal(nameParts(n.GetColumnRef().Fields), []string{"sqlerrm"}) {
 		return false
 	}
 	n.Node = expression(t.builder.Legend(t.space.legend) + ".sqlerrm(sqlerrm)").Node
 	return true
 }
 
-// mayBeRow reports whether an expression's type may be a generated one.
-func (t *Translation) mayBeRow(e *pg.Node) bool {
-	if t.bound == nil {
-		return true
-	}
-	kind := t.bound.Of(e).Type
-	return kind == nil || kind.Own || kind.Kind == "p" && !kind.Is("unknown")
-}
-
 // callTypeOf makes pg_typeof give the type that the branch's catalogs show.
 func (t *Translation) callTypeOf(n *pg.Node) {
 	arguments := n.GetFuncCall().Args
-	if t.hooks.Expression == nil || len(arguments) != 1 || !t.mayBeRow(arguments[0]) {
+	if !t.spells() || len(arguments) != 1 || !alias.MayBeRow(arguments[0], t.Bound) {
 		return
 	}
 	known := "NULL"
-	if t.bound != nil && t.bound.Of(arguments[0]).Partition != nil { // whose rows have no generated type
-		known = schema.Literal(t.bound.Of(arguments[0]).Partition.SQL())
+	if t.Bound != nil && t.Bound.Of(arguments[0]).Partition != nil { // whose rows have no generated type
+		known = schema.Literal(t.Bound.Of(arguments[0]).Partition.SQL())
 	}
 	n.GetFuncCall().Funcname = nameNodes("pg_catalog", "pg_typeof")
 	n.Node = expression(fmt.Sprintf("%s.client_type($1, %s)::pg_catalog.regtype", t.builder.Legend(t.space.legend), known), &pg.Node{Node: n.Node}).Node

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -35,7 +36,7 @@ func (t *Translation) planLocks(s *pg.SelectStmt) *rowLocks {
 	}
 	locks, items := new(rowLocks), leaves(s.FromClause...)
 	var known bool
-	locks.columns, known = t.resultColumns(&pg.SelectStmt{TargetList: s.TargetList, FromClause: s.FromClause})
+	locks.columns, known = t.ResultColumns(&pg.SelectStmt{TargetList: s.TargetList, FromClause: s.FromClause})
 	for _, item := range items {
 		strength, wait := lockOn(s, nameOf(item))
 		if strength == 0 {
@@ -69,7 +70,7 @@ func (t *Translation) planLocks(s *pg.SelectStmt) *rowLocks {
 }
 
 func (t *Translation) checkLockable(s *pg.SelectStmt, command string) {
-	if s.Larg != nil || len(s.GroupClause) > 0 || len(s.DistinctClause) > 0 || s.HavingClause != nil || slices.ContainsFunc(s.TargetList, t.aggregates) {
+	if s.Larg != nil || len(s.GroupClause) > 0 || len(s.DistinctClause) > 0 || s.HavingClause != nil || slices.ContainsFunc(s.TargetList, t.Aggregates) {
 		panic(sqlstate.Errorf(sqlstate.Unsupported, "%s is not allowed with UNION, grouping, DISTINCT, aggregates or window functions", command))
 	}
 }
@@ -95,21 +96,21 @@ func (t *Translation) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *rowLock
 	case relation.Table != nil && relation.Table.Inherited && item.GetRangeVar().Inh:
 		panic(unsupported("%s of an inheritance tree", locks.command))
 	case relation.Table != nil:
-		names, _ := t.itemColumns(item)
+		names, _ := t.ItemColumns(item)
 		columns := make([]*pg.Node, len(names))
 		for i, name := range names {
 			columns[i] = column(nameOf(item), name)
 		}
-		return []lockedRow{{relation.Table, typedRow(relation.Table.Name, columns)}}
+		return []lockedRow{{relation.Table, analysis.TypedRow(relation.Table.Name, columns)}}
 	case relation.View == nil && item.GetRangeSubselect() == nil:
 		locks.native = locks.native || item.GetRangeVar() != nil && relation.CTE == nil
 		return nil
 	case relation.View != nil && relation.View.Kind != "v":
 		panic(sqlstate.Errorf(sqlstate.WrongObject, `cannot lock rows in "%s"`, relation.Name.Name))
 	}
-	t.hideExtras(selectNode(s), func(other *pg.Node) bool { return other == item })
+	t.HideExtras(selectNode(s), func(other *pg.Node) bool { return other == item })
 	if relation.View != nil {
-		names, _ := t.itemColumns(item)
+		names, _ := t.ItemColumns(item)
 		replace(item, t.include(definition(relation.View)))
 		item.GetRangeSubselect().Alias.Colnames = nameNodes(names...)
 	}
@@ -121,10 +122,10 @@ func (t *Translation) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *rowLock
 		rows = append(rows, t.lockedRows(inner, below, locks)...)
 	}
 	if len(rows) > 0 && nameOf(item) == "" {
-		item.GetRangeSubselect().Alias = &pg.Alias{Aliasname: t.fresh("table")}
+		item.GetRangeSubselect().Alias = &pg.Alias{Aliasname: t.Fresh("table")}
 	}
 	for i, row := range rows {
-		name := t.fresh("row")
+		name := t.Fresh("row")
 		inner.TargetList, rows[i].value = append(inner.TargetList, target(name, row.value)), column(nameOf(item), name)
 	}
 	return rows

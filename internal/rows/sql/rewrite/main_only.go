@@ -2,8 +2,12 @@ package rewrite
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"sync/atomic"
+
+	"github.com/tinedb/tine/internal/rows/answers"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
 )
 
 // Most short reads come nowhere near a row that their branch or its ancestors have written. A door
@@ -29,9 +33,9 @@ func (b *Branch) MainOnly(ctx context.Context, s *Statement, scope Scope) (*Stat
 	form := m.form.Load()
 	if form == nil && m.asked.Add(1) == mainOnlyAfter {
 		t := b.translation(ctx, scope, guessed)
-		t.given, t.mainOnly = s.given(scope), true
+		t.form = shape.Form{Given: s.given(scope), MainOnly: true}
 		made, err := t.run(m.text)
-		if err == nil && !t.private && made.Short && made.Read != nil && made.Hidden == s.Hidden {
+		if err == nil && !t.ties.session && made.Short && made.Read != nil && made.Hidden == s.Hidden {
 			made.Read, form = s.Read, made
 			m.form.Store(form)
 		}
@@ -45,4 +49,29 @@ func (b *Branch) MainOnly(ctx context.Context, s *Statement, scope Scope) (*Stat
 		form = &lifted
 	}
 	return form, append(slices.Clip(s.literals), b.lineage.Cut)
+}
+
+// settleWatch has the last word, once the statement has been translated.
+func (s *Statement) settleWatch() {
+	if s.Opaque || s.Commits {
+		s.Write = nil
+	}
+	if s.Read == nil || s.NeedsContext || s.RunsCode || s.Tag != "" {
+		s.Read = nil
+		return
+	}
+	s.Read.ID = sha256.Sum256([]byte(s.SQL))
+	if s.Short && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
+		s.mainOnly = &mainOnly{text: s.original}
+	}
+}
+
+// given returns those of the optional parameters that are not NULL.
+func (s *Statement) given(scope Scope) (given shape.Params) {
+	for n := 1; s.optional>>(n-1) != 0 && scope.Nulls != nil && s.literals == nil; n++ {
+		if bit := shape.Params(1) << (n - 1); s.optional&bit != 0 && !scope.Nulls(n) {
+			given |= bit
+		}
+	}
+	return given
 }

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -35,7 +36,7 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	earlier := map[pg.MergeMatchKind][]*pg.Node{}
 	for _, item := range m.MergeWhenClauses {
 		when := item.GetMergeWhenClause()
-		if t.space.environment.Version < 170000 && (len(m.ReturningList) > 0 || when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) {
+		if t.Version < 170000 && (len(m.ReturningList) > 0 || when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) {
 			panic(sqlstate.Errorf(sqlstate.Syntax, "syntax error: RETURNING and BY SOURCE in MERGE need PostgreSQL 17"))
 		}
 		if slices.Contains(earlier[when.MatchKind], nil) {
@@ -78,9 +79,9 @@ func (m *merging) readSource() {
 
 // add names a translated query.
 func (m *merging) add(query *pg.Node) string {
-	name := m.fresh("merge")
+	name := m.Fresh("merge")
 	m.helpers = addCTE(m.helpers, name, query)
-	m.ctes = append(m.ctes, m.helpers.Ctes[len(m.helpers.Ctes)-1].GetCommonTableExpr())
+	m.CTEs = append(m.CTEs, m.helpers.Ctes[len(m.helpers.Ctes)-1].GetCommonTableExpr())
 	return name
 }
 
@@ -94,12 +95,12 @@ func (m *merging) condition(when *pg.MergeWhenClause, earlier []*pg.Node) (from 
 	unmatched := func(in *pg.Node) *pg.Node {
 		test := expression("NOT EXISTS (SELECT)")
 		lookup := test.GetBoolExpr().Args[0].GetSubLink().Subselect.GetSelectStmt()
-		lookup.FromClause, lookup.WhereClause = []*pg.Node{m.twin(in)}, m.twin(m.JoinCondition)
+		lookup.FromClause, lookup.WhereClause = []*pg.Node{m.Twin(in)}, m.Twin(m.JoinCondition)
 		return test
 	}
-	switch from = []*pg.Node{m.twin(m.source)}; when.MatchKind {
+	switch from = []*pg.Node{m.Twin(m.source)}; when.MatchKind {
 	case pg.MergeMatchKind_MERGE_WHEN_MATCHED:
-		where = m.twin(m.JoinCondition)
+		where = m.Twin(m.JoinCondition)
 	case pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE:
 		from, where = nil, unmatched(m.source)
 	default:
@@ -108,21 +109,21 @@ func (m *merging) condition(when *pg.MergeWhenClause, earlier []*pg.Node) (from 
 	if slices.ContainsFunc(earlier, m.callsVolatile) {
 		panic(errVolatileMerge)
 	}
-	own := m.twin(when.Condition)
-	if m.guards.Safe(earlier...) && m.guards.Safe(when.Condition) {
+	own := m.Twin(when.Condition)
+	if m.Guards.Safe(earlier...) && m.Guards.Safe(when.Condition) {
 		for _, condition := range earlier {
-			where = and(where, expression("coalesce($1, false) IS FALSE", m.twin(condition)))
+			where = and(where, expression("coalesce($1, false) IS FALSE", m.Twin(condition)))
 		}
 		return from, and(where, own)
 	}
 	// What may fail or count its calls is tested in order, and only on the rows of this kind.
 	for _, condition := range slices.Backward(earlier) {
-		own = expression("CASE WHEN $1 THEN false ELSE $2 END", m.twin(condition), cmp.Or(own, expression("true")))
+		own = expression("CASE WHEN $1 THEN false ELSE $2 END", m.Twin(condition), cmp.Or(own, expression("true")))
 	}
 	if m.callsVolatile(m.JoinCondition) {
 		panic(errVolatileMerge)
 	}
-	return from, and(where, expression("CASE WHEN $1 THEN $2 END", m.twin(where), own))
+	return from, and(where, expression("CASE WHEN $1 THEN $2 END", m.Twin(where), own))
 }
 
 var errVolatileMerge = sqlstate.Hinted(unsupported("a volatile function in a condition of MERGE that several WHEN clauses depend on"), "Call it in the source.")
@@ -136,7 +137,7 @@ func (m *merging) act(when *pg.MergeWhenClause, earlier []*pg.Node) *pg.Node {
 	from, where := m.condition(when, earlier)
 	returning, inserts := results("1"), when.CommandType == pg.CmdType_CMD_INSERT
 	if len(m.ReturningList) > 0 {
-		returning = results("ROW(%s.*)::%s AS tine_target", schema.Quote(aliasOf(m.Relation)), m.among(nil).existing(m.Relation).Name.SQL())
+		returning = results("ROW(%s.*)::%s AS tine_target", schema.Quote(aliasOf(m.Relation)), m.existingTarget(m.Relation).Name.SQL())
 	}
 	var fed string // the rows of the source that are inserted
 	if len(m.ReturningList) > 0 && inserts {
@@ -166,7 +167,7 @@ func (m *merging) nothing() *pg.Node {
 	if len(m.ReturningList) == 0 {
 		return parse("SELECT 1 WHERE false")
 	}
-	none := fmt.Sprintf("(SELECT NULL::%s AS tine_target WHERE false) tine_t", m.among(nil).existing(m.Relation).Name.SQL())
+	none := fmt.Sprintf("(SELECT NULL::%s AS tine_target WHERE false) tine_t", m.existingTarget(m.Relation).Name.SQL())
 	return m.project("", "%[1]s, %[2]s %[3]s", none, m.source.GetRangeVar().Relname)
 }
 
@@ -180,7 +181,7 @@ func (m *merging) project(action, from, a, b string) *pg.Node {
 			s.TargetList = append(s.TargetList, results("%s.*, %s.*", source, written)...)
 			continue
 		}
-		result := m.twin(n)
+		result := m.Twin(n)
 		keepName(result.GetResTarget(), func() {
 			inspect(result, func(part *pg.Node) bool {
 				if part.GetMergeSupportFunc() != nil {
@@ -213,7 +214,7 @@ func (m *merging) write(when *pg.MergeWhenClause, from []*pg.Node, where *pg.Nod
 		panic(unsupported("MERGE with RETURNING, that inserts through a view or a BEFORE trigger,"))
 	}
 	if len(columns) == 0 && table != nil {
-		for _, name := range columnNames(table)[:min(len(when.Values), len(table.Columns))] {
+		for _, name := range analysis.ColumnNames(table)[:min(len(when.Values), len(table.Columns))] {
 			columns = append(columns, pg.MakeResTargetNodeWithName(name, -1))
 		}
 	}

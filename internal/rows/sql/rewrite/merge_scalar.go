@@ -19,12 +19,12 @@ func (m *merging) sourceResults(name string) []*pg.Node {
 	for _, part := range slices.Concat([]*pg.Node{m.JoinCondition}, m.MergeWhenClauses, m.ReturningList) {
 		inspect(part, func(n *pg.Node) bool {
 			if parts := nameParts(n.GetColumnRef().GetFields()); slices.Equal(parts, []string{name}) {
-				known := m.bound.Of(n)
+				known := m.Bound.Of(n)
 				whole = whole || known.Type != nil && known.From == "" && !known.Variable
 			}
 			operands := append([]*pg.Node{n.GetTypeCast().GetArg(), n.GetAExpr().GetLexpr(), n.GetAExpr().GetRexpr()}, n.GetFuncCall().GetArgs()...)
 			for _, operand := range operands {
-				if slices.Equal(nameParts(operand.GetColumnRef().GetFields()), []string{name, ""}) && len(m.bound.Of(operand).Fields) < 2 {
+				if slices.Equal(nameParts(operand.GetColumnRef().GetFields()), []string{name, ""}) && len(m.Bound.Of(operand).Fields) < 2 {
 					panic(sqlstate.Hinted(unsupported("%s.* as a value, in MERGE from a function,", name), "Name the column."))
 				}
 			}

@@ -15,13 +15,13 @@ import (
 // pointAtMoved makes the name of a type or collation that has no description follow it.
 func (t *Translation) pointAtMoved(kind string, parts *[]*pg.Node) {
 	name := qualified(*parts)
-	for _, in := range t.schemasFor(name) {
+	for _, in := range t.Schemas(name) {
 		move := t.Catalog.Whereabouts(kind, schema.Name{Schema: in, Name: name.Name})
 		if move == nil {
 			continue
 		}
 		refuseLost(move)
-		*parts, t.namesTypes, t.namesObjects = nameNodes(move.To.Schema, move.To.Name), true, true
+		*parts, t.ties.types, t.Meter.NamedObjects = nameNodes(move.To.Schema, move.To.Name), true, true
 		return
 	}
 }

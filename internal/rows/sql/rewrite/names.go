@@ -9,7 +9,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/alias"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/lift"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -19,12 +22,10 @@ type Relation = bind.Relation
 // names adds to the binder's index what only the rewrite needs of a catalog.
 type names struct {
 	*bind.Names
-	inPredicates map[string]bool   // the words of partial indexes' conditions
-	spelled      map[string]string // the type of each column that is a regclass or the like
-	commits      bool              // some procedure may end its transaction
-	asksForQuery bool              // some definition calls current_query
-	// intervalFields is set if a column is like interval hour, which reads a literal 1 as an hour and a parameter as a second.
-	intervalFields bool
+	lifting      *lift.Schema
+	spelled      alias.Columns
+	commits      bool // some procedure may end its transaction
+	asksForQuery bool // some definition calls current_query
 }
 
 var words = regexp.MustCompile(`\w+`)
@@ -32,19 +33,10 @@ var words = regexp.MustCompile(`\w+`)
 var endsTransaction = regexp.MustCompile(`(?i)\b(commit|rollback)\b`)
 
 func indexNames(catalog *schema.Catalog, server *bind.Server) *names {
-	n := &names{Names: bind.Index(catalog, server), inPredicates: map[string]bool{}, spelled: map[string]string{}}
+	n := &names{Names: bind.Index(catalog, server), lifting: lift.SchemaOf(catalog), spelled: alias.ColumnsOf(catalog)}
 	for _, table := range catalog.Tables {
-		for _, index := range table.Indexes {
-			for _, word := range words.FindAllString(index.Predicate, -1) {
-				n.inPredicates[word] = true
-			}
-		}
 		for _, c := range table.Columns {
-			n.intervalFields = n.intervalFields || strings.HasPrefix(c.Stored, "interval ")
 			n.asksForQuery = n.asksForQuery || strings.Contains(c.Default, "current_query")
-			if spelledTypes[c.Stored] != 0 {
-				n.spelled[c.Name] = c.Stored
-			}
 		}
 	}
 	for _, f := range catalog.Functions {
@@ -69,33 +61,6 @@ func reserved(schemaName string) bool {
 	return schemaName == "tine" || strings.HasPrefix(schemaName, "tine_")
 }
 
-// schemasFor returns the schemas in which to look for a name.
-func (t *Translation) schemasFor(name schema.Name) []string {
-	if name.Schema != "" {
-		return []string{name.Schema}
-	}
-	return t.Path
-}
-
-// Resolve finds a relation as PostgreSQL would, in the branch's schema.
-func (t *Translation) Resolve(r *pg.RangeVar) Relation {
-	t.spend()
-	name := schema.Name{Schema: r.Schemaname, Name: r.Relname}
-	if name.Schema == "" {
-		for _, cte := range slices.Backward(t.ctes) {
-			if cte.Ctename == name.Name {
-				return Relation{Name: name, CTE: cte}
-			}
-		}
-	}
-	return t.resolve(name)
-}
-
-func (t *Translation) resolve(name schema.Name) Relation {
-	t.namesObjects = true
-	return t.scope().Relation(name)
-}
-
 // existing is Resolve for a relation that must exist.
 func (t *Translation) existing(r *pg.RangeVar) Relation {
 	if r.Catalogname != "" && r.Catalogname != t.database() {
@@ -107,8 +72,8 @@ func (t *Translation) existing(r *pg.RangeVar) Relation {
 		err.Position = t.position(r.Location)
 		panic(err)
 	}
-	t.space.names.CheckView(relation.View)
-	if p := relation.Partition; p != nil && len(p.Columns) > 0 && !slices.Equal(p.Columns, columnNames(relation.Table)) {
+	t.CheckView(relation.View)
+	if p := relation.Partition; p != nil && len(p.Columns) > 0 && !slices.Equal(p.Columns, analysis.ColumnNames(relation.Table)) {
 		panic(sqlstate.Hinted(unsupported("naming a partition whose columns are in another order than its table's"), "Name the table."))
 	}
 	return relation
@@ -143,19 +108,19 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	if reserved(name.Schema) && !t.isHome(name) {
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	}
-	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.space.environment.HasType(name.Name) {
+	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.HasType(name.Name) {
 		return
 	}
-	t.namesObjects = true
-	for _, in := range t.schemasFor(name) {
-		if own := t.space.names.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
-			n.Names, t.namesTypes = nameNodes(own.Home().Schema, own.Home().Name), true
+	t.Meter.NamedObjects = true
+	for _, in := range t.Schemas(name) {
+		if own := t.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
+			n.Names, t.ties.types = nameNodes(own.Home().Schema, own.Home().Name), true
 			refuseLost(t.Catalog.Whereabouts(schema.MovedType, own.Name))
 			return
 		}
 	}
 	var real schema.Name
-	switch relation := t.resolve(name); {
+	switch relation := t.Find(name); {
 	case relation.Table != nil:
 		real = t.builder.Rows(relation.Table)
 	case relation.View != nil && relation.View.Kind == "v":
@@ -165,4 +130,12 @@ func (t *Translation) typeName(n *pg.TypeName) {
 		return
 	}
 	n.Names = nameNodes(real.Schema, real.Name)
+}
+
+// existingTarget is existing for the relation that a command writes, which is never a WITH query.
+func (t *Translation) existingTarget(r *pg.RangeVar) Relation {
+	ctes := t.CTEs
+	t.CTEs = nil
+	defer func() { t.CTEs = ctes }()
+	return t.existing(r)
 }

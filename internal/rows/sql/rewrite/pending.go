@@ -16,7 +16,7 @@ func checkSettled(table *schema.Table, command string) string {
 // settledSteps returns such a step for each table that a change needs to be left alone.
 func (t *Translation) settledSteps(n *pg.Node) (steps []step) {
 	check := func(name schema.Name, command string) {
-		if table := t.resolve(name).Table; table != nil {
+		if table := t.Find(name).Table; table != nil {
 			steps = append(steps, step{SQL: "SELECT " + checkSettled(table, command)})
 		}
 	}

@@ -8,48 +8,50 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/alias"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // A program translates the pieces of one body in PL/pgSQL.
 type program struct {
-	t      *Translation
-	pieces int // that have variants, so far
+	t        *Translation
+	ownBlock bool // it is the client's own DO block
+	pieces   int  // that have variants, so far
 }
 
-func (t *Translation) plpgsql(body string) string {
-	t.lookups += len(body) / 16 // a block may hold a block, whose text is then read again
-	t.spend()
-	if t.variables == nil {
-		t.variables = newVariables()
+func (t *Translation) plpgsql(body string, ownBlock bool) string {
+	t.Spend(len(body) / 16) // a block may hold a block, whose text is then read again
+	if t.objects.Variables == nil {
+		t.objects.Variables = alias.NewVariables()
 	}
-	return plpgsql.Translate(body, &program{t: t})
+	return plpgsql.Translate(body, &program{t: t, ownBlock: ownBlock})
 }
 
 // sql starts on one piece of SQL.
 func (p *program) sql() *Translation {
-	t := p.t.nested(p.t.Path)
-	t.inRoutine, t.temp, t.outermost, t.transitions, t.alters = true, p.t.temp, true, p.t.transitions, p.t.alters
-	t.variables = p.t.variables
+	t := p.t.inside(analysis.Piece, p.t.Path)
+	t.transitions, t.objects.Variables, t.Hiding = p.t.transitions, p.t.objects.Variables, p.t.objects.Variables.Hiding()
 	return t
 }
 
 func (p *program) query(text string) string { return withOriginal(p.sql().statementText(text), text) }
 
 func (p *program) Declare(name, kind string, like []string) {
-	v, scope := p.t.variables, p.t.scope()
+	v, scope := p.t.objects.Variables, p.t.Scope
 	var declared *bind.Type
 	switch last := len(like) - 1; {
 	case like == nil:
 		_ = attempt(func() {
 			declared = scope.Type(expression("CAST(NULL AS " + kind + ")").GetTypeCast().GetTypeName()).Type
 		})
-	case v.named(like) != nil:
-		declared = v.named(like)
+	case v.Named(like) != nil:
+		declared = v.Named(like)
 	case last > 0:
-		row := cmp.Or(v.named(like[:last]), scope.Type(&pg.TypeName{Names: nameNodes(like[:last]...)}).Type, &bind.Type{})
+		row := cmp.Or(v.Named(like[:last]), scope.Type(&pg.TypeName{Names: nameNodes(like[:last]...)}).Type, &bind.Type{})
 		if i := slices.IndexFunc(row.Fields, func(c bind.Column) bool { return c.Name == like[last] }); i >= 0 {
 			declared = row.Fields[i].Type
 		}
@@ -57,30 +59,29 @@ func (p *program) Declare(name, kind string, like []string) {
 	if like != nil && kind != "" {
 		declared = declared.Array()
 	}
-	v.declare(name, declared)
+	v.Declare(name, declared)
 }
 
 func (p *program) Assigns(target []string) error {
-	if p.t.hooks.Expression != nil && len(target) > 0 && p.t.mayHoldAlias(target) {
-		return errAssignedAlias
+	if !p.t.spells() {
+		return nil
 	}
-	return nil
+	return p.t.objects.Assigns(target)
 }
 
-// BeforeAssigning checks a field of a record, which converts what it is given to a type that only its last query knows.
 func (p *program) BeforeAssigning(target []string) string {
-	if p.t.hooks.Expression == nil || len(target) < 2 || !p.t.variables.untyped[target[len(target)-2]] {
+	if !p.t.spells() {
 		return ""
 	}
-	return "IF tine_run.is_no_alias(" + deparseExpression(column(target...)) + ") THEN END IF;"
+	return p.t.objects.BeforeAssigning(target)
 }
 
-func (p *program) PreferVariables() { p.t.variables.first = true }
+func (p *program) PreferVariables() { p.t.objects.Variables.First = true }
 
 func (p *program) Type(text string) string {
 	cast := parse("SELECT CAST(NULL AS " + text + ")").GetSelectStmt()
 	name := cast.TargetList[0].GetResTarget().Val.GetTypeCast().GetTypeName()
-	if name == nil || !constant(pg.MakeListNode(name.Typmods)) {
+	if name == nil || !syntax.Constant(pg.MakeListNode(name.Typmods)) {
 		panic(sqlstate.Errorf(sqlstate.Syntax, "invalid type name"))
 	}
 	p.sql().typeName(name)
@@ -89,7 +90,7 @@ func (p *program) Type(text string) string {
 }
 
 func (p *program) RowType(parts []string) string {
-	relation := p.sql().resolve(qualified(nameNodes(parts...)))
+	relation := p.sql().Find(qualified(nameNodes(parts...)))
 	if relation.Table == nil && relation.View == nil {
 		return ""
 	}
@@ -102,31 +103,29 @@ func (p *program) Expression(text string, prints bool) string { return p.value(t
 
 func (p *program) Assigned(text string, prints bool, target []string) string {
 	if target == nil {
-		return p.value(text, prints || p.t.variables.result.Is(textTypes...), aliasOfOID(p.t.variables.result))
+		return p.value(text, prints || p.t.objects.Variables.Result.Is(alias.TextTypes...), alias.Of(p.t.objects.Variables.Result))
 	}
-	return p.value(text, prints, aliasOfOID(p.t.variables.named(target)))
+	return p.value(text, prints, alias.Of(p.t.objects.Variables.Named(target)))
 }
 
 // value translates an expression that the routine may convert to a regclass or the like.
-func (p *program) value(text string, prints bool, alias string) string {
+func (p *program) value(text string, prints bool, kind string) string {
 	return p.piece(asExpression, func() string {
 		statement := parse("SELECT " + text)
 		before, s, t := deparse(statement), statement.GetSelectStmt(), p.sql()
 		for _, n := range s.TargetList {
 			switch result := n.GetResTarget(); {
-			case t.hooks.Expression == nil:
-			case alias != "" && !result.Val.GetAConst().GetIsnull():
-				result.Val = expression("$1::pg_catalog."+alias, result.Val)
+			case !t.spells():
+			case kind != "" && !result.Val.GetAConst().GetIsnull():
+				result.Val = expression("$1::pg_catalog."+kind, result.Val)
 			case prints:
-				t.bind(statement)
-				t.checkPrinted(result.Val)
-				t.speller(statement).spell(result.Val)
+				t.objects.Printed(statement, result.Val)
 			}
 		}
 		t.prepare(statement)
 		t.survey(statement)
 		t.selection(s, false)
-		t.watchLater(statement)
+		t.checkLater(statement)
 		switch after := deparse(statement); {
 		case after == before:
 			return text
@@ -149,18 +148,8 @@ func (p *program) Rows(text string, fillsRecord bool) string {
 	return p.piece(asRows, func() string { return p.query(text) })
 }
 
-// noteFields learns which fields of a record are to be spelled.
 func (p *program) noteFields(text string) {
-	_ = attempt(func() { // the query is translated next, and fails there
-		query := parse(text)
-		t := p.sql()
-		t.bind(query)
-		names, types := t.speller(query).columns(query.GetSelectStmt())
-		for i, name := range names {
-			p.t.variables.recordsHoldAlias = p.t.variables.recordsHoldAlias || types[i] != ""
-			p.t.variables.spelled[name] = cmp.Or(types[i], p.t.variables.spelled[name])
-		}
-	})
+	_ = attempt(func() { p.sql().objects.NoteFields(parse(text)) }) // the query is translated next, and fails there
 }
 
 func (p *program) Perform(query string) string {

@@ -1,8 +1,7 @@
 // Package rewrite turns a branch's SQL into SQL over the objects of package views.
 //
-// All text that runs as the branch role passes through it, the bodies of functions included. A statement's way is:
-// Branch.Rewrite looks in the cache; Translation.prepare has it bound, and judged by package policy; shape picks how
-// each table is read; and the walk in translation.go has each query guarded, and points its names at the branch's objects.
+// All text that runs as the branch role passes through it, the bodies of functions included. Branch.Rewrite looks in the
+// cache, and way.go takes what is not there through the passes, which are the other packages of this directory.
 package rewrite
 
 import (
@@ -18,9 +17,10 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/footprint"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -91,7 +91,7 @@ type statementKey struct {
 	noArgs       bool
 	serializable bool
 	watched      bool
-	given        paramSet // see Statement.optional
+	given        shape.Params // see Statement.optional
 	types        string
 	tempOIDs     bool
 }
@@ -173,12 +173,7 @@ type Statement struct {
 	// Origins, if not nil, has for each result the column of the branch's catalogs that it is, or zeros.
 	Origins []bind.Origin
 
-	// Read is set if the answer can be kept, and Write if the statement writes to no more than one table.
-	Read  *answers.Read
-	Write *answers.Write
-	// Hidden is the number of results, after the client's, that are for those two. Mute says that the client asked for none.
-	Hidden   int
-	Mute     bool
+	footprint.Footprint
 	mainOnly *mainOnly // if it has such a form
 
 	NeedsContext bool
@@ -198,10 +193,10 @@ type Statement struct {
 	literals    []string // lifted out of the text, as the first parameters
 	original    string
 	space       *space
-	direct      string   // SQL in the direct form, if it has one
-	optional    paramSet // parameters that switch a condition off by being NULL
-	modifies    string   // the command that a snapshot refuses
-	target      string   // the table that it writes
+	direct      string       // SQL in the direct form, if it has one
+	optional    shape.Params // parameters that switch a condition off by being NULL
+	modifies    string       // the command that a snapshot refuses
+	target      string       // the table that it writes
 	inline      bool
 	directScans bool
 	tempOIDs    bool // it may make a temporary table that holds OIDs

@@ -9,6 +9,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/alias"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
 	"github.com/tinedb/tine/internal/rows/views"
@@ -16,10 +18,6 @@ import (
 
 // A branch calls copies of the user's functions. A copy has its body translated,
 // and runs with the caller's rights whatever the original says.
-
-func copyable(f *schema.Function) bool {
-	return (f.Language == "sql" || f.Language == "plpgsql") && f.Result != "trigger" && f.Result != "event_trigger"
-}
 
 // copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
 func (t *Translation) copyName(name schema.Name, kind ...any) schema.Name {
@@ -38,7 +36,7 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 	t.builder.Require(self, func() string {
 		var definitions, signatures []string
 		for _, f := range candidates {
-			if copyable(f) && !slices.Contains(signatures, f.Arguments) {
+			if analysis.Copyable(f) && !slices.Contains(signatures, f.Arguments) {
 				definition := t.routine(f, self, views.Transitions{})
 				t.nested(nil).stored(pg.MakeListNode(definition.GetCreateFunctionStmt().Parameters))
 				if result := definition.GetCreateFunctionStmt().ReturnType; result != nil {
@@ -82,7 +80,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			if strings.EqualFold(set.Name, "search_path") {
 				path = settingValues(set)
 				if i := slices.Index(path, "$user"); i >= 0 {
-					path[i] = t.space.environment.User
+					path[i] = t.User
 				}
 			}
 			return false
@@ -93,33 +91,34 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	})
 
 	inner := t.nested(path)
-	inner.inRoutine, inner.transitions, inner.alters = true, tables, t.alters
-	inner.variables = newVariables()
-	inner.variables.result = t.nested(nil).scope().Type(s.ReturnType).Type
+	inner.Enter(analysis.Body)
+	inner.transitions, inner.alters = tables, t.alters
+	inner.objects.Variables = alias.NewVariables()
+	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
 	var results []*bind.Type
 	for i, n := range s.Parameters {
 		parameter := n.GetFunctionParameter()
-		kind := t.nested(nil).scope().Type(parameter.ArgType).Type
-		inner.variables.declare(parameterName(i+1), kind)
+		kind := t.nested(nil).Type(parameter.ArgType).Type
+		inner.objects.Variables.Declare(alias.ParameterName(i+1), kind)
 		if parameter.Name != "" {
-			inner.variables.declare(parameter.Name, kind)
+			inner.objects.Variables.Declare(parameter.Name, kind)
 		}
 		if slices.Contains(outputModes, parameter.Mode) {
 			results = append(results, kind)
 		}
 	}
-	inner.variables.outputs = slices.ContainsFunc(results, func(kind *bind.Type) bool { return aliasOfOID(kind) != "" })
+	inner.objects.Variables.Returns(results)
 	if results == nil {
-		results = []*bind.Type{inner.variables.result}
+		results = []*bind.Type{inner.objects.Variables.Result}
 	}
 	if f.Language == "plpgsql" {
-		body = inner.plpgsql(body)
+		body = inner.plpgsql(body, false)
 	} else {
 		var texts []string
 		statements := sqlBody(s.SqlBody, body)
 		for i, statement := range statements {
-			if i == len(statements)-1 && t.hooks.Expression != nil {
-				inner.castResults(statement, results)
+			if i == len(statements)-1 && t.spells() {
+				inner.objects.CastResults(statement, results)
 			}
 			inner.inner(statement)
 			texts = append(texts, deparse(statement))
@@ -134,8 +133,6 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 var outputModes = []pg.FunctionParameterMode{
 	pg.FunctionParameterMode_FUNC_PARAM_OUT, pg.FunctionParameterMode_FUNC_PARAM_INOUT, pg.FunctionParameterMode_FUNC_PARAM_TABLE,
 }
-
-func parameterName(number int) string { return fmt.Sprint("$", number) }
 
 // sqlBody returns the statements of an SQL function, whether they are parsed already or quoted.
 func sqlBody(parsed *pg.Node, quoted string) []*pg.Node {
@@ -159,7 +156,7 @@ type translator struct{ t *Translation }
 
 func (x translator) Statement(sql string, given *schema.Table) string {
 	t := x.t.nested(nil)
-	t.probing = given
+	t.Given = given
 	return t.statementText(sql)
 }
 
@@ -247,11 +244,11 @@ func (x translator) TriggerFunction(name schema.Name, row string, tables views.T
 		header := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS ", self.SQL(), fmt.Sprintf(views.TriggerParameters, row), row)
 		var definition *pg.Node
 		err := attempt(func() {
-			i := slices.IndexFunc(t.functions(name), func(f *schema.Function) bool { return f.Result == "trigger" && f.Language == "plpgsql" })
+			i := slices.IndexFunc(t.OwnFunctions(name), func(f *schema.Function) bool { return f.Result == "trigger" && f.Language == "plpgsql" })
 			if i < 0 {
 				panic(unsupported("trigger function %s, which is not written in PL/pgSQL,", name.Name))
 			}
-			definition = t.routine(t.functions(name)[i], self, tables)
+			definition = t.routine(t.OwnFunctions(name)[i], self, tables)
 		})
 		if err != nil {
 			return header + schema.Literal("BEGIN PERFORM "+refusal(err)+"; END")

@@ -8,6 +8,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // selection translates a SELECT. exposed says that an enclosing query may put
@@ -21,10 +23,10 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	t.separateNamesakes(s.FromClause)
 	t.groupByKey(s)
 	locks := t.planLocks(s)
-	if t.guarding {
-		t.guards.Select(s, exposed && locks == nil)
+	if t.surveyed.versioned {
+		t.Guards.Select(s, exposed && locks == nil)
 	}
-	endChecks := t.gatherChecks(s)
+	endChecks := t.sharing.Gather(s)
 	t.walkAll(s.FromClause)
 	t.walkAll(s.TargetList, s.DistinctClause, s.GroupClause, s.WindowClause, s.ValuesLists, s.SortClause,
 		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})
@@ -37,11 +39,11 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 
 // with translates a WITH clause, and keeps its names in scope until the result is called.
 func (t *Translation) with(w *pg.WithClause) (end func()) {
-	outer := len(t.ctes)
+	outer := len(t.CTEs)
 	var ctes []*pg.Node
 	for _, n := range w.GetCtes() {
 		if w.Recursive {
-			t.ctes = append(t.ctes, n.GetCommonTableExpr())
+			t.CTEs = append(t.CTEs, n.GetCommonTableExpr())
 		}
 	}
 	for _, n := range w.GetCtes() {
@@ -56,12 +58,12 @@ func (t *Translation) with(w *pg.WithClause) (end func()) {
 		if cycle := cte.CycleClause; cycle != nil {
 			eachChild(cycle, t.walk)
 		}
-		ctes, t.ctes = append(ctes, n), append(t.ctes, cte)
+		ctes, t.CTEs = append(ctes, n), append(t.CTEs, cte)
 	}
 	if w != nil {
 		w.Ctes = ctes
 	}
-	return func() { t.ctes = t.ctes[:outer] }
+	return func() { t.CTEs = t.CTEs[:outer] }
 }
 
 // separateNamesakes gives aliases to tables of two schemas that share a name.
@@ -73,15 +75,15 @@ func (t *Translation) separateNamesakes(from []*pg.Node) {
 			continue
 		}
 		if other := seen[r.Relname]; other != nil && t.Resolve(other).Name != t.Resolve(r).Name {
-			if t.aliases == nil {
-				t.aliases = map[schema.Name]string{}
+			if t.namesakes == nil {
+				t.namesakes = map[schema.Name]string{}
 			}
 			for _, namesake := range []*pg.RangeVar{r, other} {
 				name := t.Resolve(namesake).Name
-				if t.aliases[name] == "" {
-					t.aliases[name] = t.fresh("table")
+				if t.namesakes[name] == "" {
+					t.namesakes[name] = t.Fresh("table")
 				}
-				namesake.Alias = &pg.Alias{Aliasname: t.aliases[name]}
+				namesake.Alias = &pg.Alias{Aliasname: t.namesakes[name]}
 			}
 		}
 		seen[r.Relname] = r
@@ -92,16 +94,16 @@ var systemColumns = []string{"xmin", "xmax", "cmin", "cmax"}
 
 func (t *Translation) columnRef(c *pg.ColumnRef) {
 	parts := nameParts(c.Fields)
-	if last := parts[len(parts)-1]; t.result.readsTable && !t.inRoutine && (!t.allowXmax || last != "xmax") && slices.Contains(systemColumns, last) {
+	if last := parts[len(parts)-1]; t.result.readsTable && !t.Routine && (t.clause != upsertReturning || last != "xmax") && slices.Contains(systemColumns, last) {
 		panic(unsupported("the system column %s", last))
 	}
 	if len(parts) < 3 {
 		return
 	}
 	name := schema.Name{Schema: parts[len(parts)-3], Name: parts[len(parts)-2]}
-	if t.resolve(name).Name == name {
+	if t.Find(name).Name == name {
 		c.Fields = c.Fields[len(parts)-2:]
-		if alias := t.aliases[name]; alias != "" {
+		if alias := t.namesakes[name]; alias != "" {
 			c.Fields[0] = pg.MakeStrNode(alias)
 		}
 	}
@@ -111,8 +113,9 @@ func (t *Translation) columnRef(c *pg.ColumnRef) {
 func (t *Translation) relation(n *pg.Node) {
 	r := n.GetRangeVar()
 	relation := t.existing(r)
-	if _, inline := t.reads[n]; !inline && relation.CTE == nil {
-		t.usesToken = true
+	read, inline := t.plan.Reads[n]
+	if !inline && relation.CTE == nil {
+		t.uses.token = true
 	}
 	switch {
 	case relation.CTE != nil:
@@ -121,10 +124,10 @@ func (t *Translation) relation(n *pg.Node) {
 	case relation.Table != nil:
 		t.checkUsable(relation)
 		t.result.readsTable = true
-		if t.inline(n, relation.Table) {
-			return
-		}
-		if t.placed[r] {
+		if inline {
+			replace(n, parse(t.builder.Inline(relation.Table, read)))
+			n.GetRangeSubselect().Lateral = read.Key != nil
+		} else if t.placed[r] {
 			point(r, t.builder.Placed(relation.Table))
 		} else if query := t.partOf(relation, r.Inh); query != "" {
 			replace(n, parse(query))
@@ -134,7 +137,7 @@ func (t *Translation) relation(n *pg.Node) {
 	case relation.View != nil:
 		point(r, t.view(relation.View))
 	case relation.Sequence != nil:
-		t.usesToken = true
+		t.uses.token = true
 		replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
 	case relation.System:
 		if query := t.systemRelation(relation.Name); query != "" {
@@ -150,7 +153,7 @@ func (t *Translation) relation(n *pg.Node) {
 // sample draws each row by itself. SYSTEM would draw pages, but promises no particular layout.
 func (t *Translation) sample(n *pg.Node) {
 	s := n.GetRangeTableSample()
-	if s.Repeatable != nil || len(s.Args) != 1 || !constant(s.Args[0]) || !t.builtin(s.Method, "bernoulli", "system") {
+	if s.Repeatable != nil || len(s.Args) != 1 || !syntax.Constant(s.Args[0]) || !t.Builtin(s.Method, "bernoulli", "system") {
 		panic(unsupported("TABLESAMPLE with REPEATABLE, or with an extension's method,"))
 	}
 	query := parse("SELECT * FROM t OFFSET 0").GetSelectStmt()
@@ -185,7 +188,7 @@ func (t *Translation) partOf(relation Relation, descendants bool) string {
 	case table.Inherited && descendants:
 		var arms []string
 		for _, member := range t.family(table) {
-			arms = append(arms, fmt.Sprintf("SELECT %s FROM %s", quoteAll(columnNames(table)), t.builder.Rows(member).SQL()))
+			arms = append(arms, fmt.Sprintf("SELECT %s FROM %s", quoteAll(analysis.ColumnNames(table)), t.builder.Rows(member).SQL()))
 		}
 		return strings.Join(arms, " UNION ALL ")
 	case constraint == "":
@@ -235,14 +238,6 @@ func (t *Translation) systemRelation(name schema.Name) string {
 		return fmt.Sprintf("SELECT * FROM %s WHERE %s OFFSET 0", name.SQL(), condition)
 	}
 	return ""
-}
-
-func columnNames(table *schema.Table) []string {
-	names := make([]string, len(table.Columns))
-	for i, c := range table.Columns {
-		names[i] = c.Name
-	}
-	return names
 }
 
 func quoteAll(names []string) string {

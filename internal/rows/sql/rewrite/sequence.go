@@ -11,8 +11,6 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-var sequenceFunctions = []string{"nextval", "currval", "setval", "pg_sequence_last_value"}
-
 // callSequence points a call at the stand-ins of runtime_sequences.sql.
 func (t *Translation) callSequence(n *pg.Node, function string) {
 	call := n.GetFuncCall()
@@ -22,7 +20,7 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 	if function == "nextval" || function == "setval" {
 		t.noteWrite(function + "()")
 	}
-	t.usesToken = true
+	t.uses.token = true
 	switch relation, named := t.sequence(call.Args[0]); {
 	case !named:
 		call.Args[0] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: call.Args[0], TypeName: &pg.TypeName{Names: nameNodes("regclass"), Typemod: -1}}}}
@@ -119,7 +117,7 @@ func (t *Translation) sequence(argument *pg.Node) (_ Relation, named bool) {
 	if call := argument.GetFuncCall(); qualified(call.GetFuncname()).Name == "pg_get_serial_sequence" && len(call.Args) == 2 {
 		name, ok := stringConstant(call.Args[1])
 		if owner, _ := t.sequence(call.Args[0]); ok && owner.Table != nil && owner.Table.Column(name) != nil && owner.Table.Column(name).Sequence != nil {
-			return t.resolve(*owner.Table.Column(name).Sequence), true
+			return t.Find(*owner.Table.Column(name).Sequence), true
 		}
 	}
 	return Relation{}, false

@@ -13,7 +13,7 @@ func (t *Translation) createsTemp(r *pg.RangeVar) bool {
 	if r.Relpersistence != "t" && r.Schemaname != "pg_temp" {
 		return false
 	}
-	if _, hides := t.space.names.Relations[t.resolve(schema.Name{Name: r.Relname}).Name]; hides && t.inRoutine {
+	if _, hides := t.Relations[t.Find(schema.Name{Name: r.Relname}).Name]; hides && t.Routine {
 		panic(unsupported("a function's temporary table with the name of another table"))
 	}
 	t.result.CreatesTemp, t.result.Writes = append(t.result.CreatesTemp, r.Relname), true
@@ -68,7 +68,7 @@ func (t *Translation) temporary(n *pg.Node) bool {
 			return false
 		}
 		// A guard would show in the view's definition, and make it a join, which cannot be written through.
-		t.guarding = t.guarding && (t.inRoutine || contains(v.ViewStmt.Query, t.mayBeVersioned))
+		t.surveyed.versioned = t.surveyed.versioned && (t.Routine || contains(v.ViewStmt.Query, t.mayBeVersioned))
 		t.selection(v.ViewStmt.Query.GetSelectStmt(), true)
 		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname})
 	case *pg.Node_IndexStmt:
@@ -91,12 +91,12 @@ func (t *Translation) temporary(n *pg.Node) bool {
 
 func (t *Translation) createTempTable(n *pg.Node) {
 	s := n.GetCreateStmt()
-	t.shown = true
+	t.clause = tempDefinition
 	if slices.ContainsFunc(s.InhRelations, func(n *pg.Node) bool { return !t.existing(n.GetRangeVar()).Temp }) {
 		panic(unsupported("a temporary table that inherits from one that is not"))
 	}
 	elements, indexes := t.expandLike(s.TableElts)
-	t.temp = append(slices.Clip(t.temp), s.Relation.Relname)
+	t.Temp = append(slices.Clip(t.Temp), s.Relation.Relname)
 	s.TableElts = slices.DeleteFunc(slices.Clone(elements), func(n *pg.Node) bool { return n.GetTableLikeClause() != nil }) // which are translated
 	eachChild(s, t.walk)
 	if s.TableElts = elements; indexes == nil {
@@ -114,14 +114,14 @@ func (t *Translation) createTempTable(n *pg.Node) {
 }
 
 func (t *Translation) alterTemp(n *pg.Node) bool {
-	t.result.Writes, t.shown = true, true
+	t.result.Writes, t.clause = true, tempDefinition
 	t.walk(n)
 	return true
 }
 
 // isTemp reports whether a name is that of a temporary relation which is known to exist.
 func (t *Translation) isTemp(name schema.Name) bool {
-	return t.resolve(name).Temp && (name.Schema != "" || slices.Contains(t.temp, name.Name))
+	return t.Find(name).Temp && (name.Schema != "" || slices.Contains(t.Temp, name.Name))
 }
 
 // readsTemp reports whether a query names a temporary relation, which makes a view of it temporary.
@@ -140,9 +140,9 @@ const isTempTable = `SELECT 1 FROM pg_catalog.pg_class WHERE relnamespace OPERAT
 func (t *Translation) mayBeVersioned(n *pg.Node) bool {
 	r := n.GetRangeVar()
 	if r == nil {
-		return n.GetFuncCall() != nil && len(t.bound.Of(n).Routines) > 0
+		return n.GetFuncCall() != nil && len(t.Bound.Of(n).Routines) > 0
 	}
-	relation := t.resolve(schema.Name{Schema: r.Schemaname, Name: r.Relname})
+	relation := t.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname})
 	return relation.Table != nil || relation.View != nil || relation.Temp && len(t.Ask(isTempTable, r.Relname)) == 0
 }
 
@@ -166,7 +166,7 @@ func (t *Translation) pointAtTemp(kind pg.ObjectType, object *pg.Node) bool {
 		names = &object.GetList().Items
 	}
 	end := len(*names) - parts
-	if end <= 0 || !t.resolve(qualified((*names)[:end])).Temp {
+	if end <= 0 || !t.Find(qualified((*names)[:end])).Temp {
 		return false
 	}
 	*names = append(nameNodes("pg_temp"), (*names)[end-1:]...)
@@ -181,9 +181,9 @@ func (t *Translation) dropTemp(s *pg.DropStmt) bool {
 	if slices.ContainsFunc(s.Objects, func(n *pg.Node) bool { return !t.pointAtTemp(s.RemoveType, n) }) {
 		return false
 	}
-	if names := nameParts(s.Objects[0].GetList().GetItems()); s.RemoveType == pg.ObjectType_OBJECT_TRIGGER && !t.describing && !t.inRoutine {
+	if names := nameParts(s.Objects[0].GetList().GetItems()); s.RemoveType == pg.ObjectType_OBJECT_TRIGGER && !t.session.Describing && !t.Routine {
 		delete(t.branch.tempUsers, tempUser{names[1], names[2]})
-		t.private = true
+		t.ties.session = true
 	}
 	return true
 }

@@ -18,13 +18,13 @@ type tempUser struct{ relation, trigger string }
 
 // noteTempUser records the schema for which a view or trigger is being translated.
 func (t *Translation) noteTempUser(user tempUser) {
-	if t.inRoutine || t.describing || !t.calls && !t.result.readsTable && !t.runsCode {
+	if t.Routine || t.session.Describing || !t.ties.copies && !t.result.readsTable && !t.uses.code {
 		return
 	}
 	if t.branch.tempUsers == nil {
 		t.branch.tempUsers = map[tempUser]*schema.Catalog{}
 	}
-	t.branch.tempUsers[user], t.private = t.Catalog, true
+	t.branch.tempUsers[user], t.ties.session = t.Catalog, true
 }
 
 // checkTempUsers refuses a statement that may reach an outdated view or trigger.

@@ -36,7 +36,7 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	}
 	t.qualifySignature(s)
 	f := describeTempFunction(deparse(n))
-	if t.inRoutine || !f.Interpreted() {
+	if t.Routine || !f.Interpreted() {
 		panic(unsupported("a temporary function that is made inside another, or is not written in SQL or PL/pgSQL,"))
 	}
 	t.routine(f, f.Name, views.Transitions{}) // for its errors
@@ -46,7 +46,7 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	}
 	body := fmt.Sprintf("BEGIN PERFORM %s; END %s%x", refusal(unsupported("calling a temporary function from here")), holderMark, f.Definition)
 	s.SqlBody, s.Options = nil, parse("CREATE FUNCTION f() LANGUAGE plpgsql AS "+schema.Literal(body)).GetCreateFunctionStmt().Options
-	t.result.Writes, t.result.Opaque, t.private = true, true, true
+	t.result.Writes, t.result.Opaque, t.ties.session = true, true, true
 	return true
 }
 
@@ -59,7 +59,7 @@ func (t *Translation) qualifySignature(s *pg.CreateFunctionStmt) {
 		t.qualifyType(n.GetTypeCast().GetTypeName())
 		if call := n.GetFuncCall(); len(call.GetFuncname()) == 1 {
 			name := qualified(call.Funcname)
-			if own := t.functions(name); len(own) > 0 && len(t.space.environment.Builtins(name.Name)) == 0 {
+			if own := t.OwnFunctions(name); len(own) > 0 && len(t.Builtins(name.Name)) == 0 {
 				call.Funcname = nameNodes(own[0].Schema, name.Name)
 			}
 		}
@@ -69,7 +69,7 @@ func (t *Translation) qualifySignature(s *pg.CreateFunctionStmt) {
 
 func (t *Translation) qualifyType(n *pg.TypeName) {
 	if last := len(n.GetNames()) - 1; n.GetPctType() {
-		if table := t.resolve(qualified(n.Names[:last])).Table; table != nil && table.Column(qualified(n.Names).Name) != nil {
+		if table := t.Find(qualified(n.Names[:last])).Table; table != nil && table.Column(qualified(n.Names).Name) != nil {
 			plain := expression("NULL::" + table.Column(qualified(n.Names).Name).Type).GetTypeCast().TypeName
 			n.Names, n.ArrayBounds, n.PctType = plain.Names, plain.ArrayBounds, false
 		}
@@ -81,12 +81,12 @@ func (t *Translation) qualifyType(n *pg.TypeName) {
 	if t.isTemp(name) { // the copy is made by another session
 		panic(unsupported("a temporary function that takes or returns a temporary type"))
 	}
-	if name.Schema != "" || t.space.environment.HasType(name.Name) {
+	if name.Schema != "" || t.HasType(name.Name) {
 		return
 	}
-	for _, in := range t.schemasFor(name) {
+	for _, in := range t.Schemas(name) {
 		full := schema.Name{Schema: in, Name: name.Name}
-		if _, isRelation := t.space.names.Relations[full]; isRelation || t.space.names.Types[full] != nil {
+		if _, isRelation := t.Relations[full]; isRelation || t.Types[full] != nil {
 			n.Names = nameNodes(in, name.Name)
 			return
 		}
@@ -128,7 +128,7 @@ func typeText(name *pg.TypeName) string {
 
 // tempFunctions returns the session's functions of one name. They may call each other, so their schema is named after them all.
 func (t *Translation) tempFunctions(name string) (found []*schema.Function) {
-	if t.ask == nil || t.inSharedCopy {
+	if t.session.Ask == nil || t.inSharedCopy {
 		panic(unsupported("calling a temporary function from EXECUTE, or from a function that is not temporary,"))
 	}
 	if t.holders == nil {
@@ -163,7 +163,7 @@ var nativeTriggers = []string{"suppress_redundant_updates_trigger", "tsvector_up
 // createTempTrigger points a temporary table's trigger at a copy of its function.
 func (t *Translation) createTempTrigger(s *pg.CreateTrigStmt) {
 	name := qualified(s.Funcname)
-	candidates := t.functions(name)
+	candidates := t.OwnFunctions(name)
 	i := slices.IndexFunc(candidates, func(f *schema.Function) bool { return f.Result == "trigger" && f.Language == "plpgsql" })
 	switch {
 	case len(s.TransitionRels) > 0:
@@ -171,7 +171,7 @@ func (t *Translation) createTempTrigger(s *pg.CreateTrigStmt) {
 	case i >= 0:
 		self := t.copyName(name, candidates[i].Schema, "trigger")
 		t.builder.Require(self, func() string { return deparse(t.routine(candidates[i], self, views.Transitions{})) })
-		s.Funcname, t.calls = nameNodes(self.Schema, self.Name), true
+		s.Funcname, t.ties.copies = nameNodes(self.Schema, self.Name), true
 	case slices.Contains(nativeTriggers, name.Name):
 		s.Funcname = nameNodes("pg_catalog", name.Name)
 	default:

@@ -21,9 +21,9 @@ func (t *Translation) tempSources(n *pg.Node) (statements []string) {
 	switch dropped := n.GetDropStmt().GetRemoveType(); {
 	case n.GetCreateStmt() != nil, n.GetCreateTableAsStmt() != nil, n.GetSelectStmt() != nil, n.GetViewStmt() != nil, n.GetCreateFunctionStmt() != nil:
 		text := strings.ToLower(t.text)
-		named = slices.DeleteFunc(slices.Clone(t.temp), func(name string) bool { return !strings.Contains(text, strings.ToLower(name)) })
+		named = slices.DeleteFunc(slices.Clone(t.Temp), func(name string) bool { return !strings.Contains(text, strings.ToLower(name)) })
 	case dropped == pg.ObjectType_OBJECT_TYPE, dropped == pg.ObjectType_OBJECT_DOMAIN, n.GetAlterDomainStmt() != nil, n.GetAlterEnumStmt().GetOldVal() != "":
-		named = t.temp // any may have a column of that type
+		named = t.Temp // any may have a column of that type
 	}
 	if len(named) == 0 {
 		return nil

@@ -2,350 +2,168 @@ package rewrite
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
-	"slices"
 	"strings"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/alias"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
-	"github.com/tinedb/tine/internal/rows/sql/guard"
-	"github.com/tinedb/tine/internal/rows/sql/syntax"
-	"github.com/tinedb/tine/internal/rows/sqlstate"
+	"github.com/tinedb/tine/internal/rows/sql/place"
+	"github.com/tinedb/tine/internal/rows/sql/recheck"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// A Translation rewrites the parse tree of one statement in place.
+// A Translation carries one statement through the passes of way.go, and rewrites its tree in place.
+// A view or a function that the statement brings in has a Translation of its own.
 type Translation struct {
-	Context context.Context
-	Catalog *schema.Catalog
-	Path    []string // the schemas of the search path
-
+	analysis.Statement
 	*shared
-	result       Statement
-	text         string   // what the locations in the tree refer to
-	temp         []string // the session's temporary relations
-	tempOIDs     bool     // one of those may have a regclass or the like
-	paramTypes   string   // see Scope.Types
-	noArgs       bool
-	serializable bool
-	watched      bool     // see Scope.Watched
-	mainOnly     bool     // see main_only.go
-	given        paramSet // the optional parameters that are not NULL
+	Context context.Context
 
-	// Where the statement stands.
-	inRoutine   bool
-	outermost   bool              // the routine is never inlined
-	ownBlock    bool              // the routine is the client's own DO block
-	alters      bool              // the statement may change the schema as it runs; see block.go
-	probing     *schema.Table     // it is a constraint's search, for such a row in $1, which no policy restricts
-	transitions views.Transitions // of the trigger that the routine serves
-	variables   *variables
-	openFields  []string // that a later function could stand in for
+	// What is asked for. Only a client's statement has these.
+	text  string // what the locations in the tree refer to
+	asked Scope
+	form  shape.Form
 
-	// What is decided before the walk.
-	guarding bool // the statement may read versioned rows
-	bound    *bind.Result
-	guards   *guard.Guard
-	several  bool                         // it may write a table in more than one place
-	reads    map[*pg.Node]views.Read      // the tables that are read inline
-	forms    map[*schema.Table]views.Scan // see scan.go
-	placed   map[*pg.RangeVar]bool        // the tables whose ctid is named
-	mixed    map[any]bool                 // see unmixed.go
-	bare     *pg.RangeVar                 // the table that is written without its general view
+	// What a routine's statement knows of it.
+	alters      bool              // it may change the schema as it runs; see block.go
+	transitions views.Transitions // of the trigger that it serves
 
-	// What changes during it.
-	ctes      []*pg.CommonTableExpr  // in scope
-	aliases   map[schema.Name]string // of tables that share a name
-	shown     bool                   // in a temporary table's definition, which the catalogs show as the server has it
-	allowXmax bool                   // in an upsert's RETURNING
-	checks    *[]string              // for the WHERE of the query being walked; see shared.go
-	serial    int
-	usesToken bool
-	runsCode  bool // of the user's
+	// What the passes have found.
+	objects    alias.Pass
+	sharing    recheck.Shared
+	openFields []string
+	placed     place.Tables
+	plan       shape.Plan
+	surveyed   survey
+
+	// What changes during the walk.
+	clause    clause
+	namesakes map[schema.Name]string // the aliases of tables that share a name
+	uses      uses
+	result    Statement
+}
+
+// A survey is what must be known of the whole statement before any part is translated.
+type survey struct {
+	versioned     bool // it may read versioned rows, and so needs guards
+	severalWrites bool // it may write a table in more than one place
+}
+
+// A clause is a part of a statement that has rules of its own.
+type clause int
+
+const (
+	ordinary        clause = iota
+	tempDefinition         // which the catalogs show as the server has it
+	upsertReturning        // which may name xmax
+)
+
+// uses is what a statement needs as it runs.
+type uses struct {
+	token bool // the branch's, in its transaction
+	code  bool // a view, function or trigger of the user's
+}
+
+// ties is what a translation depends on, besides its text and its space.
+type ties struct {
+	session bool // as it is now, so the result cannot be cached
+	copies  bool // of functions
+	types   bool // of the user's
 }
 
 // shared is common to a statement and the views and functions that it brings in.
 type shared struct {
-	branch       *Branch
-	space        *space
-	builder      *views.Builder
-	hooks        Hooks
-	ask          func(sql string, args ...string) [][]string
-	doubt        doubt
-	lookups      int        // see spend
-	describing   bool       // the statement will not run
+	branch  *Branch
+	session Scope
+	doubt   doubt
+	space   *space
+	builder *views.Builder
+	hooks   Hooks
+	ties    ties
+	meter   analysis.Meter
+
 	holders      [][]string // of the session's temporary functions, once asked for
 	inSharedCopy bool       // the routine being copied serves other sessions too
-	idle         bool       // no transaction block is open
-	private      bool       // the result holds only for this session, now
-	calls        bool       // it names a copy of a function
-	namesTypes   bool       // of the user's
-	namesObjects bool       // the result depends on the catalog
 }
 
+const tempColumnsSQL = `SELECT attname, pg_catalog.format_type(atttypid, NULL) FROM pg_catalog.pg_attribute
+	WHERE attrelid = pg_catalog.to_regclass('pg_temp.' || pg_catalog.quote_ident($1)) AND attnum > 0 AND NOT attisdropped ORDER BY attnum`
+
+// translation starts on a client's statement.
 func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Translation {
-	t := &Translation{
-		Context: ctx, Catalog: b.space.Catalog, Path: b.space.path, temp: scope.Temp, noArgs: scope.NoArgs, serializable: scope.Serializable,
-		paramTypes: scope.Types, watched: scope.Watched, tempOIDs: scope.tempOIDs,
-		shared: &shared{branch: b, space: b.space, hooks: b.rewriter.options.Hooks, ask: scope.Ask, describing: scope.Describing, idle: scope.Idle, doubt: doubt},
+	common := &shared{branch: b, session: scope, doubt: doubt, space: b.space, hooks: b.rewriter.options.Hooks, meter: analysis.Meter{Context: ctx}}
+	t := common.start(analysis.Client, b.space.path)
+	t.asked, t.Temp = scope, scope.Temp
+	for types := scope.Types; len(types) >= 4; types = types[4:] {
+		t.Params = append(t.Params, binary.BigEndian.Uint32([]byte(types[:4])))
+	}
+	if scope.tempOIDs { // which is worth a question, and a translation that no other session can share
+		t.TempColumns = func(name string) [][]string { return t.Ask(tempColumnsSQL, name) }
 	}
 	t.builder = b.space.Builder(translator{t})
 	return t
 }
 
-// nested starts on a definition, which sees nothing of the statement or the session.
-func (t *Translation) nested(path []string) *Translation {
-	return &Translation{Context: t.Context, Catalog: t.Catalog, Path: path, shared: t.shared}
+func (s *shared) start(site analysis.Site, path []string) *Translation {
+	t := &Translation{shared: s, Context: s.meter.Context}
+	t.Statement = analysis.Statement{Scope: bind.Scope{Names: s.space.names.Names, Path: path, TempFunctions: t.tempFunctions}, Catalog: s.space.Catalog, Meter: &s.meter}
+	t.Enter(site)
+	t.objects = alias.Pass{Statement: &t.Statement, Columns: s.space.names.spelled}
+	t.sharing = recheck.Shared{Statement: &t.Statement}
+	return t
 }
 
-func (t *Translation) run(sql string) (*Statement, error) {
-	t.text = sql
-	err := attempt(func() {
-		statements := parseAll(sql)
-		if len(statements) > 0 && !t.passes(statements[0]) || len(statements) > 1 {
-			t.translate(parseOne(statements))
-		} else {
-			t.result.SQL, t.result.schemaless = sql, true
-		}
-	})
-	if err == nil {
-		err = t.builder.Build(t.Context)
-	}
-	if err != nil {
-		return nil, err
-	}
+// nested starts on a definition, which sees nothing of the statement or the session.
+func (t *Translation) nested(path []string) *Translation { return t.start(analysis.Definition, path) }
+
+// inside starts on a part of a block or routine, which sees the same temporary relations.
+func (t *Translation) inside(site analysis.Site, path []string) *Translation {
+	inner := t.start(site, path)
+	inner.Temp, inner.alters = t.Temp, t.alters
+	return inner
+}
+
+// spells reports whether the branch has catalogs of its own, which package alias needs.
+func (t *Translation) spells() bool { return t.hooks.Expression != nil }
+
+// needsToken reports whether what has been translated so far reads the branch's token.
+func (t *Translation) needsToken() bool { return t.uses.token || t.sharing.Used }
+
+// finished returns the Statement for a text, once it has been translated and its objects exist.
+func (t *Translation) finished(sql string) *Statement {
 	result := t.result
 	result.space = t.space
-	if t.namesTypes { // the same name may be another type in another generation, and backends keep plans by their text
+	if t.ties.types { // the same name may be another type in another generation, and backends keep plans by their text
 		result.SQL += "\n/* " + t.Catalog.Generation + " */"
 	}
 	if !result.schemaless && t.space.asksForQuery(sql) {
 		result.SQL += fmt.Sprintf(" /*tine query %x*/", sql)
 	}
 	if result.inline {
-		result.SQL = t.branch.rewriter.runtime.Seal(t.mark(), result.SQL)
+		result.SQL = t.branch.rewriter.runtime.Seal(views.Mark(t.text), result.SQL)
 	}
-	result.Calls, result.RunsCode = t.calls, t.runsCode || t.calls
-	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.runsCode && t.space.keepsState.Load()) &&
-		(mayMakeAlias.MatchString(sql) || len(t.space.names.spelled) > 0)
+	result.Calls, result.RunsCode = t.ties.copies, t.uses.code || t.ties.copies
+	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.uses.code && t.space.keepsState.Load()) &&
+		(alias.MayMake.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
-	result.Opaque = result.Opaque || t.runsCode && t.space.keepsState.Load()
+	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
 	result.settleWatch()
-	return &result, nil
+	return &result
 }
 
-func (t *Translation) translate(statement *pg.Node) {
-	if slices.ContainsFunc(t.Path, reserved) {
-		panic(sqlstate.Errorf(sqlstate.Denied, "permission denied for a schema in search_path"))
+// adopt gives the result what the plan says of it.
+func (t *Translation) adopt(plan shape.Plan) {
+	t.plan = plan
+	r := &t.result
+	r.Params, r.inline, r.Short, r.optional = plan.Params, plan.Inline(), plan.Short, plan.Optional
+	if plan.ScanMode != "" {
+		r.Retryable, r.Scans, r.ScanMode = true, true, plan.ScanMode
 	}
-	if t.doubt == unsure {
-		panic(errUnsure)
-	}
-	if t.hooks.Expression != nil {
-		t.bind(statement)
-		for _, c := range t.bound.Columns(syntax.Unwrap(statement)) {
-			t.result.Origins = append(t.result.Origins, c.Origin)
-		}
-		t.spellResults(statement)
-	}
-	s := statement.GetSelectStmt()
-	var finish func()
-	t.watch(statement)
-	t.prepare(statement)
-	t.confirmWatch(statement)
-	if !t.noArgs && len(t.placed) == 0 {
-		finish = t.shape(statement)
-	}
-	if t.statement(statement) {
-		if finish != nil {
-			finish()
-		}
-		t.result.SQL = deparse(statement)
-		if statement.GetDeclareCursorStmt() != nil || statement.GetPrepareStmt() != nil {
-			t.result.SQL = withOriginal(t.result.SQL, t.text)
-		}
-		t.result.NeedsContext = !t.result.inline || t.usesToken || t.runsCode || t.result.Writes
-		t.result.Short = t.result.Short && !t.result.NeedsContext
-		// One that may never pass a gate cannot find out by itself that the schema has changed.
-		t.result.final = t.result.final || t.namesObjects && (!t.result.readsTable || s != nil && mayFoldAway(s))
-		return
-	}
-	if t.doubt != confirmed {
-		panic(errUnsure)
-	}
-	t.branch.altering = true
-	if ddl.Handles(statement) {
-		t.alter()
-		return
-	}
-	panic(unsupported("%s", commandOf(statement)))
-}
-
-// statementText translates a statement that is part of a definition.
-func (t *Translation) statementText(sql string) string {
-	statement := parse(sql)
-	t.inner(statement)
-	return deparse(statement)
-}
-
-// inner translates a statement that is not the client's own.
-func (t *Translation) inner(statement *pg.Node) {
-	t.prepare(statement)
-	if !t.passes(statement) && !t.statement(statement) {
-		panic(unsupported("%s inside a function", commandOf(statement)))
-	}
-}
-
-// statement translates a statement, or reports that it is not one that the rewriter knows.
-func (t *Translation) statement(n *pg.Node) bool {
-	t.survey(n)
-	switch n.Node.(type) {
-	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
-		if into := n.GetSelectStmt().GetIntoClause(); into != nil && !t.createsTemp(into.Rel) {
-			return false
-		}
-		if ddl.Handles(n) {
-			t.admit()
-		}
-		t.query(n)
-		t.watchLater(n)
-		t.checkTempRows(n)
-		return true
-	}
-	known := t.utility(n)
-	if known && ddl.Handles(n) {
-		t.admit()
-	} else if known {
-		t.watchLater(n)
-	}
-	return known
-}
-
-// query translates a SELECT, or a statement that writes rows, at the top level.
-func (t *Translation) query(n *pg.Node) {
-	if s := n.GetSelectStmt(); s != nil {
-		// PostgreSQL may inline a function's query, as it would a view's.
-		t.selection(s, t.inRoutine && !t.outermost)
-		return
-	}
-	switch helpers := t.write(n); {
-	case len(helpers.GetCtes()) == 0:
-	case n.GetSelectStmt() != nil:
-		n.GetSelectStmt().WithClause = helpers
-	default:
-		n.GetInsertStmt().WithClause = helpers
-	}
-}
-
-// walk translates all that is inside a part of a tree.
-func (t *Translation) walk(m proto.Message) {
-	switch v := m.(type) {
-	case *pg.Node:
-		if v == nil {
-			return
-		}
-		defer t.checkMixed(v)()
-		defer t.checkShared(v)()
-		defer t.checkLabels(v)()
-		if t.node(v) {
-			return
-		}
-	case *pg.TypeName:
-		t.typeName(v)
-	case *pg.CollateClause:
-		t.pointAtMoved(schema.MovedCollation, &v.Collname)
-	case *pg.RangeVar, *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.FuncCall:
-		if r, ok := v.(*pg.RangeVar); ok && t.Resolve(r).Temp {
-			r.Schemaname = "pg_temp"
-			return
-		}
-		panic(unsupported("a reference to a table in this place"))
-	}
-	eachChild(m, t.walk)
-}
-
-func (t *Translation) walkAll(lists ...[]*pg.Node) {
-	for _, list := range lists {
-		for _, n := range list {
-			t.walk(n)
-		}
-	}
-}
-
-// node translates the nodes that need more than a walk of their children, and reports whether n is one.
-func (t *Translation) node(n *pg.Node) bool {
-	switch v := n.Node.(type) {
-	case *pg.Node_AConst, *pg.Node_ParamRef, *pg.Node_String_:
-	case *pg.Node_ResTarget:
-		keepName(v.ResTarget, func() { eachChild(v.ResTarget, t.walk) })
-	case *pg.Node_RangeVar:
-		t.relation(n)
-	case *pg.Node_SelectStmt:
-		t.selection(v.SelectStmt, true)
-	case *pg.Node_SubLink:
-		t.walk(v.SubLink.Testexpr)
-		t.selection(v.SubLink.Subselect.GetSelectStmt(), v.SubLink.SubLinkType == pg.SubLinkType_ANY_SUBLINK)
-	case *pg.Node_ColumnRef:
-		if !t.rewordMessage(n) {
-			t.columnRef(v.ColumnRef)
-		}
-	case *pg.Node_FuncCall:
-		if name := qualified(v.FuncCall.Funcname); t.builtin(v.FuncCall.Funcname, sequenceFunctions...) && len(t.functions(name)) == 0 {
-			t.callSequence(n, name.Name)
-			break
-		}
-		eachChild(v.FuncCall, t.walk)
-		if !t.guards.Owns(v.FuncCall) && !t.hooked(n) {
-			t.call(n)
-		}
-	case *pg.Node_TypeCast:
-		eachChild(v.TypeCast, t.walk)
-		t.clockCast(v.TypeCast)
-		t.hooked(n)
-	case *pg.Node_AExpr:
-		eachChild(v.AExpr, t.walk)
-		t.hooked(n)
-	case *pg.Node_SqlvalueFunction:
-		if !t.hooked(n) {
-			t.clockKeyword(n)
-		}
-	case *pg.Node_RangeTableSample:
-		t.sample(n)
-	default:
-		return false
-	}
-	return true
-}
-
-func (t *Translation) hooked(n *pg.Node) bool {
-	done := t.hooks.Expression != nil && must(t.hooks.Expression(t, n))
-	t.usesToken, t.namesObjects, t.calls = t.usesToken || done, t.namesObjects || done, t.calls || done
-	return done
-}
-
-// fresh returns a name that nothing else in the statement has.
-func (t *Translation) fresh(stem string) string {
-	t.lookups += 100 // what is named must be parsed and planned too
-	t.spend()
-	t.serial++
-	return fmt.Sprint("tine_", stem, t.serial)
-}
-
-// noteWrite records that the statement changes or locks rows.
-func (t *Translation) noteWrite(command string) {
-	t.result.Writes = true
-	if t.result.modifies == "" {
-		t.result.modifies = command
-	}
-}
-
-// noteState records that the statement may leave state in its session.
-func (t *Translation) noteState() {
-	if t.inRoutine {
-		t.space.keepsState.Store(true)
+	if plan.Scanned != nil {
+		r.scans = &scans{text: t.text, given: t.form.Given, tables: plan.Scanned}
 	}
 }

@@ -31,13 +31,16 @@ var (
 	stringConstant    = syntax.StringConstant
 	nameOf            = syntax.NameOf
 	joins             = syntax.Joins
-	columnName        = syntax.ColumnName
 	keyword           = syntax.Keyword
 	leaves            = syntax.Leaves
 	aliasOf           = syntax.AliasOf
 	identifiers       = syntax.Identifiers
 	unsupported       = syntax.Unsupported
 	attempt           = syntax.Attempt
+	keepName          = syntax.KeepName
+	results           = syntax.Results
+	addCTE            = syntax.AddCTE
+	targetNames       = syntax.TargetNames
 	unwrap            = syntax.Unwrap
 )
 

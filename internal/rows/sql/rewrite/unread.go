@@ -44,7 +44,7 @@ func (t *Translation) checkUnreadCascades(statement *pg.Node) {
 func (t *Translation) writtenBy(n *pg.Node) *schema.Table {
 	for _, r := range []*pg.RangeVar{n.GetInsertStmt().GetRelation(), n.GetUpdateStmt().GetRelation(), n.GetDeleteStmt().GetRelation(), n.GetMergeStmt().GetRelation()} {
 		if r != nil {
-			return t.resolve(schema.Name{Schema: r.Schemaname, Name: r.Relname}).Table
+			return t.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname}).Table
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -25,9 +26,9 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	if len(table.Columns) == 0 || table.Inherited {
 		panic(unsupported("ON CONFLICT DO UPDATE on this table"))
 	}
-	proposed, numbered, updated := t.fresh("proposed"), t.fresh("numbered"), t.fresh("updated")
+	proposed, numbered, updated := t.Fresh("proposed"), t.Fresh("numbered"), t.Fresh("updated")
 	self, rowType := schema.Quote(alias), t.builder.Rows(table).SQL()
-	row := fmt.Sprintf("ROW(%s)::%s", quoteAll(columnNames(table)), rowType)
+	row := fmt.Sprintf("ROW(%s)::%s", quoteAll(analysis.ColumnNames(table)), rowType)
 
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
 	t.update(update, views.RepeatUpsert)
@@ -54,7 +55,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	echo, extra := t.builder.Echo(table, xmax), ""
 	if xmax {
 		extra = ", CASE WHEN tine_updated THEN pg_catalog.pg_current_xact_id()::xid ELSE '0' END"
-		s.ReturningList = expandStars(s.ReturningList, alias, columnNames(table), true)
+		s.ReturningList = analysis.ExpandStars(s.ReturningList, alias, analysis.ColumnNames(table), true)
 	}
 	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
 	s.Cols, s.WithClause = nil, nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/setting"
+	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -21,15 +22,15 @@ func (t *Translation) passes(n *pg.Node) bool {
 		if v.TransactionStmt.Gid != "" || v.TransactionStmt.Kind == pg.TransactionStmtKind_TRANS_STMT_PREPARE {
 			panic(unsupported("a prepared transaction"))
 		}
-		return !t.inRoutine && !t.namesIsolation(n)
+		return !t.Routine && !t.namesIsolation(n)
 	case *pg.Node_VariableSetStmt:
 		limited := t.checkSet(v.VariableSetStmt)
 		t.noteState()
-		return !t.namesIsolation(n) && !namesRole(n) && (t.inRoutine || !limited)
+		return !t.namesIsolation(n) && !namesRole(n) && (t.Routine || !limited)
 	case *pg.Node_VariableShowStmt:
 		return !t.namesIsolation(n) && !namesRole(n) && !isCustom(v.VariableShowStmt.Name)
 	case *pg.Node_DiscardStmt, *pg.Node_DeallocateStmt, *pg.Node_ClosePortalStmt:
-		return !t.inRoutine
+		return !t.Routine
 	}
 	return false
 }
@@ -42,7 +43,7 @@ func (t *Translation) checkSetting(name string) {
 	if name != "" && !strings.EqualFold(name, ReplicationRole) {
 		must(setting.RuleOf(name))
 	}
-	if t.inRoutine && routineSettings.MatchString(name) {
+	if t.Routine && routineSettings.MatchString(name) {
 		panic(unsupported("setting %s inside a function", name))
 	}
 }
@@ -52,7 +53,7 @@ func (t *Translation) checkSet(s *pg.VariableSetStmt) bool {
 	redirectRole(s)
 	values := settingValues(s)
 	switch name := strings.ToLower(s.Name); {
-	case t.inRoutine && strings.Contains(name, "transaction") && contains(s, func(n *pg.Node) bool { return strings.EqualFold(n.GetAConst().GetSval().GetSval(), "serializable") }):
+	case t.Routine && strings.Contains(name, "transaction") && contains(s, func(n *pg.Node) bool { return strings.EqualFold(n.GetAConst().GetSval().GetSval(), "serializable") }):
 		panic(unsupported("choosing SERIALIZABLE inside a function"))
 	case name == "transaction snapshot":
 		panic(unsupported("SET TRANSACTION SNAPSHOT"))
@@ -60,10 +61,10 @@ func (t *Translation) checkSet(s *pg.VariableSetStmt) bool {
 		panic(sqlstate.Errorf(sqlstate.Denied, "permission denied for a schema in search_path"))
 	case name == "standard_conforming_strings" && len(values) > 0 && values[0] != "on":
 		panic(unsupported("turning standard_conforming_strings off"))
-	case s.Kind == pg.VariableSetKind_VAR_RESET_ALL && t.inRoutine:
+	case s.Kind == pg.VariableSetKind_VAR_RESET_ALL && t.Routine:
 		panic(unsupported("RESET ALL inside a function"))
 	case s.Kind == pg.VariableSetKind_VAR_SET_MULTI: // the characteristics of a transaction
-	case len(s.Args) > 0 || t.inRoutine || strings.HasPrefix(name, "tine."):
+	case len(s.Args) > 0 || t.Routine || strings.HasPrefix(name, "tine."):
 		t.checkSetting(name)
 	}
 	return limitSet(s)
@@ -90,7 +91,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 			break
 		}
 		t.passForSerializable(n)
-		return !t.inRoutine
+		return !t.Routine
 	case *pg.Node_FetchStmt:
 		t.result.Writes = true // the cursor may lock rows
 	case *pg.Node_DeclareCursorStmt:
@@ -104,10 +105,10 @@ func (t *Translation) utility(n *pg.Node) bool {
 		t.walkAll(v.PrepareStmt.Argtypes)
 		t.query(v.PrepareStmt.Query)
 		t.result = Statement{ExecuteTag: t.result.Tag, ExecuteSpelled: t.result.Spelled}
-		return !t.inRoutine
+		return !t.Routine
 	case *pg.Node_ExecuteStmt:
 		t.walkAll(v.ExecuteStmt.Params)
-		return !t.inRoutine
+		return !t.Routine
 	case *pg.Node_ExplainStmt:
 		return t.explain(n)
 	case *pg.Node_CopyStmt:
@@ -213,11 +214,11 @@ func (t *Translation) copy(s *pg.CopyStmt) {
 		if len(s.Attlist) > 0 {
 			columns = quoteAll(nameParts(s.Attlist))
 		}
-		spelled := t.hooks.Expression != nil && needsSpelling(t.bound.Row(s.Relation))
+		spelled := t.spells() && alias.NeedsSpelling(t.Bound.Row(s.Relation))
 		s.Query, s.Relation, s.Attlist = parse(fmt.Sprintf("SELECT %s FROM ONLY %s", columns, relation.Name.SQL())), nil, nil
 		if spelled {
-			t.bind(s.Query)
-			t.spellResults(s.Query)
+			t.Bind(s.Query)
+			t.result.Spelled = t.objects.SpellResults(s.Query)
 		}
 		t.query(s.Query)
 	}
@@ -311,7 +312,7 @@ func (t *Translation) setConstraints(n *pg.Node) {
 		rules = "ARRAY[" + strings.Join(names, ", ") + "]"
 	}
 	n.Node = parse(fmt.Sprintf("CALL tine_run.set_constraints(%s, %t)", rules, s.Deferred)).Node
-	t.result.Tag, t.runsCode = "SET CONSTRAINTS", true
+	t.result.Tag, t.uses.code = "SET CONSTRAINTS", true
 }
 
 func (t *Translation) deferrable(constraint string) (deferrable, found bool) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/place"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -26,7 +27,7 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	case view.Kind != "v":
 		panic(sqlstate.Hinted(unsupported("reading %s", view.Name.Name), "Tine does not version foreign tables or extensions' tables."))
 	}
-	t.runsCode = true
+	t.uses.code = true
 	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
 		inner, query := t.nested(nil), definition(view)
 		inner.prepare(query)
@@ -113,7 +114,7 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 	if r == nil {
 		panic(sqlstate.Errorf(sqlstate.Prerequisite, `cannot %s view "%s"`, map[string]string{"INSERT": "insert into", "DELETE": "delete from", "UPDATE": "update"}[command], view.Name.Name))
 	}
-	if contains(s, isStorage) {
+	if contains(s, place.IsStorage) {
 		panic(unsupported("writing through a view that names ctid or tableoid"))
 	}
 	var set []string
@@ -127,7 +128,7 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 		inner := t.nested(nil)
 		inner.prepare(selectNode(s))
 		// A guard would make it a join, which cannot be written through.
-		variant.Set, variant.Barrier = set, variant.Barrier || !inner.guards.Safe(s.WhereClause) || !inner.guards.Safe(s.TargetList...)
+		variant.Set, variant.Barrier = set, variant.Barrier || !inner.Guards.Safe(s.WhereClause) || !inner.Guards.Safe(s.TargetList...)
 		// The planner drops a security barrier's condition when it flattens the view with triggers that lies below.
 		variant.Barrier = variant.Barrier || slices.ContainsFunc(view.Options, isBarrier)
 		inner.pointAtWriter(r, inner.target(r, command), command, variant)

@@ -7,6 +7,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -34,7 +36,7 @@ func (t *Translation) write(n *pg.Node) (helpers *pg.WithClause) {
 
 // repeat lets a join, or another part of the statement, come to a row twice.
 func (t *Translation) repeat(from []*pg.Node) views.Repeat {
-	if len(from) > 0 || t.several {
+	if len(from) > 0 || t.surveyed.severalWrites {
 		return views.RepeatSkip
 	}
 	return ""
@@ -42,10 +44,7 @@ func (t *Translation) repeat(from []*pg.Node) views.Repeat {
 
 // target resolves the relation that a command writes. It is a table, a view or temporary.
 func (t *Translation) target(r *pg.RangeVar, command string) Relation {
-	ctes := t.ctes
-	t.ctes = nil // a WITH query is never the target
-	relation := t.existing(r)
-	t.ctes = ctes
+	relation := t.existingTarget(r)
 	switch table := relation.Table; {
 	case relation.Temp:
 		t.result.Writes, t.result.Retryable = true, true // it may have triggers
@@ -66,7 +65,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	}
 	t.checkUsable(relation)
 	t.noteWrite(command)
-	t.result.target, t.result.readsTable, t.runsCode = r.Relname, true, true
+	t.result.target, t.result.readsTable, t.uses.code = r.Relname, true, true
 	if command != "INSERT" || relation.View != nil || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
 		t.result.Retryable = true
 	}
@@ -81,14 +80,14 @@ func (t *Translation) checkUsable(relation Relation) {
 	} else if relation.Table != nil {
 		reason = relation.Table.Refused
 	}
-	if reason != "" && t.probing == nil {
+	if reason != "" && t.Given == nil {
 		panic(unsupported("using table %s, which has %s,", relation.Name.Name, reason))
 	}
 }
 
 func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command string, variant views.Variant) {
 	if relation.Table != nil {
-		variant.Partition, variant.Bare, variant.Placed = relation.Partition, r == t.bare, t.placed[r]
+		variant.Partition, variant.Bare, variant.Placed = relation.Partition, t.plan.Bare(r), t.placed[r]
 		if variant.Bare && variant.Repeat == "" {
 			variant.InPlace = command
 		}
@@ -108,12 +107,12 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 		t.selection(source, false)
 	}
 	// An upsert's RETURNING may ask which rows were inserted, with xmax = 0.
-	t.allowXmax = s.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE
-	if t.allowXmax {
+	if s.OnConflictClause.GetAction() == pg.OnConflictAction_ONCONFLICT_UPDATE {
+		t.clause = upsertReturning
 		t.refuseVersions(s.ReturningList, "old")
 	}
 	t.walkAll(s.Cols, s.ReturningList)
-	t.allowXmax = false
+	t.clause = ordinary
 	switch conflict := s.OnConflictClause; {
 	case conflict == nil:
 	case relation.View != nil:
@@ -132,7 +131,7 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 
 // refuseVersions is for a RETURNING that no longer belongs to the write, and so lacks PostgreSQL 18's old and new.
 func (t *Translation) refuseVersions(returning []*pg.Node, names ...string) {
-	if t.space.environment.Version >= 180000 && !t.inRoutine && contains(pg.MakeListNode(returning), func(n *pg.Node) bool {
+	if t.Version >= 180000 && !t.Routine && contains(pg.MakeListNode(returning), func(n *pg.Node) bool {
 		return len(n.GetColumnRef().GetFields()) > 0 && slices.Contains(names, nameParts(n.GetColumnRef().Fields)[0])
 	}) {
 		panic(unsupported("returning the old row of an upsert, or old and new in MERGE,"))
@@ -141,7 +140,7 @@ func (t *Translation) refuseVersions(returning []*pg.Node, names ...string) {
 
 // refuseWholeVersions keeps PostgreSQL 18's old and new from showing the columns that a relation gains for ctid.
 func (t *Translation) refuseWholeVersions(r *pg.RangeVar, returning []*pg.Node) {
-	if t.placed[r] && t.space.environment.Version >= 180000 && contains(pg.MakeListNode(returning), func(n *pg.Node) bool {
+	if t.placed[r] && t.Version >= 180000 && contains(pg.MakeListNode(returning), func(n *pg.Node) bool {
 		parts := nameParts(n.GetColumnRef().GetFields())
 		return len(parts) > 0 && (parts[0] == "old" || parts[0] == "new") && (len(parts) == 1 || isStar(n))
 	}) {
@@ -158,8 +157,8 @@ func (t *Translation) checkInserted(s *pg.InsertStmt, table *schema.Table) {
 	}
 	names := targetNames(s.Cols)
 	if len(names) == 0 {
-		names = columnNames(table)
-		if results, ok := t.resultColumns(source); ok {
+		names = analysis.ColumnNames(table)
+		if results, ok := t.ResultColumns(source); ok {
 			names = names[:min(len(names), len(results))]
 		}
 	}
@@ -172,7 +171,7 @@ func (t *Translation) checkInserted(s *pg.InsertStmt, table *schema.Table) {
 		for _, row := range source.ValuesLists {
 			if items := row.GetList().Items; i < len(items) && items[i].GetSetToDefault() == nil {
 				given = true
-				if c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE && constant(items[i]) && !contains(items[i], func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
+				if c.Identity != "" && override == pg.OverridingKind_OVERRIDING_USER_VALUE && syntax.Constant(items[i]) && !contains(items[i], func(n *pg.Node) bool { return n.GetParamRef() != nil }) {
 					items[i], given = defaultNode(), false
 				}
 			}
@@ -200,14 +199,6 @@ func generatedError(c *schema.Column, message string) error {
 	return err
 }
 
-func targetNames(targets []*pg.Node) []string {
-	names := make([]string, len(targets))
-	for i, n := range targets {
-		names[i] = n.GetResTarget().Name
-	}
-	return names
-}
-
 func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 	relation := t.target(s.Relation, "UPDATE")
 	table := t.writtenColumns(relation, "UPDATE")
@@ -225,7 +216,7 @@ func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 		}
 	}
 	t.refuseWholeVersions(s.Relation, s.ReturningList)
-	s.FromClause = t.guardFrom(s.FromClause, s.WhereClause)
+	s.FromClause = t.Guards.From(s.FromClause, s.WhereClause)
 	t.walkAll(s.FromClause, s.TargetList, s.ReturningList, []*pg.Node{s.WhereClause})
 	t.pointAtWriter(s.Relation, relation, "UPDATE", views.Variant{Set: targetNames(s.TargetList), Repeat: repeat})
 }
@@ -233,21 +224,7 @@ func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 func (t *Translation) delete(s *pg.DeleteStmt, repeat views.Repeat) {
 	relation := t.target(s.Relation, "DELETE")
 	t.refuseWholeVersions(s.Relation, s.ReturningList)
-	s.UsingClause = t.guardFrom(s.UsingClause, s.WhereClause)
+	s.UsingClause = t.Guards.From(s.UsingClause, s.WhereClause)
 	t.walkAll(s.UsingClause, s.ReturningList, []*pg.Node{s.WhereClause})
 	t.pointAtWriter(s.Relation, relation, "DELETE", views.Variant{Repeat: repeat})
-}
-
-// addCTE appends a query to a WITH clause, which may be nil.
-func addCTE(w *pg.WithClause, name string, query *pg.Node) *pg.WithClause {
-	cte := &pg.CommonTableExpr{Ctename: name, Ctequery: query, Ctematerialized: pg.CTEMaterialize_CTEMaterializeAlways}
-	return &pg.WithClause{
-		Recursive: w.GetRecursive(),
-		Ctes:      append(slices.Clip(w.GetCtes()), &pg.Node{Node: &pg.Node_CommonTableExpr{CommonTableExpr: cte}}),
-	}
-}
-
-// results parses a list of result columns.
-func results(format string, args ...any) []*pg.Node {
-	return parse("SELECT " + fmt.Sprintf(format, args...)).GetSelectStmt().TargetList
 }

@@ -1,4 +1,4 @@
-package rewrite
+package recheck
 
 import (
 	"fmt"
@@ -8,7 +8,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // A branch runs its own copy of a function that it calls by name. But PostgreSQL goes to main's own objects for the function
@@ -18,71 +20,88 @@ import (
 // A query makes its checks once, in its WHERE clause, which leaves its expressions fit for indexes.
 // Anywhere else the expression is wrapped.
 
-// gatherChecks collects the checks of a query's expressions, until the result is called.
-func (t *Translation) gatherChecks(s *pg.SelectStmt) (end func()) {
-	outer, checks := t.checks, []string{}
-	t.checks = &checks
-	if s.Larg != nil || len(s.ValuesLists) > 0 || t.inRoutine && len(s.FromClause) == 0 { // it may be a bare expression
-		t.checks = nil
+// Shared adds those checks to one statement, as a walk comes to its nodes.
+type Shared struct {
+	*analysis.Statement
+	// Used is set once there is a check, which needs the branch's token.
+	Used bool
+
+	checks *[]string // for the WHERE of the query being walked
+}
+
+// Apart runs a walk of a copy, whose original makes the checks.
+func (c *Shared) Apart(walk func()) {
+	outer := c.checks
+	c.checks = new([]string)
+	walk()
+	c.checks = outer
+}
+
+// Gather collects the checks of a query's expressions, until the result is called.
+func (c *Shared) Gather(s *pg.SelectStmt) (end func()) {
+	outer, checks := c.checks, []string{}
+	c.checks = &checks
+	if s.Larg != nil || len(s.ValuesLists) > 0 || c.Routine && len(s.FromClause) == 0 { // it may be a bare expression
+		c.checks = nil
 	}
 	return func() {
-		t.checks = outer
+		c.checks = outer
 		if len(checks) > 0 {
-			s.WhereClause = and(s.WhereClause, expression("(SELECT "+strings.Join(checks, " AND ")+")"))
+			s.WhereClause = syntax.And(s.WhereClause, syntax.Expression("(SELECT "+strings.Join(checks, " AND ")+")"))
 		}
 	}
 }
 
-// checkShared returns what makes a node, once translated, fail if main has changed something that it shares.
-func (t *Translation) checkShared(n *pg.Node) (finish func()) {
-	checks := t.sharedBy(n)
+// Check returns what makes a node, once translated, fail if main has changed something that it shares.
+func (c *Shared) Check(n *pg.Node) (finish func()) {
+	checks := c.sharedBy(n)
 	if len(checks) == 0 {
 		return func() {}
 	}
-	t.usesToken = true
-	if t.checks != nil {
-		*t.checks = slices.Compact(slices.Sorted(slices.Values(append(*t.checks, checks...))))
+	c.Used = true
+	if c.checks != nil {
+		*c.checks = slices.Compact(slices.Sorted(slices.Values(append(*c.checks, checks...))))
 		return func() {}
 	}
-	holder := t.holderOfCheck(n)
-	keepsType := t.bound.Of(holder).Own || holder.GetColumnRef() != nil
+	holder := c.holderOfCheck(n)
+	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil
 	return func() {
 		// The ELSE is never reached. Without it the result would lose its domain, but with it nested checks double in size.
-		otherwise := expression("NULL")
+		otherwise := syntax.Expression("NULL")
 		if keepsType {
-			otherwise = clone(holder)
+			otherwise = syntax.Clone(holder)
 		}
-		holder.Node = expression("CASE WHEN "+strings.Join(checks, " AND ")+" THEN $1 ELSE $2 END", &pg.Node{Node: holder.Node}, otherwise).Node
+		holder.Node = syntax.Expression("CASE WHEN "+strings.Join(checks, " AND ")+" THEN $1 ELSE $2 END", &pg.Node{Node: holder.Node}, otherwise).Node
 	}
 }
 
 // holderOfCheck returns the part of an expression that a CASE can hold. That is an argument if there is
 // a fit one, since a call may stand in FROM or return a set.
-func (t *Translation) holderOfCheck(n *pg.Node) *pg.Node {
+func (c *Shared) holderOfCheck(n *pg.Node) *pg.Node {
 	operands := n.GetFuncCall().GetArgs()
-	if operation := n.GetAExpr(); operation != nil && t.setReturning(n) {
+	if operation := n.GetAExpr(); operation != nil && c.setReturning(n) {
 		operands = []*pg.Node{operation.Lexpr, operation.Rexpr}
 	}
 	for _, operand := range slices.Backward(operands) {
-		e := t.bound.Of(operand)
+		e := c.Bound.Of(operand)
 		fit := e.Type != nil || e.Untyped && e.Wanted.Is("text") || operand.GetColumnRef() != nil
-		if operand != nil && fit && operand.GetNamedArgExpr() == nil && !isStar(operand) && !t.setReturning(operand) {
+		if operand != nil && fit && operand.GetNamedArgExpr() == nil && !syntax.IsStar(operand) && !c.setReturning(operand) {
 			return operand
 		}
 	}
-	if t.setReturning(n) {
-		panic(unsupported("this use, outside a SELECT, of an operator or extension's function that returns a set,"))
+	if c.setReturning(n) {
+		panic(syntax.Unsupported("this use, outside a SELECT, of an operator or extension's function that returns a set,"))
 	}
 	return n
 }
 
-func (t *Translation) setReturning(n *pg.Node) bool {
-	return t.returnsSet(n) || slices.ContainsFunc(t.bound.Of(n).Runs, func(f *bind.Function) bool { return f.Set })
+func (c *Shared) setReturning(n *pg.Node) bool {
+	return c.ReturnsSet(n) || slices.ContainsFunc(c.Bound.Of(n).Runs, func(f *bind.Function) bool { return f.Set })
 }
 
 // sharedBy returns a check for each object of main's that a node, or its conversion, uses.
-func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
-	if t.bound == nil || isStar(n) || n.GetSetToDefault() != nil || n.GetMultiAssignRef() != nil {
+func (c *Shared) sharedBy(n *pg.Node) (checks []string) {
+	if c.Bound == nil || syntax.IsStar(n) || n.GetSetToDefault() != nil || n.GetMultiAssignRef() != nil {
 		return nil
 	}
 	unchanged := func(kind string, name schema.Name) {
@@ -91,7 +110,7 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 	unaltered := func(kind, name string) {
 		checks = append(checks, fmt.Sprintf("tine_run.unaltered(%s, %s)", schema.Literal(kind), name))
 	}
-	e, call := t.bound.Of(n), n.GetFuncCall()
+	e, call := c.Bound.Of(n), n.GetFuncCall()
 	implied := e.Casts
 	if call == nil {
 		implied = slices.Concat(implied, e.Runs)
@@ -100,7 +119,7 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 		if own.Kind == "a" {
 			unchanged("function", own.Name)
 			unaltered("caller", schema.Literal(own.Name.Name))
-			for _, aggregate := range t.space.environment.Functions(own.Name.Name) {
+			for _, aggregate := range c.Functions(own.Name.Name) {
 				implied = slices.Concat(implied, aggregate.Support)
 			}
 		}
@@ -108,14 +127,14 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 	for _, f := range implied {
 		if f.Users {
 			unaltered("caller", schema.Literal(f.Name.Name))
-			for _, name := range t.reachedFrom(f) {
+			for _, name := range c.reachedFrom(f) {
 				unchanged("function", name)
 			}
 		}
 	}
 	functions := e.Runs
 	if call != nil && slices.Contains(functions, bind.Unknown) {
-		functions = t.space.environment.Builtins(qualified(call.Funcname).Name)
+		functions = c.Builtins(syntax.Qualified(call.Funcname).Name)
 	}
 	for _, f := range functions {
 		// What a compiled function does is up to its library, which no statement of main's changes.
@@ -126,9 +145,9 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 		}
 	}
 	if cast := n.GetTypeCast(); cast != nil {
-		name := qualified(cast.TypeName.Names)
-		for _, in := range t.schemasFor(name) {
-			if domain := t.space.names.Types[schema.Name{Schema: in, Name: name.Name}]; domain != nil && domain.Kind == "d" && domain.Real == nil {
+		name := syntax.Qualified(cast.TypeName.Names)
+		for _, in := range c.Schemas(name) {
+			if domain := c.Types[schema.Name{Schema: in, Name: name.Name}]; domain != nil && domain.Kind == "d" && domain.Real == nil {
 				unchanged("type", domain.Name)
 			}
 		}
@@ -137,12 +156,12 @@ func (t *Translation) sharedBy(n *pg.Node) (checks []string) {
 }
 
 // reachedFrom names one of the user's functions, and those that its body may call, however indirectly.
-func (t *Translation) reachedFrom(f *bind.Function) []schema.Name {
+func (c *Shared) reachedFrom(f *bind.Function) []schema.Name {
 	names := []schema.Name{f.Name}
 	for i := 0; i < len(names); i++ {
-		for _, caller := range t.functions(names[i]) {
+		for _, caller := range c.OwnFunctions(names[i]) {
 			body := strings.ToLower(caller.Definition)
-			for _, other := range t.Catalog.Functions {
+			for _, other := range c.Catalog.Functions {
 				if !slices.Contains(names, other.Name) && strings.Contains(body, strings.ToLower(other.Name.Name)) {
 					names = append(names, other.Name)
 				}
@@ -171,11 +190,11 @@ func searchesWith(f *bind.Function) string {
 // searchObject spells the name of the configuration or dictionary that a call takes first, or NULL if it may be any.
 func searchObject(call *pg.FuncCall) string {
 	args := call.GetArgs()
-	if len(args) < 2 || qualified(call.Funcname).Name == "ts_headline" && len(args) < 4 {
+	if len(args) < 2 || syntax.Qualified(call.Funcname).Name == "ts_headline" && len(args) < 4 {
 		return "NULL"
 	}
-	text, ok := stringConstant(args[0])
-	if parts := identifiers(text); ok && len(parts) > 0 && len(parts) < 3 && !strings.ContainsAny(text, "{[") && strings.Trim(text, "0123456789") != "" {
+	text, ok := syntax.StringConstant(args[0])
+	if parts := syntax.Identifiers(text); ok && len(parts) > 0 && len(parts) < 3 && !strings.ContainsAny(text, "{[") && strings.Trim(text, "0123456789") != "" {
 		return schema.Literal(parts[len(parts)-1])
 	}
 	return "NULL"

@@ -1,4 +1,8 @@
-package rewrite
+// Package lift turns the literals of a statement's text into parameters.
+//
+// Many clients write their values into the text. Translating and planning each such statement would cost ten times
+// more than running it, so the literals that a parameter can replace without changing the meaning become parameters.
+package lift
 
 import (
 	"fmt"
@@ -8,11 +12,10 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-)
 
-// Many clients write their values into the text. Translating and planning each
-// such statement would cost ten times more than running it, so the literals that
-// a parameter can replace without changing the meaning become parameters.
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+)
 
 // maxLifted bounds the literals of a statement that is worth sharing.
 const maxLifted = 200
@@ -22,12 +25,6 @@ type literal struct {
 	start, end int
 	value      string
 	cast       string // gives a parameter the type that the literal has
-}
-
-// shapeKey is a statement without its literals.
-type shapeKey struct {
-	space *space
-	text  string
 }
 
 var plainDecimal = regexp.MustCompile(`^\d+(\.\d+)?$`)
@@ -70,38 +67,74 @@ func literals(sql string) (found []literal, shape string) {
 	return found, key.String() + sql[last:]
 }
 
-// lift returns a statement with parameters for its literals, and their values.
-func (b *Branch) lift(sql string) (lifted string, values []string) {
+// A Text is a statement whose literals have been found.
+type Text struct {
+	// Shape is the same for all statements that differ only in their literals. It is empty if there are none.
+	Shape string
+
+	sql   string
+	found []literal
+}
+
+// Scan finds the literals of a statement.
+func Scan(sql string) Text {
 	found, shape := literals(sql)
-	if len(found) == 0 || b.space.asksForQuery(sql) {
-		return sql, nil
+	if len(found) == 0 {
+		return Text{sql: sql}
 	}
-	key := shapeKey{b.space, shape}
-	liftable, ok := b.rewriter.shapes.GetIfPresent(key)
-	if !ok {
-		var places []int32
-		if attempt(func() { places = b.space.liftablePlaces(parse(sql)) }) != nil {
-			return sql, nil
-		}
-		for _, l := range found {
-			liftable = append(liftable, slices.Contains(places, int32(l.start)))
-		}
-		b.rewriter.shapes.Set(key, liftable)
+	return Text{shape, sql, found}
+}
+
+// Liftable says which of them a parameter can replace, in any statement of this shape.
+func (t Text) Liftable(in *Schema) (liftable []bool) {
+	places := in.liftablePlaces(syntax.Parse(t.sql))
+	for _, l := range t.found {
+		liftable = append(liftable, slices.Contains(places, int32(l.start)))
 	}
+	return liftable
+}
+
+// Lift returns the statement with parameters for those, and their values.
+func (t Text) Lift(liftable []bool) (lifted string, values []string) {
 	var text strings.Builder
 	last := 0
-	for i, l := range found {
+	for i, l := range t.found {
 		if liftable[i] {
 			values = append(values, l.value)
-			fmt.Fprintf(&text, "%s $%d%s ", sql[last:l.start], len(values), l.cast)
+			fmt.Fprintf(&text, "%s $%d%s ", t.sql[last:l.start], len(values), l.cast)
 			last = l.end
 		}
 	}
-	return text.String() + sql[last:], values
+	return text.String() + t.sql[last:], values
+}
+
+// A Schema is what must be known of a catalog.
+type Schema struct {
+	inPredicates map[string]bool // the words of partial indexes' conditions
+	// intervalFields is set if a column is like interval hour, which reads a literal 1 as an hour and a parameter as a second.
+	intervalFields bool
+}
+
+var words = regexp.MustCompile(`\w+`)
+
+// SchemaOf reads a catalog.
+func SchemaOf(catalog *schema.Catalog) *Schema {
+	s := &Schema{inPredicates: map[string]bool{}}
+	for _, table := range catalog.Tables {
+		for _, index := range table.Indexes {
+			for _, word := range words.FindAllString(index.Predicate, -1) {
+				s.inPredicates[word] = true
+			}
+		}
+		for _, c := range table.Columns {
+			s.intervalFields = s.intervalFields || strings.HasPrefix(c.Stored, "interval ")
+		}
+	}
+	return s
 }
 
 // liftablePlaces returns the locations of the literals that are compared with a column or assigned to one.
-func (s *space) liftablePlaces(statement *pg.Node) (places []int32) {
+func (s *Schema) liftablePlaces(statement *pg.Node) (places []int32) {
 	switch statement.Node.(type) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
 	default:
@@ -110,7 +143,7 @@ func (s *space) liftablePlaces(statement *pg.Node) (places []int32) {
 	value := func(e *pg.Node) {
 		// In date '2020-01-01', the type comes first.
 		if cast := e.GetTypeCast(); cast != nil && cast.Location > cast.Arg.GetAConst().GetLocation() && cast.Arg.GetAConst().GetSval() != nil &&
-			slices.Contains(liftableCasts, qualified(cast.TypeName.Names).Name) {
+			slices.Contains(syntax.PlainTypes, syntax.Qualified(cast.TypeName.Names).Name) {
 			e = cast.Arg
 		}
 		if c := e.GetAConst(); c != nil {
@@ -118,11 +151,11 @@ func (s *space) liftablePlaces(statement *pg.Node) (places []int32) {
 		}
 	}
 	comparisonsIn := func(condition *pg.Node) {
-		inspect(condition, func(n *pg.Node) bool {
+		syntax.Inspect(condition, func(n *pg.Node) bool {
 			e := n.GetAExpr()
-			name := qualified(e.GetLexpr().GetColumnRef().GetFields()).Name
-			if operator := qualified(e.GetName()).Name; name != "" && !s.names.inPredicates[name] &&
-				(slices.Contains(comparisons, operator) || operator == "<>" || operator == "BETWEEN") {
+			name := syntax.Qualified(e.GetLexpr().GetColumnRef().GetFields()).Name
+			if operator := syntax.Qualified(e.GetName()).Name; name != "" && !s.inPredicates[name] &&
+				(slices.Contains(syntax.Comparisons, operator) || operator == "<>" || operator == "BETWEEN") {
 				for _, item := range append(e.Rexpr.GetList().GetItems(), e.Rexpr) {
 					value(item)
 				}
@@ -132,9 +165,9 @@ func (s *space) liftablePlaces(statement *pg.Node) (places []int32) {
 	}
 	// Two copies of an expression must stay equal where a query groups by it.
 	grouped := false
-	inspect(statement, func(n *pg.Node) bool {
+	syntax.Inspect(statement, func(n *pg.Node) bool {
 		q := n.GetSelectStmt()
-		grouped = grouped || contains(pg.MakeListNode(slices.Concat(q.GetGroupClause(), q.GetSortClause(), q.GetDistinctClause())),
+		grouped = grouped || syntax.Contains(pg.MakeListNode(slices.Concat(q.GetGroupClause(), q.GetSortClause(), q.GetDistinctClause())),
 			func(n *pg.Node) bool { return n.GetSubLink() != nil })
 		for _, condition := range []*pg.Node{q.GetWhereClause(), n.GetUpdateStmt().GetWhereClause(), n.GetDeleteStmt().GetWhereClause(), n.GetJoinExpr().GetQuals()} {
 			comparisonsIn(condition)
@@ -151,10 +184,8 @@ func (s *space) liftablePlaces(statement *pg.Node) (places []int32) {
 		}
 		return true
 	})
-	if grouped || s.names.intervalFields {
+	if grouped || s.intervalFields {
 		return nil
 	}
 	return places
 }
-
-var liftableCasts = []string{"text", "varchar", "uuid", "date", "time", "timestamp", "timestamptz", "json", "jsonb", "bytea", "numeric", "int4", "int8"}

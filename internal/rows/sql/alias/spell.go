@@ -1,4 +1,4 @@
-package rewrite
+package alias
 
 import (
 	"cmp"
@@ -20,9 +20,6 @@ import (
 // rewriter follows these values by their casts, and then by name. A wrong guess
 // does no harm, since Spell leaves other types as they are.
 
-// Spell is the function that the Expression hook must supply.
-const Spell = syntax.Spell
-
 // spelledTypes gives the OIDs of those types, and of their arrays.
 var spelledTypes = func() map[string]uint32 {
 	oids := map[string]uint32{}
@@ -32,19 +29,20 @@ var spelledTypes = func() map[string]uint32 {
 	return oids
 }()
 
-var textTypes = []string{"text", "varchar", "name"}
+// TextTypes are those to which a value is printed.
+var TextTypes = []string{"text", "varchar", "name"}
 
 var printsArguments = regexp.MustCompile(`^(format|concat|concat_ws|quote_(ident|literal|nullable)|text|array_to_string|` +
 	`(array_|row_)?to_jsonb?|jsonb?_(agg|object_agg|build_object|build_array))$`)
 
 // speller knows which names in one statement may hold such values.
 type speller struct {
-	*Translation
+	*Pass
 	types map[string]string
 }
 
-func (t *Translation) speller(statement *pg.Node) speller {
-	s := speller{t, map[string]string{}}
+func (p *Pass) speller(statement *pg.Node) speller {
+	s := speller{p, map[string]string{}}
 	var learn func(n *pg.Node) bool
 	learn = func(n *pg.Node) bool {
 		query, renamed := n.GetRangeSubselect().GetSubquery(), n.GetRangeSubselect().GetAlias().GetColnames()
@@ -52,20 +50,20 @@ func (t *Translation) speller(statement *pg.Node) speller {
 			query, renamed = cte.Ctequery, cte.Aliascolnames
 		}
 		if f := n.GetRangeFunction(); f != nil {
-			s.note(cmp.Or(append(nameParts(f.Alias.GetColnames()), nameOf(n))...), s.typeOf(f.Functions[0].GetList().Items[0]))
+			s.note(cmp.Or(append(syntax.NameParts(f.Alias.GetColnames()), syntax.NameOf(n))...), s.typeOf(f.Functions[0].GetList().Items[0]))
 		}
 		if query == nil {
 			return true
 		}
-		inspect(query, learn)
+		syntax.Inspect(query, learn)
 		names, types := s.columns(query.GetSelectStmt())
-		copy(names, nameParts(renamed))
+		copy(names, syntax.NameParts(renamed))
 		for i, name := range names {
 			s.note(name, types[i])
 		}
 		return false
 	}
-	inspect(statement, learn)
+	syntax.Inspect(statement, learn)
 	return s
 }
 
@@ -85,20 +83,20 @@ func (s speller) columns(query *pg.SelectStmt) (names, types []string) {
 			names, types = append(names, fmt.Sprint("column", i+1)), append(types, s.typeOf(value))
 		}
 	}
-	outer := s.ctes
+	outer := s.CTEs
 	for _, n := range query.GetWithClause().GetCtes() {
 		outer = append(slices.Clip(outer), n.GetCommonTableExpr())
 	}
 	for _, n := range query.GetTargetList() {
 		result := n.GetResTarget()
-		if !isStar(result.Val) {
-			names, types = append(names, cmp.Or(result.Name, columnName(result.Val))), append(types, s.typeOf(result.Val))
+		if !syntax.IsStar(result.Val) {
+			names, types = append(names, cmp.Or(result.Name, syntax.ColumnName(result.Val))), append(types, s.typeOf(result.Val))
 			continue
 		}
-		starred, known := s.among(outer).resultColumns(&pg.SelectStmt{TargetList: []*pg.Node{n}, FromClause: query.FromClause})
+		starred, known := s.Among(outer).ResultColumns(&pg.SelectStmt{TargetList: []*pg.Node{n}, FromClause: query.FromClause})
 		if fields := s.fieldsOf(result.Val); fields != nil && (!known || hasAlias(fields)) {
 			for _, c := range fields {
-				names, types = append(names, c.Name), append(types, cmp.Or(spelledAs(c.Type), s.typeOf(column(c.Name))))
+				names, types = append(names, c.Name), append(types, cmp.Or(spelledAs(c.Type), s.typeOf(syntax.Column(c.Name))))
 			}
 			continue
 		}
@@ -106,14 +104,14 @@ func (s speller) columns(query *pg.SelectStmt) (names, types []string) {
 			return nil, nil
 		}
 		for _, name := range starred {
-			names, types = append(names, name), append(types, s.typeOf(column(name)))
+			names, types = append(names, name), append(types, s.typeOf(syntax.Column(name)))
 		}
 	}
 	return names, types
 }
 
 func spelledType(name *pg.TypeName) string {
-	kind := qualified(name.GetNames()).Name + strings.Repeat("[]", min(1, len(name.GetArrayBounds())))
+	kind := syntax.Qualified(name.GetNames()).Name + strings.Repeat("[]", min(1, len(name.GetArrayBounds())))
 	if spelledTypes[kind] == 0 {
 		return ""
 	}
@@ -138,10 +136,10 @@ func (s speller) typeOf(e *pg.Node) string {
 	case *pg.Node_TypeCast:
 		return spelledType(v.TypeCast.TypeName)
 	case *pg.Node_ColumnRef:
-		name := qualified(v.ColumnRef.Fields).Name
-		return cmp.Or(s.types[name], s.variables.typeOf(name), s.space.names.spelled[name])
+		name := syntax.Qualified(v.ColumnRef.Fields).Name
+		return cmp.Or(s.types[name], s.Variables.typeOf(name), s.Columns[name])
 	case *pg.Node_ParamRef:
-		return s.variables.typeOf(parameterName(int(v.ParamRef.Number)))
+		return s.Variables.typeOf(ParameterName(int(v.ParamRef.Number)))
 	case *pg.Node_AIndirection:
 		if subscript := v.AIndirection.Indirection[0].GetAIndices(); subscript != nil && !subscript.IsSlice {
 			return strings.TrimSuffix(s.typeOf(v.AIndirection.Arg), "[]")
@@ -163,18 +161,18 @@ func (s speller) typeOf(e *pg.Node) string {
 			return map[pg.SubLinkType]string{pg.SubLinkType_EXPR_SUBLINK: types[0], pg.SubLinkType_ARRAY_SUBLINK: array(types[0])}[v.SubLink.SubLinkType]
 		}
 	case *pg.Node_FuncCall:
-		switch name := qualified(v.FuncCall.Funcname); name.Name {
+		switch name := syntax.Qualified(v.FuncCall.Funcname); name.Name {
 		case "array_agg":
 			return array(first(v.FuncCall.Args...))
 		case "unnest":
 			return strings.TrimSuffix(first(v.FuncCall.Args...), "[]")
 		case "pg_typeof":
-			return map[bool]string{true: "regtype"}[slices.ContainsFunc(v.FuncCall.Args, s.mayBeRow)]
+			return map[bool]string{true: "regtype"}[slices.ContainsFunc(v.FuncCall.Args, func(argument *pg.Node) bool { return MayBeRow(argument, s.Bound) })]
 		case "pg_partition_root":
 			return "regclass"
 		default:
 			kind := strings.TrimPrefix(name.Name, "to_")
-			for _, own := range s.functions(name) {
+			for _, own := range s.OwnFunctions(name) {
 				kind = strings.TrimPrefix(own.Result, "SETOF ")
 			}
 			return map[bool]string{true: kind}[spelledTypes[kind] != 0]
@@ -185,60 +183,60 @@ func (s speller) typeOf(e *pg.Node) string {
 
 // boundType is typeOf for what the binder knows. The system's own regproc columns, and pg_typeof, need no spelling as a rule.
 func (s speller) boundType(e *pg.Node) string {
-	if s.bound == nil || qualified(e.GetFuncCall().GetFuncname()).Name == "pg_typeof" {
+	if s.Bound == nil || syntax.Qualified(e.GetFuncCall().GetFuncname()).Name == "pg_typeof" {
 		return ""
 	}
-	return spelledAs(s.bound.Of(e).Type)
+	return spelledAs(s.Bound.Of(e).Type)
 }
 
 func spelledAs(t *bind.Type) string {
-	kind := aliasOfOID(t)
+	kind := Of(t)
 	return map[bool]string{true: kind}[kind != "regproc"]
 }
 
 // fieldsOf returns those of a row or a star, if the binder knows them.
 func (s speller) fieldsOf(e *pg.Node) []bind.Column {
-	if s.bound == nil {
+	if s.Bound == nil {
 		return nil
 	}
-	return s.bound.Of(e).Fields
+	return s.Bound.Of(e).Fields
 }
 
-// needsSpelling reports whether a value is a row, or an array of rows, that has such a field.
-func needsSpelling(v bind.Value) bool {
+// NeedsSpelling reports whether a value is a row, or an array of rows, that has such a field.
+func NeedsSpelling(v bind.Value) bool {
 	fields := v.Fields
 	if element := v.Type.Elements(); element != nil {
 		fields = element.Fields
 	}
 	return slices.ContainsFunc(fields, func(c bind.Column) bool {
-		return spelledAs(c.Type) != "" || aliasOfOID(c.Type) != "" && v.Type != nil && v.Type.Own || needsSpelling(c.Value)
+		return spelledAs(c.Type) != "" || Of(c.Type) != "" && v.Type != nil && v.Type.Own || NeedsSpelling(c.Value)
 	})
 }
 
-var errSpelledRow = sqlstate.Hinted(unsupported("printing this row, which holds a regclass or the like,"), "Select its fields.")
+var errSpelledRow = sqlstate.Hinted(syntax.Unsupported("printing this row, which holds a regclass or the like,"), "Select its fields.")
 
 // spelledRow returns a row with the same names as e, whose fields are spelled.
 func (s speller) spelledRow(e *pg.Node, row bind.Value) *pg.Node {
-	if row.Fields == nil || s.aggregates(e) || s.returnsSet(e) {
+	if row.Fields == nil || s.Aggregates(e) || s.ReturnsSet(e) {
 		panic(errSpelledRow)
 	}
 	var fields []*pg.Node
 	for _, c := range row.Fields {
-		value := expression("(tine_value)." + schema.Quote(c.Name))
-		if aliasOfOID(c.Type) != "" {
-			value = expression(Spell+"($1)", value)
-		} else if needsSpelling(c.Value) {
+		value := syntax.Expression("(tine_value)." + schema.Quote(c.Name))
+		if Of(c.Type) != "" {
+			value = syntax.Expression(syntax.Spell+"($1)", value)
+		} else if NeedsSpelling(c.Value) {
 			panic(errSpelledRow)
 		}
-		fields = append(fields, target(c.Name, value))
+		fields = append(fields, syntax.Target(c.Name, value))
 	}
-	name := columnName(e)
-	if reference := e.GetColumnRef(); isStar(e) && row.Type.Is("record") { // a star would be expanded, and coalesce hides a record's fields
+	name := syntax.ColumnName(e)
+	if reference := e.GetColumnRef(); syntax.IsStar(e) && row.Type.Is("record") { // a star would be expanded, and coalesce hides a record's fields
 		reference.Fields = reference.Fields[:len(reference.Fields)-1]
-	} else if isStar(e) {
-		e = expression("coalesce($1)", e)
+	} else if syntax.IsStar(e) {
+		e = syntax.Expression("coalesce($1)", e)
 	}
-	spelled := expression("(SELECT tine_row FROM (SELECT $1 AS tine_value OFFSET 0) tine_given, LATERAL (SELECT) tine_row WHERE pg_catalog.num_nulls(tine_value) = 0)", e)
+	spelled := syntax.Expression("(SELECT tine_row FROM (SELECT $1 AS tine_value OFFSET 0) tine_given, LATERAL (SELECT) tine_row WHERE pg_catalog.num_nulls(tine_value) = 0)", e)
 	query := spelled.GetSubLink().Subselect.GetSelectStmt()
 	query.TargetList[0].GetResTarget().Name = name
 	query.FromClause[1].GetRangeSubselect().Subquery.GetSelectStmt().TargetList = fields
@@ -253,44 +251,44 @@ func (s speller) spell(e *pg.Node) {
 			s.spell(field)
 		}
 	case spelledTypes[kind] != 0:
-		e.Node = pg.MakeFuncCallNode(nameNodes(Spell), []*pg.Node{{Node: e.Node}}, -1).Node
-	case s.bound != nil && needsSpelling(s.bound.Of(e).Value) && (!isStar(e) || e.GetColumnRef() != nil):
-		e.Node = s.spelledRow(&pg.Node{Node: e.Node}, s.bound.Of(e).Value).Node
+		e.Node = pg.MakeFuncCallNode(syntax.NameNodes(syntax.Spell), []*pg.Node{{Node: e.Node}}, -1).Node
+	case s.Bound != nil && NeedsSpelling(s.Bound.Of(e).Value) && (!syntax.IsStar(e) || e.GetColumnRef() != nil):
+		e.Node = s.spelledRow(&pg.Node{Node: e.Node}, s.Bound.Of(e).Value).Node
 	}
 }
 
 // spellResult is spell for what a client is sent. A row goes as text, since the copy has no type.
 func (s speller) spellResult(result *pg.ResTarget) {
-	if isStar(result.Val) {
+	if syntax.IsStar(result.Val) {
 		return
 	}
-	row := result.Val.GetRowExpr() == nil && needsSpelling(s.bound.Of(result.Val).Value)
-	keepName(result, func() {
+	row := result.Val.GetRowExpr() == nil && NeedsSpelling(s.Bound.Of(result.Val).Value)
+	syntax.KeepName(result, func() {
 		s.spell(result.Val)
 		if row {
-			result.Val = expression("$1::pg_catalog.text", result.Val)
+			result.Val = syntax.Expression("$1::pg_catalog.text", result.Val)
 		}
 	})
 }
 
 // spellNames spells wherever an untranslated statement makes text.
-func (t *Translation) spellNames(statement *pg.Node) {
-	s := t.speller(statement)
-	inspect(statement, func(n *pg.Node) bool {
+func (p *Pass) spellNames(statement *pg.Node) {
+	s := p.speller(statement)
+	syntax.Inspect(statement, func(n *pg.Node) bool {
 		printed := wholeRowOnly(n.GetSelectStmt())
-		if slices.ContainsFunc(printed, func(result *pg.Node) bool { return isStar(result.GetResTarget().Val) }) ||
-			printed != nil && needsSpelling(bind.Value{Fields: t.bound.Columns(n.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery.GetSelectStmt())}) {
+		if slices.ContainsFunc(printed, func(result *pg.Node) bool { return syntax.IsStar(result.GetResTarget().Val) }) ||
+			printed != nil && NeedsSpelling(bind.Value{Fields: p.Bound.Columns(n.GetSelectStmt().FromClause[0].GetRangeSubselect().Subquery.GetSelectStmt())}) {
 			printed = nil // the row is spelled where it is printed
 		}
 		switch cast, e, call := n.GetTypeCast(), n.GetAExpr(), n.GetFuncCall(); {
-		case cast != nil && t.builtin(cast.TypeName.Names, textTypes...):
+		case cast != nil && p.Builtin(cast.TypeName.Names, TextTypes...):
 			printed = []*pg.Node{cast.Arg}
-		case e != nil && qualified(e.Name).Name == "||" && !strings.Contains(s.typeOf(e.Lexpr)+s.typeOf(e.Rexpr), "[]"):
+		case e != nil && syntax.Qualified(e.Name).Name == "||" && !strings.Contains(s.typeOf(e.Lexpr)+s.typeOf(e.Rexpr), "[]"):
 			printed = []*pg.Node{e.Lexpr, e.Rexpr}
-		case call != nil && printsArguments.MatchString(qualified(call.Funcname).Name):
+		case call != nil && printsArguments.MatchString(syntax.Qualified(call.Funcname).Name):
 			printed = call.Args
 		case call != nil:
-			t.castNames(call)
+			p.castNames(call)
 		}
 		for _, value := range printed {
 			if result := value.GetResTarget(); result != nil {
@@ -307,10 +305,10 @@ func wholeRowOnly(s *pg.SelectStmt) []*pg.Node {
 	if len(s.GetFromClause()) != 1 || len(s.TargetList) == 0 || s.FromClause[0].GetRangeSubselect() == nil {
 		return nil
 	}
-	rest, prints := pg.MakeListNode(slices.Concat(s.TargetList, s.SortClause, s.GroupClause, s.DistinctClause, []*pg.Node{and(s.WhereClause, s.HavingClause, expression("true"))})), false
-	if contains(rest, func(n *pg.Node) bool {
-		prints = prints || printsArguments.MatchString(qualified(n.GetFuncCall().GetFuncname()).Name)
-		return n.GetColumnRef() != nil && !slices.Equal(nameParts(n.GetColumnRef().Fields), []string{nameOf(s.FromClause[0])})
+	rest, prints := pg.MakeListNode(slices.Concat(s.TargetList, s.SortClause, s.GroupClause, s.DistinctClause, []*pg.Node{syntax.And(s.WhereClause, s.HavingClause, syntax.Expression("true"))})), false
+	if syntax.Contains(rest, func(n *pg.Node) bool {
+		prints = prints || printsArguments.MatchString(syntax.Qualified(n.GetFuncCall().GetFuncname()).Name)
+		return n.GetColumnRef() != nil && !slices.Equal(syntax.NameParts(n.GetColumnRef().Fields), []string{syntax.NameOf(s.FromClause[0])})
 	}) || !prints {
 		return nil
 	}
@@ -318,105 +316,102 @@ func wholeRowOnly(s *pg.SelectStmt) []*pg.Node {
 }
 
 // castNames has the branch look up a name that is passed to a function of the user's.
-func (t *Translation) castNames(call *pg.FuncCall) {
-	if own := t.functions(qualified(call.Funcname)); len(own) == 1 {
+func (p *Pass) castNames(call *pg.FuncCall) {
+	if own := p.OwnFunctions(syntax.Qualified(call.Funcname)); len(own) == 1 {
 		for i, parameter := range strings.Split(own[0].Arguments, ", ") {
 			if kind := parameter[strings.LastIndexByte(parameter, ' ')+1:]; spelledTypes[kind] != 0 && i < len(call.Args) && call.Args[i].GetNamedArgExpr() == nil {
-				call.Args[i] = expression("$1::"+kind, call.Args[i])
+				call.Args[i] = syntax.Expression("$1::"+kind, call.Args[i])
 			}
 		}
 	}
 }
 
-// spellResults spells what a client's query returns, after it has been sorted and grouped.
-func (t *Translation) spellResults(statement *pg.Node) {
+// SpellResults spells what a client's statement returns, after it has been sorted and grouped.
+// It returns, for each result that then comes as text, the OID of its type, or nil if there are none.
+func (p *Pass) SpellResults(statement *pg.Node) (spelled []uint32) {
 	query := cmp.Or(statement.GetPrepareStmt().GetQuery(), statement.GetDeclareCursorStmt().GetQuery(), statement.GetCopyStmt().GetQuery(), statement)
-	s, inner := t.speller(query), query.GetSelectStmt()
-	if returningOf(query) != nil {
-		s.spellReturning(query)
+	s, inner := p.speller(query), query.GetSelectStmt()
+	if syntax.ReturningOf(query) != nil {
+		return s.spellReturning(query)
 	}
 	if inner == nil || inner.IntoClause != nil {
-		return
+		return nil
 	}
 	names, types := s.columns(inner)
 	rows := map[int]bind.Value{} // the results that are rows, and have no expression of their own
 	for _, n := range inner.TargetList {
-		if result := n.GetResTarget(); names == nil || result.Val.GetRowExpr() != nil || needsSpelling(t.bound.Of(result.Val).Value) {
+		if result := n.GetResTarget(); names == nil || result.Val.GetRowExpr() != nil || NeedsSpelling(p.Bound.Of(result.Val).Value) {
 			s.spellResult(result)
 		}
 	}
-	if slices.ContainsFunc(inner.TargetList, func(n *pg.Node) bool { return isStar(n.GetResTarget().Val) }) || inner.Larg != nil {
-		for i, c := range t.bound.Columns(inner) {
-			if i < len(types) && needsSpelling(c.Value) {
+	if slices.ContainsFunc(inner.TargetList, func(n *pg.Node) bool { return syntax.IsStar(n.GetResTarget().Val) }) || inner.Larg != nil {
+		for i, c := range p.Bound.Columns(inner) {
+			if i < len(types) && NeedsSpelling(c.Value) {
 				rows[i] = c.Value
 			}
 		}
 	}
 	if len(rows) == 0 && !slices.ContainsFunc(types, func(kind string) bool { return spelledTypes[kind] != 0 }) {
-		return
+		return nil
 	}
 	outer, alias := &pg.SelectStmt{WithClause: inner.WithClause}, &pg.Alias{Aliasname: "tine_unspelled"}
 	for i, name := range names {
-		value := column(fmt.Sprint("tine_column", i))
+		value := syntax.Column(fmt.Sprint("tine_column", i))
 		if alias.Colnames = append(alias.Colnames, value.GetColumnRef().Fields[0]); spelledTypes[types[i]] != 0 {
-			value = pg.MakeFuncCallNode(nameNodes(Spell), []*pg.Node{value}, -1)
+			value = pg.MakeFuncCallNode(syntax.NameNodes(syntax.Spell), []*pg.Node{value}, -1)
 		} else if row, ok := rows[i]; ok {
-			value = expression("$1::pg_catalog.text", s.spelledRow(value, row))
+			value = syntax.Expression("$1::pg_catalog.text", s.spelledRow(value, row))
 		}
-		outer.TargetList, t.result.Spelled = append(outer.TargetList, target(name, value)), append(t.result.Spelled, spelledTypes[types[i]])
+		outer.TargetList, spelled = append(outer.TargetList, syntax.Target(name, value)), append(spelled, spelledTypes[types[i]])
 	}
-	inner.WithClause, outer.FromClause = nil, []*pg.Node{subquery(selectNode(inner), alias)}
-	query.Node = selectNode(outer).Node
+	inner.WithClause, outer.FromClause = nil, []*pg.Node{syntax.Subquery(syntax.SelectNode(inner), alias)}
+	query.Node = syntax.SelectNode(outer).Node
+	return spelled
 }
 
 // spellReturning spells what a write returns.
-func (s speller) spellReturning(query *pg.Node) {
-	list := returningOf(query)
-	if !needsSpelling(bind.Value{Type: &bind.Type{Own: true}, Fields: s.bound.Columns(unwrap(query))}) &&
-		slices.ContainsFunc(*list, func(n *pg.Node) bool { return isStar(n.GetResTarget().Val) }) {
-		return
+func (s speller) spellReturning(query *pg.Node) []uint32 {
+	list := syntax.ReturningOf(query)
+	if !NeedsSpelling(bind.Value{Type: &bind.Type{Own: true}, Fields: s.Bound.Columns(syntax.Unwrap(query))}) &&
+		slices.ContainsFunc(*list, func(n *pg.Node) bool { return syntax.IsStar(n.GetResTarget().Val) }) {
+		return nil
 	}
 	var expanded []*pg.Node
 	for _, n := range *list {
 		value := n.GetResTarget().Val
-		if !isStar(value) {
+		if !syntax.IsStar(value) {
 			expanded = append(expanded, n)
 			continue
 		}
 		if value.GetColumnRef() == nil {
 			panic(errSpelledRow)
 		}
-		of := nameParts(value.GetColumnRef().Fields)
-		if len(of) == 1 && len(s.relationsOf(unwrap(query))) > 1 && query.GetInsertStmt() == nil {
+		of := syntax.NameParts(value.GetColumnRef().Fields)
+		if len(of) == 1 && len(s.RelationsOf(syntax.Unwrap(query))) > 1 && query.GetInsertStmt() == nil {
 			panic(errSpelledRow) // two of its relations may have a column of one name
 		}
 		for _, c := range s.fieldsOf(value) {
-			expanded = append(expanded, target("", column(append(slices.Clone(of[:len(of)-1]), c.Name)...)))
+			expanded = append(expanded, syntax.Target("", syntax.Column(append(slices.Clone(of[:len(of)-1]), c.Name)...)))
 		}
 	}
 	*list = expanded
-	s.bind(query)
+	s.Bind(query)
 	spelled := make([]uint32, len(expanded))
 	for i, n := range expanded {
 		spelled[i] = spelledTypes[s.typeOf(n.GetResTarget().Val)]
 		s.spellResult(n.GetResTarget())
 	}
-	if slices.Max(append(spelled, 0)) != 0 {
-		s.result.Spelled = spelled
+	if slices.Max(append(spelled, 0)) == 0 {
+		return nil
 	}
+	return spelled
 }
 
-// returningOf returns the place of a write's RETURNING list, or nil.
-func returningOf(statement *pg.Node) *[]*pg.Node {
-	switch s := unwrap(statement).(type) {
-	case *pg.InsertStmt:
-		return &s.ReturningList
-	case *pg.UpdateStmt:
-		return &s.ReturningList
-	case *pg.DeleteStmt:
-		return &s.ReturningList
-	case *pg.MergeStmt:
-		return &s.ReturningList
+// MayBeRow reports whether an expression's type may be a generated one.
+func MayBeRow(e *pg.Node, bound *bind.Result) bool {
+	if bound == nil {
+		return true
 	}
-	return nil
+	kind := bound.Of(e).Type
+	return kind == nil || kind.Own || kind.Kind == "p" && !kind.Is("unknown")
 }

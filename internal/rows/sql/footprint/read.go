@@ -1,11 +1,6 @@
-package rewrite
-
-// A door may repeat an answer while no row that it needs has been written (see package answers).
-// This file works out which rows a query needs. It looks at the client's own tree, before any
-// pass, and adds its hidden results as if the client had asked for them.
+package footprint
 
 import (
-	"encoding/binary"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,36 +10,38 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // needs is the analysis of one query.
 type needs struct {
-	*Translation
+	*pass
 	query   *pg.SelectStmt
-	sources []*source
+	sources []*analysis.Source
 	read    answers.Read
-	single  map[*source]bool // those with at most one row in all the answer
-	mayHide bool             // each row of the answer comes from one row of each source
+	single  map[*analysis.Source]bool // those with at most one row in all the answer
+	mayHide bool                      // each row of the answer comes from one row of each source
 }
 
 // printedByCatalogs matches the types whose values are read or printed with the help of more than the settings.
 var printedByCatalogs = regexp.MustCompile(`^(reg|aclitem|money|xml)`)
 
 // needsOf returns nil for a query whose answer may depend on more than the rows of plain tables.
-func (t *Translation) needsOf(s *pg.SelectStmt) *answers.Read {
+func (p *pass) needsOf(s *pg.SelectStmt) *answers.Read {
 	if s.Larg != nil || s.WithClause != nil || s.IntoClause != nil || len(s.LockingClause) > 0 || len(s.FromClause) == 0 ||
-		t.serializable || contains(s, t.mayVary) {
+		syntax.Contains(s, p.mayVary) {
 		return nil
 	}
-	n := &needs{Translation: t, query: s, sources: t.sources(s), single: map[*source]bool{}}
+	n := &needs{pass: p, query: s, sources: p.Sources(s), single: map[*analysis.Source]bool{}}
 	for _, src := range n.sources {
-		if src.table == nil || src.table.RowSecurity || slices.ContainsFunc(src.table.Columns, func(c schema.Column) bool { return printedByCatalogs.MatchString(c.Stored) }) {
+		if src.Table == nil || src.Table.RowSecurity || slices.ContainsFunc(src.Table.Columns, func(c schema.Column) bool { return printedByCatalogs.MatchString(c.Stored) }) {
 			return nil
 		}
 	}
-	n.mayHide = t.watched && len(s.GroupClause)+len(s.DistinctClause) == 0 && s.HavingClause == nil &&
-		!contains(s, func(part *pg.Node) bool {
+	n.mayHide = p.hides && len(s.GroupClause)+len(s.DistinctClause) == 0 && s.HavingClause == nil &&
+		!syntax.Contains(s, func(part *pg.Node) bool {
 			return part.GetFuncCall() != nil || part.GetSortBy().GetNode().GetAConst() != nil
 		})
 	for i := range n.sources {
@@ -55,41 +52,41 @@ func (t *Translation) needsOf(s *pg.SelectStmt) *answers.Read {
 }
 
 // mayVary reports whether a node is any but those whose values follow from their operands and from the functions that the binder lists.
-func (t *Translation) mayVary(n *pg.Node) bool {
+func (p *pass) mayVary(n *pg.Node) bool {
 	switch v := n.Node.(type) {
 	case nil, *pg.Node_ResTarget, *pg.Node_ColumnRef, *pg.Node_AStar, *pg.Node_String_, *pg.Node_Integer, *pg.Node_List, *pg.Node_AConst, *pg.Node_ParamRef,
 		*pg.Node_RangeVar, *pg.Node_JoinExpr, *pg.Node_SortBy, *pg.Node_AExpr, *pg.Node_BoolExpr, *pg.Node_NullTest, *pg.Node_BooleanTest,
 		*pg.Node_CaseExpr, *pg.Node_CaseWhen, *pg.Node_CoalesceExpr, *pg.Node_AArrayExpr, *pg.Node_FuncCall:
 		return false
 	case *pg.Node_TypeCast:
-		return !simpleValue(n) || !t.builtin(v.TypeCast.TypeName.Names, append([]string{"int2", "bool"}, liftableCasts...)...)
+		return !syntax.SimpleValue(n) || !p.Builtin(v.TypeCast.TypeName.Names, append([]string{"int2", "bool"}, syntax.PlainTypes...)...)
 	}
 	return true
 }
 
 // onlyImmutable reports whether the statement, now bound, runs nothing but immutable functions of PostgreSQL's own.
-func (t *Translation) onlyImmutable(statement *pg.Node) bool {
+func onlyImmutable(statement *pg.Node, bound *bind.Result) bool {
 	varies := func(f *bind.Function) bool {
 		return f != bind.Print && (f.Schema != "pg_catalog" || f.Users || f.Volatility != "i")
 	}
-	return !slices.ContainsFunc(t.bound.Implied, varies) && !contains(statement, func(n *pg.Node) bool {
-		runs := t.bound.Of(n).Runs
+	return !slices.ContainsFunc(bound.Implied, varies) && !syntax.Contains(statement, func(n *pg.Node) bool {
+		runs := bound.Of(n).Runs
 		return n.GetFuncCall() != nil && (len(runs) == 0 || slices.ContainsFunc(runs, varies))
 	})
 }
 
 func (n *needs) addSource(position int) {
 	src := n.sources[position]
-	added := answers.Source{Table: answers.TableOf(n.Catalog.Generation, src.table)}
+	added := answers.Source{Table: answers.TableOf(n.Catalog.Generation, src.Table)}
 	var pinned []string
-	for _, term := range src.terms {
+	for _, term := range src.Terms {
 		e := term.GetAExpr()
-		if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || len(e.Name) != 1 || !slices.Contains(comparisons, qualified(e.Name).Name) {
+		if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || len(e.Name) != 1 || !slices.Contains(syntax.Comparisons, syntax.Qualified(e.Name).Name) {
 			continue
 		}
-		operator := qualified(e.Name).Name
+		operator := syntax.Qualified(e.Name).Name
 		for side, operands := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
-			c := src.columnOf(operands[0], n.sources)
+			c := src.ColumnOf(operands[0], n.sources)
 			bound := answers.Bound{Column: slices.Index(added.Table.Watched, c)}
 			if bound.Column < 0 || operator != "=" && answers.KindOf(c) != answers.Integer {
 				continue
@@ -111,7 +108,7 @@ func (n *needs) addSource(position int) {
 			added.Bounds = append(added.Bounds, bound)
 		}
 	}
-	n.single[src] = src.byPlainKey() && !slices.ContainsFunc(src.table.Key, func(name string) bool { return !slices.Contains(pinned, name) })
+	n.single[src] = src.ByPlainKey() && !slices.ContainsFunc(src.Table.Key, func(name string) bool { return !slices.Contains(pinned, name) })
 	n.read.Sources = append(n.read.Sources, added)
 }
 
@@ -128,7 +125,7 @@ var kindTypes = map[answers.Kind]struct {
 // given finds a parameter or a literal that is surely of a Kind.
 func (n *needs) given(e *pg.Node, kind answers.Kind) (answers.Value, bool) {
 	if cast := e.GetTypeCast(); cast != nil {
-		if !n.builtin(cast.TypeName.Names, kindTypes[kind].names...) || len(cast.TypeName.Typmods)+len(cast.TypeName.ArrayBounds) > 0 {
+		if !n.Builtin(cast.TypeName.Names, kindTypes[kind].names...) || len(cast.TypeName.Typmods)+len(cast.TypeName.ArrayBounds) > 0 {
 			return answers.Value{}, false
 		}
 		e = cast.Arg
@@ -147,13 +144,11 @@ func (n *needs) given(e *pg.Node, kind answers.Kind) (answers.Value, bool) {
 
 // hasKind reports whether a parameter is declared as of a Kind, or else has no other use that could give it a type.
 func (n *needs) hasKind(param int, kind answers.Kind) bool {
-	if 4*param <= len(n.paramTypes) {
-		if oid := binary.BigEndian.Uint32([]byte(n.paramTypes[4*param-4 : 4*param])); oid != 0 {
-			return slices.Contains(kindTypes[kind].oids, oid)
-		}
+	if param <= len(n.Params) && n.Params[param-1] != 0 {
+		return slices.Contains(kindTypes[kind].oids, n.Params[param-1])
 	}
 	uses := 0
-	inspect(n.query, func(part *pg.Node) bool {
+	syntax.Inspect(n.query, func(part *pg.Node) bool {
 		if int(part.GetParamRef().GetNumber()) == param {
 			uses++
 		}
@@ -165,7 +160,7 @@ func (n *needs) hasKind(param int, kind answers.Kind) bool {
 // joined finds the one value that e can have, if it is a column of an earlier source.
 func (n *needs) joined(e *pg.Node, with *schema.Column, position int) (answers.Value, bool) {
 	for i, earlier := range n.sources[:position] {
-		c := earlier.columnOf(e, n.sources)
+		c := earlier.ColumnOf(e, n.sources)
 		if c == nil || answers.KindOf(c) != answers.KindOf(with) {
 			continue
 		}
@@ -176,7 +171,7 @@ func (n *needs) joined(e *pg.Node, with *schema.Column, position int) (answers.V
 			}
 		}
 		if n.single[earlier] && n.mayHide {
-			return answers.Value{Hidden: n.hide(&n.query.TargetList, earlier.alias, c)}, true
+			return answers.Value{Hidden: n.hide(&n.query.TargetList, earlier.Alias, c)}, true
 		}
 	}
 	return answers.Value{}, false
@@ -189,13 +184,13 @@ func (n *needs) boundByLimit() {
 		return
 	}
 	sort := s.SortClause[0].GetSortBy()
-	c := src.columnOf(sort.Node, n.sources)
+	c := src.ColumnOf(sort.Node, n.sources)
 	bound := answers.Bound{Column: slices.Index(only.Table.Watched, c)}
 	limit, known := n.given(s.LimitCount, answers.Integer)
-	if !known || bound.Column < 0 || answers.KindOf(c) != answers.Integer || !c.NeverNull() || len(sort.UseOp) > 0 || renames(s.TargetList, c.Name) {
+	if !known || bound.Column < 0 || answers.KindOf(c) != answers.Integer || !c.NeverNull() || len(sort.UseOp) > 0 || syntax.Renames(s.TargetList, c.Name) {
 		return
 	}
-	last := answers.Value{Hidden: n.hide(&s.TargetList, src.alias, c), Limit: &limit}
+	last := answers.Value{Hidden: n.hide(&s.TargetList, src.Alias, c), Limit: &limit}
 	if sort.SortbyDir == pg.SortByDir_SORTBY_DESC {
 		bound.Low = last
 	} else {
@@ -206,9 +201,9 @@ func (n *needs) boundByLimit() {
 
 // hide adds a result that the client is not shown, and returns its number among those.
 // As text, it reads the same in either format.
-func (t *Translation) hide(results *[]*pg.Node, alias string, c *schema.Column) int {
-	value := expression(schema.Quote(alias) + "." + schema.Quote(c.Name) + "::pg_catalog.text")
-	*results = append(*results, target("?hidden?", value))
-	t.result.Hidden++
-	return t.result.Hidden
+func (p *pass) hide(results *[]*pg.Node, alias string, c *schema.Column) int {
+	value := syntax.Expression(schema.Quote(alias) + "." + schema.Quote(c.Name) + "::pg_catalog.text")
+	*results = append(*results, syntax.Target("?hidden?", value))
+	p.watch.Hidden++
+	return p.watch.Hidden
 }

@@ -1,0 +1,157 @@
+package rewrite
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+)
+
+// The walk has each query guarded, and points the names of a statement at the branch's objects.
+
+// statement translates a statement, or reports that it is not one that the rewriter knows.
+func (t *Translation) statement(n *pg.Node) bool {
+	t.survey(n)
+	switch n.Node.(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+		if into := n.GetSelectStmt().GetIntoClause(); into != nil && !t.createsTemp(into.Rel) {
+			return false
+		}
+		if ddl.Handles(n) {
+			t.admit()
+		}
+		t.query(n)
+		t.checkLater(n)
+		if t.spells() {
+			t.objects.CheckTempRows(n, t.result.writesTemp, t.result.CreatesTemp)
+		}
+		return true
+	}
+	known := t.utility(n)
+	if known && ddl.Handles(n) {
+		t.admit()
+	} else if known {
+		t.checkLater(n)
+	}
+	return known
+}
+
+// query translates a SELECT, or a statement that writes rows, at the top level.
+func (t *Translation) query(n *pg.Node) {
+	if s := n.GetSelectStmt(); s != nil {
+		// PostgreSQL may inline a function's query, as it would a view's.
+		t.selection(s, t.Site == analysis.Body)
+		return
+	}
+	switch helpers := t.write(n); {
+	case len(helpers.GetCtes()) == 0:
+	case n.GetSelectStmt() != nil:
+		n.GetSelectStmt().WithClause = helpers
+	default:
+		n.GetInsertStmt().WithClause = helpers
+	}
+}
+
+// walk translates all that is inside a part of a tree.
+func (t *Translation) walk(m proto.Message) {
+	switch v := m.(type) {
+	case *pg.Node:
+		if v == nil {
+			return
+		}
+		defer t.objects.CheckMixed(v)()
+		defer t.sharing.Check(v)()
+		defer t.checkLabels(v)()
+		if t.node(v) {
+			return
+		}
+	case *pg.TypeName:
+		t.typeName(v)
+	case *pg.CollateClause:
+		t.pointAtMoved(schema.MovedCollation, &v.Collname)
+	case *pg.RangeVar, *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.FuncCall:
+		if r, ok := v.(*pg.RangeVar); ok && t.Resolve(r).Temp {
+			r.Schemaname = "pg_temp"
+			return
+		}
+		panic(unsupported("a reference to a table in this place"))
+	}
+	eachChild(m, t.walk)
+}
+
+func (t *Translation) walkAll(lists ...[]*pg.Node) {
+	for _, list := range lists {
+		for _, n := range list {
+			t.walk(n)
+		}
+	}
+}
+
+// node translates the nodes that need more than a walk of their children, and reports whether n is one.
+func (t *Translation) node(n *pg.Node) bool {
+	switch v := n.Node.(type) {
+	case *pg.Node_AConst, *pg.Node_ParamRef, *pg.Node_String_:
+	case *pg.Node_ResTarget:
+		keepName(v.ResTarget, func() { eachChild(v.ResTarget, t.walk) })
+	case *pg.Node_RangeVar:
+		t.relation(n)
+	case *pg.Node_SelectStmt:
+		t.selection(v.SelectStmt, true)
+	case *pg.Node_SubLink:
+		t.walk(v.SubLink.Testexpr)
+		t.selection(v.SubLink.Subselect.GetSelectStmt(), v.SubLink.SubLinkType == pg.SubLinkType_ANY_SUBLINK)
+	case *pg.Node_ColumnRef:
+		if !t.rewordMessage(n) {
+			t.columnRef(v.ColumnRef)
+		}
+	case *pg.Node_FuncCall:
+		if name := qualified(v.FuncCall.Funcname); t.Builtin(v.FuncCall.Funcname, syntax.SequenceFunctions...) && len(t.OwnFunctions(name)) == 0 {
+			t.callSequence(n, name.Name)
+			break
+		}
+		eachChild(v.FuncCall, t.walk)
+		if !t.Guards.Owns(v.FuncCall) && !t.hooked(n) {
+			t.call(n)
+		}
+	case *pg.Node_TypeCast:
+		eachChild(v.TypeCast, t.walk)
+		t.clockCast(v.TypeCast)
+		t.hooked(n)
+	case *pg.Node_AExpr:
+		eachChild(v.AExpr, t.walk)
+		t.hooked(n)
+	case *pg.Node_SqlvalueFunction:
+		if !t.hooked(n) {
+			t.clockKeyword(n)
+		}
+	case *pg.Node_RangeTableSample:
+		t.sample(n)
+	default:
+		return false
+	}
+	return true
+}
+
+func (t *Translation) hooked(n *pg.Node) bool {
+	done := t.spells() && must(t.hooks.Expression(t, n))
+	t.uses.token, t.Meter.NamedObjects, t.ties.copies = t.uses.token || done, t.Meter.NamedObjects || done, t.ties.copies || done
+	return done
+}
+
+// noteWrite records that the statement changes or locks rows.
+func (t *Translation) noteWrite(command string) {
+	t.result.Writes = true
+	if t.result.modifies == "" {
+		t.result.modifies = command
+	}
+}
+
+// noteState records that the statement may leave state in its session.
+func (t *Translation) noteState() {
+	if t.Routine {
+		t.space.keepsState.Store(true)
+	}
+}

@@ -1,0 +1,134 @@
+package rewrite
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/sql/fields"
+	"github.com/tinedb/tine/internal/rows/sql/footprint"
+	"github.com/tinedb/tine/internal/rows/sql/place"
+	"github.com/tinedb/tine/internal/rows/sql/policy"
+	"github.com/tinedb/tine/internal/rows/sql/recheck"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// This file is one statement's way, from top to bottom, once Branch.Rewrite has missed it in the cache.
+
+// run takes a client's text, and returns what to run in its place.
+func (t *Translation) run(sql string) (*Statement, error) {
+	t.text = sql
+	err := attempt(func() {
+		statements := parseAll(sql)
+		if len(statements) > 0 && !t.passes(statements[0]) || len(statements) > 1 {
+			t.translate(parseOne(statements))
+		} else {
+			t.result.SQL, t.result.schemaless = sql, true
+		}
+	})
+	if err == nil {
+		err = t.builder.Build(t.Context)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return t.finished(sql), nil
+}
+
+// translate takes a client's statement that cannot go to the server as it is.
+func (t *Translation) translate(statement *pg.Node) {
+	if slices.ContainsFunc(t.Path, reserved) {
+		panic(sqlstate.Errorf(sqlstate.Denied, "permission denied for a schema in search_path"))
+	}
+	if t.doubt == unsure {
+		panic(errUnsure)
+	}
+
+	// What the client is told of the results, and what the door is.
+	if t.spells() {
+		t.Bind(statement)
+		for _, c := range t.Bound.Columns(unwrap(statement)) {
+			t.result.Origins = append(t.result.Origins, c.Origin)
+		}
+		t.result.Spelled = t.objects.SpellResults(statement)
+	}
+	query := statement.GetSelectStmt()
+	if !t.asked.NoArgs && t.result.Spelled == nil && (query == nil || !t.asked.Serializable) {
+		t.result.Footprint = footprint.Of(statement, &t.Statement, t.asked.Watched)
+	}
+
+	// What it means, and whether a branch may run it.
+	t.prepare(statement)
+	t.result.Confirm(statement, t.Bound)
+
+	// How it reads each table.
+	if !t.asked.NoArgs && len(t.placed) == 0 {
+		t.adopt(shape.Choose(statement, shape.Input{
+			Statement: &t.Statement, Text: t.text, Serializable: t.asked.Serializable, Form: t.form,
+			Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },
+		}))
+	}
+
+	// The walk. What it does not know may be a change of the schema.
+	if !t.statement(statement) {
+		t.changeSchema(statement)
+		return
+	}
+	if t.plan.Write != nil {
+		t.direct(statement.GetUpdateStmt(), t.plan.Write)
+	}
+	t.plan.Finish(t.builder)
+
+	r := &t.result
+	r.SQL = deparse(statement)
+	if statement.GetDeclareCursorStmt() != nil || statement.GetPrepareStmt() != nil {
+		r.SQL = withOriginal(r.SQL, t.text)
+	}
+	r.NeedsContext = !r.inline || t.needsToken() || t.uses.code || r.Writes
+	r.Short = r.Short && !r.NeedsContext
+	// One that may never pass a gate cannot find out by itself that the schema has changed.
+	r.final = r.final || t.Meter.NamedObjects && (!r.readsTable || query != nil && shape.MayFoldAway(query))
+}
+
+// inner is translate for a statement of a routine or a definition. It reads through the general views.
+func (t *Translation) inner(statement *pg.Node) {
+	t.prepare(statement)
+	if !t.passes(statement) && !t.statement(statement) {
+		panic(unsupported("%s inside a function", commandOf(statement)))
+	}
+}
+
+// prepare takes any statement through the passes that come before the walk.
+// Those that spell out what it leaves unsaid change the tree, so it is bound again after them.
+func (t *Translation) prepare(statement *pg.Node) {
+	check(policy.Syntax(statement))
+	t.Bind(statement)
+
+	in := fields.Input{Statement: &t.Statement, Variables: t.objects.Variables.All(), OnServer: t.usersFunctions}
+	settled := in.Settle(statement)
+	t.result.fieldCalls, t.openFields = append(t.result.fieldCalls, settled.Calls...), append(t.openFields, settled.Open...)
+	t.ties.session = t.ties.session || len(settled.Open) > 0 && !t.Routine // the next run looks again
+	t.placed = place.Find(statement, &t.Statement)
+	in.TypeWrittenRows(statement)
+	if t.spells() {
+		t.objects.Cast(statement)
+	}
+
+	t.Bind(statement)
+	if t.spells() {
+		t.objects.FindMixed(statement)
+	}
+	if !ddl.Handles(statement) { // a change of the schema runs nothing, unless it turns out to be of temporary objects
+		t.admit()
+	}
+}
+
+// admit refuses a statement that may run what a branch must not.
+func (t *Translation) admit() { check(policy.Functions(t.Bound)) }
+
+// checkLater follows the walk.
+func (t *Translation) checkLater(statement *pg.Node) {
+	recheck.Later{Statement: &t.Statement, Space: t.space.Name, OpenFields: t.openFields}.Add(statement)
+}

@@ -1,0 +1,139 @@
+package shape
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/recheck"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// maxParams leaves room for the lineage below the protocol's limit.
+const maxParams = 30000
+
+// namesGenerated matches text that could name an object of Tine's. Such a statement is never sealed,
+// so it cannot read other branches' versions even if the translation overlooks the name.
+var namesGenerated = regexp.MustCompile(`(?i)` + views.Prefix + `|u&"`)
+
+// mark tells the statement from others that the session has prepared.
+func (p *planner) mark() string { return views.Mark(p.Text) }
+
+// query plans a SELECT.
+func (p *planner) query(statement *pg.Node) {
+	s := statement.GetSelectStmt()
+	if s.Larg != nil || s.IntoClause != nil || len(s.LockingClause) > 0 || MayFoldAway(s) {
+		return
+	}
+	params := syntax.CountParams(statement)
+	if params > maxParams {
+		return
+	}
+	if p.scans(s, params) {
+		return
+	}
+	for _, n := range s.WithClause.GetCtes() {
+		p.CTEs = append(p.CTEs, n.GetCommonTableExpr())
+	}
+	s.WhereClause = p.withImplied(s.WhereClause)
+	sources := p.Sources(s)
+	p.CTEs = nil
+
+	reads := map[*pg.Node]views.Read{}
+	gate := views.Read{Params: params, Mark: p.mark(), MainOnly: p.Form.MainOnly}
+	var notes []*pg.Node
+	var tables []*schema.Table
+	for i, src := range sources {
+		if src.Table == nil {
+			continue
+		}
+		pinned := src.Pinned(sources, i)
+		read := views.Read{Params: params, Key: src.Key(pinned), MainOnly: p.Form.MainOnly}
+		src.Few = read.Key != nil || src.Indexed(pinned)
+		if read.Key == nil {
+			read.Searches = p.searches(src, s.WhereClause)
+			read.Few = src.Few || len(read.Searches) > 0 || src.Indexed(src.Listed(sources)) || p.stopsEarly(s)
+			if len(sources) == 1 && !src.Few {
+				read.Order = p.order(s, src)
+			}
+		}
+		reads[src.Item], notes, tables = read, append(notes, p.noteRead(src, pinned)), append(tables, src.Table)
+	}
+	if len(reads) == 0 {
+		return
+	}
+	p.plan.Reads, p.plan.Params, p.plan.Short = reads, params, !p.Serializable && isShort(s, sources, reads)
+	p.plan.conditions = notes
+	p.plan.gate(&s.WhereClause, gate, tables...)
+}
+
+func isShort(s *pg.SelectStmt, sources []*analysis.Source, reads map[*pg.Node]views.Read) bool {
+	long := func(src *analysis.Source) bool { return reads[src.Item].Key == nil && !reads[src.Item].Few }
+	return s.WithClause == nil && !slices.ContainsFunc(sources, long) && !syntax.Contains(s, func(n *pg.Node) bool {
+		return n.GetFuncCall() != nil || n.GetSubLink() != nil || n.GetSqlvalueFunction() != nil
+	})
+}
+
+// MayFoldAway reports whether the planner might drop the gate with the rest of
+// the query, as in the WHERE 1 = 0 that asks only for a table's columns.
+func MayFoldAway(s *pg.SelectStmt) bool {
+	if limit := s.LimitCount.GetAConst(); limit != nil && limit.GetIval().GetIval() == 0 {
+		return true
+	}
+	return slices.ContainsFunc(syntax.Conjuncts(s.WhereClause), func(term *pg.Node) bool { return syntax.Constant(term) && !recheck.IsCheck(term) })
+}
+
+// write lets an UPDATE or DELETE of a few rows of one table find them as a query would.
+func (p *planner) write(n *pg.Node) {
+	var r *pg.RangeVar
+	var where **pg.Node
+	var returning *[]*pg.Node
+	if s := n.GetUpdateStmt(); s != nil && len(s.FromClause) == 0 && s.WithClause == nil {
+		r, where, returning = s.Relation, &s.WhereClause, &s.ReturningList
+	} else if s := n.GetDeleteStmt(); s != nil && len(s.UsingClause) == 0 && s.WithClause == nil {
+		r, where, returning = s.Relation, &s.WhereClause, &s.ReturningList
+	} else {
+		return
+	}
+	query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: r}}}, WhereClause: *where, TargetList: *returning}
+	sources, read := p.Sources(query), views.Read{Params: syntax.CountParams(n), Mark: p.mark()}
+	src := sources[0]
+	if src.Table == nil || read.Params > maxParams || MayFoldAway(query) {
+		return
+	}
+	if read.Few = src.Indexed(src.Listed(sources)); !read.Few && (n.GetUpdateStmt() == nil || len(*returning) > 0) {
+		return
+	}
+	expanded := analysis.ExpandStars(*returning, src.Alias, analysis.ColumnNames(src.Table), true)
+	// The writer will have columns that the statement must not be able to name.
+	*returning = expanded
+	if syntax.Contains(n, func(part *pg.Node) bool {
+		names := append(syntax.NameParts(part.GetColumnRef().GetFields()), part.GetResTarget().GetName())
+		return part.GetColumnRef() != nil && (syntax.IsStar(part) || slices.Contains([]string{src.Alias, "old", "new"}, syntax.Qualified(part.GetColumnRef().Fields).Name)) ||
+			slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "tine_") })
+	}) {
+		return
+	}
+	if !read.Few {
+		if !src.MayUseIndex(query) {
+			read.Scan = views.Joined
+		}
+		p.plan.Write = &Write{Table: src.Table, Alias: src.Alias, Read: read}
+		return
+	}
+	pinned := src.Pinned(sources, 0)
+	read.Key = src.Key(pinned)
+	p.plan.Write, p.plan.Params = &Write{Table: src.Table, Alias: src.Alias, Read: read, Bare: r}, read.Params
+	p.plan.conditions = []*pg.Node{p.noteRead(src, pinned)}
+	p.plan.gate(where, read, src.Table)
+}
+
+// stopsEarly reports whether a query is likely to end after a few rows.
+func (p *planner) stopsEarly(s *pg.SelectStmt) bool {
+	return s.LimitCount != nil && len(s.GroupClause) == 0 && !slices.ContainsFunc(s.TargetList, p.Aggregates)
+}

@@ -1,0 +1,61 @@
+package shape
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// order returns nil unless the query just takes the first rows of one table, in the order of its columns.
+func (p *planner) order(s *pg.SelectStmt, src *analysis.Source) *views.Order {
+	sources := []*analysis.Source{src}
+	if len(s.SortClause) == 0 || s.LimitOption != pg.LimitOption_LIMIT_OPTION_COUNT || src.Table.Private ||
+		len(s.GroupClause)+len(s.DistinctClause) > 0 || s.HavingClause != nil ||
+		slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool { return p.Aggregates(n) || p.ReturnsSet(n) }) {
+		return nil
+	}
+	// The conditions are copied as they are, so they must need no translating.
+	if !p.Guards.Safe(s.WhereClause) || syntax.Contains(s.WhereClause, func(n *pg.Node) bool {
+		return n.GetSubLink() != nil || n.GetFuncCall() != nil || n.GetAIndirection() != nil ||
+			n.GetColumnRef() != nil && src.ColumnOf(n, sources) == nil || n.GetTypeCast() != nil && !p.HasType(syntax.Qualified(n.GetTypeCast().TypeName.Names).Name)
+	}) {
+		return nil
+	}
+	order := &views.Order{Alias: schema.Quote(src.Alias), Where: "true"}
+	var by []string
+	for i, n := range s.SortClause {
+		sort := n.GetSortBy()
+		c := src.ColumnOf(sort.Node, sources)
+		if c == nil || len(sort.UseOp) > 0 || len(sort.Node.GetColumnRef().Fields) == 1 && syntax.Renames(s.TargetList, c.Name) {
+			return nil
+		}
+		if i == 0 {
+			order.Column, order.Descending = c, sort.SortbyDir == pg.SortByDir_SORTBY_DESC
+		}
+		by = append(by, strings.TrimPrefix(syntax.Deparse(syntax.SelectNode(&pg.SelectStmt{SortClause: []*pg.Node{n}})), "SELECT ORDER BY "))
+	}
+	count := &schema.Column{Stored: "bigint"}
+	if !order.Column.NeverNull() || order.Column.Extra || !analysis.PlainValue(s.LimitCount, count) || s.LimitOffset != nil && !analysis.PlainValue(s.LimitOffset, count) {
+		return nil
+	}
+	order.By, order.Count = strings.Join(by, ", "), "least("+syntax.DeparseExpression(s.LimitCount)+"::int8, 1::int8 << 61)"
+	if s.LimitOffset != nil {
+		order.Count = "(" + order.Count + " + least(coalesce(" + syntax.DeparseExpression(s.LimitOffset) + "::int8, 0), 1::int8 << 61))"
+	}
+	syntax.Inspect(pg.MakeListNode(append(syntax.Conjuncts(s.WhereClause), s.SortClause...)), func(n *pg.Node) bool {
+		if c := src.ColumnOf(n, sources); c != nil && !slices.Contains(order.Columns, c) {
+			order.Columns = append(order.Columns, c)
+		}
+		return true
+	})
+	if s.WhereClause != nil {
+		order.Where = syntax.DeparseExpression(s.WhereClause)
+	}
+	return order
+}

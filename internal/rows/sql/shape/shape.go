@@ -1,0 +1,97 @@
+// Package shape chooses how a client's statement reads its tables.
+//
+// No one way of reading a branch's rows suits every query. So this pass looks at the conditions on each table, and picks
+// one of the forms in package views. Whatever it leaves out is read through the general views, which are always right.
+package shape
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// Input is a client's statement that has been bound.
+type Input struct {
+	*analysis.Statement
+	Text         string
+	Serializable bool // the transaction must note what it reads
+	Form         Form
+	// Translate points a copy of one of the statement's conditions at the branch's objects.
+	Translate func(condition *pg.Node)
+}
+
+// A Form tells apart the translations of one text. The zero Form is the general one.
+type Form struct {
+	Given    Params                       // the optional parameters that are not NULL
+	MainOnly bool                         // see views.Read
+	Scans    map[*schema.Table]views.Scan // the outcome of a survey of Plan.Scanned
+}
+
+// A Plan says how to read the tables. The zero Plan reads them all through the general views.
+type Plan struct {
+	Reads  map[*pg.Node]views.Read // by the item of FROM
+	Write  *Write
+	Params int // the client's, if the plan is Inline
+
+	Short    bool   // it only reads a few rows, and calls nothing
+	ScanMode string // for tine_run.plan_for, if it reads whole tables
+
+	// These two ask for further Forms.
+	Optional Params          // parameters that switch a condition off by being NULL
+	Scanned  []*schema.Table // the tables of a query that may read much of them
+
+	where      **pg.Node
+	conditions []*pg.Node
+	admission  string
+}
+
+// A Write is an UPDATE or DELETE of one table, with no join.
+type Write struct {
+	Table *schema.Table
+	Alias string
+	Read  views.Read
+	Bare  *pg.RangeVar // the target, if it is written without its general view
+}
+
+type planner struct {
+	Input
+	plan Plan
+}
+
+// Choose plans a statement, before it is translated.
+func Choose(statement *pg.Node, in Input) Plan {
+	p := &planner{Input: in}
+	switch {
+	case namesGenerated.MatchString(in.Text):
+	case statement.GetSelectStmt() != nil:
+		p.query(statement)
+	default:
+		p.write(statement)
+	}
+	return p.plan
+}
+
+// Inline reports whether the statement takes the lineage as parameters, and so must be sealed.
+func (p *Plan) Inline() bool { return p.where != nil }
+
+// Bare reports whether a relation is the target that is written without its general view.
+func (p *Plan) Bare(r *pg.RangeVar) bool { return p.Write != nil && p.Write.Bare == r }
+
+func (p *Plan) gate(where **pg.Node, read views.Read, tables ...*schema.Table) {
+	p.where, p.admission = where, read.Gate(tables...)
+}
+
+// Finish adds the conditions that an Inline plan needs, once the statement has been translated.
+func (p *Plan) Finish(builder *views.Builder) {
+	if !p.Inline() {
+		return
+	}
+	var visible *pg.Node
+	if w := p.Write; w != nil {
+		visible = syntax.Expression(builder.Visible(w.Table, w.Read, w.Alias))
+	}
+	*p.where = syntax.And(*p.where, syntax.And(p.conditions...), visible, syntax.Expression(p.admission))
+}
