@@ -32,6 +32,15 @@ FROM bench.orders, generate_series(1, 1 + bench.draw(id, 15, 7)) n,
 CREATE TABLE bench.visits AS
 SELECT timestamp '2020-01-01' + n * interval '1 minute' AS at, 1 + bench.draw(n, 23, :orders / 10 + 1) AS buyer, md5('v' || n) AS page
 FROM generate_series(1, :orders) n;
+CREATE TABLE bench.articles AS
+SELECT n AS id, md5('t' || n) AS title, (SELECT string_agg('w' || bench.draw(n * 8 + i, 24, 20000), ' ') FROM generate_series(0, 7) i) AS body,
+    jsonb_build_object('rank', bench.draw(n, 25, 50000), 'shelf', bench.draw(n, 26, 5000)) AS facts, bench.draw(n, 27, 20000)::numeric AS code
+FROM generate_series(1, :orders / 3 + 1) n;
+CREATE TABLE bench.tickets AS
+SELECT n AS id, bench.draw(n, 28, 5000) AS owner, bench.draw(n, 29, 1000000) AS due, md5('k' || n) AS subject FROM generate_series(1, :orders / 3 + 1) n;
+CREATE TABLE bench.carts AS SELECT n AS id, md5('c' || n) AS label FROM generate_series(1, :orders / 30 + 1) n;
+CREATE TABLE bench.picks AS SELECT id * 4 + n AS id, id AS cart FROM bench.carts, generate_series(0, 3) n;
+CREATE TABLE bench.samples AS SELECT n AS id, n % 100 AS level FROM generate_series(1, :orders::int8 * 20 / 3) n;
 
 ALTER TABLE bench.countries ADD PRIMARY KEY (id);
 ALTER TABLE bench.vendors ADD PRIMARY KEY (id);
@@ -43,3 +52,18 @@ ALTER TABLE bench.lines ADD PRIMARY KEY ("order", line);
 CREATE INDEX ON bench.orders (buyer);
 CREATE INDEX ON bench.lines (product);
 CREATE INDEX ON bench.visits (at);
+
+CREATE EXTENSION IF NOT EXISTS pg_trgm;
+ALTER TABLE bench.articles ADD PRIMARY KEY (id);
+CREATE INDEX ON bench.articles USING gin (to_tsvector('english', body));
+CREATE INDEX ON bench.articles USING gin (title gin_trgm_ops);
+CREATE INDEX ON bench.articles USING gin (facts);
+CREATE INDEX ON bench.articles (((facts ->> 'rank')::int));
+CREATE INDEX ON bench.articles (code);
+ALTER TABLE bench.tickets ADD PRIMARY KEY (id), ALTER due SET NOT NULL;
+CREATE INDEX ON bench.tickets (owner);
+CREATE INDEX ON bench.tickets (due);
+ALTER TABLE bench.carts ADD PRIMARY KEY (id);
+ALTER TABLE bench.picks ADD PRIMARY KEY (id), ADD FOREIGN KEY (cart) REFERENCES bench.carts ON DELETE CASCADE;
+CREATE INDEX ON bench.picks (cart);
+ALTER TABLE bench.samples ADD PRIMARY KEY (id);
