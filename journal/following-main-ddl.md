@@ -80,9 +80,12 @@ succession when values are converted: a fork's price in euros must not land in a
 
 ## Types
 
-Side tables use main's own enums and composite types, so an earlier fork would see a renamed label. That is refused while a fork that knows the type lives. Giving each generation its own copy of each type would lift the limit, and put a cast
-on every read of such a column. Moving the old type aside when main changes it would cost nothing until then, but every node caches a generation's schema as immutable, and one that had not heard would resolve the old name to
-main's new type. Neither was built. Domains need no copy: side tables hold the base type, and a fork evaluates the described checks.
+Side tables hold a domain's base type, and main's own enums and composite types. [main-types.md](main-types.md) says what happens when main changes one.
+
+## Foreign partitions
+
+No trigger sees a write on another server, so a table with a foreign partition was refused outright, and so was the statement that gave it one. It now counts as a table that has lost all its partitions:
+their rows go to the history, as at a detach, and later forks refuse the table. Leaving only the foreign partition out of the live view does not work, since a filter on `tableoid` still scans it.
 
 ## Installing under load
 

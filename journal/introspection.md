@@ -57,3 +57,11 @@ database: on a fresh fork, on a fork that main has left behind, and after a migr
   Replacing these types by domains over `oid` would close it, but then every place that the rewriter misses prints a number, even for main's tables. It was not built.
 - ActiveRecord's first `'jsonb'::regtype` after a DDL failed with "function does not exist": a transaction hears of functions that another connection has made only when it takes a new lock.
 - JDBC asks the catalogs about the table and column number in a row description, which were those of Tine's views. The binder now carries each result's origin.
+
+## Two counters on a row host
+
+On a host a relation has main's OID, and a type, function or temporary table has the host's. Both counters start at 16384, so on a small database they meet. The copied facts were keyed by OID alone, and
+`format_type` could give a table's name. An extension's function that met a table was left out.
+
+No SQL sets a server's counter, and drawing it into a range of its own would take billions of draws. So the two may meet: facts and comments now say which catalog they are of. Only `pg_class` mixes both
+counters, and there the host draws past a branch's relations before it makes a temporary one.

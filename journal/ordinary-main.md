@@ -30,6 +30,12 @@ That function lies about being immutable. The alternative was a manual step befo
 
 PostgreSQL 18's `pg_upgrade` at first refused the child table: a catalog's columns are `NOT NULL` without a constraint to inherit.
 
+The switch was first a guess from the two settings that `pg_upgrade` passes, so a server that its owner had shut to the network in the same way would have dumped Tine's tables. It now also calls one of
+`pg_upgrade`'s own functions, which fails on any other server. The test goes from 15 to 18, dumps both with 18's `pg_dump`, changes a type on each side, and then looks for anything that detaching has left in the catalogs.
+Its first failure was not Tine's: Debian's build of 15 gives every column an option that another build rejects.
+
+A second look found nothing plainer. Giving only Tine's schemas to an extension would need no child table, but `pg_dump` still dumps what such a schema contains.
+
 ## Publications
 
 `is_publishable_class` admits every logged table with an OID of 16384 or more. Unlogged side tables would not survive a crash, and an OID cannot be chosen. So the publication changes instead: it becomes one of the user's schemas, which

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -20,6 +21,8 @@ const typesSetup = `
 	CREATE INDEX ON t (m);
 	CREATE TABLE keyed (m kinds.mood PRIMARY KEY, word text COLLATE bytes UNIQUE, gone int);
 	CREATE TABLE ledger (p pair, ss small[], r span, who names);
+	CREATE INDEX ON ledger (((who).first));
+	CREATE VIEW firsts AS SELECT (who).first, (p).m FROM ledger;
 	CREATE TABLE apart (id int PRIMARY KEY);
 	CREATE VIEW cheerful AS SELECT id FROM t WHERE m > 'low';
 	CREATE FUNCTION best() RETURNS text LANGUAGE plpgsql AS $$ DECLARE m kinds.mood := 'high'; BEGIN RETURN m::text; END $$;
@@ -37,6 +40,7 @@ const typesUse = `
 	SELECT 10::small
 	SELECT best()
 	TABLE cheerful
+	TABLE firsts
 	INSERT INTO t (id, ms, s) SELECT max(id) + 1, '{high}', 9 FROM t RETURNING *
 	INSERT INTO t VALUES (0, 'later')
 	INSERT INTO t VALUES (0, 'high')
@@ -64,7 +68,7 @@ var typeChanges = map[string][]string{
 		`DROP SCHEMA sorts CASCADE`,
 	},
 	"changes": {
-		`ALTER TABLE keyed DROP gone`,
+		`ALTER TABLE keyed DROP gone; DROP VIEW firsts`,
 		`ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; ALTER TYPE kinds.mood RENAME VALUE 'high' TO 'low'`,
 		`ALTER TYPE pair ADD ATTRIBUTE extra int, DROP ATTRIBUTE n`,
 		`ALTER TABLE names ADD middle text; ALTER TABLE names RENAME last TO family`,
@@ -74,7 +78,7 @@ var typeChanges = map[string][]string{
 		`DROP TYPE span CASCADE; DROP COLLATION bytes CASCADE`,
 	},
 	"replacement": {
-		`DROP VIEW cheerful; ALTER TABLE t DROP CONSTRAINT t_check, ALTER m DROP DEFAULT, DROP ms; DROP TABLE keyed, ledger; DROP TYPE pair;
+		`DROP VIEW cheerful, firsts; ALTER TABLE t DROP CONSTRAINT t_check, ALTER m DROP DEFAULT, DROP ms; DROP TABLE keyed, ledger; DROP TYPE pair;
 		ALTER TYPE kinds.mood RENAME TO old; CREATE TYPE kinds.mood AS ENUM ('high', 'low', 'later');
 		ALTER TABLE t ALTER m TYPE kinds.mood USING m::text::kinds.mood; DROP TYPE kinds.old CASCADE`,
 	},
@@ -109,7 +113,7 @@ func TestForksKeepTheTypesThatMainChanges(t *testing.T) {
 
 func TestMergesAcrossChangesOfTypes(t *testing.T) {
 	const write = `INSERT INTO t VALUES (3, 'high', '{low}', 3); UPDATE keyed SET gone = 7 WHERE m = 'low'; INSERT INTO apart VALUES (2)`
-	for _, c := range []struct {
+	for n, c := range []struct {
 		main, fork string
 		conflicts  bool
 	}{
@@ -119,10 +123,10 @@ func TestMergesAcrossChangesOfTypes(t *testing.T) {
 		{main: `ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; ALTER TYPE kinds.mood RENAME VALUE 'high' TO 'low'`, fork: write, conflicts: true},
 		{main: `DROP TYPE kinds.mood CASCADE`, fork: write, conflicts: true},
 		{main: `SELECT`, fork: write + `; ALTER TYPE kinds.mood RENAME TO feeling`},
-		{main: `SELECT`, fork: `DROP TABLE keyed, ledger; DROP TYPE pair; ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; INSERT INTO t VALUES (3, 'was')`, conflicts: true},
-		{main: `SELECT`, fork: write + `; DROP VIEW cheerful; DROP TABLE keyed, ledger; DROP TYPE pair; DROP TYPE kinds.mood CASCADE`},
+		{main: `SELECT`, fork: `DROP TABLE keyed, ledger CASCADE; DROP TYPE pair; ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; INSERT INTO t VALUES (3, 'was')`, conflicts: true},
+		{main: `SELECT`, fork: write + `; DROP VIEW cheerful, firsts; DROP TABLE keyed, ledger; DROP TYPE pair; DROP TYPE kinds.mood CASCADE`},
 	} {
-		t.Run(c.main+c.fork, func(t *testing.T) {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			plain := connect(t, prepare(t, strings.Replace(typesSetup, "CREATE CAST", "-- ", 1)))
 			main, branch := connect(t, shared.Plan.DatabaseURL()), shared.Fork(t, "main")
 			connect(t, branch.DatabaseURL()).must(c.fork)

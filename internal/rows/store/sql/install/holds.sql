@@ -72,7 +72,11 @@ BEGIN
         WHEN 'pg_collation'::regclass THEN true
         ELSE EXISTS (SELECT FROM tine.holds_on(catalog, object)) END;
     DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(
-        SELECT d.ctid FROM tine.holdable, tine.holds_on(catalog, object) h, LATERAL (
+        SELECT d.ctid FROM (
+            TABLE tine.holdable
+            UNION ALL -- selecting an attribute holds a column of the type's relation
+            SELECT 'pg_class'::regclass, typrelid FROM jsonb_to_recordset(current_setting('tine.meanings')::jsonb) AS (catalog oid, object oid)
+            JOIN pg_type t ON (t.tableoid, t.oid) = (catalog, object) WHERE typrelid <> 0) held, tine.holds_on(catalog, object) h, LATERAL (
             SELECT ctid FROM ONLY pg_depend WHERE (classid, objid, objsubid, refclassid, refobjid) = (class, dependant, part, catalog, object) OFFSET 0) d));
 END $$;
 
@@ -132,7 +136,7 @@ BEGIN
         FROM tine.holds_on(catalog, object) LEFT JOIN pg_class c ON (c.tableoid, c.oid) = (holder_class, holder) ORDER BY holder DESC
     LOOP
         IF h.schema ~ '^tine_(a|was)_' AND h.holder_class = 'pg_type'::regclass THEN
-            PERFORM tine.void_check(contypid, conname) FROM pg_constraint WHERE oid = h.rule AND catalog NOT IN ('pg_type'::regclass, 'pg_collation'::regclass);
+            PERFORM tine.void_check(contypid, conname) FROM pg_constraint WHERE oid = h.rule AND catalog NOT IN ('pg_type'::regclass, 'pg_class'::regclass, 'pg_collation'::regclass);
         ELSIF h.schema ~ '^(tine_g_|pg_temp_)' OR h.holder_class = 'pg_proc'::regclass AND h.schema = 'tine_rows' AND catalog <> 'pg_class'::regclass
               OR h.relkind = 'i' AND h.relname !~ '_p?key$' THEN
             EXECUTE coalesce((SELECT format('DROP %s %s CASCADE', CASE WHEN h.holder_class = 'pg_proc'::regclass THEN 'ROUTINE' WHEN h.relkind = 'c' THEN 'TYPE' ELSE type END, identity)

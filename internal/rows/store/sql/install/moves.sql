@@ -95,6 +95,7 @@ DECLARE
 BEGIN
     PERFORM tine.release(('pg_' || kind)::regclass, needed)
     FROM tine.moves_in(moves) LEFT JOIN pg_type t ON kind = 'type' AND t.oid = object, unnest(ARRAY[object, typarray]) needed;
+    PERFORM tine.release('pg_class'::regclass, typrelid) FROM tine.moves_in(moves) JOIN pg_type t ON kind = 'type' AND t.oid = object WHERE typrelid <> 0;
     FOR change IN SELECT side, id, string_agg(format('ALTER %1$I DROP DEFAULT, ALTER %1$I TYPE %2$s%3$s', field, type, conversion), ', ') AS actions
         FROM tine.moved_columns(moves) GROUP BY 1, 2 ORDER BY id, side::text DESC
     LOOP
@@ -161,7 +162,7 @@ BEGIN
         FROM pg_type t WHERE t.oid = ANY (types) AND typtype <> 'm');
     finishing := ARRAY(
         SELECT CASE WHEN EXISTS (
-                SELECT FROM ONLY pg_depend WHERE (classid, objid) = (k.tableoid, k.oid) AND refclassid NOT IN ('pg_type'::regclass, 'pg_collation'::regclass)
+                SELECT FROM ONLY pg_depend WHERE (classid, objid) = (k.tableoid, k.oid) AND refclassid NOT IN ('pg_type'::regclass, 'pg_class'::regclass, 'pg_collation'::regclass)
                 AND NOT tine.in_extension(refclassid, refobjid))
             THEN format('SELECT tine.void_check(%L, %L)', contypid::regtype, conname)
             ELSE format('ALTER DOMAIN %s ADD CONSTRAINT %I CHECK (%s) NOT VALID', contypid::regtype, conname, pg_get_expr(conbin, 0)) END
