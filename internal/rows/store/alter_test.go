@@ -180,3 +180,19 @@ func BenchmarkDropColumn(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkTruncate empties a table of main's while a fork lives. Under REPEATABLE READ its rows are copied.
+func BenchmarkTruncate(b *testing.B) {
+	for _, isolation := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		b.Run(isolation, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				w := newWorld(b, `CREATE TABLE t AS SELECT id, id % 1000 AS n, repeat('x', 100) AS rest FROM generate_series(1, 2000000) id;
+					ALTER TABLE t ADD PRIMARY KEY (id); CREATE INDEX ON t (n)`)
+				w.fork(main)
+				b.StartTimer()
+				w.sql(`BEGIN ISOLATION LEVEL ` + isolation + `; TRUNCATE t; COMMIT`)
+			}
+		})
+	}
+}

@@ -92,7 +92,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 
 func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready bool, err error) {
 	var functions string
-	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "crashes", "followers", "defaults", "conceal"} {
+	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "crashes", "followers", "defaults", "conceal"} {
 		functions += script("install/" + name)
 	}
 	first := script("install/publications") + script("install/numbers")

@@ -13,6 +13,9 @@ SELECT format('ANALYZE (SKIP_LOCKED) %s', oid::regclass) FROM pg_class
 WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r'
   AND pg_stat_get_mod_since_analyze(oid) > 200 AND pg_stat_get_live_tuples(oid) > 200 + 4 * greatest(reltuples, 0)
 UNION ALL
+SELECT format('ANALYZE (SKIP_LOCKED) %s', oid::regclass) FROM pg_class -- see truncate.sql
+WHERE relname BETWEEN 'f0' AND 'f:' AND relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND pg_stat_get_last_analyze_time(oid) IS NULL
+UNION ALL
 SELECT format('REINDEX TABLE %s', oid::regclass) FROM pg_class
 WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND CASE WHEN relpages = 0 AND reltuples = 0
     THEN pg_relation_size(oid) = 0 AND pg_indexes_size(oid) > 1 << 20 END

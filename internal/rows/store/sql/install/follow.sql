@@ -41,7 +41,7 @@ BEGIN
     IF t.id IS NULL THEN
         INSERT INTO tine.tables (relation, name, columns, key)
         VALUES (target, target::regclass, columns_now, tine.key_fields(description)) RETURNING * INTO t;
-        PERFORM tine.create_versions(t), tine.create_history(t), tine.create_live(t), tine.create_recorder(t);
+        PERFORM tine.create_versions(t), tine.create_history(t), tine.create_live(t), tine.take_over_recorder(t), tine.create_recorder(t);
         t.family := tine.succeed(t);
     ELSE
         gone := ARRAY(SELECT field FROM tine.columns(t.columns) WHERE name IS NULL EXCEPT SELECT field FROM tine.columns(columns_now));

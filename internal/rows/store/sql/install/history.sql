@@ -119,7 +119,7 @@ BEGIN
                 PERFORM tine.refuse_branch();
             END IF;
             IF TG_OP = 'TRUNCATE' THEN
-                PERFORM tine.record_leaf_removed(t, TG_RELID) FROM tine.tables t WHERE t.id = %s;
+                PERFORM tine.before_truncate(t, TG_RELID) FROM tine.tables t WHERE t.id = %s;
             ELSE
                 %s
             END IF;

@@ -69,7 +69,7 @@ LANGUAGE sql STABLE AS $$
         concat(coalesce(target, format_type(atttypid, atttypmod)), ' COLLATE ' || coalesce(
             (SELECT tine.spell("to") FROM tine.moves_in(moves) WHERE (kind, object) = ('collation', attcollation)), nullif(attcollation, 0)::regcollation::text)),
         -- concat calls the type's own output function, where a cast might call the user's code.
-        ' USING CASE WHEN num_nulls(' || attname || ') = 0 THEN concat(' || attname || ')::' || target || ' END'
+        ' USING CASE WHEN num_nulls(' || quote_ident(attname) || ') = 0 THEN concat(' || quote_ident(attname) || ')::' || target || ' END'
     FROM held JOIN pg_class c ON c.oid = holder AND relkind = 'r' JOIN pg_attribute ON (attrelid, attnum) = (holder, part) LEFT JOIN LATERAL (
         SELECT tine.spell("to") || CASE WHEN object = atttypid THEN '' ELSE '[]' END FROM tine.moves_in(moves) JOIN pg_type t ON t.oid = object
         WHERE kind = 'type' AND atttypid IN (object, typarray)) moved (target) ON true
@@ -228,7 +228,10 @@ BEGIN
         UPDATE tine.tables SET former = NULL WHERE id = t.id; -- no earlier fork's value may land in the new type
     END LOOP;
     converted := tine.convert_columns(moves);
-    PERFORM tine.empty_live(side) FROM tine.tables side WHERE id = ANY (converted) AND branch = 1;
+    FOR t IN SELECT * FROM tine.tables WHERE id = ANY (converted) AND branch = 1 LOOP
+        t.relation := tine.twin(t.id);
+        PERFORM CASE WHEN t.relation IS NULL THEN tine.empty_live(t) ELSE tine.create_live(t) END;
+    END LOOP;
     PERFORM tine.refuse_reads(id) FROM tine.losses WHERE id = ANY (converted);
 
     PERFORM tine.run_in_any_order(copies.finishing);

@@ -81,7 +81,7 @@ DECLARE
     oldest xid8 := pg_snapshot_xmin(pg_current_snapshot());
     side regclass;
 BEGIN
-    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND relname !~ '^k' LOOP
+    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND relname !~ '^[kf]' LOOP
         EXECUTE format($sql$SELECT least($1, (SELECT %1$s FROM %2$s WHERE %1$s <> '9223372036854775807' ORDER BY 1 LIMIT 1))$sql$,
             CASE WHEN side::text ^@ 'tine_rows.o' THEN 'tine_xid' ELSE 'tine_to' END, side) INTO oldest USING oldest;
     END LOOP;

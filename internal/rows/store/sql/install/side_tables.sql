@@ -1,5 +1,5 @@
 -- The side tables of one table: l (a view of main's rows), h (history), v (versions)
--- and o (the origins of rows that merges brought to main).
+-- and o (the origins of rows that merges brought to main). After a TRUNCATE there may be f: see truncate.sql.
 
 CREATE OR REPLACE FUNCTION tine.columns(columns jsonb)
 RETURNS TABLE (name text, field text, stored text, "collation" text, equal text, generated text, "default" text, ordinal int8)
@@ -103,7 +103,7 @@ BEGIN
     EXECUTE format($sql$
         DROP FUNCTION IF EXISTS tine_rows.record%1$s() CASCADE;
         DROP VIEW IF EXISTS tine_rows.l%1$s CASCADE;
-        DROP TABLE IF EXISTS tine_rows.h%1$s, tine_rows.v%1$s, tine_rows.o%1$s CASCADE
+        DROP TABLE IF EXISTS tine_rows.h%1$s, tine_rows.v%1$s, tine_rows.o%1$s, tine_rows.f%1$s CASCADE
     $sql$, id);
     PERFORM tine.forget_column($1, field) FROM (
         SELECT field FROM tine.kept k WHERE k.id = $1

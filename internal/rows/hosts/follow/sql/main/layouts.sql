@@ -20,7 +20,7 @@ SELECT id, jsonb_build_object(
                 ELSE format('CREATE UNIQUE INDEX t%1$s_key ON tine_main.t%1$s (%2$s)', id, array_to_string(key, ', ')) END
             UNION ALL
             -- The user's own, by field. One that calls the user's code would run it as a superuser, and no branch's query could use it.
-            SELECT format('tine_main.t%s_i%s', id, indexrelid), format('CREATE INDEX t%1$s_i%2$s ON tine_main.t%1$s USING %3$I (%4$s)%5$s', id, indexrelid, amname, (
+            SELECT format('tine_main.t%s_i%s', id, first_oid), format('CREATE INDEX t%1$s_i%2$s ON tine_main.t%1$s USING %3$I (%4$s)%5$s', id, first_oid, amname, (
                     SELECT string_agg(concat_ws(' ',
                         CASE WHEN indkey[n] > 0 THEN 'c' || indkey[n] ELSE format('(%s)', expressions[cardinality(array_positions((indkey::int2[])[0:n], 0))]) END,
                         'COLLATE ' || nullif(indcollation[n], 0)::regcollation,
@@ -35,8 +35,9 @@ SELECT id, jsonb_build_object(
                             SELECT token, place, token = ',' AND 0 = sum((token IN ('(', '['))::int - (token IN (')', ']'))::int) OVER (ORDER BY place) AS parts
                             FROM regexp_matches(pg_get_expr(indexprs, 'tine.fields'::regclass), $$'[^']*'|"[^"]*"|.$$, 'g') WITH ORDINALITY m (found, place),
                                  LATERAL (SELECT found[1]) f (token)) marked) numbered
-                    GROUP BY number) split (number, expression)) e (expressions)
-            WHERE indrelid = relation AND indisvalid
+                    GROUP BY number) split (number, expression)) e (expressions),
+                 coalesce(CASE WHEN relation IS NULL THEN substring(relname FROM '_i(\d+)')::oid END, indexrelid) first_oid
+            WHERE indrelid = coalesce(relation, tine.twin(id)) AND indisvalid
               AND (indpred IS NOT NULL OR ARRAY(SELECT 'c' || indkey[n] FROM generate_series(0, indnkeyatts - 1) n) <> key)
               AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = indexrelid
                               AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass) AND NOT tine.in_extension(refclassid, refobjid))
