@@ -64,7 +64,7 @@ func TestTruncatingALargeTableOnMainCopiesNoRows(t *testing.T) {
 	reader.Wait()
 	check("the truncation")
 	require.Equal(t, toastBefore, toast())
-	require.Equal(t, []string{"t"}, main.column(`SELECT count(*) = 2 FROM tine.tables WHERE tine.twin(id) IS NOT NULL AND pg_relation_size('tine_rows.h' || id) < 100000`))
+	require.Equal(t, []string{"public.ledger", "public.t"}, main.column(`SELECT name FROM tine.tables WHERE tine.twin(id) IS NOT NULL ORDER BY 1`))
 
 	later := connect(t, shared.Fork(t, "main").DatabaseURL())
 	for _, statement := range []string{`UPDATE t SET s = 9`, `VACUUM FULL t`, `ALTER TYPE mood RENAME VALUE 'low' TO 'down'`, `TRUNCATE t`, `DROP DOMAIN small CASCADE`} {

@@ -40,7 +40,7 @@ const unplanned = `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on
 // connect returns a pool with the Store's rights and checks, and a follower's settings.
 func connect(ctx context.Context, store *rowstore.Store, more map[string]string) *pgxpool.Pool {
 	config := store.PoolConfig()
-	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = 6, 20*time.Second, 10*time.Second
+	config.MaxConns, config.MaxConnIdleTime, config.HealthCheckPeriod = 6+streams, 20*time.Second, 10*time.Second
 	maps.Copy(config.ConnConfig.RuntimeParams, settings)
 	maps.Copy(config.ConnConfig.RuntimeParams, more)
 	pool, err := pgxpool.NewWithConfig(ctx, config)

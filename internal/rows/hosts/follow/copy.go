@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -17,6 +19,9 @@ import (
 // Each table is copied in a snapshot of its own, later than the last pull. That
 // harms no cut, since rows and their history show every earlier cut as well.
 func (t *turn) complete(ctx context.Context) error {
+	if _, err := t.host.Exec(ctx, `SELECT tine.clear_stages()`); err != nil {
+		return err
+	}
 	for _, table := range t.tables.all {
 		var err error
 		if table.copied == nil {
@@ -64,24 +69,22 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if _, err := t.host.Exec(ctx, `SELECT tine.reshape($1, true)`, layouts[0].JSON); err != nil {
 		return err
 	}
+	stage, err := t.stageFor(ctx, &table)
+	if err != nil {
+		return err
+	}
 
-	live, history := fmt.Sprint("tine_main.t", id), fmt.Sprint("tine_rows.h", id)
-	if _, err := t.host.Exec(ctx, fmt.Sprintf(`BEGIN; %s; DELETE FROM %s; DELETE FROM %s`, unplanned, live, history)); err != nil {
+	if _, err := t.host.Exec(ctx, `BEGIN; `+unplanned); err != nil {
 		return err
 	}
-	if err := t.pour(ctx, render("copy live", &table), live); err != nil {
-		return err
+	pourSides := func(ctx context.Context) error { return t.pourSides(ctx, &table) }
+	if stage != nil {
+		err = stage.fill(ctx, pourSides)
+	} else if err = t.replace(ctx, fmt.Sprint("tine_main.t", id), render("copy live", &table)); err == nil {
+		err = pourSides(ctx)
 	}
-	if err := t.pour(ctx, "COPY "+history+" TO STDOUT", history); err != nil {
+	if err != nil {
 		return err
-	}
-	if origins := fmt.Sprint("tine_rows.o", id); len(table.Key) > 0 {
-		if _, err := t.host.Exec(ctx, "DELETE FROM "+origins); err != nil {
-			return err
-		}
-		if err := t.pour(ctx, "COPY "+origins+" TO STDOUT", origins); err != nil {
-			return err
-		}
 	}
 	if table.Materialized { // which cannot be locked before the snapshot is taken, so a refresh may have come between
 		if _, err := t.main.Exec(ctx, `SELECT tine.check_open(1)`); err != nil {
@@ -92,23 +95,50 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 		return err
 	}
 	fault.Point("follow-copied")
+	if stage != nil {
+		if err := stage.finish(ctx); err != nil {
+			return err
+		}
+	}
 	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; UPDATE tine.copies SET snapshot = '%s', announced = %t WHERE id = %d; COMMIT`,
 		render("finish copy", &table), snapshot, announced, id))
 	return err
 }
 
+// pourSides replaces a table's history and origins.
+func (t *turn) pourSides(ctx context.Context, table *table) error {
+	sides := []string{fmt.Sprint("tine_rows.h", table.ID)}
+	if len(table.Key) > 0 {
+		sides = append(sides, fmt.Sprint("tine_rows.o", table.ID))
+	}
+	for _, side := range sides {
+		if err := t.replace(ctx, side, "COPY "+side+" TO STDOUT"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replace gives one of the host's tables the rows of a COPY on main, in place of its own.
+func (t *turn) replace(ctx context.Context, table, from string) error {
+	if _, err := t.host.Exec(ctx, "DELETE FROM "+table); err != nil {
+		return err
+	}
+	return pour(ctx, t.main, t.host, from, table)
+}
+
 // pour runs a COPY on main into a table on the host.
-func (t *turn) pour(ctx context.Context, from, to string) error {
+func pour(ctx context.Context, main, host *pgx.Conn, from, to string) error {
 	reader, writer := io.Pipe()
 	read := make(chan error)
 	go func() {
 		buffer := bufio.NewWriterSize(writer, 1<<16)
-		_, err := t.main.PgConn().CopyTo(ctx, buffer, from)
+		_, err := main.PgConn().CopyTo(ctx, buffer, from)
 		err = errors.Join(err, buffer.Flush())
 		writer.CloseWithError(err)
 		read <- err
 	}()
-	_, err := t.host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN")
+	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN")
 	reader.CloseWithError(err)
 	return errors.Join(<-read, err)
 }

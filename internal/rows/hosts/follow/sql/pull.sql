@@ -73,8 +73,14 @@ DELETE FROM tine_main.t{{.ID}} WHERE ctid = ANY (ARRAY(
     LATERAL (SELECT ctid FROM tine_main.t{{.ID}} WHERE tine_digest = digest LIMIT copies) found))
 {{end}}
 
+{{define "live rows"}}SELECT {{if .Key}}0{{else}}{{template "digest" (list .Live "@")}}{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}}{{end}}
+
 {{define "copy live"}}
-COPY (SELECT {{if .Key}}0{{else}}{{template "digest" (list .Live "@")}}{{end}} {{each .Live ", @"}} FROM tine_rows.l{{.ID}} {{if .Lost}}WHERE false{{end}}) TO STDOUT
+COPY ({{template "live rows" .}} {{if .Lost}}WHERE false{{end}}) TO STDOUT
+{{end}}
+
+{{define "copy range"}}
+COPY ({{template "live rows" .Table}} WHERE tine_ctid >= '({{.First}},0)' AND tine_ctid < '({{.End}},0)') TO STDOUT
 {{end}}
 
 {{define "finish copy"}}

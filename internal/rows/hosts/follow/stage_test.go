@@ -1,0 +1,32 @@
+package follow
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLargeTablesAreCopiedInRanges(t *testing.T) {
+	defer func(pages int64) { rangePages = pages }(rangePages)
+	rangePages = 16
+	w := newWorld(t, `
+		CREATE TABLE items (id int PRIMARY KEY, n int, note text); CREATE INDEX ON items (n);
+		INSERT INTO items SELECT n, n % 7, md5(n::text) FROM generate_series(1, 25000) n;
+		CREATE TABLE log (n int, note text) PARTITION BY RANGE (n);
+		CREATE TABLE early PARTITION OF log FOR VALUES FROM (0) TO (1000); CREATE TABLE late PARTITION OF log DEFAULT;
+		INSERT INTO log SELECT id % 9000, 'entry' FROM items`)
+	w.check()
+	for _, statement := range []string{
+		`UPDATE items SET n = -1 WHERE id % 100 = 0; DELETE FROM log WHERE n % 100 = 0`,
+		`ALTER TABLE items ALTER n TYPE int8; UPDATE items SET n = -2 WHERE id % 300 = 0`,
+		`UPDATE items SET n = -3 WHERE id % 700 = 0; TRUNCATE items; INSERT INTO items VALUES (1, 1)`,
+	} {
+		w.sql(statement)
+		w.fork()
+	}
+	w.check()
+	require.Equal(t, 0, ask[int](w, w.onHost, `SELECT count(*) FROM pg_namespace WHERE nspname ^@ 'tine_stage'`))
+	require.Equal(t, 0, ask[int](w, w.onHost, `SELECT count(*) FROM tine.copies, jsonb_object_keys(layout -> 'indexes') name WHERE to_regclass(name) IS NULL`))
+	require.Positive(t, ask[int](w, w.onHost, `SELECT count(*) FROM tine.copies JOIN pg_class ON oid = ('tine_main.t' || id)::regclass WHERE oid > ('tine_rows.h' || id)::regclass`),
+		"no table came from a stage")
+}
