@@ -16,7 +16,7 @@ const awkwardLayouts = `
 	CREATE FUNCTION half(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN $1 / 2;
 	CREATE TABLE t (flag bool, gone int8, id int PRIMARY KEY, was text, m mood, "long one" text) WITH (toast.autovacuum_enabled = off);
 	INSERT INTO t SELECT true, n, n, 'x', 'low', CASE WHEN n % 9000 = 7 THEN (SELECT string_agg(md5(n || ' ' || k), '') FROM generate_series(1, 400) k) END
-	FROM generate_series(1, 30000) n;
+	FROM generate_series(1, 39000) n;
 	ALTER TABLE t DROP gone, DROP was, ADD s small DEFAULT 3, ADD words text[] DEFAULT '{a,"b c"}', ADD kept int DEFAULT 5;
 	CREATE INDEX ON t (s, id DESC); CREATE INDEX ON t (half(id)); CREATE INDEX ON t USING gin (words) WHERE id < 10;
 	CREATE TABLE ledger AS SELECT n % 50000 AS n FROM generate_series(1, 70000) n`
@@ -52,7 +52,7 @@ func TestTruncatingALargeTableOnMainCopiesNoRows(t *testing.T) {
 
 	main.must(`UPDATE t SET "long one" = 'later' WHERE id IN (1, 7); DELETE FROM t WHERE id = 2; INSERT INTO t (id) VALUES (40000); ALTER TABLE t DROP kept`)
 	main.must(`BEGIN; TRUNCATE t, ledger; INSERT INTO t (id) VALUES (1); ROLLBACK`)
-	require.Equal(t, []string{"30000"}, main.column(`SELECT count(t.*) FROM t`))
+	require.Equal(t, []string{"39000"}, main.column(`SELECT count(t.*) FROM t`))
 	check("a rollback")
 
 	var reader sync.WaitGroup
@@ -82,5 +82,5 @@ func TestATriggerSeesTheRowsThatMainTruncates(t *testing.T) {
 		CREATE TRIGGER watch BEFORE TRUNCATE ON ledger EXECUTE FUNCTION count_rows()`)
 	main, fork := connect(t, shared.Plan.DatabaseURL()), connect(t, shared.Fork(t, "main").DatabaseURL())
 	main.must(`TRUNCATE t, ledger`)
-	require.Equal(t, "30000 30000", strings.Join(append(main.column(`TABLE counts`), fork.column(`SELECT count(*) FROM t`)...), " "))
+	require.Equal(t, "39000 39000", strings.Join(append(main.column(`TABLE counts`), fork.column(`SELECT count(*) FROM t`)...), " "))
 }
