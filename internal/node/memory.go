@@ -13,11 +13,11 @@ import (
 // has no bound as the two meet. Clients and their requests need what they need. So the caches give way.
 const (
 	memoryEvery = 250 * time.Millisecond
-	// Of the limit: the caches shrink while more than crowdedHeap is live, and grow back under calmHeap.
-	crowdedHeap, calmHeap = 0.6, 0.5
+	// The caches shrink while the heap may grow to less than crowdedRoom times what is live, and grow back past calmRoom.
+	crowdedRoom, calmRoom = 1.7, 1.95
 	leastCaches           = 1.0 / 8
-	// leastRoom is kept above what is live even if that passes the budget, since a node that only collects serves nobody.
-	leastRoom = 1.25
+	// leastRoom is kept even if that passes the budget, since a node that only collects serves nobody.
+	leastRoom = 1.5
 )
 
 // heapLimit leaves room for what is outside Go's heap: Pebble's cache and the SQL parser's
@@ -38,22 +38,24 @@ func (n *node) sizeCaches(part float64) {
 
 // keepRoom sizes the caches after each collection, until ctx ends.
 func (n *node) keepRoom(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	limit, part, seen := float64(heapLimit(n.config.MemoryBytes)), 1.0, uint64(0)
+	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	budgeted := heapLimit(n.config.MemoryBytes)
+	limit, part, seen := budgeted, 1.0, uint64(0)
 	for retry.Sleep(ctx, memoryEvery) {
 		metrics.Read(samples)
 		if samples[0].Value.Uint64() == seen {
 			continue
 		}
 		seen = samples[0].Value.Uint64()
-		live := float64(samples[1].Value.Uint64() + samples[2].Value.Uint64())
+		live, goal := float64(samples[1].Value.Uint64()), float64(samples[2].Value.Uint64())
 		switch {
-		case live > crowdedHeap*limit:
-			part = max(part*0.7, leastCaches)
-		case live < calmHeap*limit:
+		case goal < crowdedRoom*live || limit > budgeted:
+			part = max(part*0.8, leastCaches)
+		case goal > calmRoom*live:
 			part = min(part*1.1, 1)
 		}
 		n.sizeCaches(part)
-		debug.SetMemoryLimit(int64(max(limit, leastRoom*live)))
+		limit = max(budgeted, limit+int64(leastRoom*live-goal))
+		debug.SetMemoryLimit(limit)
 	}
 }
