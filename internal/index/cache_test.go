@@ -56,7 +56,7 @@ func TestCacheStaysWithinBudget(t *testing.T) {
 func TestInheritedKeepsCutsApartAndForgets(t *testing.T) {
 	c := inherited{budget: 100 * recordBytes}
 	for cut := range branch.Version(1000) {
-		c.put(keyAt{"key", cut}, &Record{Stamp: Stamp{From: cut}})
+		c.put(keyAt{"key", cut}, &sighting{Record: Record{Stamp: Stamp{From: cut}}})
 	}
 	for cut := branch.Version(900); cut < 1000; cut++ {
 		require.Equal(t, cut, c.get(keyAt{"key", cut}).Stamp.From)

@@ -6,13 +6,13 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// inherited remembers what main shows of single keys at its cuts. That never
-// changes, and all the descendants of one fork read much the same keys. It keeps
-// two generations, and drops the older when the younger has filled its budget.
+// inherited remembers what main shows of single keys, since forks read much the same ones. What a cut
+// shows never changes. Under shard.Latest is a version that was current when it was read, which serves every cut from its
+// own version on for as long as main is still. It keeps two generations, and drops the older when the younger has filled its budget.
 type inherited struct {
 	mu         sync.Mutex
 	budget     int64 // bytes in a generation
-	young, old map[keyAt]*Record
+	young, old map[keyAt]*sighting
 	bytes      int64 // in young
 }
 
@@ -21,7 +21,12 @@ type keyAt struct {
 	cut branch.Version
 }
 
-func (c *inherited) get(at keyAt) *Record {
+type sighting struct {
+	Record
+	seen branch.Version // of main's shard, when the record was read
+}
+
+func (c *inherited) get(at keyAt) *sighting {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if record := c.young[at]; record != nil {
@@ -30,11 +35,11 @@ func (c *inherited) get(at keyAt) *Record {
 	return c.old[at]
 }
 
-func (c *inherited) put(at keyAt, record *Record) {
+func (c *inherited) put(at keyAt, record *sighting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.young == nil || c.bytes > c.budget {
-		c.young, c.old, c.bytes = map[keyAt]*Record{}, c.young, 0
+		c.young, c.old, c.bytes = map[keyAt]*sighting{}, c.young, 0
 	}
 	c.young[at] = record
 	c.bytes += record.bytes()

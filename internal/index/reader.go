@@ -82,35 +82,48 @@ func (r *reader) Get(space Space, key string) Record {
 	if !r.inherits(space, branch.Main) {
 		return Record{Key: key}
 	}
-	if r.layer.id.branch == branch.Main {
-		return r.fromMain(full)
+	if record := r.recall(full); record != nil {
+		return record.Record
 	}
-	at := keyAt{full, r.layer.main}
-	if record := r.index.inherited.get(at); record != nil {
-		return *record
+	return r.fromMain(full)
+}
+
+// recall returns what main shows of a key, if this node remembers.
+func (r *reader) recall(key string) *sighting {
+	x, cut := r.index, r.layer.main
+	if s := x.inherited.get(keyAt{key, shard.Latest}); s != nil && s.Stamp.From <= cut {
+		if cut <= s.seen {
+			return s
+		}
+		main := x.replica(branch.MainShard)
+		if main != nil && main.group.Applied() >= uint64(cut) && main.StillSince(key, s.seen) {
+			return s
+		}
 	}
-	record := r.fromMain(full)
-	if r.err == nil {
-		r.index.inherited.put(at, &record)
-	}
-	return record
+	return x.inherited.get(keyAt{key, cut})
 }
 
 func (r *reader) fromMain(key string) Record {
+	record, holdsAt := Record{Key: key[1:]}, r.layer.main
 	if !r.reachMain() {
-		return Record{Key: key[1:]}
+		return record
 	}
-	// A version that is older than the cut, and still current, is right whatever has been reclaimed.
 	v, ok := r.main.Get(branch.Main, key, shard.Latest)
-	if ok && v.From <= r.layer.main {
-		return r.decode(v)
-	}
-	if r.openMain() && ok {
+	switch {
+	case ok && v.From <= r.layer.main: // and so it is right whatever has been reclaimed
+		record = r.decode(v)
+		if !v.Deleted() { // a deletion is swept without a write
+			holdsAt = shard.Latest
+		}
+	case r.openMain() && ok:
 		if v, ok := r.main.Get(branch.Main, key, r.layer.main); ok {
-			return r.decode(v)
+			record = r.decode(v)
 		}
 	}
-	return Record{Key: key[1:]}
+	if r.err == nil && r.layer.id.branch != branch.Main {
+		r.index.inherited.put(keyAt{key, holdsAt}, &sighting{record, r.main.version()})
+	}
+	return record
 }
 
 func (r *reader) Scan(space Space, from, to string) iter.Seq[Record] {

@@ -8,6 +8,7 @@ import (
 	"errors"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/procs"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -71,6 +72,7 @@ func (m *Manifest) Open(ctx context.Context, user string) (branch.Access, error)
 		access.gone = make(chan struct{})
 		access.Access = branch.Access{View: view, Secret: m.state.Credential(id), Gone: access.gone}
 		m.opened[id] = access
+		procs.Expect()
 	}
 	return access.Access, nil
 }

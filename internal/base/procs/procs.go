@@ -10,6 +10,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -23,9 +24,27 @@ const (
 	crowdedUse, calmUse, crowdedQueue = 0.95, 0.75, 3
 	// A burst gets a processor at once for every so many waiting goroutines.
 	burstQueue = 2 * crowdedQueue
+	// A crowd is this many newcomers within a window. It gets surgeExtra more processors for surgeWindows.
+	crowd, surgeExtra, surgeWindows = 3, 6, 4
 	// The runtime times one wait in this many.
 	waitSampling = 8
 )
+
+var (
+	newcomers atomic.Int32 // in this window
+	crowded   = make(chan struct{}, 1)
+)
+
+// Expect says that a client has arrived, whose first requests somebody is waiting for. Clients start in
+// crowds, and measuring would show that only when a good part of their wait was over.
+func Expect() {
+	if newcomers.Add(1) == crowd {
+		select {
+		case crowded <- struct{}{}:
+		default:
+		}
+	}
+}
 
 // Follow sets GOMAXPROCS by the load until ctx ends, and never above what it was. It also keeps the process on huge pages.
 func Follow(ctx context.Context) {
@@ -36,18 +55,22 @@ func Follow(ctx context.Context) {
 	defer ticker.Stop()
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	for last := measure(waits); most > 1; {
+		before := g.total()
 		select {
 		case <-ctx.Done():
 			return
+		case <-crowded:
+			g.surge = surgeWindows
 		case <-ticker.C:
+			newcomers.Store(0)
+			now := measure(waits)
+			elapsed := now.at.Sub(last.at).Seconds()
+			g.observe((now.cpu-last.cpu)/elapsed, (now.waited-last.waited)/elapsed)
+			last = now
 		}
-		now, before := measure(waits), g.count
-		elapsed := now.at.Sub(last.at).Seconds()
-		g.observe((now.cpu-last.cpu)/elapsed, (now.waited-last.waited)/elapsed)
-		if g.count != before {
-			runtime.GOMAXPROCS(g.count)
+		if g.total() != before {
+			runtime.GOMAXPROCS(g.total())
 		}
-		last = now
 	}
 }
 
@@ -56,12 +79,22 @@ type governor struct {
 	most, count int
 	calm        int     // windows
 	used        float64 // in those, added up
+	surge       int     // windows that are left of it
+}
+
+func (g *governor) total() int {
+	if g.surge > 0 {
+		return min(g.count+surgeExtra, g.most)
+	}
+	return g.count
 }
 
 // observe takes one window's mean numbers of busy cores and of waiting goroutines.
 // On a crowded machine the first stays low, and only the second shows the need.
 func (g *governor) observe(busy, waiting float64) {
-	if n := float64(g.count); busy > crowdedUse*n || waiting > crowdedQueue*n {
+	n := float64(g.total())
+	g.surge = max(g.surge-1, 0)
+	if busy > crowdedUse*n || waiting > crowdedQueue*n {
 		g.count, g.calm, g.used = min(max(2*g.count, int(waiting/burstQueue)), g.most), 0, 0
 		return
 	}

@@ -30,3 +30,12 @@ func TestTheCountFollowsTheLoad(t *testing.T) {
 		require.Equal(t, phase.want, g.count, phase.name)
 	}
 }
+
+func TestACrowdGetsProcessorsBrieflyAndIsNotTakenForLoad(t *testing.T) {
+	g := governor{most: 12, count: 2, surge: surgeWindows}
+	for range surgeWindows {
+		require.Equal(t, 2+surgeExtra, g.total())
+		g.observe(5, 4)
+	}
+	require.Equal(t, 2, g.total())
+}

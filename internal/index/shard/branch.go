@@ -43,21 +43,46 @@ func (s State) Branch(id branch.ID) Branch {
 // recentBranches bounds the branches that a Machine keeps decoded.
 const recentBranches = 8192
 
-// Branch spares most writes a lookup.
+// recent holds live branches as they are stored. A branch that it lacks, and whose id is above floor, has
+// neither a record nor a fence. Branches are mostly discarded in the order of their ids, so that covers new ones.
+type recent struct {
+	branches map[branch.ID]Branch
+	floor    branch.ID
+}
+
+func (r *recent) load(s State) {
+	clear(r.branches)
+	r.floor = branch.Main
+	if id, ok := s.lastNumber(branches); ok {
+		r.floor = max(r.floor, branch.ID(id))
+	}
+	if slot, ok := s.lastNumber(fences); ok {
+		r.floor = max(r.floor, branch.ID(slot)*branch.ID(s.Home.Shards))
+	}
+}
+
+func (r *recent) forget(id branch.ID) {
+	delete(r.branches, id)
+	r.floor = max(r.floor, id)
+}
+
+// Branch spares most commands a lookup.
 func (s *step) Branch(id branch.ID) Branch {
-	if b, ok := s.recent[id]; ok {
+	if b, ok := s.recent.branches[id]; ok || id > s.recent.floor {
 		return b
 	}
 	return s.State.Branch(id)
 }
 
 func (s *step) save(id branch.ID, b *Branch) {
-	if len(s.recent) == recentBranches {
-		clear(s.recent)
+	if len(s.recent.branches) == recentBranches {
+		for id := range s.recent.branches {
+			s.recent.forget(id)
+		}
 	}
-	s.recent[id] = *b
+	s.recent.branches[id] = *b
 	if b.Fenced {
-		delete(s.recent, id)
+		s.recent.forget(id)
 	}
 	s.w.Set(branches.of(id), codec.Marshal(b))
 }

@@ -77,7 +77,7 @@ func (s *step) drop(ids []branch.ID) error {
 		}
 		s.unstage(id, &b)
 		s.w.Delete(branches.of(id))
-		delete(s.recent, id)
+		s.recent.forget(id)
 		if b.Head != 0 {
 			s.w.Set(dropping.of(id), nil)
 		}

@@ -103,6 +103,16 @@ func (s State) resume(prefix, stopped []byte) iter.Seq2[[]byte, []byte] {
 	return s.between([]byte(min(max(string(prefix), string(stopped)), hi)), []byte(hi))
 }
 
+// lastNumber returns the first number of a table's last key.
+func (s State) lastNumber(t table) (uint64, bool) {
+	cursor := s.KV.Cursor(t.key(), end(t.key()))
+	defer cursor.Close()
+	if !cursor.SeekLT(end(t.key())) {
+		return 0, false
+	}
+	return number(cursor.Key(), 0), true
+}
+
 func (s State) has(key []byte) bool {
 	_, ok := s.KV.Get(key)
 	return ok

@@ -117,16 +117,26 @@ type Meta struct {
 // Machine is one copy of a shard. It implements consensus.Machine.
 type Machine struct {
 	home   Home
-	meta   Meta                 // as stored
-	recent map[branch.ID]Branch // likewise
+	meta   Meta // as stored
+	recent *recent
+	still  *stillness // nil but in main's shard
 }
 
 // New returns the machine of the shard at home.
-func New(home Home) *Machine { return &Machine{home: home, recent: map[branch.ID]Branch{}} }
+func New(home Home) *Machine {
+	m := &Machine{home: home, recent: &recent{branches: map[branch.ID]Branch{}}}
+	if home.Shard == branch.MainShard {
+		m.still = new(stillness)
+	}
+	return m
+}
 
 // Load refuses state of a later format.
-func (m *Machine) Load(r consensus.Reader, _ uint64) error {
-	clear(m.recent)
+func (m *Machine) Load(r consensus.Reader, index uint64) error {
+	m.recent.load(State{r, m.home})
+	if m.still != nil {
+		m.still.loaded.Store(index)
+	}
 	m.meta = State{r, m.home}.Meta()
 	if m.meta.Format > format {
 		return fmt.Errorf("index shard %d has format %d, and this build reads up to %d", m.home.Shard, m.meta.Format, format)
@@ -139,7 +149,7 @@ func (m *Machine) Apply(w consensus.Writer, index uint64, data []byte) any {
 	if data[0] > format {
 		panic(fmt.Sprintf("index command of format %d; this build applies up to %d", data[0], format))
 	}
-	s := step{State: State{w, m.home}, w: w, now: branch.Version(index), meta: m.meta, recent: m.recent}
+	s := step{State: State{w, m.home}, w: w, now: branch.Version(index), meta: m.meta, recent: m.recent, still: m.still}
 	s.meta.Format = format
 	result := s.run(decode[Command](data[1:]))
 	if s.meta != m.meta {
@@ -156,7 +166,8 @@ type step struct {
 	now    branch.Version
 	time   int64
 	meta   Meta
-	recent map[branch.ID]Branch
+	recent *recent
+	still  *stillness
 	asked  branch.ID // of writes, last
 	answer bool
 }

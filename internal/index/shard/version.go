@@ -166,6 +166,7 @@ func (s *step) put(id branch.ID, v Version, stored []byte) {
 		}
 	}
 	v.From = s.now
+	s.still.note(v.Key, s.now)
 	s.w.Set(currentKey(id, v.Key), v.encode())
 	if id != branch.Main || v.Deleted() {
 		s.count(v.Key[0], 1, v.Size)
