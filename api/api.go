@@ -58,6 +58,7 @@ type Doors struct {
 	Database string   `json:"database"`
 	Bucket   string   `json:"bucket"`
 	Region   string   `json:"region"`
+	Cluster  string   `json:"cluster"` // the same whichever of its doors are listed
 }
 
 // Fork is a branch together with what opens it.

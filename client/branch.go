@@ -117,6 +117,7 @@ func (b Branch) ownEnv() []string {
 		"TINE_FILE_DOORS=" + strings.Join(b.Doors.File, ","),
 		"TINE_SQL_DOORS=" + strings.Join(b.Doors.SQL, ","),
 		"TINE_S3_DOORS=" + strings.Join(b.Doors.S3, ","),
+		"TINE_CLUSTER=" + b.Doors.Cluster,
 		"TINE_TLS=" + strconv.FormatBool(b.Doors.TLS),
 	}
 }
@@ -151,6 +152,7 @@ func BranchFromEnv() (b Branch, ok bool) {
 		Database: os.Getenv("PGDATABASE"),
 		Bucket:   os.Getenv("TINE_BUCKET"),
 		Region:   os.Getenv("AWS_REGION"),
+		Cluster:  os.Getenv("TINE_CLUSTER"),
 	}
 	return b, b.Name != "" && b.Credentials.User != ""
 }

@@ -20,7 +20,7 @@ type CachedFiles struct{ *Files }
 
 const maxCachedFile = 4 * filecache.ChunkSize
 
-var host = sync.OnceValue(filecache.NewHost)
+var host = sync.OnceValue(func() *filecache.Host { return filecache.NewHost(filecache.LeastBytes) })
 
 // OpenCachedFiles returns the tree that creds open.
 func OpenCachedFiles(ctx context.Context, doors api.Doors, creds api.Credentials) (*CachedFiles, error) {

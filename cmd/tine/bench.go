@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -127,8 +126,7 @@ func (f *benchFlags) useMounts(cmd *cobra.Command) (end func(), err error) {
 			return nil, nil, err
 		}
 		request := mountRequest(b, dir)
-		// One set of doors means one mount process. A branch's nearest stays first, as for `tine mount`.
-		request.Temporary, request.Doors = true, trunk.Via(max(0, slices.Index(trunk.Doors.File, b.Doors.File[0]))).Doors
+		request.Temporary = true
 		mounted, err := mountShared(cmd, request)
 		if err != nil {
 			return nil, nil, errors.Join(err, os.Remove(dir))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -96,6 +97,7 @@ func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus
 func (n *node) doors() (doors api.Doors, fitting int) {
 	const most = 3
 	doors = api.Doors{Database: n.rows.Database(), Bucket: n.config.Bucket, Region: n.config.Region, TLS: n.tls != nil}
+	doors.Cluster = strconv.FormatUint(n.index.Cluster(), 16)
 	peers := n.host.Roster()
 	self := max(0, slices.IndexFunc(peers, func(peer consensus.NodeInfo) bool { return peer.Name == n.host.Name() }))
 	peers = slices.Concat(peers[self:], peers[:self])

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	chunkCacheBytes   = 256 << 20
 	sharedListEntries = 500_000
 	sharedRuns        = 1 << 18
 	sharedLineages    = 1 << 20 // counted in their directories
@@ -34,12 +33,15 @@ type Host struct {
 	tenancies map[shard][]*tenancy
 }
 
-// NewHost returns a Host with empty caches.
-func NewHost() *Host {
+// LeastBytes is the room for contents that suits a process which cannot tell what its machine can spare.
+const LeastBytes = 256 << 20
+
+// NewHost returns a Host with empty caches, and that much room for contents.
+func NewHost(bytes uint64) *Host {
 	inline := func(upkeep func()) { upkeep() } // waking a goroutine costs more
 	return &Host{
 		chunks: otter.Must(&otter.Options[chunk, []byte]{
-			MaximumWeight: chunkCacheBytes, Executor: inline,
+			MaximumWeight: bytes, Executor: inline,
 			Weigher: func(_ chunk, data []byte) uint32 { return uint32(cap(data) + 256) },
 		}),
 		listings: otter.Must(&otter.Options[inherited, *Listing]{

@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	filecache "github.com/tinedb/tine/internal/files/cache"
@@ -18,9 +19,17 @@ type Host struct {
 
 // NewHost returns a Host with empty caches. It starts this program again with ScoutCommand.
 func NewHost() *Host {
-	h := &Host{noEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", caches: filecache.NewHost()}
+	h := &Host{noEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", caches: filecache.NewHost(cacheBytes())}
 	if os.Geteuid() != 0 {
 		h.owner = fuse.CurrentOwner()
 	}
 	return h
+}
+
+// cacheBytes is a share of the memory of the machine, or of the container. A larger one runs
+// more rollouts, and a file that any of them has read costs the cluster nothing for the next.
+func cacheBytes() uint64 {
+	const share, most = 64, 4 << 30
+	memory, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)() // zero if neither is known
+	return min(max(memory/share, filecache.LeastBytes), most)
 }

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -88,7 +87,7 @@ func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	if err != nil {
 		return nil, err
 	}
-	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), slices.Sorted(slices.Values(r.Doors.File)), r.Doors.TLS))
+	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS))
 	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
 }
 
