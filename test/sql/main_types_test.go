@@ -3,6 +3,7 @@ package sql
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -169,4 +170,26 @@ func TestMainTakesAForeignPartition(t *testing.T) {
 	require.Contains(t, during.outcome(`TABLE t`), "0A000")
 	require.Contains(t, during.outcome(`TABLE near`), "0A000")
 	require.Equal(t, []string{"1", "2", "3"}, fork().column(`TABLE t ORDER BY 1`))
+}
+
+func TestForksReadOnWhileMainChangesTypes(t *testing.T) {
+	plain := connect(t, prepare(t, typesSetup))
+	main := connect(t, shared.Plan.DatabaseURL())
+	var readers sync.WaitGroup
+	stop := make(chan struct{})
+	defer readers.Wait()
+	defer close(stop)
+	for _, change := range []string{
+		`ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; ALTER TYPE kinds.mood RENAME VALUE 'high' TO 'low'; ALTER TYPE kinds.mood RENAME VALUE 'was' TO 'high'`,
+		`ALTER TYPE kinds.mood RENAME TO old; CREATE TYPE kinds.mood AS ENUM ('low', 'high')`,
+		`ALTER TYPE pair ADD ATTRIBUTE extra int`,
+		`DROP TYPE kinds.old CASCADE`,
+	} {
+		want := map[string]string{}
+		for _, query := range []string{`TABLE t`, `TABLE ledger`, `SELECT best()`, `SELECT 'low'::kinds.mood < 'high'`, `SELECT 'low'::kinds.mood < 'high' FROM apart WHERE id = 1`} {
+			want[query] = plain.outcome(query)
+		}
+		readers.Go(keepReading(t, shared.Fork(t, "main"), want, stop))
+		require.True(t, agree(t, plain, main, change))
+	}
 }
