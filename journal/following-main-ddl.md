@@ -72,7 +72,28 @@ PostgreSQL flattens only bare tables into a `UNION ALL`, and every fork's joins 
 
 Side tables cannot lose a field while forks read them. One of the user's types could then never be dropped, so those columns still take the whole copy.
 
-## Merging across it
+A second look for a way without the scan found none. The dropped bytes stay in the heap, but an `UPDATE` leaves them out and deletes their TOAST values, and `VACUUM FULL`, `CLUSTER` and `pg_repack` erase them with no
+event that could copy them first. Reading them later, or copying them in the background, would lose a fork's values whenever one of those came in between. The files cannot go to the forks, as they do below, because main still needs them.
+
+## TRUNCATE
+
+It copied every row to the history, under its lock: 15.3 s for two million rows (`-bench Truncate`, one run, load average near 65 on 32 cores). Yet the statement is about to unlink files that hold exactly what the forks need.
+
+| Option | Against it |
+|---|---|
+| Rename the table away, and create another | A trigger cannot replace the table that it fires for, and foreign keys, views, grants and publications would follow the old one. |
+| Trade files with a twin, and make the twin a child of the history | Would serve partitions too, and merge row by row. But the history's rows would no longer have distinct `ctid`s, which reads and reclaim rely on, and main's own trigger would search every child. |
+| **Trade files with a twin, and give the table new side tables** | Writes to `pg_class`, as `pg_repack` does. Earlier forks' writes to the table conflict as a whole. |
+
+Only the last was built, and takes 0.10 s on the same table. Reads need no change: the twin is the old live table, with its indexes, and the old history still says what each cut lacks. A single partition cannot go this way,
+since its siblings go on being written, and a small table is cheaper to copy than to give a new generation.
+
+The twin must read the same bytes, so it has the dropped columns' widths and the added columns' missing values. TOAST pointers name their table's OID, so that table changes hands whole. A trigger of the user's that fired
+after Tine's would find the table empty, so any `BEFORE TRUNCATE` trigger in the statement means a copy. The test checks the table with `amcheck` after a rollback, a commit and a later `VACUUM FULL`.
+
+`TRUNCATE` has its lock before any trigger runs, so a fork's read can already hold the live view and be waiting for the table. It has expanded the old view, and must not go on. It loses the deadlock after a second, and is run again.
+
+## Merging across a dropped column
 
 New side tables have no history, so at first nothing forked before a `DROP COLUMN` could tell what main had changed. That would have included the branch whose own merge dropped the column.
 The new set now inherits one marker for each key that has history. Every cut that reads the new set sees those transactions, so the markers hide no row. A `table_rewrite` trigger breaks the

@@ -45,7 +45,25 @@ The subscription wins on the wait, since a pull makes five round trips and appli
 The pull takes about a third of the CPU on the servers, which every host pays all the time, and the node that carries the rows adds 8 µs for each. With many tables, what is left is reading each sequence.
 
 A row costs 12 µs on main and 26 µs on the host, and a host that is behind gains 25,000 rows a second (`-bench CatchUp`). The first copy ran at 200,000 rows or 45 MB a second,
-indexes included (`-bench Copy -rows 1000000`). It is one stream, so 2 TB would take half a day at that rate.
+indexes included (`-bench Copy -rows 1000000`), while it was one stream.
+
+## The first copy
+
+At that rate 2 TB takes half a day. A base backup would be fastest, but a host has other tables than main, with main's transaction ids as values, so every row would still be rewritten once, and a managed
+server can be given none. Copying several tables at once does nothing for the one table that is most of a database. So one table is split into ranges of pages, which eight pairs of sessions copy in one exported snapshot.
+
+Only the session that has the turn may change a host, which is what makes a paused node harmless. The others therefore fill a table of their own, and the turn puts it in place together with the history. That is not
+safe for an older snapshot, so a table that cuts already read on the host is still replaced by one stream.
+
+`-bench Copy -rows 3000000` (660 MB with indexes, main taking 2,000 writes a second), the builds running side by side on 32 busy cores:
+
+| Load average | One stream | Eight | Eight, in binary |
+|---|---|---|---|
+| 77 | 57 MB/s | 125 | |
+| 141 | 49 | 81 | 83 |
+| 129 | 55 | 86 | 88 |
+
+No run had cores to spare, so these understate the gain by an unknown amount. In one of 5.3 s, the rows took 3.2 s and the indexes 1.2. The binary format was not kept: it gained 2%, and serves only some types.
 
 ## What main keeps
 

@@ -16,6 +16,7 @@ func TestLargeTablesAreCopiedInRanges(t *testing.T) {
 		CREATE TABLE early PARTITION OF log FOR VALUES FROM (0) TO (1000); CREATE TABLE late PARTITION OF log DEFAULT;
 		INSERT INTO log SELECT id % 9000, 'entry' FROM items`)
 	w.check()
+	require.Contains(t, ask[string](w, w.onMain, `EXPLAIN (FORMAT yaml) SELECT * FROM tine_rows.l1 WHERE tine_ctid >= '(16,0)' AND tine_ctid < '(32,0)'`), "Tid Range Scan")
 	for _, statement := range []string{
 		`UPDATE items SET n = -1 WHERE id % 100 = 0; DELETE FROM log WHERE n % 100 = 0`,
 		`ALTER TABLE items ALTER n TYPE int8; UPDATE items SET n = -2 WHERE id % 300 = 0`,
