@@ -26,6 +26,18 @@ func (t *Translation) pointAtMoved(kind string, parts *[]*pg.Node) {
 	}
 }
 
+// tieToEra makes a query that names types, and no table, name an object of its space too. The session asks for the era
+// before such a query, but main may begin another before the server resolves the names.
+func (t *Translation) tieToEra(query *pg.SelectStmt) {
+	if query == nil || !t.ties.types || t.result.readsTable {
+		return
+	}
+	anchor := t.Require("era", func(self schema.Name, _ string) string {
+		return "CREATE FUNCTION " + self.SQL() + "() RETURNS bool LANGUAGE sql STABLE RETURN true"
+	})
+	query.WithClause = addCTE(query.WithClause, "tine_era", parse("SELECT "+anchor.SQL()+"()"))
+}
+
 func refuseLost(move *schema.Move) {
 	if move != nil && move.Lost {
 		panic(unsupported("using type %s, which main has dropped or moved with its extension,", move.From.Display()))

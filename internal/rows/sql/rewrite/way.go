@@ -80,6 +80,7 @@ func (t *Translation) translate(statement *pg.Node) {
 		t.direct(statement.GetUpdateStmt(), t.plan.Write)
 	}
 	t.plan.Finish(t.builder)
+	t.tieToEra(query)
 
 	r := &t.result
 	r.SQL = deparse(statement)
