@@ -59,7 +59,7 @@ func (s *stage) fill(ctx context.Context, beside func(context.Context) error) er
 	}
 	// Attaching a partition waits for no reader, and the later ranges would have taken rows of it.
 	var same bool
-	err := s.turn.main.QueryRow(ctx, `SELECT leaves @> tine.leaves(relation) FROM tine.tables WHERE id = $1`, s.ID).Scan(&same)
+	err := s.main.QueryRow(ctx, `SELECT leaves @> tine.leaves(relation) FROM tine.tables WHERE id = $1`, s.ID).Scan(&same)
 	if err == nil && !same {
 		return errAgain
 	}
@@ -85,7 +85,7 @@ func (s *stage) fillRange(ctx context.Context, first, end int64) error {
 // finish builds the indexes side by side, and puts the table in place in the turn's open transaction.
 func (s *stage) finish(ctx context.Context) error {
 	var names []string
-	if err := s.turn.host.QueryRow(ctx, `SELECT tine.stage_indexes($1)`, s.ID).Scan(&names); err != nil {
+	if err := s.host.QueryRow(ctx, `SELECT tine.stage_indexes($1)`, s.ID).Scan(&names); err != nil {
 		return err
 	}
 	group, building := errgroup.WithContext(ctx)
@@ -99,6 +99,6 @@ func (s *stage) finish(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	_, err := s.turn.host.Exec(ctx, `SELECT tine.adopt_stage($1, $2)`, s.ID, s.schema)
+	_, err := s.host.Exec(ctx, `SELECT tine.adopt_stage($1, $2)`, s.ID, s.schema)
 	return err
 }

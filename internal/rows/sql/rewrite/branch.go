@@ -76,6 +76,9 @@ const (
 	confirmed
 )
 
+// maxDrops is how often a statement's objects may go while it is rewritten.
+const maxDrops = 8
+
 var errUnsure = errors.New("the branch's schema must be confirmed")
 
 // Open starts a session on a branch other than main.
@@ -163,7 +166,13 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		if err == errUnsure || b.catalog != before {
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
-		if err == errUnsure { // the space was dropped
+		for tries := 0; err == errUnsure; tries++ { // the space was dropped, perhaps with its era
+			if tries == maxDrops {
+				return nil, sqlstate.Errorf(sqlstate.Serialization, "could not serialize access due to concurrent changes of the schema on main")
+			}
+			if err := b.confirm(ctx, scope); err != nil {
+				return nil, err
+			}
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
 	}
