@@ -51,7 +51,7 @@ func prepare(t testing.TB, setup string) string {
 	main := connect(t, shared.Plan.DatabaseURL())
 	twin.Do(func() { main.must("CREATE DATABASE plain") })
 	main.must(`SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = 'plain' AND backend_type = 'client backend'`)
-	// The last test's forks are discarded. Its types could not go until reclaim said so too, some seconds from now.
+	// The last test's forks are discarded. Main would copy its tables for them until reclaim said so too, some seconds from now.
 	main.must(`UPDATE tine.markers SET read = false`)
 	plain, err := url.Parse(shared.Plan.DatabaseURL())
 	require.NoError(t, err)
