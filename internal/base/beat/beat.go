@@ -13,13 +13,15 @@ import (
 )
 
 // Period is the time between beats, and so the longest wait.
-const Period = 8 * time.Millisecond
+const Period = 16 * time.Millisecond
 
 const (
 	// A server is busy once the writer has changed this often within one window or the last.
-	window, company = 16 * Period, 8
+	window, company = 8 * Period, 8
 	// A writer waits for at most one part in share of its time, and may save up for credit.
-	share, credit = 16, 2 * time.Second
+	share, credit = 8, 2 * time.Second
+	// One that runs out is in a hurry, and does not wait at all for so long.
+	respite = 6 * time.Second
 	// A newcomer does not wait at first, since somebody is waiting for it to start. It is one again after memory.
 	welcome, memory = 250 * time.Millisecond, 10 * time.Second
 )
@@ -102,7 +104,7 @@ type rule struct {
 }
 
 type account struct {
-	opened time.Duration
+	exempt time.Duration // until then it does not wait
 	paid   time.Duration // when the writer will have made up for its waits
 }
 
@@ -118,10 +120,14 @@ func (r *rule) wait(now time.Duration, writer uint64) (wait time.Duration) {
 	a, known := r.accounts[writer]
 	a.paid = max(a.paid, now)
 	if !known {
-		a.opened = now
+		a.exempt = now + welcome
 	}
 	next := Period - (now+Period-r.phase)%Period
-	if now-a.opened >= welcome && a.paid+share*next <= now+credit {
+	switch {
+	case now < a.exempt:
+	case a.paid+share*next > now+credit:
+		a.exempt = now + respite
+	default:
 		wait, a.paid = next, a.paid+share*next
 	}
 	if r.accounts == nil {

@@ -12,7 +12,7 @@ func TestNobodyWaitsWithoutCompany(t *testing.T) {
 	var lone, sparse rule
 	for i := range 1000 {
 		require.Zero(t, lone.wait(time.Duration(i)*time.Millisecond, 7))
-		require.Zero(t, sparse.wait(time.Duration(i)*3*Period, uint64(1+i)))
+		require.Zero(t, sparse.wait(time.Duration(i)*24*time.Millisecond, uint64(1+i)))
 	}
 }
 
@@ -47,7 +47,7 @@ func TestAWriterInAHurryLosesLittleOfItsTime(t *testing.T) {
 		now, waited = now+wait+time.Millisecond, waited+wait
 	}
 	require.Positive(t, waited)
-	require.LessOrEqual(t, waited, (now+credit)/share)
+	require.LessOrEqual(t, waited, now/16)
 }
 
 func TestEveryHoldIsFollowedByAnOpening(t *testing.T) {
