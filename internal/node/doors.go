@@ -99,7 +99,7 @@ func (n *node) openDoors() error {
 	sql := sqldoor.New(sqldoor.Config{
 		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter},
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
-		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 16,
+		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8,
 	})
 	n.onStop(sql.Close)
 	n.serve("SQL", func() error { return sql.Serve(sqlSocket) })

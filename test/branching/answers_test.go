@@ -99,16 +99,28 @@ type shop struct {
 	conns [3]*pgx.Conn
 }
 
+// A trade is what a model test does.
+type trade struct {
+	tables                  string
+	reads, plainWrites, sly []string
+	values                  []int    // of the parameters
+	styles                  []string // of which each branch's second connection takes one
+}
+
+var smallShop = trade{shopTables, shopReads, plainWrites, slyWrites, []int{0, 1, 2, 3, 4, 5, 6, 7}, []string{""}}
+
 type shopping struct {
 	*testing.T
 	random *rand.Rand
 	schema string
+	trade
 	shops  []*shop // main first
 }
 
 func (m *shopping) open(b client.Branch) {
 	via := byAddress(b)
 	m.shops = append(m.shops, &shop{b, [3]*pgx.Conn{cluster.SQL(m, via[0]), cluster.SQL(m, via[0]), cluster.SQL(m, via[1])}})
+	m.exec(m.shops[len(m.shops)-1].conns[1], m.styles[len(m.shops)%len(m.styles)])
 }
 
 // byAddress returns a branch by way of each node in turn.
@@ -126,7 +138,7 @@ func (m *shopping) pick(from []string) (sql string, args []any) {
 	sql = strings.ReplaceAll(from[m.random.IntN(len(from))], "@", m.schema)
 	literal := m.random.IntN(3) == 0 || quotedParam.MatchString(sql)
 	for n := 1; strings.Contains(sql, fmt.Sprint("$", n)); n++ {
-		value := m.random.IntN(8)
+		value := m.values[m.random.IntN(len(m.values))]
 		if literal {
 			sql = strings.ReplaceAll(sql, fmt.Sprint("$", n), strconv.Itoa(value))
 		} else {
@@ -141,14 +153,22 @@ func (m *shopping) pick(from []string) (sql string, args []any) {
 
 func (m *shopping) query(conn *pgx.Conn, sql string, args []any) [][]any {
 	rows, _ := conn.Query(m.Context(), sql, args...)
-	all, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
+	all, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (values []any, _ error) {
+		for i, value := range row.RawValues() {
+			values = append(values, row.FieldDescriptions()[i].Name, value == nil, string(value))
+		}
+		return values, nil
+	})
 	require.NoError(m, err, sql)
 	return all
 }
 
 // read compares an answer with that of the same query in a form that is never kept.
 func (m *shopping) read(s *shop, conn *pgx.Conn) {
-	sql, args := m.pick(shopReads)
+	sql, args := m.pick(m.reads)
+	if m.random.IntN(3) > 0 { // as only such an answer is composed from rows
+		args = append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, args...)
+	}
 	got, want := m.query(conn, sql, args), m.query(conn, "WITH asked AS (SELECT) "+sql, args)
 	require.Equal(m, want, got, "%s: %s %v", s.Name, sql, args)
 }
@@ -172,11 +192,11 @@ func (m *shopping) transact(s *shop) {
 	m.exec(s.conns[0], []string{"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"}[m.random.IntN(2)])
 	for i := range 24 {
 		if i == 6 {
-			m.write(s.conns[1], plainWrites)
+			m.write(s.conns[1], m.plainWrites)
 		}
 		if i == 18 {
 			m.exec(s.conns[0], "SAVEPOINT s")
-			sql, args := m.pick(plainWrites)
+			sql, args := m.pick(m.plainWrites)
 			if _, err := s.conns[0].Exec(m.Context(), sql, args...); err != nil {
 				m.exec(s.conns[0], "ROLLBACK TO s")
 			}
@@ -191,7 +211,7 @@ func (m *shopping) step() {
 	s := m.shops[at]
 	switch n := m.random.IntN(100); {
 	case n < 14:
-		m.write(m.shops[0].conns[0], plainWrites)
+		m.write(m.shops[0].conns[0], m.plainWrites)
 	case n < 22:
 		m.open(shared.Fork(m, branch.MainName))
 	case n < 26:
@@ -201,16 +221,16 @@ func (m *shopping) step() {
 			m.open(fork)
 		}
 	case n < 28:
-		m.write(s.conns[2], plainWrites)
+		m.write(s.conns[2], m.plainWrites)
 	case n < 31:
 		_, err := shared.Client.Merge(m.Context(), api.MergeRequest{Branch: s.Name})
 		require.NoError(m, err)
 	case n < 38:
-		m.write(s.conns[0], slyWrites)
+		m.write(s.conns[0], m.sly)
 	case n < 44:
 		m.transact(s)
 	default:
-		m.write(s.conns[m.random.IntN(2)], plainWrites)
+		m.write(s.conns[m.random.IntN(2)], m.plainWrites)
 	}
 	for len(m.shops) > 6 {
 		m.discard(1 + m.random.IntN(2))
@@ -226,18 +246,18 @@ func (m *shopping) discard(at int) {
 	m.shops = slices.Delete(m.shops, at, at+1)
 	require.NoError(m, shared.Client.Discard(m.Context(), api.DiscardRequest{Branches: []string{s.Name}}))
 	for _, conn := range s.conns {
-		sql, args := m.pick(shopReads)
+		sql, args := m.pick(m.reads)
 		_, err := conn.Exec(m.Context(), sql, args...)
 		require.Error(m, err, "a discarded branch has answered")
 	}
 }
 
 func TestKeptAnswersMatchPostgreSQL(t *testing.T) {
-	before := recalled(t)
-	for seed := range uint64(2) {
-		m := &shopping{T: t, random: rand.New(rand.NewPCG(seed, 0)), schema: fmt.Sprint("shop", areas.Add(1))}
+	before, fetched := recalled(t), counted(t, "tine_sql_rows_fetches_total")
+	for seed, trade := range []trade{smallShop, smallShop, depot} {
+		m := &shopping{T: t, trade: trade, random: rand.New(rand.NewPCG(uint64(seed), 0)), schema: fmt.Sprint("shop", areas.Add(1))}
 		m.open(shared.Branch(t, branch.MainName))
-		m.exec(m.shops[0].conns[0], shopTables)
+		m.exec(m.shops[0].conns[0], m.tables)
 		m.open(shared.Fork(t, branch.MainName))
 		for range 120 {
 			m.step()
@@ -247,10 +267,13 @@ func TestKeptAnswersMatchPostgreSQL(t *testing.T) {
 		}
 	}
 	require.Greater(t, recalled(t)-before, 500, "too few answers were kept for the test to mean anything")
+	require.Greater(t, counted(t, "tine_sql_rows_fetches_total")-fetched, 100, "too few were composed")
 }
 
 // recalled counts the reads that the nodes have answered by themselves.
-func recalled(t *testing.T) (total int) {
+func recalled(t *testing.T) int { return counted(t, "tine_sql_recalled_total") }
+
+func counted(t *testing.T, metric string) (total int) {
 	for _, node := range shared.Plan.Nodes {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+node.Control+"/metrics", nil)
 		require.NoError(t, err)
@@ -260,7 +283,7 @@ func recalled(t *testing.T) (total int) {
 		body, err := io.ReadAll(reply.Body)
 		require.NoError(t, err)
 		require.NoError(t, reply.Body.Close())
-		found := regexp.MustCompile(`(?m)^tine_sql_recalled_total (\d+)`).FindSubmatch(body)
+		found := regexp.MustCompile(`(?m)^` + metric + ` (\d+)`).FindSubmatch(body)
 		require.NotNil(t, found)
 		count, _ := strconv.Atoi(string(found[1]))
 		total += count

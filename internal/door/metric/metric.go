@@ -36,6 +36,9 @@ var SQLQuery = For("sql", "query")
 // SQLRecalled counts the reads that it answers without PostgreSQL.
 var SQLRecalled = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_recalled_total", Help: "Reads that were given an answer which the node had kept."})
 
+// SQLFetched counts the queries by which it gets rows to answer reads from.
+var SQLFetched = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_rows_fetches_total", Help: "Queries for a page of main or a branch's own rows, for which a read waited."})
+
 // SQLLogin times it from a client's connecting to its first ReadyForQuery.
 var SQLLogin = For("sql", "login")
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 const (
@@ -34,6 +35,7 @@ type Branch struct {
 	family   scope
 	sessions int // under cache.mu
 	claimed  atomic.Bool
+	lineage  func() *views.Lineage
 
 	mu       sync.Mutex
 	hopeless bool  // it is written elsewhere too, has its own schema, or has a write of unknown outcome
@@ -44,15 +46,17 @@ type Branch struct {
 	patience int
 	askAfter time.Time
 
-	misguessed int // see MayBeMains
+	read       bool // see walk
+	misguessed int  // see MayBeMains
 }
 
 // written is what is known of one table.
 type written struct {
 	inherited *inheritance // nil until the marks are complete
 	marks     marks
-	reads     int // since a load last failed
-	loading   bool
+	reads     int           // since a load last failed
+	loading   chan struct{} // closed when the load that is under way has ended
+	standings []*standing
 	rows      int // that the load found
 	bytes     int // see weigh
 }
@@ -143,6 +147,11 @@ func (b *Branch) weigh(t *written) {
 	if t.inherited != nil { // which it keeps from being freed
 		bytes += markBytes * cap(t.inherited.marks)
 	}
+	for _, s := range t.standings {
+		if s.own != nil {
+			bytes += s.own.bytes
+		}
+	}
 	if bytes != t.bytes {
 		b.cache.room.Add(int64(t.bytes - bytes))
 		t.bytes = bytes
@@ -205,29 +214,38 @@ func (b *Branch) knows(read *Read) bool {
 	}
 	all := true
 	for _, source := range read.Sources {
-		t := b.tables[source.Table.ID]
-		if t == nil {
-			t = new(written)
-			b.tables[source.Table.ID] = t
-		}
+		t := b.written(source.Table)
 		if t.inherited != nil {
 			continue
 		}
 		all = false
 		t.reads++
-		if t.reads >= b.patience && !t.loading {
-			t.loading = true
-			go b.load(source.Table, t)
+		if t.reads >= b.patience {
+			b.startLoad(source.Table, t)
 		}
 	}
 	return all
 }
 
+func (b *Branch) written(table *Table) *written {
+	t := b.tables[table.ID]
+	if t == nil {
+		t = new(written)
+		b.tables[table.ID] = t
+	}
+	return t
+}
+
+func (b *Branch) startLoad(table *Table, t *written) {
+	if t.loading == nil {
+		t.loading = make(chan struct{})
+		go b.load(table, t)
+	}
+}
+
 // load adds what was written before it started to the marks that t has gathered since.
 func (b *Branch) load(table *Table, t *written) {
 	c, view := b.cache, b.access.View
-	c.loads <- struct{}{}
-	defer func() { <-c.loads }()
 	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
 	defer cancel()
 	var inherited *inheritance
@@ -239,7 +257,8 @@ func (b *Branch) load(table *Table, t *written) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	t.loading, t.reads, b.hopeless = false, 0, b.hopeless || unsound
+	close(t.loading)
+	t.loading, t.reads, b.hopeless = nil, 0, b.hopeless || unsound
 	if b.tables[table.ID] != t {
 		return
 	}

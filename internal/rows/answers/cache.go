@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // Writers is the record, in each branch's shard, of who writes its rows. See package index.
@@ -22,23 +24,27 @@ type Writers interface {
 	PromisedRowWriter(branch.ID) (branch.RowWriter, bool)
 }
 
-// maxLoads bounds the queries for marks that run at once.
+// maxLoads bounds the comparisons of two cuts that run at once.
 const maxLoads = 2
 
 // Cache serves one door's branches on one database server.
 type Cache struct {
 	ctx     context.Context
-	store   *rowstore.Store
+	pool    *pgxpool.Pool
 	writers Writers
 	writer  branch.RowWriter
 	serial  atomic.Uint64 // names chains and scopes
 	loads   chan struct{}
 	room    atomic.Int64 // for the marks that branches hold, in bytes
-	started atomic.Int64 // when the server did
+
+	starting sync.Mutex
+	started  time.Time // when the server did
 
 	entries      shelves
 	chains       *otter.Cache[tableKey, *chain]
 	inheritances *otter.Cache[inheritanceKey, *inheritance]
+	copies       copies
+	heritages    *otter.Cache[heritageKey, *heritage]
 	families     *otter.Cache[family, scope]
 
 	mu       sync.Mutex
@@ -50,9 +56,9 @@ type Cache struct {
 func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int64) *Cache {
 	var random [8]byte
 	_, _ = rand.Read(random[:])
-	share := uint64(bytes / 16)
+	share := uint64(bytes / 32)
 	c := &Cache{
-		ctx: ctx, store: store, writers: writers, writer: branch.RowWriter(binary.BigEndian.Uint64(random[:]) | 2),
+		ctx: ctx, pool: openPool(ctx, store), writers: writers, writer: branch.RowWriter(binary.BigEndian.Uint64(random[:]) | 2),
 		loads: make(chan struct{}, maxLoads), branches: map[branch.ID]*Branch{}, doubted: map[branch.ID]branch.Access{},
 		chains: otter.Must(&otter.Options[tableKey, *chain]{
 			MaximumWeight: share, Weigher: func(_ tableKey, ch *chain) uint32 { return ch.known.Load().bytes },
@@ -60,10 +66,14 @@ func New(ctx context.Context, store *rowstore.Store, writers Writers, bytes int6
 		inheritances: otter.Must(&otter.Options[inheritanceKey, *inheritance]{
 			MaximumWeight: share, Weigher: func(_ inheritanceKey, i *inheritance) uint32 { return i.bytes() },
 		}),
+		heritages: otter.Must(&otter.Options[heritageKey, *heritage]{
+			MaximumWeight: share, Weigher: func(_ heritageKey, h *heritage) uint32 { return h.bytes() },
+		}),
 		families: otter.Must(&otter.Options[family, scope]{MaximumSize: 1 << 14}),
 	}
-	c.entries.bytes = int(10*share) / 2 / len(c.entries.each)
-	c.room.Store(int64(4 * share))
+	c.entries.bytes = int(8*share) / 2 / len(c.entries.each)
+	c.copies.most, c.copies.all = int64(15*share), map[copyKey]*tableCopy{}
+	c.room.Store(int64(6 * share))
 	return c
 }
 
@@ -76,6 +86,7 @@ func (c *Cache) Open(access branch.Access) *Branch {
 	if b == nil {
 		_, doubted := c.doubted[id]
 		b = &Branch{cache: c, access: access, tables: map[int64]*written{}, own: c.newScope(), patience: firstPatience, hopeless: doubted}
+		b.lineage = sync.OnceValue(func() *views.Lineage { return new(views.LineageOf(access.View)) })
 		b.family, _ = c.families.SetIfAbsent(familyOf(access.View), c.newScope())
 		c.branches[id] = b
 	}
@@ -105,7 +116,13 @@ func (c *Cache) doubt(access branch.Access) {
 
 // noteStart starts afresh if the server has. It may have been restored, and give new cuts the transaction ids of lost ones.
 func (c *Cache) noteStart(at time.Time) {
-	if before := c.started.Swap(at.UnixMicro()); before != 0 && before != at.UnixMicro() {
+	c.starting.Lock()
+	defer c.starting.Unlock()
+	before := c.started
+	c.started = at
+	if !before.IsZero() && !before.Equal(at) {
+		c.copies.drop(func(*tableCopy) bool { return true })
+		c.heritages.InvalidateAll()
 		c.chains.InvalidateAll()
 		c.inheritances.InvalidateAll()
 		c.families.InvalidateAll()

@@ -77,7 +77,9 @@ func (c *Cache) link(ctx context.Context, view *branch.View, table *Table) (*cha
 	next := ch.last + 1
 	step := unknown(next)
 	if ch.witness != "" {
+		c.loads <- struct{}{}
 		loaded, _, err := c.load(ctx, "between", table, next, ch.witness, l.Branch, ch.lastCut, l.Cut)
+		<-c.loads
 		if err == nil {
 			step = loaded
 		} else if !errors.Is(err, errUnsound) {

@@ -11,5 +11,14 @@
 //
 // Marks may say too much, and never too little. The first two sets never change, and are read from the side
 // tables. The third is known only to a door that is the branch's sole writer, which the branch's shard vouches for.
+//
+// A query that only looks rows up needs no earlier answer. The door holds the same three sets as rows, and composes one:
+//
+//	walk.go     the query, and the loops that carry it out
+//	compose.go  what a branch gives those, and what they wait for
+//	pages.go    pages of main, and a log of how its cuts differ; copies.go keeps them within their memory
+//	layer.go    what branches wrote
+//	fetch.go    the queries that bring all that
+//
 // Whenever anything is in doubt, the statement goes to PostgreSQL.
 package answers

@@ -32,14 +32,8 @@ type inheritanceKey struct {
 
 func (c *Cache) inherit(ctx context.Context, view *branch.View, table *Table) (*inheritance, error) {
 	load := func(ctx context.Context, _ inheritanceKey) (_ *inheritance, err error) {
-		var writers []int64
-		for ancestor := range view.Ancestors() {
-			if ancestor.Parent != nil {
-				writers = append(writers, int64(ancestor.Branch))
-			}
-		}
 		found := new(inheritance)
-		if len(writers) > 0 {
+		if writers := ancestorsOf(view); len(writers) > 0 {
 			found.marks, _, err = c.loadLayers(ctx, view, table, writers)
 		}
 		if err == nil {
@@ -51,3 +45,13 @@ func (c *Cache) inherit(ctx context.Context, view *branch.View, table *Table) (*
 }
 
 func (i *inheritance) bytes() uint32 { return uint32(256 + markBytes*cap(i.marks)) }
+
+// ancestorsOf leaves main out.
+func ancestorsOf(view *branch.View) (ids []int64) {
+	for ancestor := range view.Ancestors() {
+		if ancestor.Parent != nil {
+			ids = append(ids, int64(ancestor.Branch))
+		}
+	}
+	return ids
+}

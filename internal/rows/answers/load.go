@@ -5,14 +5,16 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"text/template"
 	"time"
 
-	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
+	rowstore "github.com/tinedb/tine/internal/rows/store"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -24,9 +26,30 @@ var queries = template.Must(template.ParseFS(files, "sql/*.sql"))
 // maxLoaded is the number of written rows from which a table counts as wholly rewritten.
 const maxLoaded = 4096
 
-// onePlanSQL keeps the side tables' statistics, which are never current, from choosing a plan.
-const onePlanSQL = `SELECT set_config('enable_seqscan', 'off', true), set_config('plan_cache_mode', 'force_generic_plan', true),
-	set_config('lock_timeout', '100ms', true)`
+// poolSettings keep the side tables' statistics, which are never current, from choosing a plan.
+var poolSettings = map[string]string{
+	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off", "max_parallel_workers_per_gather": "0",
+	"plan_cache_mode": "force_generic_plan", "lock_timeout": "100ms", "statement_timeout": loadTimeout.String(),
+}
+
+// poolSize leaves connections for the fetches that reads wait for, whatever loads run.
+const poolSize = maxLoads + 2
+
+// openPool does no I/O. The pool lasts as long as ctx and the store.
+func openPool(ctx context.Context, store *rowstore.Store) *pgxpool.Pool {
+	config := store.PoolConfig()
+	config.MaxConns = poolSize
+	maps.Copy(config.ConnConfig.RuntimeParams, poolSettings)
+	pool, _ := pgxpool.NewWithConfig(ctx, config) // it fails only for a size below one
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-store.Closed():
+		}
+		pool.Close()
+	}()
+	return pool
+}
 
 // errUnsound means that a branch has been discarded, or has changed its schema.
 var errUnsound = errors.New("the marks cannot be read")
@@ -43,10 +66,7 @@ func (c *Cache) load(ctx context.Context, query string, table *Table, at epoch, 
 	for i := range values {
 		results = append(results, &values[i])
 	}
-	var batch pgx.Batch
-	batch.Queue(onePlanSQL)
-	batch.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(results...) })
-	if err := c.store.Pool().SendBatch(ctx, &batch).Close(); err != nil {
+	if err := c.pool.QueryRow(ctx, sql, args...).Scan(results...); err != nil {
 		return nil, 0, fmt.Errorf("reading what was written to %s: %w", table.Display(), err)
 	}
 	c.noteStart(started)

@@ -68,6 +68,8 @@ type Table struct {
 	Generation string
 	Watched    []*schema.Column // those of its key, and the first of each index
 	Kinds      []Kind           // of each of those
+	Searched   []int            // those of them by which an index finds any row
+	Held       []*schema.Column // the watched ones, and then all others that a door can hold as text. Empty if it can hold no row.
 }
 
 // TableOf picks the columns to watch.
@@ -82,13 +84,39 @@ func TableOf(generation string, table *schema.Table) *Table {
 			t.Watched, t.Kinds = append(t.Watched, c), append(t.Kinds, KindOf(c))
 		}
 	}
+	if t.holdable() {
+		t.hold()
+	}
 	return t
+}
+
+func (t *Table) holdable() bool {
+	plain := func(c *schema.Column) bool { return KindOf(c) != Unwatched && c.Equal == "OPERATOR(pg_catalog.=)" }
+	return len(t.Key) > 0 && !t.Private && !t.Unlogged && t.Refused == "" && !slices.ContainsFunc(t.KeyColumns(), func(c *schema.Column) bool { return !plain(c) })
+}
+
+func (t *Table) hold() {
+	t.Held = slices.Clone(t.Watched)
+	for i := range t.Columns {
+		// A type with a schema is not PostgreSQL's own, and may be printed by rules that nothing here knows of.
+		if c := &t.Columns[i]; !c.Extra && c.Generated != "v" && !strings.Contains(c.Stored, ".") && !slices.Contains(t.Held, c) {
+			t.Held = append(t.Held, c)
+		}
+	}
+	for i, c := range t.Watched {
+		if i == 0 || slices.ContainsFunc(t.Indexes, func(index schema.Index) bool {
+			return index.Method == "btree" && index.Predicate == "" && index.Keys[0].Column == c.Name && index.Keys[0].As == ""
+		}) {
+			t.Searched = append(t.Searched, i)
+		}
+	}
 }
 
 // A Read is a query whose answer follows from its parameters, its settings and the rows of its Sources.
 type Read struct {
 	ID      [32]byte // a digest of the query, as the server is given it
 	Sources []Source
+	Walk    *Walk // if it has one
 }
 
 // A Source is one table in FROM. A row of it that lies outside any of the Bounds makes no difference.

@@ -18,6 +18,7 @@ func (s *Session) tryMainOnly(c *call) bool {
 	p.home.road.vacate(lane)
 	c.hearing = attempt.hearing
 	if answered && c.hearing != nil && c.hearing.miss.KeepMains(c, c.hearing.result) {
+		c.learn(c.hearing.result.Answer)
 		c.stopHearing()
 		return true
 	}

@@ -83,10 +83,17 @@ func (s *Session) question(c *call) answers.Question {
 
 // recall reports whether it has answered the call. If it has not, it may arrange for the answer to be kept.
 func (s *Session) recall(c *call) bool {
-	p := &s.pipe
-	if !s.mayRecall(c) {
+	if !s.mayRecall(c) || !s.compose(c) && !s.repeat(c) {
 		return false
 	}
+	c.statement.parsed = true
+	metric.SQLRecalled.Inc()
+	return true
+}
+
+// repeat looks for an answer that has been kept whole.
+func (s *Session) repeat(c *call) bool {
+	p := &s.pipe
 	answer, miss := p.known.Find(c.plan.Read, s.question(c))
 	if miss != nil {
 		c.hearing = hearings.Get().(*hearing)
@@ -96,16 +103,20 @@ func (s *Session) recall(c *call) bool {
 	if answer == nil {
 		return false
 	}
+	p.acknowledge(c)
+	p.client.Raw(answer)
+	c.learn(answer)
+	return true
+}
+
+// acknowledge answers a call's Parse and Bind.
+func (p *pipe) acknowledge(c *call) {
 	if c.parse != nil {
 		p.client.Put('1', nil)
 	}
 	if !c.simple {
 		p.client.Put('2', nil)
 	}
-	p.client.Raw(answer)
-	c.statement.parsed = true
-	metric.SQLRecalled.Inc()
-	return true
 }
 
 // hear notes one message of a call's answer, as the client is given it.
@@ -163,6 +174,7 @@ func (p *pipe) cutRow(c *call, body []byte) []byte {
 func (c *call) keep() {
 	if h := c.hearing; h != nil && h.read == c.plan.Read {
 		h.miss.Keep(c, h.result)
+		c.learn(h.result.Answer)
 	}
 	c.stopHearing()
 }

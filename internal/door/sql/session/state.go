@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
@@ -31,6 +32,8 @@ type state struct {
 	startup, settings *settings
 	custom            []string // custom settings that the client may have changed
 	scope             rewrite.Scope
+	printing          answers.Style // see style
+	styled            *settings     // from which that was made
 
 	touched      bool // a capture is due
 	opaque       bool // and user code ran, which may have changed custom settings

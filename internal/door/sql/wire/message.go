@@ -88,6 +88,19 @@ func (b Builder) End() {
 	binary.BigEndian.PutUint32(b.conn.out[b.start:], uint32(len(b.conn.out)-b.start))
 }
 
+// Row queues a DataRow. A nil value is NULL.
+func (c *Conn) Row(values [][]byte) {
+	b := c.Begin('D').Int16(len(values))
+	for _, value := range values {
+		if value == nil {
+			b.Int32(-1)
+		} else {
+			b.Int32(len(value)).Bytes(value)
+		}
+	}
+	b.End()
+}
+
 // Fields reads the fields of a message body. Reading past the end yields zero
 // values, and makes Done false.
 type Fields struct {

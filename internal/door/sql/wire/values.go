@@ -1,6 +1,9 @@
 package wire
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Values is the tail of a Bind, after its two names: the parameters' formats,
 // the parameters, and the results' formats. It may be malformed, which is for PostgreSQL to say.
@@ -58,6 +61,20 @@ func (v Values) WantsBinary(column int) bool {
 		fields.Bytes(2 * column)
 	}
 	return fields.Int16() != 0
+}
+
+// WantsText reports whether the values are well formed, and ask for so many results all in text.
+func (v Values) WantsText(results int) bool {
+	fields, formats, count := v.parameters()
+	for format := range slices.Chunk(formats, 2) {
+		if format[0] != 0 || format[1] > 1 {
+			return false
+		}
+	}
+	fields.skipValues(count)
+	wanted := fields.Bytes(2 * fields.Int16())
+	return fields.Done() && (len(formats) <= 2 || len(formats) == 2*count) && (len(wanted) <= 2 || len(wanted) == 2*results) &&
+		!slices.ContainsFunc(wanted, func(b byte) bool { return b != 0 })
 }
 
 // Values appends the tail of a Bind, with args as further parameters in text.

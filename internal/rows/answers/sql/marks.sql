@@ -23,10 +23,7 @@ SELECT NOT tine.fenced($1) AND tine.own_generation($1) IS NULL, {{template "valu
 {{define "between"}}
 WITH keys AS MATERIALIZED (
     SELECT {{template "key" .}} FROM {{.History}} r
-    WHERE (true OR EXISTS (SELECT FROM {{.Versions}} v, {{.Live}} l))
-      AND tine_to >= least(pg_snapshot_xmin($3::pg_snapshot), pg_snapshot_xmin($4::pg_snapshot))
-      AND tine_to < greatest(pg_snapshot_xmax($3), pg_snapshot_xmax($4))
-      AND pg_visible_in_snapshot(tine_to, $3) <> pg_visible_in_snapshot(tine_to, $4)
+    WHERE {{template "differs" .}}
     LIMIT {{.Most}}
 )
 SELECT NOT tine.fenced($1) AND NOT tine.fenced($2), {{template "values" .}} FROM keys k, LATERAL (
@@ -39,6 +36,11 @@ SELECT NOT tine.fenced($1) AND NOT tine.fenced($2), {{template "values" .}} FROM
 ) r
 {{end}}
 
+{{define "differs"}}(true OR EXISTS (SELECT FROM {{.Versions}} v, {{.Live}} l))
+      AND tine_to >= least(pg_snapshot_xmin($3::pg_snapshot), pg_snapshot_xmin($4::pg_snapshot))
+      AND tine_to < greatest(pg_snapshot_xmax($3), pg_snapshot_xmax($4))
+      AND pg_visible_in_snapshot(tine_to, $3) <> pg_visible_in_snapshot(tine_to, $4)
+{{- end}}
 {{define "key"}}{{range $i, $c := .KeyColumns}}{{if $i}}, {{end}}r.{{$c.Field}}{{end}}{{end}}
 {{define "same"}}{{range $i, $c := .KeyColumns}}{{if $i}} AND {{end}}r.{{$c.Field}} {{$c.Equal}} k.{{$c.Field}}{{end}}{{end}}
 {{define "in versions"}}true{{range .Watched}}, {{.FromVersion "r"}} AS {{.Field}}{{end}}{{end}}

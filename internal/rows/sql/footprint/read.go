@@ -44,6 +44,7 @@ func (p *pass) needsOf(s *pg.SelectStmt) *answers.Read {
 		!syntax.Contains(s, func(part *pg.Node) bool {
 			return part.GetFuncCall() != nil || part.GetSortBy().GetNode().GetAConst() != nil
 		})
+	n.read.Walk = n.walkOf()
 	for i := range n.sources {
 		n.addSource(i)
 	}

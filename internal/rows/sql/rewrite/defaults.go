@@ -58,6 +58,9 @@ func (r *Rewriter) settleBaseline(ctx context.Context) error {
 // KeepsDefaults reports whether the branch is out of reach of the server's configuration. One from a cut of release 0.2.0 is not.
 func (b *Branch) KeepsDefaults() bool { return len(b.defaults) > 0 }
 
+// Default returns a setting as the branch's cut has it.
+func (b *Branch) Default(name string) string { return b.defaults[name] }
+
 // AddDefaults adds to a login's settings those that the branch has and its backends lack.
 func (b *Branch) AddDefaults(login map[string]string) {
 	b.mayReplicate = login[BranchReplicationRole] != ""

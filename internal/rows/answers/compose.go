@@ -1,0 +1,288 @@
+package answers
+
+// A door composes the answer to a Walk from rows that it holds: its copy of main at the branch's cut, under
+// what the ancestors wrote, under what the branch has. Only the last can go out of date, and the branch's marks say when.
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+)
+
+const (
+	maxRounds    = 10
+	fetchTimeout = 250 * time.Millisecond
+	// loadPatience is how long a read waits for what must be loaded first, which the next reads would all lack.
+	loadPatience = 8 * time.Millisecond
+	// A Walk is in debt by a fetch for each one, less each answer. Beyond maxDebt it is tried only now and then.
+	maxDebt, failureDebt, triedEvery = 2048, 64, 16
+)
+
+// A Sink takes the rows of an answer. A nil value is NULL.
+type Sink interface{ Row(values [][]byte) }
+
+// An Asking is how a client has put a statement: what it knows of its parameters and columns, and whether it wants those described.
+type Asking struct {
+	Types     string
+	Columns   uint64
+	Described bool
+}
+
+type heading struct {
+	asking Asking
+	text   []byte
+}
+
+// experience is what has been learned from a Walk's runs.
+type experience struct {
+	headings    atomic.Pointer[[]heading]
+	debt, tries atomic.Int64
+}
+
+// Heading returns what precedes the rows of an answer, once PostgreSQL has given one. So no statement is composed that it would refuse.
+func (e *experience) Heading(asking Asking) (text []byte, known bool) {
+	if all := e.headings.Load(); all != nil {
+		for _, h := range *all {
+			if h.asking == asking {
+				return h.text, true
+			}
+		}
+	}
+	return nil, false
+}
+
+// Learn takes a heading that PostgreSQL has given.
+func (e *experience) Learn(asking Asking, text []byte) {
+	const most = 8
+	all := []heading{{asking, slices.Clone(text)}}
+	if old := e.headings.Load(); old != nil {
+		all = append(all, (*old)[:min(len(*old), most-1)]...)
+	}
+	e.headings.Store(&all)
+}
+
+func (e *experience) worthTrying() bool {
+	return e.debt.Load() < maxDebt || e.tries.Add(1)%triedEvery == 0
+}
+
+func (e *experience) owe(debt int64) {
+	if now := e.debt.Load(); debt > 0 && now < maxDebt+failureDebt || debt < 0 && now > 0 {
+		e.debt.Add(debt)
+	}
+}
+
+// A standing is the rows of one table in one branch, in one style. The branch's lock guards it.
+type standing struct {
+	style     Style
+	heritage  *heritage     // nil until it is loaded
+	loading   chan struct{} // closed when that has been tried
+	notBefore time.Time     // is it tried again
+	own       *layer
+	ownAt     epoch // own has all that the branch had written by then
+	outgrown  bool
+}
+
+// A source is a step's table, for as long as the branch's lock is held.
+type source struct {
+	table *Table
+	*written
+	*standing
+	now epoch
+}
+
+func (s *source) find(p *probe, found []row) ([]row, lack) {
+	from := len(found)
+	found, lack := s.heritage.main.find(p, s.heritage.at, found)
+	if lack != nothing {
+		return found, lack
+	}
+	found = s.heritage.ancestors.over(s.table, p, found, from)
+	found = s.own.over(s.table, p, found, from)
+	if s.ownAt != s.now && s.wroteSince(p, found[from:]) {
+		return found, ownRows
+	}
+	return found, nothing
+}
+
+// wroteSince reports whether a write that own lacks may have put a row within a probe, or changed one that it has found.
+func (s *source) wroteSince(p *probe, found []row) bool {
+	since := period{s.ownAt, always.through}
+	if p.column == 0 {
+		return s.marks.touch([]span{p.span}, since)
+	}
+	return s.marks.within(p.span, since) || s.marks.within(span{column: everyRow}, since) || slices.ContainsFunc(found, func(r row) bool {
+		key, _ := r.number(s.table, 0)
+		return s.marks.touch([]span{{key, key, 0}}, since)
+	})
+}
+
+var walkers = sync.Pool{New: func() any { return new(walker) }}
+
+// Compose gives sink the answer to a Read that has a Walk, and returns the number of rows.
+// If it cannot, what it has given must be taken back. fetches counts the queries that it has waited for.
+func (b *Branch) Compose(read *Read, params Params, style Style, sink Sink) (count, fetches int, ok bool) {
+	w := walkers.Get().(*walker)
+	defer walkers.Put(w)
+	if !read.Walk.worthTrying() || !w.start(read.Walk, params) {
+		return 0, 0, false
+	}
+	var patience <-chan time.Time
+	for range maxRounds {
+		switch loading := b.walk(w, read, style); w.lack {
+		case nothing:
+			ok = b.alone() && w.emit(sink) // and so it has been all along
+			w.conclude(ok)
+			return len(w.order), fetches, ok
+		case aWay:
+			w.conclude(false)
+			return 0, fetches, false
+		case aLoad:
+			if !await(loading, &patience) {
+				return 0, fetches, false
+			}
+			continue
+		}
+		fetches++
+		if err := b.fetch(w); err != nil {
+			slog.Debug("rows could not be fetched", "branch", b.access.View.Branch, "error", err)
+			w.owe(failureDebt)
+			break
+		}
+		w.owe(1)
+	}
+	return 0, fetches, false
+}
+
+func (w *walker) conclude(answered bool) {
+	if answered {
+		w.owe(-1)
+	} else if w.visited > 0 {
+		w.owe(1)
+	}
+}
+
+// await reports whether a load has ended in time. There may be none to wait for.
+func await(loading <-chan struct{}, patience *<-chan time.Time) bool {
+	if loading == nil {
+		return false
+	}
+	if *patience == nil {
+		*patience = time.After(loadPatience)
+	}
+	select {
+	case <-loading:
+		return true
+	case <-*patience:
+		return false
+	}
+}
+
+// walk runs a walker, unless something must be loaded first.
+func (b *Branch) walk(w *walker, read *Read, style Style) (loading <-chan struct{}) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w.sources, w.lack = w.sources[:0], aLoad
+	first := !b.read
+	b.read = true
+	if b.hopeless || b.writing > 0 || first { // which may be all that the branch ever reads
+		return nil
+	}
+	ready := true
+	for _, from := range read.Sources {
+		t := b.written(from.Table)
+		if t.inherited == nil && b.patience == firstPatience {
+			b.startLoad(from.Table, t)
+		}
+		if t.inherited == nil && t.loading == nil {
+			return nil
+		}
+		s := b.stand(from.Table, t, style)
+		switch {
+		case t.inherited == nil:
+			ready, loading = false, t.loading
+		case s.heritage == nil:
+			ready, loading = false, s.loading
+		case s.heritage.main == nil || s.outgrown:
+			return nil
+		case !s.heritage.main.used.Load():
+			s.heritage.main.used.Store(true)
+		}
+		w.sources = append(w.sources, source{from.Table, t, s, b.epoch})
+	}
+	if ready {
+		w.run()
+	}
+	return loading
+}
+
+// stand sees to it that a table's heritage is loaded.
+func (b *Branch) stand(table *Table, t *written, style Style) *standing {
+	i := slices.IndexFunc(t.standings, func(s *standing) bool { return s.style == style })
+	if i < 0 {
+		const mostStyles = 4
+		i, t.standings = 0, slices.Insert(t.standings[:min(len(t.standings), mostStyles-1)], 0, &standing{style: style, ownAt: always.after})
+	}
+	s, c := t.standings[i], b.cache
+	if s.heritage != nil || s.loading != nil || time.Now().Before(s.notBefore) {
+		return s
+	}
+	key := heritageKey{familyOf(b.access.View), copyKey{table.key(), style}}
+	s.heritage, _ = c.heritages.GetIfPresent(key)
+	if s.heritage == nil {
+		s.loading = make(chan struct{})
+		go b.inheritRows(s, key, table)
+	}
+	return s
+}
+
+func (b *Branch) inheritRows(s *standing, key heritageKey, table *Table) {
+	c := b.cache
+	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
+	defer cancel()
+	fetch := func(ctx context.Context, _ heritageKey) (*heritage, error) {
+		return c.fetchHeritage(ctx, b.access.View, table, s.style)
+	}
+	inherited, err := c.heritages.Get(ctx, key, otter.LoaderFunc[heritageKey, *heritage](fetch))
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	close(s.loading)
+	s.loading = nil
+	if err != nil {
+		slog.Debug("rows are not kept for now", "branch", b.access.View.Branch, "error", err)
+		s.notBefore = time.Now().Add(askAgainAfter)
+		return
+	}
+	s.heritage = inherited
+}
+
+// fetch gets what a walker lacked.
+func (b *Branch) fetch(w *walker) error {
+	c, from := b.cache, w.sources[w.lacking]
+	ctx, cancel := context.WithTimeout(c.ctx, fetchTimeout)
+	defer cancel()
+	inherited := from.heritage
+	if w.lack == aPage {
+		return c.fetchPage(ctx, inherited, b.lineage(), &w.probe)
+	}
+	own, err := c.fetchLayer(ctx, inherited.main, b.lineage(), []int64{int64(b.access.View.Branch)}, true)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case errors.Is(err, errTooMany):
+		from.outgrown = true
+	case err != nil:
+		return err
+	case c.room.Load() < 0:
+		return errNoRoom
+	case b.epoch == from.now: // so no write has begun meanwhile
+		from.own, from.ownAt = own, from.now
+		b.weigh(from.written)
+	}
+	return nil
+}

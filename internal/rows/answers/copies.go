@@ -1,0 +1,154 @@
+package answers
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// copies are a Cache's, and keep to their share of its memory.
+type copies struct {
+	most            int64
+	bytes, logBytes atomic.Int64 // the first includes the second
+	sweeping        atomic.Bool
+
+	mu  sync.Mutex
+	all map[copyKey]*tableCopy
+}
+
+type copyKey struct {
+	table tableKey
+	style Style
+}
+
+// copyBytes stands for a copy that has nothing yet.
+const copyBytes = 8 << 10
+
+func (cs *copies) of(table *Table, style Style) *tableCopy {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	key := copyKey{table.key(), style}
+	c := cs.all[key]
+	if c == nil {
+		c = &tableCopy{table: table, style: style, account: cs}
+		c.queries = rowQueriesOf(table)
+		c.restart(0)
+		cs.all[key] = c
+		cs.charge(copyBytes, 0)
+	}
+	c.used.Store(true)
+	return c
+}
+
+func (cs *copies) charge(pages, log int) {
+	cs.logBytes.Add(int64(log))
+	if cs.bytes.Add(int64(pages+log)) > cs.most && cs.sweeping.CompareAndSwap(false, true) {
+		go cs.sweep()
+	}
+}
+
+// sweep frees an eighth of the room. What has been used since the last round is spared, once.
+func (cs *copies) sweep() {
+	defer cs.sweeping.Store(false)
+	for cs.bytes.Load() > cs.most-cs.most/8 {
+		cs.drop(func(c *tableCopy) bool { return !c.used.Swap(false) })
+		cs.mu.Lock()
+		all := slices.Collect(maps.Values(cs.all))
+		cs.mu.Unlock()
+		shorten := cs.logBytes.Load() > cs.most/3
+		for _, c := range all {
+			c.sweep(shorten)
+		}
+	}
+}
+
+// drop ends some copies for good, even for the branches that refer to them.
+func (cs *copies) drop(pick func(*tableCopy) bool) {
+	var dropped []*tableCopy
+	cs.mu.Lock()
+	for key, c := range cs.all {
+		if pick(c) {
+			delete(cs.all, key)
+			dropped = append(dropped, c)
+		}
+	}
+	cs.mu.Unlock()
+	for _, c := range dropped {
+		c.extending.Lock()
+		c.mu.Lock()
+		c.restart(never)
+		c.mu.Unlock()
+		c.extending.Unlock()
+		cs.charge(-copyBytes, 0)
+	}
+}
+
+// sweptAtOnce bounds the slots or histories for which readers wait.
+const sweptAtOnce = 256
+
+// sweep drops the pages that have not been used since the last, and if asked the older half of the log.
+func (c *tableCopy) sweep(shorten bool) {
+	c.extending.Lock()
+	defer c.extending.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	swept := 0
+	pause := func() {
+		swept++
+		if swept%sweptAtOnce == 0 {
+			c.mu.Unlock()
+			c.mu.Lock() //nolint:staticcheck // readers have had their turn
+		}
+	}
+	if shorten && c.floor < c.last {
+		c.floor += (c.last - c.floor + 1) / 2
+		maps.DeleteFunc(c.epochs, func(_ string, at epoch) bool { return at < c.floor })
+	}
+	for at, s := range c.slots {
+		c.sweepSlot(at, s)
+		pause()
+	}
+	for _, h := range c.log { // to which no slot now refers, if it has settled
+		c.shorten(h)
+		pause()
+	}
+}
+
+// settled reports whether a row is the same at all the epochs that remain.
+func (c *tableCopy) settled(h *history) bool { return h.states[len(h.states)-1].since <= c.floor }
+
+// sweepSlot also moves the rows that have settled from the log into the page.
+func (c *tableCopy) sweepSlot(at address, s *slot) {
+	switch {
+	case !s.used.Swap(false) || s.crowded:
+		c.setRows(s, nil)
+		s.fetched = false
+	case s.fetched && slices.ContainsFunc(s.changes, c.settled):
+		shift := c.table.shift(at.column)
+		whole := probe{span: span{at.page << shift, at.page<<shift | (1<<shift - 1), at.column}}
+		var folded rows
+		for _, r := range s.find(c.table, &whole, c.floor, nil) {
+			folded = folded.with(r)
+		}
+		c.setRows(s, slices.Clone(folded))
+	}
+	s.changes = slices.DeleteFunc(s.changes, c.settled)
+	if !s.fetched && !s.crowded && len(s.changes) == 0 {
+		delete(c.slots, at)
+		c.charge(-slotBytes, 0)
+	}
+}
+
+func (c *tableCopy) shorten(h *history) {
+	gone := h.indexAt(c.floor)
+	if c.settled(h) {
+		gone = len(h.states)
+		delete(c.log, h.key)
+		c.charge(0, -historyBytes)
+	}
+	for _, s := range h.states[:gone] {
+		c.charge(0, -stateBytes-cap(s.row))
+	}
+	h.states = slices.Delete(h.states, 0, gone)
+}

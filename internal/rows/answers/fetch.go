@@ -1,0 +1,259 @@
+package answers
+
+// The queries that bring rows to the door. See sql/rows.sql.
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlfile"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+const (
+	// The most that is fetched for a page or its group, between two cuts, and of a lineage's or a branch's own rows.
+	maxFetched, maxFetchedBytes = 2048, 256 << 10
+	maxStep, maxStepBytes       = 1 << 15, 16 << 20
+	maxInherited, maxOwn        = 4096, 512
+	// widest is the stored size above which a value stays in PostgreSQL.
+	widest = 1024
+
+	tagUnsound, tagTooMany, tagForgotten = "-1", "-2", "-3"
+	tagOther                             = "1" // the row is the earlier cut's, or a deletion
+)
+
+var (
+	errTooMany   = errors.New("there are too many rows to keep")
+	errForgotten = errors.New("nothing keeps the history of the last cut")
+)
+
+// rowQueries are a table's.
+type rowQueries struct {
+	page                 map[place]string
+	step, own, inherited string
+}
+
+// rowQuery is what a template is given.
+type rowQuery struct {
+	*Table
+	Source, Earlier any
+	Column          *schema.Column
+	Ordered         bool
+	Most, Widest    int
+}
+
+var bounded = regexp.MustCompile(`^(smallint|integer|bigint|boolean|real|double precision|uuid|date|(time|interval).*[^\]]|(numeric|character( varying)?)\(\d{1,3}(,\d+)?\))$`)
+
+// IsUnbounded reports whether a column's values are left out if they are large. A watched one's are small enough for an index.
+func (q rowQuery) IsUnbounded(c *schema.Column) bool {
+	return !bounded.MatchString(c.Stored) && !slices.Contains(q.Watched, c)
+}
+
+func (q rowQuery) Unbounded() []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(q.Held), func(c *schema.Column) bool { return !q.IsUnbounded(c) })
+}
+
+func rowQueriesOf(table *Table) rowQueries {
+	atCut := func(param, most int) rowQuery {
+		return rowQuery{Table: table, Source: views.Read{Params: param - 1, MainOnly: true}.Source(), Most: most, Widest: widest}
+	}
+	versions := func(most int) string {
+		return sqlfile.Render(queries, "versions", rowQuery{Table: table, Source: views.Read{}.Source(), Most: most, Widest: widest})
+	}
+	step := atCut(4, maxStep)
+	step.Earlier = atCut(3, maxStep)
+	all := rowQueries{page: map[place]string{}, step: sqlfile.Render(queries, "step", step), own: versions(maxOwn), inherited: versions(maxInherited)}
+	for _, column := range table.Searched {
+		page := atCut(4, maxFetched)
+		page.Column, page.Ordered = table.Watched[column], table.Kinds[column] == Integer
+		all.page[place(column)] = sqlfile.Render(queries, "page", page)
+	}
+	return all
+}
+
+// A Style is the settings that decide how values are printed, as JSON: pairs of a name and a value, to be set in order.
+type Style string
+
+// StyleSettings are their names.
+var StyleSettings = []string{"datestyle", "intervalstyle", "timezone", "extra_float_digits", "bytea_output"}
+
+const styleSQL = "SELECT set_config(pair ->> 0, pair ->> 1, false) FROM json_array_elements($1::text::json) pair"
+
+// scan gives take each row of a query, which it must copy, and whether that has tagOther.
+func (c *Cache) scan(ctx context.Context, style Style, sql string, most, mostBytes int, take func(r row, other bool), args ...any) error {
+	return c.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		if notes := conn.Conn().PgConn().CustomData(); notes["style"] != style {
+			delete(notes, "style")
+			if _, err := conn.Exec(ctx, styleSQL, string(style)); err != nil {
+				return err
+			}
+			notes["style"] = style
+		}
+		result, _ := conn.Query(ctx, sql, append([]any{pgx.QueryResultFormats{pgx.TextFormatCode}}, args...)...)
+		defer result.Close()
+		var r row
+		for result.Next() {
+			values := result.RawValues()
+			r = appendRow(r[:0], values[2:], values[1][0] == 't')
+			most, mostBytes = most-1, mostBytes-len(r)
+			switch tag := values[0]; {
+			case string(tag) == tagUnsound:
+				return errUnsound
+			case string(tag) == tagForgotten:
+				return errForgotten
+			case string(tag) == tagTooMany, most == 0, mostBytes < 0:
+				return errTooMany
+			default:
+				take(r, string(tag) == tagOther)
+			}
+		}
+		return result.Err()
+	})
+}
+
+// fetchPage gets the page that a probe lacked, and perhaps its neighbours.
+func (c *Cache) fetchPage(ctx context.Context, from *heritage, l *views.Lineage, p *probe) error {
+	held, table := from.main, from.main.table
+	want, shift := table.addressOf(p.column, p.low), table.shift(p.column)
+	first, last := held.extent(want)
+	args, text := []any{l.Branch, first << shift, last<<shift | (1<<shift - 1), l.Cut}, ""
+	if table.Kinds[p.column] != Integer {
+		text = string(p.text)
+		args[1], args[2] = text, 0
+	}
+	pages := make([]rows, last-first+1)
+	err := c.scan(ctx, held.style, held.queries.page[p.column], maxFetched, maxFetchedBytes, func(r row, _ bool) {
+		n, _ := r.number(table, int(p.column))
+		pages[n>>shift-first] = pages[n>>shift-first].with(r)
+	}, args...)
+	switch {
+	case errors.Is(err, errTooMany):
+		held.overflow(want, first == last)
+	case err != nil:
+		return err
+	default:
+		held.fill(address{p.column, first}, text, pages, from.at)
+	}
+	return nil
+}
+
+// fetchLayer gets what some of a lineage's branches have written.
+func (c *Cache) fetchLayer(ctx context.Context, held *tableCopy, l *views.Lineage, writers []int64, own bool) (*layer, error) {
+	sql, most := held.queries.inherited, maxInherited
+	if own {
+		sql, most = held.queries.own, maxOwn
+	}
+	var versions []version
+	err := c.scan(ctx, held.style, sql, most, most*widest/4, func(r row, deleted bool) {
+		versions = append(versions, version{slices.Clone(r), deleted})
+	}, l.Branch, l.Branches, l.Snapshots, l.Cut, writers)
+	if err != nil {
+		return nil, err
+	}
+	return newLayer(held.table, versions), nil
+}
+
+// place finds the epoch of a lineage's cut of main in a copy, whose log it extends if need be.
+func (c *Cache) place(ctx context.Context, held *tableCopy, l *views.Lineage) (epoch, error) {
+	held.extending.Lock()
+	defer held.extending.Unlock()
+	if at, ok := held.epochs[l.Cut]; ok {
+		return at, nil
+	}
+	changes, err := c.fetchStep(ctx, held, l)
+	unknown := errors.Is(err, errForgotten) || errors.Is(err, errTooMany) && later(l.Cut, held.lastCut) // an old cut does not put out the recent ones
+	if err != nil && !unknown {
+		return 0, err
+	}
+	held.mu.Lock()
+	defer held.mu.Unlock()
+	if held.floor == never {
+		return 0, errNoRoom
+	}
+	held.last++
+	if unknown {
+		held.restart(held.last)
+	}
+	for _, ch := range changes {
+		held.record(ch, held.last)
+	}
+	held.epochs[l.Cut], held.lastCut, held.witness = held.last, l.Cut, l.Branch
+	return held.last, nil
+}
+
+func (c *Cache) fetchStep(ctx context.Context, held *tableCopy, l *views.Lineage) ([]change, error) {
+	if held.witness == "" {
+		return nil, errForgotten
+	}
+	c.loads <- struct{}{}
+	defer func() { <-c.loads }()
+	var changes []change
+	found := map[string]int{}
+	err := c.scan(ctx, held.style, held.queries.step, -1, maxStepBytes, func(r row, earlier bool) {
+		key := r.key(held.table)
+		i, seen := found[string(key)]
+		if !seen {
+			i, found[string(key)], changes = len(changes), len(changes), append(changes, change{})
+		}
+		if earlier {
+			changes[i].before = slices.Clone(r)
+		} else {
+			changes[i].after = slices.Clone(r)
+		}
+	}, held.witness, l.Branch, held.lastCut, l.Cut)
+	if err != nil {
+		return nil, err
+	}
+	return changes, nil
+}
+
+// later compares two snapshots by their first unassigned transaction.
+func later(a, b string) bool {
+	xmax := func(snapshot string) uint64 {
+		n, _ := strconv.ParseUint(strings.Split(snapshot, ":")[1], 10, 64)
+		return n
+	}
+	return xmax(a) > xmax(b)
+}
+
+// A heritage is what all the children of one cut inherit of a table, as rows. It never changes.
+type heritage struct {
+	main      *tableCopy // nil if there is too much of something
+	at        epoch
+	ancestors *layer
+}
+
+type heritageKey struct {
+	family family
+	copy   copyKey
+}
+
+func (h *heritage) bytes() uint32 {
+	if h.ancestors == nil {
+		return 256
+	}
+	return uint32(256 + h.ancestors.bytes)
+}
+
+func (c *Cache) fetchHeritage(ctx context.Context, view *branch.View, table *Table, style Style) (_ *heritage, err error) {
+	h, l := &heritage{main: c.copies.of(table, style)}, views.LineageOf(view)
+	if writers := ancestorsOf(view); len(writers) > 0 {
+		h.ancestors, err = c.fetchLayer(ctx, h.main, &l, writers, false)
+	}
+	if err == nil {
+		h.at, err = c.place(ctx, h.main, &l)
+	}
+	if errors.Is(err, errTooMany) {
+		return new(heritage), nil
+	}
+	return h, err
+}

@@ -1,0 +1,251 @@
+package answers
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A page of an integer key has 1<<pageBits values. Any other page has one.
+	pageBits = 4
+	// Once a few pages of an aligned group have been fetched, the next fetch takes the whole group.
+	groupBits, readAheadAfter = 4, 2
+
+	slotBytes, historyBytes, stateBytes = 112, 128, 32
+	never                               = epoch(math.MaxInt32)
+)
+
+// A tableCopy holds some pages of one of main's tables, in one style, for every cut of main that the door has lately met.
+//
+// Cuts have epochs, as in a chain. The log has each row that differs between any two of them from floor on, with its
+// state at every one. So a row is either in the log, which then decides, or is the same at all of those cuts. A page
+// may therefore come from any of them, and no write on main ever spoils it.
+type tableCopy struct {
+	table   *Table
+	style   Style
+	queries rowQueries
+	account *copies
+	used    atomic.Bool // since the last sweep
+
+	extending sync.Mutex // held to change the log, and guards the next fields
+	epochs    map[string]epoch
+	last      epoch
+	lastCut   string
+	witness   string // as in a chain
+	log       map[string]*history
+
+	mu                  sync.RWMutex
+	floor               epoch
+	slots               map[address]*slot
+	pageBytes, logBytes int
+}
+
+// An address names the page of a watched column that has some value.
+type address struct {
+	column place
+	page   int64
+}
+
+// A slot is all that is known of an address.
+type slot struct {
+	rows    rows
+	changes []*history // of each row in the log that belongs here at any epoch
+	text    string     // the value of a page that is found by its hash
+	fetched bool
+	narrow  bool // its group has too many rows to fetch at once
+	crowded bool // and so has the page itself. That is for good, since changes is then incomplete.
+	used    atomic.Bool
+}
+
+// A history is the states of one key, oldest first. The first holds at all epochs before the second.
+type history struct {
+	key    string
+	states []state
+}
+
+type state struct {
+	since epoch
+	row   row
+}
+
+func (h *history) indexAt(at epoch) int {
+	return sort.Search(len(h.states)-1, func(i int) bool { return h.states[i+1].since > at })
+}
+
+func (h *history) at(at epoch) row { return h.states[h.indexAt(at)].row }
+
+// shift is the number of a value's low bits that do not count towards its page.
+func (t *Table) shift(column place) int {
+	if column == 0 && t.Kinds[0] == Integer {
+		return pageBits
+	}
+	return 0
+}
+
+func (t *Table) addressOf(column place, number int64) address {
+	return address{column, number >> t.shift(column)}
+}
+
+// What a search of a copy may lack.
+type lack uint8
+
+const (
+	nothing lack = iota
+	aPage
+	ownRows // the branch has written some since it last read them
+	aLoad   // which is under way
+	aWay    // so PostgreSQL must answer
+)
+
+// find appends the rows that main had at an epoch. The probe must lie within one page.
+func (c *tableCopy) find(p *probe, at epoch, found []row) ([]row, lack) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	s := c.slots[c.table.addressOf(p.column, p.low)]
+	switch {
+	case at < c.floor, s != nil && s.crowded:
+		return found, aWay
+	case s == nil || !s.fetched || c.table.Kinds[p.column] != Integer && s.text != string(p.text):
+		return found, aPage
+	}
+	if !s.used.Load() {
+		s.used.Store(true)
+	}
+	return s.find(c.table, p, at, found), nothing
+}
+
+func (s *slot) find(table *Table, p *probe, at epoch, found []row) []row {
+	for list := s.rows; len(list) > 0; {
+		var r row
+		r, list = list.next()
+		if p.finds(table, r) && !s.logs(r.key(table)) {
+			found = append(found, r)
+		}
+	}
+	for _, h := range s.changes {
+		if r := h.at(at); p.finds(table, r) {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+func (s *slot) logs(key []byte) bool {
+	return slices.ContainsFunc(s.changes, func(h *history) bool { return h.key == string(key) })
+}
+
+// extent returns the first and last of the pages that are worth fetching for one.
+func (c *tableCopy) extent(want address) (first, last int64) {
+	if c.table.Kinds[want.column] != Integer {
+		return want.page, want.page
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	first, fetched := want.page>>groupBits<<groupBits, 0
+	for i := range int64(1) << groupBits {
+		switch s := c.slots[address{want.column, first + i}]; {
+		case s == nil:
+		case s.narrow:
+			return want.page, want.page
+		case s.fetched:
+			fetched++
+		}
+	}
+	if fetched < readAheadAfter {
+		return want.page, want.page
+	}
+	return first, first + 1<<groupBits - 1
+}
+
+// fill takes pages from first on, as they were at an epoch.
+func (c *tableCopy) fill(first address, text string, pages []rows, at epoch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if at < c.floor {
+		return
+	}
+	for i, page := range pages {
+		s := c.slot(address{first.column, first.page + int64(i)})
+		c.setRows(s, slices.Clone(page))
+		s.fetched, s.text = true, text
+		s.used.Store(true)
+	}
+}
+
+// overflow notes that there were too many rows to fetch for a page, alone or with its group.
+func (c *tableCopy) overflow(want address, alone bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.floor != never {
+		s := c.slot(want)
+		s.narrow, s.crowded = true, s.crowded || alone
+	}
+}
+
+// The rest of this file's methods need mu.
+
+func (c *tableCopy) slot(at address) *slot {
+	s := c.slots[at]
+	if s == nil {
+		s = new(slot)
+		c.slots[at] = s
+		c.charge(slotBytes, 0)
+	}
+	return s
+}
+
+func (c *tableCopy) setRows(s *slot, to rows) {
+	c.charge(cap(to)-cap(s.rows), 0)
+	s.rows = to
+}
+
+func (c *tableCopy) charge(pages, log int) {
+	c.pageBytes += pages
+	c.logBytes += log
+	c.account.charge(pages, log)
+}
+
+// A change is how a row differs between two cuts. One side may be nil.
+type change struct{ before, after row }
+
+// record adds a change to the log.
+func (c *tableCopy) record(ch change, at epoch) {
+	either := ch.after
+	if either == nil {
+		either = ch.before
+	}
+	key := either.key(c.table)
+	h := c.log[string(key)]
+	if h == nil {
+		h = &history{key: string(key), states: []state{{row: ch.before}}}
+		c.log[h.key] = h
+		c.charge(0, historyBytes+stateBytes+cap(ch.before))
+		c.list(h, ch.before)
+	}
+	h.states = append(h.states, state{at, ch.after})
+	c.charge(0, stateBytes+cap(ch.after))
+	c.list(h, ch.after)
+}
+
+// list makes a history known to each page that one of its states belongs in.
+func (c *tableCopy) list(h *history, r row) {
+	for _, column := range c.table.Searched {
+		n, ok := r.number(c.table, column)
+		if !ok {
+			continue
+		}
+		if s := c.slot(c.table.addressOf(place(column), n)); !s.crowded && !slices.Contains(s.changes, h) {
+			s.changes = append(s.changes, h)
+			s.crowded = len(s.changes) > maxFetched
+		}
+	}
+}
+
+// restart forgets everything, and all epochs before floor.
+func (c *tableCopy) restart(floor epoch) {
+	c.charge(-c.pageBytes, -c.logBytes)
+	c.floor, c.slots, c.log, c.epochs = floor, map[address]*slot{}, map[string]*history{}, map[string]epoch{}
+}

@@ -1,0 +1,73 @@
+package answers
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Whichever cuts its pages came from, and whatever has been swept since, a copy shows each cut that it still knows as that was.
+func TestACopyShowsEveryCut(t *testing.T) {
+	table := TableOf("", &schema.Table{
+		Columns: []schema.Column{{Name: "id", Stored: "bigint", Equal: "OPERATOR(pg_catalog.=)"}, {Name: "tag", Stored: "text", Collation: `"C"`}},
+		Key:     []string{"id"},
+		Indexes: []schema.Index{{Method: "btree", Keys: []schema.IndexKey{{Column: "tag"}}}},
+	})
+	random := rand.New(rand.NewPCG(1, 2))
+	number := func(n int) []byte { return strconv.AppendInt(nil, int64(random.IntN(n)-n/2), 10) }
+	account := &copies{most: 1 << 40, all: map[copyKey]*tableCopy{}}
+	c, cuts, answered := account.of(table, ""), []map[string]row{{}}, 0
+	matching := func(p *probe, at epoch) []row {
+		return slices.DeleteFunc(slices.Collect(maps.Values(cuts[at])), func(r row) bool { return !p.finds(table, r) })
+	}
+	for range 400 {
+		before, after := cuts[c.last], maps.Clone(cuts[c.last])
+		for range random.IntN(6) {
+			id := number(100)
+			after[string(id)] = appendRow(nil, [][]byte{id, [][]byte{nil, number(8), number(8)}[random.IntN(3)]}, false)
+			if random.IntN(4) == 0 {
+				after[string(id)] = nil
+			}
+		}
+		cuts, c.last = append(cuts, after), c.last+1
+		for id, r := range after {
+			if string(r) != string(before[id]) {
+				c.record(change{before[id], r}, c.last)
+			}
+		}
+		if random.IntN(8) == 0 {
+			c.sweep(random.IntN(2) == 0)
+		}
+		for range 20 {
+			at, column := c.last-epoch(random.IntN(min(int(c.last), 30))), place(random.IntN(2))
+			text := number([]int{100, 8}[column])
+			n, _ := table.Kinds[column].number(text, false)
+			p := probe{span{n, n, column}, text}
+			switch found, lack := c.find(&p, at, nil); lack {
+			case aPage:
+				shift := table.shift(column)
+				var page rows
+				for _, r := range matching(&probe{span: span{n >> shift << shift, n | (1<<shift - 1), column}}, at) {
+					page = page.with(r)
+				}
+				c.fill(table.addressOf(column, n), string(text), []rows{page}, at)
+			case nothing:
+				require.ElementsMatch(t, matching(&p, at), found)
+				answered++
+			default:
+				require.Less(t, at, c.floor)
+			}
+		}
+	}
+	require.Greater(t, answered, 3000)
+	for c.floor < c.last || len(c.slots) > 0 {
+		c.sweep(true)
+	}
+	require.EqualValues(t, copyBytes, account.bytes.Load(), "all that was charged has been given back")
+}
