@@ -16,7 +16,7 @@ import (
 )
 
 func init() {
-	var foreground, allowOther bool
+	var foreground, allowOther, local bool
 	cmd := &cobra.Command{
 		Use:   "mount BRANCH DIR",
 		Short: "Mount a branch's tree",
@@ -35,7 +35,7 @@ func init() {
 				return err
 			}
 			request := mountRequest(b, args[1])
-			request.AllowOther = allowOther
+			request.AllowOther, request.Local = allowOther, local
 			quiet := func(io.Writer) {}
 			if foreground {
 				go procs.Follow(cmd.Context())
@@ -52,6 +52,7 @@ func init() {
 	}
 	cmd.Flags().BoolVar(&foreground, "foreground", false, "serve the mount from this process, until it is unmounted or interrupted")
 	cmd.Flags().BoolVar(&allowOther, "allow-other", false, "let other users in, as far as the files' modes do")
+	localFlag(cmd, &local)
 	jsonFlag(cmd)
 
 	root.AddCommand(cmd, &cobra.Command{
@@ -80,6 +81,10 @@ func init() {
 		Args:   cobra.NoArgs,
 		RunE:   func(*cobra.Command, []string) error { return mount.Scout() },
 	})
+}
+
+func localFlag(cmd *cobra.Command, local *bool) {
+	cmd.Flags().BoolVar(local, "local", false, "own the branch's files, and acknowledge writes only at fsync, 'tine sync', the mount's end, or a fork, diff or merge")
 }
 
 func mountRequest(b client.Branch, dir string) mount.Request {

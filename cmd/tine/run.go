@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -13,9 +14,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/files/mount"
 )
 
 func init() {
+	var local bool
 	cmd := &cobra.Command{
 		Use:     "run BRANCH -- COMMAND...",
 		Short:   "Run a command in a branch's tree, with its environment and no admin token",
@@ -25,6 +28,7 @@ func init() {
 		},
 		ValidArgsFunction: completeBranches,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			local = local || len(args) > 1 && args[1] == "--local"
 			args = withoutDashes(args)
 			b, err := openBranch(cmd.Context(), args[0])
 			if err != nil {
@@ -40,23 +44,32 @@ func init() {
 			}
 			defer os.Remove(dir)
 			request := mountRequest(b, dir)
-			request.Temporary = true
+			request.Temporary, request.Local = true, local
 			mounted, err := mountShared(cmd, request)
 			if err != nil {
 				return err
 			}
 			defer mounted.Close()
-			return runIn(environ, mounted.Dir, args[1:])
+			ended := runIn(environ, mounted.Dir, args[1:])
+			if !local {
+				return ended
+			}
+			return cmp.Or(mount.Sync(mounted.Dir), ended)
 		},
 	}
 	doorsFlag(cmd)
+	localFlag(cmd, &local)
 	cmd.Flags().SetInterspersed(false)
 	root.AddCommand(cmd)
 }
 
 func head(args []string, n int) []string { return args[:min(n, len(args))] }
 
+// withoutDashes drops what may stand between the branch and the command.
 func withoutDashes(args []string) []string {
+	if len(args) > 1 && args[1] == "--local" {
+		args = append([]string{args[0]}, args[2:]...)
+	}
 	if len(args) > 1 && args[1] == "--" {
 		return append([]string{args[0]}, args[2:]...)
 	}

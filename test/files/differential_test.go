@@ -181,12 +181,16 @@ func (a *actor) keepUp(t *testing.T, plain *actor) {
 // steps it moves to the next of the branch's mounts. It then closes all files;
 // or, if there is a stint of one, it leaves them open and syncs them.
 func differ(t *testing.T, seed uint64, stint int, mounts ...string) (plainDir string) {
-	plain := &actor{Rand: rand.New(rand.NewPCG(seed, 0)), root: t.TempDir()}
+	return differIn(t, t.TempDir(), seed, *steps, stint, mounts...)
+}
+
+func differIn(t *testing.T, root string, seed uint64, steps, stint int, mounts ...string) (plainDir string) {
+	plain := &actor{Rand: rand.New(rand.NewPCG(seed, 0)), root: root}
 	tine := &actor{Rand: rand.New(rand.NewPCG(seed, 0))}
 	defer plain.closeAll(t)
 	defer tine.closeAll(t)
 	var history []string
-	for i := range *steps {
+	for i := range steps {
 		if i%stint == 0 {
 			if stint > 1 {
 				plain.closeAll(t)

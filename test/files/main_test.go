@@ -33,7 +33,15 @@ func mounted(t testing.TB, b client.Branch) string { return mountedAs(t, b).Dir 
 
 func mountedAs(t testing.TB, b client.Branch) *mount.Mounted {
 	t.Helper()
-	request := mount.Request{Branch: b.Name, Credentials: b.Credentials, Doors: b.Doors, Dir: t.TempDir(), Temporary: true}
+	return mountWith(t, b, false)
+}
+
+// owned is mounted with --local.
+func owned(t testing.TB, b client.Branch) string { return mountWith(t, b, true).Dir }
+
+func mountWith(t testing.TB, b client.Branch, local bool) *mount.Mounted {
+	t.Helper()
+	request := mount.Request{Branch: b.Name, Credentials: b.Credentials, Doors: b.Doors, Dir: t.TempDir(), Temporary: true, Local: local}
 	m, err := mount.Mount(t.Context(), shared.Bin, os.Environ(), request)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, m.Close()) })

@@ -144,14 +144,30 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 			}
 		}
 	}
-	asked, l := c.Tick(), &Listing{shared: c.Branch.Base.Parent != 0}
-	for request, more := (filewire.ListRequest{Dir: dir}), true; more; {
-		page, err := Ask(ctx, c, filewire.ListCall, request)
+	asked := c.Tick()
+	l, err := c.fetchListing(ctx, filewire.ListRequest{Dir: dir}, whole, c.owner.Unlocked)
+	switch {
+	case err != nil:
+	case l == nil:
+		c.large[dir] = true
+	case c.Current(asked):
+		c.keep(dir, l)
+	}
+	return l, err
+}
+
+// fetchListing asks a door, inside slowly, and shares the answer if that is inherited. Whole is as in List.
+func (c *Cache) fetchListing(ctx context.Context, request filewire.ListRequest, whole bool, slowly func(func())) (*Listing, error) {
+	l := &Listing{shared: c.Branch.Base.Parent != 0}
+	for more := true; more; {
+		var page *filewire.ListReply
+		var err error
+		slowly(func() { page, err = filewire.Call(ctx, c.Session, filewire.ListCall, request) })
 		if err != nil {
 			return nil, err
 		}
-		if more = page.More; more && !whole {
-			c.large[dir] = true
+		more = page.More
+		if more && !whole {
 			return nil, nil
 		}
 		l.shared = l.shared && page.Inherited
@@ -165,10 +181,7 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 	slices.SortFunc(l.Entries, func(a, b Entry) int { return compareEntry(a, b.Cookie, b.File.Name) })
 	// Removing an empty directory changes no entry of its own, so main's history would not show it.
 	if l.shared && len(l.Entries) > 0 {
-		c.host.listings.Set(c.nameOf(dir), l)
-	}
-	if c.Current(asked) {
-		c.keep(dir, l)
+		c.host.listings.Set(c.nameOf(request.Dir), l)
 	}
 	return l, nil
 }

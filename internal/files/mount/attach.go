@@ -116,12 +116,35 @@ func receiveDevice(conn *net.UnixConn, buf []byte) (n, fd int, err error) {
 	return 0, 0, errors.New("no FUSE device came with the message; check the limit on open files")
 }
 
-// Unmount takes a mount off dir at once. Files that are open stay usable until they are closed.
+// Unmount takes a mount off dir, and fails if a local mount's changes may not have reached its branch.
+// Files that are open stay usable until they are closed.
 func Unmount(dir string) error {
 	if !isMountRoot(dir) {
 		return fmt.Errorf("nothing is mounted on %s", dir)
 	}
-	return detach(dir)
+	var unsent error
+	if isLocal(dir) {
+		unsent = Sync(dir)
+	}
+	if errors.Is(unsent, unix.ESTALE) { // a user has discarded or released the branch
+		unsent = nil
+	}
+	return errors.Join(unsent, detach(dir))
+}
+
+// localMark is in the name of a local mount's source, which can be read without asking the mount.
+const localMark = " (local)"
+
+func isLocal(dir string) bool {
+	device := deviceAt(unix.AT_FDCWD, dir)
+	mounts, _ := os.ReadFile("/proc/self/mountinfo")
+	number, mark := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)), strings.ReplaceAll(localMark, " ", `\040`)
+	for line := range strings.Lines(string(mounts)) {
+		if fields := strings.Fields(line); fields[2] == number {
+			return strings.HasSuffix(fields[len(fields)-2], mark)
+		}
+	}
+	return false
 }
 
 func detach(dir string) error {

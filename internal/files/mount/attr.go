@@ -53,17 +53,23 @@ func fileMode(unix uint32) fs.FileMode {
 
 func (m *fileSystem) describe(n *node, out *fuse.Attr) {
 	file := n.draft.over(n.file)
+	links := max(1, uint32(len(file.Links)), n.links)
+	if n.nameless {
+		links = 0
+	}
+	m.host.describe(&file, n.stored(file.Size), links, out)
+}
+
+// describe fills in the attributes of a file that takes so many bytes.
+func (h *Host) describe(file *filewire.File, stored int64, links uint32, out *fuse.Attr) {
 	*out = fuse.Attr{
-		Ino: file.Inode, Size: uint64(file.Size), Blocks: uint64(n.stored(file.Size)+511) / 512, Blksize: 64 << 10,
-		Mode: unixMode(file.Mode), Nlink: max(1, uint32(len(file.Links)), n.links), Owner: fuse.Owner{Uid: file.UID, Gid: file.GID},
+		Ino: file.Inode, Size: uint64(file.Size), Blocks: uint64(stored+511) / 512, Blksize: 64 << 10,
+		Mode: unixMode(file.Mode), Nlink: links, Owner: fuse.Owner{Uid: file.UID, Gid: file.GID},
 	}
 	modified, changed := time.Unix(0, file.Modified), time.Unix(0, file.Changed)
 	out.SetTimes(&modified, &modified, &changed)
-	if n.nameless {
-		out.Nlink = 0
-	}
-	if m.host.owner != nil {
-		out.Owner = *m.host.owner
+	if h.owner != nil {
+		out.Owner = *h.owner
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 
 	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
 	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
+	opCreate                                                               = 35
 )
 
 var (
@@ -43,16 +44,19 @@ type device struct {
 	closed  chan struct{} // no more requests will come
 }
 
-func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func()) (*device, error) {
+// sharedOptions are for a mount whose branch others may write.
+var sharedOptions = fuse.MountOptions{
+	MaxWrite:             maxTransfer,
+	MaxBackground:        64,
+	EnableLocks:          true,
+	EnableSymlinkCaching: true,
+	ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
+	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+}
+
+func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*device, error) {
 	d := &device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
-	d.protocol = fuse.NewProtocolServer(fs, &fuse.MountOptions{
-		MaxWrite:             maxTransfer,
-		MaxBackground:        64,
-		EnableLocks:          true,
-		EnableSymlinkCaching: true,
-		ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
-	})
+	d.protocol = fuse.NewProtocolServer(fs, &options)
 	return d, d.open(fd, d.take)
 }
 
@@ -158,12 +162,12 @@ func (d *device) answer(request []byte) {
 }
 
 // amendInit sets what go-fuse has no option for. It ties the size of a write to the number
-// of pages. And READDIRPLUS is of use only with epochs, before which it gets a single page.
+// of pages. And to a shared mount READDIRPLUS is of use only with epochs, before which it gets a single page.
 func amendInit(request, reply []byte) {
 	const firstWithEpochs = 44
 	out := at[fuse.InitOut](reply)
 	out.MaxWrite = maxPiece
-	if at[fuse.InitIn](request).Minor < firstWithEpochs {
+	if at[fuse.InitIn](request).Minor < firstWithEpochs && out.Flags&fuse.CAP_READDIRPLUS_AUTO != 0 {
 		out.Flags &^= fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO
 	}
 }

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"io/fs"
 	"slices"
 	"time"
 
@@ -115,12 +114,9 @@ func (d *draft) write(off int64, data []byte, appending bool) {
 
 // unprivilege clears the set-id bits, as a write by an ordinary user does.
 func (d *draft) unprivilege(file *filewire.File) {
-	mode, bits := d.over(file).Mode&filewire.Permissions, fs.ModeSetuid
-	if mode&0o010 != 0 { // without it, the bit is no privilege
-		bits |= fs.ModeSetgid
-	}
-	if mode&bits != 0 {
-		d.edit.Mode = new(mode &^ bits)
+	mode := d.over(file).Mode & filewire.Permissions
+	if plain := filewire.Unprivileged(mode); plain != mode {
+		d.edit.Mode = &plain
 	}
 }
 

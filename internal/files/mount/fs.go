@@ -16,6 +16,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/local"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -56,8 +57,22 @@ type fileSystem struct {
 	committing bool
 }
 
+// served is a mount of either kind.
+type served interface {
+	// serve returns once the branch has been unmounted. The end of ctx limits its patience with the cluster after that.
+	serve(ctx context.Context) error
+	// abandon stops serving a branch that is still mounted. Every call then fails.
+	abandon()
+}
+
 // open readies a branch to be served on a FUSE device, which it then owns.
-func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fileSystem, error) {
+func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
+	if r.Local {
+		m, err := h.own(ctx, r, fd)
+		if !errors.Is(err, local.ErrSnapshot) {
+			return m, err
+		}
+	}
 	root := &node{id: fuse.FUSE_ROOT_ID, lookups: 1, file: &filewire.File{Mode: rootMode, Inode: filewire.RootInode}}
 	m := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, lastID: root.id,
@@ -65,13 +80,13 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 		unborn: map[*node]bool{}, opened: map[*node]bool{}, streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{},
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}},
 	}
-	m.scan.errands = map[*node]*errand{}
+	m.scan.at, m.scan.errands = r, map[*node]*errand{}
 	m.changed = sync.NewCond(m)
 	var err error
-	if m.cache, err = h.caches.Open(ctx, session, m); err != nil {
+	if m.cache, err = h.caches.Open(ctx, r.session(), m); err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
-	if m.device, err = newDevice(fd, m, m, m.cache.CheckTerm); err != nil {
+	if m.device, err = newDevice(fd, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
 		return nil, err
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -79,8 +94,7 @@ func (h *Host) open(ctx context.Context, session filewire.Session, fd int) (*fil
 	return m, nil
 }
 
-// serve returns once the branch has been unmounted.
-func (m *fileSystem) serve() {
+func (m *fileSystem) serve(context.Context) error {
 	if init := m.device.next(); init != nil { // before which the kernel takes no notice
 		m.device.answer(init)
 		m.Lock()
@@ -99,6 +113,7 @@ func (m *fileSystem) serve() {
 	}
 	m.cache.Close()
 	m.device.close()
+	return nil
 }
 
 // settle ends all writing, so that none follows in the name of a lease that has been given up.
@@ -111,7 +126,6 @@ func (m *fileSystem) settle() {
 	}
 }
 
-// abandon stops serving a branch that is still mounted. Every call then fails.
 func (m *fileSystem) abandon() {
 	m.Lock()
 	m.cache.End()
@@ -138,26 +152,31 @@ func (m *fileSystem) inBackground(work func()) {
 // wait returns after the next commit, or when the last late scout is back.
 func (m *fileSystem) wait() { m.device.away(m.changed.Wait) }
 
-// status is err for the kernel. It logs what an errno alone would not explain.
-func (m *fileSystem) status(err error) fuse.Status {
+func (m *fileSystem) status(err error) fuse.Status { return statusOf(err, m.cache.Session.User) }
+
+// statusOf is err for the kernel. It logs what an errno alone would not explain.
+func statusOf(err error, user string) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
 	errno := filewire.Errno(err)
-	if errno == syscall.EIO || errno == syscall.EDQUOT {
-		slog.Error("a file operation failed", "user", m.cache.Session.User, "error", err)
+	if errno == syscall.EIO || errno == syscall.EDQUOT || errno == syscall.EBUSY {
+		slog.Error("a file operation failed", "user", user, "error", err)
 	}
 	return fuse.Status(errno)
 }
 
 func (*fileSystem) String() string { return "tine" }
 
-// StatFs reports ample room, since a branch's only limit is on what it writes.
+const blockSize, allBlocks, allFiles = 4096, filewire.MaxSize / 4096, 1 << 30
+
+// ampleRoom is what statfs reports, since a branch's only limit is on what it writes.
+var ampleRoom = fuse.StatfsOut{
+	Blocks: allBlocks, Bfree: allBlocks, Bavail: allBlocks, Files: allFiles, Ffree: allFiles,
+	Bsize: blockSize, Frsize: blockSize, NameLen: filewire.MaxName,
+}
+
 func (*fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	const blockSize, blocks, files = 4096, filewire.MaxSize / 4096, 1 << 30
-	*out = fuse.StatfsOut{
-		Blocks: blocks, Bfree: blocks, Bavail: blocks, Files: files, Ffree: files,
-		Bsize: blockSize, Frsize: blockSize, NameLen: filewire.MaxName,
-	}
+	*out = ampleRoom
 	return fuse.OK
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/tinedb/tine/internal/blob"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -79,17 +78,9 @@ func (n *node) stored(size int64) int64 {
 	if n.scratch != nil || !n.file.Mode.IsRegular() {
 		return size
 	}
-	var stored int64
+	stored := n.file.Stored()
 	if n.draft != nil {
-		stored = int64(n.draft.bytes)
-	}
-	var patch blob.ID
-	for _, e := range n.file.Extents {
-		if e.Blob != "" {
-			stored += e.Length
-		} else if e.Patched() && e.Patch != patch {
-			stored, patch = stored+e.Patch.Size(), e.Patch
-		}
+		stored += int64(n.draft.bytes)
 	}
 	return min(stored, size)
 }

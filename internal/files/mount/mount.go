@@ -19,6 +19,8 @@ type Request struct {
 	Doors       api.Doors
 	Dir         string // made if it is missing
 	AllowOther  bool   // let other users in, as far as the files' modes do
+	// Local makes the mount own the branch, and send its changes late. A snapshot's mount is the same with or without it.
+	Local bool
 	// Temporary has the mount process unmount and remove Dir if the caller dies.
 	Temporary bool
 }
@@ -33,7 +35,11 @@ func (r *Request) attach() (fd int, err error) {
 	}
 	// If this fails, attach has the better explanation.
 	_ = os.MkdirAll(r.Dir, 0o777) //nolint:gosec // as mkdir does, less the umask
-	return attach(r.Branch, r.Dir, r.AllowOther)
+	source := r.Branch
+	if r.Local {
+		source += localMark
+	}
+	return attach(source, r.Dir, r.AllowOther)
 }
 
 // Serve mounts a branch, calls ready, and serves it from this process until it is
@@ -43,13 +49,11 @@ func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
 	if err != nil {
 		return err
 	}
-	m, err := h.open(ctx, r.session(), fd)
+	m, err := h.open(ctx, &handed{r, deviceAt(unix.AT_FDCWD, r.Dir)}, fd)
 	if err != nil {
 		return errors.Join(err, detach(r.Dir))
 	}
 	defer context.AfterFunc(ctx, func() { _ = detach(r.Dir) })()
-	m.scan.at = &handed{r, deviceAt(unix.AT_FDCWD, r.Dir)}
 	ready()
-	m.serve()
-	return nil
+	return m.serve(ctx)
 }

@@ -14,12 +14,8 @@ import (
 
 // newFile is the Op that makes a file in dir for a caller, but for its path.
 func newFile(dir *node, caller *fuse.InHeader, mode fs.FileMode) filewire.Op {
-	op := filewire.Op{Verb: filewire.Create, Exclusive: true, Inode: filewire.NewInode(), Mode: mode, UID: caller.Uid, GID: caller.Gid}
-	if dir.file.Mode&fs.ModeSetgid != 0 {
-		if op.GID = dir.file.GID; mode.IsDir() {
-			op.Mode |= fs.ModeSetgid
-		}
-	}
+	op := filewire.Op{Verb: filewire.Create, Exclusive: true, Inode: filewire.NewInode(), UID: caller.Uid}
+	op.Mode, op.GID = dir.file.Bequeath(mode, caller.Gid)
 	return op
 }
 

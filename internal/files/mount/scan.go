@@ -62,7 +62,7 @@ func (m *fileSystem) scout(dir *node, name string) {
 		if listed { // or the kernel answers the scout itself
 			_ = m.device.forgetPages(dir.id)
 		}
-		if !m.host.scouts.send(at, path, size, done) {
+		if !m.host.scouts.send(listErrand, at, path, size, done) {
 			done(true)
 		}
 		select {

@@ -23,11 +23,20 @@ const ScoutCommand = "mount-scout"
 const (
 	scoutThreads = 8
 	maxErrands   = 64
-	// An errand is its number, a file system's number, a buffer's size, a mount point, a zero and a path.
-	errandHeader  = 3 * 8
-	maxErrandSize = errandHeader + 2*unix.PathMax + 1
+	// An errand is its number, a file system's number, a buffer's size, its kind, a mount point, a zero and a path.
+	errandHeader  = 4 * 8
+	maxErrandSize = errandHeader + 3*(unix.PathMax+1)
 	// A report is an errand's number and whether the mount was found; each thread's first is zero and its id.
 	reportSize = 2 * 8
+)
+
+// errandKind says what to do at a directory.
+type errandKind uint64
+
+const (
+	listErrand errandKind = iota
+	readErrand            // of the files whose names follow the path, each after a zero
+	syncErrand
 )
 
 // scouts is a helper process whose threads list directories of the host's mounts. The mount
@@ -42,9 +51,9 @@ type scouts struct {
 	errands map[uint64]func(found bool)
 }
 
-// send has a directory listed, unless that cannot be done soon. If it returns true, done
+// send has an errand run, unless that cannot be done soon. If it returns true, done
 // is called once the kernel has finished with the first reply, or the process has ended.
-func (s *scouts) send(at *handed, path string, size int, done func(found bool)) bool {
+func (s *scouts) send(kind errandKind, at *handed, path string, size int, done func(found bool)) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil && !s.broken {
@@ -55,7 +64,7 @@ func (s *scouts) send(at *handed, path string, size int, done func(found bool)) 
 	}
 	s.lastID++
 	var errand []byte
-	for _, word := range []uint64{s.lastID, at.Device, uint64(size)} {
+	for _, word := range []uint64{s.lastID, at.Device, uint64(size), uint64(kind)} {
 		errand = binary.NativeEndian.AppendUint64(errand, word)
 	}
 	if _, err := s.conn.Write(append(errand, at.Dir+"\x00"+path...)); err != nil {
@@ -130,6 +139,13 @@ func (s *scouts) kill() {
 	_ = s.process.Kill() // it may have ended
 }
 
+// failed reports whether there will never be any.
+func (s *scouts) failed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.broken
+}
+
 func (s *scouts) has(thread uint32) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -168,19 +184,37 @@ func runErrands(conn int) error {
 		}
 		word := func(i int) uint64 { return binary.NativeEndian.Uint64(errand[8*i:]) }
 		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
+		path, names, _ := strings.Cut(path, "\x00")
 		dir, found := openInMount(root, word(1), path)
-		buf := entries[:min(word(2), maxTransfer)]
-		n, _ = unix.Getdents(dir, buf) // a failure only leaves the names to be looked up
-		fault.Point("mount.scouted")
-		if err := report(word(0), found); err != nil {
+		back := func() { err = report(word(0), found) }
+		switch errandKind(word(3)) {
+		case listErrand:
+			listFiles(dir, entries[:min(word(2), maxTransfer)], back)
+		case readErrand:
+			readFiles(dir, names, entries)
+			back()
+		case syncErrand:
+			if unix.Syncfs(dir) != nil {
+				found = 0
+			}
+			back()
+		}
+		_ = unix.Close(dir)
+		if err != nil {
 			return err
 		}
-		for n > 0 { // the kernel keeps a listing only once it has seen the end
-			n, _ = unix.Getdents(dir, buf)
-		}
-		_ = unix.Fstat(dir, new(unix.Stat_t)) // listing has voided the attributes, which opendir asks for
-		_ = unix.Close(dir)
 	}
+}
+
+// listFiles calls back once the kernel has taken in the first reply.
+func listFiles(dir int, buf []byte, back func()) {
+	n, _ := unix.Getdents(dir, buf) // a failure only leaves the names to be looked up
+	fault.Point("mount.scouted")
+	back()
+	for n > 0 { // the kernel keeps a listing only once it has seen the end
+		n, _ = unix.Getdents(dir, buf)
+	}
+	_ = unix.Fstat(dir, new(unix.Stat_t)) // listing has voided the attributes, which opendir asks for
 }
 
 // openInMount opens a directory, or returns -1. It also returns 1 if the file system is at root, as this process sees it.

@@ -1,13 +1,9 @@
 package mount
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
-
-	filecache "github.com/tinedb/tine/internal/files/cache"
-	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // preserve copies an open file to the local disk before it loses its last name,
@@ -18,14 +14,7 @@ func (m *fileSystem) preserve(n *node) (err error) {
 	}
 	file := n.file
 	var scratch *os.File
-	m.Unlocked(func() {
-		if scratch, err = os.CreateTemp("", "tine-unlinked-"); err != nil {
-			return
-		}
-		if err = errors.Join(os.Remove(scratch.Name()), m.download(scratch, file)); err != nil {
-			_ = scratch.Close()
-		}
-	})
+	m.Unlocked(func() { scratch, err = m.cache.Download(m.ctx, file, always) })
 	switch {
 	case err != nil:
 		return fmt.Errorf("keeping a removed file that is still open: %w", err)
@@ -34,24 +23,6 @@ func (m *fileSystem) preserve(n *node) (err error) {
 	}
 	n.scratch = scratch
 	return nil
-}
-
-// download copies a file, leaving its holes as holes.
-func (m *fileSystem) download(to *os.File, file *filewire.File) error {
-	buf := make([]byte, min(file.Size, filecache.ChunkSize))
-	atOnce := func(fetch func()) { fetch() }
-	var failure error
-	err := m.cache.EachStored(m.ctx, file, 0, atOnce, func(run filewire.Range) bool {
-		for off, end := run.Offset, run.Offset+run.Length; off < end && failure == nil; off += filecache.ChunkSize {
-			part := buf[:min(end-off, filecache.ChunkSize)]
-			failure = m.cache.ReadAt(m.ctx, file, part, off, atOnce)
-			if failure == nil {
-				_, failure = to.WriteAt(part, off)
-			}
-		}
-		return failure == nil
-	})
-	return cmp.Or(err, failure, to.Truncate(file.Size))
 }
 
 // editScratch is the commit of a removed file's draft.

@@ -130,15 +130,16 @@ func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool)
 		return
 	}
 	defer context.AfterFunc(ctx, m.abandon)()
-	m.scan.at = &t.handed
 	if t.Temporary {
 		defer s.tenants.add(t)()
 	}
-	m.serve()
+	if err := m.serve(ctx); err != nil {
+		slog.Error("a mount ended badly", "branch", t.Branch, "error", err)
+	}
 }
 
 // receive answers a caller, and returns its mount if that is now to be served.
-func (s *server) receive(ctx context.Context, conn *net.UnixConn, full bool) (t *tenant, m *fileSystem) {
+func (s *server) receive(ctx context.Context, conn *net.UnixConn, full bool) (t *tenant, m served) {
 	pid, err := checkPeer(conn)
 	if err != nil {
 		return nil, nil
@@ -153,7 +154,7 @@ func (s *server) receive(ctx context.Context, conn *net.UnixConn, full bool) (t 
 	return t, m
 }
 
-func (h *Host) accept(ctx context.Context, conn *net.UnixConn, r *handed) (*fileSystem, error) {
+func (h *Host) accept(ctx context.Context, conn *net.UnixConn, r *handed) (served, error) {
 	message := make([]byte, maxMessage)
 	_ = conn.SetReadDeadline(time.Now().Add(answerWait))
 	n, fd, err := receiveDevice(conn, message)
@@ -163,5 +164,5 @@ func (h *Host) accept(ctx context.Context, conn *net.UnixConn, r *handed) (*file
 	if err := json.Unmarshal(message[:n], r); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	return h.open(ctx, r.session(), fd)
+	return h.open(ctx, r, fd)
 }

@@ -13,46 +13,57 @@ import (
 )
 
 func (m *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
-	if !blob.UserAttribute(name) {
-		if name == "security.capability" { // the kernel asks before a write
-			return 0, fuse.ENOATTR
+	n := m.nodes[in.NodeId]
+	if blob.UserAttribute(name) {
+		if err := m.refresh(n); err != nil {
+			return 0, m.status(err)
 		}
-		return 0, fuse.ENOTSUP // on which ls asks no more
 	}
-	return m.readXattrs(in, buf, func(all map[string]string) (string, bool) {
-		value, ok := all[name]
-		return value, ok
-	})
+	return getXattr(n.file, name, buf)
 }
 
 func (m *fileSystem) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, buf []byte) (uint32, fuse.Status) {
-	return m.readXattrs(in, buf, func(all map[string]string) (names string, _ bool) {
-		for _, name := range slices.Sorted(maps.Keys(blob.UserAttributes(all))) {
-			names += name + "\x00"
-		}
-		return names, true
-	})
-}
-
-func (m *fileSystem) readXattrs(in *fuse.InHeader, buf []byte, read func(map[string]string) (string, bool)) (uint32, fuse.Status) {
 	n := m.nodes[in.NodeId]
 	if err := m.refresh(n); err != nil {
 		return 0, m.status(err)
 	}
-	switch value, ok := read(n.file.Xattrs); {
+	return listXattrs(n.file, buf)
+}
+
+func getXattr(file *filewire.File, name string, buf []byte) (uint32, fuse.Status) {
+	value, ok := file.Xattrs[name]
+	switch {
+	case name == "security.capability": // the kernel asks before a write
+		return 0, fuse.ENOATTR
+	case !blob.UserAttribute(name):
+		return 0, fuse.ENOTSUP // on which ls asks no more
 	case !ok:
 		return 0, fuse.ENOATTR
-	case len(value) > len(buf):
-		return uint32(len(value)), fuse.Status(syscall.ERANGE)
-	default:
-		return uint32(copy(buf, value)), fuse.OK
 	}
+	return fit(value, buf)
+}
+
+func listXattrs(file *filewire.File, buf []byte) (uint32, fuse.Status) {
+	var names string
+	for _, name := range slices.Sorted(maps.Keys(blob.UserAttributes(file.Xattrs))) {
+		names += name + "\x00"
+	}
+	return fit(names, buf)
+}
+
+func fit(value string, buf []byte) (uint32, fuse.Status) {
+	if len(value) > len(buf) {
+		return uint32(len(value)), fuse.Status(syscall.ERANGE)
+	}
+	return uint32(copy(buf, value)), fuse.OK
+}
+
+func xattrToSet(in *fuse.SetXAttrIn, name string, value []byte) *filewire.Xattr {
+	return &filewire.Xattr{Name: name, Value: string(value), Create: in.Flags&unix.XATTR_CREATE != 0, Replace: in.Flags&unix.XATTR_REPLACE != 0}
 }
 
 func (m *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return m.changeXattr(&in.InHeader, &filewire.Xattr{
-		Name: name, Value: string(value), Create: in.Flags&unix.XATTR_CREATE != 0, Replace: in.Flags&unix.XATTR_REPLACE != 0,
-	})
+	return m.changeXattr(&in.InHeader, xattrToSet(in, name, value))
 }
 
 func (m *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

@@ -11,8 +11,9 @@ import (
 	"github.com/tinedb/tine/internal/index"
 )
 
-// patience is how long a request waits for an owner that commits nothing. It lets the owner give up on one silent node.
-var patience = fault.Wait("OWNER", 10*time.Second)
+// patience is how long a request waits for an owner that commits nothing. It lets the owner give up on one
+// silent node, and is less than the control API gives a fork, whose client would otherwise try again and never hear why.
+const patience = 7 * time.Second
 
 // recheck bounds the cost of a ring that was lost.
 const recheck = time.Second

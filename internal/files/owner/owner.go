@@ -31,7 +31,9 @@ const (
 
 	maxWhere = 512
 	// leaveWait is how long a writer waits for an owner that may just have been unmounted.
-	leaveWait = time.Second
+	leaveWait = 250 * time.Millisecond
+	// lastCall is how long an owner has to answer before its branch is taken from it.
+	lastCall = 2 * time.Second
 )
 
 func ownerOf(r index.Reader) *index.Entry { return r.Get(index.Claims, ownerKey).Entry }
@@ -102,13 +104,13 @@ func WhenFree(ctx context.Context, ix *index.Index, view *branch.View, write fun
 	if !errors.Is(err, branch.ErrOwned) {
 		return err
 	}
+	// One that is leaving has stopped answering. One that answers may be about to notice that it has been unmounted.
 	d := desk{ix, view}
-	now, readErr := d.read(ctx)
-	if readErr == nil && now.owner != nil {
-		_, readErr = d.await(ctx, now.owner, leaveWait, func(filewire.Desk) bool { return false })
+	if silent := d.catchUp(ctx, patience); silent != nil {
+		return silent
 	}
-	if readErr != nil && !errors.Is(readErr, errLeft) {
-		return err
+	if now, err := d.read(ctx); err == nil && now.owner != nil {
+		_, _ = d.await(ctx, now.owner, leaveWait, func(filewire.Desk) bool { return false }) // write says what came of it
 	}
 	return write()
 }
@@ -122,7 +124,7 @@ func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving fil
 			return reply, err
 		}
 		leaving, reply.Where = filewire.Owner(now.owner.Inode), now.owner.Target
-		reply.Synced = d.catchUp(ctx, 2*leaveWait) == nil
+		reply.Synced = d.catchUp(ctx, lastCall) == nil
 	}
 	err := d.update(ctx, func(txn index.Txn) error {
 		if Admit(txn, leaving) == nil {

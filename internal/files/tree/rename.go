@@ -9,9 +9,6 @@ import (
 	"github.com/tinedb/tine/internal/index"
 )
 
-// maxMoves bounds the records that one rename moves. Each is two writes.
-const maxMoves = 120_000
-
 var errIntoItself = branch.ErrInvalid.Withf("a directory cannot be moved into itself")
 
 // move takes whatever is at or below one path to another.
@@ -113,7 +110,7 @@ func (w *writer) gather(records []index.Record, m move) ([]index.Record, error) 
 	ranges[1][0], ranges[1][1] = deepRange(m.from)
 	for _, bounds := range ranges {
 		for record := range w.txn.Scan(index.Files, bounds[0], bounds[1]) {
-			if records = append(records, record); len(records) > maxMoves {
+			if records = append(records, record); len(records) > filewire.MaxMoves {
 				return nil, filewire.ErrTooManyMoves
 			}
 		}

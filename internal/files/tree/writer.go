@@ -11,8 +11,8 @@ import (
 	"github.com/tinedb/tine/internal/index"
 )
 
-// MaxLinks bounds a file's hard links, since each change is written under all of them.
-const MaxLinks = 256
+// MaxLinks bounds a file's hard links.
+const MaxLinks = filewire.MaxLinks
 
 // writer is one attempt at a transaction.
 type writer struct {

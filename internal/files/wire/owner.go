@@ -17,7 +17,7 @@ const (
 )
 
 // AttendWait is the longest that AttendCall waits for news.
-const AttendWait = 4 * time.Second
+const AttendWait = 3 * time.Second
 
 // ErrDisowned refuses a local mount whose branch has been taken from it.
 var ErrDisowned = &branch.Error{Code: "disowned", Message: "the branch was taken from this mount by 'tine release'; mount it again"}

@@ -11,6 +11,10 @@ const (
 	MaxName = 255
 	MaxPath = 4095
 	MaxSize = 1 << 40
+	// MaxLinks bounds a file's hard links, since each change is written under all of them.
+	MaxLinks = 256
+	// MaxMoves bounds the records that one rename moves. Each is two writes.
+	MaxMoves = 120_000
 )
 
 // Split returns the directory and last name of a path. Paths look like "a/b/c",

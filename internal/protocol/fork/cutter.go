@@ -3,6 +3,7 @@ package fork
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -87,8 +88,17 @@ func (c *Cutter) join(ctx context.Context, _ *consensus.Group, id *branch.ID) (*
 }
 
 func (c *Cutter) cutWhileWanted(view *branch.View) {
+	var silent error // a local mount has just failed to answer, and those who came meanwhile have waited long enough
 	for b := c.start(view.Branch); b != nil; b = c.start(view.Branch) {
+		if silent != nil {
+			b.err, silent = silent, nil
+			close(b.done)
+			continue
+		}
 		b.cut, b.err = c.cut(view)
+		if errors.Is(b.err, branch.ErrOwned) {
+			silent = b.err
+		}
 		close(b.done)
 	}
 }

@@ -1,0 +1,38 @@
+package filecache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Download copies a file to one on the local disk that has no name, leaving its holes as holes. It stops once the copy is not wanted.
+func (c *Cache) Download(ctx context.Context, file *filewire.File, wanted func() bool) (*os.File, error) {
+	to, err := os.CreateTemp("", "tine-unlinked-")
+	if err != nil {
+		return nil, err
+	}
+	buf := make([]byte, min(file.Size, ChunkSize))
+	atOnce := func(fetch func()) { fetch() }
+	failure := os.Remove(to.Name())
+	err = c.EachStored(ctx, file, 0, atOnce, func(run filewire.Range) bool {
+		for off, end := run.Offset, run.Offset+run.Length; off < end && failure == nil; off += ChunkSize {
+			part := buf[:min(end-off, ChunkSize)]
+			failure = c.ReadAt(ctx, file, part, off, atOnce)
+			if failure == nil {
+				_, failure = to.WriteAt(part, off)
+			}
+			if !wanted() {
+				failure = context.Canceled
+			}
+		}
+		return failure == nil
+	})
+	if err := cmp.Or(err, failure, to.Truncate(file.Size)); err != nil {
+		return nil, errors.Join(err, to.Close())
+	}
+	return to, nil
+}

@@ -1,0 +1,114 @@
+package local
+
+import (
+	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// holdLimit is how long programs are kept waiting for a cut that makes no progress.
+const holdLimit = 3 * time.Second
+
+// hold keeps every change waiting, from before the mount's last batch until after a cut of the rows and objects.
+// It may end early, so the cut stands only if the mount finds it still standing when it hears that the cut was taken.
+type hold struct {
+	number int64 // on the desk
+	stands bool
+	timer  *time.Timer
+}
+
+func (t *Tree) beginHold(number int64) {
+	t.endHold()
+	t.hold = hold{number: number, stands: !fault.Planted("skip-local-hold")}
+	t.hold.timer = time.AfterFunc(holdLimit, func() {
+		t.Lock()
+		defer t.Unlock()
+		if t.hold.number == number {
+			t.endHold()
+		}
+	})
+}
+
+func (t *Tree) prolongHold() {
+	if t.hold.stands {
+		t.hold.timer.Reset(holdLimit)
+	}
+}
+
+func (t *Tree) endHold() {
+	if t.hold.stands {
+		t.hold.stands = false
+		t.hold.timer.Stop()
+		t.changed.Broadcast()
+	}
+}
+
+// attend answers the readers and cuts that ask for the branch, until the mount ends.
+func (t *Tree) attend() {
+	request := filewire.AttendRequest{Owner: t.owner}
+	for {
+		desk, err := filewire.Call(t.ctx, t.cache.Session, filewire.AttendCall, request)
+		if err == nil {
+			err = t.answer(desk)
+		}
+		if err == nil {
+			request.Seen = desk.Version
+			continue
+		}
+		t.Lock()
+		ended := t.refused(err)
+		t.Unlock()
+		if ended || !retry.Sleep(t.ctx, time.Second) {
+			return
+		}
+	}
+}
+
+// answer does what the desk asks. It may be shown the same desk again.
+func (t *Tree) answer(desk *filewire.Desk) error {
+	answer, err := t.prepare(desk)
+	if err != nil || answer.Answered == 0 && answer.Stage == 0 {
+		return err
+	}
+	fault.Point("local.answer")
+	_, err = filewire.Call(t.ctx, t.cache.Session, filewire.AnswerCall, answer)
+	return err
+}
+
+func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
+	t.Lock()
+	defer t.Unlock()
+	answer := filewire.Answer{Owner: t.owner, Hold: desk.Hold}
+	if t.hold.number != desk.Hold {
+		t.endHold()
+	}
+	if desk.Stage == filewire.HoldDone {
+		answer.Stage = filewire.HoldBroken
+		if t.hold.stands || fault.Planted("skip-local-hold") {
+			answer.Stage = filewire.HoldKept
+		}
+		t.endHold()
+	}
+	wanted := desk.Stage == filewire.HoldWanted
+	if desk.Asked == desk.Answered && !wanted {
+		return answer, nil
+	}
+	if answer.Stage != 0 && desk.Asked > desk.Answered { // the cut need not wait for this
+		return answer, nil
+	}
+	if !t.hold.stands {
+		t.unlocked(t.kernel.WriteBack)
+		t.awaitPaging()
+		t.settle()
+	}
+	if wanted && t.hold.number != desk.Hold { // once only: the cutter may already have heard of the first
+		t.beginHold(desk.Hold)
+	}
+	if wanted {
+		answer.Stage = filewire.Holding
+	}
+	answer.Answered = desk.Asked
+	return answer, t.flush()
+}

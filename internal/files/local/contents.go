@@ -1,0 +1,127 @@
+package local
+
+import (
+	"errors"
+	"io"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// ReadAt fills buf from off on, and returns as much of it as the file has.
+func (t *Tree) ReadAt(n *Node, buf []byte, off int64) ([]byte, error) {
+	for {
+		base, scratch, shown := n.base, n.scratch, n.File.Size
+		for _, d := range n.drafts {
+			shown = min(shown, d.keep)
+		}
+		part := buf[:min(max(shown-off, 0), int64(len(buf)))]
+		var err error
+		if scratch == nil {
+			err = t.cache.ReadAt(t.ctx, base, part, off, t.unlocked)
+		} else if _, err = scratch.ReadAt(part, off); errors.Is(err, io.EOF) {
+			err = nil
+		}
+		if n.base != base || n.scratch != scratch { // a draft has become part of it
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		buf = buf[:min(max(n.File.Size-off, 0), int64(len(buf)))]
+		for _, d := range n.drafts {
+			d.overlay(buf, off)
+		}
+		return buf, nil
+	}
+}
+
+// Prefetch starts to fetch the bytes in [from, to).
+func (t *Tree) Prefetch(n *Node, from, to int64) { t.cache.Prefetch(n.base, from, to) }
+
+// Stored is how many of a file's bytes are not holes, or may not be.
+func (n *Node) Stored() int64 {
+	if n.scratch != nil || !n.File.Mode.IsRegular() {
+		return n.File.Size
+	}
+	stored := n.base.Stored()
+	for _, d := range n.drafts {
+		stored += int64(d.bytes)
+	}
+	return min(stored, n.File.Size)
+}
+
+// edit changes a file's open draft.
+func (t *Tree) edit(n *Node, now int64, change func(*draft)) {
+	d := n.openDraft()
+	if d == nil {
+		d = &draft{keep: n.File.Size, size: n.File.Size}
+		n.drafts = append(n.drafts, d)
+	}
+	bytes, pieces := d.bytes, len(d.pieces)
+	change(d)
+	file := t.touch(n, now)
+	file.Size, file.Modified = d.size, now
+	if n.Links > 0 {
+		t.weigh(max(len(d.pieces)-pieces, 0), d.bytes-bytes)
+	}
+}
+
+func (n *Node) openDraft() *draft {
+	if last := len(n.drafts) - 1; last >= 0 && !n.drafts[last].sealed {
+		return n.drafts[last]
+	}
+	return nil
+}
+
+// Write is one request's.
+type Write struct {
+	Offset      int64
+	Data        []byte
+	Paged       bool // it comes from a mapping
+	Unprivilege bool // as in Attributes
+}
+
+// Write copies data into a file.
+func (t *Tree) Write(n *Node, w Write) error {
+	if w.Offset+int64(len(w.Data)) > filewire.MaxSize {
+		return filewire.ErrTooLarge
+	}
+	k := ordinary
+	if w.Paged {
+		k = paging
+		t.paging++
+		defer t.paged()
+	}
+	now, err := t.admit(k)
+	if err != nil {
+		return err
+	}
+	t.edit(n, now, func(d *draft) { d.write(w.Offset, w.Data) })
+	if w.Unprivilege {
+		n.File.Mode = filewire.Unprivileged(n.File.Mode)
+	}
+	t.noteChange()
+	return t.spill(n)
+}
+
+// Allocate makes a hole of a range if punch is set, and makes the file reach its end if grow is.
+func (t *Tree) Allocate(n *Node, r filewire.Range, punch, grow bool) error {
+	end := r.Offset + r.Length
+	if grow && end > filewire.MaxSize {
+		return filewire.ErrTooLarge
+	}
+	now, err := t.admit(ordinary)
+	if err != nil || !punch && !grow {
+		return err
+	}
+	t.edit(n, now, func(d *draft) {
+		if punch {
+			d.punch(r.Offset, end)
+		}
+		if grow {
+			d.size = max(d.size, end)
+		}
+	})
+	t.noteChange()
+	return nil
+}

@@ -1,0 +1,224 @@
+package local
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const (
+	// firstCookie comes after those of "." and "..".
+	firstCookie = 3
+	// listsAtOnce bounds the calls that list a directory's descendants.
+	listsAtOnce = 16
+)
+
+type directory struct {
+	path    string
+	entries map[string]*entry // nil until it is listed
+	order   []*entry          // by cookie, with some that have been removed
+	cookies uint64            // given so far
+	listing bool
+}
+
+// entry is one name. Its cookie is where readdir resumes, so names that come and go do not shift the others.
+type entry struct {
+	parent *Node
+	name   string
+	node   *Node // nil once removed
+	cookie uint64
+}
+
+func (e *entry) path() string { return filewire.Join(e.parent.dir.path, e.name) }
+
+// enter gives n a name in a listed directory.
+func enter(parent *Node, name string, n *Node) {
+	d := parent.dir
+	e := &entry{parent: parent, name: name, node: n, cookie: firstCookie + d.cookies}
+	d.cookies++
+	d.entries[name], d.order, n.names = e, append(d.order, e), append(n.names, e)
+	if n.dir != nil {
+		n.dir.path = e.path()
+	}
+}
+
+// leave undoes enter.
+func (e *entry) leave() {
+	d := e.parent.dir
+	e.node.dropName(e)
+	e.node = nil
+	delete(d.entries, e.name)
+	if len(d.order) > 2*len(d.entries)+16 {
+		d.order = slices.DeleteFunc(d.order, func(e *entry) bool { return e.node == nil })
+	}
+}
+
+// list makes sure that a directory has its entries.
+func (t *Tree) list(n *Node) error {
+	d := n.dir
+	for d.listing {
+		t.wait()
+	}
+	if d.entries != nil {
+		return nil
+	}
+	l, err := t.cache.Untouched(d.path, t.pristine), error(nil)
+	if l == nil {
+		d.listing = true
+		t.unlocked(func() { l, err = t.cache.ListUntouched(t.ctx, d.path, t.owner, t.pristine) })
+		d.listing = false
+		t.changed.Broadcast()
+	}
+	if err == nil {
+		t.fill(n, l)
+	}
+	return err
+}
+
+func (t *Tree) fill(n *Node, l *filecache.Listing) {
+	n.dir.entries, n.dir.order = make(map[string]*entry, len(l.Entries)), make([]*entry, 0, len(l.Entries))
+	for _, listed := range l.Entries {
+		file := listed.File
+		child := t.linked[file.Inode] // which is newer than any listing
+		if child == nil {
+			child = t.newNode(file)
+			child.inherited = t.pristine
+		}
+		if file.Links != nil {
+			t.linked[file.Inode] = child
+		}
+		enter(n, file.Name, child)
+	}
+}
+
+// listBelow lists a directory and all those below it, unless they have more than limit entries.
+func (t *Tree) listBelow(top *Node, limit int) error {
+	for level := []*Node{top}; len(level) > 0; {
+		var calls errgroup.Group
+		calls.SetLimit(listsAtOnce)
+		unlisted := slices.DeleteFunc(slices.Clone(level), func(n *Node) bool { return n.dir.entries != nil })
+		var err error
+		if len(unlisted) > 0 {
+			t.unlocked(func() {
+				for _, n := range unlisted {
+					calls.Go(func() error {
+						t.Lock()
+						defer t.Unlock()
+						return t.list(n)
+					})
+				}
+				err = calls.Wait()
+			})
+		}
+		if err != nil {
+			return err
+		}
+		var next []*Node
+		for _, n := range level {
+			limit -= len(n.dir.entries)
+			next = append(next, n.Subdirs()...)
+		}
+		if limit < 0 {
+			return filewire.ErrTooManyMoves
+		}
+		level = next
+	}
+	return nil
+}
+
+// listNames finds a file's other names, so that it can still be sent once it has lost one. Those that are not known have not moved.
+func (t *Tree) listNames(n *Node) error {
+	for _, path := range n.base.Links {
+		at := t.root
+		for name := range strings.SplitSeq(path, "/") {
+			if len(n.names) >= n.Links {
+				return nil
+			}
+			if at == nil || at.dir == nil {
+				break
+			}
+			var err error
+			if at, err = t.Lookup(at, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Lookup returns what has a name in a directory, or nil.
+func (t *Tree) Lookup(dir *Node, name string) (*Node, error) {
+	if len(name) > filewire.MaxName {
+		return nil, filewire.ErrNameTooLong
+	}
+	if err := t.list(dir); err != nil {
+		return nil, err
+	}
+	if e := dir.dir.entries[name]; e != nil {
+		return e.node, nil
+	}
+	return nil, nil
+}
+
+// existing returns an entry of a directory that has been listed.
+func existing(dir *Node, name string) (*entry, error) {
+	if e := dir.dir.entries[name]; e != nil {
+		return e, nil
+	}
+	return nil, branch.ErrNotFound
+}
+
+// ReadDir passes add the entries after a cookie, without the dots, until it returns false.
+func (t *Tree) ReadDir(dir *Node, after uint64, add func(name string, n *Node, cookie uint64) bool) error {
+	if err := t.list(dir); err != nil {
+		return err
+	}
+	for _, e := range dir.dir.after(after) {
+		if e.node != nil && !add(e.name, e.node, e.cookie) {
+			break
+		}
+	}
+	return nil
+}
+
+// After returns a directory's first entry after a cookie, or a nil node if it has none or has not been listed.
+func (n *Node) After(after uint64) (name string, found *Node, cookie uint64) {
+	for _, e := range n.dir.after(after) {
+		if e.node != nil {
+			return e.name, e.node, e.cookie
+		}
+	}
+	return "", nil, 0
+}
+
+func (d *directory) after(cookie uint64) []*entry {
+	start, _ := slices.BinarySearchFunc(d.order, cookie+1, func(e *entry, cookie uint64) int { return cmp.Compare(e.cookie, cookie) })
+	return d.order[start:]
+}
+
+// Place returns the directory that has one of the node's names, and that name's cookie. It returns nil for the root, or a node with no name.
+func (n *Node) Place() (parent *Node, cookie uint64) {
+	if len(n.names) == 0 {
+		return nil, 0
+	}
+	return n.names[0].parent, n.names[0].cookie
+}
+
+// Listed returns a directory's path, and how many entries it is known to have.
+func (n *Node) Listed() (path string, entries int) { return n.dir.path, len(n.dir.entries) }
+
+// Subdirs returns those of a directory, if it has been listed.
+func (n *Node) Subdirs() (found []*Node) {
+	for _, e := range n.dir.order {
+		if e.node != nil && e.node.dir != nil {
+			found = append(found, e.node)
+		}
+	}
+	return found
+}

@@ -1,0 +1,278 @@
+package local
+
+import (
+	"io/fs"
+
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// A batch that the branch refused could never be sent, so each change of a name is first held to all of package tree's rules.
+// The kernel has checked the types of what it names, and keeps the directories locked for as long as a call waits.
+
+// maxMoveBytes keeps the records that a directory's move writes within one commit.
+const maxMoveBytes = 24 << 20
+
+// free returns the path of a name that a listed directory can take, if it has none such.
+func free(dir *Node, name string) (string, error) {
+	path := filewire.Join(dir.dir.path, name)
+	switch {
+	case dir.Links == 0:
+		return "", branch.ErrNotFound
+	case len(name) > filewire.MaxName || len(path) > filewire.MaxPath:
+		return "", filewire.ErrNameTooLong
+	case path == blob.Reserved:
+		return "", filewire.ErrNotPermitted
+	case dir.dir.entries[name] != nil:
+		return path, branch.ErrExists
+	}
+	return path, nil
+}
+
+func (t *Tree) touchDir(dir *Node, now int64) { t.touch(dir, now).Modified = now }
+
+// Make gives a directory a new file, of which only the mode, owner and target count. If a thread is to write it, it names that.
+func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (*Node, error) {
+	k := ordinary
+	switch file.Mode.Type() {
+	case 0:
+		k = rewriting
+	case fs.ModeDir, fs.ModeSymlink, fs.ModeNamedPipe, fs.ModeSocket:
+	default:
+		return nil, filewire.ErrNotPermitted
+	}
+	if len(file.Target) > filewire.MaxPath {
+		return nil, filewire.ErrNameTooLong
+	}
+	if err := t.list(dir); err != nil {
+		return nil, err
+	}
+	now, err := t.admit(k)
+	if err != nil {
+		return nil, err
+	}
+	path, err := free(dir, name)
+	if err != nil {
+		return nil, err
+	}
+	file.Mode, file.GID = dir.File.Bequeath(file.Mode, file.GID)
+	file.Inode, file.Size, file.Modified, file.Changed = filewire.NewInode(), int64(len(file.Target)), now, now
+	n := t.newNode(&file)
+	n.base, n.shared = noContents, false
+	enter(dir, name, n)
+	t.log(filewire.Op{Verb: filewire.Create, Exclusive: true, Path: path, To: file.Target, Time: now, Inode: file.Inode, Mode: file.Mode, UID: file.UID, GID: file.GID}, 1)
+	if n.dir != nil {
+		n.dir.entries = map[string]*entry{}
+	}
+	if k == rewriting {
+		n.born = len(t.open.ops)
+		t.touch(n, now)
+		t.rewrites.begin(n, thread)
+	}
+	t.touchDir(dir, now)
+	t.noteChange()
+	return n, nil
+}
+
+var noContents = &filewire.File{}
+
+// Link gives a file another name.
+func (t *Tree) Link(n, dir *Node, name string) error {
+	if err := t.list(dir); err != nil {
+		return err
+	}
+	now, err := t.admit(ordinary)
+	if err != nil {
+		return err
+	}
+	path, err := free(dir, name)
+	switch {
+	case err != nil:
+		return err
+	case n.Links == 0:
+		return branch.ErrNotFound
+	case n.Links >= filewire.MaxLinks:
+		return filewire.ErrTooManyLinks
+	}
+	n.Links++
+	n.born = 0
+	t.log(filewire.Op{Verb: filewire.Link, Path: n.path(), To: path, Time: now}, 1)
+	enter(dir, name, n)
+	t.touch(n, now)
+	t.touchDir(dir, now)
+	t.weigh(n.Links/8, 0)
+	t.noteChange()
+	return nil
+}
+
+// condemn lists what the removal of a name will need, if the directory has that name.
+func (t *Tree) condemn(dir *Node, name string) error {
+	n, err := t.Lookup(dir, name)
+	switch {
+	case n == nil:
+		return err
+	case n.dir != nil:
+		return t.list(n)
+	}
+	return t.listNames(n)
+}
+
+// unname takes away a name, which must not be that of a directory with entries.
+func (t *Tree) unname(e *entry, now int64) {
+	n, dir := e.node, e.parent
+	e.leave()
+	n.Links--
+	t.touch(n, now)
+	t.touchDir(dir, now)
+	if n.Links == 0 {
+		delete(t.linked, n.File.Inode)
+		t.orphan(n)
+	}
+}
+
+func occupied(e *entry) bool { return e.node.dir != nil && len(e.node.dir.entries) > 0 }
+
+// Remove takes away the name of a file or of an empty directory.
+func (t *Tree) Remove(dir *Node, name string) error {
+	if err := t.condemn(dir, name); err != nil {
+		return err
+	}
+	now, err := t.admit(ordinary)
+	if err != nil {
+		return err
+	}
+	e, err := existing(dir, name)
+	if err != nil {
+		return err
+	}
+	if occupied(e) {
+		return filewire.ErrNotEmpty
+	}
+	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now}, 1)
+	t.unname(e, now)
+	t.noteChange()
+	return nil
+}
+
+// Rename moves a name, in place of whatever has the new one. With exchange that moves the other way.
+func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string, exchange bool) error {
+	err := t.readyToMove(oldDir, oldName)
+	if err == nil && exchange {
+		err = t.readyToMove(newDir, newName)
+	} else if err == nil {
+		err = t.condemn(newDir, newName)
+	}
+	if err != nil {
+		return err
+	}
+	now, err := t.admit(ordinary)
+	if err != nil {
+		return err
+	}
+	from, err := existing(oldDir, oldName)
+	if err != nil {
+		return err
+	}
+	path, err := free(newDir, newName)
+	to := newDir.dir.entries[newName]
+	switch {
+	case to == nil && err != nil:
+		return err
+	case to == nil && exchange:
+		return branch.ErrNotFound
+	case to != nil && to.node == from.node:
+		return nil
+	case to != nil && !exchange && occupied(to):
+		return filewire.ErrNotEmpty
+	}
+	op, cost := filewire.Op{Verb: filewire.Rename, Path: from.path(), To: path, Time: now}, move{}
+	cost.add(from.node, len(op.Path), len(op.To))
+	if exchange {
+		op.Verb = filewire.Exchange
+		cost.add(to.node, len(op.To), len(op.Path))
+	}
+	if err := cost.check(); err != nil {
+		return err
+	}
+	if cost.records > maxWeight {
+		t.seal()
+	}
+	t.log(op, cost.records)
+	moved := from.node
+	from.leave()
+	if exchange {
+		other := to.node
+		to.leave()
+		t.arrive(oldDir, oldName, other, now)
+	} else if to != nil {
+		t.unname(to, now)
+	}
+	t.arrive(newDir, newName, moved, now)
+	t.touchDir(oldDir, now)
+	t.noteChange()
+	return nil
+}
+
+func (t *Tree) readyToMove(dir *Node, name string) error {
+	n, err := t.Lookup(dir, name)
+	if n == nil || n.dir == nil {
+		return err
+	}
+	return t.listBelow(n, filewire.MaxMoves)
+}
+
+// arrive is the second half of a move.
+func (t *Tree) arrive(dir *Node, name string, n *Node, now int64) {
+	enter(dir, name, n)
+	t.touchDir(dir, now)
+	t.follow(n)
+}
+
+// follow gives the directories below one that has moved their new paths. The branch gives a file
+// with several names a new ctime when one moves, which git would take for a change, so that is set back.
+func (t *Tree) follow(n *Node) {
+	if n.Links > 1 {
+		t.touch(n, n.File.Changed)
+	}
+	if n.dir == nil {
+		return
+	}
+	for _, e := range n.dir.entries {
+		if e.node.dir != nil {
+			e.node.dir.path = e.path()
+		}
+		t.follow(e.node)
+	}
+}
+
+// move adds up what a rename costs the branch.
+type move struct {
+	records, bytes, longest int
+}
+
+// add counts a node and all below it, given the lengths of its old and new paths.
+func (m *move) add(n *Node, from, to int) {
+	const record, extent = 128, 200
+	m.records++
+	m.bytes += n.Links * (from + to*n.Links + record + extent*(len(n.base.Extents)+len(n.drafts)))
+	m.longest = max(m.longest, to)
+	if n.dir == nil {
+		return
+	}
+	m.records++ // its times
+	m.bytes += from + to + record
+	for name, e := range n.dir.entries {
+		m.add(e.node, from+1+len(name), to+1+len(name))
+	}
+}
+
+func (m *move) check() error {
+	if m.longest > filewire.MaxPath {
+		return filewire.ErrNameTooLong
+	}
+	if m.records > filewire.MaxMoves || m.bytes > maxMoveBytes {
+		return filewire.ErrTooManyMoves
+	}
+	return nil
+}

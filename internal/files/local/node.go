@@ -1,0 +1,176 @@
+package local
+
+import (
+	"io/fs"
+	"os"
+	"slices"
+
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Node is one inode. It stays for as long as it has a name, or the kernel knows it.
+type Node struct {
+	ID uint64
+	// File has its attributes as they are now. Its name, links and extents mean nothing.
+	File  *filewire.File
+	Links int // how many names it has, in listed directories or not
+
+	// Paged and Marked are the mount's own notes.
+	Paged, Marked bool
+
+	shared    bool // File is a listing's, and must be copied before a change
+	inherited bool // base is an ancestor's, which is kept for as long as the branch
+	dirty     bool // the open batch will send its attributes
+	lookups   uint64
+	names     []*entry // those in listed directories
+	dir       *directory
+
+	// Contents are the drafts, oldest first, over base. Only the last draft can be open.
+	base    *filewire.File
+	drafts  []*draft
+	scratch *os.File // stands in for base; see orphan.go
+	// born is one more than the place in the open batch of the Create that can carry all its changes, or zero.
+	born int
+}
+
+func (t *Tree) newNode(file *filewire.File) *Node {
+	t.lastID++
+	n := &Node{ID: t.lastID, File: file, base: file, shared: true, Links: max(1, len(file.Links))}
+	if file.Mode.IsDir() {
+		n.dir = &directory{}
+	}
+	return n
+}
+
+// Node returns one that the kernel knows.
+func (t *Tree) Node(id uint64) *Node { return t.known[id] }
+
+// Known yields every node that the kernel knows.
+func (t *Tree) Known(yield func(*Node) bool) {
+	for _, n := range t.known {
+		if !yield(n) {
+			return
+		}
+	}
+}
+
+// Refer counts one more of the kernel's references.
+func (t *Tree) Refer(n *Node) {
+	n.lookups++
+	if n.lookups == 1 {
+		t.known[n.ID] = n
+	}
+}
+
+// Forget takes back some of them.
+func (t *Tree) Forget(id, count uint64) {
+	n := t.known[id]
+	if n == nil || n == t.root {
+		return
+	}
+	n.lookups -= min(count, n.lookups)
+	if n.lookups == 0 {
+		delete(t.known, id)
+		n.dropScratch()
+		n.Paged = false
+	}
+}
+
+// path returns one of the node's, which has a name.
+func (n *Node) path() string {
+	if n.dir != nil {
+		return n.dir.path
+	}
+	return n.names[0].path()
+}
+
+// touch returns the attributes to change, and has the open batch send them.
+func (t *Tree) touch(n *Node, now int64) *filewire.File {
+	if n.shared {
+		n.File, n.shared = new(*n.File), false
+	}
+	n.File.Changed = now
+	if !n.dirty && n.Links > 0 {
+		n.dirty = true
+		t.open.dirty = append(t.open.dirty, n)
+		t.weigh(n.weight(), 0)
+	}
+	return n.File
+}
+
+// weight is roughly how many ordinary records a change of the node costs. Each of its names gets one that lists them all.
+func (n *Node) weight() int { return 1 + n.Links*n.Links/16 + len(n.base.Extents)*n.Links/16 }
+
+// Attributes is a change of some of them, in the order of its fields.
+type Attributes struct {
+	Size        *int64
+	Mode        *fs.FileMode
+	Unprivilege bool // clear the set-id bits, as a write by an ordinary user does
+	UID, GID    *uint32
+	Modified    *int64
+	Touch       bool // Modified is now
+}
+
+// Set changes attributes for a thread.
+func (t *Tree) Set(n *Node, a Attributes, thread uint32) error {
+	k := ordinary
+	if a.Size != nil && *a.Size == 0 {
+		k = rewriting
+	}
+	if a.Size != nil && *a.Size > filewire.MaxSize {
+		return filewire.ErrTooLarge
+	}
+	now, err := t.admit(k)
+	if err != nil {
+		return err
+	}
+	if k == rewriting {
+		t.rewrites.begin(n, thread)
+	}
+	if a.Size != nil {
+		t.edit(n, now, func(d *draft) { d.truncate(*a.Size) })
+	}
+	file := t.touch(n, now)
+	if a.Mode != nil {
+		file.Mode = file.Mode.Type() | *a.Mode&filewire.Permissions
+	}
+	if a.Unprivilege {
+		file.Mode = filewire.Unprivileged(file.Mode)
+	}
+	if a.UID != nil {
+		file.UID = *a.UID
+	}
+	if a.GID != nil {
+		file.GID = *a.GID
+	}
+	if a.Modified != nil {
+		file.Modified = *a.Modified
+	}
+	if a.Touch {
+		file.Modified = now
+	}
+	t.noteChange()
+	return nil
+}
+
+// SetXattr changes one extended attribute.
+func (t *Tree) SetXattr(n *Node, change *filewire.Xattr) error {
+	now, err := t.admit(ordinary)
+	if err != nil {
+		return err
+	}
+	changed, err := change.Apply(n.File.Xattrs)
+	if err != nil {
+		return err
+	}
+	t.touch(n, now).Xattrs, n.born = changed, 0
+	if n.Links > 0 {
+		t.log(filewire.Op{Verb: filewire.Update, Path: n.path(), Time: now, Edit: filewire.Edit{Xattr: change}}, n.weight()+len(change.Value)/opBytes)
+	}
+	t.noteChange()
+	return nil
+}
+
+func (n *Node) dropName(e *entry) {
+	n.names = slices.DeleteFunc(n.names, func(other *entry) bool { return other == e })
+}

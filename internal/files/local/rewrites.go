@@ -1,0 +1,109 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// A file that has been made or emptied, and is not closed yet, is truly part written. But to whoever forks at that instant
+// it looks torn. So a batch that others will read waits a little for such files to be closed, and lets no more begin.
+// No promise rests on this. The kernel is told not to report closes, which would cost every reader a request, so /proc is asked.
+
+const (
+	// Patience is counted in looks and not in time, so that a pause of the whole process does not use it up.
+	rewritePatience = 500 * time.Millisecond
+	settleStep      = time.Millisecond
+	quietStep       = 25 * time.Millisecond
+)
+
+type rewrites struct {
+	open     map[*Node]*rewrite
+	settling bool
+}
+
+type rewrite struct {
+	thread uint32 // zero if the kernel will report the close
+	waited time.Duration
+}
+
+func (r *rewrites) begin(n *Node, thread uint32) {
+	if r.open == nil || len(r.open) >= 2*maxWeight {
+		r.open = map[*Node]*rewrite{}
+	}
+	r.open[n] = &rewrite{thread: thread}
+}
+
+// Closed says that the descriptor which made a file has been closed.
+func (t *Tree) Closed(n *Node) {
+	if w := t.rewrites.open[n]; w != nil && w.thread == 0 {
+		delete(t.rewrites.open, n)
+	}
+}
+
+// rewriting reports whether any file is still worth waiting for, given how much longer the caller will wait before it asks again.
+func (t *Tree) rewriting(step time.Duration) bool {
+	asked, inodes := maps.Clone(t.rewrites.open), map[uint32][]uint64{}
+	for _, w := range asked {
+		if w.thread != 0 {
+			inodes[w.thread] = nil
+		}
+	}
+	if len(inodes) > 0 {
+		t.unlocked(func() {
+			for thread := range inodes {
+				inodes[thread] = openInodes(thread)
+			}
+		})
+	}
+	for n, w := range asked {
+		closed := w.thread != 0 && !slices.Contains(inodes[w.thread], n.File.Inode)
+		w.waited += step
+		if t.rewrites.open[n] == w && (closed || n.Links == 0 || w.waited > rewritePatience) {
+			delete(t.rewrites.open, n)
+		}
+	}
+	return len(t.rewrites.open) > 0
+}
+
+// openInodes returns those that a thread has open, as far as this process may know.
+func openInodes(thread uint32) (inodes []uint64) {
+	dir := fmt.Sprintf("/proc/%d/fdinfo/", thread)
+	descriptors, _ := os.ReadDir(dir)
+	for _, descriptor := range descriptors {
+		info, _ := os.ReadFile(dir + descriptor.Name())
+		_, rest, _ := bytes.Cut(info, []byte("\nino:\t"))
+		digits, _, _ := bytes.Cut(rest, []byte("\n"))
+		if inode, err := strconv.ParseUint(string(digits), 10, 64); err == nil {
+			inodes = append(inodes, inode)
+		}
+	}
+	return inodes
+}
+
+// settle returns at an instant when no file is being rewritten, or patience has run out.
+func (t *Tree) settle() {
+	t.rewrites.settling = true
+	for t.rewriting(settleStep) {
+		t.unlocked(func() { time.Sleep(settleStep) })
+	}
+	t.rewrites.settling = false
+	t.changed.Broadcast()
+}
+
+// sealWhenQuiet is the timer's seal, which holds nobody up. It takes the lock itself.
+func (t *Tree) sealWhenQuiet() {
+	t.Lock()
+	defer t.Unlock()
+	sealed := t.sealed
+	for waited := time.Duration(0); waited < sealAfter && t.sealed == sealed && t.rewriting(quietStep); waited += quietStep {
+		t.unlocked(func() { time.Sleep(quietStep) })
+	}
+	if t.sealed == sealed {
+		t.seal()
+	}
+}

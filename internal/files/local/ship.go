@@ -1,0 +1,117 @@
+package local
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/retry"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const resendPause = 3 * time.Second
+
+// ship commits batches, one at a time and in order, until the mount ends or fails.
+func (t *Tree) ship() {
+	t.Lock()
+	defer t.Unlock()
+	for t.failure == nil {
+		if len(t.queue) == 0 {
+			t.changed.Wait()
+			continue
+		}
+		b := t.queue[0]
+		t.preserveAll(b.orphans)
+		t.Unlock()
+		files, err := t.send(b)
+		t.Lock()
+		switch {
+		case err == nil:
+			t.land(b, files)
+		case t.refused(err):
+			return
+		default:
+			slog.Error("a local mount cannot send its changes", "user", t.cache.Session.User, "error", err)
+			t.stalled = err
+			t.attempts++
+			t.changed.Broadcast()
+			t.unlocked(func() { retry.Sleep(t.ctx, resendPause) })
+		}
+	}
+}
+
+// send commits a batch, and returns the files that it edited. It may be repeated, since the branch knows the batch by its number.
+func (t *Tree) send(b *batch) ([]*filewire.File, error) {
+	session := t.cache.Session
+	fault.Point("local.send")
+	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number, Ops: b.ops})
+	if err != nil {
+		return nil, err
+	}
+	changed := make(map[string]*filewire.File, len(reply.Changes))
+	for _, c := range reply.Changes {
+		changed[c.Path] = c.File
+	}
+	files := make([]*filewire.File, len(b.edits))
+	for i, e := range b.edits {
+		files[i] = changed[e.path]
+		if reply.Repeated {
+			now, err := filewire.Call(t.ctx, session, filewire.StatCall, filewire.StatRequest{Path: e.path, AsSent: true})
+			if err != nil {
+				return nil, err
+			}
+			files[i] = now.File
+		}
+		if files[i] == nil { // only another client can have removed it
+			return nil, filewire.ErrDisowned
+		}
+	}
+	return files, nil
+}
+
+// land makes a batch's drafts part of their files' bases.
+func (t *Tree) land(b *batch, files []*filewire.File) {
+	for i, e := range b.edits {
+		n := e.node
+		if pieces := n.drafts[0].pieces; len(pieces) == 1 {
+			t.cache.KeepWritten(files[i], pieces[0].data)
+		}
+		n.base, n.inherited, n.drafts = files[i], false, slices.Delete(n.drafts, 0, 1)
+	}
+	t.queue, t.landed, t.stalled = slices.Delete(t.queue, 0, 1), b.number, nil
+	t.release(b.bytes)
+	t.prolongHold()
+	t.changed.Broadcast()
+}
+
+// flush returns once the branch has every change that has been made. It fails after a minute without the cluster, but the changes are kept.
+func (t *Tree) flush() error {
+	t.seal()
+	for number, attempts := t.sealed, t.attempts; t.landed < number; t.wait() {
+		if t.failure != nil || t.attempts > attempts {
+			return cmp.Or(t.failure, t.stalled, error(filewire.ErrStale))
+		}
+	}
+	return nil
+}
+
+// Sync is flush for a program, whose stores to mappings may be waiting.
+func (t *Tree) Sync() error {
+	t.awaitPaging()
+	return cmp.Or(t.flush(), t.failure)
+}
+
+func (t *Tree) awaitPaging() {
+	for t.paging > 0 && t.failure == nil {
+		t.wait()
+	}
+}
+
+func (t *Tree) paged() {
+	t.paging--
+	if t.paging == 0 {
+		t.changed.Broadcast()
+	}
+}

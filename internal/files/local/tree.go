@@ -1,0 +1,186 @@
+// Package local is a branch's tree as the one mount that owns it sees it: changed in memory, and sent to the branch later.
+//
+// Changes of names go into a log, in order, and contents into drafts. A batch is the log up to an instant, with the drafts as
+// they were then, and is one commit. So whenever the mount dies, the branch has a state that the mount once had, and that
+// includes all that was acknowledged. Package owner has the cluster's side, and package mount the kernel's.
+//
+// Directories are listed when they are first needed. A directory is listed before anything in it changes, and all
+// that is below it before it moves. So one that has not been listed is at the same path, with the same names, here and in the branch.
+package local
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	filecache "github.com/tinedb/tine/internal/files/cache"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// Kernel is what shows a Tree to programs. Its methods are called without the lock.
+type Kernel interface {
+	// Away runs something slow, while other requests are served.
+	Away(slow func())
+	// WriteBack returns once what programs have stored through mappings is on its way to the Tree.
+	WriteBack()
+	// Lost says that the branch is no longer this mount's.
+	Lost()
+}
+
+// Tree is an owned branch. Its lock must be held for every method that does not say otherwise.
+// A method may let go of the lock to wait, but makes its whole change at one instant.
+type Tree struct {
+	sync.Mutex
+	kernel   Kernel
+	cache    *filecache.Cache
+	owner    filewire.Owner
+	pristine bool
+	ctx      context.Context // ends at Close
+	cancel   func()
+	changed  *sync.Cond // anything that somebody may be waiting for
+
+	root   *Node
+	lastID uint64
+	known  map[uint64]*Node // to the kernel
+	linked map[uint64]*Node // by inode: files that came with several names
+
+	outbox
+	hold     hold
+	rewrites rewrites
+
+	failure error // once the branch is gone or another's, or the mount has ended
+}
+
+// RootID is the ID of the root.
+const RootID = 1
+
+// ErrSnapshot means that there is nothing to own.
+var ErrSnapshot = errors.New("the branch is a snapshot")
+
+// Own takes a branch, and says where for others' errors. The Tree can be used once it is started.
+func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, where string) (*Tree, error) {
+	cache, stop, err := caches.OpenOwned(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	if cache.Branch.ReadOnly {
+		stop()
+		return nil, ErrSnapshot
+	}
+	t := &Tree{cache: cache, owner: filewire.Owner(filewire.NewSecret()), linked: map[uint64]*Node{}}
+	life, cancel := context.WithCancel(context.Background())
+	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
+	taken, err := filewire.Call(ctx, session, filewire.TakeCall, filewire.TakeRequest{Owner: t.owner, Where: where})
+	if err != nil {
+		if errors.Is(err, branch.ErrUnavailable) {
+			_ = t.disown() // in case it was taken after all
+		}
+		t.cancel()
+		return nil, err
+	}
+	t.pristine, t.root = taken.Pristine, t.newNode(taken.Root)
+	t.root.lookups, t.known = 1, map[uint64]*Node{RootID: t.root}
+	return t, nil
+}
+
+// Start begins to send changes and to answer for the branch. It takes the lock itself.
+func (t *Tree) Start(kernel Kernel) {
+	t.Lock()
+	defer t.Unlock()
+	t.kernel = kernel
+	go t.ship()
+	go t.attend()
+}
+
+// Close sends what is left and gives the branch up. It tries until ctx has ended and an attempt has failed.
+// If changes cannot be sent the branch stays owned, so that nobody takes it for complete. It takes the lock itself.
+func (t *Tree) Close(ctx context.Context) error {
+	t.Lock()
+	err := t.flush()
+	for err != nil && t.failure == nil && !errors.Is(err, branch.ErrLimit) && ctx.Err() == nil {
+		err = t.flush()
+	}
+	lost := t.failure != nil
+	t.Unlock()
+	t.cancel()
+	if err == nil && !lost {
+		err = t.disown()
+		for errors.Is(err, branch.ErrUnavailable) && ctx.Err() == nil {
+			err = t.disown()
+		}
+	}
+	t.Lock()
+	defer t.Unlock()
+	t.fail(filewire.ErrDisowned)
+	for _, n := range t.known {
+		n.dropScratch()
+	}
+	t.release(t.unsent)
+	if errors.Is(err, branch.ErrDiscarded) || errors.Is(err, branch.ErrDenied) {
+		return nil
+	}
+	return err
+}
+
+func (t *Tree) disown() error {
+	_, err := filewire.Call(context.Background(), t.cache.Session, filewire.DisownCall, t.owner)
+	return err
+}
+
+// Gone returns the error for every call, once the branch has been discarded or taken away.
+func (t *Tree) Gone() error { return t.failure }
+
+// fail refuses every change from now on.
+func (t *Tree) fail(err error) {
+	if t.failure == nil {
+		t.failure = err
+	}
+	t.changed.Broadcast()
+}
+
+// refused takes note of the cluster's refusal, and reports whether it is final.
+func (t *Tree) refused(err error) bool {
+	if errors.Is(err, branch.ErrDenied) { // its credentials ended with it
+		err = branch.ErrDiscarded
+	}
+	if t.failure == nil && (errors.Is(err, branch.ErrDiscarded) || errors.Is(err, filewire.ErrDisowned)) {
+		t.fail(err)
+		go t.kernel.Lost()
+	}
+	return t.failure != nil || t.ctx.Err() != nil
+}
+
+func (t *Tree) unlocked(slow func()) {
+	t.Unlock()
+	t.kernel.Away(slow)
+	t.Lock()
+}
+
+func (t *Tree) wait() { t.kernel.Away(t.changed.Wait) }
+
+// A kind of change has its own reasons to wait.
+type kind int
+
+const (
+	ordinary  kind = iota
+	rewriting      // it makes a file or empties one
+	paging         // the kernel is writing back a mapping, which a flush may be waiting for
+)
+
+// admit returns once a change may be made, with the time to give it. Nothing may let go of the lock between this and the change.
+func (t *Tree) admit(k kind) (now int64, err error) {
+	for {
+		congested := k != paging && t.congested()
+		switch {
+		case t.failure != nil:
+			return 0, t.failure
+		case t.stalled != nil && (congested || errors.Is(t.stalled, branch.ErrLimit)):
+			return 0, t.stalled
+		case !congested && !t.hold.stands && (k != rewriting || !t.rewrites.settling):
+			return time.Now().UnixNano(), nil
+		}
+		t.wait()
+	}
+}

@@ -1,0 +1,262 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/files/local"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+// localFS shows the kernel a branch that it owns. Nobody else changes that, so the kernel keeps names,
+// attributes and pages for ever, grants locks by itself, and opens and closes files without a request.
+type localFS struct {
+	fuse.RawFileSystem
+	tree   *local.Tree // whose lock the device holds for each request
+	host   *Host
+	device *device
+	user   string
+	guide  guide
+
+	pagedWrites int // so far, from mappings
+	syncedAt    int // that count, at the last fsync of a directory
+}
+
+var localOptions = fuse.MountOptions{
+	MaxWrite:                 maxTransfer,
+	MaxBackground:            1 << 14, // so that writes from mappings are not overtaken in the kernel
+	EnableSymlinkCaching:     true,
+	ExplicitDataCacheControl: true,
+	ExtraCapabilities:        fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2,
+	DisabledCapabilities:     fuse.CAP_PASSTHROUGH,
+}
+
+// own is open for a local mount. It leaves the device to its caller if the branch is a snapshot.
+func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
+	machine, _ := os.Hostname()
+	tree, err := local.Own(ctx, h.caches, r.session(), fmt.Sprintf("%.64s:%.400s", machine, r.Dir))
+	if errors.Is(err, local.ErrSnapshot) {
+		return nil, err
+	}
+	if err != nil {
+		return nil, errors.Join(err, syscall.Close(fd))
+	}
+	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}}
+	if m.device, err = newDevice(fd, m, tree, func() {}, localOptions); err != nil {
+		return nil, errors.Join(err, tree.Close(ctx))
+	}
+	tree.Start(m)
+	return m, nil
+}
+
+// serve returns once the branch has been unmounted, and has every change. It stops waiting for the cluster a minute after ctx ends.
+func (m *localFS) serve(ctx context.Context) error {
+	m.tree.Lock()
+	m.walk(eagerEntries)
+	m.tree.Unlock()
+	m.device.serve()
+	m.tree.Lock()
+	m.guide.at = nil
+	m.tree.Unlock()
+	defer m.device.close()
+	if err := m.tree.Close(ctx); err != nil {
+		return fmt.Errorf("the local mount's last changes were not sent: %w", err)
+	}
+	return nil
+}
+
+// abandon stops serving a branch that is still mounted. Every call that reaches the mount then fails.
+func (m *localFS) abandon() {
+	m.WriteBack()
+	m.Lost()
+	m.device.close()
+}
+
+// Away implements local.Kernel.
+func (m *localFS) Away(slow func()) { m.device.away(slow) }
+
+// Lost implements local.Kernel. Without the root's attributes, no path into the mount can be followed.
+func (m *localFS) Lost() {
+	_ = m.device.forgetNames()
+	_ = m.device.forgetAttributes(local.RootID)
+}
+
+func (m *localFS) status(err error) fuse.Status { return statusOf(err, m.user) }
+
+func (*localFS) String() string { return "tine" }
+
+func (*localFS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = ampleRoom
+	return fuse.OK
+}
+
+// describe gives every directory one link, which tells programs that the number of its subdirectories is not known.
+func (m *localFS) describe(n *local.Node, out *fuse.Attr) {
+	m.host.describe(n.File, n.Stored(), uint32(n.Links), out)
+}
+
+func (m *localFS) introduce(n *local.Node, out *fuse.EntryOut) {
+	m.tree.Refer(n)
+	out.NodeId = n.ID
+	m.describe(n, &out.Attr)
+	out.SetEntryTimeout(forever)
+	out.SetAttrTimeout(forever)
+}
+
+func (m *localFS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	dir := m.tree.Node(in.NodeId)
+	n, err := m.tree.Lookup(dir, name)
+	if err == nil {
+		err = m.tree.Gone()
+	}
+	if err != nil {
+		return m.status(err)
+	}
+	out.SetEntryTimeout(forever) // of its absence too
+	if n != nil {
+		m.introduce(n, out)
+		m.noteLookup(n)
+	}
+	return fuse.OK
+}
+
+func (m *localFS) Forget(id, count uint64) { m.tree.Forget(id, count) }
+
+func (m *localFS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	m.describe(m.tree.Node(in.NodeId), &out.Attr)
+	out.SetTimeout(forever)
+	return m.status(m.tree.Gone())
+}
+
+func (m *localFS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	change := local.Attributes{Unprivilege: in.Valid&fuse.FATTR_KILL_SUIDGID != 0, Touch: in.Valid&fuse.FATTR_MTIME_NOW != 0}
+	if size, ok := in.GetSize(); ok {
+		change.Size = new(int64(size))
+	}
+	if mode, ok := in.GetMode(); ok {
+		change.Mode = new(fileMode(mode))
+	}
+	if uid, ok := in.GetUID(); ok {
+		change.UID = &uid
+	}
+	if gid, ok := in.GetGID(); ok {
+		change.GID = &gid
+	}
+	if modified, ok := in.GetMTime(); ok {
+		change.Modified = new(nanoseconds(modified))
+	}
+	n := m.tree.Node(in.NodeId)
+	err := m.tree.Set(n, change, in.Pid)
+	m.describe(n, &out.Attr)
+	out.SetTimeout(forever)
+	return m.status(err)
+}
+
+func (m *localFS) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(m.tree.Node(in.NodeId).File.Target), fuse.OK
+}
+
+func (m *localFS) make(in *fuse.InHeader, name string, mode fs.FileMode, target string, out *fuse.EntryOut) fuse.Status {
+	file, thread := filewire.File{Mode: mode, UID: in.Uid, GID: in.Gid, Target: target}, in.Pid
+	if in.Opcode == opCreate { // whose close is reported
+		thread = 0
+	}
+	n, err := m.tree.Make(m.tree.Node(in.NodeId), name, file, thread)
+	if err == nil {
+		m.introduce(n, out)
+	}
+	return m.status(err)
+}
+
+func (m *localFS) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return m.make(&in.InHeader, name, fs.ModeDir|fileMode(in.Mode), "", out)
+}
+
+func (m *localFS) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return m.make(&in.InHeader, name, fileMode(in.Mode), "", out)
+}
+
+func (m *localFS) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return m.make(in, name, fs.ModeSymlink|fs.ModePerm, target, out)
+}
+
+// Create keeps a descriptor that only writes out of the page cache, which would cut each write in two at a partial page.
+func (m *localFS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
+		out.Fh, out.OpenFlags = directHandle, out.OpenFlags|fuse.FOPEN_DIRECT_IO
+	} else {
+		out.OpenFlags &^= fuse.FOPEN_NOFLUSH // closing it must write its mappings back
+	}
+	return m.make(&in.InHeader, name, fileMode(in.Mode), "", &out.EntryOut)
+}
+
+func (m *localFS) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	n := m.tree.Node(in.Oldnodeid)
+	err := m.tree.Link(n, m.tree.Node(in.NodeId), name)
+	if err == nil {
+		m.introduce(n, out)
+	}
+	return m.status(err)
+}
+
+func (m *localFS) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return m.status(m.tree.Remove(m.tree.Node(in.NodeId), name))
+}
+
+func (m *localFS) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return m.status(m.tree.Remove(m.tree.Node(in.NodeId), name))
+}
+
+// Rename leaves RENAME_NOREPLACE to the kernel, which knows whether the name is taken.
+func (m *localFS) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	return m.status(m.tree.Rename(m.tree.Node(in.NodeId), oldName, m.tree.Node(in.Newdir), newName, in.Flags == unix.RENAME_EXCHANGE))
+}
+
+func (*localFS) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
+
+func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	dir := m.tree.Node(in.NodeId)
+	parent, _ := dir.Place()
+	if parent == nil {
+		parent = dir
+	}
+	for i, n := range []*local.Node{dir, parent} {
+		if cookie := uint64(i + 1); cookie > in.Offset {
+			out.AddDirLookupEntry(fuse.DirEntry{Name: ".."[:cookie], Mode: fuse.S_IFDIR, Ino: n.File.Inode, Off: cookie})
+		}
+	}
+	return m.status(m.tree.ReadDir(dir, in.Offset, func(name string, n *local.Node, cookie uint64) bool {
+		described := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: unixMode(n.File.Mode), Ino: n.File.Inode, Off: cookie})
+		if described != nil {
+			m.introduce(n, described)
+		}
+		return described != nil
+	}))
+}
+
+func (m *localFS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
+	return getXattr(m.tree.Node(in.NodeId).File, name, buf)
+}
+
+func (m *localFS) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, buf []byte) (uint32, fuse.Status) {
+	return listXattrs(m.tree.Node(in.NodeId).File, buf)
+}
+
+func (m *localFS) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return m.status(m.tree.SetXattr(m.tree.Node(in.NodeId), xattrToSet(in, name, value)))
+}
+
+func (m *localFS) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return m.status(m.tree.SetXattr(m.tree.Node(in.NodeId), &filewire.Xattr{Name: name, Remove: true}))
+}
