@@ -53,8 +53,7 @@ since a program may be working in it. The cost is that git rereads a merged bran
 ## Contents
 
 An entry lists extents of immutable blobs. Editing one byte of a 1 GiB file stores that byte and a new
-list: 6.5 KB for 138 extents. A log or a database would make the list ever longer, so beyond 64 extents, and
-one more for each 256 KiB, the 32 adjacent ones with the fewest bytes are stored again as one.
+list: 6.5 KB for 138 extents. A log or a database would make the list ever longer, so small edits are gathered into [patches](patches.md).
 
 Clients read by extent, not by path, so that an open file survives a rename and siblings share a cache.
 One blob holds many files, some of which a branch may never have seen, so each extent comes with a keyed

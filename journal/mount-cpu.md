@@ -64,3 +64,13 @@ made 1,338 listings where they had made 6,666, and a burst of 8,192 forks asked 
 
 The first version copied the write's version as the record was set. But a node's own commit gives its records their version afterwards,
 in place, so on that node every state of a branch had one name. `TestForksOfAnUnchangedParentShareListings` caught it.
+
+## A cache that suits the machine
+
+A rollout made 118 to 151 reads from a door, and we had taken nearly all for the machine's first of that file. With 100,000 files a cache of 256 MiB is full after about a hundred rollouts,
+so many were not. It is now a 64th of the memory. Side by side, over two runs of 192 rollouts, the mount process cost the same (192 and 166 ms before, 195 and 170 after), since
+fresh memory has to be faulted in. The median read in the second run fell from 2.9 ms to 2.1. The nodes' and stand-ins' saving was not measured apart.
+`GOGC=35` took a tenth off the process's memory and added 5% to its CPU, and was not kept.
+
+The process was also chosen by a branch's list of doors. Three nodes have one list, but seven have many, so each sandbox machine would have run several processes with a cache
+each. The benchmark hid that by giving every mount main's doors, which in turn sent a large cluster's file traffic to three nodes. The cluster now has a name in each fork's settings.
