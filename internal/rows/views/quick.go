@@ -16,9 +16,11 @@ const plainEqual = "OPERATOR(pg_catalog.=)"
 
 // AddsQuickly reports whether the template "add" can serve the table.
 func (t table) AddsQuickly() bool {
-	uniques := t.Uniques()
-	return t.PartitionBy == "" && len(t.Extras()) == 0 && slices.ContainsFunc(uniques, unique.IsKey) &&
-		!slices.ContainsFunc(uniques, func(u unique) bool { return !u.Quick() }) &&
+	return t.PartitionBy == "" && len(t.Extras()) == 0 && slices.ContainsFunc(t.Uniques(), unique.IsKey) && t.checksQuickly()
+}
+
+func (t table) checksQuickly() bool {
+	return !slices.ContainsFunc(t.Uniques(), func(u unique) bool { return !u.Quick() }) &&
 		!slices.ContainsFunc(t.References(), func(f foreignKey) bool { return !f.quick() })
 }
 

@@ -38,10 +38,11 @@ type call struct {
 	hearing  *hearing // set while its answer may be kept
 	mainOnly bool     // see tryMainOnly
 
-	opens     bool  // nothing precedes it in its transaction
-	indirect  bool  // its direct form has failed
-	committed bool  // it is a procedure that has, and so cannot be repeated
-	start     int64 // where its output starts in the client's stream
+	opens     bool   // nothing precedes it in its transaction
+	indirect  bool   // its direct form has failed
+	spare     string // the use of a sequence that its direct form has made
+	committed bool   // it is a procedure that has, and so cannot be repeated
+	start     int64  // where its output starts in the client's stream
 }
 
 // resumes reports whether the call only goes on with a portal that an earlier one bound.

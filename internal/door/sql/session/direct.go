@@ -7,7 +7,7 @@ import (
 )
 
 // tryDirectly gives a call the direct form of its plan, if it has one and is a whole transaction. That form takes the
-// commit lock itself, draws from no sequence and needs no context, so nothing of the door's goes with it.
+// commit lock itself and needs no context, so nothing of the door's goes with it.
 func (s *Session) tryDirectly(c *call) {
 	p := &s.pipe
 	whole := c.values != nil && c.execute && c.last && c.limit == 0 && c.portal == "" && p.betweenTransactions()
@@ -18,9 +18,13 @@ func (s *Session) tryDirectly(c *call) {
 	if direct := c.plan.Directly(); direct != nil && c.values.Count() == direct.Params && len(c.statement.types) <= 4*direct.Params {
 		c.plan, c.args = direct, p.branch.Args(direct)
 	}
+	if c.plan.Draws {
+		c.args = append(c.args, c.spare)
+	}
 }
 
 // failedDirectly reports whether the call's failure says only that it needs its general form.
 func (p *pipe) failedDirectly(c *call) bool {
-	return c.plan.Direct && p.culprit == c && p.failure.Code != sqlstate.Canceled && p.failure.Code != sqlstate.LockNotAvailable
+	described := p.failure.Routine == errResultChanged.Routine // otherwise than the general form
+	return c.plan.Direct && (p.culprit == c || described) && p.failure.Code != sqlstate.Canceled && p.failure.Code != sqlstate.LockNotAvailable
 }

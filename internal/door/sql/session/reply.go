@@ -196,7 +196,7 @@ func (p *pipe) onNotice(c *call, body []byte) {
 	case notice.Code == codeLocking && p.branch != nil:
 		p.locked = true
 	case notice.Code == codeUsed && p.branch != nil:
-		p.draws.hear(notice.Message)
+		p.draws.hear(c, notice.Message)
 	case notice.Code == codeRecorded && p.branch != nil:
 		p.draws.hearRecorded(notice.Message)
 	case notice.Code == rewrite.CodeCommits && c != nil:

@@ -19,6 +19,7 @@ const (
 const (
 	restoreDrawnSQL = "SELECT pg_catalog.set_config('tine.drawn', ($1::pg_catalog.jsonb OPERATOR(pg_catalog.||) tine_run.drawn())::pg_catalog.text, $2)"
 	forgetDrawnSQL  = "SELECT pg_catalog.set_config('tine.drawn', '', true)"
+	spareSQL        = "SELECT pg_catalog.set_config('tine.spare', $1, true)"
 	recordLostSQL   = "SELECT tine_run.record_lost_uses($1)"
 )
 
@@ -50,8 +51,8 @@ func parseUse(text string) (fields []string, ok bool) {
 	return fields, len(fields) == 5 && len(text) < 100
 }
 
-// hear takes in the message of a codeUsed notice.
-func (d *draws) hear(message string) {
+// hear takes in the message of a codeUsed notice. c may be nil.
+func (d *draws) hear(c *call, message string) {
 	sequence, text, _ := strings.Cut(message, " ")
 	fields, ok := parseUse(text)
 	if !ok || len(sequence) > 10 || len(d.uses)+len(d.values) > maxUses {
@@ -61,12 +62,18 @@ func (d *draws) hear(message string) {
 	if d.uses == nil {
 		d.uses = map[useKey]use{}
 	}
-	d.uses[useKey{source, set}] = use{text: text}
+	direct := c != nil && c.plan.Draws // which records the use unless it fails
+	if direct {
+		c.spare = text
+	}
+	d.uses[useKey{source, set}] = use{text, direct}
 	if called == "t" {
 		d.note(sequence, value, set == "f")
 	}
 	d.on = d.pipe.backend
-	d.on.DrawnBy = d.pipe
+	if d.on != nil { // or else it came by freight
+		d.on.DrawnBy = d.pipe
+	}
 }
 
 func (d *draws) note(sequence, value string, drew bool) {
@@ -128,8 +135,11 @@ func (d *draws) claim(st *statement) {
 }
 
 func (d *draws) before(c *call) {
-	if c.plan.Writes && !c.plan.Direct || c.plan.NeedsContext || c.statement.Has(sqltext.ReadsDrawn) {
+	if c.plan.Writes && !c.plan.Direct || c.plan.Draws || c.plan.NeedsContext || c.statement.Has(sqltext.ReadsDrawn) {
 		d.claim(c.statement)
+	}
+	if c.spare != "" && !c.plan.Direct {
+		d.pipe.own(spareSQL, c.spare)
 	}
 }
 

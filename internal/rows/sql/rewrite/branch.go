@@ -310,6 +310,8 @@ func (b *Branch) Args(s *Statement) []string {
 	switch {
 	case !s.inline:
 		return s.literals
+	case s.Draws:
+		return slices.Concat(s.literals, b.args, []string{strconv.FormatUint(b.lineage.Markers.Main(), 10)})
 	case s.literals == nil:
 		return b.args
 	}

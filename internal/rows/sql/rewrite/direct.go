@@ -1,41 +1,91 @@
 package rewrite
 
+// The direct forms of writes. See direct.go in package views. Each is made from a statement that has been translated, and shares its nodes.
+
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/recheck"
 	"github.com/tinedb/tine/internal/rows/sql/shape"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// Directly returns the direct form of a statement (see direct.go in package views), or nil if it has none. That may
-// be tried for a transaction of one statement at READ COMMITTED. If it fails, the statement must be run as it is.
+// directForm is how that form of a statement differs from the general one.
+type directForm struct {
+	sql, tag string
+	checked  bool // it has one more hidden result
+	mute     bool
+	scans    bool
+	oneRow   bool
+	draws    bool
+}
+
+// Directly returns the direct form of a statement, or nil if it has none. That may be tried for
+// a transaction of one statement at READ COMMITTED. If it fails, the statement must be run as it is.
 func (s *Statement) Directly() *Statement {
-	if s.direct == "" || s.Opaque {
+	form := &s.direct
+	if form.sql == "" || s.Opaque {
 		return nil
 	}
 	direct := *s
-	direct.SQL, direct.Tag, direct.Direct, direct.NeedsContext = s.direct, "UPDATE", true, false
-	direct.inline, direct.Scans, direct.ScanMode = true, s.directScans, "shared"
+	direct.SQL, direct.Tag, direct.Direct, direct.NeedsContext = form.sql, form.tag, true, false
+	direct.inline, direct.Scans, direct.ScanMode = true, form.scans, "shared"
+	direct.OneRow, direct.Draws = form.oneRow, form.draws
+	if form.checked {
+		direct.Hidden, direct.Mute = s.Hidden+1, form.mute
+	}
+	if form.checked && s.Hidden == 0 { // so the result would be taken for all that the row touches
+		direct.Write = nil
+	}
 	return &direct
 }
 
-// direct notes that form of an UPDATE, which has been translated but for its visibility.
-func (t *Translation) direct(s *pg.UpdateStmt, write *shape.Write) {
-	table, read, alias := write.Table, write.Read, write.Alias
+// direct notes that form of a write, which has been translated but for its visibility.
+func (t *Translation) direct(n *pg.Node, write *shape.Write) {
+	switch {
+	case write.Alias == views.Assigned || t.asked.Serializable || t.needsToken() || t.ties.copies || !t.movable(n):
+	case n.GetUpdateStmt() != nil:
+		t.updateDirectly(n.GetUpdateStmt(), write.Table, write.Read, write.Alias)
+	case n.GetDeleteStmt() != nil:
+		t.deleteDirectly(n.GetDeleteStmt(), write.Table, write.Read, write.Alias)
+	default:
+		t.insertDirectly(n.GetInsertStmt(), write.Table, write.Read, write.Alias)
+	}
+}
+
+// setDirect completes a direct form. results is the list of its top query, and has all that the general form returns.
+func (t *Translation) setDirect(statement *pg.Node, results *[]*pg.Node, frame *views.Direct, read views.Read, alias string, form directForm) {
+	if frame.Check != "" {
+		check := expression(frame.Check)
+		inspect(check, func(n *pg.Node) bool {
+			if parts := nameParts(n.GetColumnRef().GetFields()); len(parts) == 2 && parts[0] == views.NewRow {
+				n.Node = column(alias, parts[1]).Node
+			}
+			return true
+		})
+		form.checked, form.mute = true, len(*results) == t.result.Hidden
+		*results = append(slices.Clip(*results), target("?hidden?", check))
+	}
+	form.sql = t.branch.rewriter.runtime.Seal(read.Mark, deparse(statement))
+	t.result.Params, t.result.direct = read.Params, form
+}
+
+func (t *Translation) updateDirectly(s *pg.UpdateStmt, table *schema.Table, read views.Read, alias string) {
 	// Rows that have been returned may have reached the client before a later one fails.
-	if s == nil || read.Key == nil && len(s.ReturningList) > 0 || alias == views.Assigned || t.asked.Serializable || t.needsToken() || t.ties.copies || !t.movable(s, table) {
+	if read.Key == nil && len(s.ReturningList) > 0 || !assignsOnce(s.TargetList, table) {
 		return
 	}
-	text := t.builder.DirectUpdate(table, targetNames(s.TargetList), read, alias, t.branch.rewriter.options.MaxBytes)
-	if text == "" {
+	frame := t.builder.DirectUpdate(table, targetNames(s.TargetList), read, alias, t.branch.rewriter.options.MaxBytes)
+	if frame == nil {
 		return
 	}
-	statement := parse(text)
+	statement := parse(frame.SQL)
 	insert := statement.GetInsertStmt()
 	query := insert.SelectStmt.GetSelectStmt()
 	inspect(pg.MakeListNode(query.TargetList), func(n *pg.Node) bool {
@@ -47,24 +97,117 @@ func (t *Translation) direct(s *pg.UpdateStmt, write *shape.Write) {
 		return !assigned
 	})
 	if insert.WithClause != nil {
-		query = insert.WithClause.Ctes[0].GetCommonTableExpr().Ctequery.GetSelectStmt()
+		query = firstWithQuery(insert.WithClause)
 	}
-	query.FromClause = append(query.FromClause, s.FromClause...) // the guards
-	query.WhereClause, insert.ReturningList = and(s.WhereClause, query.WhereClause), s.ReturningList
-	t.result.Params, t.result.directScans = read.Params, read.Scan != 0
-	t.result.direct = t.branch.rewriter.runtime.Seal(views.Mark(t.text), deparse(statement))
+	narrow(query, s.FromClause, s.WhereClause)
+	insert.ReturningList = s.ReturningList
+	t.setDirect(statement, &insert.ReturningList, frame, read, alias, directForm{tag: "UPDATE", scans: read.Scan != 0, oneRow: read.Key != nil})
 }
 
-// movable reports whether an UPDATE's expressions mean the same in INSERT ... SELECT, and can be evaluated twice unnoticed.
-func (t *Translation) movable(s *pg.UpdateStmt, table *schema.Table) bool {
-	var assigned []string
-	for _, n := range s.TargetList {
-		target := n.GetResTarget()
-		if table.Column(target.Name) == nil || len(target.Indirection) > 0 || slices.Contains(assigned, target.Name) {
+func (t *Translation) deleteDirectly(s *pg.DeleteStmt, table *schema.Table, read views.Read, alias string) {
+	frame := t.builder.DirectDelete(table, read, alias, t.branch.rewriter.options.MaxBytes)
+	if frame == nil {
+		return
+	}
+	statement := parse(frame.SQL)
+	query := statement.GetSelectStmt()
+	narrow(firstWithQuery(query.WithClause), s.UsingClause, s.WhereClause)
+	query.TargetList = s.ReturningList
+	t.setDirect(statement, &query.TargetList, frame, read, alias, directForm{tag: "DELETE", oneRow: true})
+}
+
+func firstWithQuery(with *pg.WithClause) *pg.SelectStmt {
+	return with.Ctes[0].GetCommonTableExpr().Ctequery.GetSelectStmt()
+}
+
+// narrow gives a query a write's guards and its condition.
+func narrow(query *pg.SelectStmt, guards []*pg.Node, where *pg.Node) {
+	query.FromClause, query.WhereClause = append(query.FromClause, guards...), and(where, query.WhereClause)
+}
+
+func (t *Translation) insertDirectly(s *pg.InsertStmt, table *schema.Table, read views.Read, alias string) {
+	names, values, ok := insertedRow(s, table)
+	if !ok || !assignsOnce(s.Cols, table) {
+		return
+	}
+	frame := t.builder.DirectInsert(table, read, alias, t.branch.rewriter.options.MaxBytes)
+	if frame == nil {
+		return
+	}
+	statement, form := parse(frame.SQL), directForm{oneRow: true}
+	for i := range table.Columns {
+		if !slices.Contains(names, table.Columns[i].Name) {
+			names, values = append(names, table.Columns[i].Name), append(values, defaultNode())
+		}
+	}
+	insert := statement.GetInsertStmt()
+	row := insert.SelectStmt.GetSelectStmt().ValuesLists[0].GetList()
+	for i, value := range values {
+		if value.GetSetToDefault() != nil {
+			if value = t.directDefault(table, names[i], read, &form); value == nil {
+				return
+			}
+		}
+		insert.Cols, row.Items = append(insert.Cols, target(names[i], nil)), append(row.Items, value)
+	}
+	insert.ReturningList = s.ReturningList
+	t.setDirect(statement, &insert.ReturningList, frame, read, alias, form)
+}
+
+// insertedRow returns the columns and values of an INSERT, if it has just one row of them.
+func insertedRow(s *pg.InsertStmt, table *schema.Table) (names []string, values []*pg.Node, ok bool) {
+	source := s.SelectStmt.GetSelectStmt()
+	if source == nil {
+		return nil, nil, true
+	}
+	if len(source.ValuesLists) != 1 || source.WithClause != nil || source.SortClause != nil || source.LimitCount != nil || source.LimitOffset != nil || source.LockingClause != nil {
+		return nil, nil, false
+	}
+	names, values = targetNames(s.Cols), slices.Clone(source.ValuesLists[0].GetList().Items)
+	if len(names) == 0 {
+		names = analysis.ColumnNames(table)[:min(len(values), len(table.Columns))]
+	}
+	return names, values, len(names) == len(values)
+}
+
+// directDefault returns nil if a column's default needs the general form. One column may draw from a sequence.
+func (t *Translation) directDefault(table *schema.Table, name string, read views.Read, form *directForm) *pg.Node {
+	text, ok := t.builder.DirectDefault(table, table.Column(name))
+	switch draws := strings.HasPrefix(text, "tine_run.nextval("); {
+	case !ok || draws && form.draws:
+		return nil
+	case text == "":
+		return defaultNode()
+	case !draws:
+		return expression(text)
+	}
+	value := expression(text)
+	call := value.GetFuncCall()
+	if call == nil {
+		return nil
+	}
+	source := read.Source()
+	more := results("%s, %s, %s, $%d::pg_catalog.int8, $%d::pg_catalog.text", source.Branch, source.Branches, source.Snapshots, read.Params+7, read.Params+8)
+	for _, n := range more {
+		call.Args = append(call.Args, n.GetResTarget().Val)
+	}
+	call.Funcname, form.draws = nameNodes("tine_run", "draw_directly"), true
+	return value
+}
+
+// assignsOnce reports whether each target is a whole column, and a different one.
+func assignsOnce(targets []*pg.Node, table *schema.Table) bool {
+	names := targetNames(targets)
+	for i, n := range targets {
+		if table.Column(names[i]) == nil || len(n.GetResTarget().Indirection) > 0 || slices.Contains(names[:i], names[i]) {
 			return false
 		}
-		assigned = append(assigned, target.Name)
 	}
+	return true
+}
+
+// movable reports whether a write's expressions mean the same in its direct form, and can be evaluated twice unnoticed.
+func (t *Translation) movable(s *pg.Node) bool {
 	if slices.ContainsFunc(slices.Concat(t.Bound.Named, t.Bound.Implied), func(f *bind.Function) bool { return f.Users }) {
 		return false
 	}
@@ -77,9 +220,11 @@ func (t *Translation) movable(s *pg.UpdateStmt, table *schema.Table) bool {
 			used[v.ParamRef.Number] = true
 			return again
 		case *pg.Node_FuncCall:
-			plain := t.Builtin(v.FuncCall.Funcname, plainFunctions...) || recheck.IsCheck(n) || t.Guards.Owns(v.FuncCall)
+			plain := t.Builtin(v.FuncCall.Funcname, plainFunctions...) || isClock(v.FuncCall) || recheck.IsCheck(n) || t.Guards.Owns(v.FuncCall)
 			return !plain || v.FuncCall.Over != nil
-		case *pg.Node_SubLink, *pg.Node_SetToDefault, *pg.Node_MultiAssignRef, *pg.Node_CurrentOfExpr, *pg.Node_GroupingFunc,
+		case *pg.Node_SetToDefault:
+			return s.GetInsertStmt() == nil
+		case *pg.Node_SubLink, *pg.Node_MultiAssignRef, *pg.Node_CurrentOfExpr, *pg.Node_GroupingFunc,
 			*pg.Node_JsonObjectAgg, *pg.Node_JsonArrayAgg, *pg.Node_JsonArrayQueryConstructor:
 			return true
 		}
@@ -87,5 +232,11 @@ func (t *Translation) movable(s *pg.UpdateStmt, table *schema.Table) bool {
 	})
 }
 
-// plainFunctions are those that updates often call. None has an effect, aggregates, or returns a set.
-var plainFunctions = []string{"now", "timezone", "lower", "upper", "btrim", "length", "concat", "replace", "round", "abs", "jsonb_set", "array_append", "array_remove"}
+// isClock reports whether a call is of a stand-in for now() or its like.
+func isClock(call *pg.FuncCall) bool {
+	name := qualified(call.Funcname)
+	return name.Schema == "tine_run" && len(call.Args) == 0 && (callsClock(name.Name, 0) || clockTypes[name.Name] != "")
+}
+
+// plainFunctions are those that writes often call. None has an effect, aggregates, or returns a set.
+var plainFunctions = []string{"timezone", "lower", "upper", "btrim", "length", "concat", "replace", "round", "abs", "jsonb_set", "array_append", "array_remove", "gen_random_uuid"}

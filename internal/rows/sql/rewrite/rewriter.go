@@ -113,7 +113,7 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 		statements: otter.Must(&otter.Options[statementKey, *Statement]{
 			MaximumWeight: cacheBytes,
 			Weigher: func(key statementKey, s *Statement) uint32 {
-				return uint32(len(key.sql) + len(s.SQL) + len(s.direct) + 256)
+				return uint32(len(key.sql) + len(s.SQL) + len(s.direct.sql) + 256)
 			},
 		}),
 	}
@@ -188,25 +188,26 @@ type Statement struct {
 	Commits      bool // it may end transactions by itself
 	Opaque       bool // it may leave state in the session
 	Direct       bool // see Directly
+	OneRow       bool // it is direct, and finds its row by the key
+	Draws        bool // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly
 	CreatesTemp  []string
 
-	literals    []string // lifted out of the text, as the first parameters
-	original    string
-	space       *space
-	direct      string       // SQL in the direct form, if it has one
-	optional    shape.Params // parameters that switch a condition off by being NULL
-	modifies    string       // the command that a snapshot refuses
-	target      string       // the table that it writes
-	inline      bool
-	directScans bool
-	tempOIDs    bool // it may make a temporary table that holds OIDs
-	readsTable  bool
-	writesTemp  bool
-	namesRole   bool     // of replication
-	schemaless  bool     // it is the same under any schema
-	final       bool     // it cannot be run again, so the schema must be confirmed first
-	scans       *scans   // if it may read much of its tables
-	fieldCalls  []string // fields that have the names of the user's functions
+	literals   []string // lifted out of the text, as the first parameters
+	original   string
+	space      *space
+	direct     directForm
+	optional   shape.Params // parameters that switch a condition off by being NULL
+	modifies   string       // the command that a snapshot refuses
+	target     string       // the table that it writes
+	inline     bool
+	tempOIDs   bool // it may make a temporary table that holds OIDs
+	readsTable bool
+	writesTemp bool
+	namesRole  bool     // of replication
+	schemaless bool     // it is the same under any schema
+	final      bool     // it cannot be run again, so the schema must be confirmed first
+	scans      *scans   // if it may read much of its tables
+	fieldCalls []string // fields that have the names of the user's functions
 }
 
 // Literals returns the values that have been lifted out of the text.
@@ -219,7 +220,7 @@ func (s *Statement) ReadsTable() bool { return s.readsTable }
 func (s *Statement) CommandTag(server []byte) []byte {
 	tag := []byte(s.Tag)
 	switch s.Tag {
-	case "MERGE", "SELECT", "UPDATE":
+	case "MERGE", "SELECT", "UPDATE", "DELETE":
 		return append(tag, server[max(0, strings.LastIndexByte(string(server), ' ')):]...)
 	}
 	return tag

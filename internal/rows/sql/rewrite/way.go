@@ -77,7 +77,7 @@ func (t *Translation) translate(statement *pg.Node) {
 		return
 	}
 	if t.plan.Write != nil {
-		t.direct(statement.GetUpdateStmt(), t.plan.Write)
+		t.direct(statement, t.plan.Write)
 	}
 	t.plan.Finish(t.builder)
 	t.tieToEra(query)

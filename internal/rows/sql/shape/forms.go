@@ -90,6 +90,10 @@ func MayFoldAway(s *pg.SelectStmt) bool {
 
 // write lets an UPDATE or DELETE of a few rows of one table find them as a query would.
 func (p *planner) write(n *pg.Node) {
+	if n.GetInsertStmt() != nil {
+		p.insert(n)
+		return
+	}
 	var r *pg.RangeVar
 	var where **pg.Node
 	var returning *[]*pg.Node
@@ -109,14 +113,8 @@ func (p *planner) write(n *pg.Node) {
 	if read.Few = src.Indexed(src.Listed(sources)); !read.Few && (n.GetUpdateStmt() == nil || len(*returning) > 0) {
 		return
 	}
-	expanded := analysis.ExpandStars(*returning, src.Alias, analysis.ColumnNames(src.Table), true)
-	// The writer will have columns that the statement must not be able to name.
-	*returning = expanded
-	if syntax.Contains(n, func(part *pg.Node) bool {
-		names := append(syntax.NameParts(part.GetColumnRef().GetFields()), part.GetResTarget().GetName())
-		return part.GetColumnRef() != nil && (syntax.IsStar(part) || slices.Contains([]string{src.Alias, "old", "new"}, syntax.Qualified(part.GetColumnRef().Fields).Name)) ||
-			slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "tine_") })
-	}) {
+	*returning = analysis.ExpandStars(*returning, src.Alias, analysis.ColumnNames(src.Table), true)
+	if namesMoreThanColumns(n, src.Alias) {
 		return
 	}
 	if !read.Few {
@@ -131,6 +129,29 @@ func (p *planner) write(n *pg.Node) {
 	p.plan.Write, p.plan.Params = &Write{Table: src.Table, Alias: src.Alias, Read: read, Bare: r}, read.Params
 	p.plan.conditions = []*pg.Node{p.noteRead(src, pinned)}
 	p.plan.gate(where, read, src.Table)
+}
+
+// insert notes the target of a plain INSERT, which may have a direct form.
+func (p *planner) insert(n *pg.Node) {
+	s := n.GetInsertStmt()
+	target := p.Sources(&pg.SelectStmt{FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: s.Relation}}}})[0]
+	read := views.Read{Params: syntax.CountParams(n), Mark: p.mark()}
+	if target.Table == nil || s.WithClause != nil || s.OnConflictClause != nil || read.Params > maxParams {
+		return
+	}
+	s.ReturningList = analysis.ExpandStars(s.ReturningList, target.Alias, analysis.ColumnNames(target.Table), true)
+	if !namesMoreThanColumns(n, target.Alias) {
+		p.plan.Write = &Write{Table: target.Table, Alias: target.Alias, Read: read}
+	}
+}
+
+// namesMoreThanColumns reports whether a write could reach the further columns of a bare writer or a direct form.
+func namesMoreThanColumns(write *pg.Node, alias string) bool {
+	return syntax.Contains(write, func(part *pg.Node) bool {
+		names := append(syntax.NameParts(part.GetColumnRef().GetFields()), part.GetResTarget().GetName())
+		return part.GetColumnRef() != nil && (syntax.IsStar(part) || slices.Contains([]string{alias, "old", "new"}, syntax.Qualified(part.GetColumnRef().Fields).Name)) ||
+			slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "tine_") })
+	})
 }
 
 // stopsEarly reports whether a query is likely to end after a few rows.

@@ -48,7 +48,7 @@ type Plan struct {
 	admission  string
 }
 
-// A Write is an UPDATE or DELETE of one table, with no join.
+// A Write is an INSERT, UPDATE or DELETE of one table, with no join.
 type Write struct {
 	Table *schema.Table
 	Alias string

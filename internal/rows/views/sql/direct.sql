@@ -22,6 +22,60 @@ FROM tine_old {{$u}} WHERE (SELECT pg_catalog.count(*) FROM tine_closed) >= 0
 {{- end}}
 {{end}}
 
+{{define "direct insert"}}{{$r := .Arg.Read}}
+INSERT INTO {{.Need "direct" .Arg.Limit}} AS {{.Arg.Row}} (tine_branch)
+VALUES (CASE WHEN {{template "direct gate" .}} THEN {{$r.Source.Branch}} END)
+{{end}}
+
+{{/* The query waits for the tombstone, so that no row is returned before a failure. */}}
+{{define "direct delete"}}{{$c := .Arg.Read.Source}}{{$u := .Arg.Row}}{{$hash := printf "pg_catalog.%s" (.Hash $u)}}
+WITH tine_old AS MATERIALIZED (SELECT {{$u}}.* {{template "direct source" .}}), tine_gone AS (
+    INSERT INTO {{.Need "tombstones" .Arg.Limit}} (tine_branch, tine_deleted {{each .Keys ", @field"}})
+    SELECT CASE WHEN tine_run.lock_directly({{$c.Branch}}, {{.ID}}, {{$hash}}) AND tine_run.lock_directly({{$c.Branch}}, {{.ID}}, ~{{$hash}})
+                 AND ({{$u}}.tine_place IS NULL OR {{.Need "close"}}({{$u}}.tine_place)) AND tine_run.lock_commit() IS NOT NULL
+           THEN {{$c.Branch}} END, true {{range .Keys}}, {{$u}}.{{quote .Name}}{{end}}
+    FROM tine_old {{$u}} RETURNING 1)
+SELECT FROM tine_old {{$u}} WHERE EXISTS (TABLE tine_gone)
+{{end}}
+
+{{/* The locks are those of the template "is added". */}}
+{{define "direct check"}}{{$c := .Arg.Read.Source}}
+CASE WHEN true
+{{- range .Uniques}} AND ({{.Applies}} IS NOT TRUE OR tine_run.lock_directly({{$c.Branch}}, {{$.ID}}, pg_catalog.{{.Hash}})){{end}}
+{{- range .References}} AND ({{.Excused}} OR tine_run.share_directly({{$c.Branch}}, {{.Parent.ID}}, ~pg_catalog.{{.ParentHash}})){{end}}
+    AND {{.Holds}}({{.Checked}}, {{$c.Branch}}, {{$c.Branches}}, {{$c.Snapshots}}, {{$c.Cut}}) AND tine_run.lock_commit() IS NOT NULL
+THEN NULL ELSE tine_run.lost_race() END
+{{end}}
+
+{{/* True only if tine_new, which has been stored, breaks no constraint between rows. Having been stored, it has met no open version of the branch's own. */}}
+{{define "holds"}}{{$t := .Narrowed .Arg}}{{$c := .Variables}}{{$own := all .Keys "r.@field @equal tine_new.@name"}}
+CREATE FUNCTION {{.Self}}(tine_new {{.Row}}, tine_own int8, tine_branches int8[], tine_snapshots pg_snapshot[], tine_cut pg_snapshot)
+RETURNS bool {{template "definer"}} AS $$
+DECLARE
+    tine_stack text;
+BEGIN
+    GET DIAGNOSTICS tine_stack = PG_CONTEXT;
+    RETURN tine_run.outermost(tine_stack)
+{{- range $t.Uniques}}
+    {{- if .IsKey}}
+    AND coalesce((SELECT r.tine_deleted FROM {{$.Versions}} r WHERE {{$own}} AND {{$c.Sees "r"}} AND r.tine_branch <> tine_own ORDER BY r.tine_branch DESC LIMIT 1),
+        {{- if $.Private}} true){{else}}
+        (SELECT bool_and(r.tine_absent OR NOT ({{$c.Kept "r"}})) FROM {{$.History}} r WHERE {{$own}} AND {{$c.After "r"}}),
+        NOT EXISTS (SELECT FROM {{$.Live}} r WHERE {{$own}})){{end}}
+    {{- else}}{{$other := printf "%s AND NOT (%s)" .Values $own}}
+    AND NOT EXISTS (SELECT FROM {{$.Versions}} r WHERE r.tine_branch = ANY (tine_branches) AND {{$other}} AND NOT r.tine_deleted)
+        {{- if not $.Private}}
+    AND NOT EXISTS (SELECT FROM {{$.History}} r WHERE {{$other}} AND (r.tine_to >= pg_snapshot_xmin(tine_cut)) IS TRUE)
+    AND NOT EXISTS (SELECT FROM {{$.Live}} r WHERE {{$other}})
+        {{- end}}
+    {{- end}}
+{{- end}}
+{{- range $t.References}}
+    AND ({{.Excused}} OR {{template "a row has" .Parent.With .ParentValues}})
+{{- end}};
+END $$
+{{end}}
+
 {{define "direct target"}}INSERT INTO {{.Need "direct" .Arg.Limit}} AS {{.Arg.Row}} (tine_branch {{each .Fields ", @name"}} {{if .Extras}}, tine_extra{{end}}){{end}}
 
 {{/* The caller puts each assigned value in the place of tine_set's column. */}}
@@ -35,11 +89,15 @@ FROM tine_old {{$u}} WHERE (SELECT pg_catalog.count(*) FROM tine_closed) >= 0
 {{/* Gives a value a column's type, by a cast that an assignment would make too. It is inlined. */}}
 {{define "typed"}}CREATE FUNCTION {{.Self}}({{.Arg}}) RETURNS {{.Arg}} LANGUAGE sql IMMUTABLE RETURN $1{{end}}
 
-{{define "direct source"}}{{$r := .Arg.Read}}{{$c := $r.Source}}
-FROM ({{.Arg.Rows}}) {{.Arg.Row}}
-WHERE (SELECT {{$r.Marked}} AND tine_run.begin_directly({{$c.Branch}}, {{.ID}}, {{$r.Generation}}, {{$r.Discards}})
-       OR tine_run.lost_race() OR false AND pg_catalog.num_nulls({{$c.Cut}}) = 0)
+{{define "direct source"}}
+FROM ({{.Arg.Rows}}) {{.Arg.Row}} WHERE (SELECT {{template "direct gate" .}})
 {{end}}
+
+{{/* It gives every parameter of the lineage its type. */}}
+{{define "direct gate"}}{{$r := .Arg.Read}}{{$c := $r.Source}}
+{{- $r.Marked}} AND tine_run.begin_directly({{$c.Branch}}, {{.ID}}, {{$r.Generation}}, {{$r.Discards}})
+OR tine_run.lost_race() OR false AND pg_catalog.num_nulls({{$c.Cut}}) = 0
+{{- end}}
 
 {{define "closable"}}
 CREATE VIEW {{.Self}} AS SELECT ctid AS tine_place, tine_to FROM {{.Versions}} WHERE tine_run.sealed();
@@ -54,6 +112,13 @@ CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_named tine_new
 WHERE tine_run.sealed() AND tine_branch IS NOT NULL {{range .Breaches}} AND ({{.}}) IS NOT TRUE{{end}}
   {{- $bytes := printf "128 + pg_column_size(ROW(%s))" (list .All "tine_new.@name")}}
   AND (tine_run.goes_free({{$bytes}}) OR tine_run.account_directly(tine_branch, {{$bytes}}, {{.Arg}}))
+WITH CHECK OPTION;
+GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
+{{end}}
+
+{{define "tombstones"}}
+CREATE VIEW {{.Self}} AS SELECT tine_branch, tine_deleted {{each .Keys ", @field"}} FROM {{.Versions}}
+WHERE tine_run.sealed() AND tine_branch IS NOT NULL AND (tine_run.goes_free(160) OR tine_run.account_directly(tine_branch, 160, {{.Arg}}))
 WITH CHECK OPTION;
 GRANT SELECT, INSERT ON {{.Self}} TO {{.Role}}
 {{end}}

@@ -23,6 +23,29 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.lock_directly(branch int8, tbl int8, hash int8) RETURNS bool
 LANGUAGE sql RETURN pg_try_advisory_xact_lock(tine_run.table_key(branch, tbl, 0) # hash) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
 
+-- KEY SHARE, likewise.
+CREATE OR REPLACE FUNCTION tine_run.share_directly(branch int8, tbl int8, hash int8) RETURNS bool
+LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 2))
+    AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 0) # hash) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
+
+-- tine_run.nextval, for a statement that draws once. A failure would waste the value, so the door hands it to the next attempt as spare.
+CREATE OR REPLACE FUNCTION tine_run.draw_directly(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8,
+    branch int8, branches int8[], snapshots pg_snapshot[], marker int8, spare text) RETURNS int8
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    source CONSTANT oid := tine.position(sequence, branches, snapshots);
+    stack text;
+    value int8;
+    at int8;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    value := CASE WHEN tine_run.signed(stack) THEN coalesce(tine_run.spared(spare, source),
+        tine_run.draw(sequence, name, shape, columns, ceiling, bound, branch, branches, marker, source)) END;
+    at := tine.next_order();
+    RAISE INFO '% % % t f %', sequence, source, value, at USING ERRCODE = 'TN011';
+    RETURN CASE WHEN tine.note_use(branch, source, pg_backend_pid(), value, true, at) IS NOT NULL THEN value END;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine_run.account_directly(branch int8, bytes int, allowed int8) RETURNS bool
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
