@@ -14,12 +14,19 @@ import (
 
 const appendNote = "UPDATE t SET note = note || $1 WHERE id = $2"
 
-func TestALoneUpdateByKeyFiresNoTrigger(t *testing.T) {
+func TestALoneWriteByKeyFiresNoTrigger(t *testing.T) {
 	door := startDoor(t, Config{})
 	conn := door.connect(t, fork(t))
-	for _, want := range []string{"one+", "one++"} {
-		require.Equal(t, want, value[string](t, conn, appendNote+" RETURNING note", "+", 1))
-		awaitCount(t, 1, `query ~ 'INSERT INTO \w+\.direct\d+' AND state = 'idle' AND backend_start > '`+door.opened.Format(time.RFC3339Nano)+`'`)
+	for _, step := range [][2]string{
+		{"UPDATE t SET note = note || '+' WHERE id = 1 RETURNING note", "one+"},
+		{"UPDATE t SET note = note || '+' WHERE id = 1 RETURNING note", "one++"},
+		{"INSERT INTO tags (of, name) VALUES (1, 'drawn') RETURNING name", "drawn"},
+		{"INSERT INTO tags VALUES (-1, 2, 'given') RETURNING name", "given"},
+		{"UPDATE tags SET name = 'other', of = 3, at = now() WHERE id = -1 RETURNING name", "other"},
+		{"DELETE FROM tags WHERE id = -1 RETURNING name", "other"},
+	} {
+		require.Equal(t, step[1], value[string](t, conn, step[0]))
+		awaitCount(t, 1, `query ~ 'INSERT INTO \w+\.(direct|tombstones)\d+' AND state = 'idle' AND backend_start > '`+door.opened.Format(time.RFC3339Nano)+`'`)
 	}
 	require.Equal(t, "UPDATE 0", must(conn.Exec(t.Context(), appendNote, "+", 9)).String())
 }

@@ -25,7 +25,8 @@ import (
 const tables = `
 	CREATE TABLE t (id int PRIMARY KEY, note text);
 	INSERT INTO t VALUES (1, 'one'), (2, 'two'), (3, 'three');
-	CREATE TABLE serials (id serial PRIMARY KEY)`
+	CREATE TABLE serials (id serial PRIMARY KEY);
+	CREATE TABLE tags (id serial PRIMARY KEY, of int REFERENCES t, name text UNIQUE, at timestamptz DEFAULT now())`
 
 // One server holds the database behind every door, and a plain twin of it.
 var (

@@ -37,6 +37,7 @@ type Home struct {
 	commitLockSQL string
 
 	road      road
+	freight   *freight // nil for main's
 	greetings greetings
 	functions functions
 	sightings sightings
@@ -66,12 +67,16 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	login := h.rewriter.ConnConfig()
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
 	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)
+	h.freight = newFreight(h)
 	h.pool.Baseline = h.rewriter.Baseline
 	return h
 }
 
 // Close ends the home's backends, as their sessions give them up.
 func (h *Home) Close() {
+	if h.freight != nil {
+		h.freight.gate.Close()
+	}
 	h.pool.Close()
 	h.running.Wait()
 }
@@ -81,9 +86,10 @@ type Tenant struct {
 	Access branch.Access
 	Home   *Home
 
-	share    pool.Share
-	riding   atomic.Bool // in a convoy
-	barredAt clock.Mark  // from convoys
+	share      pool.Share
+	riding     atomic.Bool // in a convoy
+	barredAt   clock.Mark  // from convoys
+	groundedAt clock.Mark  // from freight
 }
 
 // NewTenant returns a branch's account with its home.

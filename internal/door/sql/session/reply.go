@@ -21,14 +21,15 @@ const codeLocking = "TN010"
 
 // reply is what the door does with the answer to one message that it sent.
 type reply struct {
-	to       byte   // the type of the message; zero if none was sent
-	hidden   bool   // the client did not ask for it
-	instead  byte   // an empty message that the door gives the client itself
-	mark     bool   // the call's output starts here
-	closing  bool   // it is part of a COMMIT, so its failure ends the transaction
-	answer   []byte // messages that the door gives the client itself
-	call     *call  // the client's statement that it belongs to
-	rider    *rider // whose call, from Bind to Execute, it is the reply to
+	to       byte    // the type of the message; zero if none was sent
+	hidden   bool    // the client did not ask for it
+	instead  byte    // an empty message that the door gives the client itself
+	mark     bool    // the call's output starts here
+	closing  bool    // it is part of a COMMIT, so its failure ends the transaction
+	answer   []byte  // messages that the door gives the client itself
+	call     *call   // the client's statement that it belongs to
+	rider    *rider  // whose call, from Bind to Execute, it is the reply to
+	parcel   *parcel // likewise
 	describe *pool.Prepared
 	rows     *[][]string
 	refusal  error  // replaces the error that the message was sent to cause
@@ -40,6 +41,10 @@ type reply struct {
 func (p *pipe) relay(r *reply) {
 	if r.rider != nil {
 		p.carry(r.rider)
+		return
+	}
+	if r.parcel != nil {
+		p.pack(r.parcel)
 		return
 	}
 	if r.mark {

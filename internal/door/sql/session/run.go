@@ -23,7 +23,7 @@ func (s *Session) run(c *call) {
 		s.state.touched = true
 	}
 	s.plan(c)
-	if s.recall(c) {
+	if s.recall(c) || s.send(c) {
 		return
 	}
 	p.lease.Reading = s.isShort(c)

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 )
@@ -23,6 +24,19 @@ func (c *Conn) Put(kind byte, body []byte) { c.out = Append(c.buffer(), kind, bo
 // Append frames a message at the end of dst.
 func Append(dst []byte, kind byte, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(dst, kind), uint32(4+len(body))), body...)
+}
+
+// Messages yields the type and body of each message that Append has framed.
+func Messages(framed []byte) iter.Seq2[byte, []byte] {
+	return func(yield func(byte, []byte) bool) {
+		for len(framed) > 0 {
+			end := 1 + int(binary.BigEndian.Uint32(framed[1:]))
+			if !yield(framed[0], framed[HeaderSize:end:end]) {
+				return
+			}
+			framed = framed[end:]
+		}
+	}
 }
 
 // Send queues a message that the door composed, and that is therefore encodable.
