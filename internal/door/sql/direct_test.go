@@ -26,7 +26,7 @@ func TestALoneWriteByKeyFiresNoTrigger(t *testing.T) {
 		{"DELETE FROM tags WHERE id = -1 RETURNING name", "other"},
 	} {
 		require.Equal(t, step[1], value[string](t, conn, step[0]))
-		awaitCount(t, 1, `query ~ 'INSERT INTO \w+\.(direct|tombstones)\d+' AND state = 'idle' AND backend_start > '`+door.opened.Format(time.RFC3339Nano)+`'`)
+		awaitCount(t, 1, `query ~ 'INSERT INTO \w+\.direct\d+|WITH tine_old' AND state = 'idle' AND backend_start > '`+door.opened.Format(time.RFC3339Nano)+`'`)
 	}
 	require.Equal(t, "UPDATE 0", must(conn.Exec(t.Context(), appendNote, "+", 9)).String())
 }

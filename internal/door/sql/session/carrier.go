@@ -85,7 +85,9 @@ func (c *carrier) deliver(parcels []*parcel) {
 			c.queue(each, c.backend.Find(each.key))
 		}
 		fault.Point("sql.commit")
-		committed := c.finish()
+		c.queueSync()
+		c.awaitWitness()
+		committed := c.drain()
 		culprit := slices.IndexFunc(parcels, func(each *parcel) bool { return each.call == c.culprit })
 		switch {
 		case c.ended():

@@ -17,6 +17,7 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 const (
@@ -169,8 +170,8 @@ func (s *Session) send(c *call) bool {
 		return true
 	case aboard, lost:
 		p.synced = false
-		if end == lost && sent.reason == errUnreplicated {
-			p.end(errUnreplicated)
+		if end == lost && asSQL(sent.reason).Code == sqlstate.OutcomeUnknown {
+			p.end(sent.reason)
 		}
 		p.end(ErrLost)
 		return true

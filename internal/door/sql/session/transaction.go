@@ -134,10 +134,12 @@ func (t *transaction) beforeCommit() {
 
 // afterCommit follows the message that commits, and keeps its answer from the client until the commit has its witness.
 func (t *transaction) afterCommit() {
-	p := t.pipe
-	if !t.wrote || p.failed() {
-		return
+	if t.wrote && !t.pipe.failed() {
+		t.pipe.awaitWitness()
 	}
+}
+
+func (p *pipe) awaitWitness() {
 	on := p.home.Store.Timeline()
 	p.expect(reply{then: func() {
 		if err := p.home.Store.Witness(p.home.ctx, on); err != nil {
