@@ -14,7 +14,6 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/bench"
 	"github.com/tinedb/tine/internal/dev"
-	"github.com/tinedb/tine/internal/files/mount"
 )
 
 // benchFlags are those that all of bench's workloads share.
@@ -55,7 +54,7 @@ func init() {
 	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and read times this often")
 	cmd.MarkFlagsMutuallyExclusive("rollouts", "duration")
 	shared.declare(cmd)
-	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchQueries(&shared), benchPlain(&shared), benchSum(&shared))
+	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchQueries(&shared), benchCommands(&shared), benchPlain(&shared), benchSum(&shared))
 	root.AddCommand(cmd)
 }
 
@@ -120,20 +119,7 @@ func (f *benchFlags) useMounts(cmd *cobra.Command) (end func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	mountAt := func(b client.Branch) (*mount.Mounted, func(), error) {
-		dir, err := os.MkdirTemp("", "tine-bench-")
-		if err != nil {
-			return nil, nil, err
-		}
-		request := mountRequest(b, dir)
-		request.Temporary = true
-		mounted, err := mountShared(cmd, request)
-		if err != nil {
-			return nil, nil, errors.Join(err, os.Remove(dir))
-		}
-		return mounted, func() { _, _ = mounted.Close(), os.Remove(dir) }, nil
-	}
-	idle, end, err := mountAt(trunk)
+	idle, end, err := mountTemporarily(cmd, trunk, false)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +127,7 @@ func (f *benchFlags) useMounts(cmd *cobra.Command) (end func(), err error) {
 		f.config.Servers = append(f.config.Servers, idle.PID)
 	}
 	f.config.Mount = func(b client.Branch) (string, func(), error) {
-		mounted, unmount, err := mountAt(b)
+		mounted, unmount, err := mountTemporarily(cmd, b, false)
 		if err != nil {
 			return "", nil, err
 		}

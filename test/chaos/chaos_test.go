@@ -72,6 +72,8 @@ var planted = []struct {
 	{"reveal-before-decide", "merge", "--faults= --scenario combine"},
 	{"skip-recall", "append", "--faults= --scenario appends"},
 	{"skip-claim", "read", "--faults= --scenario answers"},
+	{"skip-owner", "read", "--faults= --scenario owned"},
+	{"skip-local-hold", "fork", "--faults= --think 1ms --scenario owned"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

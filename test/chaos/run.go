@@ -24,6 +24,7 @@ var usualFaults = map[string]string{
 	"anywhere": "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
 	"combine":  "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
 	"appends":  "restart,kill:node,freeze:node,power-loss:all,pause:mount,reset:mount,reset:node",
+	"owned":    "pause:mount,partition:mount,reset:mount,restart,kill:node,freeze:node,partition:node,kill:primary,power-loss:all",
 	"medley": "merge-point,merge-point,merge-point,merge-point,point,no-database,no-database,adrift,freeze,one-way,pause:node,pause:mount,partition:node," +
 		"bridge:node,reset:node,restart,kill:node,kill:primary,strand,power-loss:node,power-loss:all,power-loss:all,empty-disk:node,double:node",
 }

@@ -214,7 +214,7 @@ func (r *Rig) environment() []string {
 
 // StartMount starts a mount process that faults can reach.
 func (r *Rig) StartMount(cmd *exec.Cmd, side int) (*child.Process, error) {
-	cmd.SysProcAttr = r.mounts[side].identity()
+	cmd.SysProcAttr, cmd.Env = r.mounts[side].identity(), append(cmd.Env, "TINE_PLANTED_BUGS="+r.Planted)
 	process, err := child.Start(cmd, syscall.SIGKILL)
 	if err == nil {
 		r.mu.Lock()

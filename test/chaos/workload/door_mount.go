@@ -27,6 +27,7 @@ const HandCommand = "hand"
 // its open files, and flush them half written.
 type mount struct {
 	dir          string
+	patience     time.Duration // with its ending
 	server, hand *child.Process
 	orders       *json.Encoder
 	replies      *json.Decoder
@@ -42,8 +43,11 @@ type order struct {
 	Error  string
 }
 
-func (r *run) mount(b client.Branch, side int) (m *mount, err error) {
-	m = &mount{}
+func (r *run) mount(b client.Branch, side int, local bool) (m *mount, err error) {
+	m = &mount{patience: 10 * time.Second}
+	if local { // killing it would lose what it has not sent
+		m.patience = r.LongestPatience
+	}
 	if m.dir, err = os.MkdirTemp(r.Scratch, "mount-"); err != nil {
 		return nil, err
 	}
@@ -52,7 +56,7 @@ func (r *run) mount(b client.Branch, side int) (m *mount, err error) {
 			m.close()
 		}
 	}(m)
-	server := exec.Command(r.Tine, "mount", "--foreground", "--json", b.Name, m.dir)
+	server := exec.Command(r.Tine, "mount", "--foreground", "--json", fmt.Sprint("--local=", local), b.Name, m.dir)
 	server.Env = append(client.WithoutAdmin(os.Environ()), b.Via(side).Env()...)
 	server.Stderr = r.MountLog
 	ready, err := server.StdoutPipe()
@@ -79,7 +83,7 @@ func (r *run) mount(b client.Branch, side int) (m *mount, err error) {
 
 func (m *mount) close() {
 	if m.server != nil {
-		m.server.Stop(syscall.SIGTERM, 10*time.Second)
+		m.server.Stop(syscall.SIGTERM, m.patience)
 	}
 	if m.hand != nil {
 		m.hand.Stop(syscall.SIGKILL, 0)

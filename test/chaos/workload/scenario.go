@@ -26,6 +26,7 @@ var Scenarios = map[string]Scenario{
 	"anywhere": rooted(anywhere),
 	"combine":  combining,
 	"appends":  rooted(appends),
+	"owned":    rooted(owned),
 	"medley":   medley,
 }
 
@@ -114,7 +115,7 @@ func (c *crowd) addMounts(key int) {
 
 func (s *session) takeMount(side int) bool {
 	return s.must("mounting", s.insist(s.life, func(context.Context) (err error) {
-		s.mounted, err = s.mount(s.branch, side)
+		s.mounted, err = s.mount(s.branch, side, s.local)
 		return err
 	}))
 }

@@ -37,6 +37,7 @@ type session struct {
 	latency  time.Duration // of the last that it let finish
 	conn     *pgx.Conn
 	mounted  *mount
+	local    bool             // its mount owns the branch
 	hold     time.Duration    // see order
 	last     [h.Cells]h.Value // as it last read them
 }
