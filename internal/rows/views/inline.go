@@ -8,13 +8,14 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// A Read says how a statement reads a keyed table. Scan counts before Key, Key before Order, and Order before Few.
+// A Read says how a statement reads a keyed table. Scan counts before Key, Key before Order, Order before Aside, and Aside before Few.
 type Read struct {
 	Params int      // the statement's own parameters, which those of Lineage.Args follow
 	Mark   string   // of the statement, for Gate
 	Key    []string // expressions that the columns of the key must equal
 	Few    bool     // an index will find just a few rows
 	Order  *Order
+	Aside  *Aside
 	Scan   Scan
 	// MainOnly leaves out all that branches have written, from a read with Key or Few. Lineage.Cut is then the only further parameter.
 	MainOnly bool
@@ -164,6 +165,8 @@ func (b *Builder) Inline(t *schema.Table, read Read) string {
 		form = "point"
 	case read.Order != nil:
 		form = "first"
+	case read.Aside != nil:
+		form = "indexed aside"
 	case read.Few:
 		form = "few"
 	}

@@ -31,10 +31,15 @@ func (g *Guard) likeAnyhow(term *pg.Node, checks *[]*pg.Node) *pg.Node {
 // Searches reports whether a term of WHERE is harmless on any row for which an expression has been computed. An index
 // has computed its key for every row of its table. The expression is bound by itself, over just that table.
 func (g *Guard) Searches(term, key *pg.Node, keyBound *bind.Result) bool {
+	return !g.Safe(term) && g.Compares(term, key, keyBound)
+}
+
+// Compares is Searches for a term that may need no guard.
+func (g *Guard) Compares(term, key *pg.Node, keyBound *bind.Result) bool {
 	var checks []*pg.Node // guarding the term adds them
 	operands, _, _ := operandsOf(term)
 	want := outline(keyBound, key)
-	if term.GetAExpr() == nil || want == "" || g.Safe(term) || !g.runsHarmlessly(term, operands, &checks) {
+	if term.GetAExpr() == nil || want == "" || !g.runsHarmlessly(term, operands, &checks) {
 		return false
 	}
 	keys := 0

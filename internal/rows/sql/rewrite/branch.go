@@ -244,6 +244,7 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	if statement.tempOIDs {
 		b.tempOIDs = true
 	}
+	b.fill(ctx, statement.sideIndexes)
 	return b.scanning(ctx, statement, scope, doubt), nil
 }
 

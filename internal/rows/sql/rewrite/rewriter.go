@@ -64,6 +64,8 @@ type Rewriter struct {
 	statements *otter.Cache[statementKey, *Statement]
 	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
 	sizes      *otter.Cache[int64, int64]     // by the table's ID
+	fills      *otter.Cache[fillKey, bool]
+	filling    sync.Mutex
 
 	baseline atomic.Pointer[map[string]string] // see defaults.go
 }
@@ -103,7 +105,7 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	}
 	options.LargeTable, options.FewChanges = cmp.Or(options.LargeTable, defaultLargeTable), cmp.Or(options.FewChanges, defaultFewChanges)
 	return &Rewriter{
-		sizes: newSizes(),
+		sizes: newSizes(), fills: newFills(),
 		store: store, runtime: views.NewRuntime(store), options: options,
 		spaces: otter.Must(&otter.Options[spaceKey, *space]{MaximumSize: 256}),
 		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
@@ -208,6 +210,8 @@ type Statement struct {
 	final      bool     // it cannot be run again, so the schema must be confirmed first
 	scans      *scans   // if it may read much of its tables
 	fieldCalls []string // fields that have the names of the user's functions
+
+	sideIndexes []sideIndex // that it can use
 }
 
 // Literals returns the values that have been lifted out of the text.

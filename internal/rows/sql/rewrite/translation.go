@@ -163,6 +163,11 @@ func (t *Translation) adopt(plan shape.Plan) {
 	if plan.ScanMode != "" {
 		r.Retryable, r.Scans, r.ScanMode = true, true, plan.ScanMode
 	}
+	for item, read := range plan.Reads {
+		if table := t.Bound.Of(item).Table; read.Aside != nil {
+			r.sideIndexes = append(r.sideIndexes, sideIndex{t.builder.SideIndex(table, read.Aside.Index), table})
+		}
+	}
 	if plan.Scanned != nil {
 		r.scans = &scans{text: t.text, given: t.form.Given, tables: plan.Scanned}
 	}

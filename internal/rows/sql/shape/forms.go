@@ -61,6 +61,9 @@ func (p *planner) query(statement *pg.Node) {
 			if len(sources) == 1 && !src.Few {
 				read.Order = p.order(s, src)
 			}
+			if read.Order == nil && !p.Form.MainOnly {
+				read.Aside = p.aside(src, s.WhereClause, pinned)
+			}
 		}
 		reads[src.Item], notes, tables = read, append(notes, p.noteRead(src, pinned)), append(tables, src.Table)
 	}
@@ -73,7 +76,9 @@ func (p *planner) query(statement *pg.Node) {
 }
 
 func isShort(s *pg.SelectStmt, sources []*analysis.Source, reads map[*pg.Node]views.Read) bool {
-	long := func(src *analysis.Source) bool { return reads[src.Item].Key == nil && !reads[src.Item].Few }
+	long := func(src *analysis.Source) bool {
+		return reads[src.Item].Key == nil && !reads[src.Item].Few || reads[src.Item].Aside != nil
+	}
 	return s.WithClause == nil && !slices.ContainsFunc(sources, long) && !syntax.Contains(s, func(n *pg.Node) bool {
 		return n.GetFuncCall() != nil || n.GetSubLink() != nil || n.GetSqlvalueFunction() != nil
 	})

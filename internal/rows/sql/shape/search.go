@@ -7,7 +7,6 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
-	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -23,10 +22,9 @@ func (p *planner) searches(src *analysis.Source, where *pg.Node) (found []views.
 			if key.Column != "" || index.Predicate != "" {
 				continue
 			}
-			query := syntax.Parse("SELECT " + key.Expression + " FROM " + src.Table.SQL())
-			bound := bind.Bind(query, bind.Scope{Names: p.Names})
+			expression, bound := p.bindKey(src.Table, key)
 			for _, term := range syntax.Conjuncts(where) {
-				if slices.Contains(src.Terms, term) && p.Guards.Searches(term, query.GetSelectStmt().TargetList[0].GetResTarget().Val, bound) {
+				if slices.Contains(src.Terms, term) && p.Guards.Searches(term, expression, bound) {
 					found = append(found, p.search(src, term, key)...)
 				}
 			}

@@ -19,6 +19,8 @@ type Input struct {
 	Text         string
 	Serializable bool // the transaction must note what it reads
 	Form         Form
+	// OnMain returns a table as main had it at the cut, or nil. It is only advice, since other cuts share the plan.
+	OnMain func(*schema.Table) *schema.Table
 	// Translate points a copy of one of the statement's conditions at the branch's objects.
 	Translate func(condition *pg.Node)
 }

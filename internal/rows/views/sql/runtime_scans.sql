@@ -45,3 +45,10 @@ BEGIN
     PERFORM pg_catalog.set_config(names[i], wanted[i], true) FROM pg_catalog.generate_subscripts(wanted, 1) i;
     RETURN true;
 END $$;
+
+-- Whether one snapshot sees every transaction that another does.
+CREATE OR REPLACE FUNCTION tine_run.covers(later pg_snapshot, earlier pg_snapshot) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN pg_snapshot_xmax(earlier) <= pg_snapshot_xmax(later) AND NOT EXISTS (SELECT FROM pg_snapshot_xip(later) running WHERE pg_visible_in_snapshot(running, earlier));
+END $$;

@@ -1,0 +1,58 @@
+package rewrite
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A statement that can use a side index is right without it. So the first to come for each cut fills it, once the
+// table is large, and a failure only costs speed. See views.SideIndex.
+
+// fillLifetime is how long a node takes a side index to cover a cut, or to be past filling, before it asks again.
+const fillLifetime = time.Minute
+
+type sideIndex struct {
+	name  string
+	table *schema.Table
+}
+
+type fillKey struct{ name, cut string }
+
+func newFills() *otter.Cache[fillKey, bool] {
+	return otter.Must(&otter.Options[fillKey, bool]{MaximumSize: 1 << 14, ExpiryCalculator: otter.ExpiryWriting[fillKey, bool](fillLifetime)})
+}
+
+// onMain returns a table as main had it at the branch's cut, or nil.
+func (t *Translation) onMain(table *schema.Table) *schema.Table {
+	first := t.branch.view
+	for first.Parent.Parent != nil {
+		first = first.Parent
+	}
+	for _, original := range must(t.branch.rewriter.store.Catalog(t.Context, first)).Tables {
+		if original.ID == table.ID {
+			return original
+		}
+	}
+	return nil
+}
+
+// fill takes at most one of the node's connections at a time.
+func (b *Branch) fill(ctx context.Context, indexes []sideIndex) {
+	r := b.rewriter
+	for _, index := range indexes {
+		key := fillKey{index.name, b.lineage.Cut}
+		if _, done := r.fills.GetIfPresent(key); done || !r.isLarge(ctx, index.table) || !r.filling.TryLock() {
+			continue
+		}
+		if err := r.runtime.Fill(ctx, index.name, key.cut); err != nil {
+			slog.Info("a branch's index is left unbuilt", "table", index.table.Name.Name, "error", err)
+		}
+		r.fills.Set(key, true)
+		r.filling.Unlock()
+	}
+}

@@ -1,0 +1,42 @@
+package views
+
+import (
+	"context"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// An index that a branch adds cannot be built on main's table, whose writers would pay for it. So the indexed
+// columns of main's rows are copied, with their keys, into a table that has that index and that siblings share.
+//
+// What must hold: a side index only says where to look. It has an entry for every live row of the snapshot that it
+// records, and so for every live row that an earlier cut still sees. Stale entries lead to rows that the query's own
+// conditions reject. A statement checks that snapshot against its cut, and does without the index if it falls short.
+
+// A SideIndex is the definition of one.
+type SideIndex struct {
+	Columns []*schema.Column // that it names; none is Extra
+	Using   string           // what follows the table in CREATE INDEX, with fields for names
+}
+
+func (s SideIndex) identity() string { return s.Using }
+
+// An Aside is a condition that a side index can answer, on a row u with the fields of its columns.
+type Aside struct {
+	Index     SideIndex
+	Condition string
+}
+
+// Most is the number of rows from which a scan is as quick as finding each by its key.
+func (Aside) Most() int { return 5000 }
+
+// SideIndex names one, which is empty until Fill has been called.
+func (b *Builder) SideIndex(t *schema.Table, index SideIndex) string {
+	return b.table(t).Need("side index", index)
+}
+
+// Fill makes a side index cover a cut, unless someone else is filling it.
+func (r *Runtime) Fill(ctx context.Context, name, cut string) error {
+	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot)", cut)
+	return err
+}

@@ -1,0 +1,35 @@
+{{/* What stands in for an index that a branch has added to one of main's tables. See sideindex.go. */}}
+
+{{/* Self is a view of the entries, and of the snapshot of main that they cover. */}}
+{{define "side index"}}{{$columns := .Arg.Columns}}{{$key := index .Keys 0}}
+CREATE UNLOGGED TABLE {{.Self}}_entries AS SELECT {{$key.Field}} AS tine_key {{each $columns ", @field"}} FROM {{.Live}} WITH NO DATA;
+CREATE UNLOGGED TABLE {{.Self}}_covered (snapshot pg_snapshot NOT NULL);
+CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_entries WHERE tine_run.sealed();
+GRANT SELECT ON {{.Self}}, {{.Self}}_covered TO {{.Role}};
+
+CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' SET jit = off AS $$
+BEGIN
+    IF NOT pg_try_advisory_xact_lock(hashtext('tine side index'), '{{.Self}}'::regclass::int)
+       OR EXISTS (SELECT FROM {{.Self}}_covered WHERE tine_run.covers(snapshot, cut)) THEN
+        RETURN;
+    END IF;
+    DELETE FROM {{.Self}}_covered;
+    WITH noted AS (INSERT INTO {{.Self}}_covered VALUES (pg_current_snapshot()))
+    INSERT INTO {{.Self}}_entries SELECT r.{{$key.Field}} {{each $columns ", r.@field"}} FROM {{.Live}} r WHERE NOT EXISTS (
+        SELECT FROM {{.Self}}_entries e WHERE e.tine_key {{$key.Equal}} r.{{$key.Field}} AND record_image_eq(ROW({{list $columns "e.@field"}}), ROW({{list $columns "r.@field"}})));
+    IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = '{{.Self}}_entries'::regclass) THEN
+        CREATE INDEX ON {{.Self}}_entries {{.Arg.Using}};
+    END IF;
+END $$
+{{end}}
+
+{{/* Main's rows are found by their keys if the side index covers the cut and gives few, and otherwise as if there were none. */}}
+{{define "indexed aside"}}{{$c := .Arg.Source}}{{$side := .Need "side index" .Arg.Aside.Index}}{{$key := index .Keys 0}}
+WITH tine_found (keys) AS MATERIALIZED (
+    SELECT pg_catalog.array_agg(tine_key) FROM (SELECT tine_key FROM {{$side}} u WHERE {{.Arg.Aside.Condition}} LIMIT {{.Arg.Aside.Most}}) found
+    HAVING pg_catalog.count(*) < {{.Arg.Aside.Most}} AND EXISTS (SELECT FROM {{$side}}_covered WHERE tine_run.covers(snapshot, {{$c.Cut}}))
+)
+SELECT * FROM ({{template "few" .}} AND (u.tine_layer <> 0 OR u.{{$key.Field}} {{$key.Equal}} ANY ((TABLE tine_found)::{{$key.Stored}}[]))) found WHERE EXISTS (TABLE tine_found)
+UNION ALL
+SELECT * FROM ({{template "many" .}}) unaided WHERE NOT EXISTS (TABLE tine_found)
+{{end}}
