@@ -53,6 +53,12 @@ func (r *Runtime) Size(ctx context.Context, id int64) (rows int64, err error) {
 	return rows, err
 }
 
+// Distinct estimates the values of one of its fields in the same way.
+func (r *Runtime) Distinct(ctx context.Context, id int64, field string) (values float64, err error) {
+	err = r.store.Pool().QueryRow(ctx, file("distinct"), id, field).Scan(&values)
+	return values, err
+}
+
 // AllKept is Kept for a scan of the history, whose index then passes over the rows that main has added since the cut.
 func (s source) AllKept(row string) string {
 	return fmt.Sprintf("%s AND %s.tine_from < pg_catalog.pg_snapshot_xmax(%s)", s.Kept(row), row, s.Cut)

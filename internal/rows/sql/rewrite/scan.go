@@ -82,3 +82,7 @@ func (b *Branch) scanning(ctx context.Context, general *Statement, scope Scope, 
 	}
 	return &variant
 }
+
+func (t *Translation) distinct(table *schema.Table, c *schema.Column) float64 {
+	return must(t.branch.rewriter.runtime.Distinct(t.Context, table.ID, c.Field))
+}

@@ -70,10 +70,37 @@ func TestAPageCostsWhatItReturns(t *testing.T) {
 	for sql, want := range map[string]string{
 		`SELECT id, n FROM t ORDER BY id LIMIT 2`:  "1 0; 2 0",
 		`SELECT id, n FROM t ORDER BY day LIMIT 2`: "3000 0; 2999 0",
+		`SELECT max(id) FROM t`:                    "3000",
+		`SELECT (SELECT min(day) + 1 FROM t)`:      "-2999",
+		`SELECT n FROM t LIMIT 2`:                  "0; 0",
+		`SELECT EXISTS (SELECT FROM t)`:            "t",
 		`SELECT day FROM log ORDER BY day LIMIT 2`: "-3000; -2999",
 	} {
 		before := read()
 		require.Equal(t, want, s.must(sql))
 		assert.Less(t, read()-before, 100, sql)
 	}
+}
+
+func TestAJoinOfWrittenTablesUsesMainsIndex(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE parent (id int PRIMARY KEY, kind int); CREATE TABLE child (id int PRIMARY KEY, parent int); CREATE INDEX ON child (parent);
+		INSERT INTO parent SELECT n, n % 1000 FROM generate_series(1, 20000) n; INSERT INTO child SELECT n, n / 3 FROM generate_series(1, 60000) n; ANALYZE`, Options{})
+	s := w.open(w.fork(w.root))
+	s.must(`UPDATE parent SET kind = 7 WHERE id = 8`)
+	s.must(`UPDATE child SET parent = NULL WHERE id = 21`)
+	w.main.script(`DELETE FROM child WHERE id = 22`)
+	s.script(`BEGIN; SELECT tine_run.plan_for('layered')`)
+	for sql, want := range map[string]string{
+		`SELECT count(*) FROM parent p JOIN child c ON c.parent = p.id WHERE kind = 7`:                               "62",
+		`SELECT count(*) FROM parent p LEFT JOIN child c ON c.parent = p.id WHERE kind = 7`:                          "62",
+		`SELECT count(*) FROM parent p, child c WHERE c.parent = p.id AND kind = 7 OR c.parent = p.id AND kind = -1`: "62",
+	} {
+		require.Equal(t, want, s.must(sql), sql)
+		statement, err := s.branch.Rewrite(t.Context(), sql, s.scope)
+		require.NoError(t, err)
+		require.Contains(t, statement.SQL, "num_nulls(c.parent, p.id)", sql)
+		require.Contains(t, s.plan(statement), "child_parent_idx", sql)
+	}
+	hiding := w.main.must(`SELECT min(oid::regproc::text) FROM pg_proc WHERE proname ^@ 'hiding'`)
+	require.Equal(t, sqlstate.Denied, plainOutcome(s, `SELECT `+hiding+`('{}', '{}', '3:3:')`))
 }

@@ -66,7 +66,7 @@ func (t *Translation) translate(statement *pg.Node) {
 	// How it reads each table.
 	if !t.asked.NoArgs && len(t.placed) == 0 {
 		t.adopt(shape.Choose(statement, shape.Input{
-			Statement: &t.Statement, Text: t.text, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain,
+			Statement: &t.Statement, Text: t.text, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain, Distinct: t.distinct,
 			Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },
 		}))
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -37,6 +38,14 @@ func (p *planner) query(statement *pg.Node) {
 	if p.scans(s, params) {
 		return
 	}
+	where, limit := &s.WhereClause, s.LimitCount
+	if link := onlySubquery(s); link != nil && !p.Serializable {
+		s = link.Subselect.GetSelectStmt()
+		limit = s.LimitCount
+		if limit == nil && link.SubLinkType == pg.SubLinkType_EXISTS_SUBLINK {
+			limit = syntax.Expression("1")
+		}
+	}
 	for _, n := range s.WithClause.GetCtes() {
 		p.CTEs = append(p.CTEs, n.GetCommonTableExpr())
 	}
@@ -59,7 +68,7 @@ func (p *planner) query(statement *pg.Node) {
 			read.Searches = p.searches(src, s.WhereClause)
 			read.Few = src.Few || len(read.Searches) > 0 || src.Indexed(src.Listed(sources)) || p.stopsEarly(s)
 			if len(sources) == 1 && !src.Few {
-				read.Order = p.order(s, src)
+				read.Order = p.order(p.asOrdered(s, src, limit), src)
 			}
 			if read.Order == nil && !p.Form.MainOnly {
 				read.Aside = p.aside(src, s.WhereClause, pinned)
@@ -70,9 +79,21 @@ func (p *planner) query(statement *pg.Node) {
 	if len(reads) == 0 {
 		return
 	}
-	p.plan.Reads, p.plan.Params, p.plan.Short = reads, params, !p.Serializable && isShort(s, sources, reads)
+	p.plan.Reads, p.plan.Params, p.plan.Short = reads, params, !p.Serializable && where == &s.WhereClause && isShort(s, sources, reads)
 	p.plan.conditions = notes
-	p.plan.gate(&s.WhereClause, gate, tables...)
+	p.plan.gate(where, gate, tables...)
+}
+
+// onlySubquery returns the result of a query like SELECT EXISTS (...), which has nothing else, or nil.
+func onlySubquery(s *pg.SelectStmt) *pg.SubLink {
+	if len(s.TargetList) != 1 || !proto.Equal(s, syntax.SelectNode(&pg.SelectStmt{TargetList: s.TargetList}).GetSelectStmt()) {
+		return nil
+	}
+	link := s.TargetList[0].GetResTarget().Val.GetSubLink()
+	if inner := link.GetSubselect().GetSelectStmt(); inner == nil || link.Testexpr != nil || inner.Larg != nil || len(inner.LockingClause) > 0 || MayFoldAway(inner) {
+		return nil
+	}
+	return link
 }
 
 func isShort(s *pg.SelectStmt, sources []*analysis.Source, reads map[*pg.Node]views.Read) bool {

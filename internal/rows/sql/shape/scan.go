@@ -35,6 +35,9 @@ func (p *planner) scans(s *pg.SelectStmt, params int) bool {
 		p.plan.Scanned = tables
 		return false
 	}
+	if mode == "layered" {
+		p.correctJoins(s)
+	}
 	p.plan.Reads, p.plan.Params, p.plan.ScanMode = reads, params, mode
 	p.plan.gate(&s.WhereClause, views.Read{Params: params, Mark: p.mark(), Scan: views.Joined}, tables...)
 	return true

@@ -21,6 +21,8 @@ type Input struct {
 	Form         Form
 	// OnMain returns a table as main had it at the cut, or nil. It is only advice, since other cuts share the plan.
 	OnMain func(*schema.Table) *schema.Table
+	// Distinct estimates the number of a column's values, or returns 0.
+	Distinct func(*schema.Table, *schema.Column) float64
 	// Translate points a copy of one of the statement's conditions at the branch's objects.
 	Translate func(condition *pg.Node)
 }
@@ -45,9 +47,10 @@ type Plan struct {
 	Optional Params          // parameters that switch a condition off by being NULL
 	Scanned  []*schema.Table // the tables of a query that may read much of them
 
-	where      **pg.Node
-	conditions []*pg.Node
-	admission  string
+	where       **pg.Node
+	conditions  []*pg.Node
+	corrections []correction
+	admission   string
 }
 
 // A Write is an INSERT, UPDATE or DELETE of one table, with no join.
@@ -90,6 +93,9 @@ func (p *Plan) gate(where **pg.Node, read views.Read, tables ...*schema.Table) {
 func (p *Plan) Finish(builder *views.Builder) {
 	if !p.Inline() {
 		return
+	}
+	for _, c := range p.corrections {
+		c.term.Node = syntax.And(&pg.Node{Node: c.term.Node}, c.condition).Node
 	}
 	var visible *pg.Node
 	if w := p.Write; w != nil {

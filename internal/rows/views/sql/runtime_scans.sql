@@ -34,11 +34,12 @@ END $$;
 
 -- Sets the planner up for a statement that reads 'plain' tables or 'layered' ones, or whose plan is 'shared'. 'off' puts it back.
 -- With no statistics for a union, it takes a tenth of a hash table to be in each bucket, and would sort or probe instead.
+-- So operators are made nearly free, and the rest keeps inner loops from looking free too.
 CREATE OR REPLACE FUNCTION tine_run.plan_for(tables text) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
-    names CONSTANT text[] := '{enable_seqscan,plan_cache_mode,enable_mergejoin,cpu_operator_cost}';
-    wanted text[] := CASE tables WHEN 'shared' THEN '{on}' WHEN 'plain' THEN '{on,force_custom_plan}' WHEN 'layered' THEN '{on,force_custom_plan,off,0.00001}'
+    names CONSTANT text[] := '{enable_seqscan,plan_cache_mode,enable_mergejoin,cpu_operator_cost,enable_material,cpu_index_tuple_cost}';
+    wanted text[] := CASE tables WHEN 'shared' THEN '{on}' WHEN 'plain' THEN '{on,force_custom_plan}' WHEN 'layered' THEN '{on,force_custom_plan,off,0.000001,off,0.02}'
         ELSE pg_catalog.current_setting('tine.planner') END;
 BEGIN
     PERFORM pg_catalog.set_config('tine.planner', ARRAY(SELECT pg_catalog.current_setting(name) FROM pg_catalog.unnest(names) name)::text, true);

@@ -9,20 +9,43 @@ WHERE (SELECT NOT EXISTS (SELECT FROM {{.Need "sealed versions"}} s WHERE {{$c.S
 {{end}}
 
 {{/* The layers, less what a few keys hide. Nothing is correlated, so workers can test it, and joins can still use indexes. */}}
-{{define "hashed"}}{{$c := .Arg.Source}}{{$keys := list .Keys "@field"}}{{$mine := list .Keys "u.@field"}}
-{{- $written := printf "SELECT %s FROM %s s WHERE %s" $keys (.Need "sealed versions") ($c.Sees "s")}}
-{{- $each := printf "SELECT %s FROM" (list .Keys "pg_catalog.unnest(pg_catalog.array_agg(@field))")}}
+{{define "hashed"}}{{$c := .Arg.Source}}{{$mine := list .Keys "u.@field"}}{{$lineage := printf "%s, %s" $c.Branches $c.Snapshots}}
 SELECT {{list .All "u.@field AS @name"}} FROM {{.Need "sealed layers"}} u
 WHERE NOT u.tine_deleted AND CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c.AllKept "u"}} ELSE {{$c.Sees "u"}} END
-  {{- /* An unnest is thought small enough to hash, and a value to be seldom null. */}}
+  {{- /* A value is thought to be seldom null. */}}
   AND nullif(CASE u.tine_layer
-    WHEN 0 THEN ({{$mine}}) IN ({{$each}} ({{$written}} UNION ALL SELECT {{$keys}} FROM {{.Need "sealed history"}} h WHERE {{$c.After "h"}}) hiding)
-    WHEN 1 THEN ({{$mine}}) IN ({{$each}} ({{$written}}) hiding)
-    ELSE u.tine_place IN (SELECT pg_catalog.unnest(pg_catalog.array_agg(tine_place)) FROM {{.Need "sealed versions"}} r
-        WHERE {{$c.Sees "r"}} AND r.tine_branch <> {{$c.Branch}}
-          AND EXISTS ({{$written}} AND {{all .Keys "s.@field @equal r.@field"}} AND s.tine_branch > r.tine_branch))
+    WHEN 0 THEN ({{$mine}}) IN (SELECT * FROM {{.Need "hiding"}}({{$lineage}}, {{$c.Cut}}))
+    WHEN 1 THEN ({{$mine}}) IN (SELECT * FROM {{.Need "hiding"}}({{$lineage}}, NULL))
+    ELSE u.tine_place IN (SELECT {{.Need "shadowed"}}({{$lineage}}))
     END, true) IS NOT NULL
 {{end}}
+
+{{/* These two are functions so that the planner can be told their size and cost. It hashes only what it thinks will fit, and charges
+the building of the hash to each pass of an inner loop. Under tine_run.plan_for, their COST stands for one probe of a layer's index. */}}
+{{define "hiding"}}{{$c := .Variables}}{{/* The keys that the lineage has written, and main since any cut. */}}
+CREATE FUNCTION {{.Self}}(tine_branches int8[], tine_snapshots pg_snapshot[], tine_cut pg_snapshot)
+RETURNS TABLE ({{list .Keys "tine_@field @type"}}) {{template "signed reader" .}}
+    RETURN QUERY SELECT {{list .Keys "@field"}} FROM {{.Versions}} s WHERE {{$c.Sees "s"}}
+    {{- if not .Private}}
+    UNION ALL SELECT {{list .Keys "@field"}} FROM {{.History}} h WHERE {{$c.After "h"}}
+    {{- end}};
+END $$
+{{end}}
+
+{{define "shadowed"}}{{$c := .Variables}}{{/* The places of ancestors' versions that nearer ones hide. */}}
+CREATE FUNCTION {{.Self}}(tine_branches int8[], tine_snapshots pg_snapshot[]) RETURNS SETOF tid {{template "signed reader" .}}
+    RETURN QUERY SELECT r.ctid FROM {{.Versions}} r WHERE cardinality(tine_branches) > 1 AND {{$c.Sees "r"}} AND EXISTS (
+        SELECT FROM {{.Versions}} s WHERE {{$c.Sees "s"}} AND {{all .Keys "s.@field @equal r.@field"}} AND s.tine_branch > r.tine_branch);
+END $$
+{{end}}
+
+{{define "signed reader"}}{{template "definer"}} STABLE PARALLEL SAFE COST 1000000 ROWS 1 SET enable_seqscan = off AS $$
+DECLARE
+    tine_stack text;
+BEGIN
+    GET DIAGNOSTICS tine_stack = PG_CONTEXT;
+    PERFORM tine_run.signed(tine_stack);
+{{- end}}
 
 {{/* Whether the cut sees a live row, or else one with its key and the same values in some columns. */}}
 {{define "alike"}}
