@@ -109,6 +109,10 @@ var fetchCut = onAnyCopy("cut", func(r *replica, ctx context.Context, q *shard.Q
 
 func (x *Index) delta(ctx context.Context, home branch.ShardID, q shard.Query) (*shard.Delta, error) {
 	if q.At != shard.Latest {
+		// A follower is often half a second of commands behind, and a new fork's first read would wait for them all.
+		if r := x.replica(home); r != nil && r.group.Applied() < uint64(q.At) {
+			return fetchCut.callLeader(ctx, x, home, &q)
+		}
 		return fetchCut.call(ctx, x, home, &q)
 	}
 	reply, err := x.askLeader(ctx, home, &q)

@@ -153,13 +153,19 @@ func (m *method[Req, Resp]) runOn(ctx context.Context, r *replica, req *Req) (*R
 }
 
 func (m *method[Req, Resp]) call(ctx context.Context, x *Index, id branch.ShardID, req *Req) (*Resp, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	if r := x.replica(id); r != nil && m.anyCopy {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
 		if resp, err := m.runOn(ctx, r, req); !errors.Is(err, consensus.ErrNotLeader) {
 			return resp, err
 		}
 	}
+	return m.callLeader(ctx, x, id, req)
+}
+
+func (m *method[Req, Resp]) callLeader(ctx context.Context, x *Index, id branch.ShardID, req *Req) (*Resp, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	return m.remote.Call(ctx, x.host, GroupOf(id), req)
 }
 

@@ -57,6 +57,7 @@ func (n *node) watchFitness(ctx context.Context) {
 		}
 		now.Aside = time.Since(level) > worseFor
 		n.announce(now)
+		n.alone.Store(n.hearsNobody())
 	}
 }
 

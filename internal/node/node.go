@@ -39,6 +39,7 @@ type node struct {
 	tls        *tls.Config             // nil without TLS
 	open       atomic.Bool             // its doors are
 	adrift     atomic.Bool             // see watchQuorum
+	alone      atomic.Bool             // see hearsNobody
 	fail       context.CancelCauseFunc // stops the node
 	closers    []func()                // run in reverse
 

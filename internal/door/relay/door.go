@@ -118,11 +118,20 @@ func (d *door) judge(ctx context.Context) error {
 	rand.Shuffle(len(rivals), reflect.Swapper(rivals))
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	refused := make(chan struct{})
 	_, err := retry.Judge(ctx, 0, 1+len(rivals), func(ctx context.Context, i int) error {
 		if i == 0 {
+			if d.probe(ctx) {
+				return nil
+			}
+			close(refused)
 			return d.awaitAnswer(ctx)
 		}
-		retry.Sleep(ctx, grace)
+		select {
+		case <-time.After(grace):
+		case <-refused: // which a door that is only slow does not do
+		case <-ctx.Done():
+		}
 		return rivals[i-1].awaitAnswer(ctx)
 	})
 	return err
