@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -24,16 +23,17 @@ var mirrored = []pg.ObjectType{
 }
 
 // dropAbsent runs a DROP of mirrored objects, and refuses it if any of them may exist.
-func (t *trial) dropAbsent(ctx context.Context, conn *pgx.Conn, s *statement, change *Change) error {
+func (a *attempt) dropAbsent(ctx context.Context) error {
+	s := a.s
 	refusal := oneOf("DROP", s.absent.RemoveType)
-	if t.mayLack(s) {
+	if s.mayLack(a.sel.Catalog) {
 		return refusal
 	}
-	err := t.exec(ctx, conn, s.sql, change)
+	err := a.exec(ctx)
 	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && (cause.Code == "42501" || cause.Code == "2BP01") {
 		return refusal // it exists, and is an extension's or in use
 	}
-	skipped := slices.DeleteFunc(slices.Clone(change.Notices), func(n *pgconn.Notice) bool {
+	skipped := slices.DeleteFunc(slices.Clone(a.notices), func(n *pgconn.Notice) bool {
 		return n.Routine != "does_not_exist_skipping" && n.Routine != "DropErrorMsgNonExistent"
 	})
 	if err == nil && len(skipped) < len(s.absent.Objects) {
@@ -43,21 +43,21 @@ func (t *trial) dropAbsent(ctx context.Context, conn *pgx.Conn, s *statement, ch
 }
 
 // mayLack reports whether the statement names something that a scratch database does not always manage to mirror.
-func (t *trial) mayLack(s *statement) bool {
+func (s *statement) mayLack(loaded *schema.Catalog) bool {
 	words := wordsOf(s.sql)
 	switch s.absent.RemoveType {
 	case pg.ObjectType_OBJECT_RULE:
-		return slices.ContainsFunc(t.loaded.Tables, func(t *schema.Table) bool { return t.HasRules }) ||
-			slices.ContainsFunc(t.loaded.Views, func(v *schema.View) bool { return v.HasRules })
+		return slices.ContainsFunc(loaded.Tables, func(t *schema.Table) bool { return t.HasRules }) ||
+			slices.ContainsFunc(loaded.Views, func(v *schema.View) bool { return v.HasRules })
 	case pg.ObjectType_OBJECT_POLICY:
-		return slices.ContainsFunc(t.loaded.Tables, func(t *schema.Table) bool {
+		return slices.ContainsFunc(loaded.Tables, func(t *schema.Table) bool {
 			return slices.ContainsFunc(t.Trimmings, func(statement string) bool {
 				name, isPolicy := strings.CutPrefix(statement, "CREATE POLICY ")
 				return isPolicy && words[unquote(anyName.FindString(name))]
 			})
 		})
 	case pg.ObjectType_OBJECT_AGGREGATE:
-		return slices.ContainsFunc(t.loaded.Functions, func(f *schema.Function) bool { return f.Kind == kindAggregate && words[f.Name.Name] })
+		return slices.ContainsFunc(loaded.Functions, func(f *schema.Function) bool { return f.Kind == kindAggregate && words[f.Name.Name] })
 	}
 	return false
 }

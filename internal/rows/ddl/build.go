@@ -18,6 +18,7 @@ type builder struct {
 	was      map[uint32]object
 	emptied  []*schema.Table
 	faithful bool     // columns keep their numbers and indexes their order; no rows will come
+	alone    bool     // to has one object, which needs no order
 	props    []string // indexes that stand in for a key's own
 }
 
@@ -40,7 +41,11 @@ func (b *builder) build() Migration {
 	for _, table := range emptied {
 		b.before("TRUNCATE %s", table.SQL())
 	}
-	for _, o := range inOrder(objectsOf(to)) {
+	objects := objectsOf(to)
+	if !b.alone {
+		objects = inOrder(objects)
+	}
+	for _, o := range objects {
 		created = b.object(o, created)
 	}
 	created = b.earlyTriggers(created)

@@ -130,6 +130,22 @@ func objectsOf(c *schema.Catalog) (all []object) {
 	return appendAll(appendAll(all, c.Tables), c.Views)
 }
 
+// add puts an object in its list.
+func add(c *schema.Catalog, o object) {
+	switch o := o.(type) {
+	case *schema.Table:
+		c.Tables = append(c.Tables, o)
+	case *schema.View:
+		c.Views = append(c.Views, o)
+	case *schema.Function:
+		c.Functions = append(c.Functions, o)
+	case *schema.Sequence:
+		c.Sequences = append(c.Sequences, o)
+	case *schema.Type:
+		c.Types = append(c.Types, o)
+	}
+}
+
 func appendAll[T object](all []object, more []T) []object {
 	for _, o := range more {
 		all = append(all, o)

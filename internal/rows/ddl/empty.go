@@ -18,12 +18,12 @@ func MayEmpty(t *schema.Table) bool {
 func (p *Planner) Empty(ctx context.Context, r Request, tables []*schema.Table) (*Change, error) {
 	next := *r.Catalog
 	next.Tables = slices.Clone(next.Tables)
-	err := pgx.BeginFunc(ctx, p.Admin, func(tx pgx.Tx) error {
+	err := pgx.BeginTxFunc(ctx, p.Admin, Making, func(tx pgx.Tx) error {
 		e := &evolution{Request: r, tx: tx}
 		for _, table := range tables {
 			empty := *table
 			empty.Columns = slices.Clone(table.Columns)
-			if err := e.rebuild(ctx, rebuild{from: table, to: &empty}); err != nil {
+			if err := e.replaceSideTable(ctx, &empty); err != nil {
 				return err
 			}
 			empty.Emptied = empty.ID

@@ -29,10 +29,11 @@ type evolution struct {
 	last     []Step // under the new one
 }
 
+func (e *evolution) changesNothing() bool {
+	return reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "")
+}
+
 func (e *evolution) run(ctx context.Context) (err error) {
-	if reflect.DeepEqual(e.before, e.after) && len(e.restarted) == 0 && e.converted == 0 && e.trial.refreshed == 0 && (e.grant == nil || e.grant.before == "") {
-		return nil
-	}
 	if err := e.checkLabelUse(ctx); err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func evolve[S any, T interface {
 	objects := slices.Clone(*list(e.Catalog))
 	originals := map[T]T{}
 	for _, before := range *list(e.before) {
-		if i := slices.IndexFunc(objects, func(o T) bool { return signature(o) == signature(before) }); i >= 0 {
+		if i := slices.IndexFunc(objects, func(o T) bool { return o.Head().Name == before.Head().Name && signature(o) == signature(before) }); i >= 0 {
 			originals[before] = objects[i]
 			if schema.Counterpart(*list(e.after), before) == nil {
 				objects = slices.Delete(objects, i, i+1)
@@ -137,7 +138,7 @@ func evolveFunction(_ context.Context, next, original, _, _ *schema.Function) er
 	return nil
 }
 
-// annex creates a schema for one type or sequence, in which it can have its own name.
+// annex creates a schema for one type, in which it can have its own name.
 func (e *evolution) annex(ctx context.Context, name string) (*schema.Name, error) {
 	real := &schema.Name{Name: name}
 	return real, e.tx.QueryRow(ctx, `SELECT tine.create_annex($1)`, e.Branch).Scan(&real.Schema)
@@ -145,15 +146,9 @@ func (e *evolution) annex(ctx context.Context, name string) (*schema.Name, error
 
 // createSequence leaves it to the user's transaction to record the real sequence, or one with an older snapshot could not find it.
 func (e *evolution) createSequence(ctx context.Context, next *schema.Sequence, shape schema.Shape) (err error) {
-	if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
-		return err
-	}
-	var clauses string
-	if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid(), tine.sequence_clauses(`+shape.SQL()+`, $1)`, shape.Start).Scan(&next.OID, &clauses); err != nil {
-		return err
-	}
+	next.Real = &schema.Name{Name: next.Name.Name}
+	err = e.tx.QueryRow(ctx, `SELECT tine.annex_sequence($1, $2, `+shape.SQL()+`, $3)`, e.Branch, next.Name.Name, shape.Start).Scan(&next.Real.Schema)
 	e.opening = append(e.opening, Step{SQL: fmt.Sprintf("INSERT INTO tine.sequences VALUES (%d, %s, %d)", next.OID, schema.Literal(next.Real.SQL()), e.Branch)})
-	_, err = e.tx.Exec(ctx, "CREATE SEQUENCE "+next.Real.SQL()+" "+clauses)
 	return err
 }
 

@@ -43,6 +43,11 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 	_, _ = rand.Read(name[:])
 	catalog.Generation = hex.EncodeToString(name[:])
 
+	catalog.Series = parent.Series
+	if parent.Series.Owner != uint64(owner) {
+		catalog.Series = schema.Series{Owner: uint64(owner), From: parent.Generation, First: catalog.Generation}
+	}
+
 	fresh, kept := map[object]bool{}, map[uint32]bool{}
 	for _, o := range objectsOf(catalog) {
 		fresh[o], kept[o.Head().OID] = true, true
@@ -54,7 +59,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 		}
 	}
 	delta.Changed = schema.Catalog{
-		Generation: catalog.Generation, Era: catalog.Era, Schemas: catalog.Schemas,
+		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog),
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -97,15 +96,15 @@ func (s *statement) admitOwner(kind pg.ObjectType, object *pg.Node, owner *pg.Ro
 }
 
 // tryGrant finds the objects that the statement is about.
-func (t *trial) tryGrant(ctx context.Context, conn *pgx.Conn, g *grant) error {
+func (a *attempt) tryGrant(ctx context.Context, g *grant) error {
 	marking, err := deparse(&pg.Node{Node: &pg.Node_GrantStmt{GrantStmt: g.probe}})
 	if err != nil {
 		return err
 	}
-	if _, err := conn.Exec(ctx, marking); err != nil {
+	if _, err := a.conn.Exec(ctx, marking); err != nil {
 		return err
 	}
-	return conn.QueryRow(ctx, grantedSQL, g.roles).Scan(&t.granted, nil)
+	return a.conn.QueryRow(ctx, grantedSQL, g.roles).Scan(&a.granted, nil)
 }
 
 func (e *evolution) recordGrants(ctx context.Context) error {

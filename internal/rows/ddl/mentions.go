@@ -1,9 +1,7 @@
 package ddl
 
 import (
-	"maps"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/maypok86/otter/v2"
@@ -24,6 +22,9 @@ var (
 func unquote(name string) string { return schema.Unquote(name) }
 
 func mentions(text string) (names []schema.Name) {
+	if !strings.Contains(text, ".") {
+		return nil
+	}
 	for _, match := range qualifiedName.FindAllStringSubmatch(text, -1) {
 		names = append(names, schema.Name{Schema: unquote(match[1]), Name: unquote(match[2])})
 	}
@@ -42,16 +43,20 @@ func withoutBody(f *schema.Function) string {
 }
 
 // links are the names that an object takes, and those of the objects that it needs.
-type links struct{ takes, needs []schema.Name }
+type links struct {
+	takes, needs []schema.Name
+	bareNeeds    []schema.Name // those that it has without its foreign keys and triggers
+	digest       digest
+}
 
 // Descriptions never change, and most are shared by many generations.
-var linked = otter.Must(&otter.Options[object, links]{MaximumSize: 20_000})
+var linked = otter.Must(&otter.Options[object, *links]{MaximumSize: 50_000})
 
-func linksOf(o object) links {
+func linksOf(o object) *links {
 	if l, ok := linked.GetIfPresent(o); ok {
 		return l
 	}
-	l := links{takes: []schema.Name{o.Head().Name}, needs: mentions(define(o))}
+	l := &links{takes: []schema.Name{o.Head().Name}, needs: mentions(define(o)), digest: digestOf(o)}
 	for _, p := range partsOf(o) {
 		l.takes = append(l.takes, schema.Name{Schema: p.on.Schema, Name: p.name})
 	}
@@ -80,65 +85,17 @@ func linksOf(o object) links {
 			}
 		}
 	}
+	l.bareNeeds = l.needs
+	if without := bare(o); without != o {
+		l.bareNeeds = mentions(define(without))
+		for _, column := range without.(*schema.Table).Columns {
+			if column.Sequence != nil {
+				l.bareNeeds = append(l.bareNeeds, *column.Sequence)
+			}
+		}
+	}
 	linked.Set(o, l)
 	return l
-}
-
-// relevant returns the part of a catalog that a statement can read or change,
-// so that its cost does not grow with the schema.
-func relevant(c *schema.Catalog, s *statement) *schema.Catalog {
-	words := wordsOf(s.sql + " " + s.temporary)
-	all := objectsOf(c)
-	chosen := map[object]bool{}
-	reached := map[schema.Name]bool{} // by the statement itself, or by what it does to dependants
-	reach := func(o object) {
-		chosen[o] = true
-		for _, name := range linksOf(o).takes {
-			reached[name] = true
-		}
-	}
-	for _, o := range all {
-		takes := linksOf(o).takes
-		if slices.ContainsFunc(takes, func(n schema.Name) bool { return words[n.Name] || s.dropsSchemas && words[n.Schema] }) {
-			reach(o)
-		} else if slices.ContainsFunc(takes, func(n schema.Name) bool { return couldBeGenerated(n.Name, words) }) {
-			chosen[o] = true
-		} else if f, ok := o.(*schema.Function); ok && f.Kind == kindImplicit {
-			chosen[o] = true
-		}
-	}
-	for round, grew := 0, s.reachesDependants; grew; round++ {
-		grew = false
-		var found []object
-		for _, o := range all {
-			_, isTable := o.(*schema.Table)
-			if !reached[o.Head().Name] && (round == 0 || !isTable || s.cascades) &&
-				slices.ContainsFunc(linksOf(o).needs, func(n schema.Name) bool { return reached[n] }) {
-				found, grew = append(found, o), true
-			}
-		}
-		for _, o := range found {
-			reach(o)
-		}
-	}
-	addNeeds(all, chosen)
-
-	schemas := map[string]bool{"public": true}
-	for o := range chosen {
-		schemas[o.Head().Schema] = true
-		if table, ok := o.(*schema.Table); ok {
-			for _, p := range table.Partitions {
-				schemas[p.Schema] = true
-			}
-		}
-	}
-	return &schema.Catalog{
-		Schemas: slices.DeleteFunc(slices.Clone(c.Schemas), func(n *schema.Namespace) bool {
-			return !schemas[n.Name] && !words[n.Name] && !slices.Contains(s.path, n.Name)
-		}),
-		Tables: among(c.Tables, chosen), Views: among(c.Views, chosen), Functions: among(c.Functions, chosen),
-		Sequences: among(c.Sequences, chosen), Types: among(c.Types, chosen),
-	}
 }
 
 // wordsOf returns whatever could be a name in a statement, in strings too.
@@ -155,49 +112,12 @@ func wordsOf(sql string) map[string]bool {
 	return words
 }
 
-// couldBeGenerated reports whether PostgreSQL might choose this name for an index, sequence or constraint of the statement.
-func couldBeGenerated(name string, words map[string]bool) bool {
-	const shortestCut = 25 // of a table's name, to make room for the rest
-	if !generatedSuffix.MatchString(name) {
-		return false
-	}
-	for word := range words {
-		if strings.HasPrefix(name, word+"_") || len(word) > shortestCut && strings.HasPrefix(name, word[:shortestCut]) {
-			return true
-		}
-	}
-	return false
-}
-
-var generatedSuffix = regexp.MustCompile(`_(pkey|key|idx|excl|seq|check|fkey|not_null)\d*$`)
-
-func addNeeds(all []object, chosen map[object]bool) {
-	owners := map[schema.Name][]object{}
-	var queue []object
-	for _, o := range all {
-		for _, name := range linksOf(o).takes {
-			owners[name] = append(owners[name], o)
-		}
-		if chosen[o] {
-			queue = append(queue, o)
-		}
-	}
-	for ; len(queue) > 0; queue = queue[1:] {
-		needs := linksOf(queue[0]).needs
-		if f, ok := queue[0].(*schema.Function); ok && f.Language == "sql" { // the planner reads its body, to inline it
-			words := wordsOf(f.Definition)
-			needs = slices.Concat(needs, slices.DeleteFunc(slices.Collect(maps.Keys(owners)), func(n schema.Name) bool { return !words[n.Name] }))
-		}
-		for _, name := range needs {
-			for _, needed := range owners[name] {
-				if !chosen[needed] {
-					chosen[needed], queue = true, append(queue, needed)
-				}
-			}
-		}
-	}
-}
-
 func among[T object](objects []T, chosen map[object]bool) []T {
-	return slices.DeleteFunc(slices.Clone(objects), func(o T) bool { return !chosen[o] })
+	var kept []T
+	for _, o := range objects {
+		if chosen[o] {
+			kept = append(kept, o)
+		}
+	}
+	return kept
 }

@@ -1,32 +1,20 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
-	_ "embed" // for the scripts
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
-)
-
-var (
-	//go:embed sql/scratch.sql
-	scratchSQL string
-	//go:embed sql/describe_all.sql
-	describeAllSQL string
-	//go:embed sql/extensions.sql
-	extensionsSQL string
-	//go:embed sql/undescribed.sql
-	undescribedSQL string
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // scratchDatabases bounds the schema changes that are being planned at once, on all nodes together.
@@ -37,13 +25,24 @@ const scratchDatabases = 8
 type scratch struct {
 	number int
 	pool   *pgxpool.Pool // of one connection
+	conn   *pgxpool.Conn // that connection, while there is a holding
+	holds  *holding
+	loans  int // so far
 }
 
-// scratches hands out the one most recently used, so that few are ever created.
+// A loan is what a scratch database is wanted for.
+type loan struct {
+	user branch.ID
+	*selection
+	around   *surroundings
+	solitary bool
+}
+
+// scratches hands out the one that has the most of what is wanted, or else the one most recently used, so that few are ever created.
 type scratches struct {
 	turns chan struct{}
 	mu    sync.Mutex
-	idle  []*scratch
+	idle  []*scratch // the most recently used last
 }
 
 func newScratches() *scratches {
@@ -54,7 +53,8 @@ func newScratches() *scratches {
 	return s
 }
 
-func (s *scratches) take(ctx context.Context) (*scratch, error) {
+// take returns the last of the idle ones that rank highest.
+func (s *scratches) take(ctx context.Context, rank func(*scratch) int) (*scratch, error) {
 	select {
 	case s.turns <- struct{}{}:
 	case <-ctx.Done():
@@ -62,24 +62,67 @@ func (s *scratches) take(ctx context.Context) (*scratch, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	taken := s.idle[len(s.idle)-1]
-	s.idle = s.idle[:len(s.idle)-1]
+	best, highest := 0, -1
+	for i, candidate := range s.idle {
+		if r := rank(candidate); r >= highest {
+			best, highest = i, r
+		}
+	}
+	taken := s.idle[best]
+	s.idle = slices.Delete(s.idle, best, best+1)
+	taken.loans++
 	return taken, nil
 }
 
-func (s *scratches) put(taken *scratch) {
+// put lets the holding rest for a while. One that another node is using goes to the back.
+func (s *scratches) put(taken *scratch, busy bool) {
+	if loans := taken.loans; taken.holds != nil {
+		time.AfterFunc(longestRest, func() { s.expire(taken, loans) })
+	}
 	s.mu.Lock()
-	s.idle = append(s.idle, taken)
+	if busy {
+		s.idle = slices.Insert(s.idle, 0, taken)
+	} else {
+		s.idle = append(s.idle, taken)
+	}
 	s.mu.Unlock()
 	<-s.turns
 }
 
-// has reports whether the database can be reached, and was last set up with these extensions, by any node.
-func (s *scratch) has(ctx context.Context, extensions []string) bool {
-	return s.pool != nil && s.pool.QueryRow(ctx, `SELECT FROM tine.turn WHERE extensions = coalesce($1::text[], '{}')`, extensions).Scan() == nil
+// expire ends a holding, unless it has been lent again. If no turn is free, it is about to be.
+func (s *scratches) expire(rested *scratch, loans int) {
+	select {
+	case s.turns <- struct{}{}:
+	default:
+		return
+	}
+	s.mu.Lock()
+	i := slices.Index(s.idle, rested)
+	if i < 0 || rested.loans != loans {
+		s.mu.Unlock()
+		<-s.turns
+		return
+	}
+	s.idle = slices.Delete(s.idle, i, i+1)
+	s.mu.Unlock()
+	rested.release()
+	s.put(rested, false)
+}
+
+// release ends the holding, if there is one.
+func (s *scratch) release() {
+	if s.conn == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	_, _ = s.conn.Exec(ctx, "ROLLBACK") // the pool closes a connection that is left in a transaction
+	s.conn.Release()
+	s.conn, s.holds = nil, nil
 }
 
 func (s *scratch) close() {
+	s.release()
 	if s.pool != nil {
 		s.pool.Close()
 		s.pool = nil
@@ -89,154 +132,114 @@ func (s *scratch) close() {
 // Close ends the connections to the scratch databases, once they are idle.
 func (p *Planner) Close() {
 	for range scratchDatabases {
-		taken, _ := p.scratches.take(context.Background())
+		taken, _ := p.scratches.take(context.Background(), func(*scratch) int { return 0 })
 		taken.close()
-		defer p.scratches.put(taken)
+		defer p.scratches.put(taken, false)
 	}
-}
-
-// Extensions returns the statements that give another database the user's extensions and collations.
-func (p *Planner) Extensions(ctx context.Context) ([]string, error) {
-	result, _ := p.Admin.Query(ctx, extensionsSQL)
-	return pgx.CollectRows(result, pgx.RowTo[string])
 }
 
 // Inspect lends fn an empty copy of a catalog, in a transaction that it then rolls back.
 func (p *Planner) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
-	loadable, err := p.loadable(ctx, catalog)
+	around, err := p.surroundings(ctx, false)
 	if err != nil {
 		return err
 	}
-	return p.lend(ctx, loadable, fn)
+	loadable := around.loadable(catalog)
+	sel := &selection{Catalog: loadable, everySchema: loadable.Schemas}
+	return p.lend(ctx, loan{selection: sel, around: around, solitary: true}, func(h *holding) error { return fn(h.conn) })
 }
 
-// lend is Inspect for a catalog that is loadable.
-func (p *Planner) lend(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
-	extensions, err := p.Extensions(ctx)
-	if err != nil {
-		return err
+func (l loan) rank(s *scratch) int {
+	switch {
+	case s.holds == nil:
+		return 1
+	case s.holds.serves(l):
+		return 3 + len(s.holds.objects)
+	case s.holds.user == l.user: // who has gone on without it
+		return 2
 	}
-	s, err := p.scratches.take(ctx)
-	if err != nil {
-		return err
-	}
-	defer p.scratches.put(s)
-	if !s.has(ctx, extensions) {
-		s.close()
-		if err := p.setUp(ctx, s, extensions); err != nil {
-			return fmt.Errorf("setting up a scratch database: %w", err)
-		}
-	}
-	conn, err := s.pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
-	defer conn.Exec(ctx, "ROLLBACK") //nolint:errcheck // the pool closes a connection that is left in a transaction
-	if err := p.allowReplica(ctx, conn.Conn().Config().User, catalog); err != nil {
-		return err
-	}
-	if err := load(ctx, conn.Conn(), catalog); err != nil {
-		return err
-	}
-	return fn(conn.Conn())
+	return 0
 }
 
-func load(ctx context.Context, conn *pgx.Conn, catalog *schema.Catalog) error {
-	migration := (&builder{from: &schema.Catalog{}, to: catalog, faithful: true}).build()
-	script := []string{"BEGIN", "LOCK tine.turn", "SET LOCAL check_function_bodies = off"}
-	if !hasSchema(catalog, "public") {
-		script = append(script, "DROP SCHEMA public CASCADE")
-	}
-	_, err := conn.Exec(ctx, strings.Join(slices.Concat(script, migration.Before, migration.After), ";\n"))
-	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && cause.Code[:2] == "42" {
-		refusal := refuse("this part of the schema cannot be changed")
-		refusal.Detail = "It depends on something that Tine does not version: " + cause.Message + "."
-		return refusal
-	}
-	return err
-}
-
-func (p *Planner) setUp(ctx context.Context, s *scratch, extensions []string) error {
-	pooled, err := p.Admin.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	admin := pooled.Hijack()
-	defer admin.Close(ctx)
-	var oid uint32
-	var encoding string
-	err = admin.QueryRow(ctx, `SELECT oid, pg_encoding_to_char(encoding) FROM pg_database, pg_advisory_lock(tine.lock_key(-2)) WHERE datname = current_database()`).
-		Scan(&oid, &encoding)
-	if err != nil {
-		return err
-	}
-	name, role := fmt.Sprintf("tine_scratch_%d_%d", oid, s.number), fmt.Sprint("tine_branch_scratch_", oid)
-	var hasRole, hasDatabase bool
-	err = admin.QueryRow(ctx, `SELECT to_regrole($1) IS NOT NULL, EXISTS (SELECT FROM pg_database WHERE datname = $2)`, role, name).Scan(&hasRole, &hasDatabase)
-	if err != nil {
-		return err
-	}
-	verb := map[bool]string{false: "CREATE", true: "ALTER"}[hasRole]
-	if _, err := admin.Exec(ctx, fmt.Sprintf("%s ROLE %s LOGIN PASSWORD %s", verb, role, schema.Literal(p.Password))); err != nil {
-		return err
-	}
-	if !hasDatabase {
-		_, err := admin.Exec(ctx, fmt.Sprintf("CREATE DATABASE %s OWNER %s TEMPLATE template0 ENCODING '%s' LOCALE_PROVIDER libc LOCALE 'C'", name, role, encoding))
+// lend calls fn with a holding that has all of the loan's selection.
+func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) error {
+	for tries := 1; ; tries++ {
+		s, err := p.scratches.take(ctx, l.rank)
 		if err != nil {
 			return err
 		}
-	}
-
-	config := p.Admin.Config()
-	config.ConnConfig.Database, config.AfterConnect = name, nil
-	if err := p.furnish(ctx, config.ConnConfig, role, extensions); err != nil {
+		if s.holds == nil || !s.holds.serves(l) {
+			s.release()
+			err = p.begin(ctx, s, l, tries > scratchDatabases)
+		}
+		if errors.Is(err, errBusy) {
+			p.scratches.put(s, true)
+			continue
+		}
+		defer p.scratches.put(s, false)
+		if err == nil {
+			err = p.use(ctx, s.holds, l, fn)
+		}
+		if err != nil || l.solitary || len(s.holds.objects) > mostHeld || time.Since(s.holds.began) > longestHold {
+			s.release()
+		}
 		return err
 	}
-	config.ConnConfig.User, config.ConnConfig.Password = role, p.Password
-	config.ConnConfig.RuntimeParams["statement_timeout"] = "1min"
-	config.ConnConfig.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
-		if notices, ok := conn.CustomData()[noticesKey].(*[]*pgconn.Notice); ok {
-			*notices = append(*notices, notice)
-		}
+}
+
+func (p *Planner) use(ctx context.Context, h *holding, l loan, fn func(*holding) error) error {
+	h.user = l.user
+	if err := p.allowReplica(ctx, h.conn, l.Catalog); err != nil {
+		return err
 	}
-	config.MaxConns, config.MaxConnIdleTime = 1, time.Minute
-	s.pool, err = pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
+	if err := h.load(ctx, l.selection); err != nil {
+		return err
+	}
+	return fn(h)
+}
+
+var errBusy = errors.New("another node is using the scratch database")
+
+// begin gives a scratch database an empty holding. It sets the database up if no node has, for these extensions.
+func (p *Planner) begin(ctx context.Context, s *scratch, l loan, wait bool) error {
+	ready, err := p.open(ctx, s, l.around, wait)
+	if !ready && !errors.Is(err, errBusy) {
+		s.close()
+		if err := p.setUp(ctx, s.number, l.around.extensions); err != nil {
+			return fmt.Errorf("setting up a scratch database: %w", err)
+		}
+		ready, err = p.open(ctx, s, l.around, wait)
+	}
+	if !ready {
+		s.release()
+		return cmp.Or(err, errBusy) // another node may have set it up for other extensions
+	}
+	s.holds = &holding{conn: s.conn.Conn(), began: time.Now(), around: l.around, schemas: l.everySchema, made: map[string]bool{}, objects: map[digest]*held{}}
+	if !hasSchema(&schema.Catalog{Schemas: l.everySchema}, "public") {
+		_, err = s.conn.Exec(ctx, "DROP SCHEMA public CASCADE")
+	}
 	return err
 }
 
-// allowReplica lets a scratch database's role copy a fixture loader's function, which sets session_replication_role.
-// The right belongs to the whole server, so it is granted only when needed, and under a lock that other databases see.
-func (p *Planner) allowReplica(ctx context.Context, role string, catalog *schema.Catalog) error {
-	if !slices.ContainsFunc(catalog.Functions, func(f *schema.Function) bool {
-		return strings.Contains(f.Definition, "\n SET session_replication_role ")
-	}) {
-		return nil
-	}
-	_, err := p.Admin.Exec(ctx, "LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE; GRANT SET ON PARAMETER session_replication_role TO "+role)
-	return err
-}
-
-const noticesKey = "notices"
-
-func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role string, extensions []string) error {
-	conn, err := pgx.ConnectConfig(ctx, config)
-	if err != nil {
-		return err
-	}
-	defer conn.Close(ctx)
-	if _, err := conn.Exec(ctx, scratchSQL+p.Describe+"GRANT SELECT ON tine.present TO "+role); err != nil {
-		return err
-	}
-	var current bool
-	if err := conn.QueryRow(ctx, `SELECT tine.clear_unless($1)`, extensions).Scan(&current); err != nil || current {
-		return err
-	}
-	for _, extension := range extensions {
-		if _, err := conn.Exec(ctx, strings.Replace(extension, "; CREATE", " AUTHORIZATION "+role+"; CREATE", 1)); err != nil {
-			slog.Warn("branches cannot change what depends on this", "statement", extension, "error", err)
+// open takes the database's turn, and reports whether it is as this release sets it up for these extensions.
+func (p *Planner) open(ctx context.Context, s *scratch, around *surroundings, wait bool) (ready bool, err error) {
+	if s.pool == nil {
+		if s.pool, err = p.connect(ctx, s.number); s.pool == nil {
+			return false, err
 		}
 	}
-	_, err = conn.Exec(ctx, `INSERT INTO tine.turn VALUES (coalesce($1::text[], '{}'))`, extensions)
-	return err
+	if s.conn, err = s.pool.Acquire(ctx); err != nil {
+		return false, err
+	}
+	begin := "BEGIN; LOCK tine.turn NOWAIT"
+	if wait {
+		begin = "BEGIN; LOCK tine.turn"
+	}
+	if _, err := s.conn.Exec(ctx, begin); sqlstate.Of(err) == sqlstate.LockNotAvailable {
+		return false, errBusy
+	} else if err != nil {
+		return false, err
+	}
+	err = s.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tine.turn WHERE extensions = $1)`, p.furniture(around.extensions)).Scan(&ready)
+	return ready, err
 }

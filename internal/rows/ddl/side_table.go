@@ -12,12 +12,31 @@ import (
 )
 
 func (e *evolution) rebuild(ctx context.Context, r rebuild) error {
-	for i := range r.to.Columns {
-		c := &r.to.Columns[i]
-		c.ID, c.Extra, c.Missing, c.Was, c.Convert = r.to.ColumnID(c), false, "", nil, nil
-	}
 	e.rebuilds = append(e.rebuilds, r)
-	return e.createSideTable(ctx, r.to)
+	return e.replaceSideTable(ctx, r.to)
+}
+
+func (e *evolution) replaceSideTable(ctx context.Context, t *schema.Table) error {
+	for i := range t.Columns {
+		c := &t.Columns[i]
+		c.ID, c.Extra, c.Missing, c.Was, c.Convert = t.ColumnID(c), false, "", nil, nil
+	}
+	return e.createSideTable(ctx, t)
+}
+
+// isEmpty reports whether no branch has written a row to a table that one made. It then has none to check or copy,
+// which spares a migration of a new database the views that those steps would read.
+func (e *evolution) isEmpty(ctx context.Context, t *schema.Table) (empty bool, err error) {
+	if !t.Private || e.attached != nil {
+		return false, nil
+	}
+	err = e.tx.QueryRow(ctx, `SELECT tine.is_unwritten($1)`, t.ID).Scan(&empty)
+	return empty, err
+}
+
+// relyOnEmpty has the statement start again if the table is written before it has locked out the branch's other writers.
+func (e *evolution) relyOnEmpty(t *schema.Table) {
+	e.trusted = append(e.trusted, Step{SQL: fmt.Sprintf("SELECT tine.expect_unwritten(%d)", t.ID)})
 }
 
 func (e *evolution) createSideTable(ctx context.Context, t *schema.Table) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
@@ -18,6 +19,12 @@ type statement struct {
 	sql       string // as the scratch database runs it
 	path      []string
 	temporary string // what makes the temporary relations that it may name
+
+	reach        reach
+	subject      string // the name of the table that bounds its reach
+	namesColumns bool   // its text has every column that a name which it generates can hold
+	solitary     bool   // it needs a scratch database in which nothing else has run, and leaves one that serves no other
+	timely       bool   // its outcome may depend on when it runs
 
 	reachesDependants, cascades, dropsSchemas bool
 	renames                                   bool              // it changes names, and nothing else
@@ -88,11 +95,12 @@ func parse(sql string, path []string) (*statement, error) {
 	}
 	s := &statement{sql: sql, path: path, using: map[string]string{}, casts: map[string]bool{}}
 	s.labels = tree.Stmts[0].Stmt.GetRenameStmt() != nil || tree.Stmts[0].Stmt.GetCommentStmt() != nil
-	before := tree.String()
+	before := proto.Clone(tree)
 	if err := s.admit(tree.Stmts[0].Stmt); err != nil {
 		return nil, err
 	}
-	if tree.String() != before {
+	s.bound(tree.Stmts[0].Stmt)
+	if !proto.Equal(tree, before) {
 		s.sql, err = deparse(tree.Stmts[0].Stmt)
 	}
 	return s, err

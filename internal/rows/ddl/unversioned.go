@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -28,8 +29,45 @@ const (
 	kindMember    = "member"   // a relation that comes with its extension
 )
 
+//go:embed sql/extensions.sql
+var extensionsSQL string
+
+// surroundings is what main had, at one time, that no description holds.
+type surroundings struct {
+	read        time.Time
+	extensions  []string
+	unversioned []unversioned
+}
+
+// surroundings reads them, unless recent ones will do. A statement that fails among those is tried again.
+func (p *Planner) surroundings(ctx context.Context, recent bool) (s *surroundings, err error) {
+	if latest := p.latest.Load(); recent && latest != nil && time.Since(latest.read) < longestHold {
+		return latest, nil
+	}
+	s = &surroundings{read: time.Now()}
+	if s.extensions, err = p.Extensions(ctx); err != nil {
+		return nil, err
+	}
+	if s.unversioned, err = p.unversioned(ctx, ""); err != nil {
+		return nil, err
+	}
+	p.latest.Store(s)
+	return s, nil
+}
+
+// Extensions returns the statements that give another database the user's extensions and collations.
+func (p *Planner) Extensions(ctx context.Context) ([]string, error) {
+	result, _ := p.Admin.Query(ctx, extensionsSQL)
+	return pgx.CollectRows(result, pgx.RowTo[string])
+}
+
+func (p *Planner) unversioned(ctx context.Context, snapshot string) ([]unversioned, error) {
+	result, _ := p.Admin.Query(ctx, unversionedSQL, snapshot)
+	return pgx.CollectRows(result, pgx.RowToStructByPos[unversioned])
+}
+
 // loadable returns a catalog that a role with no rights can build beside main's extensions.
-func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schema.Catalog, error) {
+func (s *surroundings) loadable(catalog *schema.Catalog) *schema.Catalog {
 	c := *catalog
 	c.Functions = slices.Clone(c.Functions)
 	for i, f := range c.Functions {
@@ -38,7 +76,7 @@ func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schem
 			c.Functions[i].Comment = ""
 		}
 	}
-	return p.withUnversioned(ctx, c, "")
+	return withUnversioned(c, s.unversioned)
 }
 
 // Exportable returns a catalog that can be built in another database, which has main's extensions and no foreign servers.
@@ -46,17 +84,13 @@ func (p *Planner) loadable(ctx context.Context, catalog *schema.Catalog) (*schem
 func (p *Planner) Exportable(ctx context.Context, catalog *schema.Catalog, snapshot string) (*schema.Catalog, error) {
 	c := *catalog
 	c.Functions, c.Views = slices.Clone(c.Functions), withoutLost(c.Views, nil)
-	return p.withUnversioned(ctx, c, snapshot)
+	all, err := p.unversioned(ctx, snapshot)
+	return withUnversioned(c, all), err
 }
 
 // withUnversioned puts unversioned objects among a copy's functions, which are built from their text alone, after whatever that names.
-func (p *Planner) withUnversioned(ctx context.Context, c schema.Catalog, snapshot string) (*schema.Catalog, error) {
-	result, _ := p.Admin.Query(ctx, unversionedSQL, snapshot)
-	all, err := pgx.CollectRows(result, pgx.RowToStructByPos[unversioned])
-	if err != nil {
-		return nil, err
-	}
-	c, all = *c.WithFirstCollations(), withMoved(all, c.Moved)
+func withUnversioned(c schema.Catalog, all []unversioned) *schema.Catalog {
+	c, all = *c.WithFirstCollations(), withMoved(slices.Clone(all), c.Moved)
 	members, foreign := map[schema.Name]bool{}, map[schema.Name]bool{}
 	for _, u := range all {
 		name := schema.Name{Schema: u.Schema, Name: u.Name}
@@ -78,7 +112,7 @@ func (p *Planner) withUnversioned(ctx context.Context, c schema.Catalog, snapsho
 	}
 	c.Views = slices.DeleteFunc(withoutLost(c.Views, foreign), func(v *schema.View) bool { return members[v.Name] })
 	c.Sequences = slices.DeleteFunc(slices.Clone(c.Sequences), func(s *schema.Sequence) bool { return members[s.Name] })
-	return &c, nil
+	return &c
 }
 
 // withMoved puts the range types and collations that main has since changed in place of those that have their names now.

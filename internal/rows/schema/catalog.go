@@ -61,8 +61,17 @@ type Catalog struct {
 	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
 	Defaults []map[string]string `json:",omitempty"`
 
+	// Series is set in a generation that a branch has made, unless it is older than format 4.
+	Series Series `json:",omitzero"`
+
 	Era   int64  `json:",omitempty"`
 	Moved []Move `json:"-"` // see Whereabouts
+}
+
+// A Series is the generations that one branch has derived from one that it was given. They are dropped together, so they can share what is generated for them.
+type Series struct {
+	Owner       uint64
+	From, First string
 }
 
 // Grant is a change of rights or of owner. A branch has a single role, so it takes effect only on main.

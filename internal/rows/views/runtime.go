@@ -78,7 +78,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))
 	revision := digest(script.String())
 
-	err := r.exclusively(ctx, "tine_run", func(tx pgx.Tx) error {
+	err := r.exclusively(ctx, pgx.TxOptions{}, "tine_run", func(tx pgx.Tx) error {
 		var exists, current bool
 		if err := tx.QueryRow(ctx, `SELECT to_regnamespace('tine_run') IS NOT NULL`).Scan(&exists); err != nil {
 			return err
@@ -105,8 +105,8 @@ func (r *Runtime) Install(ctx context.Context) error {
 }
 
 // exclusively runs fn in a transaction with Tine's own rights, on one node at a time.
-func (r *Runtime) exclusively(ctx context.Context, name string, fn func(pgx.Tx) error) error {
-	return pgx.BeginFunc(ctx, r.store.Pool(), func(tx pgx.Tx) error {
+func (r *Runtime) exclusively(ctx context.Context, options pgx.TxOptions, name string, fn func(pgx.Tx) error) error {
+	return pgx.BeginTxFunc(ctx, r.store.Pool(), options, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, `SELECT set_config('lock_timeout', '30s', true), set_config('check_function_bodies', 'off', true),
 			pg_advisory_xact_lock(hashtextextended($1, 0))`, name)
 		if err != nil {

@@ -1,6 +1,7 @@
 package views
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -25,16 +27,19 @@ const Prefix = "tine_g_"
 // that it calls, and never changes. A space's schemas may be dropped at any
 // time: a statement that then misses an object starts again with a new Space.
 type Space struct {
-	Name    string // of its schema. Copies of the user's functions go in schemas whose names extend it.
+	Name string // of its schema. Copies of the user's functions go in schemas whose names extend it.
+	// Shared is the schema of its tables' objects. All generations of a Series have the same: see Builder.share.
+	Shared  string
 	Catalog *schema.Catalog
 
 	runtime *Runtime
-	built   sync.Map // of qualified names
+	built   sync.Map // the name of each object, by that under which it was required
 }
 
 // Space returns a space in which nothing is known to exist yet.
 func (r *Runtime) Space(catalog *schema.Catalog, path []string) *Space {
-	return &Space{Name: Prefix + catalog.Generation + "_" + digest(templatesRevision, path, catalog.Era), Catalog: catalog, runtime: r}
+	suffix := "_" + digest(templatesRevision, path, catalog.Era)
+	return &Space{Name: Prefix + catalog.Generation + suffix, Shared: Prefix + cmp.Or(catalog.Series.First, catalog.Generation) + suffix, Catalog: catalog, runtime: r}
 }
 
 // Admit lets the role use a catalog's schemas, which a statement may name although it needs no generated object.
@@ -63,18 +68,20 @@ type Translator interface {
 type Builder struct {
 	*Space
 	translator Translator
-	started    map[string]bool
-	objects    []object // each after those that it names outside a function body
+	started    map[schema.Name]*object // by the name under which each was required
+	objects    []*object               // each after those that it names outside a function body
 }
 
 type object struct {
 	schema.Name
-	definition string
+	required   schema.Name
+	definition string // empty while it is being defined
+	recursive  bool   // its name was asked for meanwhile
 }
 
 // Builder starts on a statement.
 func (s *Space) Builder(translator Translator) *Builder {
-	return &Builder{Space: s, translator: translator, started: map[string]bool{}}
+	return &Builder{Space: s, translator: translator, started: map[schema.Name]*object{}}
 }
 
 // Role names the role that must be granted what a statement uses.
@@ -83,23 +90,60 @@ func (b *Builder) Role() string { return Role(b.runtime.store) }
 // Require makes sure that a relation or function will exist, calling define for
 // its DDL unless it is known to.
 func (b *Builder) Require(name schema.Name, define func() string) {
-	key := name.Schema + "." + name.Name
-	if _, built := b.built.Load(key); built || b.started[key] {
-		return
+	b.require(name, func(o *object) { o.definition = define() })
+}
+
+// require returns the object's name, which define may change unless it is recursive.
+func (b *Builder) require(name schema.Name, define func(*object)) schema.Name {
+	if built, ok := b.built.Load(name); ok {
+		return built.(schema.Name)
 	}
-	b.started[key] = true
+	if o := b.started[name]; o != nil {
+		o.recursive = o.recursive || o.definition == ""
+		return o.Name
+	}
+	o := &object{Name: name, required: name}
+	b.started[name] = o
 	done, before := false, len(b.objects)
 	defer func() {
 		if !done { // what was defined meanwhile may call this object
-			for _, o := range b.objects[before:] {
-				delete(b.started, o.Schema+"."+o.Name.Name)
+			for _, undone := range b.objects[before:] {
+				delete(b.started, undone.required)
 			}
 			b.objects = b.objects[:before]
-			delete(b.started, key)
+			delete(b.started, name)
 		}
 	}()
-	definition := define()
-	b.objects, done = append(b.objects, object{name, definition}), true
+	define(o)
+	b.objects, done = append(b.objects, o), true
+	return o.Name
+}
+
+// share requires one of a table's objects. A schema change leaves most of those as they were, so in a Series each is named
+// for its own definition, which has the names of all that it uses, and for the columns that a star in it stands for. One
+// that uses itself must have its name before that, and so is named for the generation.
+func (b *Builder) share(stem, identity string, t *schema.Table, define func(self string) string) schema.Name {
+	name := schema.Name{Schema: b.Shared, Name: stem}
+	if b.Catalog.Series.First == "" {
+		if identity != "" {
+			name.Name += "_" + digest(identity)
+		}
+		b.Require(name, func() string { return define(name.Schema + "." + name.Name) })
+		return name
+	}
+	name.Name += "_" + digest(identity, b.Catalog.Generation)
+	return b.require(name, func(o *object) {
+		o.definition = define(name.Schema + "." + name.Name)
+		if o.recursive {
+			return
+		}
+		fields := make([]string, len(t.Columns))
+		for i, c := range t.Columns {
+			fields[i] = c.Field
+		}
+		o.Name.Name = stem + "_" + digest(strings.NewReplacer(name.Name, "", bodyQuote, "").Replace(o.definition), fields)
+		o.definition = strings.ReplaceAll(o.definition, name.Name, o.Name.Name)
+	})
 }
 
 // Build creates the required objects that no node has created yet.
@@ -115,7 +159,7 @@ func (b *Builder) Build(ctx context.Context) error {
 		return fmt.Errorf("generating a branch's views: %w", err)
 	}
 	for _, o := range b.objects {
-		b.built.Store(o.Schema+"."+o.Name.Name, true)
+		b.built.Store(o.required, o.Name)
 	}
 	b.objects = nil
 	return nil
@@ -130,27 +174,34 @@ func isLocked(err error) bool {
 
 // create locks side tables in no set order. So it lets go of them all before a wait could end in a deadlock with main's DDL.
 func (b *Builder) create(ctx context.Context) error {
-	return b.runtime.exclusively(ctx, b.Name, func(tx pgx.Tx) error {
+	schemas, names := make([]string, len(b.objects)), make([]string, len(b.objects))
+	for i, o := range b.objects {
+		schemas[i], names[i] = o.Schema, o.Name.Name
+	}
+	return b.runtime.exclusively(ctx, ddl.Making, b.Shared, func(tx pgx.Tx) error {
 		if err := b.stayInEra(ctx, tx); err != nil {
 			return err
 		}
-		result, _ := tx.Query(ctx, file("existing"), b.Name)
+		result, _ := tx.Query(ctx, file("existing"), schemas, names)
 		existing, err := pgx.CollectRows(result, pgx.RowTo[string])
 		if err != nil {
 			return err
 		}
 		var script strings.Builder
-		script.WriteString("SET LOCAL lock_timeout = '100ms';")
 		for _, o := range b.objects {
 			if !slices.Contains(existing, o.Schema) {
 				existing = append(existing, o.Schema)
 				script.WriteString(render("schema", map[string]any{"Name": o.Schema, "Role": b.Role(), "Users": b.Catalog.Schemas}))
 			}
-			if !slices.Contains(existing, o.Schema+"."+o.Name.Name) {
+			if qualified := o.Schema + "." + o.Name.Name; !slices.Contains(existing, qualified) {
+				existing = append(existing, qualified)
 				script.WriteString(o.definition + ";\n")
 			}
 		}
-		_, err = tx.Exec(ctx, script.String())
+		if script.Len() == 0 {
+			return nil
+		}
+		_, err = tx.Exec(ctx, "SET LOCAL lock_timeout = '100ms';"+script.String())
 		return err
 	})
 }

@@ -44,14 +44,13 @@ func (b *Builder) Echo(t *schema.Table, xmax bool) schema.Name {
 type identified interface{ identity() string }
 
 func (t table) require(kind string, arg identified) schema.Name {
-	name := schema.Name{Schema: t.b.Name, Name: fmt.Sprint(strings.ReplaceAll(kind, " ", "_"), t.ID)}
+	var identity string
 	if arg != nil {
-		name.Name += "_" + digest(arg.identity())
+		identity = "of " + arg.identity()
 	}
-	t.b.Require(name, func() string {
-		return render(kind, table{Table: t.Table, b: t.b, Self: name.Schema + "." + name.Name, Arg: arg})
+	return t.b.share(fmt.Sprint(strings.ReplaceAll(kind, " ", "_"), t.ID), identity, t.Table, func(self string) string {
+		return render(kind, table{Table: t.Table, b: t.b, Self: self, Arg: arg})
 	})
-	return name
 }
 
 // Need names the object that a template defines for this table, and requires it.

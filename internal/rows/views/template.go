@@ -21,6 +21,9 @@ var files embed.FS
 // text of the templates. Nodes that differ in either share no objects.
 const format = 1
 
+// No name or expression of the user's can end a body that is quoted with this.
+var bodyQuote = "$" + "tine_" + rand.Text() + "$"
+
 var templates, templatesRevision = parseTemplates()
 
 func file(name string) string { return sqlfile.Read(files, name) }
@@ -39,8 +42,6 @@ func parseTemplates() (*template.Template, string) {
 		"fresh":   fresh,
 		"shown":   shownColumns,
 	})
-	// No name or expression of the user's can end a body that is quoted with this.
-	bodyQuote := "$" + "tine_" + rand.Text() + "$"
 	names, _ := fs.Glob(files, "sql/*.sql")
 	sources := []any{format}
 	for _, name := range names {

@@ -1,5 +1,4 @@
 -- Sets up a scratch database. Statements run there as its owner, who has no other right.
-CREATE SCHEMA IF NOT EXISTS tine;
 CREATE TABLE IF NOT EXISTS tine.turn (extensions text[]); -- locked by whoever is using the database
 GRANT USAGE ON SCHEMA tine TO pg_database_owner;
 GRANT SELECT, UPDATE ON tine.turn TO pg_database_owner;
@@ -24,7 +23,8 @@ END $$;
 
 -- The value that a new column has in the rows that were there before it, if they all have the same.
 CREATE OR REPLACE FUNCTION tine.missing(relation oid, field text) RETURNS text
-LANGUAGE plpgsql STABLE SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan
+SET DateStyle = ISO SET IntervalStyle = postgres SET TimeZone = UTC SET extra_float_digits = 3 SET bytea_output = hex SET lc_monetary = 'C' AS $$
 BEGIN
     RETURN (SELECT array_to_string(attmissingval, '') FROM pg_attribute
             WHERE attrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation) WHERE isleaf) AND atthasmissing
@@ -38,7 +38,7 @@ DECLARE
     statement text;
 BEGIN
     LOCK tine.turn;
-    IF EXISTS (SELECT FROM tine.turn WHERE extensions = coalesce(wanted, '{}')) THEN
+    IF EXISTS (SELECT FROM tine.turn WHERE extensions = wanted) THEN
         RETURN true;
     END IF;
     DELETE FROM tine.turn;
@@ -50,4 +50,63 @@ BEGIN
     CREATE SCHEMA public AUTHORIZATION pg_database_owner;
     COMMENT ON SCHEMA public IS 'standard public schema';
     RETURN false;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.next_oid() RETURNS oid
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
+END $$;
+
+-- Rolled-back rows fill the catalogs here, whatever their statistics say. So each of these reads them by index.
+CREATE OR REPLACE FUNCTION tine.describe_each(objects oid[]) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_agg(jsonb_build_object('Kind', kind, 'OID', object::int8, 'Text', tine.describe(kind, object)))
+            FROM tine.present WHERE object = ANY (objects) AND tine.is_users(schema) AND NOT tine.in_extension('pg_class', object));
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.describe_named(names jsonb, schemas bool) RETURNS jsonb
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+BEGIN
+    RETURN tine.describe_each(ARRAY(
+        SELECT o.oid FROM jsonb_to_recordset(names) wanted (schema name, name name) JOIN pg_namespace n ON nspname = wanted.schema, LATERAL (
+            SELECT oid FROM pg_class WHERE (relname, relnamespace) = (wanted.name, n.oid)
+            UNION ALL SELECT oid FROM pg_type WHERE (typname, typnamespace) = (wanted.name, n.oid)
+            UNION ALL SELECT oid FROM pg_proc WHERE (proname, pronamespace) = (wanted.name, n.oid) OFFSET 0) o
+        UNION ALL SELECT oid FROM pg_namespace WHERE schemas));
+END $$;
+
+-- Describes some objects, and those made since an OID was drawn. The counter may have wrapped around.
+CREATE OR REPLACE FUNCTION tine.describe_since(objects oid[], since oid) RETURNS jsonb
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+DECLARE
+    until CONSTANT oid := tine.next_oid();
+    low CONSTANT oid := CASE WHEN since < until THEN since ELSE 16384 END;
+    high CONSTANT oid := CASE WHEN since < until THEN until ELSE 4294967295::oid END;
+BEGIN
+    RETURN tine.describe_each(objects || ARRAY(
+        SELECT oid FROM (
+            SELECT oid FROM pg_class UNION ALL SELECT oid FROM pg_type UNION ALL SELECT oid FROM pg_proc UNION ALL SELECT oid FROM pg_namespace
+        ) made WHERE oid BETWEEN low AND high AND (oid > since OR oid < until)));
+END $$;
+
+-- What a statement may change that no description shows: the extensions, the number of temporary objects and columns, and the number of
+-- ways of storing that are not the usual. With labels come all names and comments, of which descriptions show only most.
+CREATE OR REPLACE FUNCTION tine.undescribed(labels bool) RETURNS jsonb
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
+BEGIN
+    RETURN jsonb_build_object(
+        'NextOID', tine.next_oid()::int8,
+        'Extensions', ARRAY(SELECT (extname, extnamespace::regnamespace) FROM pg_extension ORDER BY extname)::text,
+        'Temporary', (SELECT count(*) FROM pg_depend LEFT JOIN pg_attribute ON attrelid = objid AND NOT attisdropped
+                      WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()),
+        'Storage', (SELECT count(*) FROM pg_class c WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm') AND (
+            reltablespace <> 0 OR relam >= 16384 OR relispartition AND relpersistence = 'u' OR EXISTS (
+                SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+                  AND (attcompression <> '' OR attstorage <> (SELECT typstorage FROM pg_type WHERE oid = atttypid)) OFFSET 0))),
+        'Labels', CASE WHEN labels THEN md5(concat(
+            ARRAY(SELECT relname FROM pg_class WHERE oid >= 16384 ORDER BY oid),
+            ARRAY(SELECT conname FROM pg_constraint WHERE oid >= 16384 ORDER BY oid),
+            ARRAY(SELECT description FROM pg_description WHERE objoid >= 16384 ORDER BY objoid, objsubid))) END);
 END $$;

@@ -74,7 +74,7 @@ func (t *Translation) under(generation string, path []string) *Translation {
 		if err := b.adopt(t.Context, generation); err != nil {
 			panic(err)
 		}
-		b.space = must(b.rewriter.space(t.Context, b.catalog, b.searchPath))
+		b.space = must(b.rewriter.space(t.Context, b.catalog, b.searchPath, b.earlier))
 	}
 	u := b.translation(t.Context, Scope{Ask: t.session.Ask, Temp: t.Temp}, confirmed).nested(path)
 	u.Temp, u.alters, u.objects.Variables = t.Temp, t.alters, t.objects.Variables

@@ -44,6 +44,7 @@ type Branch struct {
 	tempUsers map[tempUser]*schema.Catalog // see temporary_age.go
 
 	space        *space // of catalog and searchPath
+	earlier      *space // the last that it had, whatever its catalog
 	searchPath   string
 	translations translations
 }
@@ -205,11 +206,11 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 	r := b.rewriter
 	scope.SearchPath = cmp.Or(scope.SearchPath, b.defaults["search_path"])
 	if b.space == nil || b.searchPath != scope.SearchPath || b.space.dropped.Load() {
-		space, err := r.space(ctx, b.catalog, scope.SearchPath)
+		space, err := r.space(ctx, b.catalog, scope.SearchPath, b.earlier)
 		if err != nil {
 			return nil, err
 		}
-		b.space, b.searchPath = space, scope.SearchPath
+		b.space, b.earlier, b.searchPath = space, space, scope.SearchPath
 		if b.translations.encoded != "" {
 			b.translations = translations{}
 			b.sign()
@@ -322,8 +323,9 @@ func (b *Branch) Args(s *Statement) []string {
 // dropped reports whether an error says that generated objects are missing, and if so forgets them.
 func (b *Branch) dropped(code, message string) bool {
 	missing := code == sqlstate.UndefinedTable || code == sqlstate.UndefinedSchema || code == sqlstate.UndefinedObject ||
-		code == sqlstate.UndefinedFunction && strings.Contains(message, "function "+b.space.Name+".")
-	if missing = missing && strings.Contains(message, b.space.Name); missing {
+		code == sqlstate.UndefinedFunction && (strings.Contains(message, "function "+b.space.Name+".") || strings.Contains(message, "function "+b.space.Shared+"."))
+	missing = missing && (strings.Contains(message, b.space.Name) || strings.Contains(message, b.space.Shared))
+	if missing {
 		b.rewriter.forget(b.space, b.searchPath)
 	}
 	return missing

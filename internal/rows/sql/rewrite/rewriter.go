@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -79,6 +80,7 @@ type spaceKey struct {
 type space struct {
 	*views.Space
 	environment *bind.Server
+	surveyed    time.Time // when that was read
 	path        []string
 	names       *names
 	// keepsState is set once any function copied here may leave state in its session.
@@ -121,13 +123,27 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	}
 }
 
-func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPath string) (*space, error) {
+// surveyLife is how long a migration's generations go on with what the server had at the first of them.
+const surveyLife = 5 * time.Second
+
+// survey returns what the server has besides a catalog, once the role may use that one's schemas. earlier may be nil.
+func (r *Rewriter) survey(ctx context.Context, catalog *schema.Catalog, earlier *space) (*bind.Server, time.Time, error) {
+	if earlier != nil && !earlier.dropped.Load() && time.Since(earlier.surveyed) < surveyLife && catalog.Series.First != "" &&
+		earlier.Catalog.Series == catalog.Series && earlier.Catalog.Era == catalog.Era && slices.Equal(earlier.Catalog.Schemas, catalog.Schemas) {
+		return earlier.environment, earlier.surveyed, nil
+	}
+	now := time.Now()
+	environment, err := r.servers.Load(ctx, r.store.Pool())
+	if err != nil {
+		return nil, now, fmt.Errorf("listing the server's functions: %w", err)
+	}
+	return environment, now, r.runtime.Admit(ctx, catalog)
+}
+
+func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPath string, earlier *space) (*space, error) {
 	load := func(ctx context.Context, _ spaceKey) (*space, error) {
-		environment, err := r.servers.Load(ctx, r.store.Pool())
+		environment, surveyed, err := r.survey(ctx, catalog, earlier)
 		if err != nil {
-			return nil, fmt.Errorf("listing the server's functions: %w", err)
-		}
-		if err := r.runtime.Admit(ctx, catalog); err != nil {
 			return nil, err
 		}
 		if searchPath == "" {
@@ -140,7 +156,7 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 				!slices.ContainsFunc(catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
 		})
 		existing = append(existing, fmt.Sprint(environment.Callers)) // which its objects check: see later.go
-		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, path: path, names: indexNames(catalog, environment)}, nil
+		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, surveyed: surveyed, path: path, names: indexNames(catalog, environment)}, nil
 	}
 	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath, catalog.Era}, otter.LoaderFunc[spaceKey, *space](load))
 }

@@ -131,5 +131,5 @@ func (t *Translation) admit() { check(policy.Functions(t.Bound)) }
 
 // checkLater follows the walk.
 func (t *Translation) checkLater(statement *pg.Node) {
-	recheck.Later{Statement: &t.Statement, Space: t.space.Name, OpenFields: t.openFields}.Add(statement)
+	recheck.Later{Statement: &t.Statement, Space: t.space.Shared, OpenFields: t.openFields}.Add(statement)
 }

@@ -1,9 +1,5 @@
--- The schemas of a space, and the relations and functions in them.
-WITH schemas AS (SELECT oid, nspname FROM pg_namespace WHERE nspname ^@ $1)
-SELECT nspname::text FROM schemas
-UNION ALL
-SELECT nspname || '.' || coalesce(relname, proname) FROM schemas s
-JOIN pg_depend d ON refclassid = 'pg_namespace'::regclass AND refobjid = s.oid
-LEFT JOIN pg_class c ON classid = 'pg_class'::regclass AND c.oid = objid
-LEFT JOIN pg_proc p ON classid = 'pg_proc'::regclass AND p.oid = objid
-WHERE coalesce(relname, proname) IS NOT NULL
+-- Which of the schemas $1 exist, and which of the relations and functions $2 in them.
+SELECT unnest(ARRAY[nspname::text, CASE WHEN
+    (SELECT true FROM pg_class WHERE (relname, relnamespace) = (name, n.oid)) OR (SELECT true FROM pg_proc WHERE (proname, pronamespace) = (name, n.oid) LIMIT 1)
+    THEN nspname || '.' || name ELSE '' END])
+FROM unnest($1::name[], $2::name[]) wanted (home, name), LATERAL (SELECT oid, nspname FROM pg_namespace WHERE nspname = home OFFSET 0) n

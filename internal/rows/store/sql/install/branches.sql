@@ -35,6 +35,36 @@ EXCEPTION WHEN lock_not_available OR program_limit_exceeded OR too_many_columns 
     RETURN false;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.is_unwritten(id int8) RETURNS bool
+LANGUAGE sql RETURN coalesce(pg_relation_size(to_regclass('tine_rows.v' || id)) = 0, false);
+
+CREATE OR REPLACE FUNCTION tine.expect_unwritten(id int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT tine.is_unwritten(id) THEN
+        RAISE 'could not serialize access due to concurrent update' USING ERRCODE = 'TN001';
+    END IF;
+END $$;
+
+-- Makes a sequence under its own name, and returns its annex. A branch's sequences share annexes as far as
+-- their names allow, because a new schema has every connection to the database plan all its statements again.
+CREATE OR REPLACE FUNCTION tine.annex_sequence(owner int8, name name, shape int8[], start int8) RETURNS name
+LANGUAGE plpgsql AS $$
+#variable_conflict use_variable
+DECLARE
+    annex name;
+BEGIN
+    SELECT a.name INTO annex FROM tine.annexes a
+    WHERE branch = owner AND a.name LIKE '%s' AND to_regclass(format('%I.%I', a.name, name)) IS NULL LIMIT 1 FOR UPDATE SKIP LOCKED;
+    IF annex IS NULL THEN
+        annex := 'tine_a_' || tine.new_oid() || 's';
+        INSERT INTO tine.annexes VALUES (annex, owner);
+        EXECUTE format('CREATE SCHEMA %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC', annex);
+    END IF;
+    EXECUTE format('CREATE SEQUENCE %I.%I %s', annex, name, tine.sequence_clauses(shape, start));
+    RETURN annex;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.create_annex(owner int8) RETURNS name
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -45,12 +75,22 @@ BEGIN
     RETURN annex;
 END $$;
 
+-- A crash can lose a generation that nothing has used yet, with all that was made for it. The caller's snapshot may be older than the generation.
+CREATE OR REPLACE FUNCTION tine.is_registered(name text) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM tine.generations WHERE generation = name) THEN
+        RETURN true;
+    END IF;
+    RETURN NOT tine.read_committed() AND tine_run.latest(format('SELECT tine_run.is_registered(%L)::text', name))::bool;
+END $$;
+
 -- Moves a branch from the generation that the caller knows (empty: the inherited one) to another.
 CREATE OR REPLACE FUNCTION tine.set_generation(owner int8, expected text, next text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock(tine.lock_key(owner));
-    IF coalesce(tine.own_generation(owner), '') <> expected THEN
+    IF coalesce(tine.own_generation(owner), '') <> expected OR NOT tine.is_registered(next) THEN
         RAISE 'the schema of this branch has changed' USING ERRCODE = 'TN001';
     END IF;
     PERFORM tine.put_generation(owner, next);

@@ -105,6 +105,52 @@ BEGIN
     UPDATE tine.publications SET publication = oid FROM pg_publication WHERE pubname = name AND publication <> oid;
 END $$;
 
+-- Event triggers cost ten times as much as the views and functions that Tine makes. So a transaction that makes
+-- only its own objects turns them off, or before PostgreSQL 17 the one below, and conceals those all at once.
+CREATE OR REPLACE FUNCTION tine.begin_making() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('synchronous_commit', 'off', true), set_config('tine.making', pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')::text, true),
+        CASE WHEN current_setting('event_triggers', true) IS NOT NULL AND current_setting('is_superuser')::bool THEN set_config('event_triggers', 'off', true) END;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.end_making() RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    since oid := current_setting('tine.making');
+    until oid := pg_nextoid('pg_class', 'oid', 'pg_class_oid_index');
+    catalogs oid[];
+    objects oid[];
+BEGIN
+    IF until < since THEN -- the counter has wrapped around
+        since := 16384;
+        until := 4294967295;
+    END IF;
+    SELECT array_agg(tableoid), array_agg(oid) INTO catalogs, objects FROM (
+        SELECT tableoid, oid, xmin, oid AS home FROM pg_namespace
+        UNION ALL SELECT tableoid, oid, xmin, relnamespace FROM pg_class WHERE relkind NOT IN ('i', 'c', 't')
+        UNION ALL SELECT tableoid, oid, xmin, pronamespace FROM pg_proc
+        UNION ALL SELECT tableoid, oid, xmin, typnamespace FROM pg_type t
+        WHERE typtype IN ('e', 'd') OR typtype = 'c' AND (SELECT relkind FROM pg_class WHERE oid = typrelid) = 'c'
+    ) made WHERE oid BETWEEN since AND until AND CASE WHEN oid >= since THEN tine.is_own(home::regnamespace::text) AND tine.wrote(xmin) END;
+    IF objects IS NOT NULL AND to_regclass('information_schema.tine_concealed_made') IS NOT NULL THEN
+        PERFORM tine.open_functions(objects);
+        PERFORM tine.conceal_objects(catalogs, objects);
+        PERFORM tine.conceal_usage(true) WHERE 'pg_namespace'::regclass = ANY (catalogs);
+    END IF;
+END $$;
+
+-- Generated functions are guarded by their schema, whatever default privileges the user has set.
+CREATE OR REPLACE FUNCTION tine.open_functions(objects oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    closed regprocedure;
+BEGIN
+    FOR closed IN SELECT oid FROM pg_proc WHERE oid = ANY (objects) AND proacl IS NOT NULL AND pronamespace::regnamespace::text ^@ 'tine_g_' LOOP
+        EXECUTE format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', closed);
+    END LOOP;
+END $$;
+
 -- Follows Tine's DDL and the user's.
 CREATE OR REPLACE FUNCTION tine.keep_concealed() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
@@ -112,8 +158,10 @@ SET quote_all_identifiers = off SET standard_conforming_strings = on SET plpgsql
 DECLARE
     catalogs oid[];
     objects oid[];
-    closed regprocedure;
 BEGIN
+    IF TG_EVENT <> 'sql_drop' AND current_setting('tine.making', true) <> '' AND tine.own_ddl() THEN
+        RETURN;
+    END IF;
     IF TG_EVENT = 'sql_drop' AND TG_TAG IN ('DROP PUBLICATION', 'DROP OWNED') THEN
         DELETE FROM tine.publications WHERE name NOT IN (SELECT pubname FROM pg_publication);
     ELSIF TG_TAG = 'ALTER PUBLICATION' THEN
@@ -137,10 +185,7 @@ BEGIN
         ELSE tine.is_own(schema_name) END;
     IF objects IS NOT NULL THEN
         PERFORM tine.conceal_objects(catalogs, objects);
-        -- Generated functions are guarded by their schema, whatever default privileges the user has set.
-        FOR closed IN SELECT oid FROM pg_proc WHERE TG_TAG ^@ 'CREATE' AND oid = ANY (objects) AND proacl IS NOT NULL AND pronamespace::regnamespace::text ^@ 'tine_g_' LOOP
-            EXECUTE format('GRANT EXECUTE ON ROUTINE %s TO PUBLIC', closed);
-        END LOOP;
+        PERFORM tine.open_functions(objects) WHERE TG_TAG ^@ 'CREATE';
     ELSIF TG_TAG ^@ 'CREATE' THEN -- a row left behind must not hide an object of the user's that gets its OID
         DELETE FROM information_schema.tine_concealed c USING pg_event_trigger_ddl_commands() d
         WHERE (c.classid, c.objid) = (d.classid, d.objid);

@@ -176,7 +176,10 @@ DECLARE
 BEGIN
     INSERT INTO tine.annexes VALUES (annex, owner) ON CONFLICT DO NOTHING;
     IF FOUND THEN
-        EXECUTE format('CREATE SCHEMA %I; CREATE SEQUENCE %s %s', annex, local, tine.sequence_clauses(shape, start));
+        EXECUTE format('CREATE SCHEMA %I', annex);
+    END IF;
+    IF to_regclass(local) IS NULL THEN
+        EXECUTE format('CREATE SEQUENCE %s %s', local, tine.sequence_clauses(shape, start));
         INSERT INTO tine.sequences VALUES (sequence, local::regclass);
         PERFORM setval(local, value, is_called);
     END IF;

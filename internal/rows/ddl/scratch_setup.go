@@ -1,0 +1,123 @@
+package ddl
+
+import (
+	"context"
+	_ "embed" // for the script
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+//go:embed sql/scratch.sql
+var scratchSQL string
+
+// site is where a scratch database is, or would be.
+type site struct {
+	name, role, encoding string
+	hasRole, hasDatabase bool
+}
+
+func findSite(ctx context.Context, db Database, number int) (s site, err error) {
+	err = db.QueryRow(ctx, `
+		SELECT name, role, pg_encoding_to_char(encoding), to_regrole(role) IS NOT NULL, EXISTS (SELECT FROM pg_database WHERE datname = name)
+		FROM pg_database, format('tine_scratch_%s_%s', oid, $1::int) name, concat('tine_branch_scratch_', oid) role WHERE datname = current_database()`,
+		number).Scan(&s.name, &s.role, &s.encoding, &s.hasRole, &s.hasDatabase)
+	return s, err
+}
+
+// connect returns nil if the database does not exist yet.
+func (p *Planner) connect(ctx context.Context, number int) (*pgxpool.Pool, error) {
+	s, err := findSite(ctx, p.Admin, number)
+	if err != nil || !s.hasDatabase {
+		return nil, err
+	}
+	config := p.Admin.Config()
+	config.ConnConfig.Database, config.AfterConnect = s.name, nil
+	config.ConnConfig.User, config.ConnConfig.Password = s.role, p.Password
+	config.ConnConfig.RuntimeParams["statement_timeout"] = "1min"
+	config.ConnConfig.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
+		if notices, ok := conn.CustomData()[noticesKey].(*[]*pgconn.Notice); ok {
+			*notices = append(*notices, notice)
+		}
+	}
+	config.MaxConns, config.MaxConnIdleTime = 1, time.Minute
+	return pgxpool.NewWithConfig(context.WithoutCancel(ctx), config)
+}
+
+func (p *Planner) setUp(ctx context.Context, number int, extensions []string) error {
+	pooled, err := p.Admin.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	admin := pooled.Hijack()
+	defer admin.Close(ctx)
+	if _, err := admin.Exec(ctx, `SELECT pg_advisory_lock(tine.lock_key(-2))`); err != nil {
+		return err
+	}
+	s, err := findSite(ctx, admin, number)
+	if err != nil {
+		return err
+	}
+	verb := map[bool]string{false: "CREATE", true: "ALTER"}[s.hasRole]
+	if _, err := admin.Exec(ctx, fmt.Sprintf("%s ROLE %s LOGIN PASSWORD %s", verb, s.role, schema.Literal(p.Password))); err != nil {
+		return err
+	}
+	if !s.hasDatabase {
+		_, err := admin.Exec(ctx, fmt.Sprintf("CREATE DATABASE %s OWNER %s TEMPLATE template0 ENCODING '%s' LOCALE_PROVIDER libc LOCALE 'C'", s.name, s.role, s.encoding))
+		if err != nil {
+			return err
+		}
+	}
+	config := p.Admin.Config().ConnConfig
+	config.Database = s.name
+	return p.furnish(ctx, config, s.role, extensions)
+}
+
+// furniture is what tine.turn says of a database that this release has set up with these extensions.
+func (p *Planner) furniture(extensions []string) []string {
+	return append([]string{p.revision}, extensions...)
+}
+
+// allowReplica lets a scratch database's role copy a fixture loader's function, which sets session_replication_role.
+// The right belongs to the whole server, so it is granted only when needed, and under a lock that other databases see.
+func (p *Planner) allowReplica(ctx context.Context, conn *pgx.Conn, catalog *schema.Catalog) error {
+	if !slices.ContainsFunc(catalog.Functions, func(f *schema.Function) bool {
+		return strings.Contains(f.Definition, "\n SET session_replication_role ")
+	}) {
+		return nil
+	}
+	_, err := p.Admin.Exec(ctx, "LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE; GRANT SET ON PARAMETER session_replication_role TO "+conn.Config().User)
+	return err
+}
+
+const noticesKey = "notices"
+
+func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role string, extensions []string) error {
+	conn, err := pgx.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	if _, err := conn.Exec(ctx, "CREATE SCHEMA IF NOT EXISTS tine;"+p.Describe+scratchSQL+"GRANT SELECT ON tine.present TO "+role); err != nil {
+		return err
+	}
+	var current bool
+	if err := conn.QueryRow(ctx, `SELECT tine.clear_unless($1)`, p.furniture(extensions)).Scan(&current); err != nil || current {
+		return err
+	}
+	for _, extension := range extensions {
+		if _, err := conn.Exec(ctx, strings.Replace(extension, "; CREATE", " AUTHORIZATION "+role+"; CREATE", 1)); err != nil {
+			slog.Warn("branches cannot change what depends on this", "statement", extension, "error", err)
+		}
+	}
+	_, err = conn.Exec(ctx, `INSERT INTO tine.turn VALUES ($1)`, p.furniture(extensions))
+	return err
+}

@@ -1,0 +1,287 @@
+package ddl
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// trial is a statement's effect on a scratch database. Its objects have that database's OIDs and fields.
+type trial struct {
+	*outcome
+	loaded        *schema.Catalog // the originals of before
+	before, after *schema.Catalog
+	missing       map[*schema.Column]string // of after's new columns
+}
+
+// outcome is what a scratch database said of a statement. It names no branch's objects, so branches can share it. It never changes.
+type outcome struct {
+	tag        string
+	notices    []*pgconn.Notice
+	was, now   []description    // of what was watched, and of that and what is new
+	values     map[place]string // that new columns have in the rows before them
+	passing    bool             // one of those is not a constant's
+	converted  uint32           // the table whose columns it converts
+	refreshed  uint32           // the materialized view that it refreshes
+	granted    []uint32         // the objects whose rights it changes
+	relabelled bool             // it changed a name or a comment
+	restarted  map[uint32]int64 // the next value of each sequence that it set
+}
+
+type place struct {
+	table uint32
+	field string
+}
+
+// try finds a statement's effect, from an earlier trial if there has been one like it.
+func (p *Planner) try(ctx context.Context, r Request, s *statement) (*trial, error) {
+	around, err := p.surroundings(ctx, !s.solitary && r.Own != "")
+	if err != nil {
+		return nil, err
+	}
+	sel := relevant(around.loadable(r.Catalog), s)
+	o, err := p.recall(ctx, r, s, sel, around, func() (o *outcome, err error) {
+		err = p.lend(ctx, loan{r.Branch, sel, around, s.solitary}, func(h *holding) error {
+			o = &outcome{values: map[place]string{}, restarted: map[uint32]int64{}}
+			return (&attempt{outcome: o, holding: h, Request: r, s: s, sel: sel}).run(ctx)
+		})
+		return o, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	t, err := o.trial(sel)
+	if err == nil && o.relabelled && s.labels && reflect.DeepEqual(t.before, t.after) {
+		return nil, refuse("naming or commenting on this object is not supported")
+	}
+	return t, err
+}
+
+// trial returns objects that the caller may keep. What was not watched stands for itself, under a number that no other has.
+func (o *outcome) trial(sel *selection) (t *trial, err error) {
+	t = &trial{outcome: o, loaded: sel.Catalog, missing: map[*schema.Column]string{}}
+	if t.before, err = catalogOf(o.was); err != nil {
+		return nil, err
+	}
+	if t.after, err = catalogOf(o.now); err != nil {
+		return nil, err
+	}
+	for _, table := range t.after.Tables {
+		for i, c := range table.Columns {
+			if value, ok := o.values[place{table.OID, c.Field}]; ok {
+				t.missing[&table.Columns[i]] = value
+			}
+		}
+	}
+	described := map[string]bool{}
+	for _, was := range objectsOf(t.before) {
+		described[signature(was)] = true
+	}
+	for i, original := range objectsOf(sel.Catalog) {
+		if sel.presence[original] != watched && !described[signature(original)] {
+			copied := renumbered(original, publicOID+1+uint32(i))
+			add(t.before, copied)
+			add(t.after, copied)
+		}
+	}
+	return t, nil
+}
+
+func renumbered(o object, oid uint32) object {
+	copied := reflect.New(reflect.TypeOf(o).Elem())
+	copied.Elem().Set(reflect.ValueOf(o).Elem())
+	o = copied.Interface().(object)
+	o.Head().OID, o.Head().Origin = oid, nil
+	if table, ok := o.(*schema.Table); ok {
+		table.Partitions = slices.Clone(table.Partitions)
+		for i := range table.Partitions {
+			table.Partitions[i].OID = 0
+		}
+	}
+	return o
+}
+
+// An attempt runs one statement in a scratch database.
+type attempt struct {
+	*outcome
+	*holding
+	Request
+	s   *statement
+	sel *selection
+}
+
+func (a *attempt) run(ctx context.Context) (err error) {
+	if a.was, err = a.describeWatched(ctx, a.sel, a.s.solitary); err != nil {
+		return err
+	}
+	if err := a.adopt(ctx, a.Path, a.Settings); err != nil {
+		return err
+	}
+	if err := makeTemporary(ctx, a.conn, a.s.temporary); err != nil {
+		return err
+	}
+	before, err := a.undescribedNow(ctx, a.s.labels)
+	if err != nil {
+		return err
+	}
+	ordinary, err := a.execute(ctx)
+	if err != nil {
+		return err
+	}
+	var after undescribed
+	if a.now, after, err = a.describeSince(ctx, a.watchedOIDs(), before, a.s.labels); err != nil {
+		return err
+	}
+	if ordinary {
+		if err := a.judge(before, after); err != nil {
+			return err
+		}
+	}
+	if err := a.findNamed(ctx); err != nil {
+		return err
+	}
+	return a.readValues(ctx)
+}
+
+// watchedOIDs includes those of partitions, which the statement may make tables.
+func (a *attempt) watchedOIDs() []uint32 {
+	oids := []uint32{}
+	for _, d := range a.was {
+		oids = append(oids, d.OID)
+		var table struct{ Partitions []struct{ OID uint32 } }
+		if a.s.reach == reachesSelection && json.Unmarshal(d.Text, &table) == nil {
+			for _, p := range table.Partitions {
+				oids = append(oids, p.OID)
+			}
+		}
+	}
+	return oids
+}
+
+// execute reports whether it has run the statement as any other, and not done what stands for it.
+func (a *attempt) execute(ctx context.Context) (ordinary bool, err error) {
+	s := a.s
+	if s.grant != nil {
+		if err := a.tryGrant(ctx, s.grant); err != nil || s.grant.tag != "" {
+			a.tag = s.grant.tag
+			return false, err
+		}
+	}
+	if s.absent != nil {
+		return false, a.dropAbsent(ctx)
+	}
+	if s.concurrent.Name != "" {
+		if err := checkConcurrent(ctx, a.conn, a.Request, s); err != nil {
+			return false, err
+		}
+	}
+	if s.extension != nil { // dumps repeat the comment that it comes with
+		a.tag = "COMMENT"
+		same, err := a.conn.Exec(ctx, `SELECT FROM pg_catalog.pg_extension WHERE extname = $1 AND pg_catalog.obj_description(oid, 'pg_extension') = $2`,
+			s.extension.Object.GetString_().GetSval(), s.extension.Comment)
+		if err == nil && same.RowsAffected() == 0 {
+			err = refuse("changing the comment on an extension is not supported")
+		}
+		return false, err
+	}
+	return true, a.exec(ctx)
+}
+
+// exec runs the user's statement, and notes its tag and notices.
+func (a *attempt) exec(ctx context.Context) error {
+	conn := a.conn.PgConn()
+	conn.CustomData()[noticesKey] = &a.notices
+	defer delete(conn.CustomData(), noticesKey)
+	tag, err := conn.ExecParams(ctx, a.s.sql, nil, nil, nil, nil).Close()
+	a.tag = tag.String()
+	return err
+}
+
+// judge refuses a statement that has done what no description would record.
+func (a *attempt) judge(before, after undescribed) error {
+	a.relabelled = before.Labels != after.Labels
+	switch {
+	case before.Temporary != after.Temporary:
+		return refuse("making or changing a temporary object in this way is not supported")
+	case before.Storage < after.Storage:
+		return refuse("choosing a tablespace, an access method, a column's storage or an unlogged partition is not supported")
+	case len(after.Extensions) > len(before.Extensions) && a.tag == "CREATE EXTENSION", after.Extensions != before.Extensions && a.s.renames:
+		refusal := refuse("adding or moving an extension is not supported")
+		refusal.Hint = "All branches share main's extensions. Create it on main, then fork."
+		return refusal
+	case a.s.mustBeNew && !a.Fresh:
+		return failure("42710", "the extension already exists")
+	case a.s.mustBeNew:
+		a.notices = nil
+	}
+	return nil
+}
+
+// findNamed resolves the relations whose rows the statement replaces.
+func (a *attempt) findNamed(ctx context.Context) error {
+	find := func(name schema.Name, oid *uint32) error {
+		return a.conn.QueryRow(ctx, `SELECT coalesce(pg_catalog.to_regclass($1)::pg_catalog.oid, 0)`, asWritten(name)).Scan(oid)
+	}
+	if len(a.s.using) > 0 {
+		return find(a.s.table, &a.converted)
+	} else if a.s.refreshed.Name != "" {
+		return find(a.s.refreshed, &a.refreshed)
+	}
+	return nil
+}
+
+// constant matches a deparsed default whose value no later time or setting changes.
+var constant = regexp.MustCompile(`^(true|false|[\d.]+|'([^']|'')*'::[\w ."]+(\([\d,]+\)[a-z ]*)?(\[\])?)$`)
+
+// readValues reads what descriptions leave out.
+func (a *attempt) readValues(ctx context.Context) error {
+	t, err := a.trial(a.sel)
+	if err != nil {
+		return err
+	}
+	a.note(t, a.sel, a.now)
+	for _, table := range t.after.Tables {
+		was := schema.Counterpart(t.before.Tables, table)
+		for _, c := range table.Columns {
+			// One of the user's functions would have read empty tables.
+			if was == nil || was.ColumnByID(c.Field) != nil || c.Default == "" && len(a.s.redefaulted) == 0 ||
+				slices.ContainsFunc(t.after.Functions, func(f *schema.Function) bool { return slices.Contains(mentions(c.Default), f.Name) }) {
+				continue
+			}
+			var value *string
+			if err := a.conn.QueryRow(ctx, `SELECT tine.missing($1, $2)`, table.OID, c.Field).Scan(&value); err != nil {
+				return err
+			}
+			if value != nil {
+				a.values[place{table.OID, c.Field}] = schema.Literal(*value)
+			}
+			a.passing = a.passing || !constant.MatchString(c.Default) || len(a.s.redefaulted) > 0
+		}
+	}
+	if !a.s.restarts {
+		return nil
+	}
+	return a.readRestarts(ctx, t.after.Sequences)
+}
+
+func (a *attempt) readRestarts(ctx context.Context, sequences []*schema.Sequence) error {
+	for _, sequence := range sequences {
+		var next int64
+		var touched bool
+		query := fmt.Sprintf(`SELECT last_value, pg_catalog.pg_relation_filenode(tableoid) OPERATOR(pg_catalog.<>) tableoid FROM %s`, sequence.SQL())
+		if err := a.conn.QueryRow(ctx, query).Scan(&next, &touched); err != nil {
+			return err
+		}
+		if touched {
+			a.restarted[sequence.OID] = next
+		}
+	}
+	return nil
+}
