@@ -58,4 +58,12 @@ func TestIntrospection(t *testing.T) {
 		connect(t, url).must(read("migration.sql"))
 	}
 	t.Run("migrated", compare)
+
+	// Each step is a layer over the last copy of the catalogs, and enough of them make a new one.
+	plain, fork := connect(t, plainURL), connect(t, forkURL)
+	for _, step := range sqltext.Split(nil, read("steps.sql"), false) {
+		require.True(t, agree(t, plain, fork, step.Text))
+		require.True(t, agree(t, plain, fork, read("references.sql")), step.Text)
+	}
+	t.Run("step by step", compare)
 }

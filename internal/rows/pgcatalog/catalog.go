@@ -6,6 +6,8 @@
 // empty scratch copy. The copy also holds what functions such as
 // pg_get_indexdef answered there. A branch reads that copy, together with the
 // real rows of PostgreSQL's own objects and of its session's temporary ones.
+//
+// A generation that a branch has made is mostly its parent, so its copy is a layer over an earlier one. See layer.go.
 package pgcatalog
 
 import (
@@ -20,9 +22,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -31,16 +35,18 @@ import (
 )
 
 // format is in the names of the schemas. Change it with the files in sql/.
-const format = "4"
+const format = "5"
 
 const commonSchema = "tine_catalog_" + format
 
 // Catalogs makes and finds the copies.
 type Catalogs struct {
-	store   *rowstore.Store
-	created Databases
-	role    string
-	making  singleflight.Group
+	store      *rowstore.Store
+	created    Databases
+	role       string
+	making     singleflight.Group
+	latest     *otter.Cache[string, *stack]     // of each Series, by its shared schema
+	numberings *otter.Cache[string, *numbering] // by base
 
 	mu      sync.Mutex // held while the rest is filled in, once
 	roleOID uint32
@@ -50,7 +56,12 @@ type Catalogs struct {
 
 // New does no I/O.
 func New(store *rowstore.Store, created Databases) *Catalogs {
-	return &Catalogs{store: store, created: created, role: views.Role(store)}
+	return &Catalogs{store: store, created: created, role: views.Role(store),
+		latest: otter.Must(&otter.Options[string, *stack]{MaximumSize: 1000, ExpiryCalculator: otter.ExpiryWriting[string, *stack](stackLife)}),
+		numberings: otter.Must(&otter.Options[string, *numbering]{
+			MaximumWeight: mostNumbers, Weigher: func(_ string, n *numbering) uint32 { return uint32(len(n.numbers)) },
+		}),
+	}
 }
 
 // install creates what all copies share.
@@ -68,7 +79,7 @@ func (c *Catalogs) install(ctx context.Context) error {
 		if err := conn.QueryRow(ctx, `SELECT oid FROM pg_roles WHERE rolname = $1`, c.role).Scan(&c.roleOID); err != nil {
 			return err
 		}
-		err = createOnce(ctx, conn, commonSchema, func() error {
+		err = createOnce(ctx, conn, pgx.TxOptions{}, commonSchema, func() error {
 			_, err := conn.Exec(ctx, render("common", map[string]any{"Schema": commonSchema, "Role": schema.Quote(c.role), "Tables": c.tables, "Uncopied": uncopied}))
 			return err
 		})
@@ -80,8 +91,8 @@ func (c *Catalogs) install(ctx context.Context) error {
 }
 
 // createOnce runs create in a transaction, unless the schema exists.
-func createOnce(ctx context.Context, conn *pgx.Conn, name string, create func() error) error {
-	return pgx.BeginFunc(ctx, conn, func(pgx.Tx) error {
+func createOnce(ctx context.Context, conn *pgx.Conn, options pgx.TxOptions, name string, create func() error) error {
+	return pgx.BeginTxFunc(ctx, conn, options, func(pgx.Tx) error {
 		if _, err := conn.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('tine catalog'), hashtext($1))`, name); err != nil {
 			return err
 		}
@@ -97,36 +108,54 @@ func exists(ctx context.Context, conn *pgx.Conn, name string) (found bool, err e
 	return found, err
 }
 
-// copyFor returns the schema that holds the copy for a statement's generation
-// and search path. The store drops it with the generation's other schemas.
-func (c *Catalogs) copyFor(t *rewrite.Translation) (string, error) {
-	ctx, users, path, name := t.Context, t.Catalog, t.Path, t.Space()+"_catalog"+format
-	if _, ok := t.Notes().Load(name); ok {
-		return name, nil
+// copyFor returns the copy for a statement's generation and search path. The store drops it with the generation's other schemas.
+func (c *Catalogs) copyFor(t *rewrite.Translation) (*stack, error) {
+	const note = "catalogs"
+	found, ok := t.Notes().Load(note)
+	if !ok {
+		if err := c.install(t.Context); err != nil {
+			return nil, err
+		}
+		var err error
+		found, err, _ = c.making.Do(t.Space(), func() (any, error) {
+			return (&stacker{Catalogs: c, path: t.Path, spaceOf: t.SpaceOf}).stackFor(t.Context, t.Catalog)
+		})
+		if err != nil {
+			return nil, err
+		}
+		t.Notes().Store(note, found)
 	}
-	if err := c.install(ctx); err != nil {
-		return "", err
+	s := found.(*stack)
+	if s.layer != "" {
+		t.RequireShared(s.layer, s.define)
 	}
-	_, err, _ := c.making.Do(name, func() (any, error) {
+	return s, nil
+}
+
+// ensure makes a base from the dump that take returns, unless it exists.
+func (c *Catalogs) ensure(ctx context.Context, name string, take func(*pgx.Conn) (*dump, error)) error {
+	_, err, _ := c.making.Do("base "+name, func() (any, error) {
 		return nil, c.store.Pool().AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
 			conn := pooled.Conn()
 			if found, err := exists(ctx, conn, name); err != nil || found {
 				return err
 			}
-			d, err := c.dumpMain(ctx, conn, users, path)
-			if errors.Is(err, errMainDiffers) {
-				d, err = c.dumpScratch(ctx, conn, users, path)
-			}
+			d, err := take(conn)
 			if err != nil {
 				return err
 			}
-			return createOnce(ctx, conn, name, func() error { return c.load(ctx, conn, name, d) })
+			return createOnce(ctx, conn, ddl.Making, name, func() error { return c.load(ctx, conn, name, d) })
 		})
 	})
-	if err == nil {
-		t.Notes().Store(name, true)
+	return err
+}
+
+func (c *Catalogs) dumpWhole(ctx context.Context, conn *pgx.Conn, users *schema.Catalog, path []string) (*dump, error) {
+	d, err := c.dumpMain(ctx, conn, users, path)
+	if errors.Is(err, errMainDiffers) {
+		return c.dumpScratch(ctx, conn, users, path)
 	}
-	return name, err
+	return d, err
 }
 
 var errMainDiffers = errors.New("main has another schema")
@@ -179,10 +208,15 @@ func (c *Catalogs) load(ctx context.Context, conn *pgx.Conn, name string, d *dum
 	script := render("tables", data)
 	for _, t := range c.tables {
 		if rows := d.tables[t.Name].Rows; len(rows) < worthIndexing { // a table's files would cost ten times as much to make
-			script += fmt.Sprintf("CREATE VIEW %s.%s AS SELECT * FROM pg_catalog.unnest(%s::%s.%[2]s[]);", name, t.Name, schema.Literal(arrayOf(rows)), commonSchema)
+			owners := make([]string, len(rows))
+			for i, row := range rows {
+				owners[i] = string(row[len(row)-1])
+			}
+			script += fmt.Sprintf("CREATE VIEW %s.%s (%s, tine_owner) AS SELECT * FROM unnest(%s::%s.%[2]s[], '{%[6]s}'::int8[]);",
+				name, t.Name, t.Columns(""), schema.Literal(arrayOf(rows)), commonSchema, strings.Join(owners, ","))
 			delete(d.tables, t.Name)
 		} else {
-			script += fmt.Sprintf("CREATE TABLE %s.%s (LIKE %s.%[2]s);", name, t.Name, commonSchema)
+			script += fmt.Sprintf("CREATE TABLE %s.%s (LIKE %s.%[2]s, tine_owner int8);", name, t.Name, commonSchema)
 		}
 	}
 	if _, err := conn.Exec(ctx, script+render("functions", data)); err != nil {
@@ -203,7 +237,7 @@ func (c *Catalogs) load(ctx context.Context, conn *pgx.Conn, name string, d *dum
 		if _, err := conn.PgConn().CopyFrom(ctx, &text, fmt.Sprintf("COPY %s.%s FROM STDIN (FREEZE)", name, table)); err != nil {
 			return err
 		}
-		if len(result.Rows) < worthIndexing {
+		if len(result.Rows) < worthIndexing || table == "members" {
 			continue
 		}
 		if _, err := conn.Exec(ctx, c.indexes(name, table)); err != nil {
@@ -215,12 +249,12 @@ func (c *Catalogs) load(ctx context.Context, conn *pgx.Conn, name string, d *dum
 
 var elementEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
-// arrayOf spells rows as an array of records.
+// arrayOf spells rows, without their owners, as an array of records.
 func arrayOf(rows [][][]byte) string {
 	records := make([]string, len(rows))
 	for i, row := range rows {
-		fields := make([]string, len(row))
-		for j, value := range row {
+		fields := make([]string, len(row)-1)
+		for j, value := range row[:len(fields)] {
 			if value != nil {
 				fields[j] = `"` + elementEscapes.Replace(string(value)) + `"`
 			}

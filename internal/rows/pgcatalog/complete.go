@@ -24,7 +24,7 @@ func (c *Catalogs) complete(ctx context.Context, d *dump, main *pgx.Conn, users 
 	}
 	compiled := slices.DeleteFunc(slices.Clone(mains), func(o object) bool { return !o.Compiled || !d.uses(users, o) })
 	d.omit(compiled, c.tables)
-	if err := d.renumber(ctx, main, users, mains); err != nil {
+	if err := d.renumber(ctx, main, users, mains, nil); err != nil {
 		return err
 	}
 	d.populate(users)
@@ -81,7 +81,7 @@ func (d *dump) graft(other *dump, tables []table) {
 }
 
 func withFacts(tables []table) []table {
-	return append([]table{{Name: "facts", Key: "object"}}, tables...)
+	return append([]table{{Name: "facts", Key: "object"}, {Name: "members", Key: "object"}}, tables...)
 }
 
 // restoreVolatility undoes a row host's precaution of making no function IMMUTABLE.

@@ -20,7 +20,7 @@ import (
 // A dump is what one database's catalogs say about the user's objects.
 type dump struct {
 	objects []object
-	tables  map[string]*pgconn.Result // the copied catalogs and facts, as text
+	tables  map[string]*pgconn.Result // the copied catalogs, facts and members, as text. Each row ends with its owner.
 }
 
 type object struct {
@@ -29,8 +29,11 @@ type object struct {
 	Identity string // qualified, and quoted where needed
 	Schema   string // of a relation, function or type
 	Name     string
-	Compiled bool // a description does not hold all of it: it is a function in C, an aggregate, an extension or the like
+	Compiled bool     // a description does not hold all of it: it is a function in C, an aggregate, an extension or the like
+	Owner    []string // the schema and name of the described object that it is a part of; empty if there is none
 }
+
+func (o object) owner() owner { return ownerOf(schema.Name{Schema: o.Owner[0], Name: o.Owner[1]}) }
 
 func (o object) key() string { return o.Catalog + o.Identity }
 
@@ -92,12 +95,32 @@ func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, objects []objec
 	for i, name := range names {
 		d.tables[name] = results[len(results)-len(names)+i]
 	}
+	d.attribute(c.tables)
 	return d, nil
 }
 
+// attribute lists the dump's objects as its members, and ends each row with its owner.
+func (d *dump) attribute(tables []table) {
+	members := &pgconn.Result{FieldDescriptions: []pgconn.FieldDescription{{Name: "object", DataTypeOID: pgtype.OIDOID}, {Name: "identity"}}}
+	owners := map[string][]byte{}
+	for _, o := range d.objects {
+		oid := fmt.Sprint(o.OID)
+		owners[oid], members.Rows = []byte(o.owner()), append(members.Rows, [][]byte{[]byte(oid), []byte(o.key())})
+	}
+	owners["0"], d.tables["members"] = []byte(nobody), members
+	for _, t := range withFacts(tables) {
+		result := d.tables[t.Name]
+		key := fieldOf(result, t.Key)
+		for i, row := range result.Rows {
+			result.Rows[i] = append(slices.Clip(row), owners[string(row[key])])
+		}
+	}
+}
+
 // renumber gives the objects of a scratch database OIDs that last. A type gets the one that it has in results,
-// and a relation the one in the user's schema. What uncopied catalogs may refer to gets main's, and anything else a hash of its name.
-func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog, mains []object) error {
+// and a relation the one in the user's schema. What uncopied catalogs may refer to gets main's, and anything else
+// the one that it was given before, or else a hash of its name.
+func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog, mains []object, given *numbering) error {
 	numbers, err := d.realTypes(ctx, main, users)
 	if err != nil {
 		return err
@@ -118,9 +141,11 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 			numbers[o.OID] = oid
 		} else if oid := shared[o.key()]; oid != 0 {
 			numbers[o.OID] = oid
+		} else if oid := given.of(o.key()); oid != 0 && (o.Catalog != "pg_type" || ddl.Realize(users, o.Identity) == o.Identity) {
+			numbers[o.OID] = oid
 		}
 		for hash := crc32.ChecksumIEEE([]byte(o.key())); numbers[o.OID] == 0; hash++ {
-			if oid := 1<<30 | hash%(1<<30); !taken[oid] { // positive as an int4 too
+			if oid := 1<<30 | hash%(1<<30); !taken[oid] && !given.has(oid) { // positive as an int4 too
 				numbers[o.OID], taken[oid] = oid, true
 			}
 		}
@@ -154,6 +179,9 @@ const oidVector = 30
 
 func replaceNumbers(value []byte, numbers map[uint32]uint32) []byte {
 	if len(value) == 0 {
+		return value
+	}
+	if old, err := strconv.ParseUint(string(value), 10, 32); err == nil && numbers[uint32(old)] == 0 {
 		return value
 	}
 	return digits.ReplaceAllFunc(value, func(number []byte) []byte {

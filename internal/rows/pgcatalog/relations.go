@@ -95,11 +95,17 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 		}
 		if namespace := uncopied[name.Name]; namespace != "" {
 			own, err := c.copyFor(t)
-			return fmt.Sprintf("SELECT %s FROM %s WHERE %[3]s < 16384 AND %[3]s <> 2200 OR %[3]s IN (SELECT oid FROM %s.pg_namespace) OFFSET 0", columns, name.SQL(), namespace, own), err
+			if err != nil {
+				return "", err
+			}
+			return fmt.Sprintf("SELECT %s FROM %s WHERE %[3]s < 16384 AND %[3]s <> 2200 OR %[3]s IN (SELECT oid FROM %s.pg_namespace) OFFSET 0", columns, name.SQL(), namespace, own.base), nil
 		}
-		if slices.ContainsFunc(copied, func(c table) bool { return c.Name == name.Name }) {
+		if i := slices.IndexFunc(c.tables, func(c table) bool { return c.Name == name.Name }); i >= 0 {
 			own, err := c.copyFor(t)
-			return fmt.Sprintf("SELECT %[1]s FROM %[2]s.%[4]s UNION ALL SELECT %[1]s FROM %[3]s.%[4]s", columns, commonSchema, own, name.Name), err
+			if err != nil {
+				return "", err
+			}
+			return own.whole(c.tables[i], columns), nil
 		}
 	}
 	if definition := c.views[name]; definition != "" {

@@ -97,9 +97,21 @@ func (s statement) cast(cast *pg.TypeCast) (*pg.Node, error) {
 		texts := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("pg_catalog"), pg.MakeStrNode("text")}, ArrayBounds: cast.TypeName.ArrayBounds, Typemod: -1}
 		return s.call(name+"_array", &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: cast.Arg, TypeName: texts}}})
 	case isAlias(name) && !s.namesTheSystem(cast.Arg):
-		return s.call(name, cast.Arg)
+		call, err := s.call(name, cast.Arg)
+		if err == nil && cast.Arg.GetAConst() != nil && plainQuery.MatchString(s.Text()) {
+			return once(call), nil
+		}
+		return call, err
 	}
 	return nil, nil
+}
+
+var plainQuery = regexp.MustCompile(`(?i)^\s*SELECT\b`)
+
+// once keeps a lookup from being repeated for each row that no index has found.
+func once(call *pg.Node) *pg.Node {
+	query := &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(call, -1)}}
+	return &pg.Node{Node: &pg.Node_SubLink{SubLink: &pg.SubLink{SubLinkType: pg.SubLinkType_EXPR_SUBLINK, Subselect: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}}}}
 }
 
 // namesTheSystem reports whether node is the name of a relation in pg_catalog.
@@ -110,7 +122,10 @@ func (s statement) namesTheSystem(node *pg.Node) bool {
 
 func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
 	own, err := s.copyFor(s.Translation)
-	return function(own, name, arguments...), err
+	if err != nil {
+		return nil, err
+	}
+	return function(own.base, name, append([]*pg.Node{own.argument()}, arguments...)...), nil
 }
 
 func isAlias(name string) bool {

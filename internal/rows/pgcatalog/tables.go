@@ -114,6 +114,15 @@ func (t table) dumped(role uint32) string {
 	})
 }
 
+// Columns lists a catalog's own, each after a prefix.
+func (t table) Columns(prefix string) string {
+	names := make([]string, len(t.columns))
+	for i, c := range t.columns {
+		names[i] = prefix + c.Name
+	}
+	return strings.Join(names, ", ")
+}
+
 func (t table) selectList(expression func(column) string) string {
 	list := make([]string, len(t.columns))
 	for i, c := range t.columns {

@@ -149,3 +149,11 @@ func (s *Store) noteChange(change *ddl.Change, err error) (*ddl.Change, error) {
 func (s *Store) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*pgx.Conn) error) error {
 	return s.planner.Inspect(ctx, catalog, fn)
 }
+
+// InspectPart is Inspect for the objects that have some names.
+func (s *Store) InspectPart(ctx context.Context, catalog *schema.Catalog, names []schema.Name, fn func(*pgx.Conn) error) error {
+	return s.planner.InspectPart(ctx, catalog, names, fn)
+}
+
+// Extensions returns the statements that give another database the user's extensions and collations.
+func (s *Store) Extensions(ctx context.Context) ([]string, error) { return s.planner.Extensions(ctx) }

@@ -33,14 +33,22 @@ type Space struct {
 	Catalog *schema.Catalog
 
 	runtime *Runtime
+	suffix  string
 	built   sync.Map // the name of each object, by that under which it was required
 }
 
 // Space returns a space in which nothing is known to exist yet.
 func (r *Runtime) Space(catalog *schema.Catalog, path []string) *Space {
-	suffix := "_" + digest(templatesRevision, path, catalog.Era)
-	return &Space{Name: Prefix + catalog.Generation + suffix, Shared: Prefix + cmp.Or(catalog.Series.First, catalog.Generation) + suffix, Catalog: catalog, runtime: r}
+	s := &Space{Catalog: catalog, runtime: r, suffix: "_" + digest(templatesRevision, path, catalog.Era)}
+	s.Name, s.Shared = s.NameFor(catalog.Generation), s.NameFor(cmp.Or(catalog.Series.First, catalog.Generation))
+	return s
 }
+
+// NameFor returns the Name of another generation's space, under the same search path.
+func (s *Space) NameFor(generation string) string { return Prefix + generation + s.suffix }
+
+// Names reports whether a message names a schema of this space, or of another generation's on which it may rely.
+func (s *Space) Names(message string) bool { return strings.Contains(message, s.suffix) }
 
 // Admit lets the role use a catalog's schemas, which a statement may name although it needs no generated object.
 func (r *Runtime) Admit(ctx context.Context, catalog *schema.Catalog) error {

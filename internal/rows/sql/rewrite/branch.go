@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -320,11 +321,13 @@ func (b *Branch) Args(s *Statement) []string {
 	return slices.Concat(s.literals, b.args)
 }
 
+var missingGenerated = regexp.MustCompile(`function ` + views.Prefix + `[0-9a-f]{16}_[0-9a-f]{12}\.`)
+
 // dropped reports whether an error says that generated objects are missing, and if so forgets them.
 func (b *Branch) dropped(code, message string) bool {
 	missing := code == sqlstate.UndefinedTable || code == sqlstate.UndefinedSchema || code == sqlstate.UndefinedObject ||
-		code == sqlstate.UndefinedFunction && (strings.Contains(message, "function "+b.space.Name+".") || strings.Contains(message, "function "+b.space.Shared+"."))
-	missing = missing && (strings.Contains(message, b.space.Name) || strings.Contains(message, b.space.Shared))
+		code == sqlstate.UndefinedFunction && missingGenerated.MatchString(message)
+	missing = missing && b.space.Names(message)
 	if missing {
 		b.rewriter.forget(b.space, b.searchPath)
 	}

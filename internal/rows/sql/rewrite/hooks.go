@@ -30,6 +30,15 @@ func (t *Translation) Branch() *branch.View {
 // Space returns the prefix of the schemas that last as long as this translation's generated objects.
 func (t *Translation) Space() string { return t.builder.Name }
 
+// SpaceOf returns what Space would be for another generation.
+func (t *Translation) SpaceOf(generation string) string { return t.builder.NameFor(generation) }
+
+// RequireShared is Require for an object that other generations of the catalog's Series may use.
+func (t *Translation) RequireShared(name string, define func(self schema.Name) string) {
+	self := schema.Name{Schema: t.builder.Shared, Name: name}
+	t.builder.Require(self, func() string { return define(self) })
+}
+
 // Notes is for hooks to record what they have made in Space. It is emptied if that may be gone.
 func (t *Translation) Notes() *sync.Map { return &t.space.notes }
 
