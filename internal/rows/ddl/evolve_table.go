@@ -76,17 +76,15 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 		}
 		copies = !e.carryColumn(r, c, &original.Columns[j], &before.Columns[j], after.OID == e.converted) || copies
 	}
-	empty, err := e.isEmpty(ctx, original)
-	if err != nil {
-		return err
-	}
 	if !carryKey(next, original) || copies {
 		next.Key = after.Key
 		for i := range next.Columns {
 			next.Columns[i].Equal = after.Columns[i].Equal
 		}
-		if empty {
-			e.relyOnEmpty(original)
+		empty, err := e.relyOnEmpty(ctx, original)
+		if err != nil {
+			return err
+		} else if empty {
 			return e.replaceSideTable(ctx, next)
 		}
 		e.validate(before, after, true)
@@ -95,11 +93,8 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if e.attached != nil && e.attached.to == next {
 		e.last = append(e.last, e.attached.validations(e.after, after)...)
 	} else if !e.renames {
-		unchecked := len(e.last)
-		e.validate(before, after, false)
-		if empty && len(e.last) > unchecked {
-			e.last = e.last[:unchecked]
-			e.relyOnEmpty(original)
+		if err := e.validateUnlessEmpty(ctx, original, before, after); err != nil {
+			return err
 		}
 	}
 	return e.fitSideTable(ctx, next, original, added)

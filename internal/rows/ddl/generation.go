@@ -31,12 +31,6 @@ type Delta struct {
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
 func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog) error {
-	var current bool
-	if err := db.QueryRow(ctx, `SELECT tine.stay_in($1)`, parent.Era).Scan(&current); err != nil {
-		return err
-	} else if !current {
-		return failure("40001", "could not serialize access due to a concurrent change of a type on main")
-	}
 	catalog.Era, catalog.Moved = parent.Era, parent.Moved
 
 	var name [8]byte
@@ -63,16 +57,19 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog),
 	}
-	done, err := db.Exec(ctx, `
-		INSERT INTO tine.generations (generation, branch, parent, changes)
-		SELECT $1, $2::int8, $3, $4 WHERE (SELECT count(*) FROM tine.generations WHERE branch = $2) < $5`,
-		catalog.Generation, owner, parent.Generation, delta, MaxGenerations)
-	if err == nil && done.RowsAffected() == 0 {
+	var current, room bool
+	err := db.QueryRow(ctx, `SELECT * FROM tine.register($1, $2, $3, $4, $5, $6)`, catalog.Generation, owner, parent.Generation, delta, parent.Era, MaxGenerations).Scan(&current, &room)
+	switch {
+	case err != nil:
+		return err
+	case !current:
+		return failure("40001", "could not serialize access due to a concurrent change of a type on main")
+	case !room:
 		limit := failure("53400", "this branch is at its limit of %d schema changes", MaxGenerations)
 		limit.Hint = "Fork it and go on in the fork."
 		return limit
 	}
-	return err
+	return nil
 }
 
 // entering moves a branch on from its own generation, which is empty if it has none.

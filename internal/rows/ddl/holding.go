@@ -183,17 +183,17 @@ func (h *holding) describeWatched(ctx context.Context, sel *selection, schemas b
 	return all, nil
 }
 
-func (h *holding) undescribedNow(ctx context.Context, labels bool) (now undescribed, err error) {
-	if h.known != nil && !labels {
-		return *h.known, nil
+func (h *holding) undescribedNow(ctx context.Context, search bool) (now undescribed, err error) {
+	if h.known != nil && !search {
+		return undescribed{Extensions: h.known.Extensions, Temporary: h.known.Temporary, NextOID: h.known.NextOID}, nil
 	}
-	err = h.conn.QueryRow(ctx, `SELECT tine.undescribed($1)`, labels).Scan(&now)
+	err = h.conn.QueryRow(ctx, `SELECT tine.undescribed($1)`, search).Scan(&now)
 	return now, err
 }
 
 // describeSince describes again what is left of some objects, and whatever has been made since before.
-func (h *holding) describeSince(ctx context.Context, oids []uint32, before undescribed, labels bool) (now []description, after undescribed, err error) {
-	err = h.conn.QueryRow(ctx, `SELECT tine.describe_since($1, $2), tine.undescribed($3)`, oids, before.NextOID, labels).Scan(&now, &after)
+func (h *holding) describeSince(ctx context.Context, oids []uint32, before undescribed, search bool) (now []description, after undescribed, err error) {
+	err = h.conn.QueryRow(ctx, `SELECT tine.describe_since($1, $2), tine.undescribed($3)`, oids, before.NextOID, search).Scan(&now, &after)
 	h.known = &after
 	return now, after, err
 }

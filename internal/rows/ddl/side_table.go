@@ -24,19 +24,30 @@ func (e *evolution) replaceSideTable(ctx context.Context, t *schema.Table) error
 	return e.createSideTable(ctx, t)
 }
 
-// isEmpty reports whether no branch has written a row to a table that one made. It then has none to check or copy,
-// which spares a migration of a new database the views that those steps would read.
-func (e *evolution) isEmpty(ctx context.Context, t *schema.Table) (empty bool, err error) {
+// relyOnEmpty reports whether no branch has written a row to a table that one made. It then has none to check or copy, which
+// spares a migration the views that those steps would read. The statement starts again if a row comes before it has locked writers out.
+func (e *evolution) relyOnEmpty(ctx context.Context, t *schema.Table) (empty bool, err error) {
 	if !t.Private || e.attached != nil {
 		return false, nil
 	}
 	err = e.tx.QueryRow(ctx, `SELECT tine.is_unwritten($1)`, t.ID).Scan(&empty)
+	if empty {
+		e.trusted = append(e.trusted, Step{SQL: fmt.Sprintf("SELECT tine.expect_unwritten(%d)", t.ID)})
+	}
 	return empty, err
 }
 
-// relyOnEmpty has the statement start again if the table is written before it has locked out the branch's other writers.
-func (e *evolution) relyOnEmpty(t *schema.Table) {
-	e.trusted = append(e.trusted, Step{SQL: fmt.Sprintf("SELECT tine.expect_unwritten(%d)", t.ID)})
+func (e *evolution) validateUnlessEmpty(ctx context.Context, original, before, after *schema.Table) error {
+	unchecked := len(e.last)
+	e.validate(before, after, false)
+	if len(e.last) == unchecked {
+		return nil
+	}
+	empty, err := e.relyOnEmpty(ctx, original)
+	if empty {
+		e.last = e.last[:unchecked]
+	}
+	return err
 }
 
 func (e *evolution) createSideTable(ctx context.Context, t *schema.Table) error {

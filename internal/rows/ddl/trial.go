@@ -47,17 +47,21 @@ func (p *Planner) try(ctx context.Context, r Request, s *statement) (*trial, err
 		return nil, err
 	}
 	sel := relevant(around.loadable(r.Catalog), s)
+	var t *trial // of this branch's own attempt, if it makes one
 	o, err := p.recall(ctx, r, s, sel, around, func() (o *outcome, err error) {
 		err = p.lend(ctx, loan{r.Branch, sel, around, s.solitary}, func(h *holding) error {
 			o = &outcome{values: map[place]string{}, restarted: map[uint32]int64{}}
-			return (&attempt{outcome: o, holding: h, Request: r, s: s, sel: sel}).run(ctx)
+			t, err = (&attempt{outcome: o, holding: h, Request: r, s: s, sel: sel}).run(ctx)
+			return err
 		})
 		return o, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	t, err := o.trial(sel)
+	if t == nil {
+		t, err = o.trial(sel)
+	}
 	if err == nil && o.relabelled && s.labels && reflect.DeepEqual(t.before, t.after) {
 		return nil, refuse("naming or commenting on this object is not supported")
 	}
@@ -117,37 +121,46 @@ type attempt struct {
 	sel *selection
 }
 
-func (a *attempt) run(ctx context.Context) (err error) {
+// namesStorage matches every statement that can choose how something is stored.
+var namesStorage = regexp.MustCompile(`(?i)\b(storage|compression|tablespace|using|unlogged|like|partition)\b`)
+
+func (a *attempt) run(ctx context.Context) (_ *trial, err error) {
 	if a.was, err = a.describeWatched(ctx, a.sel, a.s.solitary); err != nil {
-		return err
+		return nil, err
 	}
 	if err := a.adopt(ctx, a.Path, a.Settings); err != nil {
-		return err
+		return nil, err
 	}
 	if err := makeTemporary(ctx, a.conn, a.s.temporary); err != nil {
-		return err
+		return nil, err
 	}
-	before, err := a.undescribedNow(ctx, a.s.labels)
+	search := a.s.labels || namesStorage.MatchString(a.s.sql)
+	before, err := a.undescribedNow(ctx, search)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ordinary, err := a.execute(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var after undescribed
-	if a.now, after, err = a.describeSince(ctx, a.watchedOIDs(), before, a.s.labels); err != nil {
-		return err
+	if a.now, after, err = a.describeSince(ctx, a.watchedOIDs(), before, search); err != nil {
+		return nil, err
 	}
 	if ordinary {
 		if err := a.judge(before, after); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := a.findNamed(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	return a.readValues(ctx)
+	t, err := a.trial(a.sel)
+	if err != nil {
+		return nil, err
+	}
+	a.note(t, a.sel, a.now)
+	return t, a.readValues(ctx, t)
 }
 
 // watchedOIDs includes those of partitions, which the statement may make tables.
@@ -241,15 +254,10 @@ func (a *attempt) findNamed(ctx context.Context) error {
 var constant = regexp.MustCompile(`^(true|false|[\d.]+|'([^']|'')*'::[\w ."]+(\([\d,]+\)[a-z ]*)?(\[\])?)$`)
 
 // readValues reads what descriptions leave out.
-func (a *attempt) readValues(ctx context.Context) error {
-	t, err := a.trial(a.sel)
-	if err != nil {
-		return err
-	}
-	a.note(t, a.sel, a.now)
+func (a *attempt) readValues(ctx context.Context, t *trial) error {
 	for _, table := range t.after.Tables {
 		was := schema.Counterpart(t.before.Tables, table)
-		for _, c := range table.Columns {
+		for i, c := range table.Columns {
 			// One of the user's functions would have read empty tables.
 			if was == nil || was.ColumnByID(c.Field) != nil || c.Default == "" && len(a.s.redefaulted) == 0 ||
 				slices.ContainsFunc(t.after.Functions, func(f *schema.Function) bool { return slices.Contains(mentions(c.Default), f.Name) }) {
@@ -261,6 +269,7 @@ func (a *attempt) readValues(ctx context.Context) error {
 			}
 			if value != nil {
 				a.values[place{table.OID, c.Field}] = schema.Literal(*value)
+				t.missing[&table.Columns[i]] = schema.Literal(*value)
 			}
 			a.passing = a.passing || !constant.MatchString(c.Default) || len(a.s.redefaulted) > 0
 		}

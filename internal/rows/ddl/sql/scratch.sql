@@ -92,8 +92,8 @@ BEGIN
 END $$;
 
 -- What a statement may change that no description shows: the extensions, the number of temporary objects and columns, and the number of
--- ways of storing that are not the usual. With labels come all names and comments, of which descriptions show only most.
-CREATE OR REPLACE FUNCTION tine.undescribed(labels bool) RETURNS jsonb
+-- ways of storing that are not the usual, and all names and comments, of which descriptions show only most. Those two take a search.
+CREATE OR REPLACE FUNCTION tine.undescribed(search bool) RETURNS jsonb
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
 BEGIN
     RETURN jsonb_build_object(
@@ -101,11 +101,11 @@ BEGIN
         'Extensions', ARRAY(SELECT (extname, extnamespace::regnamespace) FROM pg_extension ORDER BY extname)::text,
         'Temporary', (SELECT count(*) FROM pg_depend LEFT JOIN pg_attribute ON attrelid = objid AND NOT attisdropped
                       WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()),
-        'Storage', (SELECT count(*) FROM pg_class c WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm') AND (
+        'Storage', (SELECT count(*) FROM pg_class c WHERE search AND oid >= 16384 AND relkind IN ('r', 'p', 'm') AND (
             reltablespace <> 0 OR relam >= 16384 OR relispartition AND relpersistence = 'u' OR EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
                   AND (attcompression <> '' OR attstorage <> (SELECT typstorage FROM pg_type WHERE oid = atttypid)) OFFSET 0))),
-        'Labels', CASE WHEN labels THEN md5(concat(
+        'Labels', CASE WHEN search THEN md5(concat(
             ARRAY(SELECT relname FROM pg_class WHERE oid >= 16384 ORDER BY oid),
             ARRAY(SELECT conname FROM pg_constraint WHERE oid >= 16384 ORDER BY oid),
             ARRAY(SELECT description FROM pg_description WHERE objoid >= 16384 ORDER BY objoid, objsubid))) END);

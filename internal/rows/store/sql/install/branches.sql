@@ -75,6 +75,15 @@ BEGIN
     RETURN annex;
 END $$;
 
+-- Records a generation, unless its era has ended or its branch has too many.
+CREATE OR REPLACE FUNCTION tine.register(name text, owner int8, parent text, changes jsonb, era int8, most int, OUT current bool, OUT room bool)
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+BEGIN
+    current := tine.stay_in(era);
+    room := (SELECT count(*) FROM tine.generations WHERE branch = owner) < most;
+    INSERT INTO tine.generations (generation, branch, parent, changes) SELECT $1, $2, $3, $4 WHERE current AND room;
+END $$;
+
 -- A crash can lose a generation that nothing has used yet, with all that was made for it. The caller's snapshot may be older than the generation.
 CREATE OR REPLACE FUNCTION tine.is_registered(name text) RETURNS bool
 LANGUAGE plpgsql AS $$

@@ -1,5 +1,6 @@
 -- Descriptions of the user's objects, in the JSON that package schema reads.
 -- They are made with search_path set to pg_catalog, so that deparsed names are qualified.
+-- Starting a large plan costs more than running it, so what few tables have is in a function of its own, behind a quick test.
 
 CREATE OR REPLACE FUNCTION tine.is_users(schema name) RETURNS bool
 LANGUAGE sql IMMUTABLE RETURN schema !~ '^(pg_|tine_|tine$|information_schema$)';
@@ -13,6 +14,10 @@ LANGUAGE sql STABLE RETURN (SELECT oid FROM pg_namespace WHERE nspname = 'repack
 
 CREATE OR REPLACE FUNCTION tine.name(namespace oid, name name) RETURNS jsonb
 LANGUAGE sql STABLE RETURN jsonb_build_object('schema', (pg_identify_object_as_address('pg_namespace'::regclass, namespace, 0)).object_names[1], 'name', name);
+
+-- As obj_description, without its search for the catalog.
+CREATE OR REPLACE FUNCTION tine.comment(catalog oid, object oid) RETURNS text
+LANGUAGE sql STABLE STRICT RETURN (SELECT description FROM pg_description WHERE (objoid, classoid, objsubid) = (object, catalog, 0));
 
 -- A field that most descriptions leave out.
 CREATE OR REPLACE FUNCTION tine.given(key text, value jsonb) RETURNS jsonb
@@ -31,8 +36,8 @@ LANGUAGE sql STABLE STRICT RETURN (SELECT format('OPERATOR(%s.%s)', oprnamespace
 
 CREATE OR REPLACE FUNCTION tine.equality(opclass oid) RETURNS oid
 LANGUAGE sql STABLE STRICT RETURN (
-    SELECT amopopr FROM pg_opclass c JOIN pg_amop ON amopfamily = opcfamily AND amoplefttype = opcintype AND amoprighttype = opcintype
-    WHERE c.oid = opclass AND amopstrategy = 3 AND opcmethod = (SELECT oid FROM pg_am WHERE amname = 'btree'));
+    SELECT (SELECT amopopr FROM pg_amop WHERE (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3))
+    FROM pg_opclass WHERE oid = opclass AND opcmethod = 403); -- btree
 
 CREATE OR REPLACE FUNCTION tine.base_type(type oid, modifier int) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
@@ -81,7 +86,9 @@ LANGUAGE plpgsql STABLE AS $$
 DECLARE
     base oid := (SELECT nullif(typbasetype, 0) FROM pg_type WHERE oid = type);
 BEGIN
-    IF base IS NOT NULL OR type = 'varchar'::regtype THEN
+    IF (SELECT opcdefault AND opcintype = type AND opcmethod = 403 FROM pg_opclass WHERE oid = opclass) AND base IS NULL THEN
+        RETURN true;
+    ELSIF base IS NOT NULL OR type = 'varchar'::regtype THEN
         RETURN tine.is_natural(opclass, coalesce(base, 'text'::regtype));
     END IF;
     RETURN tine.equality(opclass) = (
@@ -119,7 +126,7 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
     RETURN tine.given('required', (
         SELECT jsonb_build_object('name', conname) || tine.given('unproven', to_jsonb(NOT convalidated)) || tine.given('no_inherit', to_jsonb(connoinherit))
-            || tine.given('comment', to_jsonb(obj_description(oid, 'pg_constraint')))
+            || tine.given('comment', to_jsonb(tine.comment(tableoid, oid)))
         FROM pg_constraint WHERE conrelid = relation AND contype = 'n' AND conkey = ARRAY[number]));
 END $$;
 
@@ -127,6 +134,9 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.refused(relation oid) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    IF NOT (SELECT relrowsecurity OR relispartition OR relhassubclass FROM pg_class WHERE oid = relation) THEN
+        RETURN NULL;
+    END IF;
     RETURN (SELECT CASE
         WHEN relrowsecurity AND relforcerowsecurity THEN 'forced row security'
         WHEN tine.has_foreign_rows(relation) THEN 'a foreign partition'
@@ -142,6 +152,9 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.describe_triggers(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND NOT tgisinternal AND tgparentid = 0) THEN
+        RETURN NULL;
+    END IF;
     RETURN (SELECT jsonb_agg(jsonb_build_object('name', tgname, 'function', tine.name(pronamespace, proname),
                    'enabled', tgenabled, 'comment', obj_description(t.oid, 'pg_trigger'), 'definition', pg_get_triggerdef(t.oid))
                    || tine.given('switches', (
@@ -152,9 +165,40 @@ BEGIN
             WHERE tgrelid = relation AND NOT tgisinternal AND tgparentid = 0 AND tgname NOT IN ('tine_history', 'tine_truncate'));
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.describe_checks(relation oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT jsonb_agg(jsonb_build_object('name', conname, 'expression', pg_get_expr(conbin, relation),
+               'definition', pg_get_constraintdef(k.oid), 'comment', tine.comment(k.tableoid, k.oid)) ORDER BY conname)
+        FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid
+        WHERE conrelid = relation AND contype = 'c' AND (conislocal OR NOT relispartition)
+          AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false');
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.describe_foreign_keys(relation oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT jsonb_agg(jsonb_build_object(
+            'name', conname, 'columns', tine.column_names(relation, conkey),
+            'parent', tine.relation_name(confrelid), 'parent_columns', tine.column_names(confrelid, confkey),
+            'operators', ARRAY(SELECT tine.operator(o) FROM unnest(conpfeqop) o),
+            'on_update', confupdtype, 'on_delete', confdeltype, 'set_columns', tine.column_names(relation, confdelsetcols),
+            'match_full', confmatchtype = 'f', 'deferrable', condeferrable, 'deferred', condeferred,
+            'definition', pg_get_constraintdef(k.oid), 'comment', tine.comment(k.tableoid, k.oid))
+            || tine.given('period', to_jsonb(k) -> 'conperiod')
+            || tine.given('switches', (SELECT jsonb_agg(tine.switch(event, holder, enabled) ORDER BY holder, event) FROM tine.key_triggers(k.oid) WHERE enabled <> 'O'))
+            ORDER BY k.oid)
+        FROM pg_constraint k WHERE conrelid = relation AND contype = 'f' AND conparentid = 0
+          AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false');
+END $$;
+
 -- What a table or partition has that it does not take from a parent.
 CREATE OR REPLACE FUNCTION tine.describe_parts(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    kinds CONSTANT "char"[] := ARRAY(SELECT contype FROM pg_constraint WHERE conrelid = relation);
 BEGIN
     RETURN tine.relation_name(relation) || tine.given('refused', to_jsonb(tine.refused(relation))) || jsonb_build_object(
         'oid', relation::int8,
@@ -164,7 +208,7 @@ BEGIN
             SELECT jsonb_agg(jsonb_build_object(
                 'name', c.relname, 'constraint', k.contype, 'unique', indisunique, 'nulls_not_distinct', indnullsnotdistinct,
                 'deferrable', k.condeferrable, 'deferred', k.condeferred, 'method', amname,
-                'predicate', pg_get_expr(indpred, relation), 'comment', obj_description(k.oid, 'pg_constraint'), 'index_comment', obj_description(c.oid, 'pg_class'),
+                'predicate', pg_get_expr(indpred, relation), 'comment', tine.comment(k.tableoid, k.oid), 'index_comment', tine.comment(c.tableoid, c.oid),
                 'definition', coalesce(pg_get_constraintdef(k.oid), pg_get_indexdef(indexrelid)),
                 'keys', (
                     SELECT jsonb_agg(jsonb_build_object(
@@ -182,30 +226,24 @@ BEGIN
             LEFT JOIN pg_constraint k ON conrelid = relation AND conindid = indexrelid AND contype IN ('p', 'u', 'x')
             WHERE indrelid = relation AND indisvalid AND NOT EXISTS (
                 SELECT FROM pg_inherits JOIN pg_index parent ON parent.indexrelid = inhparent WHERE inhrelid = c.oid AND parent.indisvalid)),
-        'checks', (
-            SELECT jsonb_agg(jsonb_build_object('name', conname, 'expression', pg_get_expr(conbin, relation),
-                   'definition', pg_get_constraintdef(k.oid), 'comment', obj_description(k.oid, 'pg_constraint')) ORDER BY conname)
-            FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid
-            WHERE conrelid = relation AND contype = 'c' AND (conislocal OR NOT relispartition)
-              AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false'),
-        'foreign_keys', (
-            SELECT jsonb_agg(jsonb_build_object(
-                'name', conname, 'columns', tine.column_names(relation, conkey),
-                'parent', tine.relation_name(confrelid), 'parent_columns', tine.column_names(confrelid, confkey),
-                'operators', ARRAY(SELECT tine.operator(o) FROM unnest(conpfeqop) o),
-                'on_update', confupdtype, 'on_delete', confdeltype, 'set_columns', tine.column_names(relation, confdelsetcols),
-                'match_full', confmatchtype = 'f', 'deferrable', condeferrable, 'deferred', condeferred,
-                'definition', pg_get_constraintdef(k.oid), 'comment', obj_description(k.oid, 'pg_constraint'))
-                || tine.given('period', to_jsonb(k) -> 'conperiod')
-                || tine.given('switches', (SELECT jsonb_agg(tine.switch(event, holder, enabled) ORDER BY holder, event) FROM tine.key_triggers(k.oid) WHERE enabled <> 'O'))
-                ORDER BY k.oid)
-            FROM pg_constraint k WHERE conrelid = relation AND contype = 'f' AND conparentid = 0
-              AND to_jsonb(k) -> 'conenforced' IS DISTINCT FROM 'false'));
+        'checks', CASE WHEN 'c' = ANY (kinds) THEN tine.describe_checks(relation) END,
+        'foreign_keys', CASE WHEN 'f' = ANY (kinds) THEN tine.describe_foreign_keys(relation) END);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.describe_trimmings(relation regclass) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
+    IF NOT EXISTS (
+        SELECT FROM pg_class WHERE oid = relation AND (relrowsecurity OR relforcerowsecurity OR relhasrules OR relkind = 'p' OR relreplident <> 'd')
+        UNION ALL SELECT FROM pg_index WHERE indrelid = relation AND indisclustered
+        UNION ALL SELECT FROM pg_constraint WHERE conrelid = relation AND NOT convalidated
+        UNION ALL SELECT FROM pg_statistic_ext WHERE stxrelid = relation
+        UNION ALL SELECT FROM pg_policy WHERE polrelid = relation
+        UNION ALL SELECT FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND (attstattarget <> -1 OR attcompression <> ''
+            OR attoptions::text LIKE '%n_distinct%' OR attstorage <> (SELECT typstorage FROM pg_type WHERE oid = atttypid)))
+    THEN
+        RETURN NULL;
+    END IF;
     RETURN (SELECT jsonb_agg(statement ORDER BY statement) FROM (
         SELECT format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', relation) FROM pg_class WHERE oid = relation AND relrowsecurity
         UNION ALL
@@ -245,6 +283,23 @@ BEGIN
         FROM pg_policy WHERE polrelid = relation) trimmings (statement));
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.describe_partitions(relation oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (
+        SELECT jsonb_agg(tine.describe_parts(relid) || jsonb_build_object(
+            'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
+            'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+            'constraint', pg_get_partition_constraintdef(relid))
+            || tine.given('comment', to_jsonb(obj_description(relid, 'pg_class'))) || tine.given('options', to_jsonb(p.reloptions))
+            || tine.given('own', (
+                SELECT jsonb_agg(own || CASE WHEN whole.attnotnull THEN '{}' ELSE tine.describe_not_null(relid, a.attnum) END ORDER BY a.attnum)
+                FROM tine.column_rules(relid) own JOIN pg_attribute a ON (a.attrelid, a.attname) = (relid, (own ->> 'name')::name)
+                JOIN pg_attribute whole ON (whole.attrelid, whole.attname) = (relation, a.attname)
+                WHERE own NOT IN (SELECT tine.column_rules(relation)))) ORDER BY level, p.oid)
+        FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0);
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.describe_table(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -278,18 +333,7 @@ BEGIN
             ) || rules || tine.describe_not_null(relation, attnum) ORDER BY attnum), '[]')
             FROM tine.column_rules(relation) rules JOIN pg_attribute ON attname = (rules ->> 'name')::name
             WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
-        'partitions', (
-            SELECT jsonb_agg(tine.describe_parts(relid) || jsonb_build_object(
-                'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
-                'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-                'constraint', pg_get_partition_constraintdef(relid))
-                || tine.given('comment', to_jsonb(obj_description(relid, 'pg_class'))) || tine.given('options', to_jsonb(p.reloptions))
-                || tine.given('own', (
-                    SELECT jsonb_agg(own || CASE WHEN whole.attnotnull THEN '{}' ELSE tine.describe_not_null(relid, a.attnum) END ORDER BY a.attnum)
-                    FROM tine.column_rules(relid) own JOIN pg_attribute a ON (a.attrelid, a.attname) = (relid, (own ->> 'name')::name)
-                    JOIN pg_attribute whole ON (whole.attrelid, whole.attname) = (relation, a.attname)
-                    WHERE own NOT IN (SELECT tine.column_rules(relation)))) ORDER BY level, p.oid)
-            FROM pg_partition_tree(relation) JOIN pg_class p ON p.oid = relid WHERE level > 0))
+        'partitions', CASE relkind WHEN 'p' THEN tine.describe_partitions(relation) END)
     FROM pg_class WHERE oid = relation);
 END $$;
 
