@@ -54,7 +54,7 @@ func init() {
 	atLeast(flags, &rollouts.SampleEvery, "sample", 0, 0, "note storage, memory and read times this often")
 	cmd.MarkFlagsMutuallyExclusive("rollouts", "duration")
 	shared.declare(cmd)
-	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchQueries(&shared), benchCommands(&shared), benchPlain(&shared), benchSum(&shared))
+	cmd.AddCommand(benchLoad(&shared), benchForks(&shared), benchMerges(&shared), benchReads(&shared), benchQueries(&shared), benchMigrations(&shared), benchCommands(&shared), benchPlain(&shared), benchSum(&shared))
 	root.AddCommand(cmd)
 }
 

@@ -58,7 +58,7 @@ type undescribed struct {
 // A holding takes locks and holds back the server's oldest transaction, so it stays small and short.
 const (
 	mostHeld    = 100
-	longestHold = time.Second
+	longestHold = 3 * time.Second
 	longestRest = 200 * time.Millisecond
 )
 

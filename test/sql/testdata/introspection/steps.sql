@@ -1,5 +1,6 @@
 CREATE TABLE barns (id serial PRIMARY KEY, gone int, name text UNIQUE);
 CREATE TABLE goats (id int PRIMARY KEY, barn text REFERENCES barns (name));
+CREATE TABLE bales (barn int REFERENCES barns);
 ALTER TABLE barns ADD size int DEFAULT 1;
 ALTER INDEX barns_name_key RENAME TO barns_named;
 ALTER TABLE barns DROP gone;
