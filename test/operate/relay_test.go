@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/door/relay"
@@ -49,6 +50,8 @@ func TestRelayedClientsLeaveAFrozenNode(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, syscall.Kill(s.running[first].PID(), syscall.SIGSTOP))
+	// The signal stops one thread, which then stops the others. Until it has, they can still answer.
+	require.NoError(t, unix.Waitid(unix.P_PID, s.running[first].PID(), new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
 	_, err = conn.Exec(ctx, `SELECT`)
 	require.Error(t, err)
 	require.NoError(t, ctx.Err(), "the statement hung")
