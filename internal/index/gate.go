@@ -78,6 +78,13 @@ func (g *gates) hold(ctx context.Context, id branch.ID, limit time.Duration, end
 	return func() { timer.Stop(); end() }, nil
 }
 
+// held reports whether it is an attempt's turn.
+func (g *gates) held(attempt uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.turns[attempt] != nil
+}
+
 // turn takes the attempt's turn off the list, and returns the way to end it, or nil.
 func (g *gates) turn(attempt uint64) func() {
 	g.mu.Lock()

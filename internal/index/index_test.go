@@ -73,7 +73,7 @@ func TestForkWriteMergeDiscard(t *testing.T) {
 	require.NoError(t, c.Index(3).Stage(ctx, c.Main, 1, func(txn index.Txn) error {
 		putAll(txn, files{"a": "2"})
 		return nil
-	}))
+	}, nil))
 	requireShows(t, c.Index(0), c.Main, files{"a": "1", "b": "1"})
 	_, err := c.Index(1).CloseMerge(ctx, c.Main, 1)
 	require.NoError(t, err)
@@ -274,7 +274,7 @@ func TestTheLeaderForgetsAHeadThatHasMoved(t *testing.T) {
 	require.NoError(t, other.Stage(ctx, view, 1, func(txn index.Txn) error {
 		putAll(txn, files{"a": "merged"})
 		return nil
-	}))
+	}, nil))
 	_, err := other.CloseMerge(ctx, view, 1)
 	require.NoError(t, err)
 	require.NoError(t, write(ctx, reader, view, files{"b": "1"}))

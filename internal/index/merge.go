@@ -9,13 +9,15 @@ import (
 
 // Stage is Update for a merge: the writes stay unseen until Reveal, and what fn
 // wrote or read is locked against other writers. Leases on the target are
-// recalled if it writes files. Staging an id again replaces its writes. While
-// another merge is staged, or once this one is over, it returns ErrBusy.
-func (x *Index) Stage(ctx context.Context, target *branch.View, id branch.MergeID, fn func(Txn) error) error {
+// recalled if it writes files. Staging an id again replaces its writes. It waits
+// while another merge is staged, and returns ErrBusy once this one is over.
+//
+// It calls ready once, when fn has first succeeded and nothing is locked yet. An error from that ends it.
+func (x *Index) Stage(ctx context.Context, target *branch.View, id branch.MergeID, fn func(Txn) error, ready func() error) error {
 	if id == 0 {
 		return branch.ErrInvalid.Withf("a merge needs an id to be staged")
 	}
-	return x.transact(ctx, target, shard.Commit{Branch: target.Branch, Merge: id}, fn)
+	return x.transact(ctx, target, shard.Commit{Branch: target.Branch, Merge: id}, fn, ready)
 }
 
 var closeMerge = onLeader("close-merge", func(r *replica, ctx context.Context, step *shard.MergeStep) (*branch.Version, error) {
@@ -39,14 +41,27 @@ func (x *Index) CloseMerge(ctx context.Context, target *branch.View, id branch.M
 }
 
 // Reveal shows what the merge staged and opens the target. It may be repeated.
-// Afterwards neither this merge nor an earlier one can be staged or closed.
-// Until the next merge, it returns the version of what it showed, or zero for nothing.
-func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID) (branch.Version, error) {
-	return x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id}})
+// Afterwards it cannot be staged or closed, nor can any merge with a lower id but those in earlier.
+// It returns the version of what it showed, or zero for nothing.
+func (x *Index) Reveal(ctx context.Context, target *branch.View, id branch.MergeID, earlier ...branch.MergeID) (branch.Version, error) {
+	return x.apply(ctx, target.Shard, shard.Command{Reveal: &shard.MergeStep{Target: target.Branch, ID: id, Earlier: earlier}})
 }
 
 // Unstage is Reveal for an aborted merge: it throws away what was staged.
-func (x *Index) Unstage(ctx context.Context, target *branch.View, id branch.MergeID) error {
-	_, err := x.apply(ctx, target.Shard, shard.Command{Unstage: &shard.MergeStep{Target: target.Branch, ID: id}})
+func (x *Index) Unstage(ctx context.Context, target *branch.View, id branch.MergeID, earlier ...branch.MergeID) error {
+	_, err := x.apply(ctx, target.Shard, shard.Command{Unstage: &shard.MergeStep{Target: target.Branch, ID: id, Earlier: earlier}})
 	return err
+}
+
+// queueToStage returns once no other merge is staged in the commit's target, and keeps later ones waiting until
+// leave is called. So a large merge is proposed once, and is not overtaken each time. No promise rests on this.
+func (r *replica) queueToStage(ctx context.Context, c *shard.Commit) (leave func(), err error) {
+	if leave, err = r.stagings.acquire(ctx, c.Branch, wholeGate); err != nil {
+		return nil, err
+	}
+	if err := r.await(ctx, c.Branch, func(b shard.Branch) bool { return b.Merge == 0 || b.Merge == c.Merge || b.Fenced }); err != nil {
+		leave()
+		return nil, err
+	}
+	return leave, nil
 }

@@ -185,7 +185,7 @@ func (w *world) merge() {
 			txn.Land(index.Files, record.Key, record.Entry, record.Stamp)
 		}
 		return nil
-	}))
+	}, nil))
 	w.check(target)
 	w.reclaim()
 	_, err = w.index().CloseMerge(ctx, target.view, w.merges)

@@ -251,7 +251,7 @@ func TestClosedMergeHoldsReadsOfItsKeys(t *testing.T) {
 		require.NoError(t, c.Index(2).Stage(ctx, view, 1, func(txn index.Txn) error {
 			putAll(txn, files{"a": "new"})
 			return nil
-		}))
+		}, nil))
 		_, err := c.Index(2).CloseMerge(ctx, view, 1)
 		require.NoError(t, err)
 		require.NoError(t, c.Index(1).Read(ctx, view, func(r index.Reader) error {

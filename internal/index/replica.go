@@ -17,13 +17,14 @@ import (
 // keeps in memory while it leads. Losing that memory costs only time.
 type replica struct {
 	*shard.Machine
-	group  *consensus.Group
-	home   shard.Home
-	index  *Index
-	reign  atomic.Pointer[reign]
-	gates  gates
-	lessor lessor
-	marks  marks
+	group    *consensus.Group
+	home     shard.Home
+	index    *Index
+	reign    atomic.Pointer[reign]
+	gates    gates
+	stagings gates // see queueToStage
+	lessor   lessor
+	marks    marks
 }
 
 func newReplica(x *Index, g *consensus.Group, home shard.Home) *replica {

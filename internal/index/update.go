@@ -34,14 +34,14 @@ func (x *Index) Update(ctx context.Context, view *branch.View, options WriteOpti
 	if options.ID != [16]byte{} {
 		c.Request = string(options.ID[:])
 	}
-	return x.transact(ctx, view, c, fn)
+	return x.transact(ctx, view, c, fn, nil)
 }
 
-func (x *Index) transact(ctx context.Context, view *branch.View, c shard.Commit, fn func(Txn) error) error {
+func (x *Index) transact(ctx context.Context, view *branch.View, c shard.Commit, fn func(Txn) error, ready func() error) error {
 	if view.ReadOnly {
 		return branch.ErrReadOnly
 	}
-	u := updater{index: x, view: view, fn: fn, template: c}
+	u := updater{index: x, view: view, fn: fn, ready: ready, template: c}
 	for {
 		if again, err := u.attempt(ctx); !again {
 			return err
@@ -54,6 +54,7 @@ type updater struct {
 	index     *Index
 	view      *branch.View
 	fn        func(Txn) error
+	ready     func() error // see Stage; nil once it has been called
 	template  shard.Commit
 	runs      int
 	conflicts int
@@ -100,6 +101,9 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 		return err == nil, err
 	case err == nil && (len(t.writes) > 0 || c.Merge != 0):
 		if err = t.prepare(&c); err == nil {
+			if fresh, err := u.getReady(); err != nil || !fresh {
+				return err == nil, err
+			}
 			sent = true
 			return u.commit(ctx, t, base, &c)
 		}
@@ -118,6 +122,17 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 	}
 	u.next = latest
 	return true, nil
+}
+
+// getReady calls ready, and reports whether the run before it is still worth committing.
+func (u *updater) getReady() (fresh bool, err error) {
+	if u.ready == nil {
+		return true, nil
+	}
+	start := time.Now()
+	err, u.ready = u.ready(), nil
+	u.conflicts-- // one after this wait says little of how busy the branch is
+	return time.Since(start) < time.Second+3*u.took, err
 }
 
 func (u *updater) commit(ctx context.Context, t *transaction, base *layer, c *shard.Commit) (again bool, err error) {

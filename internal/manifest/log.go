@@ -44,29 +44,30 @@ func entryKey(target branch.ID, id branch.MergeID) []byte {
 
 // log records a merge that has become visible.
 func (s *State) log(w consensus.Writer, m *Merge) {
-	put(w, entryKey(m.Target, m.ID), Entry{
-		ID: m.ID, Time: m.Ended, Source: m.SourceName, Since: m.SinceName, Actor: m.Actor, Labels: m.Labels,
+	id := m.Logged()
+	put(w, entryKey(m.Target, id), Entry{
+		ID: id, Time: m.Ended, Source: m.SourceName, Since: m.SinceName, Actor: m.Actor, Labels: m.Labels,
 		Counts: m.Report.Counts, Carries: m.Report.Carries, Reverts: m.Reverts,
 	})
 	target := s.node(m.Target)
-	target.LastMerge = m.ID
+	target.LastMerge = max(target.LastMerge, id)
 	target.save(w)
 	if stored, ok := w.Get(entryKey(m.Target, m.Reverts)); ok {
 		var reverted Entry
 		if err := codec.Unmarshal(stored, &reverted); err != nil {
 			panic(fmt.Errorf("manifest log entry: %w", err))
 		}
-		reverted.RevertedBy = m.ID
+		reverted.RevertedBy = id
 		put(w, entryKey(m.Target, m.Reverts), reverted)
 		s.dropKept(w, m.Reverts)
 	}
 	if m.Undo == nil || target.Phase != Live {
 		return
 	}
-	kept := &Kept{ID: m.ID, Undo: m.Undo}
+	kept := &Kept{ID: id, Undo: m.Undo}
 	kept.Expires, kept.Deadline = s.expiry(Life{Now: m.Ended, TTL: m.Keep})
 	s.linkKept(kept)
-	put(w, key(keptRecord, uint64(m.ID)), kept)
+	put(w, key(keptRecord, uint64(id)), kept)
 	if oldest, _, _ := s.kept.Min(); s.kept.Len() > MaxUndos {
 		s.dropKept(w, oldest)
 	}

@@ -28,8 +28,8 @@ const (
 	recentConflicts = 10
 )
 
-// Merge is the record of one attempt at a merge, from Intend until Finish. Of
-// the merges into one target, only the oldest may stage anything. A dry run (or
+// Merge is the record of one attempt at a merge, from Intend until Finish. It
+// may stage only in its turn: see turn.go. A dry run (or
 // a diff) joins no queue; its record only keeps its cut from being reclaimed.
 type Merge struct {
 	ID          branch.MergeID `cbor:"1,keyasint"`
@@ -56,6 +56,11 @@ type Merge struct {
 	Keep      time.Duration     `cbor:"21,keyasint,omitempty"` // how long it can be reverted
 	Undo      *branch.Undo      `cbor:"22,keyasint,omitempty"` // its own, once it is committed
 	Ended     int64             `cbor:"23,keyasint,omitempty"` // as Started
+
+	Overlaps   bool           `cbor:"25,keyasint,omitempty"` // it may have its turn together with others
+	Turn       bool           `cbor:"26,keyasint,omitempty"`
+	Brings     []branch.ID    `cbor:"27,keyasint,omitempty"` // those for which it gives receipts, as of its Turn
+	Renumbered branch.MergeID `cbor:"28,keyasint,omitempty"` // see number
 }
 
 // Report is what a merge changes, or why it cannot.
@@ -157,6 +162,9 @@ func (s *State) intend(w consensus.Writer, m *Merge, request *Request) Outcome {
 	}
 	s.linkMerge(m)
 	m.save(w)
+	if !m.DryRun {
+		s.giveTurns(w, m.Target)
+	}
 	return m.outcome()
 }
 
@@ -173,18 +181,6 @@ func (s *State) underWay(request *Request) Outcome {
 
 func (n *node) descendsFrom(ancestor *node) bool {
 	return n.parent != nil && (n.parent == ancestor || n.parent.descendsFrom(ancestor))
-}
-
-// HasTurn reports whether m is first in its target's queue.
-func (s *State) HasTurn(m *Merge) bool {
-	var first branch.MergeID
-	s.merges.Scan(func(id branch.MergeID, other *Merge) bool {
-		if other.Target == m.Target && !other.DryRun {
-			first = id
-		}
-		return first == 0
-	})
-	return first == m.ID
 }
 
 // decide returns the merge with the verdict that stands, or no merge if it has already finished.
@@ -213,6 +209,7 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 // commit gives the target its receipts, and keeps what a revert needs.
 func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.Format = format
+	s.number(m)
 	plan := s.Plan(m.ID)
 	for _, cut := range brought(plan) {
 		s.addReceipt(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
@@ -258,6 +255,7 @@ func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Ve
 	if m.DryRun {
 		return
 	}
+	s.giveTurns(w, m.Target)
 	ended := *m
 	ended.Report.Conflicts = slices.Clone(m.Report.Conflicts[:min(len(m.Report.Conflicts), recentConflicts)])
 	ended.Report.Joined = slices.Clone(m.Report.Joined[:min(len(m.Report.Joined), recentConflicts)])

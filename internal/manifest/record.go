@@ -12,7 +12,7 @@ import (
 
 // format is the version of the records and commands that this code reads and writes.
 // An older manifest takes it with the first thing that older code would get wrong: a row host (2), or an inherited database, a merge or a token (3).
-const format = 3
+const format = 4
 
 // A record's key is one of these bytes, then big-endian numbers.
 const (

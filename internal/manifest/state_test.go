@@ -141,7 +141,7 @@ func (s *script) run(line string) []string {
 		cut := s.cut(words[0])
 		c.Horizon = &branch.Horizon{Rows: cut.Rows, Index: map[branch.ShardID]branch.Version{0: cut.Index, 1: cut.Index, 2: cut.Index}}
 	case "intend": // SOURCE TARGET
-		c.Intend = &Merge{Cut: s.cut(words[0]), Target: s.ids[words[1]], Attempt: fmt.Sprint(s.now), DryRun: option["dry"] != ""}
+		c.Intend = &Merge{Cut: s.cut(words[0]), Target: s.ids[words[1]], Attempt: fmt.Sprint(s.now), DryRun: option["dry"] != "", Overlaps: option["overlap"] != ""}
 	case "decide": // ID VERDICT
 		s.now++
 		c.Decide = &Decide{ID: branch.MergeID(number(words[0])), Verdict: Verdict(words[1]), ClosedAt: branch.Version(s.now)}
@@ -168,7 +168,7 @@ func (s *script) describe(outcome Outcome) (out []string) {
 		}
 	}
 	if m := outcome.Merge; m != nil {
-		out = append(out, strings.TrimSpace(fmt.Sprintf("merge %d %s", m.ID, m.Verdict)))
+		out = append(out, strings.TrimSpace(fmt.Sprintf("merge %d %s", m.Logged(), m.Verdict)))
 	}
 	if outcome.Err != nil {
 		out = append(out, fmt.Sprintf("%s: %s", outcome.Err.Code, outcome.Err))

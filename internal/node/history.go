@@ -59,7 +59,7 @@ func (n *node) merge(ctx context.Context, request merge.Request) (api.MergeReply
 		Joined: record.Report.Joined,
 	}
 	if reply.Landed {
-		reply.ID = uint64(record.ID)
+		reply.ID = uint64(record.Logged())
 	}
 	return reply, nil
 }

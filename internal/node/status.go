@@ -85,7 +85,7 @@ func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus
 			waiting = "staging"
 		}
 		statuses = append(statuses, api.MergeStatus{
-			ID: uint64(m.ID), Branch: m.SourceName, Into: m.TargetName, State: cmp.Or(string(m.Verdict), waiting),
+			ID: uint64(m.Logged()), Branch: m.SourceName, Into: m.TargetName, State: cmp.Or(string(m.Verdict), waiting),
 			Coordinator: m.Coordinator, Started: time.UnixMilli(m.Started).UTC(), Conflicts: m.Report.Conflicts,
 		})
 	}

@@ -19,7 +19,7 @@ var mergeSteps = []struct {
 	name    string
 	decided bool
 }{
-	{"intended", false}, {"files-staged", false}, {"rows-staged", false}, {"closed", false},
+	{"intended", false}, {"rows-staged", false}, {"files-staged", false}, {"closed", false},
 	{"decided", true}, {"rows-committed", true}, {"resolved", true}, {"finished", true},
 }
 

@@ -63,7 +63,7 @@ func TestConflictReport(t *testing.T) {
 	require.Equal(t, everywhere("k", "thr"), main.read())
 	require.Equal(t, []place{{branch.Rows, "k"}, {branch.Files, "k"}, {branch.Objects, "k"}}, main.contested(reply))
 	row := reply.Conflicts[0]
-	require.JSONEq(t, `[{"k":"k","v":"b"}, {"k":"k","v":"ou"}, {"k":"k","v":"thr"}]`, fmt.Sprintf("[%s,%s,%s]", row.Base, row.Ours, row.Theirs))
+	require.JSONEq(t, `[{"k":"k","v":"b","tail":""}, {"k":"k","v":"ou","tail":""}, {"k":"k","v":"thr","tail":""}]`, fmt.Sprintf("[%s,%s,%s]", row.Base, row.Ours, row.Theirs))
 	for _, c := range reply.Conflicts[1:] {
 		require.Regexp(t, `"size":1\b.*"size":2\b.*"size":3\b`, fmt.Sprintf("%s%s%s", c.Base, c.Ours, c.Theirs))
 	}

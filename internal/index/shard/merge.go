@@ -11,6 +11,8 @@ import (
 type MergeStep struct {
 	Target branch.ID      `cbor:"1,keyasint"`
 	ID     branch.MergeID `cbor:"2,keyasint"`
+	// Earlier are the merges into Target with lower ids that the manifest had not finished when it had decided this one.
+	Earlier []branch.MergeID `cbor:"3,keyasint,omitempty"`
 }
 
 // lock keeps a staged merge valid until it is revealed: nobody changes what it
@@ -40,10 +42,10 @@ func (b *Branch) admitsMerge(id branch.MergeID) error {
 		return branch.ErrDiscarded
 	case b.Frozen != 0:
 		return branch.ErrDetaching
-	case id <= b.Finished || id < b.Merge:
+	case b.over(id):
 		return branch.ErrBusy.Withf("merge %d is over", id)
 	case b.Merge != 0 && b.Merge != id:
-		return branch.ErrBusy.Withf("merge %d is still staged", b.Merge)
+		return ErrLocked
 	}
 	return nil
 }
@@ -83,23 +85,23 @@ func (s *step) closeMerge(m *MergeStep) (branch.Version, error) {
 	return s.now, nil
 }
 
-// finishMerge returns the version that stamps what the latest merge revealed.
+// finishMerge returns the version that stamps what the merge revealed.
 func (s *step) finishMerge(m *MergeStep, reveal bool) branch.Version {
 	b := s.Branch(m.Target)
 	if b.dropped {
 		return 0
 	}
+	var revealed branch.Version
 	if b.Merge == m.ID {
-		b.Revealed = 0
 		if writes := s.stagedWrites(m.Target); reveal && len(writes) > 0 {
 			s.change(&b, Change{Branch: m.Target}, writes, nil)
-			b.Revealed = s.now
+			revealed = s.now
 		}
 		s.unstage(m.Target, &b)
 	}
-	b.Finished = max(b.Finished, m.ID)
+	revealed = b.end(m, revealed)
 	s.save(m.Target, &b)
-	return b.Revealed
+	return revealed
 }
 
 func (s State) stagedWrites(id branch.ID) []Version {

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -126,6 +127,11 @@ func (s *script) read(a args) string {
 func (s *script) command(a args) Command {
 	id := a.branch()
 	merge := &MergeStep{Target: id, ID: branch.MergeID(a.number("merge"))}
+	for _, earlier := range a.list("earlier") {
+		n, err := strconv.ParseUint(earlier, 10, 64)
+		require.NoError(a.T, err)
+		merge.Earlier = append(merge.Earlier, branch.MergeID(n))
+	}
 	lease := &Lease{Branch: id, Holder: Holder(a.number("holder")), Granted: a.version("granted")}
 	c := Command{Reign: a.version("reign")}
 	switch a.Cmd {

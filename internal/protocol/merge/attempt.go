@@ -22,7 +22,7 @@ const (
 var errInterrupted = branch.ErrBusy.Withf("the merge was interrupted; try again")
 
 // work is what an attempt does once it has its plan.
-type work func(context.Context, *branch.Merge) (manifest.Report, error)
+type work func(context.Context, *branch.Merge, *marker) (manifest.Report, error)
 
 // run makes attempts at the request until one is not interrupted.
 func (m *Merger) run(ctx context.Context, r Request, do work) (*manifest.Merge, error) {
@@ -47,15 +47,16 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	fault.Point("merge.intended")
 
 	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused}
+	before := &marker{Merger: m, wanted: r.Keep > 0}
 	plan, failure := m.awaitTurn(ctx, record, r.After)
 	if failure == nil {
 		plan.Options = r.Options
-		decision.Report, failure = do(ctx, plan)
+		decision.Report, failure = do(ctx, plan, before)
 	}
 	if failure == nil && !r.DryRun && len(decision.Report.Conflicts) == 0 {
 		defer time.AfterFunc(closeTimeout, giveUp).Stop()
 		decision.Verdict = manifest.Committed
-		failure = m.closeKeeping(ctx, plan, r.Keep, &decision)
+		failure = m.close(ctx, plan, before, &decision)
 	}
 	if fault.Planted("reveal-refused") && failure == nil && !r.DryRun && decision.Verdict == manifest.Refused {
 		_, _ = m.Index.CloseMerge(ctx, plan.Target, plan.ID)
@@ -85,7 +86,7 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.Merge, error) {
 	record := &manifest.Merge{
 		Coordinator: string(m.Node), Attempt: name, DryRun: r.DryRun, Diffing: r.readOnly, Started: time.Now().UnixMilli(),
-		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep,
+		Actor: r.Actor, Labels: r.Labels, SinceName: r.Since, Reverts: r.Reverts, Keep: r.Keep, Overlaps: r.After == nil,
 	}
 	err := m.cutSides(ctx, r, record)
 	var outcome manifest.Outcome
@@ -217,13 +218,19 @@ func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge, after *b
 	return plan, cmp.Or(err, stale)
 }
 
-func (m *Merger) close(ctx context.Context, plan *branch.Merge) (branch.Version, error) {
-	at, err := m.Index.CloseMerge(ctx, plan.Target, plan.ID)
+// close holds the target's forks and readers until the verdict is carried out, so all else is done before it.
+func (m *Merger) close(ctx context.Context, plan *branch.Merge, before *marker, decision *manifest.Decide) (err error) {
+	rows := before.take(ctx, plan)
+	decision.ClosedAt, err = m.Index.CloseMerge(ctx, plan.Target, plan.ID)
 	if err == nil && fault.Planted("reveal-before-decide") {
 		_, err = m.Index.Reveal(ctx, plan.Target, plan.ID)
 	}
 	fault.Point("merge.closed")
-	return at, err
+	if rows.Marker != 0 {
+		decision.Before = &branch.Cut{Branch: plan.Target.Branch, Rows: rows, Index: decision.ClosedAt}
+	}
+	decision.Ended = time.Now().UnixMilli()
+	return err
 }
 
 // overruled reports whether another node has ended the merge, which makes its stores refuse it.

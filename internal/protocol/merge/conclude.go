@@ -19,15 +19,16 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 	}
 	fault.Point("merge.decided")
 	var plan *branch.Merge
-	m.Manifest.Read(func(s *manifest.State) { plan = s.Plan(decision.ID) })
+	var earlier []branch.MergeID
+	m.Manifest.Read(func(s *manifest.State) { plan, earlier = s.Plan(decision.ID), s.Earlier(outcome.Merge) })
 	if plan == nil {
 		return outcome.Merge, nil
 	}
 	var revealed branch.Version
 	if outcome.Merge.Verdict == manifest.Committed {
-		revealed, err = m.reveal(ctx, plan)
+		revealed, err = m.reveal(ctx, plan, earlier, decision.Verdict != manifest.Committed || decision.Report.Written.Xid != 0)
 	} else {
-		err = errors.Join(m.Index.Unstage(ctx, plan.Target, plan.ID), m.Rows.Abort(ctx, plan.Target.Host, plan.ID))
+		err = errors.Join(m.Index.Unstage(ctx, plan.Target, plan.ID, earlier...), m.Rows.Abort(ctx, plan.Target.Host, plan.ID))
 	}
 	if err != nil {
 		return nil, err
@@ -40,10 +41,13 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 
 // reveal shows rows first. Until the files follow, the target is closed, so a
 // reader who has seen the new rows waits for them rather than seeing the old.
-func (m *Merger) reveal(ctx context.Context, plan *branch.Merge) (branch.Version, error) {
-	if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil {
-		return 0, err
+// Only the coordinator can know that there are no rows.
+func (m *Merger) reveal(ctx context.Context, plan *branch.Merge, earlier []branch.MergeID, rows bool) (branch.Version, error) {
+	if rows {
+		if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil {
+			return 0, err
+		}
 	}
 	fault.Point("merge.rows-committed")
-	return m.Index.Reveal(ctx, plan.Target, plan.ID)
+	return m.Index.Reveal(ctx, plan.Target, plan.ID, earlier...)
 }

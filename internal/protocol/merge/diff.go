@@ -20,7 +20,7 @@ type Diff struct {
 func (m *Merger) Diff(ctx context.Context, source, against string, limit int, patch bool) (Diff, error) {
 	var diff Diff
 	request := Request{Source: source, Target: against, DryRun: true, readOnly: true}
-	record, err := m.run(ctx, request, func(ctx context.Context, plan *branch.Merge) (_ manifest.Report, err error) {
+	record, err := m.run(ctx, request, func(ctx context.Context, plan *branch.Merge, _ *marker) (_ manifest.Report, err error) {
 		diff.Changes, diff.Counts, err = m.Rows.Diff(ctx, plan, limit)
 		for _, space := range m.Spaces {
 			if err == nil {

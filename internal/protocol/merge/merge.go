@@ -7,6 +7,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -84,18 +85,31 @@ func (m *Merger) Merge(ctx context.Context, r Request) (*manifest.Merge, error) 
 }
 
 // stage puts the plan's changes in every store, unseen, or reports its conflicts.
-func (m *Merger) stage(ctx context.Context, plan *branch.Merge) (manifest.Report, error) {
-	report, carried, err := m.stageIndex(ctx, plan)
+//
+// The rows are prepared once the files and objects have been judged, and before those are staged. A shard
+// stages one merge at a time, so that comes last, and what takes long holds up no other merge.
+func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) (manifest.Report, error) {
+	var staging branch.Staging
+	var rowsTried bool
+	report, carried, err := m.stageIndex(ctx, plan, func() (err error) {
+		rowsTried = true
+		staging, err = m.Rows.Stage(ctx, plan)
+		fault.Point("merge.rows-staged")
+		if err != nil || len(staging.Conflicts) > 0 {
+			return cmp.Or(err, errUndo)
+		}
+		before.start(ctx, plan)
+		return nil
+	})
 	if err != nil {
 		return report, err
 	}
 	fault.Point("merge.files-staged")
-	rowPlan := *plan
-	if len(report.Conflicts) > 0 {
-		rowPlan.ID = 0 // already refused: rows only add their conflicts to the report
+	if !rowsTried { // a dry run, or already refused: rows only add to the report
+		dry := *plan
+		dry.ID = 0
+		staging, err = m.Rows.Stage(ctx, &dry)
 	}
-	staging, err := m.Rows.Stage(ctx, &rowPlan)
-	fault.Point("merge.rows-staged")
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

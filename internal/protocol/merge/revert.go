@@ -10,31 +10,48 @@ import (
 	"github.com/tinedb/tine/internal/manifest"
 )
 
-// undoTimeout bounds how long a merge waits for the cut that its revert would need. It lands without one.
-const undoTimeout = time.Second
+const (
+	// undoTimeout bounds how long a merge waits for the cut that its revert would need. It lands without one.
+	undoTimeout = time.Second
+	// undoAge is the age at which that cut is taken again, lest reclaim overtake it.
+	undoAge = undoTimeout / 2
+)
 
-// closeKeeping closes the target, and meanwhile marks what the staged merge is about to replace.
-func (m *Merger) closeKeeping(ctx context.Context, plan *branch.Merge, keep time.Duration, decision *manifest.Decide) (err error) {
-	var rows branch.RowCut
-	var marking sync.WaitGroup
-	if keep > 0 {
-		marking.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, undoTimeout)
-			defer cancel()
-			if cut, err := m.Rows.Cut(ctx, plan.Target); err != nil {
-				slog.Warn("a merge will not be revertible", "merge", plan.ID, "cause", err)
-			} else {
-				rows = cut
-			}
-		})
+// marker takes the cut of the target's rows that a revert needs. Any instant at which the merge's are prepared will do.
+type marker struct {
+	*Merger
+	wanted bool
+
+	taking sync.WaitGroup
+	taken  time.Time
+	cut    branch.RowCut
+}
+
+// start takes the cut in the background.
+func (k *marker) start(ctx context.Context, plan *branch.Merge) {
+	if !k.wanted {
+		return
 	}
-	decision.ClosedAt, err = m.close(ctx, plan)
-	marking.Wait()
-	if rows.Marker != 0 {
-		decision.Before = &branch.Cut{Branch: plan.Target.Branch, Rows: rows, Index: decision.ClosedAt}
+	k.taking.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, undoTimeout)
+		defer cancel()
+		cut, err := k.Rows.Cut(ctx, plan.Target)
+		if err != nil {
+			slog.Warn("a merge may not be revertible", "merge", plan.ID, "cause", err)
+			cut = branch.RowCut{}
+		}
+		k.cut, k.taken = cut, time.Now()
+	})
+}
+
+// take returns a recent cut, or a zero one.
+func (k *marker) take(ctx context.Context, plan *branch.Merge) branch.RowCut {
+	k.taking.Wait()
+	if time.Since(k.taken) > undoAge {
+		k.start(ctx, plan)
+		k.taking.Wait()
 	}
-	decision.Ended = time.Now().UnixMilli()
-	return err
+	return k.cut
 }
 
 // reverted returns the target of a merge that can be reverted.

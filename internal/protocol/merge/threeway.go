@@ -25,8 +25,9 @@ func has(known branch.Knowledge, version index.Record) bool {
 	return sees(version.Stamp) || sees(version.Origin)
 }
 
-// stageIndex stages files and objects in one transaction on the target's shard. It also returns the branches that wrote them.
-func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report manifest.Report, writers []branch.ID, err error) {
+// stageIndex stages files and objects in one transaction on the target's shard. It also returns the branches
+// that wrote them. It calls ready as index.Stage does, and stages nothing if that returns errUndo.
+func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func() error) (report manifest.Report, writers []branch.ID, err error) {
 	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
 	for i, space := range m.Spaces {
 		if news[i], err = m.ours(ctx, plan, space); err != nil {
@@ -71,7 +72,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge) (report man
 	if plan.ID == 0 {
 		err = m.Index.Update(ctx, plan.Target, index.WriteOptions{}, threeWay)
 	} else {
-		err = m.Index.Stage(ctx, plan.Target, plan.ID, threeWay)
+		err = m.Index.Stage(ctx, plan.Target, plan.ID, threeWay, ready)
 	}
 	if errors.Is(err, errUndo) {
 		err = nil

@@ -132,6 +132,9 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 // prepare ends the transaction. PostgreSQL cannot prepare one in which a trigger has sent a notification.
 func (st *staging) prepare(ctx context.Context) error {
 	_, err := st.conn.Exec(ctx, "PREPARE TRANSACTION "+st.TransactionName(st.conn, st.plan.ID))
+	if sqlstate.Of(err) == sqlstate.OutOfMemory { // other merges have all of max_prepared_transactions
+		return branch.ErrBusy.Withf("%v; try again", err)
+	}
 	if refusal := refusalBy(err); refusal != nil && st.fired != nil {
 		st.Conflicts = append(st.Conflicts, firingConflict(st.fired, refusal.Message))
 		return nil

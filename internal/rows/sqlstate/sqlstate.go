@@ -43,6 +43,7 @@ const (
 	DuplicateStatement  = "42P05"
 	InvalidReference    = "42P10"
 	InvalidDefinition   = "42P17"
+	OutOfMemory         = "53200"
 	TooManyConnections  = "53300"
 	ConfigurationLimit  = "53400"
 	TooComplex          = "54001"

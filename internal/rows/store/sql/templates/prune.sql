@@ -63,7 +63,7 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     SELECT tine_ctid FROM ended WHERE epoch = 0
     UNION ALL
     SELECT earlier.ctid FROM ended h, LATERAL (
-        SELECT ctid, tine_xid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after >= 0
+        SELECT ctid, tine_xid FROM {{.Origins}} other WHERE {{.SameKey}} AND other.tine_xid < h.tine_xid AND other.tine_after BETWEEN 0 AND h.tine_after
         ORDER BY other.tine_xid DESC LIMIT 1) earlier
     WHERE epoch > 0 AND h.tine_after >= 0 AND {{template "epoch" "earlier.tine_xid"}} = epoch))
 {{end}}
