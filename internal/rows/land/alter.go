@@ -15,11 +15,12 @@ import (
 // readCatalogs reads the schema at each of the plan's instants. Of two that are
 // agreed, it takes the second if only that has changed the schema since they parted.
 func (st *staging) readCatalogs(ctx context.Context) (err error) {
-	read := func(layers lineage.Layers) (catalog *schema.Catalog) {
-		if err == nil {
-			catalog, err = st.CatalogAt(ctx, layers)
+	known := map[lineage.Layer]*schema.Catalog{} // the instants are mostly the same few
+	read := func(layers lineage.Layers) *schema.Catalog {
+		if err == nil && known[layers[0]] == nil {
+			known[layers[0]], err = st.CatalogAt(ctx, layers)
 		}
-		return catalog
+		return known[layers[0]]
 	}
 	plan := st.plan
 	st.agreedAt = lineage.At(plan.Agreed[0])

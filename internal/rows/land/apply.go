@@ -50,10 +50,29 @@ func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err
 	}), err
 }
 
+// apply writes every landing to the target.
+func (st *staging) apply(ctx context.Context) error {
+	for _, l := range st.landings {
+		l.changes = 0 // a trial of constraint triggers may have counted some
+	}
+	if st.plain() {
+		return st.applyTogether(ctx)
+	}
+	apply := st.applyToBranch
+	if st.target.IsMainNow() {
+		apply = st.applyToMain
+	}
+	for _, l := range st.landings {
+		if err := apply(ctx, l); err != nil || len(st.Conflicts) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
 func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
 	changes, err := ask.One[int](ctx, st.conn, render("write versions", l))
-	st.Changes += changes
-	return err
+	return cmp.Or(err, st.count(l, "", changes))
 }
 
 // steps returns the templates that write a landing to main, in order. Those that are to be nested hold no second write.
@@ -72,7 +91,7 @@ func (st *staging) steps(l *landing, nested bool) []string {
 	return []string{"insert"}
 }
 
-func (st *staging) applyToMain(ctx context.Context, l *landing, began string) error {
+func (st *staging) applyToMain(ctx context.Context, l *landing) error {
 	before := switchTriggers(l.silenced, "D")
 	if len(l.fired) > 0 {
 		st.fired, before = l, append(before, "SET CONSTRAINTS ALL IMMEDIATE") // a cell cannot defer a trigger
@@ -80,19 +99,33 @@ func (st *staging) applyToMain(ctx context.Context, l *landing, began string) er
 	if err := st.exec(ctx, before); err != nil {
 		return err
 	}
-	for _, step := range st.steps(l, false) {
+	for _, step := range append(st.steps(l, false), st.lastSteps(l)...) {
 		if err := st.applyStep(ctx, l, step); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
 	}
-	if err := st.exec(ctx, switchTriggers(l.silenced, "")); err != nil || len(l.Theirs.Key) == 0 || st.plan.ID == 0 {
-		return err
+	return st.exec(ctx, switchTriggers(l.silenced, ""))
+}
+
+const recordOrigins = "record origins"
+
+// lastSteps returns the templates that follow a landing's writes to main.
+func (st *staging) lastSteps(l *landing) []string {
+	if len(l.Theirs.Key) == 0 || st.plan.ID == 0 {
+		return nil
 	}
-	raced, err := ask.One[bool](ctx, st.conn, render("record origins", l), began)
-	if raced && !fault.Planted("skip-conflict-check") {
+	return []string{recordOrigins}
+}
+
+// count takes in a step's row count.
+func (st *staging) count(l *landing, step string, rows int) error {
+	switch {
+	case step != recordOrigins:
+		st.Changes, l.changes = st.Changes+rows, l.changes+rows
+	case rows > 0 && !fault.Planted("skip-conflict-check"):
 		return branch.ErrBusy.Withf("a row of %s changed during the merge; try again", l.Theirs.Display())
 	}
-	return err
+	return nil
 }
 
 func (st *staging) applyStep(ctx context.Context, l *landing, step string) error {
@@ -105,8 +138,19 @@ func (st *staging) applyStep(ctx context.Context, l *landing, step string) error
 			return nil
 		}
 	}
-	changes, err := st.write(ctx, l.owner, render(step, l))
-	st.Changes += changes
+	owner := l.owner
+	if step == recordOrigins {
+		owner = ""
+	}
+	rows, err := st.write(ctx, owner, render(step, l))
+	if err != nil {
+		return st.explain(l, step, err)
+	}
+	return st.count(l, step, rows)
+}
+
+// explain turns a step's error into a conflict or another try, if it is cause for one.
+func (st *staging) explain(l *landing, step string, err error) error {
 	refusal := refusalBy(err)
 	switch {
 	case refusal == nil:

@@ -3,7 +3,6 @@ package land
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -22,6 +21,7 @@ type finding struct {
 
 // checkKeys reports the keys that both sides changed, unless the plan's choices settle them.
 func (st *staging) checkKeys(ctx context.Context) error {
+	var rules []rule
 	for _, l := range st.landings {
 		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
 			continue
@@ -34,6 +34,12 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if len(l.Theirs.Key) == 0 {
 			r.detail = "the target no longer has this row"
 		}
+		rules = append(rules, r)
+	}
+	if hold, err := st.allHold(ctx, rules); hold || err != nil {
+		return err
+	}
+	for _, r := range rules {
 		if _, err := st.enforce(ctx, r); err != nil {
 			return err
 		}
@@ -44,9 +50,11 @@ func (st *staging) checkKeys(ctx context.Context) error {
 // checkConstraints reports the rows that would break one. Taking theirs leaves
 // our row out, which may break another that had held.
 func (st *staging) checkConstraints(ctx context.Context) error {
-	contested := len(st.Conflicts)
-	for rules := st.rules(); len(rules) > 0; rules = rules[1:] {
-		r := rules[0]
+	contested, rules := len(st.Conflicts), st.rules()
+	if hold, err := st.allHold(ctx, rules); hold || err != nil {
+		return err
+	}
+	for _, r := range rules {
 		if r.expression != "" && !st.target.IsMainNow() {
 			needed, err := st.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
 			if err != nil {
@@ -75,7 +83,7 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 			return false, err
 		}
 	}
-	findings, err := st.find(ctx, owner, fmt.Sprintf("SELECT * FROM (%s) findings ORDER BY 1 LIMIT %d", r.query, branch.MaxConflicts+len(st.choices)))
+	findings, err := st.find(ctx, owner, r.first(branch.MaxConflicts+len(st.choices)))
 	for _, found := range findings {
 		l := r.landing
 		if found.Identity == "parent" {

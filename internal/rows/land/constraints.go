@@ -22,6 +22,11 @@ type rule struct {
 	parent     *landing // or, for a foreign key, those that it marks as a parent's
 }
 
+// first returns a query for the rule's first findings.
+func (r rule) first(limit int) string {
+	return fmt.Sprintf("SELECT * FROM (%s) findings ORDER BY 1 LIMIT %d", r.query, limit)
+}
+
 // owner returns the role that the rule's queries run as, if not Tine's.
 func (r rule) owner() string { return cmp.Or(r.landing, r.parent).owner }
 

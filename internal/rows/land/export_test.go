@@ -8,5 +8,7 @@ import (
 
 // Statement renders a template for a table that no side has altered.
 func Statement(name string, plan *branch.Merge, table *schema.Table) string {
-	return render(name, newLanding(plan, table, table, lineage.Table{Table: table, Layers: lineage.Of(plan.Target, nil)}))
+	l := newLanding(plan, table, table, lineage.Table{Table: table, Layers: lineage.Of(plan.Target, nil)})
+	l.Began = plan.Layers[0].Rows.Snapshot.String()
+	return render(name, l)
 }

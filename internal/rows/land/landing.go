@@ -38,6 +38,9 @@ type landing struct {
 
 	joins joins
 
+	Began   string // the snapshot that preceded the checks
+	changes int    // rows written so far
+
 	owner  string // whose rights its statements run with, if not Tine's
 	whole  bool   // our rows are all that the target's table is to hold
 	uncast bool   // the target does not have our types yet

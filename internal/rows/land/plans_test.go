@@ -75,7 +75,7 @@ func TestAMergeFindsKeysByTheirIndex(t *testing.T) {
 		run(skew)
 		for target, names := range map[*branch.View][]string{main: {"contested", "record origins", "overwrites a trigger", "diff"}, parent: {"contested", "write versions"}} {
 			for _, name := range names {
-				statement := strings.NewReplacer("$1::text", "pg_current_snapshot()::text", "$1", "1").Replace(land.Statement(name, plan(target), table))
+				statement := strings.ReplaceAll(land.Statement(name, plan(target), table), "$1", "1")
 				lines, err := ask.All[string](ctx, conn, "EXPLAIN (COSTS OFF) "+statement)
 				require.NoError(t, err)
 				plan := strings.Join(lines, "\n")

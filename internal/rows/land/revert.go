@@ -24,14 +24,14 @@ func (st *staging) noteWritten(ctx context.Context) (err error) {
 }
 
 // noteLedger counts rows that the merge has written to a table of main's, if that has no key.
-func (st *staging) noteLedger(l *landing, changes int) {
-	if len(l.Theirs.Key) > 0 || changes == 0 || l.whole || !st.target.IsMainNow() {
+func (st *staging) noteLedger(l *landing) {
+	if len(l.Theirs.Key) > 0 || l.changes == 0 || l.whole || !st.target.IsMainNow() {
 		return
 	}
 	if st.Written.Ledgers == nil {
 		st.Written.Ledgers = map[uint32]int{}
 	}
-	st.Written.Ledgers[l.Theirs.Serial()] = changes
+	st.Written.Ledgers[l.Theirs.Serial()] = l.changes
 }
 
 // checkRevertible refuses to undo what a merge did to the schema, if the values that it replaced cannot be put back.

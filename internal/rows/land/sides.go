@@ -34,6 +34,9 @@ func (s stretch) HasMain() bool {
 // beginning is a cut of main that holds nothing.
 var beginning = lineage.Layer{Branch: branch.Main, Cut: &branch.Cut{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: 1, Xmax: 1}}}}
 
+// Unreceived are the layers of ours that may have something to land. The versions of the others are never listed.
+func (l *landing) Unreceived() lineage.Layers { return l.Ours.Layers.Beyond(l.Received) }
+
 // OnMain is main's part of ours.
 func (l *landing) OnMain() stretch {
 	s := stretch{Rows: lineage.Table{Table: l.Ours.Table, Layers: lineage.Layers{l.Ours.Layers.Main()}}, Of: l.Ours.Table, Floor: l.Received.Of(branch.Main)}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -46,6 +47,7 @@ type staging struct {
 	// The rest belongs to one try.
 	conn       *pgxpool.Conn
 	xid        uint64
+	began      string             // its first snapshot
 	found      *schema.Catalog    // the target's, at the start
 	theirs     *schema.Catalog    // and now
 	whole      map[uint32]int64   // by serial, the family of each of our tables that replaces the target's rows
@@ -143,14 +145,21 @@ func (st *staging) prepare(ctx context.Context) error {
 }
 
 // begin reads the target's schema. A merge that main's DDL keeps overtaking holds that DDL off first.
-func (st *staging) begin(ctx context.Context) (err error) {
+func (st *staging) begin(ctx context.Context) error {
 	begin := "BEGIN"
 	if st.overtaken >= 2 && st.target.IsMainNow() {
 		begin += "; SELECT pg_advisory_xact_lock(tine.schema_lock())"
 	}
-	if _, err = st.conn.Exec(ctx, begin); err == nil {
-		st.found, err = st.CatalogAt(ctx, st.target)
+	results, err := st.conn.Conn().PgConn().Exec(ctx, begin+"; SELECT pg_current_xact_id(), pg_current_snapshot()").ReadAll()
+	if err != nil {
+		return err
 	}
+	now := results[len(results)-1].Rows[0]
+	st.began = string(now[1])
+	if st.xid, err = strconv.ParseUint(string(now[0]), 10, 64); err != nil {
+		return err
+	}
+	st.found, err = st.CatalogAt(ctx, st.target)
 	st.theirs = st.found
 	return err
 }
@@ -169,13 +178,11 @@ func (st *staging) checkSchema(ctx context.Context) error {
 }
 
 func (st *staging) run(ctx context.Context) error {
-	var began string
-	err := st.conn.QueryRow(ctx, `SELECT pg_current_xact_id()::text::int8, pg_current_snapshot()::text`).Scan(&st.xid, &began)
-	if err == nil && !st.target.IsMainNow() {
-		_, err = st.conn.Exec(ctx, `SELECT pg_advisory_xact_lock(tine.lock_key($1))`, st.plan.Target.Branch)
-	}
-	if err != nil {
-		return err
+	var err error
+	if !st.target.IsMainNow() {
+		if _, err = st.conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_xact_lock(tine.lock_key(%d))`, st.plan.Target.Branch)); err != nil {
+			return err
+		}
 	}
 	if st.plan.Undo != nil {
 		if err := st.checkLedgers(ctx); err != nil || len(st.Conflicts) > 0 {
@@ -183,9 +190,9 @@ func (st *staging) run(ctx context.Context) error {
 		}
 	}
 	if st.altering() {
-		err = st.alter(ctx, func() error { return st.land(ctx, began) })
+		err = st.alter(ctx, func() error { return st.land(ctx) })
 	} else if err = st.checkLosses(ctx, st.found); err == nil {
-		err = st.land(ctx, began)
+		err = st.land(ctx)
 	}
 	if err != nil || len(st.Conflicts) > 0 || st.plan.ID == 0 {
 		return err
@@ -197,35 +204,24 @@ func (st *staging) run(ctx context.Context) error {
 }
 
 // land checks the source's rows and writes them.
-func (st *staging) land(ctx context.Context, began string) error {
+func (st *staging) land(ctx context.Context) error {
 	steps := []func(context.Context) error{
 		st.pair, st.checkFills, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkConstraints,
-		st.listJoins, st.describeConflicts, st.checkTriggerEvents,
-		func(ctx context.Context) error { return st.checkConstraintTriggers(ctx, began) },
+		st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {
 			return st.report(branch.Rows, err)
 		}
 	}
-	for _, l := range st.landings {
-		var err error
-		before := st.Changes
-		switch {
-		case len(st.Conflicts) > 0:
-			return nil
-		case st.target.IsMainNow():
-			err = st.applyToMain(ctx, l, began)
-		default:
-			err = st.applyToBranch(ctx, l)
-		}
-		st.noteLedger(l, st.Changes-before)
-		if err = st.report(branch.Rows, err); err != nil {
-			return err
-		}
-	}
 	if len(st.Conflicts) > 0 {
 		return nil
+	}
+	if err := st.report(branch.Rows, st.apply(ctx)); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	for _, l := range st.landings {
+		st.noteLedger(l)
 	}
 	if err := st.disownEdits(ctx); err != nil {
 		return err
@@ -251,7 +247,7 @@ func (st *staging) pair(ctx context.Context) error {
 		switch {
 		case theirs != nil && ddl.Related(theirs, ours):
 			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), lineage.Table{Table: theirs, Layers: st.target})
-			l.whole = whole
+			l.whole, l.Began = whole, st.began
 			if whole && !st.target.IsMainNow() {
 				l.copyWhole(st.plan)
 			}

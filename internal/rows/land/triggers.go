@@ -136,12 +136,12 @@ func (st *staging) checkTriggerEvents(context.Context) error {
 
 // checkConstraintTriggers lands the rows with those triggers on, and takes it all back. That takes back what they
 // write too, which is lost if the source never ran them: a second try without those shows whether they wrote.
-func (st *staging) checkConstraintTriggers(ctx context.Context, began string) error {
+func (st *staging) checkConstraintTriggers(ctx context.Context) error {
 	checked := slices.DeleteFunc(slices.Clone(st.landings), func(l *landing) bool { return len(l.checked) == 0 })
 	if len(checked) == 0 || len(st.Conflicts) > 0 {
 		return nil
 	}
-	withAll, err := st.tryConstraintTriggers(ctx, began, checked, ddl.Trigger{})
+	withAll, err := st.tryConstraintTriggers(ctx, checked, ddl.Trigger{})
 	for _, l := range checked {
 		for _, g := range l.checked {
 			if err != nil || len(st.Conflicts) > 0 {
@@ -150,7 +150,7 @@ func (st *staging) checkConstraintTriggers(ctx context.Context, began string) er
 				continue
 			}
 			var without int64
-			without, err = st.tryConstraintTriggers(ctx, began, checked, g)
+			without, err = st.tryConstraintTriggers(ctx, checked, g)
 			if err == nil && (without != withAll || without == 0) { // zero if the server keeps no counts
 				st.schemaConflict(l.Theirs.Table, "trigger "+g.Name, "the target has added or changed this constraint trigger, whose own writes a merge cannot keep", g.Definition, branch.Ours)
 			}
@@ -161,7 +161,7 @@ func (st *staging) checkConstraintTriggers(ctx context.Context, began string) er
 
 // tryConstraintTriggers makes one such try with all of them but one, and counts the rows that its last statement writes.
 // Their tables are written last and in that one statement, so that each trigger sees the whole result.
-func (st *staging) tryConstraintTriggers(ctx context.Context, began string, checked []*landing, off ddl.Trigger) (written int64, err error) {
+func (st *staging) tryConstraintTriggers(ctx context.Context, checked []*landing, off ddl.Trigger) (written int64, err error) {
 	var enable, writes, names []string
 	for _, l := range checked {
 		on := slices.DeleteFunc(slices.Clone(l.checked), func(g ddl.Trigger) bool { return g.On == off.On && g.Name == off.Name })
@@ -179,7 +179,7 @@ func (st *staging) tryConstraintTriggers(ctx context.Context, began string, chec
 	}
 	for _, l := range st.landings {
 		if len(l.checked) == 0 {
-			if err := st.applyToMain(ctx, l, began); err != nil || len(st.Conflicts) > 0 {
+			if err := st.applyToMain(ctx, l); err != nil || len(st.Conflicts) > 0 {
 				return 0, err
 			}
 		}

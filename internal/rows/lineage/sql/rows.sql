@@ -51,7 +51,9 @@ NOT EXISTS (SELECT FROM {{.Versions}} v WHERE {{same .Table "v" .Table "m"}} AND
 {{- end}}
 
 {{/* Whether version v is the one that the layers show. A nearer branch has a greater id. */}}
-{{define "is nearest"}}{{.Layers.Holds "v"}}
+{{define "is nearest"}}{{.Layers.Holds "v"}}{{template "is unshadowed" .}}{{end}}
+
+{{define "is unshadowed"}}
 {{- if and .Key (gt (len .Layers.Branches) 1)}} AND NOT EXISTS (
     SELECT FROM {{.Versions}} nearer
     WHERE {{same .Table "nearer" .Table "v"}} AND nearer.tine_branch > v.tine_branch AND {{.Layers.Holds "nearer"}}

@@ -81,8 +81,8 @@ DELETE FROM {{template "real table" .}} tine_row USING found
 WHERE found.copy <= ((SELECT copies FROM wanted) ->> found.digest)::int8 AND tine_row.ctid = found.tine_ctid AND tine_row.tableoid = found.tine_table
 {{end}}
 
-{{/* Records where main's new rows came from, and tells whether anyone else has
-     changed one of their keys since $1, the snapshot that preceded the checks.
+{{/* Records where main's new rows came from, and gives a row if anyone else has
+     changed one of their keys since the checks began.
      A joined row came from nowhere else, and was locked before it was read. */}}
 {{define "record origins"}}
 WITH o AS (SELECT * FROM ({{template "ours" .}}) o {{if .Joining}}WHERE tine_origin_from IS NOT NULL{{end}}), recorded AS (
@@ -95,9 +95,9 @@ WITH o AS (SELECT * FROM ({{template "ours" .}}) o {{if .Joining}}WHERE tine_ori
 ), announced AS ( -- a deletion may leave an origin and no history, which is all that row hosts watch
     INSERT INTO tine.writes (side) SELECT {{.Theirs.ID}} WHERE EXISTS (SELECT FROM tine.followers) AND EXISTS (SELECT FROM o WHERE tine_deleted)
 )
-SELECT EXISTS (SELECT FROM o WHERE EXISTS (
-    SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin($1::text::pg_snapshot)
-      AND NOT pg_visible_in_snapshot(tine_to, $1::text::pg_snapshot) AND tine_to <> pg_current_xact_id() {{template "in key order" .}}))
+SELECT WHERE EXISTS (SELECT FROM o WHERE EXISTS (
+    SELECT {{template "their history" .}} AND tine_to >= pg_snapshot_xmin('{{.Began}}')
+      AND NOT pg_visible_in_snapshot(tine_to, '{{.Began}}') AND tine_to <> pg_current_xact_id() {{template "in key order" .}}))
 {{end}}
 
 {{/* Into a branch. A ledger takes every entry, so that each keeps its origin. */}}

@@ -19,7 +19,7 @@ SELECT * FROM (
 {{/* Those that branches wrote, but for a ledger's entries that arrive as main's. */}}
 {{define "unreceived versions"}}
     FROM {{.Ours.Versions}} v
-    WHERE {{template "is nearest" .Ours}}
+    WHERE {{.Unreceived.Holds "v"}} {{template "is unshadowed" .Ours}}
       AND NOT {{.Received.Has "v.tine_branch" "v.tine_from"}} AND NOT {{.Received.Has "v.tine_origin_branch" "v.tine_origin_from"}}
       {{- if not .Ours.Key}} AND NOT {{.MainHas.Has "coalesce(v.tine_origin_branch, v.tine_branch)" "coalesce(v.tine_origin_from, v.tine_from)"}}{{end}}
       {{- with .Vacated}} AND NOT {{.}}{{end}}
