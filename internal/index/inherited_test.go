@@ -24,7 +24,7 @@ func TestWhatOneCutReadIsShownToAnotherOnlyWhileItHolds(t *testing.T) {
 			require.NoError(t, write(ctx, c.Index(0), c.Main, writes))
 		} else {
 			merge := branch.MergeID(round)
-			require.NoError(t, c.Index(0).Stage(ctx, c.Main, merge, func(txn index.Txn) error { putAll(txn, writes); return nil }))
+			require.NoError(t, c.Index(0).Stage(ctx, c.Main, merge, func(txn index.Txn) error { putAll(txn, writes); return nil }, nil))
 			_, err := c.Index(0).CloseMerge(ctx, c.Main, merge)
 			require.NoError(t, err)
 			_, err = c.Index(0).Reveal(ctx, c.Main, merge)

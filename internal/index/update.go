@@ -81,7 +81,7 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 
 	r, current := u.next, true
 	u.next = nil
-	if u.runs == 0 {
+	if u.runs == 0 && u.ready == nil { // ready may act on what the run has found, so that must be current
 		r = x.openCached(ctx, u.view)
 		current = r == nil
 	}
