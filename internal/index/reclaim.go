@@ -172,7 +172,7 @@ func (m *marks) sweep(version branch.Version, uploadLife time.Duration) *shard.S
 	for len(m.past) > 1 && now.Sub(m.past[1].at) >= max(changeLife, uploadLife) {
 		m.past = m.past[1:]
 	}
-	sweep := new(shard.Sweep)
+	sweep := &shard.Sweep{Recent: true}
 	for _, old := range m.past {
 		if now.Sub(old.at) >= changeLife {
 			sweep.Forget = old.version

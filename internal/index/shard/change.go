@@ -148,6 +148,9 @@ func (s State) Delta(q *Query) (*Delta, error) {
 
 // changedKeys lists the keys written since q.Since, if that beats a scan.
 func (s State) changedKeys(head branch.Version, q *Query) (keys []string, ok bool) {
+	if q.Since != 0 && q.Branch == branch.Main {
+		return s.mainsKeys(head, q)
+	}
 	if q.Since == 0 || q.From != "" {
 		return nil, false
 	}

@@ -20,6 +20,7 @@ const (
 	current  table = 'c' // branch, key → its latest Version, which may be a deletion
 	history  table = 'h' // branch, len(key), key, to → a closed Version
 	changes  table = 'l' // version → Change
+	byAge    table = 'w' // version, key → nothing: see recent.go
 	requests table = 'q' // branch, request id → nothing
 	locks    table = 'm' // branch → lock of its staged merge
 	staged   table = 'n' // branch → the writes of its staged merge

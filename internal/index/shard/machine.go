@@ -110,6 +110,8 @@ type Meta struct {
 	Followed [Spaces]branch.Version `cbor:"12,keyasint"`
 	// Reign is the version of the latest Open.
 	Reign branch.Version `cbor:"10,keyasint,omitempty"`
+	// Recent is the earliest cut that main's list of recent versions serves, or zero while there is no list.
+	Recent branch.Version `cbor:"20,keyasint,omitempty"`
 	// While Hold stands, no fork's files or objects are written.
 	Hold branch.Hold `cbor:"13,keyasint,omitempty"`
 }

@@ -11,6 +11,7 @@ import "github.com/tinedb/tine/internal/branch"
 type Sweep struct {
 	Forget branch.Version `cbor:"1,keyasint,omitempty"` // delete the swept changes through this one
 	Seal   int64          `cbor:"2,keyasint,omitempty"` // the new Meta.Sealed
+	Recent bool           `cbor:"3,keyasint,omitempty"` // keep main's list of recent versions
 }
 
 // sweepBatch is the number of keys after which a Sweep lets other commands in.
@@ -20,7 +21,7 @@ const sweepBatch = 1024
 func (s State) NeedsSweep(c *Sweep) bool {
 	meta := s.Meta()
 	return meta.Swept < meta.Horizon || meta.Forgotten < meta.forgettable(c.Forget) || meta.Sealed < c.Seal ||
-		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key())
+		s.hasUnder(dropping.key()) || s.hasUnder(unpinned.key()) || s.needsTrim(c, &meta)
 }
 
 // budget counts down the keys that a Sweep may still touch.
@@ -37,7 +38,7 @@ func (b *budget) spend(keys int) bool {
 func (s *step) sweep(c *Sweep) (more bool) {
 	left := budget(sweepBatch)
 	return !s.sweepDropped(&left) || !s.sweepChanges(&left) || !s.sweepPins(&left) ||
-		!s.forget(&left, s.meta.forgettable(c.Forget)) || !s.seal(&left, c.Seal)
+		!s.forget(&left, s.meta.forgettable(c.Forget)) || !s.trimRecent(&left, c) || !s.seal(&left, c.Seal)
 }
 
 func (s *step) sweepDropped(left *budget) (done bool) {
@@ -106,6 +107,9 @@ func (s *step) review(id branch.ID, key string, at branch.Version) {
 	closed := historyKey(id, key, at)
 	if stored, ok := s.KV.Get(closed); ok {
 		v, _ := parse(stored)
+		if id == branch.Main && v.From <= s.meta.Forgotten {
+			s.w.Delete(recentKey(v.From, key))
+		}
 		pinOrErase(v.From, closed, stored)
 	}
 	// A deletion on any other branch hides an ancestor's version. On main it is
@@ -133,6 +137,7 @@ func (s *step) forget(left *budget, through branch.Version) (done bool) {
 		if change.Request != "" {
 			s.w.Delete(requestKey(change.Branch, change.Request))
 		}
+		s.listRecent(left, at, &change)
 		s.meta.Forgotten = at
 		s.w.Delete(changes.key(uint64(at)))
 	}
