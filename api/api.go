@@ -153,7 +153,8 @@ type MergeRequest struct {
 	Branch    string      `json:"branch"`
 	Into      string      `json:"into,omitempty"` // default: the nearest live ancestor
 	DryRun    bool        `json:"dry_run,omitempty"`
-	Combine   bool        `json:"combine,omitempty"` // join edits to different lines and columns, and both sides' git commits
+	Combine   bool        `json:"combine,omitempty"`  // join edits to different lines and columns, and both sides' git commits
+	Greatest  []string    `json:"greatest,omitempty"` // with Combine: columns, such as updated_at, that keep the greater of two changes
 	Exclude   []Exclusion `json:"exclude,omitempty"`
 	Choices   []Choice    `json:"choices,omitempty"`
 

@@ -39,10 +39,11 @@ type LogEntry struct {
 
 // RevertRequest undoes a merge by another, which is refused if later writes conflict with it.
 type RevertRequest struct {
-	RequestID string            `json:"request_id,omitempty"`
-	Merge     uint64            `json:"merge"`
-	DryRun    bool              `json:"dry_run,omitempty"`
-	Exclude   []Exclusion       `json:"exclude,omitempty"`
-	Choices   []Choice          `json:"choices,omitempty"` // ours is what the merge replaced, and theirs the later write
-	Labels    map[string]string `json:"labels,omitempty"`
+	RequestID   string            `json:"request_id,omitempty"`
+	Merge       uint64            `json:"merge"`
+	DryRun      bool              `json:"dry_run,omitempty"`
+	Exclude     []Exclusion       `json:"exclude,omitempty"`
+	Choices     []Choice          `json:"choices,omitempty"` // ours is what the merge replaced, and theirs the later write
+	Labels      map[string]string `json:"labels,omitempty"`
+	KeepSeconds *float64          `json:"keep_seconds,omitempty"` // as in MergeRequest
 }

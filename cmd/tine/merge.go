@@ -23,6 +23,7 @@ type landingFlags struct {
 	exclude        []string
 	choose, labels pairs
 	requestID      string
+	keep           time.Duration
 }
 
 func (f *landingFlags) declare(cmd *cobra.Command) {
@@ -30,8 +31,16 @@ func (f *landingFlags) declare(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
 	cmd.Flags().Var(&f.labels, "label", "a label for the log; repeatable")
+	cmd.Flags().DurationVar(&f.keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
 	requestIDFlag(cmd, &f.requestID)
 	jsonFlag(cmd)
+}
+
+func (f *landingFlags) keepSeconds(cmd *cobra.Command) *float64 {
+	if !cmd.Flags().Changed("keep") {
+		return nil
+	}
+	return new(f.keep.Seconds())
 }
 
 // land makes a call with the exclusions and choices, and reports its outcome.
@@ -59,7 +68,6 @@ func init() {
 		request api.MergeRequest
 		flags   landingFlags
 		after   uint64
-		keep    time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:               "merge BRANCH",
@@ -72,9 +80,7 @@ func init() {
 			if cmd.Flags().Changed("after-merge") {
 				request.AfterMerge = &after
 			}
-			if cmd.Flags().Changed("keep") {
-				request.KeepSeconds = new(keep.Seconds())
-			}
+			request.KeepSeconds = flags.keepSeconds(cmd)
 			return flags.land(cmd, func(exclude []api.Exclusion, choices []api.Choice) (api.MergeReply, error) {
 				request.Exclude, request.Choices = exclude, choices
 				return c.Merge(cmd.Context(), request)
@@ -84,8 +90,8 @@ func init() {
 	branchFlag(cmd, &request.Into, "into", "the branch to merge into (default the nearest live ancestor)")
 	branchFlag(cmd, &request.Since, "since", "land only what changed after this ancestor or snapshot")
 	cmd.Flags().BoolVar(&request.Combine, "combine", false, "join edits to different lines of a text file or columns of a row, and keep both sides' git commits")
+	cmd.Flags().StringArrayVar(&request.Greatest, "greatest", nil, "with --combine, keep the greater value where both sides changed this `[TABLE.]COLUMN`, such as updated_at; repeatable")
 	cmd.Flags().Uint64Var(&after, "after-merge", 0, "fail unless the target's latest merge has this `id`, or 0 for none")
-	cmd.Flags().DurationVar(&keep, "keep", 0, "how long the merge can be reverted (default the nodes' revert window)")
 	flags.declare(cmd)
 	root.AddCommand(cmd)
 }

@@ -32,6 +32,8 @@ type Written struct {
 	// Ledgers counts its rows in each of main's tables without a key, by serial.
 	// Reclaim cancels one of those against a later removal, and leaves no other trace.
 	Ledgers map[uint32]int `cbor:"3,keyasint,omitempty"`
+	// Sequences has the last value, if any, of each of main's that it dropped, by serial.
+	Sequences map[uint32]*int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // After returns Before with the merge's writes added. No marker holds its snapshot.

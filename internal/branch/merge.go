@@ -54,7 +54,6 @@ type Merge struct {
 	Had   Knowledge
 	// If the merge brings main's writes, these are what main had received before and after them. Otherwise they are nil.
 	MainHad, MainHas Knowledge
-	Borrows          bool // the source's schema uses what a branch outside its lineage made
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo
@@ -74,6 +73,8 @@ type MergeOptions struct {
 	Choices []Choice    `json:"choices,omitempty"`
 	// Combine joins what both sides changed in one key, where their changes do not meet.
 	Combine bool `json:"combine,omitempty"`
+	// Greatest names columns, as COLUMN or TABLE.COLUMN, in which a joined row takes the greater of two changes.
+	Greatest []string `json:"greatest,omitempty"`
 }
 
 // Exclusion leaves a table, a file or directory, or an object key prefix out of a merge.

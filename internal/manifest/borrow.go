@@ -50,12 +50,14 @@ func (s *State) spareLenders(unneeded map[*node]bool) {
 	}
 }
 
-// inheritsBorrowed reports whether n or an ancestor borrows. Such a lineage stays on main's server, which has what it borrowed.
-func (s *State) inheritsBorrowed(n *node) bool {
-	for ; n != nil && len(s.borrowers) > 0; n = n.parent {
-		if n.Borrows != nil {
-			return true
+// Owners returns the branches that may own what a branch's schema uses: itself, those that it or an
+// ancestor borrows from, and the ancestors of all these, short of main.
+func (s *State) Owners(id branch.ID) (owners []branch.ID) {
+	for next := []branch.ID{id}; len(next) > 0; next = next[1:] {
+		if n := s.node(next[0]); n != nil && n.parent != nil && !slices.Contains(owners, n.ID) {
+			owners = append(owners, n.ID)
+			next = append(append(next, n.parent.ID), n.Borrows...)
 		}
 	}
-	return false
+	return owners
 }

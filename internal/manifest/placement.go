@@ -33,12 +33,6 @@ func (s *State) placement(f *Fork, parent *node) (*placement, *branch.Error) {
 		h, err := s.NamedHost(f.Host)
 		return nil, cmp.Or(err, branch.ErrInvalid.Withf("row host %q is %s, and takes no new branches", h.Name, h.State))
 	}
-	if s.inheritsBorrowed(parent) {
-		if f.Host != "" {
-			return nil, branch.ErrUnsupported.Withf("%q has taken schema changes from a branch that is not its descendant, so its forks stay on main's server", parent.Name)
-		}
-		p.eligible = nil
-	}
 	if well := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.Unwell }); len(well) > 0 {
 		p.eligible = well
 	}

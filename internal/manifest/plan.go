@@ -74,7 +74,6 @@ func (s *State) planMerge(plan *branch.Merge, m *Merge) {
 		delete(plan.MainHad, branch.Main)
 		delete(plan.MainHas, branch.Main)
 	}
-	plan.Borrows = s.borrowed(plan.Layers) != nil
 }
 
 // findBase chooses between the latest instant of the source's lineage that the target has, and the reverse.

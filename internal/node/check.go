@@ -75,6 +75,9 @@ func checkLimit(limit, most int) error {
 }
 
 func checkMerge(r branch.MergeOptions) error {
+	if len(r.Greatest) > 0 && !r.Combine {
+		return branch.ErrInvalid.Withf("greatest applies to rows that are joined, so it needs combine")
+	}
 	for _, x := range r.Exclude {
 		if !slices.Contains([]branch.Store{branch.Rows, branch.Files, branch.Objects}, x.Store) || x.Name == "" {
 			return branch.ErrInvalid.Withf("an exclusion needs a store (rows, files or objects) and a table, path or key prefix, not %q and %q", x.Store, x.Name)

@@ -21,16 +21,10 @@ const (
 func (n *node) Merge(ctx context.Context, r api.MergeRequest) (api.MergeReply, error) {
 	request := merge.Request{
 		ID: manifest.NewRequest(r.RequestID, r), Source: r.Branch, Target: r.Into, Since: r.Since, DryRun: r.DryRun,
-		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels, Keep: n.config.revertWindow,
-		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine},
+		After: (*branch.MergeID)(r.AfterMerge), Labels: r.Labels,
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices, Combine: r.Combine, Greatest: r.Greatest},
 	}
-	if r.KeepSeconds != nil {
-		if err := checkTTL(*r.KeepSeconds); err != nil {
-			return api.MergeReply{}, err
-		}
-		request.Keep = life(*r.KeepSeconds).TTL
-	}
-	return n.merge(ctx, request)
+	return n.merge(ctx, request, r.KeepSeconds)
 }
 
 // Revert implements api.Service.
@@ -40,11 +34,18 @@ func (n *node) Revert(ctx context.Context, r api.RevertRequest) (api.MergeReply,
 	}
 	return n.merge(ctx, merge.Request{
 		ID: manifest.NewRequest(r.RequestID, r), Reverts: branch.MergeID(r.Merge), DryRun: r.DryRun, Labels: r.Labels,
-		Keep: n.config.revertWindow, Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices},
-	})
+		Options: branch.MergeOptions{Exclude: r.Exclude, Choices: r.Choices},
+	}, r.KeepSeconds)
 }
 
-func (n *node) merge(ctx context.Context, request merge.Request) (api.MergeReply, error) {
+func (n *node) merge(ctx context.Context, request merge.Request, keepSeconds *float64) (api.MergeReply, error) {
+	request.Keep = n.config.revertWindow
+	if keepSeconds != nil {
+		if err := checkTTL(*keepSeconds); err != nil {
+			return api.MergeReply{}, err
+		}
+		request.Keep = life(*keepSeconds).TTL
+	}
 	if err := cmp.Or(checkMerge(request.Options), checkLabels(request.Labels)); err != nil {
 		return api.MergeReply{}, err
 	}

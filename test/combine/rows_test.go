@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/test/cluster"
 )
@@ -110,4 +111,37 @@ func TestABusyRowLosesNoUpdate(t *testing.T) {
 	}
 	writer.Wait()
 	require.Equal(t, fmt.Sprintf("1|%d|%d\n", updates, merges), main.sql(`TABLE :T`))
+}
+
+func TestTheGreaterOfTwoChangesIsKeptWhereAsked(t *testing.T) {
+	intoBoth(t, "updated_at", func(t *testing.T, target *desk) {
+		target.sql(`CREATE TABLE :T (id int PRIMARY KEY, a int, b int, updated_at date); INSERT INTO :T SELECT n, 0, 0, '2020-01-05' FROM generate_series(1, 4) n`)
+		source := target.fork()
+		source.sql(`UPDATE :T SET a = 1, updated_at = (ARRAY['2020-01-09', '2020-01-06', '2020-01-07', '2020-01-01'])[id]::date`)
+		target.sql(`UPDATE :T SET b = 1, updated_at = CASE id WHEN 4 THEN updated_at ELSE '2020-01-07' END`)
+		require.Len(t, source.merge(api.MergeRequest{Combine: true}).Conflicts, 3)
+		for _, request := range []api.MergeRequest{{Greatest: []string{"updated_at"}}, {Combine: true, Greatest: []string{"update_at"}}} {
+			request.Branch = source.Name
+			_, err := shared.Client.Merge(t.Context(), request)
+			require.ErrorIs(t, err, client.ErrInvalid)
+		}
+		require.Len(t, source.merge(api.MergeRequest{Combine: true, Greatest: []string{"updated_at"}}).Joined, 4)
+		require.Equal(t, "1|1|1|2020-01-09\n2|1|1|2020-01-07\n3|1|1|2020-01-07\n4|1|1|2020-01-01\n", target.sql(`SELECT * FROM :T ORDER BY id`))
+	})
+}
+
+// Each row becomes contested at some moment of some dry run, which locks nothing while it checks.
+func TestADryRunReportsNoRowThatCanBeJoined(t *testing.T) {
+	main := onMain(t)
+	main.sql(`CREATE TABLE :T (id int PRIMARY KEY, a int, b int); INSERT INTO :T SELECT n, 0, 0 FROM generate_series(1, 300) n`)
+	source := main.fork()
+	source.sql(`UPDATE :T SET a = 1`)
+	writer := main.command(`for n in $(seq 300); do echo "UPDATE $0 SET b = 1 WHERE id = $n; SELECT pg_sleep(0.002);"; done | psql -Xq`)
+	require.NoError(t, writer.Start())
+	for joined := 0; joined < 300; {
+		reply := source.merge(api.MergeRequest{Combine: true, DryRun: true})
+		require.Empty(t, reply.Conflicts)
+		joined = len(reply.Joined)
+	}
+	require.NoError(t, writer.Wait())
 }

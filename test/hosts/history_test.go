@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/api"
-	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -38,10 +37,6 @@ func TestMergesCrossHostsInAnyDirection(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, undone.Landed, "%s", undone.Conflicts)
 	winner.requireRows("notes", "(1,won,7) (3,main,7)")
-
-	child.exec(`CREATE TABLE own (n int)`)
-	_, err = shared.Client.Merge(t.Context(), api.MergeRequest{Branch: child.Name, Into: trial.Name})
-	require.ErrorIs(t, err, client.ErrUnsupported)
 }
 
 func TestAHostKnowsWhereMainsRowsCameFrom(t *testing.T) {
@@ -61,4 +56,47 @@ func TestAHostKnowsWhereMainsRowsCameFrom(t *testing.T) {
 	eraser.land(main)
 	main.land(author)
 	author.requireRows("notes", "(1,won) (2,main) (3,main)")
+}
+
+func TestAWinnersSchemaIsTriedOnAnyHost(t *testing.T) {
+	t.Parallel()
+	for _, host := range []string{"host1", "host2"} {
+		main := newSite(t, shared, notes)
+		trial, winner := main.fork(host), main.fork("host1")
+		winner.exec(`CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE own (id serial PRIMARY KEY, m mood); INSERT INTO own (m) VALUES ('ok'); ALTER TABLE notes ADD n int DEFAULT 7`)
+		winner.land(trial)
+		require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{winner.Name}}))
+		trial.exec(`INSERT INTO own (m) VALUES ('ok')`)
+		first := trial.fork("host1")
+		first.exec(`INSERT INTO own (m) VALUES ('ok')`)
+		second := first.fork("host2")
+		shared.AwaitPruning(t)
+		second.exec(`INSERT INTO own (m) VALUES ('ok')`)
+		second.land(trial)
+		trial.land(main)
+		main.exec(`INSERT INTO own (m) VALUES ('ok')`)
+		trial.requireRows("(SELECT count(DISTINCT id), min(m) FROM own)", "(4,ok)")
+		main.requireRows("(SELECT count(DISTINCT id), min(m) FROM own)", "(5,ok)")
+		main.requireRows("notes", "(1,main,7) (2,main,7) (3,main,7)")
+	}
+}
+
+func TestColumnsJoinAcrossHosts(t *testing.T) {
+	t.Parallel()
+	main := newSite(t, shared, `CREATE TABLE t (k int PRIMARY KEY, a int, b int, c int); INSERT INTO t VALUES (1, 0, 0, 0)`)
+	first, second := main.fork("host1"), main.fork("host2")
+	combine := func(source, target *site) {
+		reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: source.Name, Into: target.Name, Combine: true})
+		require.NoError(t, err)
+		require.Len(t, reply.Joined, 1, "%s", reply.Conflicts)
+	}
+	first.exec(`UPDATE t SET a = 1`)
+	second.exec(`UPDATE t SET b = 2`)
+	main.exec(`UPDATE t SET c = 3`)
+	combine(first, second)
+	combine(second, main)
+	first.exec(`UPDATE t SET a = 4`)
+	combine(main, first)
+	main.requireRows("t", "(1,1,2,3)")
+	first.requireRows("t", "(1,4,2,3)")
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,8 @@ func TestSchemaChangesTakeEveryRoute(t *testing.T) {
 	const insert = `INSERT INTO stock (id, shelf, price) VALUES (3, 9, 30);`
 	for _, c := range []struct{ name, ours, mains, query, want string }{
 		{"main adds a column", insert, `ALTER TABLE stock ADD note text DEFAULT 'x'; UPDATE stock SET note = 'y' WHERE id = 1`, `TABLE stock`, "(1,7,10,y) (2,8,20,x) (3,9,30,x)"},
+		{"main adds a column to many rows", insert, `INSERT INTO stock VALUES (4, 1, 1); ALTER TABLE stock ADD n int DEFAULT 5; ALTER TABLE stock ALTER n SET DEFAULT 6`, `SELECT id, n FROM stock WHERE id <> 3`, "(1,5) (2,5) (4,5)"},
+		{"main adds a column that differs by row", `CREATE TABLE own (n int)`, `ALTER TABLE stock ADD n float8 DEFAULT random()`, `SELECT count(DISTINCT n) FROM stock`, "(2)"},
 		{"main drops a column", `INSERT INTO stock VALUES (3, 9)`, `ALTER TABLE stock DROP price; DELETE FROM stock WHERE id = 1`, `TABLE stock`, "(2,8) (3,9)"},
 		{"main widens a column", `CREATE TABLE own (n int)`, `ALTER TABLE stock ALTER price TYPE bigint; UPDATE stock SET price = 1e10 WHERE id = 1`, `TABLE stock`, "(1,7,10000000000) (2,8,20)"},
 		{"main converts a column", `CREATE TABLE own (n int)`, `ALTER TABLE stock ALTER price TYPE int USING price * 100`, `TABLE stock`, "(1,7,1000) (2,8,2000)"},
@@ -149,7 +152,7 @@ func TestRevertingSchemaChanges(t *testing.T) {
 		{name: "a written column", merged: `ALTER TABLE stock ADD n int`, later: `UPDATE stock SET n = 1`, refusal: "has written to it"},
 		{name: "a written table", merged: `CREATE TABLE own (n int)`, later: `INSERT INTO own VALUES (1)`, refusal: "has written to it"},
 		{name: "a changed row without a key", merged: `INSERT INTO trail VALUES (2)`, later: `UPDATE trail SET n = 3 WHERE n = 2`, refusal: "trail"},
-		{name: "a dropped column", merged: `ALTER TABLE stock DROP price`, later: `SELECT`, refusal: "cannot bring back"},
+		{name: "a dropped column, and a later write", merged: `ALTER TABLE stock DROP price`, later: `UPDATE stock SET shelf = 0 WHERE id = 1`, refusal: "stock"},
 	} {
 		for _, name := range []string{"main", "branch"} {
 			t.Run(c.name+"/"+name, func(t *testing.T) {
@@ -174,6 +177,60 @@ func TestRevertingSchemaChanges(t *testing.T) {
 					require.NotEmpty(t, reply.Conflicts)
 					require.Contains(t, reply.Conflicts[0].Table+reply.Conflicts[0].Detail, c.refusal)
 				}
+			})
+		}
+	}
+}
+
+// Each merge is reverted, and then that revert is, so whatever one side adds the other has to bring back.
+func TestRevertingARevert(t *testing.T) {
+	const setup = stock + `CREATE TABLE trail (n int); INSERT INTO trail VALUES (1); CREATE TABLE bins (id int PRIMARY KEY, item int REFERENCES stock); INSERT INTO bins VALUES (1, 1);`
+	for _, c := range []struct {
+		name, merged, between, after, query, was, want string
+		onlyMain                                       bool
+	}{
+		{name: "a column", merged: `ALTER TABLE stock ADD n int; UPDATE stock SET n = 1 WHERE id = 1`, between: `INSERT INTO stock VALUES (3, 9, 30)`,
+			query: `TABLE stock`, was: "(1,7,10) (2,8,20)", want: "(1,7,10,1) (2,8,20,) (3,9,30,)"},
+		{name: "a filled column", merged: `ALTER TABLE stock ADD n int NOT NULL DEFAULT 5; ALTER TABLE stock ALTER n DROP DEFAULT; INSERT INTO stock VALUES (3, 9, 30, 6); CREATE INDEX ON stock (n)`,
+			between: `UPDATE stock SET price = 0 WHERE id = 2`, query: `TABLE stock`, was: "(1,7,10) (2,8,20)", want: "(1,7,10,5) (2,8,0,5) (3,9,30,6)"},
+		{name: "tables", merged: `CREATE TYPE mood AS ENUM ('ok'); CREATE TABLE own (id serial PRIMARY KEY, m mood, item int REFERENCES stock); INSERT INTO own (m, item) VALUES ('ok', 1);
+			CREATE TABLE notes AS SELECT 5 AS n UNION ALL SELECT 5`, after: `INSERT INTO own (m) VALUES ('ok')`,
+			query: `SELECT m, item, n FROM own, notes`, want: "(ok,,5) (ok,,5) (ok,1,5) (ok,1,5)"},
+		{name: "a column without a key", merged: `ALTER TABLE trail ADD m int DEFAULT 3; INSERT INTO trail VALUES (2, 4)`, query: `TABLE trail`, was: "(1)", want: "(1,3) (2,4)", onlyMain: true},
+		{name: "a column of a new type", merged: `CREATE TYPE mood AS ENUM ('ok', 'sad'); ALTER TABLE stock ADD m mood; UPDATE stock SET m = 'sad' WHERE id = 1`,
+			query: `TABLE stock`, was: "(1,7,10) (2,8,20)", want: "(1,7,10,sad) (2,8,20,)"},
+		{name: "a dropped column", merged: `ALTER TABLE stock DROP price`, query: `SELECT * FROM stock, bins`, was: "(1,7,10,1,1) (2,8,20,1,1)", want: "(1,7,1,1) (2,8,1,1)", onlyMain: true},
+		{name: "a conversion", merged: `ALTER TABLE stock ALTER price TYPE text USING price || '.00'`, query: `TABLE stock`, was: "(1,7,10) (2,8,20)", want: "(1,7,10.00) (2,8,20.00)", onlyMain: true},
+		{name: "a dropped table", merged: `DROP TABLE bins`, query: `SELECT to_regclass('bins') IS NULL`, was: "(f)", want: "(t)"},
+	} {
+		for _, name := range []string{"main", "branch"} {
+			if c.onlyMain && name != "main" {
+				continue
+			}
+			t.Run(c.name+"/"+name, func(t *testing.T) {
+				prepare(t, setup)
+				target := shared.Branch(t, "main")
+				if name == "branch" {
+					target = shared.Fork(t, "main")
+				}
+				fork := shared.Fork(t, target.Name)
+				change(t, fork, c.merged)
+				reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: fork.Name, KeepSeconds: new(20.0)})
+				require.NoError(t, err)
+				revert := func() {
+					reply, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: reply.ID, KeepSeconds: new(20.0)})
+					require.NoError(t, err)
+					require.True(t, reply.Landed, "%s", reply.Conflicts)
+				}
+				revert()
+				if c.was != "" {
+					requireRows(t, target, c.query, c.was)
+				}
+				change(t, target, cmp.Or(c.between, "SELECT"))
+				revert()
+				change(t, target, cmp.Or(c.after, "SELECT"))
+				requireRows(t, target, c.query, c.want)
+				requireRows(t, shared.Fork(t, target.Name), c.query, c.want)
 			})
 		}
 	}

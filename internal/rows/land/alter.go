@@ -113,6 +113,12 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	if err := st.checkApart(); err != nil {
 		return err
 	}
+	if st.plan.Undo != nil {
+		var err error
+		if m.Ours, err = st.restoring(ctx); err != nil {
+			return err
+		}
+	}
 	if !st.descends() {
 		m.Restate()
 	}
@@ -124,7 +130,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		}
 	}
 	for _, table := range merged.Tables {
-		if theirs := schema.Counterpart(st.found.Tables, table); table.Private && (theirs == nil || !theirs.Continues(table)) {
+		if theirs := schema.Counterpart(st.found.Tables, table); table.Private && st.plan.Undo == nil && (theirs == nil || !theirs.Continues(table)) {
 			st.whole[table.Serial()] = table.Family
 		}
 	}
@@ -138,6 +144,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			return err
 		}
 		if err := st.lockAltered(ctx, m.Changes); err != nil {
+			return err
+		}
+		if err := st.noteSequences(ctx, merged); err != nil {
 			return err
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/jackc/pgx/v5"
-
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -74,44 +72,6 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 		fitted = &copied
 	}
 	return fitted, nil
-}
-
-// fillQuery is the argument of the template "resting values".
-type fillQuery struct {
-	Landing *landing
-	Rows    lineage.Table
-	Column  *schema.Column
-}
-
-// restingValue returns the literal that a new column has in every row which does not land, if there is one.
-// The default cannot tell: a migration often drops it once it has filled the table.
-func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Column) (literal string, ok bool, err error) {
-	type counted struct {
-		Value *string
-		Rows  int64
-	}
-	query := fillQuery{l, lineage.Table{Table: l.Ours.Table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}, c}
-	result, _ := st.conn.Query(ctx, render("resting values", query))
-	values, err := pgx.CollectRows(result, pgx.RowToStructByPos[counted])
-	if err != nil || len(values) > 1 {
-		return "", false, err
-	}
-	constant, err := st.inertDefault(ctx, st.ours, c)
-	switch {
-	case err != nil:
-		return "", false, err
-	case len(values) == 0 && c.Default == "":
-		return "", !c.NotNull, nil
-	case len(values) == 0 && constant:
-		values = make([]counted, 1)
-		err = st.conn.QueryRow(ctx, "SELECT ("+ddl.Realize(st.ours, c.Default)+")::"+c.Stored+"::text").Scan(&values[0].Value)
-	case len(values) == 0 || values[0].Rows == 1 && !constant:
-		return "", false, nil
-	}
-	if values[0].Value != nil {
-		literal = schema.Literal(*values[0].Value)
-	}
-	return literal, true, err
 }
 
 // makeCopy returns table in new side tables of the target's, which the rows of ours are to fill.
@@ -195,16 +155,8 @@ func hasMainsDefault(c *schema.Column) bool {
 // checkApart refuses the schema changes that only a merge into an ancestor can carry.
 func (st *staging) checkApart() error {
 	plan := st.plan
-	if plan.Undo != nil || st.target.IsMainNow() || plan.Upward() && !plan.Borrows {
-		return nil
-	}
-	if !plan.Upward() && st.tangled && st.found.Generation != st.agreed.Generation {
+	if plan.Undo == nil && !st.target.IsMainNow() && !plan.Upward() && st.tangled && st.found.Generation != st.agreed.Generation {
 		return branch.ErrUnsupported.Withf("both branches have changed the schema, and their merges have crossed, so they have no common schema to start from; merge one into main, and main into the other")
-	}
-	for view := plan.Source; view.Parent != nil; view = view.Parent {
-		if view.Host != branch.MainHost || plan.Target.Host != branch.MainHost {
-			return branch.ErrUnsupported.Withf("on row hosts, a branch's schema changes can be merged only into its ancestors; merge into main, or leave the tables out")
-		}
 	}
 	return nil
 }

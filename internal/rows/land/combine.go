@@ -74,9 +74,9 @@ func (l *landing) Bases() []lineage.Table { return l.joins.bases }
 // OmittedDetail is SQL for the detail of such a conflict, which is part of its id.
 func (*landing) OmittedDetail() string { return schema.Literal(branch.BuiltOnOmitted) }
 
-// Changed is SQL for whether a column of row o or t differs from the base. Where two
+// differs is SQL for whether a column of row o or t differs from the base. Where two
 // bases differ, or there is none, the sides must hold one value or both have changed it.
-func (l *landing) Changed(c *schema.Column, row string) string {
+func (l *landing) differs(c *schema.Column, row string) string {
 	differs := func(a, b string) string { return fmt.Sprintf("(%s IS DISTINCT FROM %s)", a, b) }
 	var was []string
 	for i, base := range l.joins.bases {
@@ -144,6 +144,25 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	return st.generate(ctx, l)
 }
 
+// unlocked reports whether the target's rows can change while a landing is checked, as in a dry run or a preview on main.
+func (st *staging) unlocked(l *landing) bool {
+	return st.target.IsMainNow() && (st.plan.ID == 0 || l.uncast)
+}
+
+// joinLatecomers takes back the conflicts at rows that can be joined, and that main wrote only after joinRows had looked.
+func (st *staging) joinLatecomers(ctx context.Context, l *landing) error {
+	inTable := func(c branch.Conflict) bool { return c.Store == branch.Rows && c.Table == l.Theirs.Display() }
+	if !st.unlocked(l) || !slices.ContainsFunc(st.Conflicts, inTable) {
+		return nil
+	}
+	err := st.joinRows(ctx, l)
+	st.Conflicts = slices.DeleteFunc(st.Conflicts, func(c branch.Conflict) bool {
+		_, joined := l.joins.rows[c.Key]
+		return joined && inTable(c)
+	})
+	return err
+}
+
 // readyToJoin finds the landing's bases, and locks main's rows that it will write.
 func (st *staging) readyToJoin(ctx context.Context, l *landing) (ready bool, err error) {
 	l.joins = joins{fresh: map[*schema.Column]bool{}, bases: []lineage.Table{l.Base}}
@@ -163,7 +182,7 @@ func (st *staging) readyToJoin(ctx context.Context, l *landing) (ready bool, err
 		l.joins.fresh[c] = before == nil || before.ColumnByID(l.Theirs.ColumnID(c)) == nil
 	}
 	st.findOmitted(l)
-	if st.target.IsMainNow() && st.plan.ID != 0 && !l.uncast {
+	if st.target.IsMainNow() && !st.unlocked(l) {
 		_, err = st.write(ctx, l.owner, render("lock our keys", l))
 	}
 	return true, err

@@ -43,6 +43,9 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if _, err := st.enforce(ctx, r); err != nil {
 			return err
 		}
+		if err := st.joinLatecomers(ctx, r.landing); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -36,7 +36,8 @@ type landing struct {
 	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
 	fired, silenced, checked []ddl.Trigger
 
-	joins joins
+	joins    joins
+	greatest []string // as in branch.MergeOptions
 
 	Began   string // the snapshot that preceded the checks
 	changes int    // rows written so far
@@ -56,6 +57,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Received: lineage.Known(plan.Received),
 		MainHad:  lineage.Known(plan.MainHad),
 		MainHas:  lineage.Known(plan.MainHas),
+		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 	}
@@ -82,8 +84,11 @@ func (l *landing) Found(c *schema.Column) string {
 	if slices.Contains(l.Ours.Key, l.source[c].Name) {
 		return l.convert(c, "o."+l.source[c].Field)
 	}
-	return l.convert(c, "r."+l.source[c].Field)
+	return l.Copied(c)
 }
+
+// Copied is SQL for it in any row r of the source's.
+func (l *landing) Copied(c *schema.Column) string { return l.convert(c, "r."+l.source[c].Field) }
 
 func (l *landing) convert(c *schema.Column, value string) string {
 	value, stored := "("+value+")", c.Stored

@@ -2,12 +2,10 @@ package land
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/lineage"
-	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // A revert is a merge whose source is the target as it was before another merge, and whose base is that
@@ -34,20 +32,10 @@ func (st *staging) noteLedger(l *landing) {
 	st.Written.Ledgers[l.Theirs.Serial()] = l.changes
 }
 
-// checkRevertible refuses to undo what a merge did to the schema, if the values that it replaced cannot be put back.
+// checkRevertible refuses to undo what a merge did to the schema, if that has been changed again.
 func (st *staging) checkRevertible() error {
 	if made := st.plan.Undo.Rows.Generation; made != "" && made != st.agreed.Generation {
 		return branch.ErrUnsupported.Withf("what this merge did to the schema has been changed again, so it can no longer be reverted")
-	}
-	for _, before := range st.ours.Tables {
-		after := schema.Counterpart(st.agreed.Tables, before)
-		lost := func(c schema.Column) bool {
-			now := after.ColumnByID(before.ColumnID(&c))
-			return now == nil || now.Field != c.Field || now.Stored != c.Stored
-		}
-		if after == nil || after.ID != before.ID || dropsPartition(before, after) || slices.ContainsFunc(before.Columns, lost) {
-			return branch.ErrUnsupported.Withf("the merge dropped or rewrote %s or part of it, which a revert cannot bring back; leave the table out to revert the rest", before.Display())
-		}
 	}
 	return nil
 }

@@ -85,6 +85,9 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 	if err := st.readCatalogs(ctx); err != nil {
 		return nil, err
 	}
+	if err := st.checkGreatest(); err != nil {
+		return nil, err
+	}
 	for _, exclusion := range plan.Options.Exclude {
 		if exclusion.Store == branch.Rows || exclusion.Store == branch.Schema {
 			if err := st.exclude(exclusion.Name); err != nil {
@@ -197,8 +200,11 @@ func (st *staging) run(ctx context.Context) error {
 	if err != nil || len(st.Conflicts) > 0 || st.plan.ID == 0 {
 		return err
 	}
-	if err := st.noteWritten(ctx); err != nil || st.plan.Undo != nil {
+	if err := st.noteWritten(ctx); err != nil {
 		return err
+	}
+	if st.plan.Undo != nil {
+		return st.restoreSequences(ctx)
 	}
 	return st.report(branch.Schema, st.advanceSequences(ctx))
 }
@@ -248,7 +254,7 @@ func (st *staging) pair(ctx context.Context) error {
 		case theirs != nil && ddl.Related(theirs, ours):
 			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), lineage.Table{Table: theirs, Layers: st.target})
 			l.whole, l.Began = whole, st.began
-			if whole && !st.target.IsMainNow() {
+			if whole && (!st.target.IsMainNow() || st.plan.Undo != nil) {
 				l.copyWhole(st.plan)
 			}
 			if gone, ok := st.vacated[theirs.Serial()]; ok {

@@ -28,17 +28,18 @@ type mirroring struct {
 	tx             pgx.Tx // on the server that has the mirror
 	view           *branch.View
 	cut            *branch.Cut
+	owners         []branch.ID // of all that the branch's schema may use
 	since          branch.Snapshot
 	shareSequences func(context.Context) error
 }
 
 // Mirror makes a cut of view's branch readable here, durably, given that its
 // ancestors' are. It copies from home what has changed since the last call on any node.
-// It calls shareSequences if the branch may have new ones.
-func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut *branch.Cut, shareSequences func(context.Context) error) error {
+// What the branch's schema uses must belong to owners. It calls shareSequences if the branch may have new ones.
+func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut *branch.Cut, owners []branch.ID, shareSequences func(context.Context) error) error {
 	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error {
 		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
-			return (&mirroring{home: home, tx: tx, view: view, cut: cut, shareSequences: shareSequences}).run(ctx, s)
+			return (&mirroring{home: home, tx: tx, view: view, cut: cut, owners: owners, shareSequences: shareSequences}).run(ctx, s)
 		})
 	})
 	if state := sqlstate.Of(err); state == sqlstate.UniqueViolation || state == sqlstate.UndefinedTable { // it raced another mirror's belongings, or a drop
@@ -61,7 +62,7 @@ func (m *mirroring) run(ctx context.Context, s *Store) error {
 	var shipments []shipment
 	var batch pgx.Batch
 	batch.Queue(script("mirror_news"), id, through, until, m.cut.Rows.Marker).QueryRow(func(row pgx.Row) error { return row.Scan(&current, &altered) })
-	batch.Queue(`SELECT * FROM tine.written_between($1, $2::text::pg_snapshot, $3::text::pg_snapshot)`, id, through, until).Query(func(result pgx.Rows) (err error) {
+	batch.Queue(`SELECT * FROM tine.written_between($1, $2::text::pg_snapshot, $3::text::pg_snapshot, $4)`, id, through, until, slices.Max(append(m.owners, id))).Query(func(result pgx.Rows) (err error) {
 		shipments, err = pgx.CollectRows(result, func(row pgx.CollectableRow) (shipment, error) {
 			one := shipment{Branch: int64(id), Since: m.since, Until: m.cut.Rows.Snapshot}
 			return one, row.Scan(&one.Table, &one.Fields)
@@ -98,7 +99,7 @@ func (m *mirroring) copySchema(ctx context.Context, s *Store) error {
 	if _, err := s.catalogAt(ctx, lineage.Layers{layers.Main()}); err != nil { // which records the generation that they derive from
 		return err
 	}
-	owners, _ := layers.Branches().Arrays()
+	owners := m.owners
 	have, err := ask.All[string](ctx, m.tx, `SELECT concat_ws(' ', name, branch) FROM tine.belongings WHERE branch = ANY ($1)`, owners)
 	if err != nil {
 		return err

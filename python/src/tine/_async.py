@@ -131,8 +131,9 @@ class AsyncClient:
         exclude: Iterable[Exclusion] = (),
         choices: Iterable[Choice] = (),
         labels: Mapping[str, str] | None = None,
+        keep: Duration | None = None,
     ) -> MergeResult:
-        return await _call(self._client.revert, merge, dry_run=dry_run, exclude=exclude, choices=choices, labels=labels)
+        return await _call(self._client.revert, merge, dry_run=dry_run, exclude=exclude, choices=choices, labels=labels, keep=keep)
 
     async def status(self) -> Json:
         return await _call(self._client.status)
@@ -168,6 +169,7 @@ class AsyncBranch:
         *,
         dry_run: bool = False,
         combine: bool = False,
+        greatest: Iterable[str] = (),
         exclude: Iterable[Exclusion] = (),
         choices: Iterable[Choice] = (),
         since: str | None = None,
@@ -176,7 +178,7 @@ class AsyncBranch:
         keep: Duration | None = None,
     ) -> MergeResult:
         merge = functools.partial(self._branch.merge, since=since, labels=labels, after_merge=after_merge, keep=keep)
-        return await _call(merge, into, dry_run=dry_run, combine=combine, exclude=exclude, choices=choices)
+        return await _call(merge, into, dry_run=dry_run, combine=combine, greatest=greatest, exclude=exclude, choices=choices)
 
     async def renew(self, ttl: Duration | None) -> None:
         await _call(self._branch.renew, ttl)
@@ -229,6 +231,7 @@ class AsyncQueue:
         *,
         since: str | None = None,
         combine: bool = False,
+        greatest: Iterable[str] = (),
         exclude: Iterable[Exclusion] = (),
         labels: Mapping[str, str] | None = None,
     ) -> Landing:
@@ -237,4 +240,5 @@ class AsyncQueue:
         def checked(trial: Branch) -> bool:
             return asyncio.run_coroutine_threadsafe(check(AsyncBranch(trial)), loop).result()
 
-        return await _call(self._queue.land, winner._branch, checked, since=since, combine=combine, exclude=exclude, labels=labels)
+        land = functools.partial(self._queue.land, since=since, combine=combine, greatest=greatest, exclude=exclude, labels=labels)
+        return await _call(land, winner._branch, checked)

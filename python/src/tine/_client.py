@@ -134,9 +134,10 @@ class Client:
         exclude: Iterable[Exclusion] = (),
         choices: Iterable[Choice] = (),
         labels: Mapping[str, str] | None = None,
+        keep: Duration | None = None,
     ) -> MergeResult:
         """Undoes a merge, in every store or in none. Later writes to what it wrote are conflicts."""
-        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)]}
+        settled = {"exclude": [*map(asdict, exclude)], "choices": [*map(asdict, choices)], "keep_seconds": _seconds(keep)}
         return MergeResult.from_reply(self._change("revert", merge=merge, dry_run=dry_run, labels=dict(labels or {}), **settled))
 
     def status(self) -> Json:
@@ -184,6 +185,7 @@ class Branch:
         *,
         dry_run: bool = False,
         combine: bool = False,
+        greatest: Iterable[str] = (),
         exclude: Iterable[Exclusion] = (),
         choices: Iterable[Choice] = (),
         since: str | None = None,
@@ -195,6 +197,7 @@ class Branch:
 
         `since` leaves out what an ancestor or snapshot holds. With `after_merge`, it raises `Overtaken` unless that
         is the id of the target's latest merge, or 0 for none. `keep` is how long the merge can be reverted.
+        With `combine`, the columns in `greatest` keep the greater value where both sides changed them.
         """
         reply = self._client._change(
             "merge",
@@ -202,6 +205,7 @@ class Branch:
             into=into,
             dry_run=dry_run,
             combine=combine or None,
+            greatest=[*greatest] or None,
             exclude=[*map(asdict, exclude)],
             choices=[*map(asdict, choices)],
             since=since,

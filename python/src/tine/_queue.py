@@ -81,6 +81,7 @@ class Queue:
         *,
         since: str | None = None,
         combine: bool = False,
+        greatest: Iterable[str] = (),
         exclude: Iterable[Exclusion] = (),
         labels: Mapping[str, str] | None = None,
     ) -> Landing:
@@ -98,7 +99,7 @@ class Queue:
 
         with self._fork(winner.name, "winner", snapshot=True) as frozen, self._window:
             labels = {**(labels or {}), "winner": winner.name}
-            merge = functools.partial(frozen.merge, since=since, combine=combine, exclude=[*exclude], labels=labels)
+            merge = functools.partial(frozen.merge, since=since, combine=combine, greatest=[*greatest], exclude=[*exclude], labels=labels)
             while True:
                 try:
                     verdict = self._attempt(_Place(merge), counted)

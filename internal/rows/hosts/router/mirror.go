@@ -59,14 +59,18 @@ func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut 
 func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut) {
 	err := r.on(r.ctx, view.Host, func(ctx context.Context, home *server) error {
 		return to.while(ctx, func(ctx context.Context) error {
-			return to.Mirror(ctx, home.Store, view, cut, func(ctx context.Context) error {
-				if err := home.surrender(ctx, view, cut); err != nil {
+			owners, err := r.owners(ctx, view)
+			if err != nil {
+				return err
+			}
+			return to.Mirror(ctx, home.Store, view, cut, owners, func(ctx context.Context) error {
+				if err := home.surrender(ctx, owners, cut); err != nil {
 					return err
 				}
 				if err := r.catchUp(ctx, to); err != nil {
 					return err
 				}
-				return to.borrow(ctx, view)
+				return to.borrow(ctx, owners)
 			})
 		})
 	})

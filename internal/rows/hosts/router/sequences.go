@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/manifest"
 )
 
 // A sequence that a branch has made stays on its home while only that server's
@@ -19,20 +20,28 @@ func lineage(view *branch.View) (ids []branch.ID) {
 	return ids
 }
 
-// surrender moves what a cut of one of the server's branches draws from to main's server.
-func (s *server) surrender(ctx context.Context, view *branch.View, cut *branch.Cut) error {
-	if s.follower == nil {
-		return nil
+// owners is manifest.State.Owners, for every merge that a cut taken before the call holds.
+func (r *Router) owners(ctx context.Context, view *branch.View) (ids []branch.ID, err error) {
+	if err = r.manifest.Sync(ctx); err == nil {
+		r.manifest.Read(func(s *manifest.State) { ids = s.Owners(view.Branch) })
 	}
-	return s.follower.Surrender(ctx, lineage(view), cut.Rows)
+	return ids, err
 }
 
-// borrow lets the server draw from what main's server keeps for a branch.
-func (s *server) borrow(ctx context.Context, view *branch.View) error {
+// surrender moves what a cut of one of the server's branches draws from to main's server.
+func (s *server) surrender(ctx context.Context, owners []branch.ID, cut *branch.Cut) error {
 	if s.follower == nil {
 		return nil
 	}
-	return s.follower.BorrowFor(ctx, lineage(view))
+	return s.follower.Surrender(ctx, owners, cut.Rows)
+}
+
+// borrow lets the server draw from what main's server keeps for some branches.
+func (s *server) borrow(ctx context.Context, owners []branch.ID) error {
+	if s.follower == nil {
+		return nil
+	}
+	return s.follower.BorrowFor(ctx, owners)
 }
 
 // bequeath makes the source's sequences outlive it, for a target on a row host. Those
@@ -42,8 +51,12 @@ func (r *Router) bequeath(ctx context.Context, home *server, plan *branch.Merge)
 	if err != nil || len(own) == 0 {
 		return err
 	}
+	owners, err := r.owners(ctx, plan.Source)
+	if err != nil {
+		return err
+	}
 	if !plan.Upward() { // it takes none of them, and may not outlive their owner
-		return errors.Join(home.borrow(ctx, plan.Source), home.follower.Borrow(ctx, own))
+		return errors.Join(home.borrow(ctx, owners), home.follower.Borrow(ctx, own))
 	}
 	var sources []branch.ID
 	for view, i := plan.Source, 0; i < len(plan.Layers); view, i = view.Parent, i+1 {
@@ -57,5 +70,5 @@ func (r *Router) bequeath(ctx context.Context, home *server, plan *branch.Merge)
 		return err
 	}
 	// The merge moves the target past what the source has drawn, so the host must know how far that is.
-	return errors.Join(home.borrow(ctx, plan.Source), home.follower.Borrow(ctx, own))
+	return errors.Join(home.borrow(ctx, owners), home.follower.Borrow(ctx, own))
 }

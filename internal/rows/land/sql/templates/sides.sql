@@ -82,7 +82,8 @@ GROUP BY {{digest .Shared "o"}} HAVING sum(weight) * sum(weight) FILTER (WHERE t
 {{/* What it replaced, as in "versions". These are new writes of the target's own. */}}
 {{define "replaced"}}
 SELECT {{.Left.Branch}}::int8 AS tine_origin_branch, pg_current_xact_id() AS tine_origin_from,
-{{- if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}}
+{{- if .Copies}} r.tine_weight < 0 AS tine_deleted {{range .Shared}}, {{$.Copied .}} AS {{.Field}}{{end}} FROM ({{template "rows" .Ours}}) r
+{{- else if .Ours.Key}} r.tine_weight IS NULL AS tine_deleted {{template "found values" .}}
 FROM (SELECT DISTINCT {{template "key fields" .Ours}} {{template "undone writes" .}}) o
 LEFT JOIN LATERAL ({{template "row by key" .Ours.KeyedAs .Ours.Table}}) r ON true
 {{- else if .Ours.Layers.Branches}} r.added AS tine_deleted {{template "found values" .}}
@@ -104,10 +105,26 @@ WHERE NOT {{.Had.Has "s.tine_branch" "s.tine_from"}} AND NOT {{.Had.Has "s.tine_
 {{/* Up to two of the values that a column has in the source's rows which do not land, and how many have each. The argument is a fillQuery. */}}
 {{define "resting values"}}
 SELECT value, sum(weight)::int8 FROM (
-    SELECT r.{{.Column.Field}}::text COLLATE "C" AS value, tine_weight AS weight FROM ({{template "rows" .Rows}}) r
+    SELECT r.{{.Column.Field}}::text COLLATE "C" AS value, tine_weight AS weight
+{{- if .Sampled}} FROM (
+        {{template "main's keys" .Landing.OnMain}}
+        UNION SELECT {{template "key fields" .Rows}} FROM {{.Rows.Versions}} v WHERE {{.Rows.Layers.Holds "v"}}
+    ) o, LATERAL ({{template "row by key" .Rows.KeyedAs .Rows.Table}}) r
+    UNION ALL SELECT value::text COLLATE "C", 1 FROM ({{template "sample" .}}) sampled
+{{- else}} FROM ({{template "rows" .Rows}}) r{{end}}
     UNION ALL SELECT o.{{.Column.Field}}::text COLLATE "C", -1 FROM ({{template "ours" .Landing}}) o WHERE NOT tine_deleted
 ) counted GROUP BY 1 HAVING sum(weight) > 0 LIMIT 2
 {{end}}
+
+{{define "sample"}}
+SELECT {{.Column.FromMain "m"}} AS value FROM {{.Rows.Live}} m WHERE NOT EXISTS (
+    SELECT FROM {{.Rows.History}} h WHERE {{within .Rows.Table .Rows.Table "m"}} AND {{.Landing.OnMain.Floor.Misses "h.tine_to"}} {{historyOrder .Rows.Table}} OFFSET 0)
+LIMIT 2
+{{end}}
+
+{{/* Whether the table has certainly not been rewritten since Floor. A host copies a rewritten table again. The argument is a stretch. */}}
+{{define "unrewritten on main"}}coalesce(pg_sequence_last_value('tine.last_rewrite'), 0) < {{.Floor.Cut.Rows.Snapshot.Xmin}}{{end}}
+{{define "unrewritten on a host"}}EXISTS (SELECT FROM tine.copies WHERE id = {{.Rows.ID}} AND tine.covers('{{.Floor.Snapshot}}', snapshot)){{end}}
 
 {{/* How two states of a table differ, as in "diff". The argument is a comparison. Without Keyed, every row is compared. */}}
 {{define "difference"}}

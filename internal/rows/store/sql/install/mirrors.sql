@@ -29,13 +29,13 @@ LANGUAGE sql STABLE RETURN ARRAY(
     AND attname NOT IN ('tine_branch', 'tine_to') ORDER BY attnum);
 
 -- The tables to which a branch wrote between two of its cuts, each as a schema.Table beside its fields.
-CREATE OR REPLACE FUNCTION tine.written_between(of int8, since pg_snapshot, until pg_snapshot) RETURNS TABLE (description jsonb, fields name[])
+CREATE OR REPLACE FUNCTION tine.written_between(of int8, since pg_snapshot, until pg_snapshot, last_owner int8) RETURNS TABLE (description jsonb, fields name[])
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     t tine.tables;
     written bool;
 BEGIN
-    FOR t IN SELECT * FROM tine.tables WHERE pg_relation_size(to_regclass('tine_rows.v' || id)) > 0 AND branch <= of ORDER BY id LOOP
+    FOR t IN SELECT * FROM tine.tables WHERE pg_relation_size(to_regclass('tine_rows.v' || id)) > 0 AND branch <= last_owner ORDER BY id LOOP
         EXECUTE format('SELECT EXISTS (SELECT FROM tine_rows.v%s WHERE tine_branch = $1 AND tine.is_between(tine_from, $2, $3))', t.id)
         INTO written USING of, since, until;
         RETURN QUERY SELECT tine.outline(t), tine.version_fields(t.id) WHERE written;
