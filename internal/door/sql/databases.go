@@ -62,9 +62,6 @@ func (d *Door) openDatabase(ctx context.Context, owner branch.Access, name strin
 type databases struct{ door *Door }
 
 func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.CreatedbStmt, usual func(option, value string) bool) (err error) {
-	if realDatabases {
-		return ds.door.createReal(ctx, owner.Branch, create)
-	}
 	database, from := branch.Database{Owner: owner.Branch, Name: create.Dbname, Empty: true}, owner
 	for _, node := range create.Options {
 		option := node.GetDefElem()
@@ -94,9 +91,6 @@ func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.C
 }
 
 func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error {
-	if realDatabases {
-		return ds.door.dropReal(ctx, owner.Branch, drop)
-	}
 	view, err := ds.door.findDatabase(ctx, owner, drop.Dbname)
 	switch {
 	case err != nil:

@@ -134,10 +134,6 @@ func (d *Door) serve(socket net.Conn) {
 	defer socket.Close()
 	l := &login{door: d, socket: socket, client: wire.NewConn(socket)}
 	reason := l.run()
-	if l.real != nil {
-		_ = l.splice()
-		return
-	}
 	if reason == nil {
 		reason = l.guest.Serve()
 	}

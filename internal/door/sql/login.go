@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -34,7 +33,6 @@ type login struct {
 	socket net.Conn
 	client *wire.Conn // over the socket, or TLS
 	guest  *guest     // once it is admitted
-	real   *pgconn.HijackedConn
 }
 
 // run takes the protocol as far as the first ReadyForQuery.
@@ -54,12 +52,6 @@ func (l *login) run() error {
 	access, err := l.authenticate(ctx, user)
 	if err != nil {
 		return err
-	}
-	if name := parameters["database"]; realDatabases && name != d.config.Rows.Database() && name != "postgres" {
-		l.real = l.openReal(ctx, access.View.Branch, name)
-		if l.real != nil {
-			return nil
-		}
 	}
 	database, err := d.openDatabase(ctx, access, cmp.Or(parameters["database"], user))
 	if err != nil {
