@@ -25,6 +25,8 @@ const typesSetup = `
 	CREATE INDEX ON ledger (((who).first));
 	CREATE VIEW firsts AS SELECT (who).first, (p).m FROM ledger;
 	CREATE TABLE apart (id int PRIMARY KEY);
+	CREATE VIEW brief AS SELECT id FROM apart;
+	CREATE TABLE briefs AS SELECT ROW(7)::brief AS b;
 	CREATE VIEW cheerful AS SELECT id FROM t WHERE m > 'low';
 	CREATE FUNCTION best() RETURNS text LANGUAGE plpgsql AS $$ DECLARE m kinds.mood := 'high'; BEGIN RETURN m::text; END $$;
 	INSERT INTO t VALUES (1, 'low', '{low,high}', 1), (2, 'high', NULL, 2);
@@ -42,6 +44,8 @@ const typesUse = `
 	SELECT best()
 	TABLE cheerful
 	TABLE firsts
+	INSERT INTO briefs VALUES ('(8)')
+	SELECT *, to_json(b) FROM briefs
 	INSERT INTO t (id, ms, s) SELECT max(id) + 1, '{high}', 9 FROM t RETURNING *
 	INSERT INTO t VALUES (0, 'later')
 	INSERT INTO t VALUES (0, 'high')
@@ -71,6 +75,7 @@ var typeChanges = map[string][]string{
 	"changes": {
 		`ALTER TABLE keyed DROP gone; DROP VIEW firsts`,
 		`ALTER TYPE kinds.mood RENAME VALUE 'low' TO 'was'; ALTER TYPE kinds.mood RENAME VALUE 'high' TO 'low'`,
+		`CREATE VIEW one AS SELECT 1 AS n; CREATE OR REPLACE VIEW brief AS SELECT id, n FROM apart, one; CREATE VIEW two AS SELECT 2`,
 		`ALTER TYPE pair ADD ATTRIBUTE extra int, DROP ATTRIBUTE n`,
 		`ALTER TABLE names ADD middle text; ALTER TABLE names RENAME last TO family`,
 		`ALTER TABLE ledger DROP p, DROP ss, DROP who`,

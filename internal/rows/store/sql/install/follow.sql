@@ -170,6 +170,20 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Replacing a view matters to forks only if some column or type is made of a view's rows.
+CREATE OR REPLACE FUNCTION tine.enter_if_a_view_is_stored() RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    IF NOT tine.enter() THEN
+        RETURN false;
+    ELSIF EXISTS (SELECT FROM pg_class c JOIN pg_type t ON t.oid = reltype
+        WHERE relkind = 'v' AND relnamespace = ANY (ARRAY(SELECT oid FROM pg_namespace WHERE tine.is_users(nspname))) AND tine.is_named_type(t)) THEN
+        RETURN true;
+    END IF;
+    PERFORM tine.leave();
+    RETURN false;
+END $$;
+
 -- This one keeps the caller's search_path, to learn it, and so qualifies every name.
 CREATE OR REPLACE FUNCTION tine.before_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER AS $$
@@ -185,7 +199,8 @@ BEGIN
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
     PERFORM tine.before_refresh(pg_catalog.current_schemas(true), NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
     WHERE pg_catalog.texteq(TG_TAG, 'REFRESH MATERIALIZED VIEW');
-    IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)') AND tine.enter() THEN
+    IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)') AND tine.enter()
+       OR pg_catalog.texteq(TG_TAG, 'CREATE VIEW') AND tine.enter_if_a_view_is_stored() THEN
         PERFORM tine.let_go() WHERE NOT drops_index;
         PERFORM pg_catalog.set_config('tine.plan', tine.plan_ddl(TG_TAG, pg_catalog.current_schemas(true),
             NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)::pg_catalog.text, true);

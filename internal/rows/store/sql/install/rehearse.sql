@@ -36,6 +36,7 @@ BEGIN
         concurrent := shape ~ '^ concurrently | detach partition .* concurrently $';
         retypes := CASE
             WHEN tag IN ('ALTER TYPE', 'ALTER DOMAIN', 'ALTER COLLATION', 'ALTER SCHEMA') THEN shape !~ ' (add value|owner to|set default|drop default|refresh version) '
+            WHEN tag = 'CREATE VIEW' THEN s.words[2] = 'or' -- a replacement can add columns
             WHEN tag = 'ALTER EXTENSION' THEN shape ~ ' set schema '
             WHEN tag IN ('ALTER TABLE', 'DROP TABLE') THEN NOT concurrent AND (tag = 'DROP TABLE' OR shape ~ ' (add|drop|rename|type) ') AND (
                 array_position(named, NULL) IS NOT NULL OR shape ~ ' cascade '

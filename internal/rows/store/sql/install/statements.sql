@@ -3,7 +3,10 @@
 -- The text serves to hand the statement back to PostgreSQL (see rehearse.sql) and to take locks early.
 -- What the statement did is always read from the catalogs, so a miss here can cost a refusal and never a row.
 
--- The ALTER, DROP and REFRESH statements of a script, and its rollbacks. Words are tokens without the comments: a bare one in
+CREATE OR REPLACE FUNCTION tine.creates_view(words text[]) RETURNS bool
+LANGUAGE sql IMMUTABLE RETURN array_to_string(words[:7], ' ') ~ '^create (or replace )?((global |local )?temp(orary)? )?(recursive )?view ';
+
+-- The ALTER, DROP, REFRESH and CREATE VIEW statements of a script, and its rollbacks. Words are tokens without the comments: a bare one in
 -- lower case, a quoted name with its quotes, and a string as one quote.
 CREATE OR REPLACE FUNCTION tine.split(script text, backslashes bool) RETURNS TABLE (statement text, words text[])
 LANGUAGE plpgsql IMMUTABLE AS $$
@@ -63,7 +66,7 @@ BEGIN
         END IF;
 
         IF word = ';' THEN
-            IF words[1] IN ('alter', 'drop', 'refresh', 'rollback', 'abort') THEN
+            IF words[1] IN ('alter', 'drop', 'refresh', 'rollback', 'abort') OR tine.creates_view(words) THEN
                 statement := array_to_string(pieces[start:here - 1], '');
                 RETURN NEXT;
             END IF;
@@ -92,6 +95,7 @@ END $$;
 
 -- The statements of which one is running. A client's script runs in order, so each call takes the next with
 -- the tag from what is left of it. That count would not survive a rollback, nor tell one run of a function from the next.
+-- Views are not counted, since few of them are asked about.
 CREATE OR REPLACE FUNCTION tine.running_statements(tag text, backslashes bool) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -104,10 +108,11 @@ BEGIN
     IF saved ^@ (run || ' ') THEN
         pending := substr(saved, length(run) + 2);
     ELSE
-        SELECT coalesce(jsonb_agg(to_jsonb(s) || jsonb_build_object('lead', words[1:2]) ORDER BY ordinality), '[]') INTO pending
+        SELECT coalesce(jsonb_agg(to_jsonb(s) || jsonb_build_object(
+            'lead', CASE WHEN tine.creates_view(words) THEN '{create,view}' ELSE words[1:2] END) ORDER BY ordinality), '[]') INTO pending
         FROM tine.split(coalesce(script, current_query()), backslashes) WITH ORDINALITY s;
     END IF;
-    IF run IS NULL OR jsonb_array_length(pending) < 2 OR pending @? '$[*].lead[0] ? (@ == "rollback" || @ == "abort")' THEN
+    IF run IS NULL OR tag = 'CREATE VIEW' OR jsonb_array_length(pending) < 2 OR pending @? '$[*].lead[0] ? (@ == "rollback" || @ == "abort")' THEN
         RETURN (SELECT coalesce(jsonb_agg(s), '[]') FROM jsonb_array_elements(pending) s WHERE s -> 'lead' = lead);
     END IF;
     FOR n IN 0 .. jsonb_array_length(pending) - 1 LOOP
