@@ -76,3 +76,20 @@ func TestTemporaryObjectsInTheCatalogs(t *testing.T) {
 		same(t, fork, sql, "error 0A000 [I]", fork.outcome(sql))
 	}
 }
+
+func TestAForkMayAssumeOnlyItsOwnRole(t *testing.T) {
+	prepare(t, "CREATE TABLE notes (n int)")
+	fork := shared.Fork(t, "main")
+	s := connect(t, fork.DatabaseURL())
+	own := s.column(`SELECT current_user`)
+	for _, role := range []string{fork.Credentials.User, own[0]} {
+		s.must(`SET ROLE "` + role + `"; SET SESSION AUTHORIZATION ` + role)
+		s.must(`BEGIN; SET LOCAL ROLE ` + role + `; INSERT INTO notes VALUES (1); COMMIT`)
+		require.Equal(t, own, s.column(`SELECT current_user`))
+	}
+	s.must(`SET ROLE NONE`)
+	require.Equal(t, []string{"2"}, s.column(`SELECT count(*) FROM notes`))
+	for _, other := range []string{`SET ROLE postgres`, `SET ROLE tine1`, `SET SESSION AUTHORIZATION pg_monitor`} {
+		require.Contains(t, s.outcome(other), "42501")
+	}
+}

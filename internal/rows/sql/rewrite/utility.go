@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/setting"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
@@ -51,6 +52,10 @@ func (t *Translation) checkSetting(name string) {
 // checkSet reports whether it has changed the statement.
 func (t *Translation) checkSet(s *pg.VariableSetStmt) bool {
 	redirectRole(s)
+	if !t.Routine && assumesOwnRole(s) {
+		s.Kind, s.Args = pg.VariableSetKind_VAR_SET_DEFAULT, nil
+		return true
+	}
 	values := settingValues(s)
 	switch name := strings.ToLower(s.Name); {
 	case t.Routine && strings.Contains(name, "transaction") && contains(s, func(n *pg.Node) bool { return strings.EqualFold(n.GetAConst().GetSval().GetSval(), "serializable") }):
@@ -69,6 +74,18 @@ func (t *Translation) checkSet(s *pg.VariableSetStmt) bool {
 	}
 	return limitSet(s)
 }
+
+// assumesOwnRole reports whether a SET asks for the role that all branches' sessions have, as installers do with their login.
+func assumesOwnRole(s *pg.VariableSetStmt) bool {
+	name, values := strings.ToLower(s.Name), settingValues(s)
+	if name != "role" && name != "session_authorization" || len(values) != 1 {
+		return false
+	}
+	id, isLogin := branch.ParseUser(values[0])
+	return isLogin && id != branch.Main || sharedRole.MatchString(values[0]) || name == "role" && values[0] == "none"
+}
+
+var sharedRole = regexp.MustCompile(`^tine_branch_[0-9a-f]+$`)
 
 func settingValues(s *pg.VariableSetStmt) []string {
 	values := make([]string, len(s.Args))
