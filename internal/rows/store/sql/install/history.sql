@@ -41,6 +41,30 @@ LANGUAGE sql STABLE RETURN coalesce((
     FROM tine.columns(t.columns), unnest('{OLD,NEW}'::text[]) source
     WHERE generated = 'v' AND name IS NOT NULL AND (source = 'OLD' OR t.key = '{}')), body);
 
+-- How a recorder begins. PL/pgSQL compiles each expression that it reaches again in every transaction, so the usual
+-- writes get one test and one statement: an insertion, and the update in place or the deletion of a committed row. For
+-- those it does what tine.create_recorder's would, if the key has no history or its greatest transaction wrote the row.
+CREATE OR REPLACE FUNCTION tine.usual_records(t tine.tables) RETURNS text
+LANGUAGE sql STABLE RETURN format($sql$
+    IF (CASE TG_OP WHEN 'UPDATE' THEN %5$s WHEN 'DELETE' THEN true END) AND age(OLD.xmin) > 0 AND %8$s THEN
+        INSERT INTO tine_rows.h%1$s (tine_from, tine_file, tine_place, tine_absent %2$s)
+        SELECT tine_latest, pg_relation_filenode(TG_RELID), NEW.ctid, false %3$s FROM (SELECT coalesce((
+            SELECT CASE WHEN h.xmin = OLD.xmin AND h.tine_to <> pg_current_xact_id()
+                        AND h.tine_to > greatest(pg_current_xact_id()::text::int8 - 2147483648, 0)::text::xid8 THEN h.tine_to ELSE '1' END
+            FROM tine_rows.h%1$s h WHERE %4$s ORDER BY h.tine_to DESC LIMIT 1), '0') OFFSET 0) history (tine_latest)
+        WHERE tine_latest <> '1';
+        IF FOUND THEN
+            RETURN NULL;
+        END IF;
+    ELSIF TG_OP = 'INSERT' AND %8$s THEN
+        INSERT INTO tine_rows.h%1$s (tine_file, tine_place, tine_absent %6$s) VALUES (pg_relation_filenode(TG_RELID), NEW.ctid, true %7$s);
+        RETURN NULL;
+    END IF;
+$sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
+    tine.each(tine.key_columns(t), 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(tine.key_columns(t), 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
+    tine.each(tine.key_columns(t), ', %s', ''), tine.trigger_values(tine.key_columns(t), 'NEW'),
+    $sql$NOT starts_with(session_user, 'tine_branch') AND current_setting('tine.doubting', true) IS DISTINCT FROM 'on'$sql$);
+
 -- A row is this transaction's own only if its history says so: it holds the place of the latest row that each
 -- insertion or first update has led to. A rewrite moves them all, but leaves no event queued, so by then the key's
 -- committed row has been recorded. Any other row that seems to be its own is recorded under a doubt. Either the hint
@@ -54,6 +78,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     key jsonb := tine.key_columns(t);
     body text;
+    usual text;
 BEGIN
     IF key IS NULL THEN
         body := format($sql$
@@ -100,6 +125,7 @@ BEGIN
         $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
             tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
             tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s', ' AND '));
+        usual := CASE WHEN NOT t.columns @> '[{"generated": "v"}]' THEN tine.usual_records(t) END;
     END IF;
     -- Without enable_seqscan, a plan made while the history was empty would scan it for ever. Without
     -- plan_cache_mode, a table with a few hot keys has the trigger's INSERT planned again for every row.
@@ -108,6 +134,8 @@ BEGIN
         SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS %L
     $sql$, t.id, format($sql$
         #variable_conflict use_column
+        BEGIN
+        %s
         DECLARE
             replaces bool := true;
             doubted bool;
@@ -124,8 +152,9 @@ BEGIN
                 %s
             END IF;
             RETURN NULL;
+        END;
         END
-    $sql$, t.id, tine.with_virtual_values(t, body)));
+    $sql$, usual, t.id, tine.with_virtual_values(t, body)));
 END $$;
 
 -- Those of an earlier release.
