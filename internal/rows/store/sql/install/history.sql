@@ -44,14 +44,15 @@ LANGUAGE sql STABLE RETURN coalesce((
 -- How a recorder begins. PL/pgSQL compiles each expression that it reaches again in every transaction, so the usual
 -- writes get one test and one statement: an insertion, and the update in place or the deletion of a committed row. For
 -- those it does what tine.create_recorder's would, if the key has no history or its greatest transaction wrote the row.
+-- The key's last column is searched as a range, for an order that only the key's index has.
 CREATE OR REPLACE FUNCTION tine.usual_records(t tine.tables) RETURNS text
-LANGUAGE sql STABLE RETURN format($sql$
+LANGUAGE sql STABLE RETURN (SELECT format($sql$
     IF (CASE TG_OP WHEN 'UPDATE' THEN %5$s WHEN 'DELETE' THEN true END) AND age(OLD.xmin) > 0 AND %8$s THEN
         INSERT INTO tine_rows.h%1$s (tine_from, tine_file, tine_place, tine_absent %2$s)
         SELECT tine_latest, pg_relation_filenode(TG_RELID), NEW.ctid, false %3$s FROM (SELECT coalesce((
             SELECT CASE WHEN h.xmin = OLD.xmin AND h.tine_to <> pg_current_xact_id()
                         AND h.tine_to > greatest(pg_current_xact_id()::text::int8 - 2147483648, 0)::text::xid8 THEN h.tine_to ELSE '1' END
-            FROM tine_rows.h%1$s h WHERE %4$s ORDER BY h.tine_to DESC LIMIT 1), '0') OFFSET 0) history (tine_latest)
+            FROM tine_rows.h%1$s h WHERE %4$s ORDER BY h.%9$s DESC, h.tine_to DESC LIMIT 1), '0') OFFSET 0) history (tine_latest)
         WHERE tine_latest <> '1';
         IF FOUND THEN
             RETURN NULL;
@@ -61,9 +62,11 @@ LANGUAGE sql STABLE RETURN format($sql$
         RETURN NULL;
     END IF;
 $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
-    tine.each(tine.key_columns(t), 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(tine.key_columns(t), 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
-    tine.each(tine.key_columns(t), ', %s', ''), tine.trigger_values(tine.key_columns(t), 'NEW'),
-    $sql$NOT starts_with(session_user, 'tine_branch') AND current_setting('tine.doubting', true) IS DISTINCT FROM 'on'$sql$);
+    concat(tine.each(key - -1, 'h.%1$s %5$s OLD.%2$s AND ', ''), replace(last_equal, '.=) ', '.>=) '), ' AND ', replace(last_equal, '.=) ', '.<=) ')),
+    tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '), tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'),
+    $sql$NOT starts_with(session_user, 'tine_branch') AND current_setting('tine.doubting', true) IS DISTINCT FROM 'on'$sql$, key -> -1 ->> 'field')
+FROM tine.key_columns(t) key, tine.each(jsonb_build_array(key -> -1), 'h.%1$s %5$s OLD.%2$s') last_equal
+WHERE key -> -1 ->> 'equal' LIKE '%.=)' AND strpos(key -> -1 ->> 'name', '.=) ') = 0 AND NOT t.columns @> '[{"generated": "v"}]');
 
 -- A row is this transaction's own only if its history says so: it holds the place of the latest row that each
 -- insertion or first update has led to. A rewrite moves them all, but leaves no event queued, so by then the key's
@@ -95,7 +98,7 @@ BEGIN
                 DELETE FROM tine.doubts d WHERE (d.xact, d.file, d.place) = (pg_current_xact_id(), tine_storage, NEW.ctid)
                 RETURNING d.entry INTO tine_entry;
                 IF FOUND THEN
-                    DELETE FROM tine_rows.h%1$s h WHERE %8$s AND h.tine_to = pg_current_xact_id() AND h.tine_order = tine_entry
+                    DELETE FROM tine_rows.h%1$s h WHERE %8$s AND %9$s AND h.tine_order = tine_entry
                     RETURNING h.tine_place INTO tine_made;
                 END IF;
             END IF;
@@ -103,7 +106,7 @@ BEGIN
                 IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) THEN
                     doubted := true;
                     UPDATE tine_rows.h%1$s h SET tine_place = CASE WHEN %5$s THEN tine_made END
-                    WHERE %4$s AND h.tine_to = pg_current_xact_id() AND (h.tine_place = OLD.ctid OR h.tine_file IS DISTINCT FROM tine_storage);
+                    WHERE %4$s AND %9$s AND (h.tine_place = OLD.ctid OR h.tine_file IS DISTINCT FROM tine_storage);
                     replaces := NOT FOUND;
                 END IF;
                 IF replaces THEN
@@ -124,8 +127,10 @@ BEGIN
             END IF;
         $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
             tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
-            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s', ' AND '));
-        usual := CASE WHEN NOT t.columns @> '[{"generated": "v"}]' THEN tine.usual_records(t) END;
+            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s', ' AND '),
+            -- By a plain equality, the index on tine_to would seem as good as the key's, though it holds all that the transaction wrote.
+            'h.tine_to >= pg_current_xact_id() AND (h.tine_to = pg_current_xact_id()) IS TRUE');
+        usual := tine.usual_records(t);
     END IF;
     -- Without enable_seqscan, a plan made while the history was empty would scan it for ever. Without
     -- plan_cache_mode, a table with a few hot keys has the trigger's INSERT planned again for every row.
