@@ -31,7 +31,7 @@ The update becomes an `INSERT … SELECT` into a view of the versions. That give
 A held lock, a lost race and a broken constraint are all just failures, so waits and errors are still the triggers'. The price is a second round trip when it fails.
 
 It serves only a statement that is a whole transaction, and that can break no constraint between rows. Inserts were left out because a second attempt would draw a second
-key, and clients can see the gap.
+key, and clients can see the gap. Both limits were [lifted later](shared-commits.md).
 
 ### Many rows
 
@@ -76,7 +76,7 @@ With one client, writing and flushing the log was 17% of the backends' samples.
 
 | Design | |
 |---|---|
-| The door puts several branches' writes in one transaction | Not built. One failure would undo the others, and each would hold its locks for the slowest. |
+| The door puts several branches' writes in one transaction | Not built then, but [later](shared-commits.md). One failure would undo the others, and each would hold its locks for the slowest. |
 | **`commit_delay` of 1 ms, when another transaction is under way** | Kept for the stand-in server. At 35,000 an hour, flushes went from 197 a rollout to 132, and the server's CPU from 877 ms to 858. |
 
 The disk was saturated, which groups commits anyway. An idle machine was not tried.

@@ -1,10 +1,16 @@
 package sqldoor
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -60,4 +66,43 @@ func TestDirectUpdatesMeetFencesAndLimits(t *testing.T) {
 	require.NoError(t, store.Fence(t.Context(), []branch.ID{id}))
 	_, err = conn.Exec(t.Context(), appendNote, "+", 1)
 	require.ErrorContains(t, err, "discarded")
+}
+
+func TestRacingDirectWritesBreakNoConstraint(t *testing.T) {
+	doors, id := []testDoor{startDoor(t, Config{}), startDoor(t, Config{})}, fork(t)
+	statements := []string{
+		"INSERT INTO t VALUES ($1, $2::int::text)",
+		"DELETE FROM t WHERE id = $1 AND $2::int > 0",
+		"INSERT INTO tags (id, of, name) VALUES ($1, $2, NULL)",
+		"INSERT INTO tags (id, name) VALUES ($1, $2::int::text)",
+		"UPDATE tags SET name = $2::int::text WHERE id = $1",
+		"UPDATE tags SET of = $2 WHERE id = $1",
+		"DELETE FROM tags WHERE id = $1 AND $2::int > 0",
+	}
+	const broken = `SELECT count(name) - count(DISTINCT name) + count(*) - count(DISTINCT id) + count(*) FILTER (WHERE of NOT IN (SELECT id FROM t)) FROM tags`
+	var writers errgroup.Group
+	var added atomic.Int64
+	for i := range 6 {
+		conn, random := doors[i%2].connect(t, id), rand.New(rand.NewPCG(1, uint64(i)))
+		writers.Go(func() error {
+			for range 150 {
+				sql := statements[random.IntN(len(statements))]
+				tag, err := conn.Exec(t.Context(), sql, 1+random.IntN(4), 1+random.IntN(3))
+				if said, ok := errors.AsType[*pgconn.PgError](err); err != nil && (!ok || !slices.Contains([]string{"23505", "23503", "40P01"}, said.Code)) {
+					return err
+				}
+				if strings.Contains(sql, "tags") && tag.Insert() {
+					added.Add(tag.RowsAffected())
+				} else if strings.Contains(sql, "tags") && tag.Delete() {
+					added.Add(-tag.RowsAffected())
+				}
+				if n := value[int](t, conn, broken); n != 0 {
+					return fmt.Errorf("%d constraints are broken after %s", n, sql)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, writers.Wait())
+	require.Equal(t, added.Load(), value[int64](t, doors[0].connect(t, id), "SELECT count(*) FROM tags"))
 }
