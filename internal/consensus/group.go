@@ -87,20 +87,38 @@ func (g *Group) Propose(ctx context.Context, cmd []byte) (any, error) {
 
 // ProposeFor is Propose for one of many writers, which on a busy node may wait for the beat.
 func (g *Group) ProposeFor(ctx context.Context, writer uint64, cmd []byte) (any, error) {
-	p, err := g.proposals.add(cmd)
+	offer, err := g.Offer(writer, cmd)
 	if err != nil {
 		return nil, err
 	}
-	if !g.host.beat.Hold(writer) {
+	if err := offer.Wait(ctx); err != nil {
+		g.proposals.finish(offer.id, nil, err)
+		return nil, err
+	}
+	return offer.Outcome()
+}
+
+// An Offer is a command on its way, for a caller that must learn its outcome even if it stops waiting for a while.
+type Offer struct {
+	*proposal
+	group *Group
+}
+
+// Offer is the start of ProposeFor. After an error the command will never be applied.
+func (g *Group) Offer(writer uint64, cmd []byte) (Offer, error) {
+	p, err := g.proposals.add(cmd)
+	if err == nil && !g.host.beat.Hold(writer) {
 		g.proposals.release()
 		g.wake.raise()
 	}
-	if err := g.wait(ctx, p.done); err != nil {
-		g.proposals.finish(p.id, nil, err)
-		return nil, err
-	}
-	return p.result, p.err
+	return Offer{p, g}, err
 }
+
+// Wait returns nil once the offer has an Outcome. It may be called again after an error.
+func (o Offer) Wait(ctx context.Context) error { return o.group.wait(ctx, o.done) }
+
+// Outcome is what Propose would have returned.
+func (o Offer) Outcome() (any, error) { return o.result, o.err }
 
 // Barrier returns once this copy shows every command that was committed before
 // the call, and gives the applied index. It relies on no clock.

@@ -32,12 +32,20 @@ func (c *inherited) get(at keyAt) *sighting {
 	if record := c.young[at]; record != nil {
 		return record
 	}
-	return c.old[at]
+	record := c.old[at]
+	if record != nil {
+		c.keep(at, record)
+	}
+	return record
 }
 
 func (c *inherited) put(at keyAt, record *sighting) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.keep(at, record)
+}
+
+func (c *inherited) keep(at keyAt, record *sighting) {
 	if c.young == nil || c.bytes > c.budget {
 		c.young, c.old, c.bytes = map[keyAt]*sighting{}, c.young, 0
 	}

@@ -45,3 +45,17 @@ func TestWhatOneCutReadIsShownToAnotherOnlyWhileItHolds(t *testing.T) {
 		}
 	}
 }
+
+func TestACutThatWasIntactIsCheckedAgainAfterReclaim(t *testing.T) {
+	t.Parallel()
+	c, ctx := indextest.Start(t, 1, index.Config{}), t.Context()
+	x := c.Index(0)
+	require.NoError(t, write(ctx, x, c.Main, files{"key": "old"}))
+	fork := c.Fork(c.Main)
+	requireShows(t, x, fork, files{"key": "old"})
+	require.NoError(t, write(ctx, x, c.Main, files{"key": "new"}))
+	requireShows(t, x, fork, files{"key": "old"})
+	pruneAll(t, x)
+	_, err := read(ctx, x, fork)
+	require.ErrorIs(t, err, branch.ErrDiscarded)
+}

@@ -46,9 +46,19 @@ func (r *reader) inherits(space Space, from branch.ID) bool {
 // openMain reports whether main can be read. The cut is checked in the very
 // state that is then read, so no pause can let reclaim slip in between.
 func (r *reader) openMain() bool {
-	if r.reachMain() && !r.intact {
-		b := r.main.Branch(branch.Main)
-		r.err, r.intact = r.main.Intact(branch.Main, &b, r.layer.main), true
+	if !r.reachMain() || r.intact {
+		return r.err == nil
+	}
+	r.intact = true
+	// The check is remembered under the empty key, which no record has.
+	checked := keyAt{cut: r.layer.main}
+	if last := r.index.inherited.get(checked); last != nil && !r.main.machine.RetainedSince(last.seen) {
+		return true
+	}
+	b := r.main.Branch(branch.Main)
+	r.err = r.main.Intact(branch.Main, &b, r.layer.main)
+	if r.err == nil {
+		r.index.inherited.put(checked, &sighting{seen: r.main.version()})
 	}
 	return r.err == nil
 }

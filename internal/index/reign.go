@@ -208,26 +208,53 @@ func (r *replica) change(ctx context.Context, command shard.Command, gaveUp uint
 	if r.home.Shard == branch.MainShard {
 		command.Time = time.Now().UnixMilli()
 	}
-	// The change has to be seen through even if its caller gives up.
-	var result shard.Result
-	settled := make(chan error, 1)
-	encoded, writer := command.Encode(), writerOf(&command) // here, where the stack has grown already
-	go func() {
-		r.silence(g, ids, g.begin(ids, gaveUp))
-		asked := time.Now()
-		var err error
-		result, err = r.submit(r.index.ctx, writer, encoded)
+	result, err := r.seeThrough(ctx, g, ids, gaveUp, &command)
+	if errors.Is(err, shard.ErrDeposed) {
+		err = consensus.ErrNotLeader
+	}
+	return result, err
+}
+
+// seeThrough makes a change, which must be settled even if its caller gives up.
+// Usually nobody has to be silenced first, and then it needs no goroutine of its own.
+func (r *replica) seeThrough(ctx context.Context, g *reign, ids []branch.ID, gaveUp uint64, command *shard.Command) (shard.Result, error) {
+	encoded, writer := command.Encode(), writerOf(command)
+	settle := func(asked time.Time, result shard.Result, err error) (shard.Result, error) {
 		if result.Version != 0 && r.leadsIn(g.term) {
 			g.confirmed(asked)
 		}
 		g.finish(ids, result, err)
+		return result, err
+	}
+	watching := g.begin(ids, gaveUp)
+	if len(watching) == 0 {
+		asked := time.Now()
+		if offer, err := r.group.Offer(writer, encoded); err == nil {
+			if offer.Wait(ctx) == nil {
+				result, err := resultOf(offer.Outcome())
+				return settle(asked, result, err)
+			}
+			go func() {
+				result, err := shard.Result{}, error(consensus.ErrNotLeader)
+				if offer.Wait(r.index.ctx) == nil {
+					result, err = resultOf(offer.Outcome())
+				}
+				_, _ = settle(asked, result, err)
+			}()
+			return shard.Result{}, consensus.ErrNotLeader
+		}
+	}
+	var result shard.Result
+	settled := make(chan error, 1)
+	go func() {
+		r.silence(g, ids, watching)
+		asked := time.Now()
+		outcome, err := r.submit(r.index.ctx, writer, encoded)
+		result, err = settle(asked, outcome, err)
 		settled <- err
 	}()
 	select {
 	case err := <-settled:
-		if errors.Is(err, shard.ErrDeposed) {
-			err = consensus.ErrNotLeader
-		}
 		return result, err
 	case <-ctx.Done():
 		return shard.Result{}, consensus.ErrNotLeader

@@ -35,6 +35,7 @@ func newReplica(x *Index, g *consensus.Group, home shard.Home) *replica {
 type instant struct {
 	shard.State
 	*consensus.View
+	machine *shard.Machine // which may have moved on
 }
 
 func (i instant) version() branch.Version { return branch.Version(i.Index()) }
@@ -42,7 +43,7 @@ func (i instant) version() branch.Version { return branch.Version(i.Index()) }
 // applied returns the state that this copy has reached, which may be old.
 func (r *replica) applied() instant {
 	view := r.group.View()
-	return instant{shard.State{KV: view, Home: r.home}, view}
+	return instant{shard.State{KV: view, Home: r.home}, view, r.Machine}
 }
 
 // latest returns a state that includes everything committed before the call.
@@ -102,14 +103,21 @@ func writerOf(command *shard.Command) uint64 {
 
 func (r *replica) submit(ctx context.Context, writer uint64, encoded []byte) (shard.Result, error) {
 	for ; ; time.Sleep(10 * time.Millisecond) {
-		switch out, err := r.group.ProposeFor(ctx, writer, encoded); {
-		case err == nil:
-			return out.(shard.Result), out.(shard.Result).Err
-		case errors.Is(err, branch.ErrLimit):
-			return shard.Result{}, err
-		case !errors.Is(err, branch.ErrBusy) || ctx.Err() != nil:
-			return shard.Result{}, consensus.ErrNotLeader
+		out, err := r.group.ProposeFor(ctx, writer, encoded)
+		if !errors.Is(err, branch.ErrBusy) || ctx.Err() != nil {
+			return resultOf(out, err)
 		}
+	}
+}
+
+func resultOf(out any, err error) (shard.Result, error) {
+	switch {
+	case err == nil:
+		return out.(shard.Result), out.(shard.Result).Err
+	case errors.Is(err, branch.ErrLimit):
+		return shard.Result{}, err
+	default:
+		return shard.Result{}, consensus.ErrNotLeader
 	}
 }
 

@@ -63,6 +63,9 @@ func (s *step) retain(r *Retain) error {
 	if r.From != s.meta.Horizon || r.Horizon > s.now {
 		return branch.ErrBusy.Withf("the horizon is at %d of %d; it cannot go from %d to %d", s.meta.Horizon, s.now, r.From, r.Horizon)
 	}
+	if s.still != nil {
+		s.still.retained.Store(uint64(s.now))
+	}
 	s.meta.Horizon = r.Horizon
 	for _, cut := range r.Keep {
 		s.w.Set(cut.key(kept), nil)

@@ -12,8 +12,9 @@ import (
 //
 // A command notes its writes as it is applied, which is before any reader can see its version.
 type stillness struct {
-	loaded  atomic.Uint64 // the version of the last state that did not come from the log
-	written [1 << 16]atomic.Uint64
+	loaded   atomic.Uint64 // the version of the last state that did not come from the log
+	retained atomic.Uint64 // the version of the last Retain, without which no cut stops being intact
+	written  [1 << 16]atomic.Uint64
 }
 
 func (st *stillness) slot(key string) *atomic.Uint64 {
@@ -30,4 +31,9 @@ func (st *stillness) note(key string, at branch.Version) {
 // the commands that this copy showed before the call. It is for main's shard, and any goroutine.
 func (m *Machine) StillSince(key string, since branch.Version) bool {
 	return max(m.still.slot(key).Load(), m.still.loaded.Load()) <= uint64(since)
+}
+
+// RetainedSince is false only if every cut of main that was intact at a version still is, in all that this copy showed before the call.
+func (m *Machine) RetainedSince(since branch.Version) bool {
+	return max(m.still.retained.Load(), m.still.loaded.Load()) > uint64(since)
 }
