@@ -15,8 +15,8 @@ type Node struct {
 	File  *filewire.File
 	Links int // how many names it has, in listed directories or not
 
-	// Paged and Marked are the mount's own notes.
-	Paged, Marked bool
+	// These are the mount's own notes: the kernel may have its pages; a scout has been sent for it; and for a directory's files.
+	Paged, Marked, Swept bool
 
 	shared    bool // File is a listing's, and must be copied before a change
 	inherited bool // base is an ancestor's, which is kept for as long as the branch

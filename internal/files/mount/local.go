@@ -121,8 +121,8 @@ func (m *localFS) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out 
 	}
 	out.SetEntryTimeout(forever) // of its absence too
 	if n != nil {
+		m.awaitScout(dir, n)
 		m.introduce(n, out)
-		m.noteLookup(n)
 	}
 	return fuse.OK
 }
@@ -238,7 +238,7 @@ func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 	}
 	return m.status(m.tree.ReadDir(dir, in.Offset, func(name string, n *local.Node, cookie uint64) bool {
 		described := out.AddDirLookupEntry(fuse.DirEntry{Name: name, Mode: unixMode(n.File.Mode), Ino: n.File.Inode, Off: cookie})
-		if described != nil {
+		if described != nil && !m.guide.awaited[n] {
 			m.introduce(n, described)
 		}
 		return described != nil

@@ -30,7 +30,7 @@ func (m *localFS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (m *localFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.tree.Node(in.NodeId), int64(in.Offset)
 	if off == 0 {
-		m.noteRead(n, in.Pid)
+		m.noteRead(n)
 	}
 	if end := off + int64(len(buf)); len(buf) >= smallFile { // the kernel is reading ahead
 		m.tree.Prefetch(n, end, end+min(end, aheadBytes))

@@ -191,7 +191,7 @@ func runErrands(conn int) error {
 		case listErrand:
 			listFiles(dir, entries[:min(word(2), maxTransfer)], back)
 		case readErrand:
-			readFiles(dir, names, entries)
+			readFiles(dir, names, entries[:min(word(2), maxTransfer)])
 			back()
 		case syncErrand:
 			if unix.Syncfs(dir) != nil {
