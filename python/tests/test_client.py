@@ -104,6 +104,19 @@ class ClientTest(unittest.TestCase):
             changes = [(c.store, c.op, c.key, c.after["size"]) for c in branch.diff().changes]
             self.assertEqual(changes, [("files", "added", name, 14), ("objects", "added", name, 3)])
 
+    def test_a_local_mount_owns_its_branch(self):
+        with self.client.fork() as (branch,):
+            with branch.mount(local=True) as tree, branch.fork() as (child,):
+                child.run(["touch", "theirs"], local=True, check=True)
+                (tree / "ours").write_text("closed")
+                self.assertEqual([c.key for c in branch.diff().changes], ["ours"])
+                self.assertRaises(tine.Owned, child.merge)
+                (tree / "ours").write_text("synced")
+                branch.sync(tree)
+                branch.release()
+                self.assertTrue(child.merge().landed)
+            self.assertEqual(branch.run(["cat", "ours", "theirs"], stdout=subprocess.PIPE, text=True).stdout, "synced")
+
     def test_a_refused_merge_is_settled(self):
         table, scratch = unique(), unique()
         sql(self.main, f"CREATE TABLE {table} (k int PRIMARY KEY, v text); INSERT INTO {table} VALUES (1, 'base')")

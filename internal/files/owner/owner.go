@@ -49,7 +49,7 @@ func Admit(r index.Reader, writer filewire.Owner) error {
 	return nil
 }
 
-// Advance admits a commit. An owner numbers its own, and gets index.ErrApplied for any but the next, however late it repeats one.
+// Advance admits a commit. An owner numbers its own, and gets index.ErrApplied however late it repeats one.
 func Advance(txn index.Txn, writer filewire.Owner, number int64) error {
 	if err := Admit(txn, writer); err != nil || writer == 0 {
 		return err
@@ -57,6 +57,9 @@ func Advance(txn index.Txn, writer filewire.Owner, number int64) error {
 	entry := *ownerOf(txn)
 	if number <= entry.Size {
 		return index.ErrApplied
+	}
+	if number > entry.Size+1 { // the cluster has been restored to before the last
+		return filewire.ErrDisowned
 	}
 	entry.Size = number
 	txn.Put(index.Claims, ownerKey, &entry)

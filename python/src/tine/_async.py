@@ -187,18 +187,24 @@ class AsyncBranch:
         await _call(self._branch.discard)
 
     async def run(
-        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any
+        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, local: bool = False, **options: Any
     ) -> "subprocess.CompletedProcess[Any]":
-        return await _call(self._branch.run, command, env=env, **options)
+        return await _call(self._branch.run, command, env=env, local=local, **options)
 
     @contextlib.asynccontextmanager
-    async def mount(self, directory: str | os.PathLike[str] | None = None) -> AsyncIterator[Path]:
+    async def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> AsyncIterator[Path]:
         stack = contextlib.ExitStack()
-        path = await _acquire(lambda: stack.enter_context(self._branch.mount(directory)), lambda _: stack.close())
+        path = await _acquire(lambda: stack.enter_context(self._branch.mount(directory, local=local)), lambda _: stack.close())
         try:
             yield path
         finally:
             await asyncio.shield(_call(stack.close))
+
+    async def sync(self, directory: str | os.PathLike[str]) -> None:
+        await _call(self._branch.sync, directory)
+
+    async def release(self) -> None:
+        await _call(self._branch.release)
 
 
 class AsyncGroup(tuple[AsyncBranch, ...]):

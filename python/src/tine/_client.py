@@ -223,25 +223,40 @@ class Branch:
         """Discards the branch. Its descendants live on."""
         self._client.discard(self.name)
 
-    def run(self, command: Sequence[str], *, env: Mapping[str, str] | None = None, **options: Any) -> "subprocess.CompletedProcess[Any]":
+    def run(
+        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, local: bool = False, **options: Any
+    ) -> "subprocess.CompletedProcess[Any]":
         """Runs a command in the mounted tree, with the branch's environment and no admin token.
 
-        `options` are those of `subprocess.run`.
+        `local` is as for `mount`, and `options` are those of `subprocess.run`.
         """
         environment = {**(os.environ if env is None else env), **self._client._admin}
-        return subprocess.run([self._client._program, "run", self.name, "--", *command], env=environment, **options)  # noqa: PLW1510
+        arguments = [self._client._program, "run", *(["--local"] if local else []), self.name, "--", *command]
+        return subprocess.run(arguments, env=environment, **options)  # noqa: PLW1510
 
     @contextlib.contextmanager
-    def mount(self, directory: str | os.PathLike[str] | None = None) -> Iterator[Path]:
-        """Mounts the branch's tree for the length of a `with` block, by default at a temporary directory."""
+    def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> Iterator[Path]:
+        """Mounts the branch's tree for the length of a `with` block, by default at a temporary directory.
+
+        A `local` mount owns the branch's files, and is much quicker. A write to it is acknowledged only by
+        `fsync`, `sync`, the end of the block, or a fork, diff or merge of the branch.
+        """
         with contextlib.ExitStack() as stack:
             if directory is None:
                 directory = tempfile.mkdtemp(prefix="tine-")
                 stack.callback(os.rmdir, directory)
             path = Path(directory).absolute()
-            self._client._tine("mount", "--", self.name, str(path))
+            self._client._tine("mount", *(["--local"] if local else []), "--", self.name, str(path))
             stack.callback(self._client._tine, "unmount", str(path))
             yield path
+
+    def sync(self, directory: str | os.PathLike[str]) -> None:
+        """Acknowledges all that has been written in the branch's local mount at `directory`."""
+        self._client._tine("sync", "--", os.fspath(directory))
+
+    def release(self) -> None:
+        """Takes the branch back from a local mount that is gone, without what that had not acknowledged."""
+        self._client._tine("release", "--", self.name)
 
 
 class Group(tuple[Branch, ...]):
