@@ -165,9 +165,10 @@ func in(way Way, b client.Branch, use func(dir string, sync func() error) error)
 	return use(dir, sync)
 }
 
-// load copies the repository through the last way, which is meant to be the quickest.
+// load copies the repository, through a local mount if it can, which is quicker.
 func (r *run) load(ctx context.Context) error {
-	return in(r.Ways[len(r.Ways)-1], r.prepared, func(dir string, sync func() error) error {
+	quickest := max(slices.IndexFunc(r.Ways, func(way Way) bool { return way.Name == "local" }), 0)
+	return in(r.Ways[quickest], r.prepared, func(dir string, sync func() error) error {
 		_, err := r.sh(ctx, dir, `cp -a "$WORK/repo" `+inTree+"; cd "+inTree+"; "+refresh)
 		return errors.Join(err, sync())
 	})

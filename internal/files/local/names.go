@@ -32,7 +32,7 @@ func free(dir *Node, name string) (string, error) {
 
 func (t *Tree) touchDir(dir *Node, now int64) { t.touch(dir, now).Modified = now }
 
-// Make gives a directory a new file, of which only the mode, owner and target count. If a thread is to write it, it names that.
+// Make gives a directory a new file, of which only the mode, owner and target count. The thread is the caller's.
 func (t *Tree) Make(dir *Node, name string, file filewire.File, thread uint32) (*Node, error) {
 	k := ordinary
 	switch file.Mode.Type() {

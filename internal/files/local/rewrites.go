@@ -27,7 +27,7 @@ type rewrites struct {
 }
 
 type rewrite struct {
-	thread uint32 // zero if the kernel will report the close
+	thread uint32
 	waited time.Duration
 }
 
@@ -38,20 +38,11 @@ func (r *rewrites) begin(n *Node, thread uint32) {
 	r.open[n] = &rewrite{thread: thread}
 }
 
-// Closed says that the descriptor which made a file has been closed.
-func (t *Tree) Closed(n *Node) {
-	if w := t.rewrites.open[n]; w != nil && w.thread == 0 {
-		delete(t.rewrites.open, n)
-	}
-}
-
 // rewriting reports whether any file is still worth waiting for, given how much longer the caller will wait before it asks again.
 func (t *Tree) rewriting(step time.Duration) bool {
 	asked, inodes := maps.Clone(t.rewrites.open), map[uint32][]uint64{}
 	for _, w := range asked {
-		if w.thread != 0 {
-			inodes[w.thread] = nil
-		}
+		inodes[w.thread] = nil
 	}
 	if len(inodes) > 0 {
 		t.unlocked(func() {
@@ -61,7 +52,7 @@ func (t *Tree) rewriting(step time.Duration) bool {
 		})
 	}
 	for n, w := range asked {
-		closed := w.thread != 0 && !slices.Contains(inodes[w.thread], n.File.Inode)
+		closed := !slices.Contains(inodes[w.thread], n.File.Inode)
 		w.waited += step
 		if t.rewrites.open[n] == w && (closed || n.Links == 0 || w.waited > rewritePatience) {
 			delete(t.rewrites.open, n)

@@ -16,7 +16,6 @@ const (
 
 	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
 	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
-	opCreate                                                               = 35
 )
 
 var (

@@ -24,6 +24,7 @@ type localFS struct {
 	device *device
 	user   string
 	guide  guide
+	lower  bool
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -48,7 +49,7 @@ func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 	if err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
-	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}}
+	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}, lower: r.Lower}
 	if m.device, err = newDevice(fd, m, tree, func() {}, localOptions); err != nil {
 		return nil, errors.Join(err, tree.Close(ctx))
 	}
@@ -97,7 +98,7 @@ func (*localFS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut)
 	return fuse.OK
 }
 
-// describe gives every directory one link, which tells programs that the number of its subdirectories is not known.
+// describe leaves a directory its one link, which tells programs that the number of its subdirectories is not known.
 func (m *localFS) describe(n *local.Node, out *fuse.Attr) {
 	m.host.describe(n.File, n.Stored(), uint32(n.Links), out)
 }
@@ -164,11 +165,7 @@ func (m *localFS) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.S
 }
 
 func (m *localFS) make(in *fuse.InHeader, name string, mode fs.FileMode, target string, out *fuse.EntryOut) fuse.Status {
-	file, thread := filewire.File{Mode: mode, UID: in.Uid, GID: in.Gid, Target: target}, in.Pid
-	if in.Opcode == opCreate { // whose close is reported
-		thread = 0
-	}
-	n, err := m.tree.Make(m.tree.Node(in.NodeId), name, file, thread)
+	n, err := m.tree.Make(m.tree.Node(in.NodeId), name, filewire.File{Mode: mode, UID: in.Uid, GID: in.Gid, Target: target}, in.Pid)
 	if err == nil {
 		m.introduce(n, out)
 	}
@@ -189,11 +186,9 @@ func (m *localFS) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name str
 
 // Create keeps a descriptor that only writes out of the page cache, which would cut each write in two at a partial page.
 func (m *localFS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
 		out.Fh, out.OpenFlags = directHandle, out.OpenFlags|fuse.FOPEN_DIRECT_IO
-	} else {
-		out.OpenFlags &^= fuse.FOPEN_NOFLUSH // closing it must write its mappings back
 	}
 	return m.make(&in.InHeader, name, fileMode(in.Mode), "", &out.EntryOut)
 }
@@ -246,6 +241,9 @@ func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 }
 
 func (m *localFS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
+	if m.lower {
+		return 0, fuse.ENOSYS
+	}
 	return getXattr(m.tree.Node(in.NodeId).File, name, buf)
 }
 

@@ -22,11 +22,6 @@ func (*localFS) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
 
 func (*localFS) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
-// Release comes only for the descriptor that made a file.
-func (m *localFS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	m.tree.Closed(m.tree.Node(in.NodeId))
-}
-
 func (m *localFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.tree.Node(in.NodeId), int64(in.Offset)
 	if off == 0 {
