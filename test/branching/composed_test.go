@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/test/cluster"
 )
@@ -103,5 +104,35 @@ func TestComposedAnswersHideNoError(t *testing.T) {
 		var refusal *pgconn.PgError
 		require.ErrorAs(t, run(c.bad, c.results), &refusal, c.query)
 		require.Equal(t, c.code, refusal.Code, c.query)
+	}
+}
+
+// A door describes a statement by itself only while the branch surely has the schema that it inherited.
+func TestKeptDescriptionEndsWithTheSchema(t *testing.T) {
+	main := newSite(t)
+	sql := "SELECT * FROM " + main.area + " WHERE k = $1"
+	columns := func(conn *pgx.Conn) int {
+		described, err := conn.PgConn().Prepare(t.Context(), fmt.Sprint("s", areas.Add(1)), sql, nil)
+		require.NoError(t, err)
+		return len(described.Fields)
+	}
+	before := columns(main.sql)
+	const widen = "ALTER TABLE %s ADD extra int"
+	for name, change := range map[string]func(via []client.Branch){
+		"the same node": func(via []client.Branch) { open(t, main.area, via[0]).exec(widen) },
+		"a block":       func(via []client.Branch) { open(t, main.area, via[0]).exec("DO 'BEGIN " + widen + "; END'") },
+		"another node":  func(via []client.Branch) { open(t, main.area, via[1]).exec(widen) },
+		"a merge": func(via []client.Branch) {
+			parent := open(t, main.area, via[0])
+			child := parent.fork()
+			child.exec(widen)
+			child.mustLand(parent)
+		},
+	} {
+		via := byAddress(shared.Fork(t, branch.MainName))
+		conn := cluster.SQL(t, via[0])
+		require.Equal(t, [2]int{before, before}, [2]int{columns(conn), columns(conn)}, name)
+		change(via)
+		require.Equal(t, [2]int{before + 1, before + 1}, [2]int{columns(cluster.SQL(t, via[0])), columns(conn)}, name)
 	}
 }

@@ -38,6 +38,7 @@ type Branch struct {
 	lineage  func() *views.Lineage
 
 	mu       sync.Mutex
+	heardAll bool  // every row that it has ever written has been passed to Wrote
 	hopeless bool  // it is written elsewhere too, has its own schema, or has a write of unknown outcome
 	writing  int   // transactions
 	epoch    epoch // rises as each of them starts
@@ -52,7 +53,8 @@ type Branch struct {
 
 // written is what is known of one table.
 type written struct {
-	inherited *inheritance // nil until the marks are complete
+	heard     bool         // the marks are complete
+	inherited *inheritance // nil until it is loaded, which is no sooner
 	marks     marks
 	reads     int           // since a load last failed
 	loading   chan struct{} // closed when the load that is under way has ended
@@ -73,6 +75,9 @@ func (b *Branch) Claim(wait func() (context.Context, context.CancelFunc)) error 
 	var err error
 	if !promised {
 		writer, err = c.writers.RowWriter(ctx, view)
+	}
+	if err == nil {
+		b.noteWriter(writer)
 	}
 	if err == nil && writer != c.writer && writer != branch.SeveralRowWriters {
 		err = c.writers.ClaimRows(ctx, view, c.writer)
@@ -97,6 +102,7 @@ func (b *Branch) BeginWrite() {
 func (b *Branch) WillWriteAnything() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.heardAll = false
 	for id := range b.tables {
 		b.forget(id)
 	}
@@ -106,6 +112,7 @@ func (b *Branch) WillWriteAnything() {
 func (b *Branch) WillWriteAnywhere(table *Table) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.heardAll = false
 	b.forget(table.ID)
 }
 
@@ -122,10 +129,10 @@ func (b *Branch) forget(table int64) {
 func (b *Branch) Wrote(w *Write, hidden [][]byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	t := b.tables[w.Table.ID]
-	if t == nil { // any load will start later, and find the row
+	if b.tables[w.Table.ID] == nil && !b.heardAll { // any load will start later, and find the row
 		return
 	}
+	t := b.written(w.Table)
 	t.marks = t.marks.with(mark{0, b.epoch, someRow})
 	for _, column := range w.Set {
 		t.marks = t.marks.with(mark{0, b.epoch, anyValue(place(column))})
@@ -180,13 +187,44 @@ func (b *Branch) alone() bool {
 			return false
 		}
 	}
-	if writer == branch.NoRowWriter || writer == c.writer {
+	if writer == c.writer {
 		return true
+	}
+	b.noteWriter(writer)
+	return writer == branch.NoRowWriter
+}
+
+// noteWriter takes what the branch's shard has said. A branch that nobody has claimed has no rows of its own, so none need be loaded.
+func (b *Branch) noteWriter(writer branch.RowWriter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case writer == b.cache.writer:
+	case writer != branch.NoRowWriter:
+		b.hopeless = true
+	case b.epoch == 0 && !b.heardAll:
+		b.heardAll = true
+		for _, t := range b.tables {
+			t.heard = true
+		}
+	}
+}
+
+// KeepsSchema reports whether the branch is known to be live, and to have the schema that it inherited.
+func (b *Branch) KeepsSchema() bool {
+	b.mu.Lock()
+	hopeless := b.hopeless
+	b.mu.Unlock()
+	if hopeless || !b.alone() {
+		return false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.hopeless = true
-	return false
+	known := b.heardAll
+	for _, t := range b.tables { // a statement that could change it makes the door forget them all
+		known = known || t.heard
+	}
+	return known && !b.hopeless && b.writing == 0
 }
 
 func (b *Branch) askWriter() (_ branch.RowWriter, known bool) {
@@ -221,7 +259,7 @@ func (b *Branch) knows(read *Read) bool {
 		all = false
 		t.reads++
 		if t.reads >= b.patience {
-			b.startLoad(source.Table, t)
+			b.startLoad(source.Table, t, true)
 		}
 	}
 	return all
@@ -230,28 +268,34 @@ func (b *Branch) knows(read *Read) bool {
 func (b *Branch) written(table *Table) *written {
 	t := b.tables[table.ID]
 	if t == nil {
-		t = new(written)
+		t = &written{heard: b.heardAll}
 		b.tables[table.ID] = t
 	}
 	return t
 }
 
-func (b *Branch) startLoad(table *Table, t *written) {
+// startLoad completes the marks of what the branch has written and, if asked, of what it inherits.
+func (b *Branch) startLoad(table *Table, t *written, inherit bool) {
 	if t.loading == nil {
 		t.loading = make(chan struct{})
-		go b.load(table, t)
+		go b.load(table, t, !t.heard, inherit)
 	}
 }
 
 // load adds what was written before it started to the marks that t has gathered since.
-func (b *Branch) load(table *Table, t *written) {
+func (b *Branch) load(table *Table, t *written, hear, inherit bool) {
 	c, view := b.cache, b.access.View
 	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
 	defer cancel()
 	var inherited *inheritance
-	own, rows, err := c.loadLayers(ctx, view, table, []int64{int64(view.Branch)})
+	var own marks
+	var rows int
+	var err error
+	if hear {
+		own, rows, err = c.loadLayers(ctx, view, table, []int64{int64(view.Branch)})
+	}
 	unsound := errors.Is(err, errUnsound)
-	if err == nil {
+	if err == nil && inherit {
 		inherited, err = c.inherit(ctx, view, table)
 	}
 
@@ -262,7 +306,7 @@ func (b *Branch) load(table *Table, t *written) {
 	if b.tables[table.ID] != t {
 		return
 	}
-	if err == nil && len(inherited.marks) > fewMarks && c.room.Load() < 0 {
+	if inherited != nil && len(inherited.marks) > fewMarks && c.room.Load() < 0 {
 		err = errNoRoom
 	}
 	if err != nil {
@@ -273,6 +317,6 @@ func (b *Branch) load(table *Table, t *written) {
 	for _, gathered := range t.marks {
 		own = own.with(gathered)
 	}
-	t.inherited, t.marks, t.rows = inherited, own, rows
+	t.heard, t.inherited, t.marks, t.rows = true, inherited, own, max(t.rows, rows)
 	b.weigh(t)
 }

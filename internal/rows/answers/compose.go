@@ -124,31 +124,39 @@ func (s *source) wroteSince(p *probe, found []row) bool {
 
 var walkers = sync.Pool{New: func() any { return new(walker) }}
 
-// Compose gives sink the answer to a Read that has a Walk, and returns the number of rows.
-// If it cannot, what it has given must be taken back. fetches counts the queries that it has waited for.
-func (b *Branch) Compose(read *Read, params Params, style Style, sink Sink) (count, fetches int, ok bool) {
+// A Composition is the outcome of Compose.
+type Composition struct {
+	Done    bool // if not, what the sink was given must be taken back
+	Soon    bool // it is not, only because rows are on their way. So no answer is worth keeping.
+	Rows    int
+	Fetches int // the queries that it has waited for
+}
+
+// Compose gives sink the answer to a Read that has a Walk.
+func (b *Branch) Compose(read *Read, params Params, style Style, sink Sink) (c Composition) {
 	w := walkers.Get().(*walker)
 	defer walkers.Put(w)
 	if !read.Walk.worthTrying() || !w.start(read.Walk, params) {
-		return 0, 0, false
+		return c
 	}
 	var patience <-chan time.Time
 	for range maxRounds {
 		switch loading := b.walk(w, read, style); w.lack {
 		case nothing:
-			ok = b.alone() && w.emit(sink) // and so it has been all along
-			w.conclude(ok)
-			return len(w.order), fetches, ok
+			c.Done, c.Rows = b.alone() && w.emit(sink), len(w.order) // and so it has been all along
+			w.conclude(c.Done)
+			return c
 		case aWay:
 			w.conclude(false)
-			return 0, fetches, false
+			return c
 		case aLoad:
 			if !await(loading, &patience) {
-				return 0, fetches, false
+				c.Soon = loading != nil
+				return c
 			}
 			continue
 		}
-		fetches++
+		c.Fetches++
 		if err := b.fetch(w); err != nil {
 			slog.Debug("rows could not be fetched", "branch", b.access.View.Branch, "error", err)
 			w.owe(failureDebt)
@@ -156,7 +164,7 @@ func (b *Branch) Compose(read *Read, params Params, style Style, sink Sink) (cou
 		}
 		w.owe(1)
 	}
-	return 0, fetches, false
+	return c
 }
 
 func (w *walker) conclude(answered bool) {
@@ -188,23 +196,23 @@ func (b *Branch) walk(w *walker, read *Read, style Style) (loading <-chan struct
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	w.sources, w.lack = w.sources[:0], aLoad
-	first := !b.read
+	first := !b.read // which may be all that the branch ever reads, so nothing is loaded for it
 	b.read = true
-	if b.hopeless || b.writing > 0 || first { // which may be all that the branch ever reads
+	if b.hopeless || b.writing > 0 {
 		return nil
 	}
 	ready := true
 	for _, from := range read.Sources {
 		t := b.written(from.Table)
-		if t.inherited == nil && b.patience == firstPatience {
-			b.startLoad(from.Table, t)
+		if !t.heard && !first && b.patience == firstPatience {
+			b.startLoad(from.Table, t, false)
 		}
-		if t.inherited == nil && t.loading == nil {
+		if !t.heard && t.loading == nil {
 			return nil
 		}
-		s := b.stand(from.Table, t, style)
+		s := b.stand(from.Table, t, style, !first)
 		switch {
-		case t.inherited == nil:
+		case !t.heard:
 			ready, loading = false, t.loading
 		case s.heritage == nil:
 			ready, loading = false, s.loading
@@ -221,8 +229,8 @@ func (b *Branch) walk(w *walker, read *Read, style Style) (loading <-chan struct
 	return loading
 }
 
-// stand sees to it that a table's heritage is loaded.
-func (b *Branch) stand(table *Table, t *written, style Style) *standing {
+// stand finds a table's heritage, or if asked starts to load it.
+func (b *Branch) stand(table *Table, t *written, style Style, load bool) *standing {
 	i := slices.IndexFunc(t.standings, func(s *standing) bool { return s.style == style })
 	if i < 0 {
 		const mostStyles = 4
@@ -234,7 +242,7 @@ func (b *Branch) stand(table *Table, t *written, style Style) *standing {
 	}
 	key := heritageKey{familyOf(b.access.View), copyKey{table.key(), style}}
 	s.heritage, _ = c.heritages.GetIfPresent(key)
-	if s.heritage == nil {
+	if s.heritage == nil && load {
 		s.loading = make(chan struct{})
 		go b.inheritRows(s, key, table)
 	}

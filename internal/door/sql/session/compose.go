@@ -42,30 +42,30 @@ func (c *call) learn(answer []byte) {
 	w.Learn(c.asking(), answer[:heading])
 }
 
-// compose reports whether it has answered a call for which mayRecall holds.
-func (s *Session) compose(c *call) bool {
+// compose may answer a call for which mayRecall holds.
+func (s *Session) compose(c *call) (outcome answers.Composition) {
 	p, w := &s.pipe, c.walk()
 	if w == nil {
-		return false
+		return outcome
 	}
 	heading, known := w.Heading(c.asking())
 	if !known {
-		return false
+		return outcome
 	}
 	start := p.client.Position()
 	p.acknowledge(c)
 	p.client.Raw(heading)
-	rows, fetches, ok := p.known.Compose(c.plan.Read, c, s.state.style(), p.client.Conn)
-	if fetches > 0 {
-		metric.SQLFetched.Add(float64(fetches))
+	outcome = p.known.Compose(c.plan.Read, c, s.state.style(), p.client.Conn)
+	if outcome.Fetches > 0 {
+		metric.SQLFetched.Add(float64(outcome.Fetches))
 	}
-	if !ok {
+	if !outcome.Done {
 		p.client.Retract(start)
-		return false
+		return outcome
 	}
 	var room [32]byte
-	p.client.Put('C', append(strconv.AppendInt(append(room[:0], "SELECT "...), int64(rows), 10), 0))
-	return true
+	p.client.Put('C', append(strconv.AppendInt(append(room[:0], "SELECT "...), int64(outcome.Rows), 10), 0))
+	return outcome
 }
 
 // style says how the session's values are printed. A setting such as DateStyle may be given in part, over the default.

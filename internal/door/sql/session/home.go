@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
@@ -42,6 +44,8 @@ type Home struct {
 	functions functions
 	sightings sightings
 
+	descriptions *otter.Cache[pool.Key, *pool.Prepared] // nil if answers is
+
 	measured  clock.Instant // see measureTemporary
 	measuring atomic.Bool
 	running   sync.WaitGroup
@@ -63,6 +67,7 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	h.rewriter = rewrite.New(config.Store, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks})
 	if config.Writers != nil {
 		h.answers = answers.New(ctx, config.Store, config.Writers, config.AnswerBytes)
+		h.descriptions = newDescriptions()
 	}
 	login := h.rewriter.ConnConfig()
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)

@@ -83,7 +83,10 @@ func (s *Session) question(c *call) answers.Question {
 
 // recall reports whether it has answered the call. If it has not, it may arrange for the answer to be kept.
 func (s *Session) recall(c *call) bool {
-	if !s.mayRecall(c) || !s.compose(c) && !s.repeat(c) {
+	if !s.mayRecall(c) {
+		return false
+	}
+	if composed := s.compose(c); !composed.Done && (composed.Soon || !s.repeat(c)) {
 		return false
 	}
 	c.statement.parsed = true

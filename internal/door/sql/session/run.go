@@ -22,6 +22,9 @@ func (s *Session) run(c *call) {
 	if s.state.listens.mirror(c) {
 		s.state.touched = true
 	}
+	if s.describeAlone(c) {
+		return
+	}
 	s.plan(c)
 	if s.recall(c) || s.send(c) {
 		return
@@ -54,6 +57,7 @@ func (s *Session) run(c *call) {
 	}
 	if !p.failed() {
 		c.keep()
+		s.noteDescription(c)
 	}
 	if c.parse != nil && p.failed() && !c.statement.parsed {
 		c.parse()

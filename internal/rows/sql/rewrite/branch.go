@@ -56,6 +56,7 @@ type Scope struct {
 	Temp         []string             // the session's temporary relations
 	NoArgs       bool                 // the statement must take no parameters but the client's
 	Describing   bool                 // the statement is to be described, and not run
+	Vouched      bool                 // the branch is known to have the schema that it inherited
 	Serializable bool                 // the transaction must note what it reads
 	Watched      bool                 // the statement may be given hidden results
 	Recent       *Recent              // of the prepared statement, if it is one
@@ -151,12 +152,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		b.args = b.lineage.Args(b.generation)
 		b.unsigned = true
 	}
-	if b.unsigned && scope.Idle { // a transaction keeps its token
-		b.sign()
-	}
 	b.startStatement()
 	doubt := guessed
-	if b.altering || scope.Describing {
+	if b.altering || scope.Describing && !scope.Vouched {
 		doubt = unsure
 	}
 	statement, err := b.rewrite(ctx, sql, scope, doubt)
@@ -177,6 +175,9 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 			}
 			statement, err = b.rewrite(ctx, sql, scope, confirmed)
 		}
+	}
+	if err == nil && b.unsigned && scope.Idle && statement.Read == nil { // a transaction keeps its token, and such a read needs none
+		b.sign()
 	}
 	if err == nil && statement.writesTemp && b.mayReplicate && !scope.Describing {
 		err = b.checkTempTriggers(scope)
