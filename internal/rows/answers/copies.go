@@ -12,6 +12,7 @@ type copies struct {
 	most            int64
 	bytes, logBytes atomic.Int64 // the first includes the second
 	sweeping        atomic.Bool
+	filling         sync.Mutex // held to fetch a table whole
 
 	mu  sync.Mutex
 	all map[copyKey]*tableCopy
@@ -56,7 +57,7 @@ func (cs *copies) sweep() {
 		cs.mu.Lock()
 		all := slices.Collect(maps.Values(cs.all))
 		cs.mu.Unlock()
-		shorten := cs.logBytes.Load() > cs.most/3
+		shorten := cs.logBytes.Load() > cs.most/4
 		for _, c := range all {
 			c.sweep(shorten)
 		}
@@ -84,29 +85,22 @@ func (cs *copies) drop(pick func(*tableCopy) bool) {
 	}
 }
 
-// sweptAtOnce bounds the slots or histories for which readers wait.
-const sweptAtOnce = 256
-
-// sweep drops the pages that have not been used since the last, and if asked the older half of the log.
+// sweep drops the older half of the log, or else the pages that have not been used since the last.
 func (c *tableCopy) sweep(shorten bool) {
 	c.extending.Lock()
 	defer c.extending.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	swept := 0
-	pause := func() {
-		swept++
-		if swept%sweptAtOnce == 0 {
-			c.mu.Unlock()
-			c.mu.Lock() //nolint:staticcheck // readers have had their turn
-		}
+	pause := c.pauser()
+	if !shorten {
+		c.losePages()
 	}
 	if shorten && c.floor < c.last {
 		c.floor += (c.last - c.floor + 1) / 2
 		maps.DeleteFunc(c.epochs, func(_ string, at epoch) bool { return at < c.floor })
 	}
 	for at, s := range c.slots {
-		c.sweepSlot(at, s)
+		c.sweepSlot(at, s, !shorten)
 		pause()
 	}
 	for _, h := range c.log { // to which no slot now refers, if it has settled
@@ -119,12 +113,12 @@ func (c *tableCopy) sweep(shorten bool) {
 func (c *tableCopy) settled(h *history) bool { return h.states[len(h.states)-1].since <= c.floor }
 
 // sweepSlot also moves the rows that have settled from the log into the page.
-func (c *tableCopy) sweepSlot(at address, s *slot) {
+func (c *tableCopy) sweepSlot(at address, s *slot, evict bool) {
 	switch {
-	case !s.used.Swap(false) || s.crowded:
+	case evict && !s.used.Swap(false), s.crowded:
 		c.setRows(s, nil)
 		s.fetched = false
-	case s.fetched && slices.ContainsFunc(s.changes, c.settled):
+	case (s.fetched || c.whole) && slices.ContainsFunc(s.changes, c.settled):
 		shift := c.table.shift(at.column)
 		whole := probe{span: span{at.page << shift, at.page<<shift | (1<<shift - 1), at.column}}
 		var folded rows
@@ -132,6 +126,7 @@ func (c *tableCopy) sweepSlot(at address, s *slot) {
 			folded = folded.with(r)
 		}
 		c.setRows(s, slices.Clone(folded))
+		s.fetched = true
 	}
 	s.changes = slices.DeleteFunc(s.changes, c.settled)
 	if !s.fetched && !s.crowded && len(s.changes) == 0 {

@@ -28,7 +28,8 @@ type tableCopy struct {
 	style   Style
 	queries rowQueries
 	account *copies
-	used    atomic.Bool // since the last sweep
+	used    atomic.Bool  // since the last sweep
+	fetches atomic.Int64 // of pages, since it last lost any
 
 	extending sync.Mutex // held to change the log, and guards the next fields
 	epochs    map[string]epoch
@@ -39,6 +40,7 @@ type tableCopy struct {
 
 	mu                  sync.RWMutex
 	floor               epoch
+	whole               bool // a page that has not been fetched is empty
 	slots               map[address]*slot
 	pageBytes, logBytes int
 }
@@ -108,7 +110,10 @@ func (c *tableCopy) find(p *probe, at epoch, found []row) ([]row, lack) {
 	switch {
 	case at < c.floor, s != nil && s.crowded:
 		return found, aWay
-	case s == nil || !s.fetched || c.table.Kinds[p.column] != Integer && s.text != string(p.text):
+	case c.whole && s == nil:
+		return found, nothing
+	case c.whole && !s.fetched:
+	case s == nil || !s.fetched || !c.whole && c.table.Kinds[p.column] != Integer && s.text != string(p.text):
 		return found, aPage
 	}
 	if !s.used.Load() {
@@ -168,10 +173,7 @@ func (c *tableCopy) fill(first address, text string, pages []rows, at epoch) {
 		return
 	}
 	for i, page := range pages {
-		s := c.slot(address{first.column, first.page + int64(i)})
-		c.setRows(s, slices.Clone(page))
-		s.fetched, s.text = true, text
-		s.used.Store(true)
+		c.setPage(c.slot(address{first.column, first.page + int64(i)}), text, slices.Clone(page))
 	}
 }
 
@@ -195,6 +197,12 @@ func (c *tableCopy) slot(at address) *slot {
 		c.charge(slotBytes, 0)
 	}
 	return s
+}
+
+func (c *tableCopy) setPage(s *slot, text string, page rows) {
+	c.setRows(s, page)
+	s.fetched, s.text = true, text
+	s.used.Store(true)
 }
 
 func (c *tableCopy) setRows(s *slot, to rows) {
@@ -247,5 +255,24 @@ func (c *tableCopy) list(h *history, r row) {
 // restart forgets everything, and all epochs before floor.
 func (c *tableCopy) restart(floor epoch) {
 	c.charge(-c.pageBytes, -c.logBytes)
+	c.losePages()
 	c.floor, c.slots, c.log, c.epochs = floor, map[address]*slot{}, map[string]*history{}, map[string]epoch{}
+}
+
+func (c *tableCopy) losePages() {
+	c.whole = false
+	c.fetches.Store(0)
+}
+
+// pauser returns what lets readers in now and then, if it is called throughout a long task.
+func (c *tableCopy) pauser() func() {
+	const atOnce = 256
+	done := 0
+	return func() {
+		done++
+		if done%atOnce == 0 {
+			c.mu.Unlock()
+			c.mu.Lock() //nolint:staticcheck // readers have had their turn
+		}
+	}
 }

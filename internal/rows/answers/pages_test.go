@@ -26,7 +26,7 @@ func TestACopyShowsEveryCut(t *testing.T) {
 	matching := func(p *probe, at epoch) []row {
 		return slices.DeleteFunc(slices.Collect(maps.Values(cuts[at])), func(r row) bool { return !p.finds(table, r) })
 	}
-	for range 400 {
+	for range 1500 {
 		before, after := cuts[c.last], maps.Clone(cuts[c.last])
 		for range random.IntN(6) {
 			id := number(100)
@@ -43,6 +43,18 @@ func TestACopyShowsEveryCut(t *testing.T) {
 		}
 		if random.IntN(8) == 0 {
 			c.sweep(random.IntN(2) == 0)
+		}
+		if at := max(c.floor, c.last-3); random.IntN(60) == 0 {
+			pages := map[address]rows{}
+			for _, r := range cuts[at] {
+				for column := range table.Searched {
+					if n, ok := r.number(table, column); ok {
+						page := table.addressOf(place(column), n)
+						pages[page] = pages[page].with(r)
+					}
+				}
+			}
+			c.fillWhole(pages, at)
 		}
 		for range 20 {
 			at, column := c.last-epoch(random.IntN(min(int(c.last), 30))), place(random.IntN(2))
@@ -68,6 +80,7 @@ func TestACopyShowsEveryCut(t *testing.T) {
 	require.Greater(t, answered, 3000)
 	for c.floor < c.last || len(c.slots) > 0 {
 		c.sweep(true)
+		c.sweep(false)
 	}
 	require.EqualValues(t, copyBytes, account.bytes.Load(), "all that was charged has been given back")
 }

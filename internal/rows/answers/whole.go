@@ -1,0 +1,98 @@
+package answers
+
+// A table that keeps being fetched a page at a time, and is small, is fetched whole. A row
+// costs several times less that way, and then serves every index, and no probe can miss.
+
+import (
+	"context"
+	"log/slog"
+	"math/bits"
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+const (
+	// The table's size is looked at after firstLook fetches, and then each time that those have doubled.
+	firstLook = 32
+	// It is fetched whole if it has fewer than rowsPerFetch for each. The fetches have then cost a quarter of what that does.
+	rowsPerFetch = 1000
+)
+
+// noteFetch follows each fetch of a page.
+func (c *Cache) noteFetch(from *heritage, l *views.Lineage) {
+	held := from.main
+	fetches := held.fetches.Add(1)
+	if fetches < firstLook || bits.OnesCount64(uint64(fetches)) > 1 {
+		return
+	}
+	go func() {
+		c.copies.filling.Lock()
+		defer c.copies.filling.Unlock()
+		ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
+		defer cancel()
+		if err := c.fetchWhole(ctx, from, l, fetches*rowsPerFetch); err != nil {
+			slog.Debug("a table is not kept whole", "table", held.table.Display(), "error", err)
+		}
+	}()
+}
+
+func (c *Cache) fetchWhole(ctx context.Context, from *heritage, l *views.Lineage, most int64) error {
+	held, table := from.main, from.main.table
+	held.mu.RLock()
+	needless, room := held.whole || from.at < held.floor, min(c.copies.most/2, c.copies.most*3/4-c.copies.bytes.Load()+int64(held.pageBytes))
+	held.mu.RUnlock()
+	if needless {
+		return nil
+	}
+	most = min(most, room/int64(len(table.Searched)*(8+4*len(table.Held))))
+	var count int64
+	if err := c.pool.QueryRow(ctx, held.queries.count, max(most, 0)).Scan(&count); err != nil || count >= most {
+		return err
+	}
+	pages, bytes := map[address]rows{}, int64(0)
+	err := c.scan(ctx, held.style, held.queries.whole, -1, int(room)/len(table.Searched), func(r row, _ bool) {
+		for _, column := range table.Searched {
+			if n, ok := r.number(table, column); ok {
+				at := table.addressOf(place(column), n)
+				pages[at], bytes = pages[at].with(r), bytes+int64(len(r))
+			}
+		}
+	}, l.Branch, l.Cut)
+	switch {
+	case err != nil:
+		return err
+	case bytes+int64(len(pages))*slotBytes > room:
+		return errNoRoom
+	}
+	held.fillWhole(pages, from.at)
+	return nil
+}
+
+// fillWhole takes every page that had a row at an epoch.
+func (c *tableCopy) fillWhole(pages map[address]rows, at epoch) {
+	c.extending.Lock() // so that no sweep comes between them
+	defer c.extending.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if at < c.floor {
+		return
+	}
+	pause := c.pauser()
+	for address, page := range pages {
+		s := c.slot(address)
+		if len(page) > maxFetchedBytes {
+			s.narrow, s.crowded = true, true
+			continue
+		}
+		text := ""
+		if c.table.Kinds[address.column] != Integer {
+			first, _ := page.next()
+			value, _ := first.cell(int(address.column))
+			text = string(value)
+		}
+		c.setPage(s, text, slices.Clone(page))
+		pause()
+	}
+	c.whole = true
+}
