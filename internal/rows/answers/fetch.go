@@ -39,7 +39,7 @@ var (
 // rowQueries are a table's.
 type rowQueries struct {
 	page                               map[place]string
-	step, own, inherited, count, whole string
+	step, own, inherited, estimate, whole string
 }
 
 // rowQuery is what a template is given.
@@ -72,7 +72,7 @@ func rowQueriesOf(table *Table) rowQueries {
 	step := atCut(4, maxStep)
 	step.Earlier = atCut(3, maxStep)
 	all := rowQueries{page: map[place]string{}, step: sqlfile.Render(queries, "step", step), own: versions(maxOwn), inherited: versions(maxInherited)}
-	all.count, all.whole = sqlfile.Render(queries, "count", step), sqlfile.Render(queries, "whole", atCut(2, 0))
+	all.estimate, all.whole = sqlfile.Render(queries, "estimate", step), sqlfile.Render(queries, "whole", atCut(2, 0))
 	for _, column := range table.Searched {
 		page := atCut(4, maxFetched)
 		page.Column, page.Ordered = table.Watched[column], table.Kinds[column] == Integer

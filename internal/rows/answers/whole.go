@@ -15,8 +15,8 @@ import (
 const (
 	// The table's size is looked at after firstLook fetches, and then each time that those have doubled.
 	firstLook = 32
-	// It is fetched whole if it has fewer than rowsPerFetch for each. The fetches have then cost a quarter of what that does.
-	rowsPerFetch = 1000
+	// It is fetched whole if it has fewer than rowsPerFetch for each. The fetches have then cost an eighth of what that does.
+	rowsPerFetch = 2000
 )
 
 // noteFetch follows each fetch of a page.
@@ -46,19 +46,24 @@ func (c *Cache) fetchWhole(ctx context.Context, from *heritage, l *views.Lineage
 		return nil
 	}
 	most = min(most, room/int64(len(table.Searched)*(8+4*len(table.Held))))
-	var count int64
-	if err := c.pool.QueryRow(ctx, held.queries.count, max(most, 0)).Scan(&count); err != nil || count >= most {
+	var estimate [1]struct {
+		Plan struct {
+			Rows float64 `json:"Plan Rows"`
+		}
+	}
+	if err := c.pool.QueryRow(ctx, held.queries.estimate).Scan(&estimate); err != nil || estimate[0].Plan.Rows >= float64(most) {
 		return err
 	}
+	most *= 2 // for a poor estimate
 	pages, bytes := map[address]rows{}, int64(0)
-	err := c.scan(ctx, held.style, held.queries.whole, -1, int(room)/len(table.Searched), func(r row, _ bool) {
+	err := c.scan(ctx, held.style, held.queries.whole, int(most), int(room)/len(table.Searched), func(r row, _ bool) {
 		for _, column := range table.Searched {
 			if n, ok := r.number(table, column); ok {
 				at := table.addressOf(place(column), n)
 				pages[at], bytes = pages[at].with(r), bytes+int64(len(r))
 			}
 		}
-	}, l.Branch, l.Cut)
+	}, l.Branch, l.Cut, most)
 	switch {
 	case err != nil:
 		return err

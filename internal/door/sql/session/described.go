@@ -60,7 +60,7 @@ func (s *Session) describeAlone(c *call) bool {
 // noteDescription follows a call that has gone to a backend.
 func (s *Session) noteDescription(c *call) {
 	p := &s.pipe
-	if !s.onlyPrepares(c) || p.backend == nil || len(p.replies) > 0 || !c.looks() || c.plan.RunsCode {
+	if !s.onlyPrepares(c) || p.backend == nil || len(p.replies) > 0 || !c.looks() {
 		return
 	}
 	key := s.planner.keyOf(c)

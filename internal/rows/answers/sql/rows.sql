@@ -12,15 +12,16 @@ LIMIT {{.Most}}
 {{end}}
 {{define "within"}}{{if .Ordered}}r.{{.Column.Field}} BETWEEN $2::int8 AND $3::int8{{else}}r.{{.Column.Field}} = $2 AND $3::int8 = 0{{end}}{{end}}
 
-{{/* All of them, at the cut $2. */}}
+{{/* All of them at the cut $2, up to $3. The range of places makes a sequential scan, which is otherwise turned off. */}}
 {{define "whole"}}
 SELECT -1, false {{template "nulls" .}} WHERE tine.fenced($1) AND (true OR EXISTS (SELECT FROM {{.Versions}} v))
 UNION ALL
-SELECT 0, {{template "cells" .}} FROM {{.Live}} r WHERE {{template "unchanged" .}}
+SELECT 0, {{template "cells" .}} FROM {{.Live}} r WHERE r.tine_ctid >= '(0,0)' AND {{template "unchanged" .}}
 UNION ALL
 SELECT 0, {{template "cells" .}} FROM {{.History}} r WHERE NOT r.tine_absent AND {{.Source.Kept "r"}}
+LIMIT $3
 {{end}}
-{{define "count"}}SELECT count(*) FROM (SELECT FROM {{.Live}} LIMIT $1) r{{end}}
+{{define "estimate"}}EXPLAIN (FORMAT JSON) SELECT FROM {{.Live}}{{end}}
 
 {{/* Each row that may differ between the cuts $3 and $4, which the branches $1 and $2 keep, as it is at either. */}}
 {{define "step"}}
