@@ -101,11 +101,10 @@ func Run(ctx context.Context, c Config) (timings []Timing, err error) {
 			return nil, err
 		}
 	}
-	if _, err := main.Exec(ctx, c.script("rewrites.sql")); err != nil {
-		return nil, err
-	}
-	if _, err := main.Exec(ctx, c.fill("VACUUM bench.tickets")); err != nil {
-		return nil, err
+	for sql := range strings.SplitSeq(c.script("rewrites.sql"), ";") { // each is a transaction
+		if _, err := main.Exec(ctx, sql); err != nil {
+			return nil, err
+		}
 	}
 	fresh, discardFresh, err := c.fork(ctx)
 	if err != nil {
