@@ -110,4 +110,5 @@ A guard made `WHERE f()` depend on its one-row relation and on nothing else, so 
 
 ## What is left
 
-- The rewrite is still one `Translation`. It calls the guard at each level of a query, because `MERGE`, upserts and row locks make new queries as they go.
+- The walk that points names at the views is still one `Translation`. It calls the guard at each level of a query, because `MERGE`, upserts and row locks make new queries as they go.
+  What could be decided before or after the walk, or from one query alone, is a package of its own.

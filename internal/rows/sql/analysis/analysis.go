@@ -21,9 +21,11 @@ import (
 // A Statement is what is known of one, at the place where it stands.
 type Statement struct {
 	bind.Scope
-	Catalog *schema.Catalog
-	Site    Site
-	Meter   *Meter
+	Catalog  *schema.Catalog
+	Site     Site
+	Meter    *Meter
+	SQL      string        // what the locations in the tree refer to, if that is the client's text
+	Database func() string // returns the name by which the session knows its own
 
 	// Bound and Guards are for the tree as it last was bound. A pass that changes its meaning binds it again.
 	Bound  *bind.Result

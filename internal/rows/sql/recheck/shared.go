@@ -25,6 +25,8 @@ type Shared struct {
 	*analysis.Statement
 	// Used is set once there is a check, which needs the branch's token.
 	Used bool
+	// NamesTypes is set once a check names one of the user's types.
+	NamesTypes bool
 
 	checks *[]string // for the WHERE of the query being walked
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/temporary"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -48,15 +49,15 @@ func (t *Translation) alter() {
 	if t.session.Describing || b.view.ReadOnly {
 		return
 	}
-	statement := parse(t.text)
+	statement := parse(t.SQL)
 	if alone := ddl.Alone(statement); alone != "" && t.alters {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot be executed from a function", alone))
 	} else if alone != "" && !t.session.Idle {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
 	}
-	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.text, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
-	request.Temporary = t.tempSources(statement)
-	dropsTemp := t.splitDrop(statement)
+	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.SQL, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
+	request.Temporary = temporary.Sources(&t.Statement, statement, t.Ask)
+	dropsTemp := temporary.SplitDrop(&t.Statement, statement)
 	if dropsTemp != "" {
 		request.SQL, t.result.Opaque = deparse(statement), true
 	}

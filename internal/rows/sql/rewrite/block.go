@@ -107,7 +107,7 @@ func (t *Translation) changesSchema(text string, early bool) bool {
 
 // alteration translates a change that a routine makes. The routine may expect it to fail.
 func (t *Translation) alteration(text string) string {
-	t.text = text
+	t.SQL = text
 	err := attempt(t.alter)
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"0A", "22", "25", "2B", "3F", "42", "55"}, failure.Code[:2]) {
 		panic(sqlstate.Errorf(failure.Code, "%s", failure.Message))

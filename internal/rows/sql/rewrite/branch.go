@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/lift"
+	"github.com/tinedb/tine/internal/rows/sql/shape"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -367,4 +368,14 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 func behindMainsDDL(detail string) bool {
 	own, _, _ := strings.Cut(detail, "\n")
 	return strings.Contains(own, "AccessShareLock")
+}
+
+// given returns those of the optional parameters that are not NULL.
+func (s *Statement) given(scope Scope) (given shape.Params) {
+	for n := 1; s.optional>>(n-1) != 0 && scope.Nulls != nil && s.literals == nil; n++ {
+		if bit := shape.Params(1) << (n - 1); s.optional&bit != 0 && !scope.Nulls(n) {
+			given |= bit
+		}
+	}
+	return given
 }

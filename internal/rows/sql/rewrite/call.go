@@ -10,6 +10,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -31,7 +32,7 @@ func (t *Translation) call(n *pg.Node) {
 	builtins, own := t.Builtins(name.Name), t.OwnFunctions(name)
 	builtin := len(builtins) > 0
 	switch {
-	case reserved(name.Schema):
+	case control.Reserved(name.Schema):
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	case len(own) > 0 && (!builtin || name.Schema != ""):
 		t.callOwn(f, own, false)
@@ -40,7 +41,7 @@ func (t *Translation) call(n *pg.Node) {
 	case !builtin:
 		if !t.IsType(name) {
 			err := sqlstate.Errorf(sqlstate.UndefinedFunction, "function %s does not exist", strings.Join(nameParts(f.Funcname), "."))
-			err.Position = t.position(f.Location)
+			err.Position = t.Position(f.Location)
 			panic(sqlstate.Hinted(err, "No function matches the given name and argument types. You might need to add explicit type casts."))
 		}
 	case slices.ContainsFunc(own, func(o *schema.Function) bool {
@@ -49,7 +50,7 @@ func (t *Translation) call(n *pg.Node) {
 		panic(unsupported("function %s, which has the name of a built-in one,", name.Name))
 	case replacedFunctions.MatchString(name.Name):
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
-			t.checkSetting(setting)
+			t.control().CheckSetting(setting)
 		}
 		f.Funcname, t.uses.token = nameNodes("tine_run", name.Name), true
 		t.result.Writes = t.result.Writes || name.Name == "pg_notify"
@@ -57,11 +58,11 @@ func (t *Translation) call(n *pg.Node) {
 	case callsClock(name.Name, len(f.Args)) && len(own) == 0 && t.mayReplaceClock():
 		f.Funcname = nameNodes("tine_run", name.Name)
 	case name.Name == "current_setting":
-		if setting, _ := stringConstant(append(f.Args, nil)[0]); strings.EqualFold(setting, isolationSetting) {
+		if setting, _ := stringConstant(append(f.Args, nil)[0]); strings.EqualFold(setting, control.IsolationSetting) {
 			f.Funcname, f.Args = nameNodes("tine_run", "isolation"), nil
 		} else if strings.EqualFold(setting, ReplicationRole) {
 			f.Funcname, f.Args = nameNodes("tine_run", "replication_role"), nil
-		} else if setting == "" || isCustom(setting) {
+		} else if setting == "" || control.IsCustom(setting) {
 			f.Funcname = nameNodes("tine_run", "current_setting")
 		}
 	case enumFunctions[name.Name] != "" && len(own) == 0:

@@ -3,10 +3,10 @@ package rewrite
 import (
 	"context"
 	"maps"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/sql/control"
 )
 
 // A branch has the default settings of its cut, whatever main has set since, while a backend would take those of
@@ -19,16 +19,6 @@ const (
 	UnsetSettings = "tine_session.unset"
 	UnsetSQL      = "SELECT tine_run.unset($1)"
 )
-
-func isCustom(setting string) bool { return strings.Contains(setting, ".") }
-
-// showCustom translates a SHOW of a custom setting.
-func (t *Translation) showCustom(n *pg.Node, name string) {
-	show := parse("SELECT tine_run.current_setting('')")
-	column := show.GetSelectStmt().TargetList[0].GetResTarget()
-	column.Name, column.Val.GetFuncCall().Args[0] = name, pg.MakeAConstStrNode(name, -1)
-	n.Node, t.result.Tag = show.Node, "SHOW"
-}
 
 // ConnConfig returns the settings with which to log in as the branch role, given the Baseline.
 func (r *Rewriter) ConnConfig() *pgconn.Config { return r.runtime.ConnConfig() }
@@ -50,7 +40,7 @@ func (r *Rewriter) settleBaseline(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	maps.DeleteFunc(baseline, func(name, _ string) bool { return isCustom(name) })
+	maps.DeleteFunc(baseline, func(name, _ string) bool { return control.IsCustom(name) })
 	r.baseline.CompareAndSwap(nil, &baseline)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/recheck"
 	"github.com/tinedb/tine/internal/rows/sql/shape"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -137,7 +138,7 @@ func (t *Translation) insertDirectly(s *pg.InsertStmt, table *schema.Table, read
 	statement, form := parse(frame.SQL), directForm{oneRow: true}
 	for i := range table.Columns {
 		if !slices.Contains(names, table.Columns[i].Name) {
-			names, values = append(names, table.Columns[i].Name), append(values, defaultNode())
+			names, values = append(names, table.Columns[i].Name), append(values, syntax.Default())
 		}
 	}
 	insert := statement.GetInsertStmt()
@@ -177,7 +178,7 @@ func (t *Translation) directDefault(table *schema.Table, name string, read views
 	case !ok || draws && form.draws:
 		return nil
 	case text == "":
-		return defaultNode()
+		return syntax.Default()
 	case !draws:
 		return expression(text)
 	}

@@ -43,7 +43,7 @@ func (t *Translation) RequireShared(name string, define func(self schema.Name) s
 func (t *Translation) Notes() *sync.Map { return &t.space.notes }
 
 // Text returns the client's statement, or "" within a definition.
-func (t *Translation) Text() string { return t.text }
+func (t *Translation) Text() string { return t.SQL }
 
 // Ask runs a query in the session's own transaction. It returns nil on failure.
 func (t *Translation) Ask(sql string, args ...string) [][]string {

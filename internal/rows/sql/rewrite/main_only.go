@@ -2,11 +2,9 @@ package rewrite
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"sync/atomic"
 
-	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/sql/shape"
 )
 
@@ -49,29 +47,4 @@ func (b *Branch) MainOnly(ctx context.Context, s *Statement, scope Scope) (*Stat
 		form = &lifted
 	}
 	return form, append(slices.Clip(s.literals), b.lineage.Cut)
-}
-
-// settleWatch has the last word, once the statement has been translated.
-func (s *Statement) settleWatch() {
-	if s.Opaque || s.Commits {
-		s.Write = nil
-	}
-	if s.Read == nil || s.NeedsContext || s.RunsCode || s.Tag != "" {
-		s.Read = nil
-		return
-	}
-	s.Read.ID = sha256.Sum256([]byte(s.SQL))
-	if s.Short && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
-		s.mainOnly = &mainOnly{text: s.original}
-	}
-}
-
-// given returns those of the optional parameters that are not NULL.
-func (s *Statement) given(scope Scope) (given shape.Params) {
-	for n := 1; s.optional>>(n-1) != 0 && scope.Nulls != nil && s.literals == nil; n++ {
-		if bit := shape.Params(1) << (n - 1); s.optional&bit != 0 && !scope.Nulls(n) {
-			given |= bit
-		}
-	}
-	return given
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -27,7 +28,7 @@ type merging struct {
 func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	m := &merging{Translation: t, MergeStmt: n.GetMergeStmt(), helpers: n.GetMergeStmt().WithClause}
 	t.noteWrite("MERGE")
-	t.refuseVersions(m.ReturningList, slices.DeleteFunc([]string{"old", "new"}, func(name string) bool { return name == nameOf(m.SourceRelation) || name == aliasOf(m.Relation) })...)
+	rules.RefuseVersions(&t.Statement, m.ReturningList, slices.DeleteFunc([]string{"old", "new"}, func(name string) bool { return name == nameOf(m.SourceRelation) || name == aliasOf(m.Relation) })...)
 	if name := aliasOf(m.Relation); name == nameOf(m.SourceRelation) {
 		panic(sqlstate.Errorf("42712", `name "%s" specified more than once`, name))
 	}
@@ -137,7 +138,7 @@ func (m *merging) act(when *pg.MergeWhenClause, earlier []*pg.Node) *pg.Node {
 	from, where := m.condition(when, earlier)
 	returning, inserts := results("1"), when.CommandType == pg.CmdType_CMD_INSERT
 	if len(m.ReturningList) > 0 {
-		returning = results("ROW(%s.*)::%s AS tine_target", schema.Quote(aliasOf(m.Relation)), m.existingTarget(m.Relation).Name.SQL())
+		returning = results("ROW(%s.*)::%s AS tine_target", schema.Quote(aliasOf(m.Relation)), m.ExistingTarget(m.Relation).Name.SQL())
 	}
 	var fed string // the rows of the source that are inserted
 	if len(m.ReturningList) > 0 && inserts {
@@ -167,7 +168,7 @@ func (m *merging) nothing() *pg.Node {
 	if len(m.ReturningList) == 0 {
 		return parse("SELECT 1 WHERE false")
 	}
-	none := fmt.Sprintf("(SELECT NULL::%s AS tine_target WHERE false) tine_t", m.existingTarget(m.Relation).Name.SQL())
+	none := fmt.Sprintf("(SELECT NULL::%s AS tine_target WHERE false) tine_t", m.ExistingTarget(m.Relation).Name.SQL())
 	return m.project("", "%[1]s, %[2]s %[3]s", none, m.source.GetRangeVar().Relname)
 }
 
@@ -209,7 +210,7 @@ func (m *merging) write(when *pg.MergeWhenClause, from []*pg.Node, where *pg.Nod
 		return &pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: s}}
 	}
 	into.Inh = true
-	columns, table := when.TargetList, m.existing(into).Table
+	columns, table := when.TargetList, m.Existing(into).Table
 	if len(m.ReturningList) > 0 && (table == nil || m.builder.MaySkipInserts(table)) { // rows are paired with their sources by number
 		panic(unsupported("MERGE with RETURNING, that inserts through a view or a BEFORE trigger,"))
 	}
@@ -230,4 +231,8 @@ func (m *merging) write(when *pg.MergeWhenClause, from []*pg.Node, where *pg.Nod
 	n := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: s}}
 	m.insert(n, views.Variant{})
 	return n
+}
+
+func (m *merging) volatile(f *pg.FuncCall) bool {
+	return m.Traits(qualified(f.Funcname)).Volatile
 }

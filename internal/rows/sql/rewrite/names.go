@@ -4,14 +4,13 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
-	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/lift"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -57,41 +56,12 @@ func parsePath(setting, user string) []string {
 	return path
 }
 
-func reserved(schemaName string) bool {
-	return schemaName == "tine" || strings.HasPrefix(schemaName, "tine_")
-}
-
-// existing is Resolve for a relation that must exist.
-func (t *Translation) existing(r *pg.RangeVar) Relation {
-	if r.Catalogname != "" && r.Catalogname != t.database() {
-		panic(sqlstate.Errorf(sqlstate.Unsupported, `cross-database references are not implemented: "%s.%s.%s"`, r.Catalogname, r.Schemaname, r.Relname))
-	}
-	relation := t.Resolve(r)
-	if relation.Name.Name == "" {
-		err := sqlstate.Errorf(sqlstate.UndefinedTable, `relation "%s"`+" does not exist", strings.TrimPrefix(r.Schemaname+"."+r.Relname, "."))
-		err.Position = t.position(r.Location)
-		panic(err)
-	}
-	t.CheckView(relation.View)
-	if p := relation.Partition; p != nil && len(p.Columns) > 0 && !slices.Equal(p.Columns, analysis.ColumnNames(relation.Table)) {
-		panic(sqlstate.Hinted(unsupported("naming a partition whose columns are in another order than its table's"), "Name the table."))
-	}
-	return relation
-}
-
 // database returns the name by which the session knows its database.
 func (t *Translation) database() string {
 	if created := t.Branch().Database; created != nil {
 		return created.Name
 	}
 	return t.branch.rewriter.store.Database()
-}
-
-func (t *Translation) position(location int32) int32 {
-	if location < 0 || int(location) >= len(t.text) {
-		return 0
-	}
-	return int32(utf8.RuneCountInString(t.text[:location]) + 1)
 }
 
 // point makes r name another relation, under the name that it had.
@@ -105,7 +75,7 @@ func point(r *pg.RangeVar, to schema.Name) {
 // typeName points a table's row type, or a type that a branch has made or changed, at the branch's.
 func (t *Translation) typeName(n *pg.TypeName) {
 	name := qualified(n.Names)
-	if reserved(name.Schema) && !t.isHome(name) {
+	if control.Reserved(name.Schema) && !t.isHome(name) {
 		panic(sqlstate.Errorf(sqlstate.UndefinedSchema, `schema "%s" does not exist`, name.Schema))
 	}
 	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.HasType(name.Name) {
@@ -132,10 +102,6 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	n.Names = nameNodes(real.Schema, real.Name)
 }
 
-// existingTarget is existing for the relation that a command writes, which is never a WITH query.
-func (t *Translation) existingTarget(r *pg.RangeVar) Relation {
-	ctes := t.CTEs
-	t.CTEs = nil
-	defer func() { t.CTEs = ctes }()
-	return t.existing(r)
+func (t *Translation) usersFunctions(names []string) []string {
+	return must(t.branch.rewriter.runtime.UsersFunctions(t.Context, names))
 }

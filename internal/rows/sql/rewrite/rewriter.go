@@ -155,7 +155,7 @@ func (r *Rewriter) space(ctx context.Context, catalog *schema.Catalog, searchPat
 			return !strings.HasPrefix(name, "pg_") && name != "information_schema" &&
 				!slices.ContainsFunc(catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
 		})
-		existing = append(existing, fmt.Sprint(environment.Callers)) // which its objects check: see later.go
+		existing = append(existing, fmt.Sprint(environment.Callers)) // which its objects check: see package recheck
 		return &space{Space: r.runtime.Space(catalog, existing), environment: environment, surveyed: surveyed, path: path, names: indexNames(catalog, environment)}, nil
 	}
 	return r.spaces.Get(context.WithoutCancel(ctx), spaceKey{catalog.Generation, searchPath, catalog.Era}, otter.LoaderFunc[spaceKey, *space](load))

@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -76,9 +77,9 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			return false
 		case "set":
 			set := option.Arg.GetVariableSetStmt()
-			t.nested(nil).checkSet(set)
+			control.Session{}.CheckSet(set)
 			if strings.EqualFold(set.Name, "search_path") {
-				path = settingValues(set)
+				path = control.Values(set)
 				if i := slices.Index(path, "$user"); i >= 0 {
 					path[i] = t.User
 				}

@@ -9,6 +9,9 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/group"
+	"github.com/tinedb/tine/internal/rows/sql/locking"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -21,8 +24,12 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 		t.selection(s.Rarg, exposed)
 	}
 	t.separateNamesakes(s.FromClause)
-	t.groupByKey(s)
-	locks := t.planLocks(s)
+	group.ByKey(&t.Statement, s)
+	locks := locking.Input{Statement: &t.Statement, Claim: t.builder.Claim, Include: t.include}.Plan(s)
+	if locks != nil {
+		t.noteWrite("SELECT " + locks.Command)
+		t.result.Retryable = true
+	}
 	if t.surveyed.versioned {
 		t.Guards.Select(s, exposed && locks == nil)
 	}
@@ -32,8 +39,8 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 		[]*pg.Node{s.WhereClause, s.HavingClause, s.LimitOffset, s.LimitCount})
 	endChecks()
 	if locks != nil {
-		t.walkAll(locks.rows)
-		locks.wrap(s)
+		t.walkAll(locks.Rows)
+		locks.Wrap(s)
 	}
 }
 
@@ -112,7 +119,7 @@ func (t *Translation) columnRef(c *pg.ColumnRef) {
 // relation translates a relation that is read.
 func (t *Translation) relation(n *pg.Node) {
 	r := n.GetRangeVar()
-	relation := t.existing(r)
+	relation := t.Existing(r)
 	read, inline := t.plan.Reads[n]
 	if !inline && relation.CTE == nil {
 		t.uses.token = true
@@ -120,17 +127,17 @@ func (t *Translation) relation(n *pg.Node) {
 	switch {
 	case relation.CTE != nil:
 	case r.Schemaname == "" && t.transitions.Query(r.Relname) != "":
-		replace(n, parse(t.transitions.Query(r.Relname)))
+		syntax.Replace(n, parse(t.transitions.Query(r.Relname)))
 	case relation.Table != nil:
-		t.checkUsable(relation)
+		rules.Usable(&t.Statement, relation)
 		t.result.readsTable = true
 		if inline {
-			replace(n, parse(t.builder.Inline(relation.Table, read)))
+			syntax.Replace(n, parse(t.builder.Inline(relation.Table, read)))
 			n.GetRangeSubselect().Lateral = read.Key != nil
 		} else if t.placed[r] {
 			point(r, t.builder.Placed(relation.Table))
 		} else if query := t.partOf(relation, r.Inh); query != "" {
-			replace(n, parse(query))
+			syntax.Replace(n, parse(query))
 		} else {
 			point(r, t.builder.Rows(relation.Table))
 		}
@@ -138,10 +145,10 @@ func (t *Translation) relation(n *pg.Node) {
 		point(r, t.view(relation.View))
 	case relation.Sequence != nil:
 		t.uses.token = true
-		replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
+		syntax.Replace(n, parse(fmt.Sprintf("SELECT * FROM tine_run.sequence_state(%d::oid)", relation.Sequence.OID)))
 	case relation.System:
 		if query := t.systemRelation(relation.Name); query != "" {
-			replace(n, parse(query))
+			syntax.Replace(n, parse(query))
 			return
 		}
 		fallthrough
@@ -165,14 +172,8 @@ func (t *Translation) sample(n *pg.Node) {
 	share.GetSelectStmt().TargetList = []*pg.Node{target("percentage", expression("$1::pg_catalog.float4", s.Args[0]))}
 	query.WithClause = addCTE(nil, "tine_sample", share)
 	query.WhereClause = expression("(SELECT tine_run.is_percentage(percentage) FROM tine_sample) AND 100 * pg_catalog.random() < (TABLE tine_sample)")
-	replace(s.Relation, selectNode(query))
+	syntax.Replace(s.Relation, selectNode(query))
 	n.Node = s.Relation.Node
-}
-
-// replace puts a query in place of a relation, under the same name.
-func replace(n *pg.Node, query *pg.Node) {
-	r := n.GetRangeVar()
-	n.Node = subquery(query, &pg.Alias{Aliasname: aliasOf(r), Colnames: r.Alias.GetColnames()}).Node
 }
 
 // partOf returns a query for a relation's rows, unless they are just its table's.
@@ -187,7 +188,7 @@ func (t *Translation) partOf(relation Relation, descendants bool) string {
 		constraint = "false"
 	case table.Inherited && descendants:
 		var arms []string
-		for _, member := range t.family(table) {
+		for _, member := range t.Family(table) {
 			arms = append(arms, fmt.Sprintf("SELECT %s FROM %s", quoteAll(analysis.ColumnNames(table)), t.builder.Rows(member).SQL()))
 		}
 		return strings.Join(arms, " UNION ALL ")
@@ -195,19 +196,6 @@ func (t *Translation) partOf(relation Relation, descendants bool) string {
 		return ""
 	}
 	return fmt.Sprintf("SELECT * FROM %s tine_t WHERE %s", t.builder.Rows(table).SQL(), t.builder.Expression(relation.Table, constraint, "tine_t"))
-}
-
-// family returns a table and all that inherit from it.
-func (t *Translation) family(table *schema.Table) []*schema.Table {
-	members := []*schema.Table{table}
-	for i := 0; i < len(members); i++ {
-		for _, other := range t.Catalog.Tables {
-			if slices.Contains(other.Inherits, members[i].Name) && !slices.Contains(members, other) {
-				members = append(members, other)
-			}
-		}
-	}
-	return members
 }
 
 // ownSession narrows the system views that would show other sessions, which share the role.

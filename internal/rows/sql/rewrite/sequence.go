@@ -109,7 +109,7 @@ func (t *Translation) sequenceChooser(function string) schema.Name {
 func (t *Translation) sequence(argument *pg.Node) (_ Relation, named bool) {
 	if text, ok := stringConstant(argument); ok {
 		name := qualified(nameNodes(identifiers(text)...))
-		return t.existing(&pg.RangeVar{Schemaname: name.Schema, Relname: name.Name, Location: -1}), true
+		return t.Existing(&pg.RangeVar{Schemaname: name.Schema, Relname: name.Name, Location: -1}), true
 	}
 	for argument.GetTypeCast() != nil {
 		argument = argument.GetTypeCast().Arg

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/temporary"
 )
 
 // createsTemp reports whether r is to be a temporary relation, and notes it if so.
@@ -61,7 +62,7 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		}
 		t.query(s.Query)
 	case *pg.Node_ViewStmt:
-		if v.ViewStmt.View.Schemaname == "" && t.readsTemp(v.ViewStmt.Query) {
+		if v.ViewStmt.View.Schemaname == "" && temporary.ReadBy(&t.Statement, v.ViewStmt.Query) {
 			v.ViewStmt.View.Relpersistence = "t"
 		}
 		if !t.createsTemp(v.ViewStmt.View) {
@@ -92,10 +93,10 @@ func (t *Translation) temporary(n *pg.Node) bool {
 func (t *Translation) createTempTable(n *pg.Node) {
 	s := n.GetCreateStmt()
 	t.clause = tempDefinition
-	if slices.ContainsFunc(s.InhRelations, func(n *pg.Node) bool { return !t.existing(n.GetRangeVar()).Temp }) {
+	if slices.ContainsFunc(s.InhRelations, func(n *pg.Node) bool { return !t.Existing(n.GetRangeVar()).Temp }) {
 		panic(unsupported("a temporary table that inherits from one that is not"))
 	}
-	elements, indexes := t.expandLike(s.TableElts)
+	elements, indexes := temporary.ExpandLike(&t.Statement, s.TableElts, t.view)
 	t.Temp = append(slices.Clip(t.Temp), s.Relation.Relname)
 	s.TableElts = slices.DeleteFunc(slices.Clone(elements), func(n *pg.Node) bool { return n.GetTableLikeClause() != nil }) // which are translated
 	eachChild(s, t.walk)
@@ -119,20 +120,6 @@ func (t *Translation) alterTemp(n *pg.Node) bool {
 	return true
 }
 
-// isTemp reports whether a name is that of a temporary relation which is known to exist.
-func (t *Translation) isTemp(name schema.Name) bool {
-	return t.Find(name).Temp && (name.Schema != "" || slices.Contains(t.Temp, name.Name))
-}
-
-// readsTemp reports whether a query names a temporary relation, which makes a view of it temporary.
-func (t *Translation) readsTemp(query *pg.Node) bool {
-	return contains(query, func(n *pg.Node) bool {
-		r := n.GetRangeVar()
-		return r != nil && t.isTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname}) &&
-			!contains(query, func(n *pg.Node) bool { return n.GetCommonTableExpr().GetCtename() == r.Relname })
-	})
-}
-
 const isTempTable = `SELECT 1 FROM pg_catalog.pg_class WHERE relnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
 	AND relname OPERATOR(pg_catalog.=) $1::pg_catalog.name AND relkind OPERATOR(pg_catalog.=) 'r'`
 
@@ -146,33 +133,7 @@ func (t *Translation) mayBeVersioned(n *pg.Node) bool {
 	return relation.Table != nil || relation.View != nil || relation.Temp && len(t.Ask(isTempTable, r.Relname)) == 0
 }
 
-var (
-	relationKinds = []pg.ObjectType{pg.ObjectType_OBJECT_TABLE, pg.ObjectType_OBJECT_VIEW, pg.ObjectType_OBJECT_SEQUENCE, pg.ObjectType_OBJECT_INDEX}
-	partKinds     = []pg.ObjectType{pg.ObjectType_OBJECT_COLUMN, pg.ObjectType_OBJECT_TABCONSTRAINT, pg.ObjectType_OBJECT_TRIGGER}
-	routineKinds  = []pg.ObjectType{pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE}
-)
-
-// pointAtTemp reports whether DROP or COMMENT names a temporary relation or a part of one, and if so qualifies the name.
-func (t *Translation) pointAtTemp(kind pg.ObjectType, object *pg.Node) bool {
-	names, parts := &[]*pg.Node{}, 0
-	switch {
-	case kind == pg.ObjectType_OBJECT_TYPE:
-		if names = &object.GetTypeName().Names; !t.isTemp(qualified(*names)) {
-			return false
-		}
-	case slices.Contains(partKinds, kind):
-		names, parts = &object.GetList().Items, 1
-	case slices.Contains(relationKinds, kind):
-		names = &object.GetList().Items
-	}
-	end := len(*names) - parts
-	if end <= 0 || !t.Find(qualified((*names)[:end])).Temp {
-		return false
-	}
-	*names = append(nameNodes("pg_temp"), (*names)[end-1:]...)
-	t.result.Writes, t.result.Opaque = true, true
-	return true
-}
+var routineKinds = []pg.ObjectType{pg.ObjectType_OBJECT_FUNCTION, pg.ObjectType_OBJECT_PROCEDURE, pg.ObjectType_OBJECT_ROUTINE}
 
 func (t *Translation) dropTemp(s *pg.DropStmt) bool {
 	if slices.Contains(routineKinds, s.RemoveType) {
@@ -189,16 +150,23 @@ func (t *Translation) dropTemp(s *pg.DropStmt) bool {
 }
 
 func (t *Translation) grantOnTemp(s *pg.GrantStmt) bool {
-	temporary := 0
+	found := 0
 	for _, n := range s.Objects {
-		if r := n.GetRangeVar(); r != nil && t.isTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname}) {
+		if r := n.GetRangeVar(); r != nil && t.IsTemp(schema.Name{Schema: r.Schemaname, Name: r.Relname}) {
 			r.Schemaname = "pg_temp"
-			temporary++
+			found++
 		}
 	}
-	if temporary > 0 && temporary < len(s.Objects) {
+	if found > 0 && found < len(s.Objects) {
 		panic(unsupported("one GRANT on both temporary and other tables"))
 	}
-	t.result.Writes = t.result.Writes || temporary > 0
-	return temporary > 0
+	t.result.Writes = t.result.Writes || found > 0
+	return found > 0
+}
+
+// pointAtTemp reports whether DROP or COMMENT names something temporary.
+func (t *Translation) pointAtTemp(kind pg.ObjectType, object *pg.Node) bool {
+	found := temporary.Point(&t.Statement, kind, object)
+	t.result.Writes, t.result.Opaque = t.result.Writes || found, t.result.Opaque || found
+	return found
 }

@@ -2,11 +2,11 @@ package rewrite
 
 import (
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/temporary"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -34,7 +34,7 @@ func (b *Branch) checkTempUsers(sql string, statement *Statement, temp []string)
 	})
 	for user, made := range b.tempUsers {
 		writes := user.trigger != ""
-		if made == b.catalog || writes && !statement.Writes || parse(sql).GetDropStmt() != nil || !namesRelation(sql, user.relation) || extends(b.catalog, made, writes) {
+		if made == b.catalog || writes && !statement.Writes || parse(sql).GetDropStmt() != nil || !namesRelation(sql, user.relation) || temporary.Extends(b.catalog, made, writes) {
 			continue
 		}
 		return sqlstate.Hinted(unsupported("using a temporary view or trigger of %s after the schema has changed under it", user.relation), "Create it again.")
@@ -44,22 +44,4 @@ func (b *Branch) checkTempUsers(sql string, statement *Statement, temp []string)
 
 func namesRelation(sql, name string) bool {
 	return strings.Contains(sql, schema.Quote(name)) || slices.Contains(words.FindAllString(strings.ToLower(sql), -1), name)
-}
-
-// extends reports whether what was translated for an earlier schema means the same in a later one.
-func extends(later, earlier *schema.Catalog, writes bool) bool {
-	return allKept(later.Views, earlier.Views) && allKept(later.Functions, earlier.Functions) && allKept(later.Types, earlier.Types) &&
-		!slices.ContainsFunc(earlier.Tables, func(was *schema.Table) bool {
-			now := schema.Counterpart(later.Tables, was)
-			if now == nil || writes {
-				return !reflect.DeepEqual(now, was)
-			}
-			return now.ID != was.ID || slices.ContainsFunc(was.Columns, func(c schema.Column) bool {
-				return !slices.ContainsFunc(now.Columns, func(kept schema.Column) bool { return kept.Field == c.Field })
-			})
-		})
-}
-
-func allKept[T schema.Described](later, earlier []T) bool {
-	return !slices.ContainsFunc(earlier, func(was T) bool { return !reflect.DeepEqual(schema.Counterpart(later, was), was) })
 }

@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/temporary"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -34,8 +35,8 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	if s.SqlBody != nil && !slices.ContainsFunc(s.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == "language" }) {
 		s.Options = append(s.Options, pg.MakeSimpleDefElemNode("language", pg.MakeStrNode("sql"), -1))
 	}
-	t.qualifySignature(s)
-	f := describeTempFunction(deparse(n))
+	temporary.QualifySignature(&t.Statement, s)
+	f := temporary.Describe(deparse(n))
 	if t.Routine || !f.Interpreted() {
 		panic(unsupported("a temporary function that is made inside another, or is not written in SQL or PL/pgSQL,"))
 	}
@@ -50,82 +51,6 @@ func (t *Translation) createTempFunction(n *pg.Node) bool {
 	return true
 }
 
-// qualifySignature spells out the schemas of the user's types and functions in a signature, as the catalog does for a lasting function.
-// The search path settles them now, and plays no part when the function is copied.
-func (t *Translation) qualifySignature(s *pg.CreateFunctionStmt) {
-	t.qualifyType(s.ReturnType)
-	inspect(pg.MakeListNode(s.Parameters), func(n *pg.Node) bool {
-		t.qualifyType(n.GetFunctionParameter().GetArgType())
-		t.qualifyType(n.GetTypeCast().GetTypeName())
-		if call := n.GetFuncCall(); len(call.GetFuncname()) == 1 {
-			name := qualified(call.Funcname)
-			if own := t.OwnFunctions(name); len(own) > 0 && len(t.Builtins(name.Name)) == 0 {
-				call.Funcname = nameNodes(own[0].Schema, name.Name)
-			}
-		}
-		return true
-	})
-}
-
-func (t *Translation) qualifyType(n *pg.TypeName) {
-	if last := len(n.GetNames()) - 1; n.GetPctType() {
-		if table := t.Find(qualified(n.Names[:last])).Table; table != nil && table.Column(qualified(n.Names).Name) != nil {
-			plain := expression("NULL::" + table.Column(qualified(n.Names).Name).Type).GetTypeCast().TypeName
-			n.Names, n.ArrayBounds, n.PctType = plain.Names, plain.ArrayBounds, false
-		}
-	}
-	if n == nil {
-		return
-	}
-	name := qualified(n.Names)
-	if t.isTemp(name) { // the copy is made by another session
-		panic(unsupported("a temporary function that takes or returns a temporary type"))
-	}
-	if name.Schema != "" || t.HasType(name.Name) {
-		return
-	}
-	for _, in := range t.Schemas(name) {
-		full := schema.Name{Schema: in, Name: name.Name}
-		if _, isRelation := t.Relations[full]; isRelation || t.Types[full] != nil {
-			n.Names = nameNodes(in, name.Name)
-			return
-		}
-	}
-}
-
-// describeTempFunction gives as much of a description as a copy needs.
-func describeTempFunction(definition string) *schema.Function {
-	s := parse(definition).GetCreateFunctionStmt()
-	f := &schema.Function{Object: schema.Object{Name: qualified(s.Funcname)}, Kind: "f", Volatility: "v", Definition: definition}
-	for _, n := range s.Options {
-		switch option := n.GetDefElem(); option.Defname {
-		case "language":
-			f.Language = option.Arg.GetString_().GetSval()
-		case "volatility":
-			f.Volatility = option.Arg.GetString_().GetSval()[:1]
-		}
-	}
-	var arguments []string
-	for _, n := range s.Parameters {
-		arguments = append(arguments, n.GetFunctionParameter().Name+" "+typeText(n.GetFunctionParameter().ArgType))
-	}
-	f.Arguments = strings.Join(arguments, ", ")
-	if s.IsProcedure {
-		f.Kind = "p"
-	} else if s.ReturnType != nil {
-		f.Result = strings.TrimPrefix(typeText(s.ReturnType), "pg_catalog.")
-	}
-	return f
-}
-
-func typeText(name *pg.TypeName) string {
-	text := strings.Join(nameParts(name.Names), ".") + strings.Repeat("[]", len(name.ArrayBounds))
-	if name.Setof {
-		return "SETOF " + text
-	}
-	return text
-}
-
 // tempFunctions returns the session's functions of one name. They may call each other, so their schema is named after them all.
 func (t *Translation) tempFunctions(name string) (found []*schema.Function) {
 	if t.session.Ask == nil || t.inSharedCopy {
@@ -137,7 +62,7 @@ func (t *Translation) tempFunctions(name string) (found []*schema.Function) {
 	sum := sha256.Sum256(fmt.Append(nil, t.holders))
 	for _, row := range t.holders {
 		_, encoded, _ := strings.Cut(row[0], holderMark)
-		if f := describeTempFunction(string(must(hex.DecodeString(encoded)))); f.Name.Name == name {
+		if f := temporary.Describe(string(must(hex.DecodeString(encoded)))); f.Name.Name == name {
 			f.Schema = fmt.Sprintf("pg_temp %x", sum)
 			t.result.Commits = t.result.Commits || f.Kind == "p" && endsTransaction.MatchString(f.Definition)
 			found = append(found, f)

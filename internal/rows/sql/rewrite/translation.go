@@ -2,10 +2,13 @@ package rewrite
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -24,7 +27,6 @@ type Translation struct {
 	Context context.Context
 
 	// What is asked for. Only a client's statement has these.
-	text  string // what the locations in the tree refer to
 	asked Scope
 	form  shape.Form
 
@@ -111,6 +113,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 func (s *shared) start(site analysis.Site, path []string) *Translation {
 	t := &Translation{shared: s, Context: s.meter.Context}
 	t.Statement = analysis.Statement{Scope: bind.Scope{Names: s.space.names.Names, Path: path, TempFunctions: t.tempFunctions}, Catalog: s.space.Catalog, Meter: &s.meter}
+	t.Database = t.database
 	t.Enter(site)
 	t.objects = alias.Pass{Statement: &t.Statement, Columns: s.space.names.spelled}
 	t.sharing = recheck.Shared{Statement: &t.Statement}
@@ -144,7 +147,7 @@ func (t *Translation) finished(sql string) *Statement {
 		result.SQL += fmt.Sprintf(" /*tine query %x*/", sql)
 	}
 	if result.inline {
-		result.SQL = t.branch.rewriter.runtime.Seal(views.Mark(t.text), result.SQL)
+		result.SQL = t.branch.rewriter.runtime.Seal(views.Mark(t.SQL), result.SQL)
 	}
 	result.Calls, result.RunsCode = t.ties.copies, t.uses.code || t.ties.copies
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.uses.code && t.space.keepsState.Load()) &&
@@ -169,6 +172,21 @@ func (t *Translation) adopt(plan shape.Plan) {
 		}
 	}
 	if plan.Scanned != nil {
-		r.scans = &scans{text: t.text, given: t.form.Given, tables: plan.Scanned}
+		r.scans = &scans{text: t.SQL, given: t.form.Given, tables: plan.Scanned}
+	}
+}
+
+// settleWatch has the last word, once the statement has been translated.
+func (s *Statement) settleWatch() {
+	if s.Opaque || s.Commits {
+		s.Write = nil
+	}
+	if s.Read == nil || s.NeedsContext || s.RunsCode || s.Tag != "" {
+		s.Read = nil
+		return
+	}
+	s.Read.ID = sha256.Sum256([]byte(s.SQL))
+	if s.Short && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
+		s.mainOnly = &mainOnly{text: s.original}
 	}
 }

@@ -19,18 +19,15 @@ var (
 	inspect           = syntax.Inspect
 	contains          = syntax.Contains
 	selectNode        = syntax.SelectNode
-	subquery          = syntax.Subquery
 	target            = syntax.Target
 	column            = syntax.Column
 	nameNodes         = syntax.NameNodes
 	nameParts         = syntax.NameParts
 	qualified         = syntax.Qualified
 	isStar            = syntax.IsStar
-	conjuncts         = syntax.Conjuncts
 	and               = syntax.And
 	stringConstant    = syntax.StringConstant
 	nameOf            = syntax.NameOf
-	joins             = syntax.Joins
 	keyword           = syntax.Keyword
 	leaves            = syntax.Leaves
 	aliasOf           = syntax.AliasOf
@@ -50,3 +47,9 @@ func clone[M proto.Message](m M) M { return syntax.Clone(m) }
 
 // Parses reports whether sql is free of syntax errors, by the grammar that the rewriter reads.
 func Parses(sql string) bool { return syntax.Parses(sql) }
+
+func check(refusal error) {
+	if refusal != nil {
+		panic(refusal)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -64,7 +65,8 @@ func (t *Translation) walk(m proto.Message) {
 		}
 		defer t.objects.CheckMixed(v)()
 		defer t.sharing.Check(v)()
-		defer t.checkLabels(v)()
+		defer t.sharing.Labels(v)()
+		t.ties.types = t.ties.types || t.sharing.NamesTypes
 		if t.node(v) {
 			return
 		}
@@ -154,4 +156,51 @@ func (t *Translation) noteState() {
 	if t.Routine {
 		t.space.keepsState.Store(true)
 	}
+}
+
+// survey notes what must be known of the whole statement before any part is translated.
+func (t *Translation) survey(statement *pg.Node) {
+	writes := 0
+	inspect(statement, func(n *pg.Node) bool {
+		switch v := n.Node.(type) {
+		case *pg.Node_RangeVar:
+			t.surveyed.versioned = t.surveyed.versioned || !t.Find(schema.Name{Schema: v.RangeVar.Schemaname, Name: v.RangeVar.Relname}).System
+		case *pg.Node_FuncCall:
+			t.surveyed.versioned = t.surveyed.versioned || len(t.Bound.Of(n).Routines) > 0
+		case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+			writes++
+		}
+		return true
+	})
+	t.surveyed.versioned, t.surveyed.severalWrites = t.surveyed.versioned || writes > 0, writes > 1
+	if t.surveyed.severalWrites {
+		rules.UnreadCascades(&t.Statement, statement)
+	}
+	if t.surveyed.versioned {
+		t.Guards.Widen(statement)
+	}
+}
+
+// include prepares a view's query that is about to be put into the statement.
+func (t *Translation) include(query *pg.Node) *pg.Node {
+	inner := t.nested(nil)
+	inner.Bind(query)
+	inner.admit()
+	t.Bound.Include(inner.Bound)
+	t.surveyed.versioned = true
+	return query
+}
+
+// stored translates an expression of a definition, which has no subquery.
+func (t *Translation) stored(e *pg.Node) {
+	t.Bind(e)
+	t.admit()
+	t.walk(e)
+}
+
+// statementText translates a statement that is part of a definition.
+func (t *Translation) statementText(sql string) string {
+	statement := parse(sql)
+	t.inner(statement)
+	return deparse(statement)
 }

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/fields"
 	"github.com/tinedb/tine/internal/rows/sql/footprint"
 	"github.com/tinedb/tine/internal/rows/sql/place"
@@ -19,7 +20,7 @@ import (
 
 // run takes a client's text, and returns what to run in its place.
 func (t *Translation) run(sql string) (*Statement, error) {
-	t.text = sql
+	t.SQL = sql
 	err := attempt(func() {
 		statements := parseAll(sql)
 		if len(statements) > 0 && !t.passes(statements[0]) || len(statements) > 1 {
@@ -39,7 +40,7 @@ func (t *Translation) run(sql string) (*Statement, error) {
 
 // translate takes a client's statement that cannot go to the server as it is.
 func (t *Translation) translate(statement *pg.Node) {
-	if slices.ContainsFunc(t.Path, reserved) {
+	if slices.ContainsFunc(t.Path, control.Reserved) {
 		panic(sqlstate.Errorf(sqlstate.Denied, "permission denied for a schema in search_path"))
 	}
 	if t.doubt == unsure {
@@ -66,7 +67,7 @@ func (t *Translation) translate(statement *pg.Node) {
 	// How it reads each table.
 	if !t.asked.NoArgs && len(t.placed) == 0 {
 		t.adopt(shape.Choose(statement, shape.Input{
-			Statement: &t.Statement, Text: t.text, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain, Distinct: t.distinct,
+			Statement: &t.Statement, Text: t.SQL, Serializable: t.asked.Serializable, Form: t.form, OnMain: t.onMain, Distinct: t.distinct,
 			Translate: func(condition *pg.Node) { t.sharing.Apart(func() { t.walk(condition) }) },
 		}))
 	}
@@ -85,7 +86,7 @@ func (t *Translation) translate(statement *pg.Node) {
 	r := &t.result
 	r.SQL = deparse(statement)
 	if statement.GetDeclareCursorStmt() != nil || statement.GetPrepareStmt() != nil {
-		r.SQL = withOriginal(r.SQL, t.text)
+		r.SQL = withOriginal(r.SQL, t.SQL)
 	}
 	r.NeedsContext = !r.inline || t.needsToken() || t.uses.code || r.Writes
 	r.Short = r.Short && !r.NeedsContext

@@ -108,3 +108,14 @@ func WithOf(statement *pg.Node) **pg.WithClause {
 
 // SequenceFunctions take a sequence first.
 var SequenceFunctions = []string{"nextval", "currval", "setval", "pg_sequence_last_value"}
+
+// Replace puts a query in place of a relation, under the same name.
+func Replace(n *pg.Node, query *pg.Node) {
+	r := n.GetRangeVar()
+	n.Node = Subquery(query, &pg.Alias{Aliasname: AliasOf(r), Colnames: r.Alias.GetColnames()}).Node
+}
+
+// Default makes the keyword DEFAULT.
+func Default() *pg.Node {
+	return &pg.Node{Node: &pg.Node_SetToDefault{SetToDefault: &pg.SetToDefault{}}}
+}

@@ -1,4 +1,4 @@
--- Checks on values whose types show only when a statement is planned. See unmixed.go in package rewrite.
+-- Checks on values whose types show only when a statement is planned. See unmixed.go in package alias.
 
 -- Fails for a regclass or the like, however deep inside a domain, an array or a named row.
 CREATE OR REPLACE FUNCTION tine_run.holds_no_alias(kind regtype) RETURNS bool

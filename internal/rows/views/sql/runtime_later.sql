@@ -1,4 +1,4 @@
--- What main may have created since a statement was translated. See later.go in package rewrite.
+-- What main may have created since a statement was translated. See later.go in package recheck.
 --
 -- PostgreSQL plans with the latest catalogs, while a query of them sees its snapshot. So these checks are made by VOLATILE
 -- functions, which take a new snapshot where they can. Where they cannot, a sequence says whether the old one will do.

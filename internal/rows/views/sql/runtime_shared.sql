@@ -1,4 +1,4 @@
--- Checks on what a branch shares with main. See shared.go in package rewrite.
+-- Checks on what a branch shares with main. See shared.go in package recheck.
 
 -- PostgreSQL uses the latest definitions whatever the snapshot, so a check passes only if its snapshot shows them.
 CREATE OR REPLACE FUNCTION tine_run.sees_definitions() RETURNS bool

@@ -1,4 +1,6 @@
-package rewrite
+// Package group lets a query that groups by a table's primary key name its other
+// columns. A view has no key, so they are added to the grouping, which changes no group.
+package group
 
 import (
 	"cmp"
@@ -9,24 +11,24 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
-// groupByKey lets a query that groups by a table's primary key name its other
-// columns. A view has no key, so they are added to the grouping, which changes no group.
-func (t *Translation) groupByKey(s *pg.SelectStmt) {
+// ByKey takes one level of a query, before it is translated.
+func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 	if len(s.GroupClause) == 0 {
 		return
 	}
-	for _, item := range leaves(s.FromClause...) {
+	for _, item := range syntax.Leaves(s.FromClause...) {
 		if item.GetRangeVar() == nil {
 			continue
 		}
-		table, alias := t.Resolve(item.GetRangeVar()).Table, nameOf(item)
+		table, alias := in.Resolve(item.GetRangeVar()).Table, syntax.NameOf(item)
 		if table == nil {
 			continue
 		}
-		names, _ := t.ItemColumns(item)
-		grouped := t.grouped(s, alias)
+		names, _ := in.ItemColumns(item)
+		grouped := grouped(in, s, alias)
 		keyed := slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
 			return index.Constraint == "p" && !index.Deferrable && !slices.ContainsFunc(index.Keys, func(key schema.IndexKey) bool {
 				return !slices.Contains(grouped, names[slices.Index(analysis.ColumnNames(table), key.Column)])
@@ -39,7 +41,7 @@ func (t *Translation) groupByKey(s *pg.SelectStmt) {
 			switch uses := ungroupedUses(s, alias, name); {
 			case len(uses) == 0 || slices.Contains(grouped, name):
 			case groupable(table.Columns[i].Stored):
-				s.GroupClause = append(s.GroupClause, column(alias, name))
+				s.GroupClause = append(s.GroupClause, syntax.Column(alias, name))
 			default:
 				groupAsText(s, alias, names, name, table.Columns[i].Stored)
 			}
@@ -48,13 +50,13 @@ func (t *Translation) groupByKey(s *pg.SelectStmt) {
 }
 
 // grouped returns the columns of a relation that are items of GROUP BY.
-func (t *Translation) grouped(s *pg.SelectStmt, alias string) (names []string) {
+func grouped(in *analysis.Statement, s *pg.SelectStmt, alias string) (names []string) {
 	for _, item := range s.GroupClause {
 		if n := int(item.GetAConst().GetIval().GetIval()); n > 0 && n <= len(s.TargetList) {
 			item = s.TargetList[n-1].GetResTarget().Val
-			if isStar(item) && n == 1 {
-				if results, ok := t.ResultColumns(s); ok && len(results) > 0 {
-					item = column(slices.DeleteFunc([]string{qualified(item.GetColumnRef().Fields).Schema, results[0]}, func(s string) bool { return s == "" })...)
+			if syntax.IsStar(item) && n == 1 {
+				if results, ok := in.ResultColumns(s); ok && len(results) > 0 {
+					item = syntax.Column(slices.DeleteFunc([]string{syntax.Qualified(item.GetColumnRef().Fields).Schema, results[0]}, func(s string) bool { return s == "" })...)
 				}
 			}
 		}
@@ -63,7 +65,7 @@ func (t *Translation) grouped(s *pg.SelectStmt, alias string) (names []string) {
 			items = row.Args
 		}
 		for _, item := range items {
-			if name := qualified(item.GetColumnRef().GetFields()); name.Name != "" && cmp.Or(name.Schema, alias) == alias {
+			if name := syntax.Qualified(item.GetColumnRef().GetFields()); name.Name != "" && cmp.Or(name.Schema, alias) == alias {
 				names = append(names, name.Name)
 			}
 		}
@@ -74,9 +76,9 @@ func (t *Translation) grouped(s *pg.SelectStmt, alias string) (names []string) {
 // ungroupedUses returns what may refer to a column, after grouping.
 func ungroupedUses(s *pg.SelectStmt, alias, name string) (uses []*pg.Node) {
 	for _, part := range slices.Concat(s.TargetList, s.SortClause, s.DistinctClause, s.WindowClause, []*pg.Node{s.HavingClause}) {
-		inspect(part, func(n *pg.Node) bool {
+		syntax.Inspect(part, func(n *pg.Node) bool {
 			if c := n.GetColumnRef(); c != nil {
-				if used := qualified(c.Fields); cmp.Or(used.Schema, alias) == alias && cmp.Or(used.Name, name) == name {
+				if used := syntax.Qualified(c.Fields); cmp.Or(used.Schema, alias) == alias && cmp.Or(used.Name, name) == name {
 					uses = append(uses, n)
 				}
 			}
@@ -94,11 +96,11 @@ func groupable(stored string) bool {
 
 // groupAsText groups by a column whose type has no equality, by way of its text.
 func groupAsText(s *pg.SelectStmt, alias string, names []string, name, stored string) {
-	s.TargetList = analysis.ExpandStars(s.TargetList, alias, names, len(leaves(s.FromClause...)) == 1)
+	s.TargetList = analysis.ExpandStars(s.TargetList, alias, names, len(syntax.Leaves(s.FromClause...)) == 1)
 	for _, use := range ungroupedUses(s, alias, name) {
-		if qualified(use.GetColumnRef().Fields).Schema == alias && !isStar(use) || len(use.GetColumnRef().Fields) == 1 && !isStar(use) {
-			use.Node = expression("$1::text::"+stored, &pg.Node{Node: use.Node}).Node
+		if syntax.Qualified(use.GetColumnRef().Fields).Schema == alias && !syntax.IsStar(use) || len(use.GetColumnRef().Fields) == 1 && !syntax.IsStar(use) {
+			use.Node = syntax.Expression("$1::text::"+stored, &pg.Node{Node: use.Node}).Node
 		}
 	}
-	s.GroupClause = append(s.GroupClause, expression("$1::text", column(alias, name)))
+	s.GroupClause = append(s.GroupClause, syntax.Expression("$1::text", syntax.Column(alias, name)))
 }

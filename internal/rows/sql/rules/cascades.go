@@ -1,4 +1,4 @@
-package rewrite
+package rules
 
 import (
 	"slices"
@@ -7,16 +7,18 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
-// checkUnreadCascades refuses a statement that writes a table with statement triggers, and also cascades into it from
+// UnreadCascades refuses a statement that writes a table with statement triggers, and also cascades into it from
 // a WITH query that nothing reads. PostgreSQL fires those triggers twice, and a branch would once.
-func (t *Translation) checkUnreadCascades(statement *pg.Node) {
+func UnreadCascades(in *analysis.Statement, statement *pg.Node) {
 	var written []*schema.Table
 	var unread []*pg.Node
 	read := map[string]bool{}
-	inspect(statement, func(n *pg.Node) bool {
-		if table := t.writtenBy(n); table != nil {
+	syntax.Inspect(statement, func(n *pg.Node) bool {
+		if table := writtenBy(in, n); table != nil {
 			written = append(written, table)
 		}
 		if cte := n.GetCommonTableExpr(); cte != nil && cte.Ctequery.GetInsertStmt() == nil {
@@ -27,37 +29,37 @@ func (t *Translation) checkUnreadCascades(statement *pg.Node) {
 	})
 	for _, n := range unread {
 		cte := n.GetCommonTableExpr()
-		parent := t.writtenBy(cte.Ctequery)
+		parent := writtenBy(in, cte.Ctequery)
 		if parent == nil || read[cte.Ctename] {
 			continue
 		}
-		for _, child := range t.cascadesFrom(parent) {
+		for _, child := range cascadesFrom(in, parent) {
 			perStatement := func(trigger schema.Trigger) bool { return strings.Contains(trigger.Definition, " FOR EACH STATEMENT ") }
 			if slices.Contains(written, child) && slices.ContainsFunc(child.Triggers, perStatement) {
-				panic(unsupported("writing table %s, which has statement triggers, both directly and by a cascade from a WITH query that nothing reads,", child.Name.Name))
+				panic(syntax.Unsupported("writing table %s, which has statement triggers, both directly and by a cascade from a WITH query that nothing reads,", child.Name.Name))
 			}
 		}
 	}
 }
 
 // writtenBy returns the table that a node writes, if it is such a statement.
-func (t *Translation) writtenBy(n *pg.Node) *schema.Table {
+func writtenBy(in *analysis.Statement, n *pg.Node) *schema.Table {
 	for _, r := range []*pg.RangeVar{n.GetInsertStmt().GetRelation(), n.GetUpdateStmt().GetRelation(), n.GetDeleteStmt().GetRelation(), n.GetMergeStmt().GetRelation()} {
 		if r != nil {
-			return t.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname}).Table
+			return in.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname}).Table
 		}
 	}
 	return nil
 }
 
 // cascadesFrom returns the other tables that foreign keys' actions can reach from one.
-func (t *Translation) cascadesFrom(parent *schema.Table) []*schema.Table {
+func cascadesFrom(in *analysis.Statement, parent *schema.Table) []*schema.Table {
 	reached := []*schema.Table{parent}
 	for i := 0; i < len(reached); i++ {
 		acts := func(key schema.ForeignKey) bool {
-			return t.Catalog.Table(key.Parent) == reached[i] && strings.ContainsAny(key.OnDelete+key.OnUpdate, "cnd")
+			return in.Catalog.Table(key.Parent) == reached[i] && strings.ContainsAny(key.OnDelete+key.OnUpdate, "cnd")
 		}
-		for _, child := range t.Catalog.Tables {
+		for _, child := range in.Catalog.Tables {
 			if !slices.Contains(reached, child) && slices.ContainsFunc(child.ForeignKeys, acts) {
 				reached = append(reached, child)
 			}

@@ -1,9 +1,11 @@
-package rewrite
+package temporary
 
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -16,20 +18,20 @@ const (
 	likeIndexes     = 1 << 6
 )
 
-// expandLike spells out each LIKE of a versioned table, from the branch's description of it, and returns
+// ExpandLike spells out each LIKE of a versioned table, from the branch's description of it, and returns
 // too the indexes that no element can express. A LIKE that remains names what PostgreSQL can copy by itself.
-func (t *Translation) expandLike(elements []*pg.Node) (expanded, indexes []*pg.Node) {
+func ExpandLike(in *analysis.Statement, elements []*pg.Node, copyOf func(*schema.View) schema.Name) (expanded, indexes []*pg.Node) {
 	for _, element := range elements {
 		like := element.GetTableLikeClause()
 		if like == nil {
 			expanded = append(expanded, element)
 			continue
 		}
-		relation := t.existing(like.Relation)
+		relation := in.Existing(like.Relation)
 		if relation.Sequence != nil {
 			panic(sqlstate.Errorf(sqlstate.WrongObject, `relation "%s" is invalid in LIKE clause`, relation.Name.Name))
 		} else if relation.View != nil {
-			relation.Name = t.view(relation.View)
+			relation.Name = copyOf(relation.View)
 		}
 		if relation.Table == nil {
 			like.Relation = &pg.RangeVar{Schemaname: relation.Name.Schema, Relname: relation.Name.Name, Inh: true}
@@ -37,11 +39,11 @@ func (t *Translation) expandLike(elements []*pg.Node) (expanded, indexes []*pg.N
 			continue
 		}
 		for _, definition := range likeElements(relation.Table, like.Options) {
-			expanded = append(expanded, parse("CREATE TABLE t ("+definition+")").GetCreateStmt().TableElts...)
+			expanded = append(expanded, syntax.Parse("CREATE TABLE t ("+definition+")").GetCreateStmt().TableElts...)
 		}
 		for _, index := range relation.Table.Indexes {
 			if like.Options&likeIndexes != 0 && index.Constraint == "" {
-				indexes = append(indexes, parse(index.Definition))
+				indexes = append(indexes, syntax.Parse(index.Definition))
 			}
 		}
 	}
