@@ -21,7 +21,7 @@ var (
 	copiedFunction   = regexp.MustCompile(`^PL/pgSQL function tine_g_[0-9a-f]+_[0-9a-f]+_([0-9a-f]{6})[0-9a-f]+\.`)
 	triggerArguments = regexp.MustCompile(`\([^(]*,text,name,text,text,oid,name,name,name,integer,text\[\]\)`)
 	generatedType    = regexp.MustCompile(`(tine_\w+\.(?:"[^"]*"|\w+))`)
-	generatedWriter  = regexp.MustCompile(`"((?:writer|rows|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
+	generatedWriter  = regexp.MustCompile(`"((?:writer|rows|probed|echo|instead|view)\d+(?:_[0-9a-f]{12})?)"`)
 	generatedSchema  = regexp.MustCompile(`(?:tine_g_\w+|tine_was_\w+|tine_run)\.`)
 	qualifier        = regexp.MustCompile(`^(?:"[^"]*"|\w+)\.`)
 	relationNumber   = regexp.MustCompile(`^tine_g_\w+\.[a-z_]+(\d+)`)

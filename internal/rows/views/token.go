@@ -111,6 +111,13 @@ type source struct {
 	Branch, Branches, Snapshots, Cut string
 	Horizon                          string // the oldest transaction that Cut may not see
 	Age                              string // of Horizon
+	Unhashed                         string // ends a search of the versions
+}
+
+// Probing keeps the planner from hashing all of the branch's versions.
+func (s source) Probing() source {
+	s.Unhashed = "OFFSET 0"
+	return s
 }
 
 // fromToken reads each value once for the statement.

@@ -20,6 +20,7 @@ type Variant struct {
 	Bare    bool
 	InPlace string // the command of a bare statement; Writer clears it if the statement needs the general triggers
 	Placed  bool   // it has the column ctid
+	Probed  bool   // the statement wants a few rows; see Builder.Probed
 	Barrier bool   // no condition on it may be tested before visibility
 	Cascade bool   // its events wait for the end of the statement that caused it
 }
@@ -36,7 +37,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %t %t %t %t %t %s", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Barrier, v.Cascade, v.InPlace)
+	return fmt.Sprintf("%q %q %q %q %t %t %t %t %t %t %s", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace)
 }
 
 func (v Variant) relation() schema.Name {

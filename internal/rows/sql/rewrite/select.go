@@ -138,6 +138,8 @@ func (t *Translation) relation(n *pg.Node) {
 			point(r, t.builder.Placed(relation.Table))
 		} else if query := t.partOf(relation, r.Inh); query != "" {
 			syntax.Replace(n, parse(query))
+		} else if t.probed[r] {
+			point(r, t.builder.Probed(relation.Table))
 		} else {
 			point(r, t.builder.Rows(relation.Table))
 		}

@@ -39,6 +39,7 @@ type Translation struct {
 	sharing    recheck.Shared
 	openFields []string
 	placed     place.Tables
+	probed     shape.Probed
 	plan       shape.Plan
 	surveyed   survey
 

@@ -27,6 +27,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	row := fmt.Sprintf("ROW(%s)::%s", quoteAll(analysis.ColumnNames(table)), rowType)
 
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
+	t.probed[update.Relation] = true
 	t.update(update, views.RepeatUpsert)
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
 	same := t.builder.Same(table, self, "(tine_p.tine_rival)")

@@ -119,6 +119,7 @@ func (t *Translation) prepare(statement *pg.Node) {
 	}
 
 	t.Bind(statement)
+	t.probed = shape.FindProbed(statement, &t.Statement)
 	if t.spells() {
 		t.objects.FindMixed(statement)
 	}

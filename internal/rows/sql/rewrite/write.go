@@ -70,6 +70,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command string, variant views.Variant) {
 	if relation.Table != nil {
 		variant.Partition, variant.Bare, variant.Placed = relation.Partition, t.plan.Bare(r), t.placed[r]
+		variant.Probed = t.probed[r] && !variant.Bare
 		if variant.Bare && variant.Repeat == "" {
 			variant.InPlace = command
 		}

@@ -29,6 +29,12 @@ CREATE VIEW {{.Self}} AS {{template "all rows" .}};
 GRANT SELECT ON {{.Self}} TO {{.Role}}
 {{end}}
 
+{{/* The same for a statement that wants a few rows of a keyed table. */}}
+{{define "probed"}}
+CREATE VIEW {{.Self}} AS {{template "keyed rows" .With .Context.Probing}};
+GRANT SELECT ON {{.Self}} TO {{.Role}}
+{{end}}
+
 {{define "placed"}}
 CREATE VIEW {{.Self}} AS SELECT *, {{.HolderOID "tine_t"}} AS tableoid FROM ({{template "all rows" .WithPlace}}) tine_t;
 GRANT SELECT ON {{.Self}} TO {{.Role}}
@@ -54,9 +60,9 @@ WHERE {{$c.Gate}} AND NOT u.tine_deleted
     WHEN 2 THEN {{$c.Sees "u"}} END
   AND CASE u.tine_layer
     WHEN 2 THEN u.tine_branch = {{$c.Branch}} OR NOT EXISTS (
-        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch)
+        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} AND s.tine_branch > u.tine_branch {{$c.Unhashed}})
     ELSE NOT EXISTS (
-        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}}) END
+        SELECT FROM {{.Window $c "versions"}} s WHERE {{all .Keys "s.@field @equal u.@field"}} AND {{$c.Sees "s"}} {{$c.Unhashed}}) END
 {{end}}
 
 {{/* Without a key, each entry adds or removes one copy of a whole row. Rows that
