@@ -316,7 +316,7 @@ func (b *Branch) Args(s *Statement) []string {
 	case !s.inline:
 		return s.literals
 	case s.Draws:
-		return slices.Concat(s.literals, b.args, []string{strconv.FormatUint(b.lineage.Markers.Main(), 10)})
+		return slices.Concat(s.literals, b.args, []string{b.Token})
 	case s.literals == nil:
 		return b.args
 	}

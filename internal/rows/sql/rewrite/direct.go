@@ -3,6 +3,7 @@ package rewrite
 // The direct forms of writes. See direct.go in package views. Each is made from a statement that has been translated, and shares its nodes.
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -187,10 +188,8 @@ func (t *Translation) directDefault(table *schema.Table, name string, read views
 	if call == nil {
 		return nil
 	}
-	source := read.Source()
-	more := results("%s, %s, %s, $%d::pg_catalog.int8, $%d::pg_catalog.text", source.Branch, source.Branches, source.Snapshots, read.Params+7, read.Params+8)
-	for _, n := range more {
-		call.Args = append(call.Args, n.GetResTarget().Val)
+	for _, param := range []int{7, 8} { // after the lineage's come the token and the spare
+		call.Args = append(call.Args, expression(fmt.Sprintf("$%d::pg_catalog.text", read.Params+param)))
 	}
 	call.Funcname, form.draws = nameNodes("tine_run", "draw_directly"), true
 	return value

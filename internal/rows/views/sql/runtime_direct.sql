@@ -28,21 +28,22 @@ CREATE OR REPLACE FUNCTION tine_run.share_directly(branch int8, tbl int8, hash i
 LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 2))
     AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 0) # hash) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
 
--- tine_run.nextval, for a statement that draws once. A failure would waste the value, so the door hands it to the next attempt as spare.
-CREATE OR REPLACE FUNCTION tine_run.draw_directly(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8,
-    branch int8, branches int8[], snapshots pg_snapshot[], marker int8, spare text) RETURNS int8
+-- tine_run.nextval, for a statement that draws once. It has the branch's context only meanwhile, since other branches' writes
+-- may follow in its transaction. A failure would waste the value, so the door hands that to the next attempt as spare.
+CREATE OR REPLACE FUNCTION tine_run.draw_directly(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8, token text, spare text) RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    source CONSTANT oid := tine.position(sequence, branches, snapshots);
-    stack text;
-    value int8;
-    at int8;
+    context text := set_config('tine.context', split_part(token, E'\n', 1), true);
+    branch CONSTANT int8 := tine_run.verified_branch();
+    source oid := tine_run.position(sequence);
+    value CONSTANT int8 := coalesce(tine_run.spared(spare, source), tine_run.draw(sequence, name, shape, columns, ceiling, bound, source));
+    at CONSTANT int8 := tine.next_order();
 BEGIN
-    GET DIAGNOSTICS stack = PG_CONTEXT;
-    value := CASE WHEN tine_run.signed(stack) THEN coalesce(tine_run.spared(spare, source),
-        tine_run.draw(sequence, name, shape, columns, ceiling, bound, branch, branches, marker, source)) END;
-    at := tine.next_order();
+    IF source = sequence THEN -- it may just have got a position
+        source := tine_run.position(sequence);
+    END IF;
     RAISE INFO '% % % t f %', sequence, source, value, at USING ERRCODE = 'TN011';
+    context := set_config('tine.context', '', true);
     RETURN CASE WHEN tine.note_use(branch, source, pg_backend_pid(), value, true, at) IS NOT NULL THEN value END;
 END $$;
 

@@ -56,9 +56,10 @@ END $$;
 --
 -- Draws outlast a rollback, so they are counted in sequences. Each holds a tag for a branch and a sequence, and a count
 -- in the low 31 bits. Another's draw counts down, and takes the tally over at zero. So no count is ever too high.
-CREATE OR REPLACE FUNCTION tine_run.allow_draw(branch int8, sequence oid, allowance numeric) RETURNS bool
+CREATE OR REPLACE FUNCTION tine_run.allow_draw(sequence oid, allowance numeric) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
+    branch int8 := tine_run.branch();
     tally regclass := 'tine_run.tally' || (branch + sequence::int8) % 64;
     tag int8 := (hashint8extended(branch, sequence::int8) & 4294967295) << 31;
     state int8 := coalesce(pg_sequence_last_value(tally), 0);
@@ -93,10 +94,10 @@ END $$;
 -- Finding those takes a query, so it is done only on suspicion. setval leaves no trace but a key that has been seen before:
 -- by the cut, by the session, or by the sequence's peak, which holds the furthest key that branches have drawn above a 16-bit tag of its file.
 -- A key that the peak cannot hold is always suspect.
-CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[], branches int8[], marker int8) RETURNS int8
+CREATE OR REPLACE FUNCTION tine_run.draw_inherited(sequence oid, name name, shape int8[], columns text[]) RETURNS int8
 LANGUAGE plpgsql AS $$
 DECLARE
-    inherited CONSTANT jsonb := tine.reading(marker, sequence);
+    inherited CONSTANT jsonb := tine.reading(tine_run.field(9)::int8, sequence);
     file CONSTANT int8 := inherited ->> 2;
     direction CONSTANT numeric := sign(shape[1]::numeric);
     peak regclass;
@@ -130,7 +131,7 @@ BEGIN
             NULL;
         END;
     END IF;
-    held := tine.last_held(inherited, shape[1] > 0, columns, latest, branches);
+    held := tine.last_held(inherited, shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
     IF value BETWEEN shape[2] AND shape[3] AND ((value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
         RETURN value;
     END IF;
@@ -139,9 +140,8 @@ BEGIN
 END $$;
 
 -- Draws from source, which stands for sequence in a branch. columns are as tine.last_held takes them. ceiling ends branches'
--- share of the sequence as described, and bound any position. Each is NULL if it is out of reach. marker is the branch's cut of main.
-CREATE OR REPLACE FUNCTION tine_run.draw(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8,
-    branch int8, branches int8[], marker int8, source oid) RETURNS int8
+-- share of the sequence as described, and bound any position. Each is NULL if it is out of reach.
+CREATE OR REPLACE FUNCTION tine_run.draw(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8, source oid) RETURNS int8
 LANGUAGE plpgsql AS $$
 DECLARE
     remaining numeric;
@@ -149,19 +149,19 @@ BEGIN
     IF bound IS NULL AND source <> sequence THEN
         ceiling := NULL;
     ELSIF bound IS NOT NULL AND (source <> sequence OR ceiling IS NULL) THEN
-        ceiling := (SELECT bound FROM tine.sequences s WHERE s.sequence = source AND owner IS DISTINCT FROM branch);
+        ceiling := (SELECT bound FROM tine.sequences s WHERE s.sequence = source AND owner IS DISTINCT FROM tine_run.branch());
     END IF;
     IF ceiling IS NOT NULL AND (ceiling = bound OR tine.sequence_file(source) IS NOT NULL) THEN
         remaining := (ceiling - tine.last_drawn(source)::numeric) / shape[1];
         IF remaining <= 0 AND ceiling IS DISTINCT FROM bound AND (tine.sequence_options(source)).seqincrement = shape[1] THEN
             RAISE 'nextval: branches have used their share of sequence "%"', name
             USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Widen the sequence on main, with ALTER SEQUENCE ... AS bigint, and fork again.';
-        ELSIF NOT tine_run.allow_draw(branch, source, greatest(remaining / 64, 1000)) THEN
+        ELSIF NOT tine_run.allow_draw(source, greatest(remaining / 64, 1000)) THEN
             RAISE 'nextval: this branch has used its share of sequence "%"', name
             USING ERRCODE = 'sequence_generator_limit_exceeded', HINT = 'Set the sequence with setval, which gives the branch one of its own.';
         END IF;
     END IF;
-    RETURN CASE source WHEN sequence THEN tine_run.draw_inherited(sequence, name, shape, columns, branches, marker) ELSE tine.draw(source) END;
+    RETURN CASE source WHEN sequence THEN tine_run.draw_inherited(sequence, name, shape, columns) ELSE tine.draw(source) END;
 END $$;
 
 -- The value of a use that a failed direct write has left over, if it is of this source.
@@ -171,13 +171,14 @@ LANGUAGE sql STABLE RETURN CASE WHEN use <> '' AND split_part(use, ' ', 1) = sou
 CREATE OR REPLACE FUNCTION tine_run.nextval(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8) RETURNS int8
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    -- The first draw checks the schema, since an outdated one would waste the value.
-    branch CONSTANT int8 := CASE tine_run.recall('tine.uses') WHEN '' THEN tine_run.begin_write() ELSE tine_run.branch() END;
     source oid := tine_run.position(sequence);
     value int8 := tine_run.spared(tine_run.recall('tine.spare'), source);
 BEGIN
+    IF tine_run.recall('tine.uses') = '' THEN -- before the draw, which an outdated schema would waste
+        PERFORM tine_run.begin_write();
+    END IF;
     IF value IS NULL THEN
-        value := tine_run.draw(sequence, name, shape, columns, ceiling, bound, branch, tine_run.field(3)::int8[], tine_run.field(9)::int8, source);
+        value := tine_run.draw(sequence, name, shape, columns, ceiling, bound, source);
     ELSE
         PERFORM set_config('tine.spare', '', true);
     END IF;
@@ -271,6 +272,6 @@ BEGIN
     RETURN value;
 END $$;
 
-DROP FUNCTION IF EXISTS tine_run.note_drawn, tine_run.allow_draw(oid, numeric), tine_run.draw_inherited(oid, name, int8[], text[]); -- of format 3
+DROP FUNCTION IF EXISTS tine_run.note_drawn; -- of format 3
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, int8, bool), tine_run.setval(oid, int8, int8, bool), tine_run.draw_past CASCADE; -- of format 1
 DROP FUNCTION IF EXISTS tine_run.nextval(oid, name, int8, int8, int8) CASCADE; -- of format 2
