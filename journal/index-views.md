@@ -72,3 +72,12 @@ The cache charged each view 4 KB once, for the nodes that its first write copies
 heap under 100,000 views found 60 MB in a budget of 32: writes scattered over an inherited tree each copy a
 leaf of their own. Each write is now charged for a path, up to the size of what the view inherits, and nodes
 are a quarter as wide. The same test holds 27 MB.
+
+## Main's records, across cuts
+
+What main shows of a key was cached for one cut, and each group of rollouts has its own. Now a version that was current when it was read serves any cut from its own version on,
+for as long as main has not written the key. Deleting entries as main is written would race with a reader that is about to add one. So applying a write only notes its version
+in one of 65,536 slots, chosen by the key's hash, and a reader compares that with the version at which the entry was read. Deletions are not shared, since reclaim removes them with no write.
+
+Checking that a cut is still intact took up to three lookups for each listing and each missing key. Only a move of the horizon can change the answer, so it is kept until the next.
+Together these lookups were about 4% of a node in a profile. The gain was too small to measure on a crowded machine: the tail of a Zipf distribution still misses.

@@ -111,3 +111,18 @@ Each is a changed constant or flag, so none was committed.
 A fork's listing walked every key that main had added under the prefix since. Keys do not sort by age, so skipping them needs a summary of each range's oldest
 version, which is a new stored format. Instead a node remembers each run of 256 or more keys in which a cut showed nothing. That can never become false.
 The first listing at each cut, on each node, still walks them.
+
+## A longer beat, after all
+
+A beat of 16 ms had been dropped because a bulk writer could lose a third of its time. The fault was in the allowance, which a writer without pause used to the full for ever.
+Now one that runs out does not wait at all for six seconds. So the allowance could double, and a long job loses under an eighth as before. A short one can lose 0.7 s, where it lost about 0.3.
+
+300 forks wrote 12 kB, two files to one object, 3,000 times a second in all. The two clusters of each run worked side by side, at a load of about 110.
+
+| For one write, two runs | Nodes, µs | Stand-ins, µs | p50, ms |
+|---|---|---|---|
+| 8 ms | 961, 901 | 262, 257 | 13, 28 |
+| **16 ms** (kept) | **831, 824** | **209, 211** | 20, 34 |
+
+What is left of a write in the nodes: applying it three times, with Pebble's compactions, 30%; the file door 18%; the S3 door 17%; Raft's messages and log 10%; the scheduler 6%; sending blobs 5%.
+Sending the version beside the blob, not after it, would save time and no CPU, and the version would then have to wait unseen for its blob.

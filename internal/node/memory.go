@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	// The caches shrink while the heap may grow to less than crowdedRoom times what is live, and grow back past calmRoom.
 	crowdedRoom, calmRoom = 1.7, 1.95
 	leastCaches           = 1.0 / 8
-	// leastRoom is kept even if that passes the budget, since a node that only collects serves nobody.
-	leastRoom = 1.5
 )
 
 // heapLimit leaves room for what is outside Go's heap: Pebble's cache and the SQL parser's
@@ -39,8 +36,7 @@ func (n *node) sizeCaches(part float64) {
 // keepRoom sizes the caches after each collection, until ctx ends.
 func (n *node) keepRoom(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}}
-	budgeted := heapLimit(n.config.MemoryBytes)
-	limit, part, seen := budgeted, 1.0, uint64(0)
+	part, seen := 1.0, uint64(0)
 	for retry.Sleep(ctx, memoryEvery) {
 		metrics.Read(samples)
 		if samples[0].Value.Uint64() == seen {
@@ -49,13 +45,11 @@ func (n *node) keepRoom(ctx context.Context) {
 		seen = samples[0].Value.Uint64()
 		live, goal := float64(samples[1].Value.Uint64()), float64(samples[2].Value.Uint64())
 		switch {
-		case goal < crowdedRoom*live || limit > budgeted:
+		case goal < crowdedRoom*live:
 			part = max(part*0.8, leastCaches)
 		case goal > calmRoom*live:
 			part = min(part*1.1, 1)
 		}
 		n.sizeCaches(part)
-		limit = max(budgeted, limit+int64(leastRoom*live-goal))
-		debug.SetMemoryLimit(limit)
 	}
 }
