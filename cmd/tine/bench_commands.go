@@ -48,10 +48,6 @@ func benchCommands(shared *benchFlags) *cobra.Command {
 
 func waysNamed(cmd *cobra.Command, names []string) (ways []commands.Way, err error) {
 	for _, name := range names {
-		if name == "overlay" {
-			ways = append(ways, overlayWay(cmd))
-			continue
-		}
 		if name != "default" && name != "local" {
 			return nil, fmt.Errorf("--mounts takes default and local, and not %q", name)
 		}

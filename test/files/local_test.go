@@ -110,7 +110,7 @@ func TestLocalCutsAreOneInstant(t *testing.T) {
 	require.Greater(t, len(seen), 5, "the writer hardly ran")
 }
 
-func number(t testing.TB, text string) int {
+func number(t *testing.T, text string) int {
 	t.Helper()
 	n, err := strconv.Atoi(strings.TrimSpace(text))
 	require.NoError(t, err)

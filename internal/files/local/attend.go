@@ -80,11 +80,6 @@ func (t *Tree) answer(desk *filewire.Desk) error {
 func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 	t.Lock()
 	defer t.Unlock()
-	defer func() {
-		if stopped, ok := t.kernel.(interface{ Resume() }); ok && !t.hold.stands {
-			stopped.Resume()
-		}
-	}()
 	answer := filewire.Answer{Owner: t.owner, Hold: desk.Hold}
 	if t.hold.number != desk.Hold {
 		t.endHold()

@@ -24,7 +24,6 @@ type localFS struct {
 	device *device
 	user   string
 	guide  guide
-	lower  bool
 
 	pagedWrites int // so far, from mappings
 	syncedAt    int // that count, at the last fsync of a directory
@@ -49,7 +48,7 @@ func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 	if err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
-	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}, lower: r.Lower}
+	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}}
 	if m.device, err = newDevice(fd, m, tree, func() {}, localOptions); err != nil {
 		return nil, errors.Join(err, tree.Close(ctx))
 	}
@@ -241,9 +240,6 @@ func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 }
 
 func (m *localFS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
-	if m.lower {
-		return 0, fuse.ENOSYS
-	}
 	return getXattr(m.tree.Node(in.NodeId).File, name, buf)
 }
 

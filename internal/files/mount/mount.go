@@ -21,8 +21,6 @@ type Request struct {
 	AllowOther  bool   // let other users in, as far as the files' modes do
 	// Local makes the mount own the branch, and send its changes late. A snapshot's mount is the same with or without it.
 	Local bool
-	// Lower makes a local mount fit to lie beneath overlays, which would ask about attributes at every name.
-	Lower bool
 	// Temporary has the mount process unmount and remove Dir if the caller dies.
 	Temporary bool
 }
