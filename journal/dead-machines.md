@@ -34,3 +34,18 @@ The other price is that the environment is good only on the machine that printed
 - It cuts connections only when another door does answer, or after 30 s. Otherwise an overloaded cluster would lose every session at once.
 - A certificate names the node, not 127.0.0.1, so the relay ends TLS and the client speaks plain text on loopback.
 - It never repeats a request. Whether a commit took effect is the client's to find out, as after any broken connection.
+
+## Leaving sooner
+
+The relay waited three seconds for a probe, and only then asked the other doors. It now uses the judge that Tine's own clients do, with a second's grace unless the door hangs up.
+A node that hears no other hangs up after two seconds, where it took four to find that no quorum answered. These are the worst waits through the relay, in seconds, in two runs of three minutes
+with one seed, at a load of over 100. Each fault came two or three times.
+
+| Objects; rows | With the judge | And hanging up sooner, with no grace for that |
+|---|---|---|
+| Frozen or paused | 2.7; 2.1 | 2.4; 1.8 |
+| Parted from every server | 6.0; 5.3 | 2.2; 0.4 |
+| Partitioned | 6.3; 6.4 | 2.8; **10.4** |
+| Without the database | 0.6; 6.4 | 0.7; 5.5 |
+
+The 10.4 s was not traced. It matches the ten seconds after which the database frees a silent node's locks.
