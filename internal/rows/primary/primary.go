@@ -36,9 +36,16 @@ type Follower struct {
 	mu      sync.Mutex
 	primary string // its address; empty while it does not answer
 	open    map[*conn]struct{}
+	dialing map[*attempt]struct{}
 	dialed  time.Time
 	lost    time.Time // since when no primary has answered; zero while one does
 	givenUp bool      // connections are refused until then
+}
+
+// attempt is a dial that has had no answer yet. Unless the URL has a connect_timeout, it could wait for minutes.
+type attempt struct {
+	network, address string
+	abandon          context.CancelFunc
 }
 
 type server struct {
@@ -49,7 +56,7 @@ type server struct {
 // Follow makes config, and its later copies, dial through the returned Follower.
 // Its ValidateConnect must accept only a primary.
 func Follow(config *pgconn.Config) *Follower {
-	f := &Follower{servers: map[server]*pgconn.Config{}, dial: config.DialFunc, open: map[*conn]struct{}{}}
+	f := &Follower{servers: map[server]*pgconn.Config{}, dial: config.DialFunc, open: map[*conn]struct{}{}, dialing: map[*attempt]struct{}{}}
 	first := &pgconn.FallbackConfig{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}
 	for _, way := range append([]*pgconn.FallbackConfig{first}, config.Fallbacks...) {
 		if only := f.servers[server{way.Host, way.Port}]; only != nil {
@@ -132,6 +139,9 @@ func (f *Follower) GiveUp() {
 		_ = c.Conn.Close()
 	}
 	clear(f.open)
+	for a := range f.dialing {
+		a.abandon()
+	}
 }
 
 func (f *Follower) idle() bool {
@@ -175,6 +185,11 @@ func (f *Follower) settle(primary string) {
 			delete(f.open, c)
 		}
 	}
+	for a := range f.dialing {
+		if len(f.servers) > 1 && !f.allows(a.network, a.address) {
+			a.abandon()
+		}
+	}
 }
 
 func (f *Follower) allows(network, address string) bool {
@@ -197,8 +212,11 @@ func (c *conn) Close() error {
 }
 
 func (f *Follower) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, abandon := context.WithCancel(ctx)
+	a := &attempt{network, address, abandon}
+	defer f.forget(a)
 	f.mu.Lock()
-	f.dialed = time.Now()
+	f.dialed, f.dialing[a] = time.Now(), struct{}{}
 	hopeless := len(f.servers) > 1 && !f.allows(network, address)
 	givenUp := f.givenUp
 	f.mu.Unlock()
@@ -217,4 +235,11 @@ func (f *Follower) connect(ctx context.Context, network, address string) (net.Co
 	defer f.mu.Unlock()
 	f.open[c] = struct{}{}
 	return c, nil
+}
+
+func (f *Follower) forget(a *attempt) {
+	a.abandon()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.dialing, a)
 }
