@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"log/slog"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -17,6 +18,8 @@ const (
 	closeTimeout = 3 * time.Second
 	// concludeTimeout bounds a coordinator's own try at ending its merge.
 	concludeTimeout = 10 * time.Second
+	// slowStep is how long a step of a merge may take before that is logged.
+	slowStep = 10 * time.Second
 )
 
 var errInterrupted = branch.ErrBusy.Withf("the merge was interrupted; try again")
@@ -37,19 +40,26 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	m.running.Store(name, ctx)
 	defer m.running.Delete(name)
 
+	step, end := watchSteps(r)
+	defer end()
+
+	step("cutting its source")
 	record, err := m.intend(ctx, r, name)
 	if err != nil {
 		return nil, err
 	}
 	if record.Attempt != name {
+		step("following an earlier attempt")
 		return m.follow(ctx, record)
 	}
 	fault.Point("merge.intended")
 
 	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused}
 	before := &marker{Merger: m, wanted: r.Keep > 0}
+	step("waiting for its turn")
 	plan, failure := m.awaitTurn(ctx, record, r.After)
 	if failure == nil {
+		step("staging")
 		plan.Options = r.Options
 		decision.Report, failure = do(ctx, plan, before)
 	}
@@ -69,6 +79,7 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 		decision = manifest.Decide{ID: record.ID, Verdict: manifest.Aborted}
 	}
 
+	step("concluding")
 	finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), concludeTimeout)
 	defer cancel()
 	switch record, err = m.conclude(finishing, decision); {
@@ -80,6 +91,19 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 		return nil, errInterrupted // another node ended it, and the next attempt learns how
 	}
 	return record, nil
+}
+
+// watchSteps returns a way to say that a step begins. One that is slow is logged when it ends, or the attempt does.
+func watchSteps(r Request) (step func(name string), end func()) {
+	var current string
+	began := time.Now()
+	step = func(name string) {
+		if took := time.Since(began); took > slowStep {
+			slog.Info("a step of a merge was slow", "source", r.Source, "step", current, "took", took)
+		}
+		current, began = name, time.Now()
+	}
+	return step, func() { step("") }
 }
 
 // intend cuts the source and queues the merge, unless the request has an attempt already.
