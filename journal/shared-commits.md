@@ -25,6 +25,9 @@ A direct write takes its snapshot before its locks, so it could not check a cons
 
 Inserts had been left out because a second attempt would draw a second key. Now the server tells the door of the key as it draws it, and the door hands it to the next attempt.
 
+The first version drew without the branch's context, to save setting it. A fork that had to leave main's sequence then failed after its draw and drew again, and a row host could not check its block of keys
+against the branch's cut. The draw now takes the signed token, and holds it only for the call.
+
 A delete from a table that others refer to keeps its triggers. The quick test, that no layer has a child, would fail whenever the branch has just deleted the children. An insert over the branch's own tombstone fails
 the direct form and takes the general one, about once in five rollouts.
 
@@ -66,6 +69,16 @@ The first row is the shared commit alone. At a rollout's mix that is 171 ms befo
 | Row update, p50, ms | 19 | 28 |
 
 The price is the wait for the beat. At that load 44 loads were stopped by the 50 ms limit, with nothing wrong but a starved processor.
+
+## The first write's claim
+
+A branch's first write waits for a Raft commit, which [names its door as the sole writer](kept-answers.md).
+
+| Design | |
+|---|---|
+| The fork names the writer | Not built. The fork is in the manifest and the record in a shard, and a door's name changes when it restarts. |
+| The shard's leader keeps claims in memory, and commits them on the beat | Not built. A new leader would have to take every earlier branch without a record as having several writers. |
+| The leader's own door claims at login, in the background | Built and dropped, uncommitted. Against a build of an hour before, the first write's median went from 4.9 ms to 3.4, but login, read and write together only from 14.5 to 14.2. Forks that never write would pay for it. |
 
 ## Main's history
 
