@@ -2,6 +2,7 @@ package files
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -140,6 +141,44 @@ func TestLocalChangesReachEveryReader(t *testing.T) {
 	}
 }
 
+func TestLocalMountThatRestsIsReadWithoutBeingAsked(t *testing.T) {
+	b := fork(t, "main")
+	dir, process := ownedAlone(t, b)
+	other := mounted(t, b)
+	for round := range 3 {
+		want := fmt.Sprintln("round", round)
+		sh(t, dir, "printf '"+want+"' > f")
+		for range 3 { // with pauses in which the other mount takes a lease
+			require.Equal(t, want, read(t, other+"/f"))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, syscall.Kill(process.PID(), syscall.SIGSTOP))
+		got, err := filesOf(b).ReadFile(t.Context(), "f")
+		require.NoError(t, errors.Join(syscall.Kill(process.PID(), syscall.SIGCONT), err))
+		require.Equal(t, want, string(got))
+	}
+}
+
+func TestLocalMountServesRealPrograms(t *testing.T) {
+	b := fork(t, "main")
+	const check = `python3 -c "
+import os, sqlite3
+assert os.getxattr('db', 'user.kind') == b'sqlite'
+print(sqlite3.connect('db').execute('SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM t').fetchone())"
+		./hello; diff -r copy "$SOURCE"`
+	env := []string{"TINE=" + shared.Bin, "BRANCH=" + b.Name, "SOURCE=" + strings.TrimSpace(sh(t, "/", "go env GOROOT")) + "/src/net"}
+	sh(t, "/", `"$TINE" run --local "$BRANCH" -- bash -euc '
+		for writer in 1 2 3; do python3 -c "$0" & done; wait
+		echo "int main() { return 0; }" | gcc -x c -o hello -
+		mkdir copy; tar -C "$SOURCE" -c . | tar -C copy -x' "
+import os, sqlite3
+db = sqlite3.connect('db', timeout=60, isolation_level=None)
+db.executescript('PRAGMA synchronous = off; PRAGMA mmap_size = 1000000; CREATE TABLE IF NOT EXISTS t (n)')
+for n in range(200): db.execute('INSERT INTO t VALUES (?)', [n])
+os.setxattr('db', 'user.kind', b'sqlite')"`, append(env, shared.AdminEnv()...)...)
+	require.Equal(t, "(600, 'ok')\n", sh(t, mounted(t, b), check, env...))
+}
+
 func TestLocalMountKeepsOtherWritersOut(t *testing.T) {
 	b := fork(t, "main")
 	source := fork(t, b.Name)
@@ -201,6 +240,35 @@ func TestLocalMountThatIsPausedOrDead(t *testing.T) {
 	require.Contains(t, shared.Tine(t, "release", b.Name), "had sent its changes")
 	require.Equal(t, "sent\n", committed(t, b, "sent"))
 	require.Eventually(t, func() bool { return digest(os.ReadFile(dir+"/sent")) == "ESTALE" }, patience, 10*time.Millisecond)
+}
+
+func TestLocalMountThatIsKilledLeavesAPastState(t *testing.T) {
+	t.Parallel()
+	const synced, made = 500, 3000 // several batches' worth
+	b := fork(t, "main")
+	dir, process := ownedAlone(t, b)
+	sh(t, dir, fmt.Sprintf(`python3 -c "
+import os
+for n in range(1, %d):
+    with open('new', 'w') as f: f.write(str(n))
+    os.link('new', 'latest~'); os.rename('latest~', 'latest'); os.rename('new', str(n))
+    if n == %d: os.fsync(os.open('.', os.O_RDONLY))"`, made, synced))
+	process.Stop(syscall.SIGKILL, 0)
+	shared.Tine(t, "release", b.Name)
+
+	latest := number(t, committed(t, b, "latest"))
+	require.GreaterOrEqual(t, latest, synced)
+	entries, err := filesOf(b).ReadDir(t.Context(), "")
+	require.NoError(t, err)
+	kept := 0
+	for _, entry := range entries {
+		if n, err := strconv.Atoi(entry.Name()); err == nil {
+			require.LessOrEqual(t, n, latest)
+			require.Len(t, entry.Name(), int(entry.Size()))
+			kept++
+		}
+	}
+	require.Contains(t, []int{latest - 1, latest}, kept)
 }
 
 func TestLocalMappedWritesSurvive(t *testing.T) {

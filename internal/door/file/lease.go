@@ -15,8 +15,8 @@ func (d *Door) acquire(ctx context.Context, access branch.Access, request *filew
 	if err != nil {
 		return nil, err
 	}
-	// A local mount changes files and recalls nothing. One that comes after this check recalls the lease first.
-	if err := owner.Check(ctx, d.index, access.View, 0); err != nil {
+	// A local mount changes files and recalls nothing. One that comes or ends its rest after this check recalls the lease first.
+	if err := owner.Current(ctx, d.index, access.View); err != nil {
 		return nil, errors.Join(err, d.index.Release(ctx, access.View, index.Holder(request.Holder), grant.Lease))
 	}
 	pristine, err := d.tree.Pristine(ctx, access.View)

@@ -110,5 +110,9 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 		answer.Stage = filewire.Holding
 	}
 	answer.Answered = desk.Asked
-	return answer, t.flush()
+	err := t.flush()
+	if err == nil && !wanted {
+		answer.Rest = t.offerRest()
+	}
+	return answer, err
 }

@@ -49,6 +49,7 @@ type Tree struct {
 	outbox
 	hold     hold
 	rewrites rewrites
+	rest     rest
 
 	failure error // once the branch is gone or another's, or the mount has ended
 }
@@ -178,7 +179,12 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 			return 0, t.failure
 		case t.stalled != nil && (congested || errors.Is(t.stalled, branch.ErrLimit)):
 			return 0, t.stalled
-		case !congested && !t.hold.stands && (k != rewriting || !t.rewrites.settling):
+		case t.rest.count.Stands() && !t.rest.ending && !t.hold.stands:
+			if err := t.endRest(); err != nil {
+				return 0, err
+			}
+			continue
+		case !congested && !t.rest.count.Stands() && !t.hold.stands && (k != rewriting || !t.rewrites.settling):
 			return time.Now().UnixNano(), nil
 		}
 		t.wait()

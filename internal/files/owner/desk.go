@@ -35,14 +35,14 @@ type state struct {
 func stateOf(r index.Reader) state {
 	s, record := state{owner: ownerOf(r)}, r.Get(index.Claims, deskKey)
 	if e := record.Entry; e != nil {
-		s.Desk = filewire.Desk{Asked: e.Size, Answered: e.Modified, Hold: e.Changed, Stage: filewire.Stage(e.UID)}
+		s.Desk = filewire.Desk{Asked: e.Size, Answered: e.Modified, Hold: e.Changed, Stage: filewire.Stage(e.UID), Rest: filewire.Rest(e.Inode)}
 	}
 	s.Version = record.Stamp.From
 	return s
 }
 
 func (s state) put(txn index.Txn) {
-	txn.Put(index.Claims, deskKey, &index.Entry{Size: s.Asked, Modified: s.Answered, Changed: s.Hold, UID: uint32(s.Stage)})
+	txn.Put(index.Claims, deskKey, &index.Entry{Size: s.Asked, Modified: s.Answered, Changed: s.Hold, UID: uint32(s.Stage), Inode: uint64(s.Rest)})
 }
 
 func (s state) ownedBy(owner *index.Entry) bool {
@@ -117,9 +117,22 @@ func (d desk) catchUp(ctx context.Context, limit time.Duration) error {
 	return err
 }
 
+// Current returns ErrOwned unless, at an instant during the call, the branch has all of its files and will recall leases before they change.
+func Current(ctx context.Context, ix *index.Index, view *branch.View) error {
+	if view.Branch == branch.Main {
+		return nil
+	}
+	return ix.Read(ctx, view, func(r index.Reader) error {
+		if err := Admit(r, 0); err != nil && !stateOf(r).Rest.Stands() {
+			return err
+		}
+		return nil
+	})
+}
+
 // CatchUp returns once the branch has every change that its owner, if it has one, had made before the call.
 func CatchUp(ctx context.Context, ix *index.Index, view *branch.View) error {
-	if err := Check(ctx, ix, view, 0); !errors.Is(err, branch.ErrOwned) {
+	if err := Current(ctx, ix, view); !errors.Is(err, branch.ErrOwned) {
 		return err
 	}
 	if fault.Planted("skip-owner") {
@@ -198,6 +211,10 @@ func Answer(ctx context.Context, ix *index.Index, view *branch.View, answer *fil
 		now.Answered = max(now.Answered, min(answer.Answered, now.Asked))
 		if answer.Hold == now.Hold {
 			now.Stage = max(now.Stage, answer.Stage)
+		}
+		now.Rest = max(now.Rest, answer.Rest)
+		if before.Rest.Stands() && now.Rest != before.Rest {
+			txn.Put(index.Files, recallKey, nil)
 		}
 		if now != before {
 			now.put(txn)

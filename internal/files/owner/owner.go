@@ -5,7 +5,7 @@
 // has not sent yet. What must hold:
 //
 //   - Every commit of the owner takes the tree to a state that its mount really had.
-//   - Nobody reads an owned tree until the owner has answered a request made during that read.
+//   - Nobody reads an owned tree until the owner has answered a request made during that read, unless the owner is resting.
 //   - A cut stands only if the owner says afterwards that it let nothing change meanwhile.
 //   - Only the owner or a user ends ownership. Silence does not, since a paused owner still has closed files.
 package owner
@@ -68,9 +68,6 @@ func Advance(txn index.Txn, writer filewire.Owner, number int64) error {
 
 // Check is Admit at an instant during the call.
 func Check(ctx context.Context, ix *index.Index, view *branch.View, client filewire.Owner) error {
-	if view.Branch == branch.Main && client == 0 {
-		return nil
-	}
 	return ix.Read(ctx, view, func(r index.Reader) error { return Admit(r, client) })
 }
 

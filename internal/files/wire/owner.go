@@ -58,7 +58,15 @@ type Desk struct {
 	// Hold is the number of the latest request that came from a cut.
 	Hold  int64 `cbor:"4,keyasint,omitempty"`
 	Stage Stage `cbor:"5,keyasint,omitempty"`
+	Rest  Rest  `cbor:"6,keyasint,omitempty"`
 }
+
+// Rest counts the times that an owner has begun or ended a rest. While it rests it has
+// sent everything, and will change nothing until it has committed the rest's end.
+type Rest uint64
+
+// Stands reports whether the owner is resting.
+func (r Rest) Stands() bool { return r%2 == 1 }
 
 // Stage is how far a hold has come. It only rises.
 type Stage uint32
@@ -78,4 +86,5 @@ type Answer struct {
 	Answered int64 `cbor:"2,keyasint,omitempty"`
 	Hold     int64 `cbor:"3,keyasint,omitempty"`
 	Stage    Stage `cbor:"4,keyasint,omitempty"`
+	Rest     Rest  `cbor:"5,keyasint,omitempty"`
 }

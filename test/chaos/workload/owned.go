@@ -20,8 +20,14 @@ func owned(root *session) {
 		busy.add((*session).glance)
 		busy.add(func(s *session) error { return s.list(h.Files) })
 		busy.add(func(s *session) error { time.Sleep(s.Think); return s.snapshot() })
+		if reader := s.open(s.branch); s.rand.IntN(2) == 0 && reader.takeMount(s.rand.IntN(2)) {
+			busy.running.Go(func() { reader.repeat(busy.stop, func() error { return reader.do(h.Read, false, h.Files.Cell(key)) }) })
+		}
 		var err error
 		for i := 20 + s.rand.IntN(100); i > 0 && err == nil && !s.ending(); i-- {
+			if writer.rand.IntN(10) == 0 { // the mount then rests
+				time.Sleep(20 * s.Think)
+			}
 			if writer.rand.IntN(4) == 0 {
 				err = writer.dabble(key)
 			} else {
