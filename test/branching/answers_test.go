@@ -114,7 +114,7 @@ type shopping struct {
 	random *rand.Rand
 	schema string
 	trade
-	shops  []*shop // main first
+	shops []*shop // main first
 }
 
 func (m *shopping) open(b client.Branch) {

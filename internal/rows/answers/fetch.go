@@ -38,7 +38,7 @@ var (
 
 // rowQueries are a table's.
 type rowQueries struct {
-	page                               map[place]string
+	page                                  map[place]string
 	step, own, inherited, estimate, whole string
 }
 

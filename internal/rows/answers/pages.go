@@ -272,7 +272,7 @@ func (c *tableCopy) pauser() func() {
 		done++
 		if done%atOnce == 0 {
 			c.mu.Unlock()
-			c.mu.Lock() //nolint:staticcheck // readers have had their turn
+			c.mu.Lock()
 		}
 	}
 }

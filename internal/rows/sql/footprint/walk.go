@@ -171,9 +171,9 @@ func (w *walking) addCount(e *pg.Node, to *int) bool {
 // usesEveryParam makes sure that none goes unchecked.
 func (w *walking) usesEveryParam() bool {
 	for _, given := range w.Givens {
-		w.Walk.Params = max(w.Walk.Params, given.Param)
+		w.Params = max(w.Params, given.Param)
 	}
-	for n := 1; n <= max(w.Walk.Params, len(w.pass.Params)); n++ {
+	for n := 1; n <= max(w.Params, len(w.pass.Params)); n++ {
 		if !slices.ContainsFunc(w.Givens, func(given answers.Given) bool { return given.Param == n }) {
 			return false
 		}
