@@ -41,4 +41,7 @@ One run of each, side by side, at a load of about 70. The second has the first v
 | `6c4a2ed`: goroutines | 16,000 | 19,000 | 19,000 | 18,000 | |
 
 So work goes on, but at under half of its first rate: collecting took half of the CPU, since 4,096 rollouts' connections leave little of such a budget. Leadership still moved six times.
+At `69cfbb9` the same run, on cores shared at a load of 200, made 148, 139, 63, 74 and 15 commits a second, with up to 21,000 goroutines and nodes of under 325 MB. When it was
+interrupted, discards timed out. With no run of the old code beside it, it does not show how much of that decline was the machine's.
+
 The SQL door's sessions take no seat. Only the pool of backends bounds them.
