@@ -108,15 +108,16 @@ func TestAJoinOfWrittenTablesUsesMainsIndex(t *testing.T) {
 func TestALookUpNeverReadsAllOfABranchsVersions(t *testing.T) {
 	w := newWorld(t, `CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE);
 		CREATE INDEX ON child (parent); CREATE TABLE totals (id int PRIMARY KEY, n int);
-		INSERT INTO parent SELECT generate_series(1, 400); INSERT INTO child SELECT n, n FROM generate_series(1, 400) n; INSERT INTO totals SELECT id, 0 FROM parent;
+		INSERT INTO parent SELECT generate_series(1, 400); INSERT INTO child SELECT n, 1 + n % 400 FROM generate_series(1, 1600) n; INSERT INTO totals SELECT id, 0 FROM parent;
 		CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS
 		'BEGIN UPDATE totals SET n = n + (SELECT count(*) FROM totals WHERE id = OLD.id) WHERE id = OLD.id; RETURN NULL; END';
 		CREATE TRIGGER tally AFTER DELETE ON parent FOR EACH ROW EXECUTE FUNCTION tally(); ANALYZE`, Options{})
 	s := w.open(w.fork(w.root))
+	w.main.script(`VACUUM ANALYZE`) // after which the versions are known to be none
 	s.script(`BEGIN`)
 	s.must(`DELETE FROM parent`)
 	read, err := strconv.Atoi(plainOutcome(s, `SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace`))
 	require.NoError(t, err)
-	require.Less(t, read, 20*400)
+	require.Less(t, read, 20*1600)
 	require.Equal(t, "400 0", s.must(`SELECT sum(n), (SELECT count(*) FROM child) FROM totals`))
 }

@@ -16,7 +16,7 @@ WHERE NOT u.tine_deleted AND CASE u.tine_layer WHEN 0 THEN true WHEN 1 THEN {{$c
   AND nullif(CASE u.tine_layer
     WHEN 0 THEN ({{$mine}}) IN (SELECT * FROM {{.Need "hiding"}}({{$lineage}}, {{$c.Cut}}))
     WHEN 1 THEN ({{$mine}}) IN (SELECT * FROM {{.Need "hiding"}}({{$lineage}}, NULL))
-    ELSE u.tine_place IN (SELECT {{.Need "shadowed"}}({{$lineage}}))
+    ELSE u.tine_place IN (SELECT * FROM {{.Need "shadowed"}}({{$lineage}}))
     END, true) IS NOT NULL
 {{end}}
 
