@@ -7,7 +7,7 @@ and PostgreSQL keeps no statistics for a `UNION ALL`: it takes every column of o
 
 ## Method
 
-`tine bench queries` times 19 statements in main, in a *fresh* fork, and in a *written* one, taking turns. In the last, both the fork and main have changed one row in 200 of each large table.
+`tine bench queries` times statements in main, in a *fresh* fork, and in a *written* one, taking turns. In the last, both the fork and main have changed one row in 200 of each large table.
 PostgreSQL 18, two workers to a query, all data in memory. The machine had 32 cores and a load of about 90, so one query's ratio can be off by a third.
 
 | Times main | Orders | Fresh: all | Worst | Written: all | Worst |
@@ -52,14 +52,36 @@ Eleven of the joins and subqueries, in ms, best of two:
 | No merge joins or nested loops | 1,576 | 160 | 255 | 192 |
 | No merge joins, and operators nearly free (chosen) | 1,298 | 102 | 298 | 38 |
 
-What remains, at 4 to 6 times main, are joins that main drives from a few rows through an index. Their sizes are overestimated, and the planner charges the building of the hash to each
-pass of an inner loop. Neither was confirmed from the plans. A function could hide that cost, but it would give any text that ran as the role the keys of main's later rows.
+### Giving the planner main's estimates
+
+That left joins that main drives through an index at 4 to 7 times main. The benchmark had stopped showing it: its rounds repeated each query, and the door answered nine of 19 from memory.
+Each round is now a `REPEATABLE READ` transaction, and the reports have all 22 shapes of TPC-H. The plans confirmed both earlier guesses. One join of 462 rows was expected to have 2.5 billion,
+and the cost of building the hash of hidden keys was charged to every probe.
+
+No statistics can be attached to a union, and main's table cannot be made a child of one that has them. But an estimate can be multiplied. `num_nulls(a, b) = ANY ('{0,1,…}')` is true wherever
+`a = b` is, and is taken to hold for one pair in 200 for each element. So each join gets such lists, sized from main's statistics. The keys now come from a function, whose cost we can state.
+It checks the statement's signature, which answers the earlier objection to one.
+
+| Written fork, times main | All 22 | Worst | Load |
+|---|---|---|---|
+| Before | 1.87 | 6.9 | 78 |
+| Right estimates, and the function free | 2.52 | 8.5 | 87 |
+| The function costs one probe, and nothing is materialized (chosen) | 1.39 | 4.6 | 130 |
+
+Right estimates alone made things worse, which we had not expected. With operators nearly free, so is the descent of an index, and the planner probed 147,000 times where it should have hashed.
+The constants were chosen on these same queries, so others may fare worse. Costs of 0.15, 0.3, 0.6 and 1.5 for a probe were tried; all but the first were within the noise of each other.
+
+Three reports are still above 3. An estimate can be lowered but not raised, so a column with 25 values is taken for one with 200, and the planner starts from the wrong table.
+A `GROUP BY` is still thought to have 200 groups. And a probe costs three descents, one for each layer.
 
 ## First pages
 
 After main had rewritten a table, `ORDER BY id LIMIT 20` tested every live row and found none visible. A second search, of the history, would have bounded the first, but each scan costs a short read about a tenth more to set up.
 Instead a rewritten row counts towards the bound if the row that it replaced has the same values in the columns that the query compares. That adds no scan.
 It does not help where main has changed those columns, or added rows ahead of the page.
+
+`max(id)` of a rewritten table took 235 ms, 500 times main, and `SELECT EXISTS (SELECT FROM t)` 146 ms, since both tried every live row first. Each is now a first page of one row, and takes 0.6 ms.
+Putting the history first in the union would have served the second, but reorders every unordered read. Counting a rewritten table still takes 9 times main.
 
 A table with no key was a union of subqueries, which no index can order: its first page took 38 times main's time, and 199 once main had added rows. It is now one flat union, less the places that a function finds cancelled.
 Old live rows and the branch's own skip that call unless the lineage has removed something. The page takes 1.5 to 1.8 ms against 0.4, most of it planning. Once the branch has deleted a row, the call reads the whole table, as before.
@@ -74,6 +96,24 @@ A small table now probes only for its recent rows, and the history's index has `
 A new set of side tables empties a table in constant time. It is also a new schema generation, for which every view and plan is made again, and test suites truncate small tables after each test. So only a large
 table gets one. The price is at the merge, where it conflicts with any write to that table in the target.
 
-## Not done
+## Lookups that hashed everything
 
-An index that a branch adds to an inherited table still speeds nothing up. Building it on main would slow main's writers for a fork's sake, and copying the table into the branch would make its merge conflict with every write.
+A cascade to 10,000 rows took 15 to 26 s. The general view lets the planner choose between probing the versions and hashing them, and after a `VACUUM` of an empty table it hashes. The plan is kept, so each
+lookup read all that the statement had written: 800,400 index entries for 1,600 rows. Triggers had the same fault. Where an indexed column equals a constant or a variable, a second view now forbids the hash.
+The cascade takes 2.6 to 4.5 s, still 8 to 16 times main, as one statement for each parent.
+
+On PostgreSQL 15 a like fault remains. Once a table's versions are known to be empty, it takes the index on their key for a search by another column, and reads all of the branch's.
+
+## An index that a branch adds
+
+| Option | Verdict |
+|---|---|
+| Build it on main | Not built. Main's writers would pay for a fork, and its unique or failing expressions would reject their writes. |
+| Copy the table into the branch | Not built. Its merge would conflict with every write. |
+| Copy the indexed columns and the key into a table that has the index | Chosen |
+
+The copy only says where to look, so stale entries are harmless and it needs no upkeep. One filling serves every earlier cut, and a later cut adds what it lacks. The statement compares the copy's snapshot with its cut,
+and has a second arm for when that falls short, so a crash, an old snapshot or a row that fails the expression costs only speed.
+
+A lookup among 300,000 rows took 25 to 34 ms. It now takes 1 ms once its plan is kept, and 4 to 6 ms inside the transaction that made the index, against main's 0.4. The first takes 0.5 s, which is the building.
+The copy is not counted against the branch's limit on bytes.

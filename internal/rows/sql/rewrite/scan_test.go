@@ -113,7 +113,8 @@ func TestALookUpNeverReadsAllOfABranchsVersions(t *testing.T) {
 		'BEGIN UPDATE totals SET n = n + (SELECT count(*) FROM totals WHERE id = OLD.id) WHERE id = OLD.id; RETURN NULL; END';
 		CREATE TRIGGER tally AFTER DELETE ON parent FOR EACH ROW EXECUTE FUNCTION tally(); ANALYZE`, Options{})
 	s := w.open(w.fork(w.root))
-	w.main.script(`VACUUM ANALYZE`) // after which the versions are known to be none
+	w.open(w.fork(w.root)).must(`UPDATE child SET parent = parent WHERE id < 50`)
+	w.main.script(`VACUUM ANALYZE`) // after which the versions are known to be few
 	s.script(`BEGIN`)
 	s.must(`DELETE FROM parent`)
 	read, err := strconv.Atoi(plainOutcome(s, `SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace`))
