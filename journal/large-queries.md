@@ -116,4 +116,4 @@ The copy only says where to look, so stale entries are harmless and it needs no 
 and has a second arm for when that falls short, so a crash, an old snapshot or a row that fails the expression costs only speed.
 
 A lookup among 300,000 rows took 25 to 34 ms. It now takes 1 ms once its plan is kept, and 4 to 6 ms inside the transaction that made the index, against main's 0.4. The first takes 0.5 s, which is the building.
-The copy is not counted against the branch's limit on bytes.
+The copy is shared, so it counts against no branch's limit. All of a server's have one of their own.

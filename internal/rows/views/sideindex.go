@@ -21,6 +21,9 @@ type SideIndex struct {
 
 func (s SideIndex) identity() string { return s.Using }
 
+// Room is the number of bytes, in all of a server's, beyond which none is filled. They count against no branch's limit.
+func (SideIndex) Room() int64 { return 10 << 30 }
+
 // An Aside is a condition that a side index can answer, on a row u with the fields of its columns.
 type Aside struct {
 	Index     SideIndex

@@ -10,7 +10,8 @@ GRANT SELECT ON {{.Self}}, {{.Self}}_covered TO {{.Role}};
 CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' SET jit = off AS $$
 BEGIN
     IF NOT pg_try_advisory_xact_lock(hashtext('tine side index'), '{{.Self}}'::regclass::int)
-       OR EXISTS (SELECT FROM {{.Self}}_covered WHERE tine_run.covers(snapshot, cut)) THEN
+       OR EXISTS (SELECT FROM {{.Self}}_covered WHERE tine_run.covers(snapshot, cut))
+       OR (SELECT sum(pg_total_relation_size(oid)) FROM pg_class WHERE relname ^@ 'side_index' AND relkind = 'r' AND relpersistence = 'u') > {{.Arg.Room}} THEN
         RETURN;
     END IF;
     DELETE FROM {{.Self}}_covered;
