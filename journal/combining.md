@@ -69,3 +69,8 @@ undone in the history. `git commit` reads the index before it locks it. A real `
 | **The mount refuses the lock to a thread whose index was replaced from outside since it read it** | The mount knows one thing about git. |
 
 After that, ten runs in ten passed.
+
+## Columns that every save sets
+
+Two edits of different columns still met in `updated_at`. Excluding the column would keep the target's value even in rows that only the source changed, and so hide those from anything that syncs by it.
+Guessing from the name or the type would turn a real conflict in a column such as `expires_at` into a silent choice. So the caller names the column, and the greater value stands only where both sides changed it.

@@ -69,3 +69,24 @@ keeping a cut, 40 of each. The other figures are of single calls.
 
 `TestRandomTrees` merges any branch into any other, with `--since`, `--exclude` and `--combine`, diffs any two, and either reverts main's merges or keeps a table without a key.
 Its model has no vectors in it: a branch is a full copy, the set of its writes, and the set of the instants that it has taken in. It predicts every conflict and every joined value.
+
+## What still cost what was stored
+
+Times are of single calls through the command line, old and new side by side, at a load average above 60, on a table of 400,000 rows.
+
+| Merge | Cause | Before | After |
+|---|---|---|---|
+| 10 rows `--since` a prepared branch that wrote 200,000 | It listed every layer's versions, and then dropped those received. | 650 to 1,200 ms | 180 to 330 ms |
+| Main into a branch, after main added a column | It read the table to learn what the untouched rows hold. | 1,390 ms | 205 ms, a few minutes later |
+
+Two untouched rows now stand for all, but only if no rewrite can have given each its own value. Sampling alone would pass a default such as `random() < 0.0001`.
+
+A refresh of files read main's whole list of keys once its cut was older than the shard's log of changes, which is minutes. Keeping that log for as long as any cut would cost every write for a day.
+An index by age on the write path would cost main's writers two more keys, and an attach one for each file. So a version is listed only as its change is forgotten, if it is still current and an older cut is kept.
+
+## Bringing back what a merge dropped
+
+A revert refused to restore a dropped column or table, so the revert of a migration could not be undone. The cut from before still shows them. Main's table can always be filled again from it,
+but then any later write to the table is a conflict. After the revert of an added column, the rows that it did not write all had one value, so only the others need to land.
+Two first tries were wrong. A restored serial began again at 1, because no cut can read a sequence that is being dropped, so the merge now notes its value. And in a branch's table without a key, the entries that
+remove rows lack the column, which swapped two rows' values. That case is refused.
