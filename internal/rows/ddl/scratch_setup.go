@@ -77,7 +77,7 @@ func (p *Planner) setUp(ctx context.Context, number int, extensions []string) er
 		}
 	}
 	config := p.Admin.Config().ConnConfig
-	config.Database = s.name
+	config.Database, config.RuntimeParams["synchronous_commit"] = s.name, "off" // what a crash takes is made again
 	return p.furnish(ctx, config, s.role, extensions)
 }
 

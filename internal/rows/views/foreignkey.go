@@ -63,7 +63,11 @@ func (t table) HeldByExtensions() (columns []*schema.Column) {
 // Referrers are the foreign keys that point at the table.
 func (t table) Referrers() []foreignKey {
 	var keys []foreignKey
+	isPart := func(key schema.ForeignKey) bool { return key.Parent == t.Name || t.Partition(key.Parent) != nil }
 	for _, child := range t.b.Catalog.Tables {
+		if len(child.Partitions) == 0 && !slices.ContainsFunc(child.ForeignKeys, isPart) {
+			continue
+		}
 		keys = append(keys, slices.DeleteFunc(t.b.table(child).References(), func(f foreignKey) bool { return f.Parent.Table != t.Table })...)
 	}
 	return slices.DeleteFunc(keys, t.sparesParent)

@@ -19,6 +19,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
 
@@ -78,7 +79,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))
 	revision := digest(script.String())
 
-	err := r.exclusively(ctx, pgx.TxOptions{}, "tine_run", func(tx pgx.Tx) error {
+	err := r.exclusively(ctx, installing, "tine_run", func(tx pgx.Tx) error {
 		var exists, current bool
 		if err := tx.QueryRow(ctx, `SELECT to_regnamespace('tine_run') IS NOT NULL`).Scan(&exists); err != nil {
 			return err
@@ -103,6 +104,9 @@ func (r *Runtime) Install(ctx context.Context) error {
 	r.installed.Store(true)
 	return nil
 }
+
+// installing is ddl.Making with a commit that waits.
+var installing = pgx.TxOptions{BeginQuery: ddl.Making.BeginQuery + "; SET LOCAL synchronous_commit = on", CommitQuery: ddl.Making.CommitQuery}
 
 // exclusively runs fn in a transaction with Tine's own rights, on one node at a time.
 func (r *Runtime) exclusively(ctx context.Context, options pgx.TxOptions, name string, fn func(pgx.Tx) error) error {
