@@ -26,7 +26,7 @@ func TestSiblingsShareOnlyEqualTrials(t *testing.T) {
 	a.must("INSERT INTO lids (pot) VALUES (7)")
 	const key = "ALTER TABLE lids ADD FOREIGN KEY (pot) REFERENCES pots"
 	b.must(key)
-	assert.Equal(t, "error 23503 [I]", a.outcome(key), "each has its own rows")
+	assert.Equal(t, "error 23503 lids_pot_fkey [I]", a.outcome(key), "each has its own rows")
 	assert.Equal(t, []string{"1"}, b.column("INSERT INTO lids (pot) VALUES (1) RETURNING id"), "and sequence")
 
 	a.must("CREATE TABLE only_a (id int); CREATE TABLE pots_id_idx (id int)")

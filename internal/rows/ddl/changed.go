@@ -170,11 +170,25 @@ func standsAlone(o object) bool {
 	return true
 }
 
-// InspectPart is Inspect for the objects that have some names. Those that they need are there too, but perhaps not whole.
-func (p *Planner) InspectPart(ctx context.Context, catalog *schema.Catalog, names []schema.Name, fn func(*pgx.Conn) error) error {
+// A Part is the objects of a catalog that have some names, and those that they need, perhaps not whole.
+type Part struct {
+	// Digest is the same for any two parts of which a scratch database makes the same.
+	Digest string
+
+	planner *Planner
+	loan    loan
+}
+
+// Inspect is Planner.Inspect for the part.
+func (p *Part) Inspect(ctx context.Context, fn func(*pgx.Conn) error) error {
+	return p.planner.lend(ctx, p.loan, func(h *holding) error { return fn(h.conn) })
+}
+
+// Part selects one.
+func (p *Planner) Part(ctx context.Context, catalog *schema.Catalog, names []schema.Name) (*Part, error) {
 	around, err := p.surroundings(ctx, true)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	loadable := around.loadable(catalog)
 	sel, wanted := newSelection(loadable), map[schema.Name]bool{}
@@ -193,7 +207,8 @@ func (p *Planner) InspectPart(ctx context.Context, catalog *schema.Catalog, name
 	}
 	sel.addNeeds(asBare)
 	sel.Catalog = sel.part(loadable, func(string) bool { return true })
-	return p.lend(ctx, loan{selection: sel, around: around, solitary: true}, func(h *holding) error { return fn(h.conn) })
+	l := loan{selection: sel, around: around, solitary: true}
+	return &Part{Digest: fmt.Sprintf("%x", l.digest()), planner: p, loan: l}, nil
 }
 
 func (sel *selection) addMentioned(text string) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/maypok86/otter/v2"
 
@@ -34,6 +35,19 @@ func digestOf(o object) digest {
 	return digestText(signature(o), options, script.Before, script.After)
 }
 
+// digest stands for what a scratch database is given, whatever the order in which branches made it.
+func (l loan) digest() digest {
+	var given []string
+	for _, n := range l.Schemas {
+		given = append(given, "schema "+n.Name)
+	}
+	for _, o := range objectsOf(l.Catalog) {
+		given = append(given, fmt.Sprintf("%x %d", linksOf(o).digest, l.presence[o]))
+	}
+	slices.Sort(given)
+	return digestText(l.around.extensions, given)
+}
+
 const outcomeBytes = 64 << 20
 
 func newOutcomes() *otter.Cache[digest, *outcome] {
@@ -49,19 +63,12 @@ func newOutcomes() *otter.Cache[digest, *outcome] {
 var errPassing = errors.New("the outcome holds a value of its moment")
 
 // recall returns the outcome of an equal trial, waiting for one that is under way, or else of run.
-func (p *Planner) recall(ctx context.Context, r Request, s *statement, sel *selection, around *surroundings, run func() (*outcome, error)) (*outcome, error) {
+func (p *Planner) recall(ctx context.Context, r Request, s *statement, l loan, run func() (*outcome, error)) (*outcome, error) {
 	if s.solitary || s.timely || s.concurrent.Name != "" {
 		return run()
 	}
-	given := []any{s.sql, r.Path, r.Settings, around.extensions, fmt.Sprint(hasSchema(r.Catalog, "public"))}
-	for _, n := range sel.Schemas {
-		given = append(given, n.Name)
-	}
-	for _, o := range objectsOf(sel.Catalog) {
-		given = append(given, linksOf(o).digest, fmt.Sprint(sel.presence[o]))
-	}
 	var own *outcome
-	shared, err := p.outcomes.Get(ctx, digestText(given...), otter.LoaderFunc[digest, *outcome](func(context.Context, digest) (_ *outcome, err error) {
+	shared, err := p.outcomes.Get(ctx, digestText(s.sql, r.Path, r.Settings, l.digest()), otter.LoaderFunc[digest, *outcome](func(context.Context, digest) (_ *outcome, err error) {
 		own, err = run()
 		if err == nil && own.passing {
 			return nil, errPassing

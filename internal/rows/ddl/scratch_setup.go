@@ -59,7 +59,7 @@ func (p *Planner) setUp(ctx context.Context, number int, extensions []string) er
 	}
 	admin := pooled.Hijack()
 	defer admin.Close(ctx)
-	if _, err := admin.Exec(ctx, `SELECT pg_advisory_lock(tine.lock_key(-2))`); err != nil {
+	if _, err := admin.Exec(ctx, `SELECT pg_advisory_lock(hashtext('tine scratch'), $1), pg_advisory_lock(tine.lock_key(-2))`, number); err != nil {
 		return err
 	}
 	s, err := findSite(ctx, admin, number)
@@ -68,6 +68,9 @@ func (p *Planner) setUp(ctx context.Context, number int, extensions []string) er
 	}
 	verb := map[bool]string{false: "CREATE", true: "ALTER"}[s.hasRole]
 	if _, err := admin.Exec(ctx, fmt.Sprintf("%s ROLE %s LOGIN PASSWORD %s", verb, s.role, schema.Literal(p.Password))); err != nil {
+		return err
+	}
+	if _, err := admin.Exec(ctx, `SELECT pg_advisory_unlock(tine.lock_key(-2))`); err != nil { // the role is all that the databases share
 		return err
 	}
 	if !s.hasDatabase {

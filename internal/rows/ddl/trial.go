@@ -48,8 +48,9 @@ func (p *Planner) try(ctx context.Context, r Request, s *statement) (*trial, err
 	}
 	sel := relevant(around.loadable(r.Catalog), s)
 	var t *trial // of this branch's own attempt, if it makes one
-	o, err := p.recall(ctx, r, s, sel, around, func() (o *outcome, err error) {
-		err = p.lend(ctx, loan{r.Branch, sel, around, s.solitary}, func(h *holding) error {
+	l := loan{r.Branch, sel, around, s.solitary}
+	o, err := p.recall(ctx, r, s, l, func() (o *outcome, err error) {
+		err = p.lend(ctx, l, func(h *holding) error {
 			o = &outcome{values: map[place]string{}, restarted: map[uint32]int64{}}
 			t, err = (&attempt{outcome: o, holding: h, Request: r, s: s, sel: sel}).run(ctx)
 			return err

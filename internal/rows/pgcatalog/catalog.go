@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"sync"
 
@@ -47,6 +48,7 @@ type Catalogs struct {
 	making     singleflight.Group
 	latest     *otter.Cache[string, *stack]     // of each Series, by its shared schema
 	numberings *otter.Cache[string, *numbering] // by base
+	parts      *otter.Cache[string, *dump]
 
 	mu      sync.Mutex // held while the rest is filled in, once
 	roleOID uint32
@@ -58,6 +60,7 @@ type Catalogs struct {
 func New(store *rowstore.Store, created Databases) *Catalogs {
 	return &Catalogs{store: store, created: created, role: views.Role(store),
 		latest: otter.Must(&otter.Options[string, *stack]{MaximumSize: 1000, ExpiryCalculator: otter.ExpiryWriting[string, *stack](stackLife)}),
+		parts:  otter.Must(&otter.Options[string, *dump]{MaximumWeight: mostDumped, Weigher: func(_ string, d *dump) uint32 { return uint32(len(d.objects)) }}),
 		numberings: otter.Must(&otter.Options[string, *numbering]{
 			MaximumWeight: mostNumbers, Weigher: func(_ string, n *numbering) uint32 { return uint32(len(n.numbers)) },
 		}),
@@ -253,16 +256,25 @@ var elementEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 func arrayOf(rows [][][]byte) string {
 	records := make([]string, len(rows))
 	for i, row := range rows {
-		fields := make([]string, len(row)-1)
-		for j, value := range row[:len(fields)] {
-			if value != nil {
-				fields[j] = `"` + elementEscapes.Replace(string(value)) + `"`
-			}
-		}
-		records[i] = `"(` + elementEscapes.Replace(strings.Join(fields, ",")) + `)"`
+		records[i] = recordOf(row)
 	}
 	return "{" + strings.Join(records, ",") + "}"
 }
+
+func recordOf(row [][]byte) string {
+	fields := make([]string, len(row)-1)
+	for i, value := range row[:len(fields)] {
+		if value != nil {
+			fields[i] = string(value)
+		}
+		if value != nil && !bareField.Match(value) {
+			fields[i] = `"` + elementEscapes.Replace(fields[i]) + `"`
+		}
+	}
+	return `"(` + elementEscapes.Replace(strings.Join(fields, ",")) + `)"`
+}
+
+var bareField = regexp.MustCompile(`^[\w.-]+$`)
 
 // worthIndexing is the number of rows from which a copy is a table, with indexes and statistics.
 const worthIndexing = 100

@@ -1,6 +1,8 @@
 package pgcatalog
 
 import (
+	"cmp"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -37,13 +39,26 @@ func ownerOf(name schema.Name) owner {
 }
 
 // A piece holds one owner's rows, by table. It is empty if the owner has been dropped.
-type piece map[string][][][]byte
+type piece map[string]*pieceRows
+
+type pieceRows struct {
+	rows    [][][]byte
+	records []string // the same, as in an array
+}
+
+func (p piece) add(table string, row [][]byte) {
+	if p[table] == nil {
+		p[table] = new(pieceRows)
+	}
+	p[table].rows, p[table].records = append(p[table].rows, row), append(p[table].records, recordOf(row))
+}
 
 // A stack is the copy of the catalogs for one generation. It never changes.
 type stack struct {
 	catalog *schema.Catalog
 	base    string
 	pieces  map[owner]piece
+	hidden  []owner // their keys, in order
 	// layer names the functions that hold the pieces. It is zero if there are none.
 	layer  string
 	shared string // their schema
@@ -54,22 +69,36 @@ func (s *stack) with(catalog *schema.Catalog, shared string, pieces map[owner]pi
 	next := &stack{catalog: catalog, base: s.base, pieces: map[owner]piece{}, shared: shared}
 	maps.Copy(next.pieces, s.pieces)
 	maps.Copy(next.pieces, pieces)
+	next.hidden = slices.Sorted(maps.Keys(next.pieces))
 	switch {
 	case len(pieces) == 0 && s.shared == shared:
 		next.layer = s.layer
 	case len(next.pieces) > 0: // nodes may choose different bases
-		next.layer = fmt.Sprintf("layer_%.8x", sha256.Sum256(fmt.Append(nil, catalog.Generation, s.base, next.hidden())))
+		next.layer = fmt.Sprintf("layer_%.8x", sha256.Sum256(fmt.Append(nil, catalog.Generation, s.base, next.hidden)))
 	}
 	return next
 }
 
-func (s *stack) hidden() []owner { return slices.Sorted(maps.Keys(s.pieces)) }
-
 func (s *stack) rows(table string) (rows [][][]byte) {
-	for _, o := range s.hidden() {
-		rows = append(rows, s.pieces[o][table]...)
+	for _, o := range s.hidden {
+		rows = append(rows, cmp.Or(s.pieces[o][table], &pieceRows{}).rows...)
 	}
 	return rows
+}
+
+// array spells the layer's rows of a table.
+func (s *stack) array(table string) string {
+	var records []string
+	for _, o := range s.hidden {
+		records = append(records, cmp.Or(s.pieces[o][table], &pieceRows{}).records...)
+	}
+	return "{" + strings.Join(records, ",") + "}"
+}
+
+// quoted is cheaper than schema.Literal for text that is full of backslashes, and is quoted again.
+func quoted(text string) string {
+	quote := "$tine_" + rand.Text() + "$"
+	return quote + text + quote
 }
 
 // define returns the statements that make the layer's functions. The one without arguments has all that stand-ins read.
@@ -82,20 +111,20 @@ func (s *stack) define(self schema.Name) string {
 		}
 		facts[object][string(row[1])] = string(row[2])
 	}
-	layer, cases := map[string]any{"hidden": s.hidden(), "facts": facts}, ""
+	layer, cases := map[string]any{"hidden": s.hidden, "facts": facts}, ""
 	for _, t := range copied {
-		rows := arrayOf(s.rows(t.Name))
+		rows := s.array(t.Name)
 		if slices.Contains(lookedUp, t.Name) {
 			layer[t.Name] = rows
 		} else {
-			cases += fmt.Sprintf(" WHEN '%s' THEN RETURN %s;", t.Name, schema.Literal(rows))
+			cases += fmt.Sprintf(" WHEN '%s' THEN RETURN %s;", t.Name, quoted(rows))
 		}
 	}
 	encoded, _ := json.Marshal(layer) // of strings
 	return render("layer", map[string]string{
 		"Self":  self.SQL(),
-		"Facts": schema.Literal("BEGIN RETURN " + schema.Literal(string(encoded)) + "::pg_catalog.jsonb; END"),
-		"Rows":  schema.Literal("BEGIN CASE $1" + cases + " END CASE; END"),
+		"Facts": quoted("BEGIN RETURN " + quoted(string(encoded)) + "::pg_catalog.jsonb; END"),
+		"Rows":  quoted("BEGIN CASE $1" + cases + " END CASE; END"),
 	})
 }
 
@@ -124,7 +153,7 @@ type layered struct {
 func (s *stack) whole(t table, columns string) string {
 	l := layered{table: t, Base: s.base, Common: commonSchema, WithCommon: true}
 	if s.layer != "" {
-		l.Shown = "tine_owner OPERATOR(pg_catalog.<>) ALL (" + arrayOfOwners(s.hidden()) + ")"
+		l.Shown = "tine_owner OPERATOR(pg_catalog.<>) ALL (" + arrayOfOwners(s.hidden) + ")"
 	}
 	switch {
 	case len(s.rows(t.Name)) == 0:

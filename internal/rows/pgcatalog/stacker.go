@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -22,6 +23,7 @@ import (
 const (
 	stackLife   = 10 * time.Minute
 	mostNumbers = 1 << 20
+	mostDumped  = 50_000 // objects, each with about 2 kB of rows
 )
 
 // A stacker makes stacks for one search path.
@@ -122,18 +124,7 @@ func (k *stacker) dumpPieces(ctx context.Context, earlier *stack, catalog *schem
 	if err != nil {
 		return nil, err
 	}
-	var d *dump
-	err = k.store.InspectPart(ctx, catalog, names, func(conn *pgx.Conn) error {
-		all, err := identify(ctx, conn)
-		if err != nil {
-			return err
-		}
-		d, err = k.takeDump(ctx, conn, slices.DeleteFunc(slices.Clone(all), func(o object) bool { return pieces[o.owner()] == nil }), k.path)
-		if err == nil {
-			d.objects = all // to which its rows may refer
-		}
-		return err
-	})
+	d, err := k.dumpPart(ctx, catalog, names, pieces)
 	if err != nil {
 		return nil, err
 	}
@@ -146,15 +137,55 @@ func (k *stacker) dumpPieces(ctx context.Context, earlier *stack, catalog *schem
 	for table, result := range d.tables {
 		for _, row := range result.Rows {
 			if p := pieces[owner(row[len(row)-1])]; p != nil {
-				p[table] = append(p[table], row)
+				p.add(table, row)
 			} else if string(row[1]) != "schemas" { // a fact about a domain's expression, which has no table
 				for _, p := range pieces {
-					p[table] = append(p[table], row)
+					p.add(table, row)
 				}
 			}
 		}
 	}
 	return pieces, nil
+}
+
+// dumpPart returns what a scratch database says of some owners. It has none of a branch's OIDs yet, so siblings share it.
+func (k *stacker) dumpPart(ctx context.Context, catalog *schema.Catalog, names []schema.Name, owners map[owner]piece) (*dump, error) {
+	part, err := k.store.Part(ctx, catalog, names)
+	if err != nil {
+		return nil, err
+	}
+	key := fmt.Sprintf("%s %q %q", part.Digest, k.path, slices.Sorted(maps.Keys(owners)))
+	shared, err := k.parts.Get(context.WithoutCancel(ctx), key, otter.LoaderFunc[string, *dump](func(ctx context.Context, _ string) (d *dump, err error) {
+		err = part.Inspect(ctx, func(conn *pgx.Conn) error {
+			all, err := identify(ctx, conn)
+			if err != nil {
+				return err
+			}
+			d, err = k.takeDump(ctx, conn, slices.DeleteFunc(slices.Clone(all), func(o object) bool { return owners[o.owner()] == nil }), k.path)
+			if err == nil {
+				d.objects = all // to which its rows may refer
+			}
+			return err
+		})
+		return d, err
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return shared.clone(), nil
+}
+
+// clone returns a dump whose values can be replaced.
+func (d *dump) clone() *dump {
+	copied := &dump{objects: slices.Clone(d.objects), tables: map[string]*pgconn.Result{}}
+	for name, result := range d.tables {
+		rows := make([][][]byte, len(result.Rows))
+		for i, row := range result.Rows {
+			rows[i] = slices.Clone(row)
+		}
+		copied.tables[name] = &pgconn.Result{FieldDescriptions: result.FieldDescriptions, Rows: rows}
+	}
+	return copied
 }
 
 // markReferenced gives tables the triggers that foreign keys from outside the dump put on them.
@@ -181,7 +212,7 @@ func (k *stacker) flatten(ctx context.Context, conn *pgx.Conn, s *stack) (*dump,
 		if t.columns != nil {
 			columns = t.selectList(func(c column) string { return c.Name + map[string]string{"regproc": "::oid"}[c.Type] }) + ", tine_owner"
 		}
-		query := fmt.Sprintf("SELECT %s FROM %s.%s WHERE tine_owner <> ALL (%s)", columns, s.base, t.Name, arrayOfOwners(s.hidden()))
+		query := fmt.Sprintf("SELECT %s FROM %s.%s WHERE tine_owner <> ALL (%s)", columns, s.base, t.Name, arrayOfOwners(s.hidden))
 		result := conn.PgConn().ExecParams(ctx, query, nil, nil, nil, nil).Read()
 		if result.Err != nil {
 			return nil, result.Err

@@ -44,8 +44,10 @@ func Quote(identifier string) string {
 
 // Literal quotes a string, whatever standard_conforming_strings says.
 func Literal(text string) string {
-	return "E'" + strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(text) + "'"
+	return "E'" + literalEscapes.Replace(text) + "'"
 }
+
+var literalEscapes = strings.NewReplacer(`'`, `''`, `\`, `\\`)
 
 // Catalog is one generation of the user's schema, as it is spelled in one Era. It never changes.
 type Catalog struct {

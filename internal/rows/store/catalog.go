@@ -150,9 +150,9 @@ func (s *Store) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(*p
 	return s.planner.Inspect(ctx, catalog, fn)
 }
 
-// InspectPart is Inspect for the objects that have some names.
-func (s *Store) InspectPart(ctx context.Context, catalog *schema.Catalog, names []schema.Name, fn func(*pgx.Conn) error) error {
-	return s.planner.InspectPart(ctx, catalog, names, fn)
+// Part returns the objects of a catalog that have some names, to inspect.
+func (s *Store) Part(ctx context.Context, catalog *schema.Catalog, names []schema.Name) (*ddl.Part, error) {
+	return s.planner.Part(ctx, catalog, names)
 }
 
 // Extensions returns the statements that give another database the user's extensions and collations.
