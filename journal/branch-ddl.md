@@ -17,10 +17,10 @@ Only the last was built.
 | **An empty copy in a shared scratch database, rolled back** | Extra databases on the user's server; the copy is made for each statement. |
 
 In another database the objects have their real names. The statement runs unchanged, as a role with no rights, and the code that describes main describes the copy before and after. The difference is the branch's next
-generation. Two transactions cannot create the same name at once, so there are up to eight such databases, and no state is kept in any.
+generation. Two transactions cannot create the same name at once, so there are up to eight such databases, and nothing is ever committed in any.
 
 Loading a whole schema for each statement would cost what the schema weighs. Only the objects that the statement names are loaded, with their dependants and what those need. `-bench Alter`
-(a fork and `ADD COLUMN`; load average about 100 on 32 cores) took 51 ms among 10 tables and 65 ms among 500.
+(a fork and `ADD COLUMN`; load average about 100 on 32 cores) took 51 ms among 10 tables and 65 ms among 500. [migrations.md](migrations.md) has how that was cut later.
 
 The generation is committed at once, as garbage that goes with the branch. The user's transaction moves only a pointer to it, which is a versioned row. Rollback, savepoints and inheritance needed no code.
 

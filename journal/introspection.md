@@ -28,6 +28,23 @@ the rewriter, and so read the copies.
 The test compares psql's `\d` commands, 29 catalog statements and `pg_dump --schema-only` with a plain
 database: on a fresh fork, on a fork that main has left behind, and after a migration in the fork.
 
+## Layers
+
+A migration makes a generation with each statement, and its tool looks at the catalog between them. Each look copied everything: 11 s at 2,900 tables.
+
+| Option | Verdict |
+|---|---|
+| One set of tables for all generations, each listing its rows | A `REPEATABLE READ` transaction does not see rows that Tine's connection adds after its snapshot, and only a new table can be frozen. Tryton migrates at that level. |
+| A small copy in a schema of its own, over the parent's | About 90 stand-in functions for each look, and `CREATE SCHEMA` has every connection to the database plan all its statements again. |
+| **Constants in two functions, over a base** | Chosen. The catalogs' own snapshot finds a function, whatever the transaction's. The stand-ins take the layer as an argument. |
+
+Each row has an owner, the described object that it comes with, and a layer replaces all the rows of the owners that changed. A foreign key's triggers belong to the table that holds the key, so adding a child
+does not copy a much-referenced parent again. Objects keep their OIDs by identity, so an unchanged child's `conindid` still finds its parent's index. A layer past 16 owners and twice the root of the number of tables
+is flattened into a new base, from the rows that are already there.
+
+With 1,000 tables, listing one table's columns after an `ALTER TABLE` took 519, 190 and 213 ms with `psql`'s start, against 187 ms on main (one run; load average about 90 on 32 cores).
+`TestIntrospection` follows every reference by name after each of 25 steps. Its first form compared `relhastriggers`, which PostgreSQL leaves set after the last trigger has gone; a copy has it exact.
+
 ## Details that mattered
 
 - The copy is made on Tine's own connection, after the client's transaction may have taken its snapshot.

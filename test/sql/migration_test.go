@@ -62,6 +62,9 @@ func TestAScratchDatabaseForgetsWhatWasUndone(t *testing.T) {
 		"INSERT INTO kilns VALUES (1, 'a', '9')", "INSERT INTO loads VALUES (1, 'b')",
 		"ALTER TABLE kilns ALTER heat TYPE int USING heat::int", "ALTER TABLE loads ALTER id TYPE bigint",
 		"INSERT INTO loads VALUES (1, 'a')", "INSERT INTO pots VALUES (1)", "DELETE FROM loads", "TABLE kilns",
+		`CREATE TABLE "tall vases" (id int)`, `/* " */ ALTER TABLE "tall vases" ADD height int`, `ALTER TABLE U&"p\006Fts" ADD glaze text`,
+		`CREATE FUNCTION moves() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN length(set_config('search_path', '', true)); END $$`,
+		"CREATE INDEX ON pots ((load + moves()))", "ALTER TABLE pots ADD fired date",
 		describeSQL,
 	} {
 		agree(t, plain, fork, sql)

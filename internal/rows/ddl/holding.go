@@ -31,6 +31,8 @@ type holding struct {
 	schemas []*schema.Namespace // all of its catalog's
 	made    map[string]bool     // those of them that it has
 	objects map[digest]*held
+	// tainted is set once the user's code may have run, or could next. That can change what no digest shows, so the holding ends.
+	tainted bool
 
 	settings map[string]string // of the user's, if they are in force
 	known    *undescribed      // if nothing has been loaded since

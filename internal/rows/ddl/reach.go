@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
@@ -27,7 +28,7 @@ var (
 
 // bound works out how far an admitted statement reaches, and whether its trial can be shared.
 func (s *statement) bound(node *pg.Node) {
-	s.namesColumns = true
+	s.names, s.namesColumns = stringsOf(node.ProtoReflect(), nil), true
 	syntax.Inspect(node, func(n *pg.Node) bool {
 		s.timely = s.timely || relativeTime.MatchString(n.GetAConst().GetSval().GetSval())
 		s.namesColumns = s.namesColumns && n.GetTableLikeClause() == nil && n.GetConstraint().GetIndexname() == "" && n.GetIndexElem().GetExpr() == nil
@@ -80,4 +81,23 @@ func (s *statement) boundAlteration(alter *pg.AlterTableStmt) {
 	default:
 		s.timely = true // it may have a partition's bound
 	}
+}
+
+// stringsOf appends those of a tree. They hold its names as PostgreSQL reads them, however the text quotes or escapes them.
+func stringsOf(m protoreflect.Message, found []string) []string {
+	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Kind() == protoreflect.StringKind:
+			found = append(found, value.String())
+		case field.Kind() != protoreflect.MessageKind:
+		case field.IsList():
+			for i := range value.List().Len() {
+				found = stringsOf(value.List().Get(i).Message(), found)
+			}
+		default:
+			found = stringsOf(value.Message(), found)
+		}
+		return true
+	})
+	return found
 }

@@ -89,13 +89,9 @@ func (s *scratches) put(taken *scratch, busy bool) {
 	<-s.turns
 }
 
-// expire ends a holding, unless it has been lent again. If no turn is free, it is about to be.
+// expire ends a holding, unless it has been lent again.
 func (s *scratches) expire(rested *scratch, loans int) {
-	select {
-	case s.turns <- struct{}{}:
-	default:
-		return
-	}
+	s.turns <- struct{}{}
 	s.mu.Lock()
 	i := slices.Index(s.idle, rested)
 	if i < 0 || rested.loans != loans {
@@ -180,7 +176,7 @@ func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) err
 		if err == nil {
 			err = p.use(ctx, s.holds, l, fn)
 		}
-		if err != nil || l.solitary || len(s.holds.objects) > mostHeld || time.Since(s.holds.began) > longestHold {
+		if err != nil || l.solitary || s.holds.tainted || len(s.holds.objects) > mostHeld || time.Since(s.holds.began) > longestHold {
 			s.release()
 		}
 		return err

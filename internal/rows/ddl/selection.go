@@ -64,6 +64,9 @@ func (sel *selection) raise(o object, to presence) { sel.presence[o] = max(sel.p
 // relevant selects for a statement.
 func relevant(c *schema.Catalog, s *statement) *selection {
 	sel, words := newSelection(c), wordsOf(s.sql+" "+s.temporary)
+	for _, name := range s.names {
+		words[name] = true
+	}
 	sel.addNamed(s, words)
 	if s.reachesDependants {
 		sel.addDependants(s, words)

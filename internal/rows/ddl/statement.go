@@ -20,6 +20,7 @@ type statement struct {
 	path      []string
 	temporary string // what makes the temporary relations that it may name
 
+	names        []string // every string of its tree
 	reach        reach
 	subject      string // the name of the table that bounds its reach
 	namesColumns bool   // its text has every column that a name which it generates can hold

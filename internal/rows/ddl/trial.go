@@ -161,8 +161,12 @@ func (a *attempt) run(ctx context.Context) (_ *trial, err error) {
 		return nil, err
 	}
 	a.note(t, a.sel, a.now)
+	a.tainted = a.s.timely || slices.ContainsFunc(slices.Concat(a.sel.Functions, t.after.Functions), callable)
 	return t, a.readValues(ctx, t)
 }
+
+// callable reports whether a statement can run a function's body with no rows, as it folds a constant.
+func callable(f *schema.Function) bool { return f.Interpreted() && f.Result != "trigger" }
 
 // watchedOIDs includes those of partitions, which the statement may make tables.
 func (a *attempt) watchedOIDs() []uint32 {
