@@ -7,7 +7,7 @@ Django ran only with `TEST NAME` and `--keepdb`, which is not the application un
 
 ## Options
 
-Only the last was built.
+The last is in use. The first was [built far enough to measure](#real-databases).
 
 | Option | Against it |
 |---|---|
@@ -36,6 +36,27 @@ A parent with no databases pays no round trip, and forks of main run the old cod
 Making the hidden forks only when first opened would save records, but the fork would have to hold its parent's databases and their cuts by a second mechanism.
 
 A merge has nowhere to put them, since main's other databases are not attached.
+
+## Real databases
+
+A database that starts empty shares no rows with main, so PostgreSQL could run it natively. Commit 0446d2d does that: the door makes a real database and passes bytes to it. The next commit takes it out.
+These are single runs on 32 shared cores at load averages of 55 to 140, each against plain databases in the same run.
+
+| Times plain | Hidden forks | Real databases |
+|---|---|---|
+| `tine bench migrations`, one at a time, two rounds | 20 and 21 | 2.4 and 1.5 |
+| The same, eight at once | 10.6 and 9.7 | 1.1 and 1.2 |
+| django-allauth's migrations and tests, sixteen at once | 2.4 | 1.8 |
+
+| Promise | Hidden forks | Real databases |
+|---|---|---|
+| A fork inherits its parent's databases at the same instant | One snapshot, and about 1 ms for each | Broken. A snapshot does not cross databases, and `TEMPLATE` fails after 5 s if a session is connected. A clone took 130 to 260 ms and 11 MB. |
+| Isolation | As any branch | The role listed every database and session on the server, changed its own `work_mem` for good, and turned `synchronous_commit` off. No byte limit applies, and each client holds a server connection. |
+| Row hosts | Follow the owner | Each lives on one server, and nothing mirrors it. |
+| Reclaim | With the owner | Not built. `DROP DATABASE` forces a checkpoint, and took about 500 ms. |
+
+Real databases win on speed and lose on every promise, so hidden forks stay. They also do nothing for a migration of the branch's first database.
+They could suit a branch that promises never to be forked, behind the door's allow-list instead of a pipe.
 
 ## Details
 

@@ -1,0 +1,56 @@
+# The cost of a migration
+
+## Problem
+
+A migration of 200 statements took 15.5 to 17.8 s in a fork, and 0.48 to 0.69 s in a plain database. All figures here are from 32 shared cores at load averages of 55 to 140, so the counts say more than the times.
+
+Each statement loaded what it touched into a [scratch database](branch-ddl.md), described all of that twice, and rolled it back. The next write then made a schema of views and functions for the new generation.
+Of 14.5 s in the server, describing took 5.4, loading 2.3 and generated objects 1.65.
+
+| One migration | Before | After | Plain |
+|---|---|---|---|
+| Statements that the server ran | about 5,500 | about 2,900 | about 200 |
+| Transaction ids | 751 | 531 | 202 |
+| WAL | 40.7 MB | 6.3 MB | 5.7 MB |
+| Relations made in main's database | 676 | 440 | |
+| Functions made | 681 | 642 | |
+| Schemas made | 120 | 2 | |
+
+"After" predates [direct writes](direct-writes.md), which have objects of their own. With them, and with a new cluster's one-time set-up counted too, it was 13.9 MB, 652 relations and 893 functions.
+
+## What was kept
+
+- **The scratch transaction stays open** between a migration's statements, so a table that the last statement left there is neither loaded nor described again. It ends once the user's code may have run in it, since that can change settings.
+- **A change loads only the neighbours that it can affect.**
+- **A node remembers a trial's outcome** by the schema before it, the statement and the settings. Sixteen siblings ran 183 trials for 1,210 changes.
+- **Generated objects are named by their content** and live in one schema for a series of generations, so an unchanged table keeps its views. `CREATE SCHEMA` has every connection to the database plan all its statements again.
+- **Tine's own objects are made with event triggers off.** The triggers that follow main's DDL were 90% of the cost: 100 views took 221 ms with them and 19.5 ms without.
+- **A table that nobody has written is not validated or copied.**
+- **Catalog copies are [layers](introspection.md#layers).**
+
+## Results
+
+The goals were 2 times plain for a migration, and 1.5 times for an application's tests in 16 siblings. Both are missed.
+
+| | Plain | Forks | Ratio |
+|---|---|---|---|
+| The 200 statements | 0.4 to 1.0 s | 4.9 to 7.9 s | 8 to 12 |
+| `tine bench migrations` (418 statements), one at a time | 0.49 s | 10.1 s | 20; 11 to 16 in other runs |
+| The same, eight at once | 1.35 s | 14.3 s | 10.6 |
+| django-allauth 0.51, migrations and 95 tests | 5.3 s | 17.6 s | 3.3 |
+| The same, sixteen at once | 13.6 s | 31.9 s | 2.4 |
+
+The same three of django-allauth's tests fail in plain databases and in forks. Sixteen plain runs took 8.0 s at a quieter moment, so that last ratio flatters the forks.
+
+What is left is spread thin: about 3 s in the server, of which describing is the largest part at 0.6 s, and 0.9 s in Go. A branch still makes about ten relations and sixteen functions for a table that it creates and writes.
+[Real databases](branch-databases.md#real-databases) come close to the goals, and break the other promises.
+
+## Not built
+
+| Idea | What it needs |
+|---|---|
+| Siblings share the side tables and generation of an equal migration | An owner for them other than one branch, counted for reclaim and known to row hosts. Sequences would stay each branch's own. It removes most of what is left for all but the first sibling. |
+| Side tables made at the first write | A second form of a table's views, for while it has none. |
+| Outcomes shared between nodes | A table of them. Today each node runs a trial once. |
+
+Migrating once in a prepared branch and forking that costs none of this.
