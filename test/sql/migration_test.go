@@ -70,3 +70,14 @@ func TestAScratchDatabaseForgetsWhatWasUndone(t *testing.T) {
 		agree(t, plain, fork, sql)
 	}
 }
+
+func TestASequenceIsReadByTheRepeatableReadTransactionThatMadeIt(t *testing.T) {
+	plain := connect(t, prepare(t, ""))
+	fork := connect(t, shared.Fork(t, "main").DatabaseURL())
+	for _, sql := range []string{
+		"BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1", "CREATE SEQUENCE firings START 7",
+		"SELECT last_value, is_called FROM firings", "SELECT nextval('firings')", "SELECT last_value, is_called FROM firings", "COMMIT",
+	} {
+		agree(t, plain, fork, sql)
+	}
+}

@@ -114,7 +114,9 @@ DECLARE
         WHERE readings ?| keys ORDER BY distance LIMIT 1) END;
 BEGIN
     IF nearest IS NULL THEN
-        SELECT seqstart, false INTO last_value, is_called FROM tine.sequence_options(sequence);
+        -- A snapshot older than a branch's own sequence has no row of pg_sequence for it.
+        SELECT coalesce(seqstart, (pg_sequence_parameters(tine.annexed(sequence))).start_value), false
+        INTO last_value, is_called FROM tine.sequence_options(sequence);
     ELSIF nearest ? '0' THEN
         SELECT s.last_value, s.is_called INTO last_value, is_called FROM tine.sequence_state(sequence) s;
     ELSE
