@@ -63,8 +63,8 @@ func TestAScratchDatabaseForgetsWhatWasUndone(t *testing.T) {
 		"ALTER TABLE kilns ALTER heat TYPE int USING heat::int", "ALTER TABLE loads ALTER id TYPE bigint",
 		"INSERT INTO loads VALUES (1, 'a')", "INSERT INTO pots VALUES (1)", "DELETE FROM loads", "TABLE kilns",
 		`CREATE TABLE "tall vases" (id int)`, `/* " */ ALTER TABLE "tall vases" ADD height int`, `ALTER TABLE U&"p\006Fts" ADD glaze text`,
-		`CREATE FUNCTION moves() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN length(set_config('search_path', '', true)); END $$`,
-		"CREATE INDEX ON pots ((load + moves()))", "ALTER TABLE pots ADD fired date",
+		`CREATE FUNCTION moves() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN length(set_config('DateStyle', 'ISO, DMY', true)); END $$`,
+		"ALTER TABLE pots ADD moved int DEFAULT moves()", "ALTER TABLE pots ADD fired date DEFAULT '01/02/2020'", "TABLE pots",
 		describeSQL,
 	} {
 		agree(t, plain, fork, sql)
