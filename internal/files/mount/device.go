@@ -2,8 +2,9 @@ package mount
 
 import (
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -25,10 +26,9 @@ var (
 
 // device is one mount's connection to the kernel.
 //
-// One goroutine waits for requests in Go's poller, so an idle mount holds no thread
-// and no buffer. A request that has to wait does so inside away, which starts another
-// goroutine to take its place. Each request is read and begun under one hold of the
-// file system's lock, so they begin in the order in which the kernel queued them.
+// The process's crew serves it, so an idle mount holds no thread and no buffer. A request that has
+// to wait does so inside away, and the crew goes on without it. Each request is read and begun under
+// one hold of the file system's lock, so they begin in the order in which the kernel queued them.
 type device struct {
 	queue
 	fs          fuse.RawFileSystem
@@ -36,11 +36,10 @@ type device struct {
 	lock        sync.Locker
 	beforeReply func()
 
-	taken []byte // guarded by lock: the request that take found, or nil if no more will come
-
-	present atomic.Int32 // goroutines that are not away
-	ending  sync.Once
-	closed  chan struct{} // no more requests will come
+	storm  storm // guarded by lock
+	crew   *hands
+	ending sync.Once
+	closed chan struct{} // no more requests will come
 }
 
 // sharedOptions are for a mount whose branch others may write.
@@ -56,28 +55,36 @@ var sharedOptions = fuse.MountOptions{
 func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*device, error) {
 	d := &device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
 	d.protocol = fuse.NewProtocolServer(fs, &options)
-	return d, d.open(fd, d.take)
+	var err error
+	if d.crew, err = crew(); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return d, d.open(fd)
 }
 
 // serve answers requests until the file system is unmounted or the device closed.
 func (d *device) serve() {
-	d.present.Add(1)
-	crew.send(d)
+	if err := d.crew.add(d); err != nil {
+		slog.Error("cannot serve a mount", "error", err)
+		return
+	}
 	<-d.closed
 }
 
-// work answers requests for as long as no other goroutine is there to.
-func (d *device) work() {
+func (d *device) close() {
+	d.crew.remove(d)
+	d.queue.close()
+	d.end()
+}
+
+func (d *device) end() { d.ending.Do(func() { close(d.closed) }) }
+
+// work answers requests until there is none, and reports whether the next is likely to come at once.
+func (d *device) work() (hurried bool) {
 	for {
-		for n := d.present.Load(); n > 1; n = d.present.Load() {
-			if d.present.CompareAndSwap(n, n-1) {
-				return
-			}
-		}
-		request := d.next()
+		request, hurried := d.next()
 		if request == nil {
-			d.ending.Do(func() { close(d.closed) })
-			return
+			return hurried
 		}
 		d.answer(request)
 	}
@@ -85,47 +92,27 @@ func (d *device) work() {
 
 // away runs something slow on behalf of a request.
 func (d *device) away(wait func()) {
-	d.leave()
+	d.crew.leave(d)
 	wait()
-	d.present.Add(1)
+	d.crew.join()
 }
 
-func (d *device) leave() {
-	if d.present.Add(-1) == 0 {
-		d.present.Add(1)
-		crew.send(d)
-	}
-}
-
-// take reads the next request, if there is one yet, and keeps the lock for answer.
-func (d *device) take(fd uintptr) (found bool) {
+// next returns a request with the lock held, or nil if there is none yet.
+func (d *device) next() (request []byte, hurried bool) {
 	large := largeBuffers.Get().(*[maxTransfer + headroom]byte)
 	d.lock.Lock()
-	n, err := transfer(unix.SYS_READ, fd, large[:])
-	for err == unix.EINTR || err == unix.ENOENT { // its caller has gone
-		n, err = transfer(unix.SYS_READ, fd, large[:])
-	}
+	n, err := d.read(large[:])
+	d.storm.note(err == nil)
 	if err == nil {
-		d.taken = large[:n]
-		return true
+		return large[:n], false
 	}
+	hurried = d.storm.run >= stormLength
+	d.lock.Unlock()
 	largeBuffers.Put(large)
-	if err == unix.EAGAIN {
-		d.lock.Unlock()
+	if err != unix.EAGAIN {
+		d.end()
 	}
-	return err != unix.EAGAIN
-}
-
-// next waits for a request, and returns it with the lock held. It returns nil if no more will come.
-func (d *device) next() (request []byte) {
-	if d.await() != nil {
-		return nil
-	}
-	request, d.taken = d.taken, nil
-	if request == nil {
-		d.lock.Unlock()
-	}
-	return request
+	return nil, hurried
 }
 
 func (d *device) answer(request []byte) {

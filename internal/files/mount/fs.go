@@ -95,7 +95,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 }
 
 func (m *fileSystem) serve(context.Context) error {
-	if init := m.device.next(); init != nil { // before which the kernel takes no notice
+	if init, _ := m.device.next(); init != nil { // which mounting has queued, and before which the kernel takes no notice
 		m.device.answer(init)
 		m.Lock()
 		m.kernel.epochs = !m.host.noEpochs && m.device.forgetNames() == nil
@@ -144,8 +144,8 @@ func (m *fileSystem) Unlocked(slow func()) {
 func (m *fileSystem) inBackground(work func()) {
 	m.Lock()
 	defer m.Unlock()
-	m.device.present.Add(1)
-	defer m.device.leave()
+	m.device.crew.join()
+	defer m.device.crew.leave(m.device)
 	work()
 }
 

@@ -3,117 +3,104 @@ package mount
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// Sleeping and being woken take longer than answering a request. So while a program is
-// making one after another, as grep does, its mount looks for the next for a moment
-// before it sleeps. That costs more CPU than it saves, so it takes a long run to start it.
-const (
-	patienceForNext = 100 * time.Microsecond
-	stormLength     = 64
-)
-
-// lookers counts the process's goroutines that are doing so.
-var lookers atomic.Int32
-
 // queue is the kernel's queue of one mount's requests. Its calls tell Go's scheduler
 // nothing, as package socket's do and for the same reason, and allocate nothing.
 type queue struct {
-	file *os.File
-	conn syscall.RawConn
-	take func(fd uintptr) (found bool)
-	try  func(fd uintptr) (found bool) // poll, bound once
+	file *os.File // which is not in Go's poller, having been blocking when it was made
 
-	// Guarded by conn, which lets one reader in at a time.
-	run  int       // requests that each came hard on the one before
-	idle time.Time // since when there has been none
-
-	closing sync.RWMutex // keeps fd from being given to another file during a write
+	closing sync.RWMutex // keeps fd from being given to another file during a call
 	fd      int          // -1 once closed
 }
 
-func (q *queue) open(fd int, take func(fd uintptr) bool) error {
-	if err := unix.SetNonblock(fd, true); err != nil { // or NewFile leaves it out of Go's poller
-		return errors.Join(err, unix.Close(fd))
+func (q *queue) open(fd int) error {
+	q.fd, q.file = fd, os.NewFile(uintptr(fd), "/dev/fuse")
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return errors.Join(err, q.file.Close())
 	}
-	q.fd, q.file, q.take, q.try = fd, os.NewFile(uintptr(fd), "/dev/fuse"), take, q.poll
-	q.conn, _ = q.file.SyscallConn() // the file is not nil
 	return nil
 }
 
 func (q *queue) close() {
 	q.closing.Lock()
-	q.fd = -1
-	q.closing.Unlock()
+	defer q.closing.Unlock()
 	_ = q.file.Close()
+	q.fd = -1
+}
+
+func (q *queue) control(call func(fd int) error) error {
+	q.closing.RLock()
+	defer q.closing.RUnlock()
+	if q.fd < 0 {
+		return os.ErrClosed
+	}
+	return call(q.fd)
 }
 
 // transfer is a read or write that cannot block.
-func transfer(trap, fd uintptr, buf []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&buf[0])), uintptr(len(buf)))
+func (q *queue) transfer(trap uintptr, buf []byte) (int, error) {
+	q.closing.RLock()
+	defer q.closing.RUnlock()
+	if q.fd < 0 {
+		return 0, os.ErrClosed
+	}
+	n, _, errno := unix.RawSyscall(trap, uintptr(q.fd), uintptr(unsafe.Pointer(&buf[0])), uintptr(len(buf)))
 	if errno != 0 {
 		return 0, errno
 	}
 	return int(n), nil
 }
 
+func (q *queue) read(buf []byte) (int, error) {
+	for {
+		if n, err := q.transfer(unix.SYS_READ, buf); err != unix.EINTR && err != unix.ENOENT { // its caller has gone
+			return n, err
+		}
+	}
+}
+
 // write sends a reply, or a notice that cannot block.
 func (q *queue) write(message []byte) error {
-	q.closing.RLock()
-	defer q.closing.RUnlock()
-	if q.fd < 0 {
-		return os.ErrClosed
-	}
-	_, err := transfer(unix.SYS_WRITE, uintptr(q.fd), message)
+	_, err := q.transfer(unix.SYS_WRITE, message)
 	return err
 }
 
 // writeSlowly sends a notice that may wait in the kernel.
-func (q *queue) writeSlowly(message []byte) (err error) {
-	if closed := q.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }); closed != nil {
-		return closed
-	}
+func (q *queue) writeSlowly(message []byte) error {
+	_, err := q.file.Write(message)
 	return err
 }
 
-// await returns once take has found something, or the queue is closed.
-func (q *queue) await() error { return q.conn.Read(q.try) }
+// Sleeping and being woken take longer than answering a request. So while a program is
+// making one after another, as grep does, a hand looks for the next for a moment
+// before it sleeps. That costs more CPU than it saves, so it takes a long run to start it.
+const (
+	patienceForNext = 100 * time.Microsecond
+	stormLength     = 64
+)
 
-func (q *queue) poll(fd uintptr) bool {
-	found := q.take(fd)
-	if !found && q.idle.IsZero() {
-		q.idle = time.Now()
-		found = q.run >= stormLength && q.look(fd)
-	}
-	if !found {
-		return false
-	}
-	q.run++
-	if !q.idle.IsZero() && time.Since(q.idle) > 2*patienceForNext {
-		q.run = min(q.run, 2*stormLength) / 2
-	}
-	q.idle = time.Time{}
-	return true
+// storm tells whether a queue is in such a run.
+type storm struct {
+	run  int       // requests that each came hard on the one before
+	idle time.Time // since when there has been none
 }
 
-func (q *queue) look(fd uintptr) bool {
-	defer lookers.Add(-1)
-	if int(lookers.Add(1)) > max(1, runtime.GOMAXPROCS(0)/2) {
-		return false
-	}
-	for time.Since(q.idle) < patienceForNext {
-		_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // the program may be waiting for this very core
-		if q.take(fd) {
-			return true
+// note takes in whether a read found a request.
+func (s *storm) note(found bool) {
+	switch {
+	case found:
+		s.run++
+		if !s.idle.IsZero() && time.Since(s.idle) > 2*patienceForNext {
+			s.run = min(s.run, 2*stormLength) / 2
 		}
+		s.idle = time.Time{}
+	case s.idle.IsZero():
+		s.idle = time.Now()
 	}
-	return false
 }
