@@ -74,3 +74,23 @@ fresh memory has to be faulted in. The median read in the second run fell from 2
 
 The process was also chosen by a branch's list of doors. Three nodes have one list, but seven have many, so each sandbox machine would have run several processes with a cache
 each. The benchmark hid that by giving every mount main's doors, which in turn sent a large cluster's file traffic to three nodes. The cluster now has a name in each fork's settings.
+
+## One epoll, in blocking calls
+
+Once PostgreSQL's share had halved, the mount process was a quarter of a rollout, and it did not get cheaper as the rate rose. With several processors, Go's poller readies the mount's goroutine
+and then wakes a second thread to take over the polling. The first try at an epoll of our own (37ee1c8) had sat inside that poller, and so kept both costs. Now one goroutine waits in `epoll_wait` itself, answers,
+and waits again. Another joins it when eight mounts are waiting, when it has to call a door, or when it has not come back for 2 ms.
+
+640 rollouts at 100,000 an hour on an otherwise idle 32-core machine whose host was busy, one run each, in this order. The nodes, which did not change, show the drift.
+
+| | Mount, ms | Nodes, ms | Ratio | `ready` p99, ms |
+|---|---|---|---|---|
+| Go's poller | 206 | 337 | 0.61 | 371 |
+| One waiter; another hand for every 3 waiting mounts; 2 spare processors | 168 | 303 | 0.55 | 328 |
+| Four waiters, 4 spare processors | 192 | 296 | 0.65 | 210 |
+| One waiter, a hand for every 8, 2 spare | 139 | 288 | 0.48 | 172 |
+| One waiter, a hand for every 3, none spare | 146 | 293 | 0.50 | 176 |
+| Go's poller again | 164 | 296 | 0.55 | 150 |
+
+We kept one waiter, a hand for every 8 and no spare processor: about an eighth off. We had expected several waiters to be best, since the kernel then wakes one with no futex between.
+But a `RELEASE` is followed at once by the next `LOOKUP`, which woke a second thread for what the first was about to read.
