@@ -79,7 +79,9 @@ func TestRacingDirectWritesBreakNoConstraint(t *testing.T) {
 		"UPDATE tags SET of = $2 WHERE id = $1",
 		"DELETE FROM tags WHERE id = $1 AND $2::int > 0",
 	}
-	const broken = `SELECT count(name) - count(DISTINCT name) + count(*) - count(DISTINCT id) + count(*) FILTER (WHERE of NOT IN (SELECT id FROM t)) FROM tags`
+	const broken = `SELECT coalesce(min(rows), '') FROM (
+		SELECT concat(array_agg(concat(id, ':', of, ':', name)), ' beside ', ARRAY(SELECT id FROM t)) FROM tags
+		HAVING count(name) > count(DISTINCT name) OR count(*) > count(DISTINCT id) OR bool_or(of IS NOT NULL AND of NOT IN (SELECT id FROM t))) found (rows)`
 	var writers errgroup.Group
 	var added atomic.Int64
 	for i := range 6 {
@@ -96,8 +98,8 @@ func TestRacingDirectWritesBreakNoConstraint(t *testing.T) {
 				} else if strings.Contains(sql, "tags") && tag.Delete() {
 					added.Add(-tag.RowsAffected())
 				}
-				if n := value[int](t, conn, broken); n != 0 {
-					return fmt.Errorf("%d constraints are broken after %s", n, sql)
+				if rows := value[string](t, conn, broken); rows != "" {
+					return fmt.Errorf("a constraint is broken by %s", rows)
 				}
 			}
 			return nil

@@ -141,6 +141,7 @@ func (p *pipe) pack(sent *parcel) {
 			p.lose(ErrLost)
 			return
 		case kind == 'E':
+			sent.slow = onlyWaited(said.Code)
 			p.skip(nil, sent.call)
 			return
 		case kind == 'S':

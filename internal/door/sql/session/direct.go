@@ -26,5 +26,10 @@ func (s *Session) tryDirectly(c *call) {
 // failedDirectly reports whether the call's failure says only that it needs its general form.
 func (p *pipe) failedDirectly(c *call) bool {
 	described := p.failure.Routine == errResultChanged.Routine // otherwise than the general form
-	return c.plan.Direct && (p.culprit == c || described) && p.failure.Code != sqlstate.Canceled && p.failure.Code != sqlstate.LockNotAvailable
+	return c.plan.Direct && (p.culprit == c || described) && !onlyWaited(p.failure.Code)
+}
+
+// onlyWaited reports whether an error is one that the general form would do nothing to avoid.
+func onlyWaited(code string) bool {
+	return code == sqlstate.Canceled || code == sqlstate.LockNotAvailable
 }

@@ -57,7 +57,7 @@ const (
 	aboard         // it may be committed at any time
 	delivered      // it has been
 	returned       // it has not been, and will not be
-	refused        // likewise, and it needs its general form
+	refused        // likewise, and it is what failed
 	lost           // nobody knows
 )
 
@@ -75,6 +75,7 @@ type parcel struct {
 	answer []byte // the server's messages
 	used   string // the message of its codeUsed notice
 	reason error  // for which it is lost
+	slow   bool   // it was refused only for taking too long
 }
 
 func (c *parcel) size() int {
@@ -176,7 +177,7 @@ func (s *Session) send(c *call) bool {
 		p.end(ErrLost)
 		return true
 	case refused:
-		c.indirect = true
+		c.indirect = !sent.slow
 		s.tenant.groundedAt.Start()
 	}
 	if !p.failed() && (c.indirect || c.spare != "") {
