@@ -40,7 +40,28 @@ A branch that no door has claimed has no rows and no schema of its own. That spa
 
 ## Results
 
-RESULTS
+Two clusters ran side by side, at 0119646, one with composing and describing switched off.
+The machine had 32 cores and a load over 200 from other work, and the nodes had just started.
+
+```sh
+tine bench --rows 1000000 --files 2000 --objects 2000 --rate 40000 --burst 32 --live 4096 --think 500ms --rollouts 384
+```
+
+| For a rollout, without and with | First run | Second run |
+|---|---|---|
+| Reads answered at the door, of 1,000 | 464, 990 | 457, 962 |
+| Fetches that a read waited for | 0, 27 | 0, 29 |
+| PostgreSQL's CPU, ms | 388, 202 | 417, 238 |
+| The nodes' and stand-ins', ms | 441, 418 | 473, 448 |
+| Row by key, p50, ms | 13.4, 11.1 | 21.6, 17.3 |
+| `ready`, p99, ms | 1,450, 1,974 | 4,522, 5,636 |
+| A node's resident memory, MB | 780, 860 | 850, 920 |
+
+In the first run the cluster with composing was a build from a few minutes earlier. `ready` was worse in both. At such a load that may be noise, or it may be the scans of whole tables, which fall in a
+run's first seconds. It has not been measured on a quiet machine, nor has a burst of forks.
+
+With pages alone a rollout waited for 116 fetches, and with whole tables for 32, in runs of 416.
+The history checker's `answers` scenario ran for 150 s, with 86,820 operations and 14 faults, and found no violation.
 
 ## What limits it
 

@@ -7,6 +7,8 @@ and starting an executor. [Convoys](convoys.md) share the first of those, but on
 
 Forks are good at this. What one inherits never changes, siblings inherit the same, and two cuts of main a second apart differ in a few hundred rows.
 
+Most simple reads are now [composed from rows](composed-answers.md) instead, which rests on the same marks.
+
 ## Who may be given an answer
 
 By arithmetic on the benchmark's Zipf keys, 16 siblings share 45% of their reads by key. But they are dealt over three nodes, which leaves 36%, less what each has written.

@@ -20,12 +20,12 @@ At release 0.3.0 (38b2ef9), 145 statements differed, besides 54 queries of the c
 | Cause | Statements | Outcome |
 |---|---|---|
 | **Tine** | **77** | |
-| Main refuses DDL on a type, or on a table's row type, that a fork holds | 33 | See [ordinary main](ordinary-main.md) |
-| `pg_locks` is empty | 11 | Refused |
+| Main refuses DDL on a type, or on a table's row type, that a fork holds | 33 | Fixed |
+| `pg_locks` is empty | 11 | Refused in a statement, but not through a view, as here |
 | `PG_CONTEXT` names Tine's functions | 5 | Fixed |
-| A volatile function runs another number of times | 5 | See below |
+| A volatile function runs another number of times | 5 | Remain. In each the planner calls it elsewhere, and the rows are the same |
 | `restrict_nonsystem_relation_kind` is ignored | 3 | `SET` is refused |
-| A `regclass` is spelled as on main, or as a number | 2 | Fixed |
+| A `regclass` is spelled as on main, or as a number | 2 | One fixed. `tableoid::regclass` in a check's table still has its schema |
 | `SET EXPRESSION` ignores partitions' own expressions | 2 | Fixed |
 | `plpgsql.extra_errors` is ignored | 2 | Fixed |
 | A scalar function's whole row is a record in `MERGE` | 1 | Fixed, and `f.*` is refused |
@@ -40,6 +40,19 @@ At release 0.3.0 (38b2ef9), 145 statements differed, besides 54 queries of the c
 | A setting or prepared statement that only one side's session still had | 3 | |
 
 The catalog queries differed in 69 comparisons of a slightly earlier run. Of those 23 were fixed, 12 are refused, 22 are harmless and 12 were the database's name.
+
+## The run after the fixes
+
+At 720f721, 96 statements differ, and 31 queries of the catalogs.
+
+| Cause | Statements |
+|---|---|
+| The comparison | 66 |
+| Harmless, and documented | 12 |
+| `pg_locks` through a view | 11 |
+| Calls of a volatile function | 5 |
+| A `regclass` with its schema | 1 |
+| New, since main now accepts the DDL before it: a fork inserts past a check that a change of a row type has broken, where PostgreSQL raises `42804`. The merge then fails. | 1 |
 
 ## What was learned
 

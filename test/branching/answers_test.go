@@ -377,11 +377,15 @@ func TestKeptAnswersAcrossAReload(t *testing.T) {
 		require.NoError(t, admin.PgConn().Exec(t.Context(), "ALTER SYSTEM "+step[0]).Close())
 		printed(admin, "SELECT pg_reload_conf()")
 		require.Eventually(t, func() bool { return printed(admin, sql) == step[1] }, 30*time.Second, time.Millisecond)
+		// The server signals its processes one by one, and takes a new connection only once it has signalled all.
+		later, err := pgx.Connect(t.Context(), shared.Plan.DatabaseURL())
+		require.NoError(t, err)
+		require.NoError(t, later.Close(t.Context()))
 		forks[cluster.SQL(t, byAddress(shared.Fork(t, branch.MainName))[0])] = step[1]
 		for conn, want := range forks {
 			require.Eventually(t, func() bool {
 				before := recalled(t)
-				return assert.Equal(t, want, printed(conn, sql)) && recalled(t) > before
+				return assert.Equal(t, want, printed(conn, sql), "after %s", step[0]) && recalled(t) > before
 			}, 30*time.Second, time.Millisecond)
 			require.Equal(t, want, printed(conn, "WITH asked AS (SELECT) "+sql))
 		}

@@ -17,7 +17,11 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.note_defaults(settings jsonb, stamp text, noted timestamptz) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    UPDATE tine.defaults SET (stamp, noted) = ($2, $3);
+    -- A slower node's reading must not replace a later one. A time in the future is from a clock that has been set back.
+    UPDATE tine.defaults d SET (stamp, noted) = ($2, $3) WHERE (d.noted > $3 AND d.noted <= clock_timestamp()) IS NOT TRUE;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
     PERFORM tine.put_object('default', 0, (
         SELECT jsonb_object_agg(lower(key), value) FROM jsonb_each_text(settings)
         WHERE lower(key) NOT IN (SELECT lower(name) FROM pg_settings WHERE context <> 'user')));
