@@ -379,7 +379,7 @@ func (s speller) spellReturning(query *pg.Node) []uint32 {
 	var expanded []*pg.Node
 	for _, n := range *list {
 		value := n.GetResTarget().Val
-		if !syntax.IsStar(value) {
+		if !syntax.IsStar(value) || !NeedsSpelling(bind.Value{Type: &bind.Type{Own: true}, Fields: s.fieldsOf(value)}) {
 			expanded = append(expanded, n)
 			continue
 		}
@@ -396,9 +396,13 @@ func (s speller) spellReturning(query *pg.Node) []uint32 {
 	}
 	*list = expanded
 	s.Bind(query)
-	spelled := make([]uint32, len(expanded))
-	for i, n := range expanded {
-		spelled[i] = spelledTypes[s.typeOf(n.GetResTarget().Val)]
+	var spelled []uint32
+	for _, n := range expanded {
+		if value := n.GetResTarget().Val; syntax.IsStar(value) {
+			spelled = append(spelled, make([]uint32, len(s.fieldsOf(value)))...)
+			continue
+		}
+		spelled = append(spelled, spelledTypes[s.typeOf(n.GetResTarget().Val)])
 		s.spellResult(n.GetResTarget())
 	}
 	if slices.Max(append(spelled, 0)) == 0 {

@@ -30,6 +30,9 @@ func (t *Translation) Branch() *branch.View {
 // Space returns the prefix of the schemas that last as long as this translation's generated objects.
 func (t *Translation) Space() string { return t.builder.Name }
 
+// SpacePath returns the search path of Space, which is the session's. Path is another within a definition.
+func (t *Translation) SpacePath() []string { return t.space.path }
+
 // SpaceOf returns what Space would be for another generation.
 func (t *Translation) SpaceOf(generation string) string { return t.builder.NameFor(generation) }
 

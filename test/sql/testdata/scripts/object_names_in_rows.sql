@@ -23,6 +23,8 @@ ALTER TABLE old RENAME TO renamed;
 CREATE TABLE made (id int);
 INSERT INTO named VALUES (1, 'made'), (2, 'renamed') RETURNING *;
 UPDATE named SET id = id + 2 RETURNING named.*, id;
+INSERT INTO renamed VALUES (3);
+UPDATE renamed SET id = 5 FROM (VALUES (3)) v (n) WHERE id = n RETURNING *, 'made'::regclass;
 SELECT * FROM listed();
 SELECT (listed()).*;
 SELECT n::text, to_jsonb(n), row_to_json(n.*) FROM named n;
