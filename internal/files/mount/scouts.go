@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -67,6 +68,8 @@ func (s *scouts) send(kind errandKind, at *handed, path string, size int, done f
 	for _, word := range []uint64{s.lastID, at.Device, uint64(size), uint64(kind)} {
 		errand = binary.NativeEndian.AppendUint64(errand, word)
 	}
+	// The socket may be full of errands for a mount whose lock the caller holds.
+	_ = s.conn.SetWriteDeadline(time.Now().Add(scoutWait))
 	if _, err := s.conn.Write(append(errand, at.Dir+"\x00"+path...)); err != nil {
 		return false
 	}

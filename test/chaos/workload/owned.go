@@ -35,11 +35,12 @@ func owned(root *session) {
 			}
 		}
 		busy.disperse()
-		if s.rand.IntN(2) == 0 { // the merge has to fetch the last writes, or else the unmount sends them
-			defer writer.close()
-		} else {
+		if s.rand.IntN(2) == 0 { // the merge has to fetch the last writes
+			writer.land(root.branch, key)
 			writer.close()
+		} else { // the unmount has to send them
+			writer.close()
+			s.land(root.branch, key)
 		}
-		s.land(root.branch, key)
 	})
 }
