@@ -39,10 +39,13 @@ The goals were 2 times plain for a migration, and 1.5 times for an application's
 | The same, eight at once | 1.35 s | 14.3 s | 10.6 |
 | django-allauth 0.51, migrations and 95 tests | 5.3 s | 17.6 s | 3.3 |
 | The same, sixteen at once | 13.6 s | 31.9 s | 2.4 |
+| Tryton 6.0's set-up (72 tables), timed apart; the fork's load average passed 200 | 20 s | 468 s | 23 |
 
 The same three of django-allauth's tests fail in plain databases and in forks. Sixteen plain runs took 8.0 s at a quieter moment, so that last ratio flatters the forks.
 
-What is left is spread thin: about 3 s in the server, of which describing is the largest part at 0.6 s, and 0.9 s in Go. A branch still makes about ten relations and sixteen functions for a table that it creates and writes.
+Tryton looks at `information_schema` between its changes, and has not been profiled.
+
+What is left of the 200 statements is spread thin: about 3 s in the server, of which describing is the largest part at 0.6 s, and 0.9 s in Go. A branch still makes about ten relations and sixteen functions for a table that it creates and writes.
 [Real databases](branch-databases.md#real-databases) come close to the goals, and break the other promises.
 
 ## Not built
