@@ -121,7 +121,7 @@ func (c *Catalogs) copyFor(t *rewrite.Translation) (*stack, error) {
 		}
 		var err error
 		found, err, _ = c.making.Do(t.Space(), func() (any, error) {
-			return (&stacker{Catalogs: c, path: t.Path, spaceOf: t.SpaceOf}).stackFor(t.Context, t.Catalog)
+			return (&stacker{Catalogs: c, path: t.SpacePath(), spaceOf: t.SpaceOf}).stackFor(t.Context, t.Catalog)
 		})
 		if err != nil {
 			return nil, err
