@@ -6,6 +6,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -28,6 +30,8 @@ const (
 
 	joinsAtOnce = 4
 )
+
+var patchesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_file_patches_total", Help: "Patches into which small edits of large files were gathered."})
 
 // placed is an extent and where it lies in the contents.
 type placed struct {
@@ -183,6 +187,7 @@ func (s *Store) patch(ctx context.Context, owner branch.ID, bed Extent, runs []p
 	if len(runs) == 1 || len(data)+runCost*len(runs) <= maxPatch {
 		id, err := s.writeOne(ctx, owner, encodePatch(runs, data))
 		bed.Patch = id
+		patchesMade.Inc()
 		return []Extent{bed}, err
 	}
 	count, size := 1, runs[0].length

@@ -36,6 +36,12 @@ var SQLQuery = For("sql", "query")
 // SQLRecalled counts the reads that it answers without PostgreSQL.
 var SQLRecalled = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_recalled_total", Help: "Reads that were given an answer which the node had kept."})
 
+// SQLComposed counts those of them whose answers it composes from rows.
+var SQLComposed = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_composed_total", Help: "Reads whose answer was composed from rows that the node had kept."})
+
+// SQLShared counts the writes that share a commit.
+var SQLShared = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_shared_writes_total", Help: "Writes that were committed in a transaction for several branches."})
+
 // SQLFetched counts the queries by which it gets rows to answer reads from.
 var SQLFetched = promauto.NewCounter(prometheus.CounterOpts{Name: "tine_sql_rows_fetches_total", Help: "Queries for a page of main or a branch's own rows, for which a read waited."})
 

@@ -63,6 +63,7 @@ func (s *Session) compose(c *call) (outcome answers.Composition) {
 		p.client.Retract(start)
 		return outcome
 	}
+	metric.SQLComposed.Inc()
 	var room [32]byte
 	p.client.Put('C', append(strconv.AppendInt(append(room[:0], "SELECT "...), int64(outcome.Rows), 10), 0))
 	return outcome

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/beat"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
@@ -167,6 +168,7 @@ func (s *Session) send(c *call) bool {
 	}
 	switch end {
 	case delivered:
+		metric.SQLShared.Inc()
 		p.unpack(c, sent.answer)
 		return true
 	case aboard, lost:
