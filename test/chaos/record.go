@@ -34,7 +34,7 @@ type recording struct {
 
 func (r *recording) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&r.scenario, "scenario", "mixed", "mixed, merges, discards, commits, edits, answers, anywhere, combine, appends or medley")
+	flags.StringVar(&r.scenario, "scenario", "mixed", "mixed, merges, discards, commits, edits, answers, anywhere, combine, appends, owned, throng, pages, medley or shortcuts")
 	flags.BoolVar(&r.Stock, "stock", false, "add clients that have only what tine env gives them, and no timeout; needs --tine and root")
 	flags.BoolVar(&r.Schemas, "schemas", false, "change the schema too, in branches and in main")
 	flags.Uint64Var(&r.Seed, "seed", 1, "of the workload and the faults")
@@ -107,7 +107,7 @@ func recordCommand() *cobra.Command {
 		Short: "Record and check a running cluster, and inject no faults",
 		Long: "Record and check the cluster in $TINE_URL and $TINE_TOKEN, whose database is $TINE_DATABASE.\n" +
 			"With $TINE_FILES and $TINE_OBJECTS it also counts leaked blobs, and with $TINE_ROW_HOSTS, URLs between spaces, leaked rows there.\n" +
-			"It adds the tables \"chaos\" and \"chaos_joined\" and the sequence \"chaos_numbers\" to main.\n" +
+			"It adds tables and a sequence to main, whose names start with \"chaos\".\n" +
 			"Give the nodes a short --revert-window, or what merges keep counts as leaked.\n" +
 			"Start faults once it prints \"recording\", and end them within --duration.",
 		Args: cobra.NoArgs,

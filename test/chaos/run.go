@@ -13,29 +13,36 @@ import (
 	"github.com/tinedb/tine/test/chaos/workload"
 )
 
+const medleyFaults = "merge-point,merge-point,merge-point,merge-point,point,no-database,no-database,adrift,freeze,one-way,pause:node,pause:mount,partition:node," +
+	"bridge:node,reset:node,restart,kill:node,kill:primary,strand,power-loss:node,power-loss:all,power-loss:all,empty-disk:node,double:node"
+
 // usualFaults is what each scenario gets unless told otherwise.
 var usualFaults = map[string]string{
-	"mixed":    "all",
-	"merges":   "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
-	"discards": "point,point,pause:node,kill:node,partition:node",
-	"commits":  "strand",
-	"edits":    "restart,kill:node,pause:mount,reset:mount",
-	"answers":  "pause:node,freeze:node,partition:node,one-way:node,no-database,restart,kill:node,kill:primary",
-	"anywhere": "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
-	"combine":  "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
-	"appends":  "restart,kill:node,freeze:node,power-loss:all,pause:mount,reset:mount,reset:node",
-	"owned":    "pause:mount,partition:mount,reset:mount,restart,kill:node,freeze:node,partition:node,kill:primary,power-loss:all",
-	"medley": "merge-point,merge-point,merge-point,merge-point,point,no-database,no-database,adrift,freeze,one-way,pause:node,pause:mount,partition:node," +
-		"bridge:node,reset:node,restart,kill:node,kill:primary,strand,power-loss:node,power-loss:all,power-loss:all,empty-disk:node,double:node",
+	"mixed":     "all",
+	"merges":    "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
+	"discards":  "point,point,pause:node,kill:node,partition:node",
+	"commits":   "strand",
+	"edits":     "restart,kill:node,pause:mount,reset:mount",
+	"answers":   "pause:node,freeze:node,partition:node,one-way:node,no-database,restart,kill:node,kill:primary",
+	"anywhere":  "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
+	"combine":   "merge-point,merge-point,merge-point,merge-point,merge-point,merge-point,kill:primary,double:node",
+	"appends":   "restart,kill:node,freeze:node,power-loss:all,pause:mount,reset:mount,reset:node",
+	"owned":     "pause:mount,partition:mount,reset:mount,restart,kill:node,freeze:node,partition:node,kill:primary,power-loss:all",
+	"medley":    medleyFaults,
+	"throng":    "point,pause:node,freeze:node,one-way:node,no-database,reset:node,kill:node,kill:primary,reset:primary,strand,power-loss:all",
+	"pages":     "point,restart,kill:node,freeze:node,pause:mount,reset:mount,power-loss:files,power-loss:all",
+	"shortcuts": medleyFaults + ",partition:mount,reset:mount,reset:primary,power-loss:files",
 }
 
 // hostFaults are added to those if there are row hosts.
 var hostFaults = map[string]string{
-	"merges":   ",kill:host,host-point",
-	"discards": ",kill:host,partition:host,host-point",
-	"anywhere": ",kill:host,host-point",
-	"combine":  ",kill:host,host-point",
-	"medley":   ",power-loss:host,host-point,both",
+	"merges":    ",kill:host,host-point",
+	"discards":  ",kill:host,partition:host,host-point",
+	"anywhere":  ",kill:host,host-point",
+	"combine":   ",kill:host,host-point",
+	"medley":    ",power-loss:host,host-point,both",
+	"throng":    ",kill:host,reset:host",
+	"shortcuts": ",power-loss:host,host-point,both",
 }
 
 func runCommand() *cobra.Command {
@@ -88,7 +95,7 @@ func runCommand() *cobra.Command {
 					group.Go(func() error { defer stop(); return r.pass(during) })
 					group.Go(func() error { defer stop(); recovers(cluster.Inflict(ctx, during, schedule)); return nil })
 					turning.Go(func() { recovers(cluster.Turn(ctx, during, r.Seed)) })
-					group.Go(func() error { cluster.CountRecalled(during); return nil })
+					group.Go(func() error { cluster.CountShortcuts(during); return nil })
 					cluster.Harass(during, r.Seed, r.scenario)
 					return group.Wait()
 				})

@@ -20,7 +20,7 @@ type Totals struct {
 	Ops, Unknown               int
 	Rollouts, Abandoned        int
 	Turnovers                  int
-	Recalled, Appends          int
+	Appends                    int
 	Landed, Refused            int
 	Interrupted, Twice         int // merges whose call had to be sent again; and a third time
 	Discards, Raced, ForkRaced int // Raced: with a read in flight; ForkRaced: with a fork of it too
@@ -38,6 +38,8 @@ type Report struct {
 	ways       map[string]map[string]int // merges that name a base, by way and outcome
 	drawn      map[int64]time.Duration   // when each number was
 	interrupts map[string]map[string]int // by point and action
+	shortcuts  map[string]int
+	intoMain   []h.Span // merges that landed there at the first call
 	faults     []h.Span
 	stalls     []h.Span
 	holdings   []h.Holding
@@ -47,7 +49,7 @@ type Report struct {
 // NewReport returns a Report that passes each violation to found.
 func NewReport(found func(Violation)) *Report {
 	return &Report{
-		found: found, errors: map[string]int{}, drawn: map[int64]time.Duration{},
+		found: found, errors: map[string]int{}, drawn: map[int64]time.Duration{}, shortcuts: map[string]int{},
 		interrupts: map[string]map[string]int{}, ways: map[string]map[string]int{},
 	}
 }
@@ -77,8 +79,8 @@ func (r *Report) Add(entry h.Entry) {
 		r.stalls = append(r.stalls, *entry.Stall)
 	case entry.Crash != nil:
 		violations = []Violation{{NoCrash, fmt.Sprintf("%s at %v: %s", entry.Crash.On, entry.Crash.From, entry.Crash.Name)}}
-	case entry.Recalled > 0:
-		r.totals.Recalled += entry.Recalled
+	case entry.Shortcut != nil:
+		r.shortcuts[entry.Shortcut.Name] += entry.Shortcut.Times
 	case entry.Turnover != nil:
 		r.totals.Turnovers++
 	case entry.Flood != nil:
@@ -137,6 +139,9 @@ func (r *Report) count(e *h.Episode) {
 			t.Appends += one(op.Outcome == h.Done)
 		case h.Merge:
 			r.countWay(op)
+			if op.Branch == h.Main && op.Outcome == h.Done && op.Sent == 1 {
+				r.intoMain = append(r.intoMain, h.Span{From: op.Call, To: op.Return})
+			}
 			t.Landed += one(op.Outcome == h.Done)
 			t.Refused += one(op.Outcome == h.Refused)
 			t.Interrupted += one(op.Sent > 1)
@@ -158,6 +163,16 @@ func (r *Report) countWay(merge h.Op) {
 	}
 	r.ways[merge.Way][string(merge.Outcome)]++
 	r.ways[merge.Way]["interrupted"] += one(merge.Sent > 1)
+}
+
+// overtakers counts the merges that were called after another, and answered before it.
+func overtakers(merges []h.Span) (count int) {
+	var latest time.Duration
+	for _, merge := range slices.SortedFunc(slices.Values(merges), func(a, b h.Span) int { return cmp.Compare(a.From, b.From) }) {
+		count += one(merge.To < latest)
+		latest = max(latest, merge.To)
+	}
+	return count
 }
 
 func one(holds bool) int {
@@ -216,8 +231,9 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(w, "Rollouts\t%d, of which %d failed (%.3f%%)\n", t.Rollouts, t.Abandoned, 100*float64(t.Abandoned)/float64(max(t.Rollouts, 1)))
 	fmt.Fprintf(w, "Merges\t%d landed and %d were refused; %d were interrupted, %d of them more than once\n", t.Landed, t.Refused, t.Interrupted, t.Twice)
 	fmt.Fprintf(w, "Discards\t%d; %d raced a read, and %d a fork as well\n", t.Discards, t.Raced, t.ForkRaced)
-	if t.Recalled > 0 {
-		fmt.Fprintf(w, "Kept answers\tat least %d reads were given one\n", t.Recalled)
+	fmt.Fprintf(w, "Overtaking\t%d merges into main were answered before one that was called earlier\n", overtakers(r.intoMain))
+	for _, name := range slices.Sorted(maps.Keys(r.shortcuts)) {
+		fmt.Fprintf(w, "%s\tat least %d\n", name, r.shortcuts[name])
 	}
 	if t.Appends > 0 {
 		fmt.Fprintf(w, "Appends\t%d\n", t.Appends)

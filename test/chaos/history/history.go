@@ -178,18 +178,24 @@ type Flood struct {
 	Budget  int64  `json:"budget"`
 }
 
+// Shortcut says how many more times a node has taken one, by its own count.
+type Shortcut struct {
+	Name  string `json:"name"`
+	Times int    `json:"times"`
+}
+
 // Entry is one line of a history. One field is set.
 type Entry struct {
-	Start     *Start   `json:"start,omitempty"`
-	Episode   *Episode `json:"episode,omitempty"`
-	Fault     *Span    `json:"fault,omitempty"`
-	Interrupt *Span    `json:"interrupt,omitempty"` // a fault point that was reached
-	Stall     *Span    `json:"stall,omitempty"`     // a probe that had to wait
-	Crash     *Span    `json:"crash,omitempty"`     // a process that ended by itself, or a cluster that did not recover
-	Turnover  *Span    `json:"turnover,omitempty"`  // a row host was added and removed
-	Flood     *Flood   `json:"flood,omitempty"`
-	Holding   *Holding `json:"holding,omitempty"`
-	Recalled  int      `json:"recalled,omitempty"` // more reads of rows that a door answered from its cache
+	Start     *Start    `json:"start,omitempty"`
+	Episode   *Episode  `json:"episode,omitempty"`
+	Fault     *Span     `json:"fault,omitempty"`
+	Interrupt *Span     `json:"interrupt,omitempty"` // a fault point that was reached
+	Stall     *Span     `json:"stall,omitempty"`     // a probe that had to wait
+	Crash     *Span     `json:"crash,omitempty"`     // a process that ended by itself, or a cluster that did not recover
+	Turnover  *Span     `json:"turnover,omitempty"`  // a row host was added and removed
+	Flood     *Flood    `json:"flood,omitempty"`
+	Holding   *Holding  `json:"holding,omitempty"`
+	Shortcut  *Shortcut `json:"shortcut,omitempty"`
 }
 
 // Start opens a history.

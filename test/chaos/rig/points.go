@@ -89,6 +89,9 @@ func (b *blow) strikeAt(points []string) error {
 func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 	random, everyPoint := rand.New(rand.NewPCG(seed, 2)), r.everyPoint()
 	steps := mergePoints
+	if scenario == "shortcuts" {
+		scenario = "medley"
+	}
 	if scenario == "combine" || scenario == "medley" {
 		steps = append(slices.Clone(steps), "merge.joins-stored")
 	}

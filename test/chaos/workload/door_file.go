@@ -19,6 +19,11 @@ func (s *session) viaFiles(ctx context.Context, op *h.Op) (err error) {
 	c, v := first(op)
 	name := fileOf(s.area, c, s.nested)
 	switch {
+	case s.image != "":
+		var data []byte
+		if data, err = files.ReadFile(ctx, s.image); err == nil {
+			sawImage(op, s.area, data)
+		}
 	case len(op.Values) > 1:
 		var entries []fs.FileInfo
 		entries, err = files.ReadDir(ctx, path.Dir(name))

@@ -39,6 +39,7 @@ type order struct {
 	Op     h.Op
 	Nested bool
 	Rename bool
+	Image  string        // see episode
 	Hold   time.Duration // for which a file stays open before and after it is written
 	Error  string
 }
@@ -96,7 +97,7 @@ func (m *mount) close() {
 func (s *session) viaMount(_ context.Context, op *h.Op) error {
 	op.Door = h.Mount
 	var reply order
-	if err := s.mounted.orders.Encode(order{Area: s.area, Op: *op, Nested: s.nested, Rename: s.rand.IntN(2) == 0, Hold: s.hold}); err != nil {
+	if err := s.mounted.orders.Encode(order{Area: s.area, Op: *op, Nested: s.nested, Image: s.image, Rename: s.rand.IntN(2) == 0, Hold: s.hold}); err != nil {
 		return err
 	}
 	if err := s.mounted.replies.Decode(&reply); err != nil {
@@ -128,6 +129,9 @@ func (o *order) carryOut(dir string) (err error) {
 	op := &o.Op
 	if op.Kind == h.Append || op.Kind == h.Tail {
 		return useLedger(filepath.Join(dir, ledgerOf(o.Area)), op)
+	}
+	if o.Image != "" {
+		return useImage(filepath.Join(dir, o.Image), o.Area, op)
 	}
 	c, v := first(op)
 	name := filepath.Join(dir, fileOf(o.Area, c, o.Nested))

@@ -15,7 +15,11 @@ import (
 const (
 	createTable = `CREATE TABLE IF NOT EXISTS chaos (area text, key int, value text NOT NULL, drawn int8, PRIMARY KEY (area, key));
 		CREATE TABLE IF NOT EXISTS chaos_joined (area text PRIMARY KEY, v0 text, v1 text, v2 text);
-		CREATE SEQUENCE IF NOT EXISTS chaos_numbers`
+		CREATE SEQUENCE IF NOT EXISTS chaos_numbers;
+		CREATE TABLE IF NOT EXISTS chaos_kinds (id int PRIMARY KEY);
+		INSERT INTO chaos_kinds VALUES (1) ON CONFLICT DO NOTHING;
+		CREATE TABLE IF NOT EXISTS chaos_ruled (area text, key int, value text NOT NULL, drawn int8 UNIQUE DEFAULT nextval('chaos_numbers'),
+			kind int DEFAULT 1 REFERENCES chaos_kinds, PRIMARY KEY (area, key))`
 	upsertRow     = `INSERT INTO chaos VALUES ($1, $2, $3) ON CONFLICT (area, key) DO UPDATE SET value = excluded.value`
 	upsertDrawing = `INSERT INTO chaos VALUES ($1, $2, $3, nextval('chaos_numbers'))
 		ON CONFLICT (area, key) DO UPDATE SET value = excluded.value, drawn = excluded.drawn RETURNING drawn`
@@ -74,27 +78,47 @@ func (s *session) statement(ctx context.Context, op *h.Op) (err error) {
 	switch {
 	case op.Kind == h.Read:
 		err = s.readRows(ctx, op)
+	case op.Kind == h.Swap && op.Expect == h.Absent:
+		err = s.insert(ctx, op, c, value)
 	case op.Kind == h.Swap:
 		var tag pgconn.CommandTag
-		tag, err = s.conn.Exec(ctx, `UPDATE chaos SET value = $3 WHERE area = $1 AND key = $2 AND value = $4`,
+		tag, err = s.conn.Exec(ctx, s.onTable(`UPDATE chaos SET value = $3 WHERE area = $1 AND key = $2 AND value = $4`),
 			s.area, c.Key(), value, string(contents(s.area, c, op.Expect)))
 		if err == nil && tag.RowsAffected() == 0 {
 			op.Outcome = h.Refused
 		}
 	case v == h.Absent:
-		_, err = s.conn.Exec(ctx, `DELETE FROM chaos WHERE area = $1 AND key = $2`, s.area, c.Key())
+		_, err = s.conn.Exec(ctx, s.onTable(`DELETE FROM chaos WHERE area = $1 AND key = $2`), s.area, c.Key())
 	case len(op.Values) == 1 && s.updates:
 		var tag pgconn.CommandTag
-		tag, err = s.conn.Exec(ctx, `UPDATE chaos SET value = $3 WHERE area = $1 AND key = $2`, s.area, c.Key(), value)
+		tag, err = s.conn.Exec(ctx, s.onTable(`UPDATE chaos SET value = $3 WHERE area = $1 AND key = $2`), s.area, c.Key(), value)
 		if err == nil && tag.RowsAffected() == 0 {
-			_, err = s.conn.Exec(ctx, upsertRow, s.area, c.Key(), value)
+			_, err = s.conn.Exec(ctx, s.onTable(upsertRow), s.area, c.Key(), value)
 		}
 	case len(op.Values) == 1 && s.rand.IntN(4) == 0:
-		err = s.conn.QueryRow(ctx, upsertDrawing, s.area, c.Key(), value).Scan(&op.Drawn)
+		err = s.conn.QueryRow(ctx, s.onTable(upsertDrawing), s.area, c.Key(), value).Scan(&op.Drawn)
 	case len(op.Values) == 1 && s.rand.IntN(3) > 0:
-		_, err = s.conn.Exec(ctx, upsertRow, s.area, c.Key(), value)
+		_, err = s.conn.Exec(ctx, s.onTable(upsertRow), s.area, c.Key(), value)
 	default:
 		err = pgx.BeginFunc(ctx, s.conn, func(tx pgx.Tx) error { return s.transact(ctx, tx, op) })
+	}
+	return err
+}
+
+// onTable points a statement at the episode's table.
+func (e *episode) onTable(statement string) string {
+	if e.ruled {
+		return strings.ReplaceAll(statement, " chaos ", " chaos_ruled ")
+	}
+	return statement
+}
+
+// insert is a swap that expects no row. Only a ruled episode makes one.
+func (s *session) insert(ctx context.Context, op *h.Op, c h.Cell, value string) error {
+	err := s.conn.QueryRow(ctx, `INSERT INTO chaos_ruled (area, key, value) VALUES ($1, $2, $3) RETURNING drawn`, s.area, c.Key(), value).Scan(&op.Drawn)
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == "23505" && refusal.ConstraintName == "chaos_ruled_pkey" {
+		op.Outcome = h.Refused
+		return nil
 	}
 	return err
 }
@@ -103,7 +127,10 @@ func (s *session) statement(ctx context.Context, op *h.Op) (err error) {
 func (s *session) readRows(ctx context.Context, op *h.Op) error {
 	read := func(query string, args ...any) error {
 		mode := []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeCacheStatement, pgx.QueryExecModeSimpleProtocol}[s.rand.IntN(3)]
-		rows, _ := s.conn.Query(ctx, query, append([]any{mode, s.area}, args...)...)
+		if s.textual {
+			mode = pgx.QueryExecModeSimpleProtocol
+		}
+		rows, _ := s.conn.Query(ctx, s.onTable(query), append([]any{mode, s.area}, args...)...)
 		var key int
 		var value string
 		_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
@@ -134,7 +161,7 @@ func (s *session) transact(ctx context.Context, tx pgx.Tx, op *h.Op) error {
 	op.Outcome = h.Failed // until COMMIT is sent
 	for key := range h.Keys {
 		if v, ok := op.Values[h.Rows.Cell(key)]; ok {
-			if _, err := tx.Exec(ctx, upsertRow, s.area, key, string(contents(s.area, h.Rows.Cell(key), v))); err != nil {
+			if _, err := tx.Exec(ctx, s.onTable(upsertRow), s.area, key, string(contents(s.area, h.Rows.Cell(key), v))); err != nil {
 				return err
 			}
 		}

@@ -24,8 +24,10 @@ import (
 type episode struct {
 	*run
 	area    string
-	nested  bool // each file lies in directories of its own, which come and go with it
-	joined  bool // a store's cells are the columns of one row, or the lines of one file or object
+	nested  bool   // each file lies in directories of its own, which come and go with it
+	joined  bool   // a store's cells are the columns of one row, or the lines of one file or object
+	ruled   bool   // its rows are in the table that has constraints, and a column that draws from a sequence
+	image   string // the large file whose pages are the files' cells, once there is one
 	written atomic.Int32
 	homes   sync.Map // the row hosts that its branches have had
 	named   atomic.Int32

@@ -188,13 +188,15 @@ func (r *run) clear(area string) error {
 			}
 		}
 		return errors.Join(removeAll(ctx, filesOf(r.main), area), inDatabase(ctx, r.DatabaseURL, func(conn *pgx.Conn) error {
-			_, err := conn.Exec(ctx, `DELETE FROM chaos WHERE area = $1`, area)
-			if err == nil {
-				_, err = conn.Exec(ctx, `DELETE FROM chaos_joined WHERE area = $1`, area)
+			for _, table := range []string{"chaos", "chaos_joined", "chaos_ruled"} {
+				if _, err := conn.Exec(ctx, `DELETE FROM `+table+` WHERE area = $1`, area); err != nil {
+					return err
+				}
 			}
-			if err == nil && r.Schemas {
-				_, err = conn.Exec(ctx, inArea(dropSchema, area))
+			if !r.Schemas {
+				return nil
 			}
+			_, err := conn.Exec(ctx, inArea(dropSchema, area))
 			return err
 		}))
 	})

@@ -17,17 +17,20 @@ type Scenario func(e *episode)
 
 // Scenarios are the scenarios by name.
 var Scenarios = map[string]Scenario{
-	"mixed":    rooted(mixed),
-	"merges":   rooted(merges),
-	"discards": rooted(discards),
-	"commits":  rooted(commits),
-	"edits":    rooted(edits),
-	"answers":  rooted(answers),
-	"anywhere": rooted(anywhere),
-	"combine":  combining,
-	"appends":  rooted(appends),
-	"owned":    rooted(owned),
-	"medley":   medley,
+	"mixed":     rooted(mixed),
+	"merges":    rooted(merges),
+	"discards":  rooted(discards),
+	"commits":   rooted(commits),
+	"edits":     rooted(edits),
+	"answers":   rooted(answers),
+	"anywhere":  rooted(anywhere),
+	"combine":   combining,
+	"appends":   rooted(appends),
+	"owned":     rooted(owned),
+	"throng":    thronging,
+	"pages":     paging,
+	"medley":    medley,
+	"shortcuts": shortcuts,
 }
 
 func rooted(work func(root *session)) Scenario { return func(e *episode) { e.play(work) } }
@@ -49,6 +52,19 @@ func medley(e *episode) {
 		combining(e)
 	default:
 		e.play(appends)
+	}
+}
+
+// shortcuts gives each episode one of the scenarios in which a node or a mount takes one.
+func shortcuts(e *episode) {
+	switch choice := e.seeds.IntN(8); {
+	case choice < 3:
+		thronging(e)
+	case choice < 5:
+		paging(e)
+	default:
+		e.nested = e.seeds.IntN(2) == 0
+		e.play(owned)
 	}
 }
 

@@ -32,6 +32,7 @@ type session struct {
 	direct   bool
 	stock    bool          // it has one address for each door, and no timeout
 	updates  bool          // it changes a row by UPDATE, where there is one
+	textual  bool          // it asks for all results as text, as most drivers do
 	text     []byte        // of the joined file or object that is on its way
 	hasty    bool          // it interrupts its own SQL writes
 	latency  time.Duration // of the last that it let finish
