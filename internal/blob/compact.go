@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -131,6 +132,9 @@ func (s *Store) join(ctx context.Context, owner branch.ID, w window) ([]Extent, 
 	extents := make([]Extent, len(w.extents))
 	for i, e := range w.extents {
 		extents[i] = e.Extent
+		if fault.Planted("drop-patch") {
+			extents[i].Patch = ""
+		}
 	}
 	extents, err := s.Unpatch(ctx, extents)
 	if err != nil {

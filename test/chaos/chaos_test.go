@@ -74,6 +74,9 @@ var planted = []struct {
 	{"skip-claim", "read", "--faults= --scenario answers"},
 	{"skip-owner", "read", "--faults= --scenario owned"},
 	{"skip-local-hold", "fork", "--faults= --think 1ms --scenario owned"},
+	{"deliver-undone", "read", "--faults= --episodes 4 --scenario throng"},
+	{"skip-claim", "read", "--faults= --scenario throng"},
+	{"drop-patch", "read", "--faults= --scenario pages"},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -96,7 +96,7 @@ func (c *carrier) deliver(parcels []*parcel) {
 				each.settle(lost)
 			}
 			return
-		case committed:
+		case committed, fault.Planted("deliver-undone"):
 			for _, each := range parcels {
 				each.settle(delivered)
 			}
