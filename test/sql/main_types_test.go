@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -199,5 +200,27 @@ func TestForksReadOnWhileMainChangesTypes(t *testing.T) {
 		}
 		readers.Go(keepReading(t, shared.Fork(t, "main"), want, stop))
 		require.True(t, agree(t, plain, main, change))
+	}
+}
+
+func TestMainWaitsForAStatementThatNamesAType(t *testing.T) {
+	const value = `to_json(ROW(1, 2)::pair)::text`
+	for _, statement := range []string{
+		`SELECT @, ` + value,
+		`SELECT @, ` + value + ` FROM notes`,
+		`UPDATE notes SET note = @ || ` + value + ` RETURNING note`,
+		`DO $$ BEGIN PERFORM @; RAISE NOTICE '%', ` + value + `; END $$`,
+		`SELECT late()`,
+	} {
+		plain := connect(t, prepare(t, `CREATE TYPE pair AS (a int, b int); CREATE TABLE notes AS SELECT '' AS note;
+			CREATE FUNCTION late() RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(0.5); RETURN `+value+`; END $$`))
+		main, fork := connect(t, shared.Plan.DatabaseURL()), connect(t, shared.Fork(t, "main").DatabaseURL())
+		outcome := make(chan string, 1)
+		go func() { outcome <- fork.outcome(strings.Replace(statement, "@", "pg_sleep(0.5)::text", 1)) }()
+		for len(outcome) == 0 && len(main.column(`SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND datname = current_database()`)) == 0 {
+			time.Sleep(5 * time.Millisecond)
+		}
+		main.must(`ALTER TYPE pair DROP ATTRIBUTE a, ADD ATTRIBUTE z text`)
+		require.Equal(t, plain.outcome(strings.Replace(statement, "@", "pg_sleep(0)::text", 1)), <-outcome, statement)
 	}
 }

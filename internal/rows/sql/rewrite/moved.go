@@ -3,6 +3,7 @@ package rewrite
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -26,16 +27,55 @@ func (t *Translation) pointAtMoved(kind string, parts *[]*pg.Node) {
 	}
 }
 
-// tieToEra makes a query that names types, and no table, name an object of its space too. The session asks for the era
-// before such a query, but main may begin another before the server resolves the names.
-func (t *Translation) tieToEra(query *pg.SelectStmt) {
-	if query == nil || !t.ties.types || t.result.readsTable {
+// eraQuery reads an empty view of the space. That fails once the era has ended, and takes a lock for which tine.set_aside waits.
+// Nothing else keeps main from changing a type under a running statement, unless one of its tables stores that type.
+func (t *Translation) eraQuery() string {
+	anchor := t.Require("era", func(self schema.Name, role string) string {
+		return "CREATE VIEW " + self.SQL() + " AS SELECT true WHERE false; GRANT SELECT ON " + self.SQL() + " TO " + role
+	})
+	return "SELECT * FROM " + anchor.SQL()
+}
+
+// tieToEra gives a statement that names types a WITH query that nothing reads.
+func (t *Translation) tieToEra(statement *pg.Node) {
+	if !t.ties.types {
 		return
 	}
-	anchor := t.Require("era", func(self schema.Name, _ string) string {
-		return "CREATE FUNCTION " + self.SQL() + "() RETURNS bool LANGUAGE sql STABLE RETURN true"
-	})
-	query.WithClause = addCTE(query.WithClause, "tine_era", parse("SELECT "+anchor.SQL()+"()"))
+	var with **pg.WithClause
+	switch v := statement.Node.(type) {
+	case *pg.Node_SelectStmt:
+		with = &v.SelectStmt.WithClause
+	case *pg.Node_InsertStmt:
+		with = &v.InsertStmt.WithClause
+	case *pg.Node_UpdateStmt:
+		with = &v.UpdateStmt.WithClause
+	case *pg.Node_DeleteStmt:
+		with = &v.DeleteStmt.WithClause
+	case *pg.Node_DeclareCursorStmt:
+		t.tieToEra(v.DeclareCursorStmt.Query)
+	case *pg.Node_CopyStmt:
+		if v.CopyStmt.Query != nil {
+			t.tieToEra(v.CopyStmt.Query)
+		}
+	}
+	if with != nil {
+		*with = addCTE(*with, "tine_era", parse(t.eraQuery()))
+	}
+}
+
+// eraPlace is in no text of SQL. It marks where the declarations of a body in PL/pgSQL start.
+const eraPlace = "\x00"
+
+// tiedToEra translates such a body, which reads the view first if it names types.
+func (t *Translation) tiedToEra(translate func() string) string {
+	before, declaration := t.ties.types, ""
+	t.ties.types = false
+	defer func() { t.ties.types = t.ties.types || before }()
+	body := translate()
+	if t.ties.types {
+		declaration = "tine_era pg_catalog.bool := (" + t.eraQuery() + ");"
+	}
+	return strings.Replace(body, eraPlace, declaration, 1)
 }
 
 func refuseLost(move *schema.Move) {

@@ -28,7 +28,7 @@ func (t *Translation) plpgsql(body string, ownBlock bool) string {
 	if t.objects.Variables == nil {
 		t.objects.Variables = alias.NewVariables()
 	}
-	return plpgsql.Translate(body, &program{t: t, ownBlock: ownBlock})
+	return t.tiedToEra(func() string { return plpgsql.Translate(body, &program{t: t, ownBlock: ownBlock}) })
 }
 
 // sql starts on one piece of SQL.
@@ -176,7 +176,7 @@ func (p *program) Added(place plpgsql.Place) string {
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
 		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF;",
-		plpgsql.FirstDeclaration: "tine_casts pg_catalog.bool := tine_run.no_later_cast();",
+		plpgsql.FirstDeclaration: "tine_casts pg_catalog.bool := tine_run.no_later_cast();" + eraPlace,
 		plpgsql.BeforeCommit:     "PERFORM tine_run.before_commit();",
 	}[place]
 }

@@ -81,7 +81,7 @@ func (t *Translation) translate(statement *pg.Node) {
 		t.direct(statement, t.plan.Write)
 	}
 	t.plan.Finish(t.builder)
-	t.tieToEra(query)
+	t.tieToEra(statement)
 
 	r := &t.result
 	r.SQL = deparse(statement)
