@@ -266,6 +266,22 @@ func TestTransactionsThatOnlyReadHoldNoBackend(t *testing.T) {
 	}
 }
 
+func TestOpenTransactionsOnMainKeepTheirTimeAndStarveNoFork(t *testing.T) {
+	door := startDoor(t, Config{PoolSize: 1})
+	began := map[*pgx.Conn]time.Time{}
+	for range pool.Overflow - 1 {
+		conn := door.connect(t, branch.Main)
+		exec(t, conn, "BEGIN; SELECT FROM t")
+		began[conn] = value[time.Time](t, connect(t, behind.URL()), "SELECT clock_timestamp()")
+	}
+	crowdOut(t, door)
+	exec(t, door.connect(t, fork(t)), "UPDATE t SET note = 'x'")
+	for conn, by := range began {
+		require.True(t, value[time.Time](t, conn, "SELECT now()").Before(by))
+		exec(t, conn, "COMMIT")
+	}
+}
+
 func TestIdleWritersStarveNobody(t *testing.T) {
 	door := startDoor(t, Config{PoolSize: 1, Limits: Limits{Wait: 3 * time.Second}})
 	const write = "UPDATE t SET note = 'x'"

@@ -42,10 +42,10 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	customers := w.rows(fork, "customers")
 	t.Setenv("TINE_POSTGRES_BIN", "")
 	newest := &world{TB: t, conn: connect(t, postgrestest.Start(t))}
-	dump := func() []string { // as a list of its objects, since versions spell a view differently
+	dump := func() string { // without the server's version, and the qualifiers that only older ones give a view's columns
 		script := newest.tool("pg_dump", "--schema-only", w.address)
 		require.NotContains(t, script, "tine")
-		return regexp.MustCompile(`(?m)^-- Name: .*$`).FindAllString(script, -1)
+		return regexp.MustCompile(`-- Dumped from .*|\borders\.`).ReplaceAllString(script, "")
 	}
 	before, settings := dump(), append(w.query(programsSQL), newest.query(programsSQL)...)
 	require.NotEmpty(t, before)
