@@ -167,12 +167,15 @@ func TestForksRefuseWhatTheyShareOnceMainHasChangedIt(t *testing.T) {
 	prepare(t, step+`$1 + $2; CREATE OPERATOR <#> (function = step, leftarg = int, rightarg = int); CREATE AGGREGATE total(int) (sfunc = step, stype = int);
 		CREATE DOMAIN small AS int CHECK (VALUE < 9); CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2), (3);
 		CREATE VIEW v AS SELECT id <#> 1 AS next FROM t`)
-	queries := []string{`SELECT id <#> 3 FROM t ORDER BY 1`, `SELECT total(id) FROM t`, `TABLE v ORDER BY 1`, `SELECT 5::small, pg_typeof(5::small)`}
+	queries := []string{`SELECT id <#> 3 FROM t ORDER BY 1`, `SELECT total(id) FROM t`, `TABLE v ORDER BY 1`}
 	main, before := connect(t, shared.Plan.DatabaseURL()), snapshotOf(t, "main")
 	main.must(`COMMENT ON FUNCTION step IS 'adds'; ALTER DOMAIN small SET DEFAULT 1`)
 	for _, query := range queries {
 		require.Equal(t, main.outcome(query), before.outcome(query), query)
 	}
+	const copied = `SELECT 5::small, pg_typeof(5::small)`
+	was := main.outcome(copied)
+	require.Equal(t, was, before.outcome(copied))
 	main.must(step + `$1 * $2; ALTER DOMAIN small DROP CONSTRAINT small_check`)
 	after := snapshotOf(t, "main")
 	for range shared.Plan.Hosts { // until it has followed main, a row host rightly gives the old answers
@@ -182,6 +185,9 @@ func TestForksRefuseWhatTheyShareOnceMainHasChangedIt(t *testing.T) {
 		require.Contains(t, before.outcome(query), "0A000", query)
 		require.Equal(t, main.outcome(query), after.outcome(query), query)
 	}
+	require.Equal(t, was, before.outcome(copied), "a domain has a copy")
+	require.Equal(t, was, after.outcome(copied))
+	require.Contains(t, before.outcome(`SELECT 9::small`), "23514")
 	require.Equal(t, []string{"5"}, before.column(`SELECT step(2, 3)`), "a call by name has a copy")
 }
 

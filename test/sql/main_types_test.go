@@ -40,7 +40,7 @@ const typesUse = `
 	SELECT 'low'::kinds.mood < 'high', enum_range(NULL::kinds.mood), pg_typeof('low'::kinds.mood)
 	SELECT 'high'::kinds.mood, (1, 'low')::pair, '[1,2)'::span, 'a' < 'B' COLLATE bytes FROM apart
 	SELECT 'later'::kinds.mood
-	SELECT 9::small
+	SELECT 9::small, pg_typeof(9::small), pg_typeof('{1}'::small[])
 	SELECT 10::small
 	SELECT best()
 	TABLE cheerful

@@ -411,11 +411,12 @@ func (s speller) spellReturning(query *pg.Node) []uint32 {
 	return spelled
 }
 
-// MayBeRow reports whether an expression's type may be a generated one.
+// MayBeRow reports whether an expression's type may be a generated one, or a copy of the user's.
 func MayBeRow(e *pg.Node, bound *bind.Result) bool {
 	if bound == nil {
 		return true
 	}
-	kind := bound.Of(e).Type
-	return kind == nil || kind.Own || kind.Kind == "p" && !kind.Is("unknown")
+	value := bound.Of(e)
+	kind := value.Type
+	return kind == nil || kind.Own || value.Own || kind.Kind == "p" && !kind.Is("unknown")
 }
