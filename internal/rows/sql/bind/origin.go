@@ -7,6 +7,8 @@ import "slices"
 type Origin struct {
 	Table  uint32
 	Column uint16
+	// Declared is the column's type, if that is not the one in which it is stored, as with a domain.
+	Declared string
 }
 
 // originated returns a relation's columns, each marked as its own origin.
@@ -31,7 +33,12 @@ func originated(columns []Column, relation Relation) []Column {
 		for number++; slices.Contains(dropped, number); {
 			number++
 		}
-		columns[i].Origin = Origin{oid, uint16(number)}
+		columns[i].Origin = Origin{Table: oid, Column: uint16(number)}
+		if table := relation.Table; table != nil {
+			if c := table.Column(columns[i].Name); c != nil && c.Type != c.Stored {
+				columns[i].Origin.Declared = c.Type
+			}
+		}
 	}
 	return columns
 }

@@ -87,8 +87,21 @@ func (t *Translation) callTypeOf(n *pg.Node) {
 	known := "NULL"
 	if t.Bound != nil && t.Bound.Of(arguments[0]).Partition != nil { // whose rows have no generated type
 		known = schema.Literal(t.Bound.Of(arguments[0]).Partition.SQL())
+	} else if t.Bound != nil && arguments[0].GetColumnRef() != nil && t.Bound.Of(arguments[0]).Origin.Declared != "" {
+		known = schema.Literal(t.usersSpelling(t.Bound.Of(arguments[0]).Origin.Declared))
 	}
 	n.GetFuncCall().Funcname = nameNodes("pg_catalog", "pg_typeof")
 	n.Node = expression(fmt.Sprintf("%s.client_type($1, %s)::pg_catalog.regtype", t.builder.Legend(t.space.legend), known), &pg.Node{Node: n.Node}).Node
 	t.hooked(n)
+}
+
+// usersSpelling turns the name under which a column's type lives into the one that the branch knows.
+func (t *Translation) usersSpelling(declared string) string {
+	name, rest := schema.SplitName(declared)
+	for _, own := range t.Catalog.Types {
+		if own.Home() == name {
+			return own.SQL() + rest
+		}
+	}
+	return declared
 }
