@@ -2,10 +2,12 @@ package rowstore
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"regexp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -349,4 +351,23 @@ func TestAKeyKeepsOneOriginForEachCut(t *testing.T) {
 	w.discard(between)
 	require.Equal(t, "0", origins())
 	w.discard(oldest)
+}
+
+// A rename describes every object again, and waits at a view that another transaction has locked.
+func TestARenameKeepsWhatOthersDoToAViewMeanwhile(t *testing.T) {
+	t.Parallel()
+	for change, want := range map[string][]string{`CREATE OR REPLACE VIEW a AS SELECT 'second' AS word`: {"'second'"}, `DROP VIEW a`: nil} {
+		w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int); CREATE VIEW a AS SELECT 'first' AS word`)
+		w.fork(main)
+		engineer := w.begin(change)
+		renamed := w.background(`ALTER TABLE t RENAME n TO m`)
+		w.end(engineer)
+		require.NoError(t, <-renamed, change)
+
+		catalog, err := w.Catalog(t.Context(), w.fork(main))
+		require.NoError(t, err)
+		described, err := json.Marshal(catalog.Views)
+		require.NoError(t, err)
+		require.Equal(t, want, regexp.MustCompile(`'\w+'`).FindAllString(string(described), -1), change)
+	}
 }

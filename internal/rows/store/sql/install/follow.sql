@@ -87,6 +87,19 @@ BEGIN
     RETURN jsonb_build_object('id', t.id, 'family', coalesce(t.family, t.id));
 END $$;
 
+-- A description, with what it keeps of the version that it is to replace.
+CREATE OR REPLACE FUNCTION tine.following_on(current tine.objects, description jsonb) RETURNS jsonb
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    IF current.description ? 'origin' THEN
+        description := jsonb_build_object('origin', current.description -> 'origin') || description;
+    END IF;
+    IF current.kind IN ('function', 'schema') THEN -- see tine.follow_upgrade
+        description := description || jsonb_build_object('oid', current.description -> 'oid');
+    END IF;
+    RETURN description;
+END $$;
+
 -- Makes description the current version of an object. NULL drops it.
 CREATE OR REPLACE FUNCTION tine.put_object(kind text, object int8, description jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -95,12 +108,7 @@ DECLARE
     current tine.objects;
 BEGIN
     SELECT * INTO current FROM tine.objects o WHERE (o.kind, o.object, o.to_xid) = (kind, object, '9223372036854775807');
-    IF current.description ? 'origin' THEN
-        description := jsonb_build_object('origin', current.description -> 'origin') || description;
-    END IF;
-    IF kind IN ('function', 'schema') AND current.id IS NOT NULL THEN -- see tine.follow_upgrade
-        description := description || jsonb_build_object('oid', current.description -> 'oid');
-    END IF;
+    description := tine.following_on(current, description);
     IF current.description = description THEN
         RETURN;
     ELSIF current.from_xid = pg_current_xact_id() THEN
@@ -114,14 +122,62 @@ BEGIN
     END IF;
 END $$;
 
+-- Brings this session's caches of the catalogs up to date with a transaction that it sees as committed. That tells other
+-- sessions of its changes before it frees its own id's lock, and they listen whenever they lock a relation anew.
+CREATE OR REPLACE FUNCTION tine.catch_up_with(writer xid8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    WHILE EXISTS (SELECT FROM pg_locks WHERE transactionid = writer::xid AND mode = 'ExclusiveLock' AND granted AND pid IS DISTINCT FROM pg_backend_pid()) LOOP
+        PERFORM pg_sleep(0.001);
+    END LOOP;
+    PERFORM pg_relation_size('pg_catalog.pg_replication_origin');
+END $$;
+
+-- Describes an object that another transaction may replace or drop meanwhile, as when a rename has everything described again.
+-- If it has changed, its current version is locked, and the description is no older than that. Locking it first would
+-- deadlock with whoever has the object itself locked.
+CREATE OR REPLACE FUNCTION tine.describe_unlocked(kind text, object oid, OUT description jsonb, OUT changed bool)
+LANGUAGE plpgsql AS $$
+DECLARE
+    current tine.objects;
+    caught_up int8; -- with the writer of this version
+BEGIN
+    LOOP
+        SELECT * INTO current FROM tine.objects o WHERE (o.kind, o.object, o.to_xid) = ($1, $2::int8, '9223372036854775807');
+        BEGIN
+            description := tine.describe(kind, object);
+        EXCEPTION WHEN internal_error THEN -- as PostgreSQL says that something has just been dropped
+            CONTINUE WHEN current.id IS NOT NULL AND tine.current_description(kind, object) IS DISTINCT FROM current.description;
+            RAISE;
+        END;
+        changed := tine.following_on(current, description) IS DISTINCT FROM current.description;
+        EXIT WHEN NOT changed OR current.id IS NULL OR current.from_xid = pg_current_xact_id();
+        IF caught_up = current.id THEN
+            PERFORM FROM tine.objects o WHERE o.id = current.id AND o.to_xid = current.to_xid FOR UPDATE;
+            EXIT WHEN FOUND;
+        ELSE
+            PERFORM tine.catch_up_with(current.from_xid);
+            caught_up := current.id;
+        END IF;
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.refresh(kind text, object oid) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
 DECLARE
     description jsonb;
+    changed bool;
 BEGIN
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
     PERFORM FROM tine.tables WHERE kind IN ('table', 'view') AND relation = object FOR UPDATE;
-    description := tine.describe(kind, object);
+    IF FOUND OR kind = 'table' THEN
+        description := tine.describe(kind, object);
+    ELSE
+        SELECT * INTO description, changed FROM tine.describe_unlocked(kind, object);
+        IF NOT changed AND description ->> 'kind' IS DISTINCT FROM 'm' THEN
+            RETURN;
+        END IF;
+    END IF;
     PERFORM tine.follow_rename(kind, object, description);
     IF kind = 'table' AND description IS NOT NULL THEN
         description := description || tine.adopt(object, description);
