@@ -36,6 +36,7 @@ func (r *recording) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&r.scenario, "scenario", "mixed", "mixed, merges, discards, commits, edits, answers, anywhere, combine, appends, owned, throng, pages, medley or shortcuts")
 	flags.BoolVar(&r.Stock, "stock", false, "add clients that have only what tine env gives them, and no timeout; needs --tine and root")
+	flags.BoolVar(&r.SharedMounts, "shared-mounts", false, "have the shared mount process serve half the mounts, which otherwise have a process each")
 	flags.BoolVar(&r.Schemas, "schemas", false, "change the schema too, in branches and in main")
 	flags.Uint64Var(&r.Seed, "seed", 1, "of the workload and the faults")
 	flags.DurationVar(&r.duration, "duration", 5*time.Minute, "stop after this long")
@@ -125,6 +126,7 @@ func recordCommand() *cobra.Command {
 				}
 			}
 			r.StartMount = func(cmd *exec.Cmd, _ int) (*child.Process, error) { return child.Start(cmd, syscall.SIGTERM) }
+			r.FoundShared = func(int) {}
 			return r.record(cmd.Context(), func(ctx context.Context) error {
 				return workload.Run(ctx, r.Config, func() error {
 					slog.Info("recording")

@@ -79,6 +79,7 @@ func runCommand() *cobra.Command {
 				}
 				r.Client, r.DatabaseURL, r.HostURLs, r.BlobURLs = cluster.Client, cluster.DatabaseURL, cluster.HostURLs, cluster.BlobURLs
 				r.Scratch, r.StartMount, r.PlainBucket = cluster.Scratch, cluster.StartMount, cluster.PlainBucket
+				r.FoundShared = cluster.FoundShared
 				ctx, giveUp := context.WithCancel(ctx)
 				defer giveUp()
 				recovers := func(err error) {

@@ -60,6 +60,7 @@ type Rig struct {
 	arming  sync.Map // a *sync.Mutex for each fault point
 	mu      sync.Mutex
 	mounted [2][]*child.Process
+	shared  *os.Process // the shared mount process, which is of side 0
 }
 
 const insideVariable = "TINE_CHAOS_INSIDE"
@@ -224,11 +225,23 @@ func (r *Rig) StartMount(cmd *exec.Cmd, side int) (*child.Process, error) {
 	return process, err
 }
 
+// FoundShared lets faults reach the shared mount process, which a mount of side 0 has started.
+func (r *Rig) FoundShared(pid int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.shared == nil || r.shared.Pid != pid {
+		r.shared, _ = os.FindProcess(pid) // which never fails on Unix
+	}
+}
+
 func (r *Rig) signalMounts(side int, signal syscall.Signal) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, process := range r.mounted[side] {
 		send(process, signal)
+	}
+	if side == 0 && r.shared != nil {
+		_ = r.shared.Signal(signal)
 	}
 }
 

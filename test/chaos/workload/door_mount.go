@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,13 +21,14 @@ import (
 // HandCommand is the argument with which this program must call Hand.
 const HandCommand = "hand"
 
-// mount is a `tine mount` process, and another that makes the system calls. The
-// recorder cannot make them itself: each process that it started would inherit
+// mount is a `tine mount` process, or a share of the mount process, and another process that makes the
+// system calls. The recorder cannot make them itself: each process that it started would inherit
 // its open files, and flush them half written.
 type mount struct {
 	dir          string
 	patience     time.Duration // with its ending
 	server, hand *child.Process
+	unmount      *exec.Cmd // if the shared mount process serves it
 	orders       *json.Encoder
 	replies      *json.Decoder
 }
@@ -57,18 +57,28 @@ func (r *run) mount(b client.Branch, side int, local bool) (m *mount, err error)
 			m.close()
 		}
 	}(m)
-	server := exec.Command(r.Tine, "mount", "--foreground", "--json", fmt.Sprint("--local=", local), b.Name, m.dir)
+	shared := r.SharedMounts && side == 0
+	server := exec.Command(r.Tine, "mount", fmt.Sprint("--foreground=", !shared), "--json", fmt.Sprint("--local=", local), b.Name, m.dir)
 	server.Env = append(client.WithoutAdmin(os.Environ()), b.Via(side).Env()...)
 	server.Stderr = r.MountLog
-	ready, err := server.StdoutPipe()
+	ready, stdout, err := os.Pipe() // StdoutPipe's would be closed, unread, as soon as the command ended
 	if err != nil {
 		return nil, err
 	}
-	if m.server, err = r.StartMount(server, side); err != nil {
+	defer ready.Close()
+	server.Stdout = stdout
+	m.server, err = r.StartMount(server, side)
+	if err := errors.Join(err, stdout.Close()); err != nil {
 		return nil, err
 	}
-	if _, err := bufio.NewReader(ready).ReadString('}'); err != nil {
-		return nil, fmt.Errorf("tine mount: %w", m.server.Wait())
+	var mounted struct{ PID int }
+	if err := json.NewDecoder(ready).Decode(&mounted); err != nil {
+		return nil, fmt.Errorf("tine mount: %w", errors.Join(err, m.server.Wait()))
+	}
+	if shared {
+		m.unmount = exec.Command(r.Tine, "unmount", m.dir)
+		m.unmount.Stderr = r.MountLog
+		r.FoundShared(mounted.PID)
 	}
 	hand := exec.Command("/proc/self/exe", HandCommand, m.dir)
 	hand.SysProcAttr = &syscall.SysProcAttr{Credential: server.SysProcAttr.Credential}
@@ -83,6 +93,9 @@ func (r *run) mount(b client.Branch, side int, local bool) (m *mount, err error)
 }
 
 func (m *mount) close() {
+	if m.unmount != nil {
+		_ = m.unmount.Run() // what it has failed to send is missed by a later read
+	}
 	if m.server != nil {
 		m.server.Stop(syscall.SIGTERM, m.patience)
 	}

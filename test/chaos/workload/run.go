@@ -50,6 +50,9 @@ type Config struct {
 	Scratch    string
 	MountLog   io.Writer
 	StartMount func(cmd *exec.Cmd, side int) (*child.Process, error)
+	// With SharedMounts, the shared mount process serves all of side 0. FoundShared is told its id at each mount.
+	SharedMounts bool
+	FoundShared  func(pid int)
 }
 
 type run struct {
