@@ -28,7 +28,8 @@ type script struct {
 func (s *script) Fork(_ context.Context, request api.ForkRequest) (reply api.ForkReply, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ids = append(s.ids, request.RequestID); len(s.ids) <= len(s.errors) {
+	s.ids = append(s.ids, request.RequestID)
+	if len(s.ids) <= len(s.errors) {
 		return reply, s.errors[len(s.ids)-1]
 	}
 	return api.ForkReply{Branches: []api.Fork{{Branch: api.Branch{Name: request.Name}}}}, nil

@@ -68,7 +68,8 @@ func (f *Files) list(ctx context.Context, dir string) (files []*filewire.File, e
 		if err != nil {
 			return nil, err
 		}
-		if files = append(files, page.Files...); !page.More {
+		files = append(files, page.Files...)
+		if !page.More {
 			return files, nil
 		}
 	}

@@ -122,7 +122,8 @@ func printRealPaths(w io.Writer, status api.Status) {
 	fmt.Fprintln(w)
 	printTable(w, "REAL PATHS\tSTATE\tTO WRITE BACK\tLAG\tDIVERGED", status.Plain, func(p api.PlainStatus) []any {
 		state := "attached"
-		if paths = append(paths, p.Paths...); !p.Attached {
+		paths = append(paths, p.Paths...)
+		if !p.Attached {
 			state = fmt.Sprintf("attaching, %d indexed", p.Adopted)
 		}
 		return []any{p.Store, state, p.Pending, fmt.Sprintf("%.1fs", p.LagSeconds), p.Diverged}

@@ -27,10 +27,12 @@ func blobStandin(kind, title string) *cobra.Command {
 			"Each blob is kept by three servers, and a server with an empty or damaged disk refills it from the others.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if config.Secret = os.Getenv("TINE_TOKEN"); config.Secret == "" {
+			config.Secret = os.Getenv("TINE_TOKEN")
+			if config.Secret == "" {
 				return errors.New("set TINE_TOKEN to the secret that the stand-ins share")
 			}
-			if config.Self = cmp.Or(config.Self, listen); len(config.Peers) == 0 {
+			config.Self = cmp.Or(config.Self, listen)
+			if len(config.Peers) == 0 {
 				config.Peers = []string{config.Self}
 			}
 			listener, err := net.Listen("tcp", listen)

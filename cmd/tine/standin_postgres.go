@@ -20,7 +20,8 @@ func init() {
 			"With --peers it is one of three servers, with synchronous replication and automatic failover.",
 		Args: arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if config.Password = os.Getenv("TINE_POSTGRES_PASSWORD"); config.Password == "" {
+			config.Password = os.Getenv("TINE_POSTGRES_PASSWORD")
+			if config.Password == "" {
 				return errors.New("set TINE_POSTGRES_PASSWORD to the superuser's password")
 			}
 			if len(config.Peers) > 0 {

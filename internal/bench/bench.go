@@ -74,7 +74,8 @@ type Tally struct {
 func (t *Tally) note(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.Count++; len(t.First) < 5 {
+	t.Count++
+	if len(t.First) < 5 {
 		t.First = append(t.First, err.Error())
 	}
 }

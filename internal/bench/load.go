@@ -178,7 +178,8 @@ func (s *session) loadObjects(ctx context.Context, records iter.Seq[model.Record
 			return err
 		}
 		_, err := packer.Write(contents)
-		if packed++; err == nil && (packed == archiveObjects || archive.Len() >= archiveBytes) {
+		packed++
+		if err == nil && (packed == archiveObjects || archive.Len() >= archiveBytes) {
 			return send()
 		}
 		return err

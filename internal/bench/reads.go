@@ -126,7 +126,8 @@ func (h shape) compare(ctx context.Context, places []place, count int) (map[stri
 			if h.write && s.name == "main" {
 				continue
 			}
-			if s.times, s.unprepared = nil, h.unprepared; round >= warmUp {
+			s.times, s.unprepared = nil, h.unprepared
+			if round >= warmUp {
 				s.times = &times[i]
 			}
 			for range each {

@@ -105,7 +105,8 @@ func checkOpenFiles(need int) error {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return err
 	}
-	if need += 100; uint64(need) > limit.Cur {
+	need += 100
+	if uint64(need) > limit.Cur {
 		return fmt.Errorf("this run needs %d open files, and the limit is %d; raise it, or split the run with --part", need, limit.Cur)
 	}
 	return nil

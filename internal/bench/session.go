@@ -152,7 +152,8 @@ func (s *session) do(ctx context.Context, name string, op func(ctx context.Conte
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	start := s.due
-	if s.due = (time.Time{}); start.IsZero() {
+	s.due = (time.Time{})
+	if start.IsZero() {
 		start = time.Now()
 	}
 	for attempt := 0; ; attempt++ {

@@ -86,7 +86,8 @@ func (s *session) observe(ctx context.Context, earliest, latest model.Cut) error
 		if most < earliest[i] || least > latest[i] {
 			return mismatchf("%s shows track %d at position %d to %d, but main had it at %d to %d during the fork", s.name, i, least, most, earliest[i], latest[i])
 		}
-		if cut[i] = max(least, earliest[i]); i < model.Writers && step > 0 && step%model.BlobEvery == 0 {
+		cut[i] = max(least, earliest[i])
+		if i < model.Writers && step > 0 && step%model.BlobEvery == 0 {
 			if err := s.settle(ctx, i, step, min(most, latest[i])); err != nil {
 				return err
 			}

@@ -38,7 +38,8 @@ func TestForgetfulDiskCannotVoteAwayAWrite(t *testing.T) {
 			c.Stop(2)
 			values := addToAll(t, c.Host(0))
 			c.Stop(0)
-			if c.SwapDisk(1, old); disk == "empty" {
+			c.SwapDisk(1, old)
+			if disk == "empty" {
 				c.Wipe(1)
 			}
 			c.Restart(1)

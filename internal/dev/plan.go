@@ -154,7 +154,8 @@ func (p Plan) Databases() []Database {
 		all = append(all, Database{Name: name, Addresses: p.Hosts[i]})
 	}
 	for i, d := range all {
-		switch all[i].password = p.PostgresPassword; {
+		all[i].password = p.PostgresPassword
+		switch {
 		case len(d.Addresses) == 1:
 			all[i].Processes = []string{d.Name}
 		case i == 0:

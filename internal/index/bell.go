@@ -37,7 +37,8 @@ func (b *bells) listen(id branch.ID) (rung <-chan struct{}, leave func()) {
 	return at.rung, func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		if at.listeners--; at.listeners == 0 && b.waiting[id] == at {
+		at.listeners--
+		if at.listeners == 0 && b.waiting[id] == at {
 			delete(b.waiting, id)
 		}
 	}

@@ -128,7 +128,8 @@ func (w *world) write() {
 		entries[w.key()] = nil
 	}
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
-		if delete(b.files, key); w.IntN(4) > 0 {
+		delete(b.files, key)
+		if w.IntN(4) > 0 {
 			w.written++
 			b.files[key] = fmt.Sprint("v", w.written)
 			extents, err := w.store.Write(w.Context(), b.view.Branch, strings.NewReader(b.files[key]))
@@ -197,7 +198,8 @@ func (w *world) merge() {
 	_, unrevealed := w.index().Reveal(ctx, target.view, w.merges)
 	require.NoError(w, unrevealed)
 	for _, record := range records {
-		if delete(target.files, record.Key); source.files[record.Key] != "" {
+		delete(target.files, record.Key)
+		if source.files[record.Key] != "" {
 			target.files[record.Key] = source.files[record.Key]
 		}
 	}

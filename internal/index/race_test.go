@@ -54,7 +54,8 @@ func (h *history) client(ctx context.Context, c *indextest.Cluster, node int, vi
 			found, err = read(ctx, c.Index(node), view)
 			op.Output = found["k"]
 		}
-		switch op.Return = int64(time.Since(h.start)); {
+		op.Return = int64(time.Since(h.start))
+		switch {
 		case op.Input == "" && err != nil:
 			continue
 		case err != nil:

@@ -52,7 +52,8 @@ func (s *State) holdCut(marker uint64) *branch.Cut {
 
 func (s *State) releaseCut(w consensus.Writer, marker uint64) {
 	held := s.cuts[marker]
-	if held.holders--; held.holders == 0 {
+	held.holders--
+	if held.holders == 0 {
 		delete(s.cuts, marker)
 		w.Delete(key(cutRecord, marker))
 	}

@@ -68,7 +68,8 @@ func (m *Manifest) Open(ctx context.Context, user string) (branch.Access, error)
 	if fault.Planted("open-parent") && view.Depth() > 1 {
 		view = view.Parent
 	}
-	if access, ok = m.opened[id]; !ok {
+	access, ok = m.opened[id]
+	if !ok {
 		access.gone = make(chan struct{})
 		access.Access = branch.Access{View: view, Secret: m.state.Credential(id), Gone: access.gone}
 		m.opened[id] = access

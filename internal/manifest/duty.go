@@ -39,9 +39,12 @@ func repeat(ctx context.Context, due func() bool, name string, pause time.Durati
 			rest = max(rest, TickInterval/2)
 		} else if err := round(ctx); err == nil {
 			last = ""
-		} else if rest = max(rest, TickInterval/2); err.Error() != last && ctx.Err() == nil {
-			last = err.Error()
-			slog.Warn("background work failed and will be retried", "job", name, "error", err)
+		} else {
+			rest = max(rest, TickInterval/2)
+			if err.Error() != last && ctx.Err() == nil {
+				last = err.Error()
+				slog.Warn("background work failed and will be retried", "job", name, "error", err)
+			}
 		}
 		select {
 		case <-time.After(rest):
@@ -86,7 +89,8 @@ func (m *Manifest) EachHost(ctx context.Context, wanted func(Host) bool, attend 
 		running = make(map[identity]context.CancelFunc, len(before))
 		for _, host := range slices.DeleteFunc(hosts, func(host Host) bool { return !wanted(host) }) {
 			key := identity{host.ID, host.URL}
-			if running[key] = before[key]; running[key] == nil {
+			running[key] = before[key]
+			if running[key] == nil {
 				call, end := context.WithCancel(ctx)
 				running[key] = end
 				calls.Go(func() { attend(call, host) })

@@ -69,7 +69,8 @@ func (s *State) renew(w consensus.Writer, r *Renew) Outcome {
 	for _, name := range r.Names {
 		n := s.names[name]
 		s.expiring.Delete(n)
-		if n.Expires, n.Deadline = s.expiry(r.Life); n.Deadline != 0 {
+		n.Expires, n.Deadline = s.expiry(r.Life)
+		if n.Deadline != 0 {
 			s.expiring.Set(n)
 		}
 		n.save(w)

@@ -130,7 +130,8 @@ type HostHealth struct {
 
 func (s *State) noteHealth(w consensus.Writer, news *HostHealth) {
 	if h, ok := s.hosts.Get(news.ID); ok {
-		if h.Unwell = !news.Well; news.Well && h.State == Joining {
+		h.Unwell = !news.Well
+		if news.Well && h.State == Joining {
 			h.State = Active
 		}
 		h.save(w)
@@ -173,7 +174,8 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 func (s *State) dependingOn(id branch.HostID) (live []*node) {
 	depends := map[*node]bool{}
 	for _, n := range s.branches.Values() {
-		if depends[n] = n.Host == id || depends[n.parent]; depends[n] && n.Phase == Live && n.Database == nil {
+		depends[n] = n.Host == id || depends[n.parent]
+		if depends[n] && n.Phase == Live && n.Database == nil {
 			live = append(live, n)
 		}
 	}

@@ -169,7 +169,8 @@ func (m *Manifest) Found(ctx context.Context, shards int) (secret string, err er
 		return "", err
 	}
 	m.Read(func(s *State) {
-		if secret = s.Secret; s.Shards != shards {
+		secret = s.Secret
+		if s.Shards != shards {
 			err = branch.ErrInvalid.Withf("this cluster was founded with %d shards, not %d; give every node the same number", s.Shards, shards)
 		}
 	})

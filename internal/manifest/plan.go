@@ -87,7 +87,8 @@ func (s *State) findBase(plan *branch.Merge, ours branch.Instant) {
 	default:
 		plan.Agreed = []branch.Instant{ours, plan.Left}
 	}
-	if plan.Base = plan.Agreed[0]; s.cuts[plan.Base.Cut.Rows.Marker] == nil { // a receipt of an earlier release
+	plan.Base = plan.Agreed[0]
+	if s.cuts[plan.Base.Cut.Rows.Marker] == nil { // a receipt of an earlier release
 		plan.Base, plan.Tangled = plan.Left, true
 	}
 	var cuts []*branch.Cut

@@ -134,7 +134,8 @@ func (s *script) run(line string) []string {
 	case "fence":
 		c.Fenced = ids(s.state.Unfenced())
 	case "drop":
-		if c.Forget = ids(s.state.Unneeded()); c.Forget == nil {
+		c.Forget = ids(s.state.Unneeded())
+		if c.Forget == nil {
 			return []string{"nothing to drop"}
 		}
 	case "horizon":

@@ -103,7 +103,8 @@ func (s *site) startNode() *child.Process {
 	node, err := child.Start(cmd, syscall.SIGKILL)
 	require.NoError(s, err)
 	s.Cleanup(func() {
-		if node.Stop(syscall.SIGKILL, patience); s.Failed() {
+		node.Stop(syscall.SIGKILL, patience)
+		if s.Failed() {
 			s.Log(log.String())
 		}
 	})

@@ -195,7 +195,8 @@ func (s *site) readObjects(ctx context.Context, into contents) error {
 			return err
 		}
 		value, err := io.ReadAll(object.Body)
-		if _ = object.Body.Close(); err != nil {
+		_ = object.Body.Close()
+		if err != nil {
 			return err
 		}
 		into[place{branch.Objects, strings.TrimPrefix(*item.Key, s.path(""))}] = string(value)

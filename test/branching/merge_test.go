@@ -138,7 +138,8 @@ func TestRacingMerges(t *testing.T) {
 	forks := make([]*site, 12)
 	for i := range forks {
 		forks[i] = main.fork()
-		if forks[i].set(fmt.Sprint("own", i), "x"); i%2 == 0 {
+		forks[i].set(fmt.Sprint("own", i), "x")
+		if i%2 == 0 {
 			forks[i].set("contested", fmt.Sprint(i))
 		}
 	}

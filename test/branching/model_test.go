@@ -238,7 +238,8 @@ func (w *world) merge(m *model) {
 	require.Equal(w.t, len(conflicts) == 0, reply.Landed)
 	if !reply.Landed {
 		w.refused++
-		if w.check(target); w.rand.IntN(2) == 0 {
+		w.check(target)
+		if w.rand.IntN(2) == 0 {
 			return
 		}
 		for _, conflict := range reply.Conflicts {

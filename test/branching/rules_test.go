@@ -129,7 +129,8 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 		for _, base := range bases {
 			was = append(was, partsOf(base)[i])
 		}
-		if joined[i] = joinPart(slices.Compact(was), partsOf(ours)[i], partsOf(theirs)[i], p.store == branch.Rows); joined[i] == "" {
+		joined[i] = joinPart(slices.Compact(was), partsOf(ours)[i], partsOf(theirs)[i], p.store == branch.Rows)
+		if joined[i] == "" {
 			return nil, false
 		}
 	}

@@ -54,7 +54,8 @@ func (r *recording) flags(cmd *cobra.Command) {
 
 // record calls body with the history open, and judges it.
 func (r *recording) record(ctx context.Context, body func(context.Context) error) error {
-	if r.Scenario = workload.Scenarios[r.scenario]; r.Scenario == nil {
+	r.Scenario = workload.Scenarios[r.scenario]
+	if r.Scenario == nil {
 		return fmt.Errorf("no scenario is called %q", r.scenario)
 	}
 	if r.Linger <= 0 || r.Think < 0 {
@@ -72,7 +73,8 @@ func (r *recording) record(ctx context.Context, body func(context.Context) error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.report = check.NewReport(func(v check.Violation) {
-		if printViolation(v); slices.Contains(r.stopAt, string(v.Promise)) {
+		printViolation(v)
+		if slices.Contains(r.stopAt, string(v.Promise)) {
 			cancel()
 		}
 	})
@@ -116,7 +118,8 @@ func recordCommand() *cobra.Command {
 			if r.Client, err = client.FromEnv(); err != nil {
 				return err
 			}
-			if r.DatabaseURL = os.Getenv("TINE_DATABASE"); r.DatabaseURL == "" {
+			r.DatabaseURL = os.Getenv("TINE_DATABASE")
+			if r.DatabaseURL == "" {
 				return errors.New("set TINE_DATABASE to the URL of the cluster's PostgreSQL")
 			}
 			r.HostURLs = strings.Fields(os.Getenv("TINE_ROW_HOSTS"))

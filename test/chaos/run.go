@@ -59,7 +59,8 @@ func runCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if !cmd.Flags().Changed("faults") {
-				if faults = usualFaults[r.scenario]; machines.RowHosts > 0 || machines.Turnover {
+				faults = usualFaults[r.scenario]
+				if machines.RowHosts > 0 || machines.Turnover {
 					faults += hostFaults[r.scenario]
 				}
 			}

@@ -154,7 +154,8 @@ func (a *actor) step() (call, result string) {
 
 func (a *actor) closeAll(t *testing.T) {
 	for slot, file := range a.files {
-		if a.files[slot] = nil; file != nil {
+		a.files[slot] = nil
+		if file != nil {
 			assert.NoError(t, file.Close())
 		}
 	}

@@ -98,7 +98,8 @@ func TestApplications(t *testing.T) {
 				}
 				running.Go(func() { assert.NoError(t, run(t.Context(), fork.Via(i).DatabaseURL())) })
 			}
-			if running.Wait(); t.Failed() {
+			running.Wait()
+			if t.Failed() {
 				return
 			}
 			require.Empty(t, shared.Merge(t, forks[0].Name).Conflicts)

@@ -118,7 +118,8 @@ func TestRandomDDLOnMain(t *testing.T) {
 					t.Log(statement)
 					want := plain.outcome(statement)
 					require.True(t, same(t, main, statement, want, main.outcome(statement)))
-					if accepted = !strings.HasPrefix(want, "error"); plain.TxStatus() != 'I' {
+					accepted = !strings.HasPrefix(want, "error")
+					if plain.TxStatus() != 'I' {
 						require.True(t, agree(t, plain, main, "ROLLBACK"))
 					}
 				}

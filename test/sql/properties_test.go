@@ -19,7 +19,8 @@ func TestEveryPropertyIsClassed(t *testing.T) {
 	require.NoError(t, err)
 	classed, optional := map[string][]string{}, map[string]bool{}
 	for line := range strings.Lines(string(text)) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		parts := propertyLine.FindStringSubmatch(line)

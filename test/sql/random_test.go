@@ -128,7 +128,8 @@ func readGrammar(t *testing.T, name string) grammar {
 		if name, alternatives, ok := strings.Cut(line, " ::="); ok {
 			rule, line = "{"+name+"}", alternatives
 		}
-		if line = strings.TrimSpace(line); line != "" {
+		line = strings.TrimSpace(line)
+		if line != "" {
 			g[rule] = append(g[rule], strings.Split(line, " | ")...)
 		}
 	}

@@ -150,7 +150,8 @@ func (r *run) descend() {
 
 func (r *run) step(statement sqltext.Statement) bool {
 	r.t.Helper()
-	if r.steps++; r.deep && r.steps%5 == 0 {
+	r.steps++
+	if r.deep && r.steps%5 == 0 {
 		r.descend()
 	}
 	r.stateful = r.stateful || statement.Kind == sqltext.Listen || statement.Has(sqltext.SetsSession|sqltext.ReadsDrawn) && !strings.Contains(statement.Text, "DO $")

@@ -90,7 +90,8 @@ func checkPolicy(fields http.Header, file *formFile) error {
 	for _, rule := range rules(policy.Conditions) {
 		name := http.CanonicalHeaderKey(strings.TrimPrefix(rule[1], "$"))
 		var holds bool
-		switch covered[name] = true; strings.ToLower(rule[0]) {
+		covered[name] = true
+		switch strings.ToLower(rule[0]) {
 		case "eq":
 			holds = fields.Get(name) == rule[2]
 		case "starts-with":

@@ -64,11 +64,14 @@ func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 		case p := <-results:
 			if p.err == nil {
 				acks++
-			} else if failures = append(failures, p.err); len(order)-len(failures) < r.quorum() {
-				return unavailable("store it", failures)
 			} else {
-				order[copies-1].hurry()
-				another()
+				failures = append(failures, p.err)
+				if len(order)-len(failures) < r.quorum() {
+					return unavailable("store it", failures)
+				} else {
+					order[copies-1].hurry()
+					another()
+				}
 			}
 		case <-hedge.C:
 			another()
@@ -117,7 +120,8 @@ func (m *member) post(p *parcel) {
 	c := &m.courier
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch c.waiting = append(c.waiting, p); {
+	c.waiting = append(c.waiting, p)
+	switch {
 	case p.needed:
 		c.needed = true
 	case len(c.waiting) > 1:

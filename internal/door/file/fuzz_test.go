@@ -109,7 +109,8 @@ func (f *fuzzer) check(dir string) {
 			require.NoError(f.t, err)
 			require.Equal(f.t, file.Links, other.File.Links)
 		}
-		if f.shown = append(f.shown, file); file.Mode.IsDir() {
+		f.shown = append(f.shown, file)
+		if file.Mode.IsDir() {
 			f.check(path)
 		}
 	}

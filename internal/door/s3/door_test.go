@@ -178,7 +178,8 @@ func TestWhatCannotBeDoneIsRefusedAndChangesNothing(t *testing.T) {
 	c, ctx, key := start(t, false).fork(), t.Context(), new("k")
 	c.put(*key, "kept")
 	put := func(in s3.PutObjectInput) string {
-		if in.Bucket, in.Body = name, strings.NewReader("new"); in.Key == nil {
+		in.Bucket, in.Body = name, strings.NewReader("new")
+		if in.Key == nil {
 			in.Key = key
 		}
 		return code(c.PutObject(ctx, &in))

@@ -92,7 +92,8 @@ func TestDamagedRequestsCrashNothing(t *testing.T) {
 			}
 		}
 		require.NoError(t, signer.SignHTTP(t.Context(), user, r, r.Header.Get("X-Amz-Content-Sha256"), "s3", "us-east-1", time.Now()))
-		if r.Header.Set("Content-Length", fmt.Sprint(len(s.body))); random.IntN(10) == 0 {
+		r.Header.Set("Content-Length", fmt.Sprint(len(s.body)))
+		if random.IntN(10) == 0 {
 			r.Header.Set("Authorization", damage(random, r.Header.Get("Authorization")))
 		}
 		response := httptest.NewRecorder()

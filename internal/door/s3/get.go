@@ -182,7 +182,8 @@ func (c *call) getAttributes() error {
 	}
 	entry, doc := record.Entry, s3wire.NewDocument("GetObjectAttributesResponse")
 	for name := range strings.SplitSeq(strings.Join(c.Header.Values("X-Amz-Object-Attributes"), ","), ",") {
-		switch name = strings.TrimSpace(name); name {
+		name = strings.TrimSpace(name)
+		switch name {
 		case "ETag":
 			doc.Text(name, entry.ETag)
 		case "ObjectSize":

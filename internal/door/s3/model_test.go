@@ -93,7 +93,8 @@ func (m *modelled) condition(key string) (match, noneMatch *string, want string)
 }
 
 func (m *modelled) expect(want, got, key string, o object) {
-	if require.Equal(m.t, want, got, "%q", key); want == "" {
+	require.Equal(m.t, want, got, "%q", key)
+	if want == "" {
 		m.objects[key] = o
 	}
 }
@@ -162,7 +163,8 @@ func (m *modelled) remove() {
 	if match == nil {
 		want = ""
 	}
-	if require.Equal(m.t, want, code(m.DeleteObject(m.t.Context(), &s3.DeleteObjectInput{Bucket: name, Key: &key, IfMatch: match}))); want == "" {
+	require.Equal(m.t, want, code(m.DeleteObject(m.t.Context(), &s3.DeleteObjectInput{Bucket: name, Key: &key, IfMatch: match})))
+	if want == "" {
 		delete(m.objects, key)
 	}
 }
@@ -249,7 +251,8 @@ func (c client) listV2(prefix, delimiter, after string, limit *int32) (all []str
 func (c client) listV1(prefix, delimiter, marker string, limit *int32) (all []string) {
 	for {
 		out := must(c.ListObjects(c.t.Context(), &s3.ListObjectsInput{Bucket: name, Prefix: &prefix, Delimiter: &delimiter, Marker: &marker, MaxKeys: limit}))
-		if all = append(all, slices.Sorted(slices.Values(names(out.Contents, out.CommonPrefixes)))...); !*out.IsTruncated {
+		all = append(all, slices.Sorted(slices.Values(names(out.Contents, out.CommonPrefixes)))...)
+		if !*out.IsTruncated {
 			return all
 		}
 		marker = cmp.Or(aws.ToString(out.NextMarker), all[len(all)-1])

@@ -177,7 +177,8 @@ func (c *Cache) Look(ctx context.Context, where func() (string, error), use func
 
 // Apply commits a request, and brings the listings up to date. The caller has begun a commit.
 func (c *Cache) Apply(ctx context.Context, request filewire.ApplyRequest) (reply *filewire.ApplyReply, err error) {
-	if request.Holder = c.tenancy.holder; c.lease.ended {
+	request.Holder = c.tenancy.holder
+	if c.lease.ended {
 		request.Holder = filewire.NewSecret() // the tenancy may have another cache of the branch by now
 	}
 	c.owner.Unlocked(func() { reply, err = c.Session.Apply(ctx, request) })

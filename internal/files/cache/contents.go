@@ -45,7 +45,8 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 				data, ok := c.host.chunks.GetIfPresent(at)
 				if !ok {
 					var err error
-					if slowly(func() { data, err = c.fetch(ctx, file, i, at) }); err != nil {
+					slowly(func() { data, err = c.fetch(ctx, file, i, at) })
+					if err != nil {
 						return err
 					}
 				}
@@ -53,7 +54,8 @@ func (c *Cache) ReadAt(ctx context.Context, file *filewire.File, buf []byte, off
 			}
 			buf, off = buf[n:], off+int64(n)
 		}
-		if off -= e.Length; len(buf) == 0 {
+		off -= e.Length
+		if len(buf) == 0 {
 			break
 		}
 	}
@@ -98,7 +100,8 @@ func (c *Cache) Prefetch(file *filewire.File, from, to int64) {
 				<-c.host.guesses
 			}()
 		}
-		if from, to = from-e.Length, to-e.Length; to <= 0 {
+		from, to = from-e.Length, to-e.Length
+		if to <= 0 {
 			return
 		}
 	}

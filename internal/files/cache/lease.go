@@ -141,7 +141,8 @@ func (c *Cache) release(holder, id uint64) {
 // later it recalls this client's lease as anyone else's would.
 func (c *Cache) Disown() {
 	c.own = nil
-	if c.DropLease(); c.lease.ended {
+	c.DropLease()
+	if c.lease.ended {
 		return
 	}
 	if c.lease.id != 0 {

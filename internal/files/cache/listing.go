@@ -192,7 +192,8 @@ func (c *Cache) takeIn(reply *filewire.ApplyReply) {
 		c.own = nil
 		maps.DeleteFunc(c.listings, func(dir string, _ *Listing) bool { return filewire.Within(dir, moved) })
 	}
-	if c.changes += len(reply.Changes); c.changes > maxOwn {
+	c.changes += len(reply.Changes)
+	if c.changes > maxOwn {
 		c.own = nil
 	}
 	for _, change := range reply.Changes {

@@ -76,7 +76,8 @@ func (h *Host) renew(ctx context.Context, t *tenancy) {
 	seq := h.renewOnce(ctx, t, 0)
 	close(t.begun)
 	for ctx.Err() == nil {
-		if seq = h.renewOnce(ctx, t, seq); seq == 0 {
+		seq = h.renewOnce(ctx, t, seq)
+		if seq == 0 {
 			retry.Sleep(ctx, 20*time.Millisecond)
 		}
 	}

@@ -80,7 +80,8 @@ func (d *draft) truncate(size int64) {
 }
 
 func (d *draft) punch(off, end int64) {
-	if end = min(end, d.size); off < end {
+	end = min(end, d.size)
+	if off < end {
 		d.replace(off, end, piece{off: off, end: end})
 	}
 }

@@ -37,7 +37,8 @@ func answerDirectly(fs fuse.RawFileSystem, request, reply []byte) (n int) {
 		} else if size < 0 {
 			return
 		}
-		if n = outHeaderSize; status.Ok() {
+		n = outHeaderSize
+		if status.Ok() {
 			n += size
 		}
 		*at[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: in.Unique}

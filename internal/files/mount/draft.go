@@ -89,7 +89,8 @@ func (d *draft) overlay(file *filewire.File, buf []byte, off int64) {
 }
 
 func (d *draft) write(off int64, data []byte, appending bool) {
-	if d.edit.Append = appending; appending {
+	d.edit.Append = appending
+	if appending {
 		off = d.end
 	}
 	end := off + int64(len(data))

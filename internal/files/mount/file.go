@@ -42,7 +42,8 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 	}
 	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY && !m.unborn[n] {
 		// Closing any descriptor ends its process's record locks, but hearing of that costs a request.
-		if out.Fh = m.newHandle(readHandle); n.locks == nil && n.writers == 0 {
+		out.Fh = m.newHandle(readHandle)
+		if n.locks == nil && n.writers == 0 {
 			out.OpenFlags = fuse.FOPEN_NOFLUSH
 		}
 	} else {
@@ -61,7 +62,8 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 	if in.Flags&syscall.O_TRUNC != 0 && err == nil {
 		var d *draft
 		if d, err = m.edit(n, func(d *draft) bool { return !d.edit.Append }); err == nil {
-			if d.truncate(0); in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
+			d.truncate(0)
+			if in.Mode&fuse.OPEN_KILL_SUIDGID != 0 {
 				d.unprivilege(n.file)
 			}
 		}
@@ -91,7 +93,8 @@ func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		err := m.readBase(n, buf, off)
 		if errors.Is(err, filewire.ErrStale) && n.file == file {
 			// The version may have been replaced, and then reclaimed.
-			if n.asked = 0; m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
+			n.asked = 0
+			if m.refresh(n) != nil || string(n.file.Seals) == string(file.Seals) {
 				return nil, m.status(err)
 			}
 		}
@@ -143,7 +146,8 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	if appending && off != d.over(n.file).Size {
 		n.version++ // the kernel has put the bytes in the wrong place
 	}
-	if d.author = in.Pid; in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+	d.author = in.Pid
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
 	d.unfinished = unfinished
@@ -184,11 +188,13 @@ func (m *fileSystem) close(n *node, handle uint64) {
 		if n.draft != nil && n.writers == 1 {
 			m.status(m.flush(n))
 		}
-		if n.writers--; n.writers == 0 {
+		n.writers--
+		if n.writers == 0 {
 			n.failed = nil
 		}
 	}
-	if n.opens--; n.opens == 0 {
+	n.opens--
+	if n.opens == 0 {
 		delete(m.opened, n)
 	}
 }

@@ -76,7 +76,8 @@ func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool, err error) {
 		return []filewire.Op{{Verb: filewire.Update, Path: n.path, Time: d.changed, Edit: d.edit, Inode: n.file.Inode}}, nil
 	}
 	c.done = func(reply *filewire.ApplyReply, err error) {
-		if moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && m.astray(n); moved {
+		moved = d != nil && chase && errors.Is(err, filewire.ErrStale) && m.astray(n)
+		if moved {
 			d.owner, n.busy = nil, false
 		} else if d != nil {
 			m.flushed(n, reply, err)

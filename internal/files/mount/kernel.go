@@ -53,7 +53,8 @@ func (m *fileSystem) attrTimeout(n *node) time.Duration {
 		return 0
 	case n.opens == 0 && !n.file.Mode.IsDir():
 		// A file that is about to be opened would have to be described again.
-		if m.kernel.unopened++; m.kernel.unopened > scanLength {
+		m.kernel.unopened++
+		if m.kernel.unopened > scanLength {
 			n.unguarded = true
 			return forever
 		}
@@ -65,7 +66,8 @@ func (m *fileSystem) attrTimeout(n *node) time.Duration {
 
 // guard makes the kernel ask again about a file that has just been opened.
 func (m *fileSystem) guard(n *node) {
-	if m.kernel.unopened = 0; n.unguarded {
+	m.kernel.unopened = 0
+	if n.unguarded {
 		n.unguarded = false
 		_ = m.device.forgetAttributes(n.id)
 	}

@@ -33,7 +33,8 @@ func (m *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.
 		}
 	}
 	rest := l.After(in.Offset)
-	if dir.listing = l; len(rest) == 0 && in.Offset > 0 {
+	dir.listing = l
+	if len(rest) == 0 && in.Offset > 0 {
 		dir.listing = nil
 	}
 	for _, e := range rest {
@@ -92,7 +93,8 @@ func (m *fileSystem) countLinks(dir *node) {
 			return
 		}
 	}
-	if dir.links, dir.counted = 1, changed; l != nil {
+	dir.links, dir.counted = 1, changed
+	if l != nil {
 		dir.links = 2 + uint32(l.Subdirs)
 	}
 }

@@ -93,7 +93,8 @@ func (l *locks) set(want lock) {
 			next = append(next, after)
 		}
 	}
-	if l.held = next; want.Typ != syscall.F_UNLCK {
+	l.held = next
+	if want.Typ != syscall.F_UNLCK {
 		l.held = append(next, want)
 	}
 	l.wake()
@@ -119,11 +120,13 @@ func (m *fileSystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool
 	mine := func(held lock) bool { return held.flock && held.owner == want.owner }
 	switch {
 	case want.flock && (want.Typ == syscall.F_UNLCK || l.conflict(want) != nil): // flock gives up before it waits
-		if m.unlockAll(l.node, mine); want.Typ == syscall.F_UNLCK {
+		m.unlockAll(l.node, mine)
+		if want.Typ == syscall.F_UNLCK {
 			return fuse.OK
 		}
 	case want.Typ == syscall.F_UNLCK:
-		if l.set(want); l.shareable() {
+		l.set(want)
+		if l.shareable() {
 			m.tendIn(l, claimLinger)
 		}
 		return fuse.OK
@@ -138,7 +141,8 @@ func (m *fileSystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, patient bool
 			}
 		case l.busy:
 		case m.claimed(l) && (want.shareable() || !l.shared):
-			if l.set(want); !l.shared && l.shareable() {
+			l.set(want)
+			if !l.shared && l.shareable() {
 				m.tend(l)
 			}
 			return fuse.OK

@@ -142,7 +142,8 @@ func (m *fileSystem) created(n *node, since branch.Version, in *fuse.CreateIn, o
 	n.used = true
 	n.opens++
 	n.writers++
-	if m.opened[n], n.since = true, since; !m.cache.Current(n.asked) {
+	m.opened[n], n.since = true, since
+	if !m.cache.Current(n.asked) {
 		m.trackIn(trackSoon)
 	}
 	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE|writeFlags(in.Flags)
@@ -166,7 +167,8 @@ func (m *fileSystem) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.author, d.changed = in.Pid, file.Changed; n.reserved {
+	d.author, d.changed = in.Pid, file.Changed
+	if n.reserved {
 		d.timer.Reset(reservedLife)
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {

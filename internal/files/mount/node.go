@@ -85,7 +85,8 @@ func (m *fileSystem) newNode(file *filewire.File) *node {
 func (m *fileSystem) update(n *node, file *filewire.File, asked filecache.Ticket) {
 	// Under one lease, the only changes are those that went through the kernel.
 	if !m.cache.Current(n.asked) && (n.file.Changed != file.Changed || !slices.Equal(n.file.Seals, file.Seals)) {
-		if n.version++; n.opens > 0 {
+		n.version++
+		if n.opens > 0 {
 			m.trackIn(trackSoon)
 		}
 	}
@@ -175,7 +176,8 @@ func (m *fileSystem) lookup(dir *node, name string) (n *node, asked filecache.Ti
 		} else if file != nil {
 			n = m.learn(path, file, at)
 		}
-		if asked = at; n != nil {
+		asked = at
+		if n != nil {
 			n.lookups++
 		}
 	}
@@ -200,7 +202,8 @@ func (m *fileSystem) introduce(n *node, asked filecache.Ticket, out *fuse.EntryO
 
 func (m *fileSystem) Forget(id, lookups uint64) {
 	n := m.nodes[id]
-	if n.lookups -= lookups; n.lookups == 0 {
+	n.lookups -= lookups
+	if n.lookups == 0 {
 		m.forget(n)
 	}
 }

@@ -46,7 +46,8 @@ func (m *fileSystem) noteOpen(n *node) error {
 	if m.opened[n] || m.cache.Branch.ReadOnly {
 		return nil
 	}
-	if m.opened[n], n.since = true, 0; m.cache.Current(n.asked) {
+	m.opened[n], n.since = true, 0
+	if m.cache.Current(n.asked) {
 		n.since = m.past()
 		return nil
 	}
@@ -122,9 +123,12 @@ func (m *fileSystem) locate(nodes ...*node) error {
 		if now.File == nil {
 			m.displace(n)
 			n.since = 0
-		} else if n.since = now.Since; asked >= n.asked || n.nameless {
-			m.place(n, now.Path)
-			m.update(n, now.File, asked)
+		} else {
+			n.since = now.Since
+			if asked >= n.asked || n.nameless {
+				m.place(n, now.Path)
+				m.update(n, now.File, asked)
+			}
 		}
 	}
 	return nil

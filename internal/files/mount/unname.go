@@ -49,7 +49,8 @@ func (m *fileSystem) condemn(path string) (*node, error) {
 	if n == nil || n.file.Links != nil {
 		return nil, nil
 	}
-	if n.busy = true; n.opens == 0 {
+	n.busy = true
+	if n.opens == 0 {
 		return n, nil
 	}
 	return n, m.preserve(n)
@@ -59,7 +60,8 @@ func (m *fileSystem) bury(n *node, err error) {
 	if n == nil {
 		return
 	}
-	if n.busy = false; err != nil {
+	n.busy = false
+	if err != nil {
 		n.dropScratch()
 		return
 	}
@@ -100,7 +102,8 @@ func (m *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			return []filewire.Op{op}, err
 		},
 		done: func(_ *filewire.ApplyReply, err error) {
-			if m.bury(victim, err); err == nil {
+			m.bury(victim, err)
+			if err == nil {
 				m.move(op.Path, op.To, op.Verb == filewire.Exchange)
 			}
 		},
@@ -122,7 +125,8 @@ func (m *fileSystem) move(from, to string, exchange bool) {
 		if top == nil {
 			return
 		}
-		if moved[top] = to; !top.file.Mode.IsDir() {
+		moved[top] = to
+		if !top.file.Mode.IsDir() {
 			return
 		}
 		for path, n := range m.paths {
@@ -131,7 +135,8 @@ func (m *fileSystem) move(from, to string, exchange bool) {
 			}
 		}
 	}
-	if gather(from, to); exchange {
+	gather(from, to)
+	if exchange {
 		gather(to, from)
 	}
 	for n := range moved {

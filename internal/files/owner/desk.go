@@ -65,10 +65,12 @@ func (d desk) update(ctx context.Context, fn func(index.Txn) error) error {
 // ask leaves a request, whose number is then Asked.
 func (d desk) ask(ctx context.Context, hold bool) (asked state, err error) {
 	err = d.update(ctx, func(txn index.Txn) error {
-		if asked = stateOf(txn); asked.owner == nil {
+		asked = stateOf(txn)
+		if asked.owner == nil {
 			return errLeft
 		}
-		if asked.Asked++; hold {
+		asked.Asked++
+		if hold {
 			asked.Hold, asked.Stage = asked.Asked, filewire.HoldWanted
 		}
 		asked.put(txn)

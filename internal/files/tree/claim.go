@@ -52,7 +52,8 @@ func (t *Tree) Claim(ctx context.Context, view *branch.View, request *filewire.C
 		live := slices.IndexFunc(others, func(other index.Record) bool {
 			return time.Since(time.Unix(0, other.Entry.Modified)).Abs() <= filewire.ClaimTerm
 		})
-		switch outcome = filewire.ClaimFree; {
+		outcome = filewire.ClaimFree
+		switch {
 		case held == "" && (verb == filewire.RenewClaim || verb == filewire.DropClaim):
 			outcome = filewire.ClaimLost
 		case verb == filewire.DropClaim:

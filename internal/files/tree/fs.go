@@ -88,7 +88,8 @@ func (r blockReader) ReadAt(p []byte, off int64) (n int, _ error) {
 		key := block{about.path, at / blockSize}
 		if f.blocks[key] == nil {
 			var read bytes.Buffer
-			if f.err = f.blobs.Read(f.ctx, &read, about.entry.Extents, key.number*blockSize, blockSize); f.err != nil {
+			f.err = f.blobs.Read(f.ctx, &read, about.entry.Extents, key.number*blockSize, blockSize)
+			if f.err != nil {
 				break
 			}
 			if len(f.blocks) == maxBlocks {

@@ -23,7 +23,8 @@ func (t *Tree) Lineage(ctx context.Context, view *branch.View, since branch.Vers
 	}
 	reply := &filewire.LineageReply{Changed: map[filewire.DirID]branch.Version{}}
 	main, err := t.index.Diverged(ctx, view, index.Files, func(key string) string {
-		if reply.Diverged = append(reply.Diverged, listedIn(key)); len(reply.Diverged) > maxDiverged {
+		reply.Diverged = append(reply.Diverged, listedIn(key))
+		if len(reply.Diverged) > maxDiverged {
 			return ""
 		}
 		dir, _, _ := strings.Cut(key, "\x00")
@@ -33,7 +34,8 @@ func (t *Tree) Lineage(ctx context.Context, view *branch.View, since branch.Vers
 	if err != nil || len(reply.Diverged) > maxDiverged {
 		return &filewire.LineageReply{}, err
 	}
-	if reply.Main = main; since == 0 || since >= main {
+	reply.Main = main
+	if since == 0 || since >= main {
 		return reply, nil
 	}
 	keys := 0

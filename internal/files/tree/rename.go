@@ -110,7 +110,8 @@ func (w *writer) gather(records []index.Record, m move) ([]index.Record, error) 
 	ranges[1][0], ranges[1][1] = deepRange(m.from)
 	for _, bounds := range ranges {
 		for record := range w.txn.Scan(index.Files, bounds[0], bounds[1]) {
-			if records = append(records, record); len(records) > filewire.MaxMoves {
+			records = append(records, record)
+			if len(records) > filewire.MaxMoves {
 				return nil, filewire.ErrTooManyMoves
 			}
 		}

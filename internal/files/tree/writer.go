@@ -170,7 +170,8 @@ func (w *writer) editContents(entry *index.Entry, edit *filewire.Edit) (err erro
 	if hole := edit.Punch; hole != nil && hole.Offset < blob.Size(extents) {
 		extents = blob.Splice(extents, hole.Offset, []blob.Extent{{Length: min(hole.Length, blob.Size(extents)-hole.Offset)}})
 	}
-	if entry.Size = blob.Size(extents); entry.Size > filewire.MaxSize {
+	entry.Size = blob.Size(extents)
+	if entry.Size > filewire.MaxSize {
 		return filewire.ErrTooLarge
 	}
 	entry.Modified = w.now

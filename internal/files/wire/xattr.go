@@ -40,7 +40,8 @@ func (x *Xattr) Apply(attributes map[string]string) (map[string]string, error) {
 	}
 	changed := map[string]string{}
 	maps.Copy(changed, attributes)
-	if changed[x.Name] = x.Value; x.Remove {
+	changed[x.Name] = x.Value
+	if x.Remove {
 		delete(changed, x.Name)
 		return changed, nil
 	}

@@ -203,7 +203,8 @@ func (s *script) commit(a args) *Commit {
 		if second, isBlob := strings.CutPrefix(value, "@"); isBlob {
 			v.Blobs = []blob.ID{blobAt(second)}
 		}
-		if c.Writes = append(c.Writes, v); a.HasArg("upload") {
+		c.Writes = append(c.Writes, v)
+		if a.HasArg("upload") {
 			c.Uploads = append(c.Uploads, v.Blobs...)
 		}
 	}

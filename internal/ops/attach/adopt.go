@@ -56,7 +56,8 @@ func (m *mirror) adoptAll(ctx context.Context) error {
 		return nil
 	}
 	from, err := m.listing(ctx)
-	if m.attached.Store(from.done); err != nil || from.done {
+	m.attached.Store(from.done)
+	if err != nil || from.done {
 		return err
 	}
 	if taken := checkUnused(ctx, m.blobs.Unguarded()); taken != nil {
@@ -111,7 +112,8 @@ func (m *mirror) list(ctx context.Context, reached listing) error {
 			continue
 		}
 		batch, next.after, next.count = append(batch, item), item.Path, next.count+1
-		if size += footprint(&item); len(batch) == batchItems || size > batchBytes {
+		size += footprint(&item)
+		if len(batch) == batchItems || size > batchBytes {
 			if err := send(batchesAhead); err != nil {
 				return err
 			}

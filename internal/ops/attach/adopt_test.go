@@ -25,7 +25,8 @@ func (g *generated) Walk(_ context.Context, after string) iter.Seq2[blob.Item, e
 			if item.Path <= after {
 				continue
 			}
-			if g.walked++; g.walked == g.failAt {
+			g.walked++
+			if g.walked == g.failAt {
 				yield(blob.Item{}, errFlaky)
 				return
 			}

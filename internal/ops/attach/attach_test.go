@@ -144,7 +144,8 @@ func (s *site) shown(view *branch.View) (contents, error) {
 				if err := s.tree.Read(s.Context(), &text, item.Entry.Extents, 0, item.Entry.Size); err != nil {
 					return nil, err
 				}
-				if found[name] = describe(item.Entry.Mode, item.Entry.Target, text.Bytes()); item.Entry.Mode.IsDir() {
+				found[name] = describe(item.Entry.Mode, item.Entry.Target, text.Bytes())
+				if item.Entry.Mode.IsDir() {
 					dirs = append(dirs, name)
 				}
 				after = item.Name

@@ -53,7 +53,8 @@ func Check(ctx context.Context, store *blob.Store, dryRun bool) (survey Survey, 
 	if err == nil {
 		err = checkUnused(ctx, store)
 	}
-	if survey.Used = errors.Is(err, errTaken); err != nil && !survey.Used {
+	survey.Used = errors.Is(err, errTaken)
+	if err != nil && !survey.Used {
 		return survey, fmt.Errorf("check the location, the credentials, and that Tine may list and read all of it: %w", err)
 	}
 	if dryRun {

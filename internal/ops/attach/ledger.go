@@ -132,7 +132,8 @@ func (m *mirror) records(ctx context.Context, k kind, after string) iter.Seq2[in
 			err := m.index.Read(ctx, mainView, func(r index.Reader) error {
 				page = nil
 				for record := range r.Scan(m.space.Ledger(), from+"\x00", string(k[0]+1)) {
-					if page = append(page, record); len(page) == pageSize {
+					page = append(page, record)
+					if len(page) == pageSize {
 						break
 					}
 				}
@@ -143,7 +144,8 @@ func (m *mirror) records(ctx context.Context, k kind, after string) iter.Seq2[in
 				return
 			}
 			for _, record := range page {
-				if from = record.Key; !yield(record, nil) {
+				from = record.Key
+				if !yield(record, nil) {
 					return
 				}
 			}
@@ -159,7 +161,8 @@ func (m *mirror) page(ctx context.Context, k kind, after string) (names []string
 		if err != nil {
 			return nil, err
 		}
-		if names = append(names, m.name(record.Key)); len(names) == pageSize {
+		names = append(names, m.name(record.Key))
+		if len(names) == pageSize {
 			break
 		}
 	}

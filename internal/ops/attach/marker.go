@@ -39,7 +39,8 @@ func (m *mirror) present(ctx context.Context) error {
 		m.marker.Store(id)
 	}
 	marked, err := m.blobs.Marked(ctx, *id)
-	if m.marked.Store(marked); !marked && err == nil {
+	m.marked.Store(marked)
+	if !marked && err == nil {
 		return m.errAbsent()
 	}
 	return err

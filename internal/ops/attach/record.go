@@ -48,7 +48,8 @@ func (m *mirror) record(ctx context.Context, jobs []*job, through branch.Version
 			if err != nil {
 				return err
 			}
-			if j.placed = theirs; alike(m.sighting(item), j.now) {
+			j.placed = theirs
+			if alike(m.sighting(item), j.now) {
 				jobs = append(jobs, j)
 			}
 		}

@@ -53,7 +53,8 @@ func (s *Stores) Rescan(ctx context.Context, dryRun bool, snapshot Snapshot) (ap
 			directories = append(directories, later...)
 			return err
 		})
-		if slices.Reverse(directories); err == nil {
+		slices.Reverse(directories)
+		if err == nil {
 			_, err = r.adopt(ctx, directories, true)
 		}
 		if err == nil && !dryRun {
@@ -96,10 +97,12 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 				}
 				return f.why == nil
 			})
-			if step = nil; !r.dryRun {
+			step = nil
+			if !r.dryRun {
 				findings, step, err = r.commit(ctx, findings)
 			}
-			if r.report(findings); err == nil && len(step) > 0 {
+			r.report(findings)
+			if err == nil && len(step) > 0 {
 				if tries == patience {
 					return nil, branch.ErrBusy.Withf("%q is being written back; try again", step[0])
 				}
@@ -115,7 +118,8 @@ func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []
 
 func (r *rescan) report(findings []finding) {
 	for _, f := range findings {
-		if r.reply.Counts[r.store()]++; len(r.reply.Paths) < listed {
+		r.reply.Counts[r.store()]++
+		if len(r.reply.Paths) < listed {
 			r.reply.Paths = append(r.reply.Paths, api.PathStatus{Store: r.store(), Path: f.name, Reason: f.why.Error(), Unwritten: !f.written()})
 		}
 	}

@@ -24,7 +24,8 @@ func (s *Stores) Status(ctx context.Context) (state string, statuses []api.Plain
 		if err != nil {
 			return "", nil
 		}
-		if statuses = append(statuses, status); !status.Attached {
+		statuses = append(statuses, status)
+		if !status.Attached {
 			state = api.Attaching
 		}
 	}
@@ -41,13 +42,15 @@ func (m *mirror) status(ctx context.Context) (status api.PlainStatus, err error)
 	if err != nil {
 		return status, err
 	}
-	if status.Pending = len(slices.Compact(slices.Sorted(slices.Values(m.names(backlog))))); status.Pending > 0 {
+	status.Pending = len(slices.Compact(slices.Sorted(slices.Values(m.names(backlog)))))
+	if status.Pending > 0 {
 		status.LagSeconds = max(0, time.Since(backlog.Oldest).Seconds())
 	}
 	err = m.index.Read(ctx, mainView, func(r index.Reader) error {
 		status.Diverged, status.Paths = 0, nil
 		for record := range r.Scan(m.space.Ledger(), string(mark), string(mark[0]+1)) {
-			if status.Diverged++; status.Diverged == counted {
+			status.Diverged++
+			if status.Diverged == counted {
 				break
 			}
 			if len(status.Paths) < listed {

@@ -64,7 +64,8 @@ func (m *mirror) retry(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if m.retried = ""; len(marked) == pageSize {
+	m.retried = ""
+	if len(marked) == pageSize {
 		m.retried = marked[pageSize-1]
 	}
 	unsettled, err := m.page(ctx, intent, "")
@@ -157,7 +158,8 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string) (jobs []*
 			if !pass.takes(p) {
 				continue
 			}
-			if jobs = append(jobs, &job{path: p}); pass.intends != nil {
+			jobs = append(jobs, &job{path: p})
+			if pass.intends != nil {
 				p.intent = index.Record{Entry: pass.intends(p), Origin: p.main.Stamp}
 				m.set(txn, intent, name, p.intent.Entry, p.intent.Origin)
 				jobs[len(jobs)-1].linkOf = m.writtenLink(txn, p.intent.Entry)
@@ -190,7 +192,8 @@ func (m *mirror) runAll(ctx context.Context, pass pass, jobs []*job) {
 						first = tree.PathsOf(j.name, entry)[0]
 					}
 					j.linkOf = cmp.Or(written[first], j.linkOf)
-					if j.err = pass.run(m, ctx, j); j.err == nil && j.now != nil {
+					j.err = pass.run(m, ctx, j)
+					if j.err == nil && j.now != nil {
 						written[first] = &link{j.name, j.now}
 					}
 				}

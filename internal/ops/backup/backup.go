@@ -82,7 +82,8 @@ func read(ctx context.Context, host *consensus.Host, groups []consensus.GroupID,
 	if err != nil {
 		return reply, err
 	}
-	if at.From = page.Next; at.From == nil {
+	at.From = page.Next
+	if at.From == nil {
 		at.Group++
 	}
 	if at.Group < len(groups) {

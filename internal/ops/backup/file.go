@@ -75,7 +75,8 @@ func scanFrames(file io.Reader, fn func(*frame)) error {
 		if codec.Unmarshal(body, f) != nil || first && (f.Head == nil || f.Head.Format != format) {
 			return errors.New("it has another format")
 		}
-		if fn(f); f.Last {
+		fn(f)
+		if f.Last {
 			_, err := io.Copy(io.Discard, r) // for the last checksum
 			return err
 		}

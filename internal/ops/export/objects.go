@@ -42,7 +42,8 @@ func writeObjects(ctx context.Context, b client.Branch, to blob.Plain, asFiles b
 				if err := makeParents(copying, to, item.Path, previous); err != nil {
 					return explain(item.Path, err)
 				}
-				if previous = item.Path; item.Size == 0 && strings.HasSuffix(item.Path, "/") {
+				previous = item.Path
+				if item.Size == 0 && strings.HasSuffix(item.Path, "/") {
 					continue
 				}
 			}

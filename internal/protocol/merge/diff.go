@@ -56,7 +56,8 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 		case ours.Entry == nil:
 			op = branch.Deleted
 		}
-		if count++; count > limit {
+		count++
+		if count > limit {
 			continue
 		}
 		change := branch.Change{Store: space.store, Op: op, Key: space.name(ours.Key), Before: space.describe(bases[i]), After: space.describe(ours.Entry)}

@@ -95,7 +95,8 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 		o.Conflicts = append(o.Conflicts, j.conflicts[key])
 	}
 	for _, key := range slices.Sorted(maps.Keys(j.landing)) {
-		if o.landing = append(o.landing, j.landing[key]); j.landing[key].Entry != nil || j.theirs(key) != nil {
+		o.landing = append(o.landing, j.landing[key])
+		if j.landing[key].Entry != nil || j.theirs(key) != nil {
 			o.Changes++
 		}
 	}
@@ -190,7 +191,8 @@ func withoutContents(entry *index.Entry) *index.Entry {
 
 // make lands an entry whose contents are yet to be stored, unless there are too many of those.
 func (j *joiner) make(key string, entry *index.Entry, contents []byte) (refusal error) {
-	if j.size += len(contents); j.size > maxJoined {
+	j.size += len(contents)
+	if j.size > maxJoined {
 		return errTooMuch
 	}
 	entry.Size, entry.Extents = int64(len(contents)), nil

@@ -39,7 +39,8 @@ func (p *patcher) patch(ctx context.Context, key string, before, after *index.En
 		case p.read+entry.Size > maxPatched:
 			sides[i].Omitted = fmt.Sprintf("is past the %d MiB that one diff reads", maxPatched>>20)
 		default:
-			if sides[i].Mode = 0o100644; entry.Mode&0o100 != 0 {
+			sides[i].Mode = 0o100644
+			if entry.Mode&0o100 != 0 {
 				sides[i].Mode = 0o100755
 			}
 			p.read += entry.Size

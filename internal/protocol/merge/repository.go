@@ -104,7 +104,8 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 		if err != nil || v.absent {
 			return v, err
 		}
-		if v.refusal = cmp.Or(all.refusal, v.refusal); i > 0 && v.refusal == nil && !v.Equal(all.Result) {
+		v.refusal = cmp.Or(all.refusal, v.refusal)
+		if i > 0 && v.refusal == nil && !v.Equal(all.Result) {
 			v.refusal = errCrossed
 		}
 		v.Diverged = v.Diverged || all.Diverged
@@ -137,7 +138,8 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 		delete(r.landing, key)
 		delete(r.conflicts, key)
 	}
-	if refusal = cmp.Or(refusal, r.checkRest()); refusal == nil {
+	refusal = cmp.Or(refusal, r.checkRest())
+	if refusal == nil {
 		refusal = r.land(result, ours)
 	}
 	if refusal != nil {

@@ -164,8 +164,11 @@ func (b *builder) dropParts() (created []part) {
 			if next.body != p.body || defineSwitches(next.key) != defineSwitches(p.key) || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
 				dropped = append(dropped, p)
 				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
-			} else if stays[next.id()] = true; next.name != p.name {
-				renames = append(renames, p.rename(next.name))
+			} else {
+				stays[next.id()] = true
+				if next.name != p.name {
+					renames = append(renames, p.rename(next.name))
+				}
 			}
 		}
 	}

@@ -44,7 +44,8 @@ func (b *builder) commentParts(created []part) {
 func (b *builder) commentSchema(namespace *schema.Namespace) {
 	was := cmp.Or(findSchema(b.from, namespace.Name), &schema.Namespace{})
 	if b.from.Schemas == nil && namespace.Name == "public" { // as a new database has it. Format 1 recorded no comment on that one.
-		if was.Comment = "standard public schema"; namespace.OID == publicOID && namespace.Comment == "" {
+		was.Comment = "standard public schema"
+		if namespace.OID == publicOID && namespace.Comment == "" {
 			return
 		}
 	}

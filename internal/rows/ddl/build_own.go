@@ -40,7 +40,8 @@ func (b *builder) partitionColumns(was, t *schema.Table) {
 			now, had, known := c.In(&p), c, !special
 			if before := was.Partition(p.Name); before != nil && old != nil {
 				had = old.In(before)
-				if known = true; old.Default != c.Default {
+				known = true
+				if old.Default != c.Default {
 					had.Default, had.DomainDefault = c.Default, c.DomainDefault
 				}
 				had.NotNull = c.NotNull || had.NotNull && !old.NotNull

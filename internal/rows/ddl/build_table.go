@@ -86,7 +86,8 @@ func (b *builder) create(t *schema.Table) {
 			padded.Columns, drops = slices.Insert(slices.Clone(padded.Columns), number-1, gap), append(drops, "DROP "+gap.Name)
 		}
 	}
-	if b.before("%s", createTable(&padded)); drops != nil {
+	b.before("%s", createTable(&padded))
+	if drops != nil {
 		b.before("ALTER TABLE %s %s", t.SQL(), strings.Join(drops, ", "))
 	}
 }

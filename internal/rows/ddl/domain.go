@@ -77,7 +77,8 @@ func (b *builder) domain(was, t *schema.Type) {
 			b.before("%s DROP CONSTRAINT IF EXISTS %s", alter, schema.Quote(name))
 		}
 	}
-	if b.before("%s DROP DEFAULT", alter); t.Domain.Default != "" {
+	b.before("%s DROP DEFAULT", alter)
+	if t.Domain.Default != "" {
 		b.before("%s SET DEFAULT %s", alter, t.Domain.Default)
 	}
 	name := t.Domain.NotNullName

@@ -62,7 +62,8 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 		j := slices.IndexFunc(before.Columns, func(was schema.Column) bool { return was.Field == c.Field })
 		if j < 0 {
 			c.Field, c.Extra, c.Missing, c.Equal = newField(), true, e.missing[&after.Columns[i]], ""
-			if added = append(added, c); c.Missing != "" {
+			added = append(added, c)
+			if c.Missing != "" {
 				r.values[c.Name] = "CAST(" + c.Missing + " AS " + declared(c) + ")"
 			}
 			if c.Missing == "" && slices.Contains(e.redefaulted, c.Name) { // existing rows take the default with which it was added
@@ -141,7 +142,8 @@ func (e *evolution) identifyPartitions(ctx context.Context, next, original *sche
 			return refuse("renaming a partition is not supported")
 		default:
 			was := from.Partition(p.Name)
-			if p.OID = was.OID; len(was.Columns) > 0 && !slices.Equal(was.Columns, trial.Partition(p.Name).Columns) {
+			p.OID = was.OID
+			if len(was.Columns) > 0 && !slices.Equal(was.Columns, trial.Partition(p.Name).Columns) {
 				p.Columns = was.Columns // they are in an order of its own, which a scratch database is not given
 			}
 		}

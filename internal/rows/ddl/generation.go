@@ -48,7 +48,8 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 	}
 	var delta Delta
 	for _, o := range objectsOf(parent) {
-		if delete(fresh, o); !kept[o.Head().OID] {
+		delete(fresh, o)
+		if !kept[o.Head().OID] {
 			delta.Dropped = append(delta.Dropped, o.Head().OID)
 		}
 	}

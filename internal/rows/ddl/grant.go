@@ -65,7 +65,8 @@ func (s *statement) admitGrant(n *pg.GrantStmt) error {
 		if columns != nil {
 			text += " (" + strings.Join(columns, ", ") + ")"
 		}
-		if privileges += ", " + text; i == 0 {
+		privileges += ", " + text
+		if i == 0 {
 			privileges = text
 		}
 	}

@@ -18,7 +18,8 @@ func (e *evolution) evolveView(ctx context.Context, next, original, before, afte
 	case original != nil && !slices.Equal(original.Columns, next.Columns):
 		return refuse("renaming a column of a materialized view is not supported")
 	case original != nil && after.OID != e.trial.refreshed:
-		if next.Rows, next.Unfilled = original.Rows, original.Unfilled; next.Rows != nil && !e.renames {
+		next.Rows, next.Unfilled = original.Rows, original.Unfilled
+		if next.Rows != nil && !e.renames {
 			e.validate(before.Layout, after.Layout, false)
 		}
 		return nil

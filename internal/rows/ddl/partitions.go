@@ -105,7 +105,8 @@ func (a *attachment) validations(catalog *schema.Catalog, after *schema.Table) [
 		if !slices.Contains(ancestors, inherited.on) {
 			continue
 		}
-		if inherited.on = a.name; inherited.index != nil {
+		inherited.on = a.name
+		if inherited.index != nil {
 			v.index(inherited)
 		} else if inherited.key != nil && !strings.HasSuffix(inherited.body, " NOT VALID") {
 			v.foreignKey(inherited)

@@ -125,7 +125,8 @@ func (s *statement) admit(node *pg.Node) (err error) {
 		if create.Query.GetSelectStmt() == nil {
 			return refuse("CREATE TABLE AS EXECUTE is not supported")
 		}
-		if s.withData = !create.Into.SkipData; s.withData {
+		s.withData = !create.Into.SkipData
+		if s.withData {
 			if s.fill, err = deparse(create.Query); err != nil {
 				return err
 			}
@@ -182,7 +183,8 @@ func (s *statement) admit(node *pg.Node) (err error) {
 		return oneOf("SET SCHEMA", n.AlterObjectSchemaStmt.ObjectType, described)
 	case *pg.Node_RenameStmt:
 		s.reachesDependants, s.renames = true, true
-		if s.dropsSchemas = n.RenameStmt.RenameType == pg.ObjectType_OBJECT_SCHEMA; s.dropsSchemas && !reserved.MatchString(n.RenameStmt.Newname) {
+		s.dropsSchemas = n.RenameStmt.RenameType == pg.ObjectType_OBJECT_SCHEMA
+		if s.dropsSchemas && !reserved.MatchString(n.RenameStmt.Newname) {
 			return nil
 		}
 		return oneOf("RENAME", n.RenameStmt.RenameType, described, describedParts)

@@ -191,7 +191,8 @@ func (st *staging) preview(ctx context.Context) error {
 	}
 	for _, table := range st.written {
 		count, err := ask.One[int](ctx, st.conn, "SELECT count(*) FROM ("+render("ours", newLanding(st.plan, table, nil, lineage.Table{Table: table}))+") ours")
-		if st.Changes += count; err != nil {
+		st.Changes += count
+		if err != nil {
 			return err
 		}
 	}

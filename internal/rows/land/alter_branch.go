@@ -95,7 +95,8 @@ func (st *staging) validateBranch(ctx context.Context) error {
 		steps, needed := ddl.Validations(st.theirs, was, table, rows), false
 		for _, table := range slices.Compact(read) {
 			write, err := st.targetWrite(ctx, table)
-			if needed = needed || write != ""; err != nil {
+			needed = needed || write != ""
+			if err != nil {
 				return err
 			}
 		}

@@ -83,7 +83,8 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err := st.change(ctx, owner, ddl.Clear(st.theirs, merged)); err != nil {
 		return err
 	}
-	if merged = m.Run(st.theirs); len(m.Conflicts) > 0 {
+	merged = m.Run(st.theirs)
+	if len(m.Conflicts) > 0 {
 		st.Conflicts = m.Conflicts
 		return nil
 	}

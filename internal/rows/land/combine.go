@@ -121,7 +121,8 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	size := 0
 	result, _ := st.conn.Query(ctx, render("changed columns", l), maxJoinedRows+1)
 	_, err = pgx.ForEachRow(result, []any{&key, &identity, &text}, func() error {
-		if size += len(key) + len(text); size > maxJoinedBytes || len(found.rows)+len(found.refused) == maxJoinedRows {
+		size += len(key) + len(text)
+		if size > maxJoinedBytes || len(found.rows)+len(found.refused) == maxJoinedRows {
 			obstacle = fmt.Sprintf("a merge joins at most %d rows of a table, and %d MiB of their values", maxJoinedRows, maxJoinedBytes>>20)
 		}
 		if st.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), key, identity)] != "" {
@@ -138,7 +139,8 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 		}
 		return nil
 	})
-	if l.joins = found; err != nil || !l.Joining() || l.uncast {
+	l.joins = found
+	if err != nil || !l.Joining() || l.uncast {
 		return err
 	}
 	return st.generate(ctx, l)

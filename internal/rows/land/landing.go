@@ -65,7 +65,8 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		l.Ours.Layers = lineage.Of(plan.Source, plan.Layers[0])
 	}
 	for _, column := range lineage.Columns(theirs.Table) {
-		if l.source[column] = ours.ColumnByID(theirs.ColumnID(column)); l.source[column] == nil {
+		l.source[column] = ours.ColumnByID(theirs.ColumnID(column))
+		if l.source[column] == nil {
 			l.Added = append(l.Added, column)
 		} else {
 			l.Shared = append(l.Shared, column)

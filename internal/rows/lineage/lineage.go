@@ -102,7 +102,8 @@ func (l Layers) Has(id, xid string) string {
 
 // Holds is SQL for whether a row of a versions table is current in its layer.
 func (l Layers) Holds(version string) string {
-	if l = l.Branches(); len(l) == 0 {
+	l = l.Branches()
+	if len(l) == 0 {
 		return "false"
 	}
 	return fmt.Sprintf("%[1]s.tine_branch = ANY (%[2]s) AND pg_visible_in_snapshot(%[1]s.tine_from, %[3]s) AND NOT pg_visible_in_snapshot(%[1]s.tine_to, %[3]s)",

@@ -21,7 +21,8 @@ type Databases func(ctx context.Context, owner branch.ID) ([]*branch.View, error
 // A function's translation serves every branch, so inside one the only such database is the session's own.
 func (c *Catalogs) databases(t *rewrite.Translation, columns string) (string, error) {
 	names := []string{schema.Literal(Maintenance), "tine_run.current_database()"}
-	if t.NeedContext(); t.Text() != "" {
+	t.NeedContext()
+	if t.Text() != "" {
 		views, err := c.created(t.Context, t.Branch().Owner())
 		if err != nil {
 			return "", err

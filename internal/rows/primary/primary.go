@@ -84,7 +84,8 @@ func (f *Follower) Run(ctx context.Context) {
 				f.settle("")
 			}
 		} else if probe == nil {
-			if probe = f.find(check); probe != nil {
+			probe = f.find(check)
+			if probe != nil {
 				address := probe.Conn().RemoteAddr().String()
 				if last != "" && address != last {
 					slog.Warn("the database has a new primary", "address", address, "was", last)

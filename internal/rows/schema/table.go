@@ -286,7 +286,8 @@ type IndexKey struct {
 
 // Operand returns an expression of the key's type as its Operator must be given it.
 func (k IndexKey) Operand(expression string) string {
-	if expression = "(" + expression + ")"; k.As != "" {
+	expression = "(" + expression + ")"
+	if k.As != "" {
 		return "(" + expression + "::" + k.As + ")"
 	}
 	return expression

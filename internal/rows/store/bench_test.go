@@ -128,7 +128,8 @@ func BenchmarkPrune(b *testing.B) {
 		random := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, uint64(kept-1))
 		round := func() {
 			for range 20 {
-				if w.fork(main); len(w.live) > 1000 {
+				w.fork(main)
+				if len(w.live) > 1000 {
 					w.discard(w.live[1])
 				}
 				ids := make([]uint64, 200)

@@ -171,7 +171,8 @@ type chunks struct {
 }
 
 func (c *chunks) Write(row []byte) (n int, err error) {
-	if n, _ = c.rows.Write(row); c.rows.Len() > 1<<20 {
+	n, _ = c.rows.Write(row)
+	if c.rows.Len() > 1<<20 {
 		err = c.send(&c.rows)
 	}
 	return n, err

@@ -196,7 +196,8 @@ func (t table) asTriggersSee(row string) string {
 	}
 	values := make([]string, len(t.Columns))
 	for i, c := range t.Columns {
-		if values[i] = "NULL"; c.Generated != "v" {
+		values[i] = "NULL"
+		if c.Generated != "v" {
 			values[i] = t.field(row, c.Name)
 		}
 	}

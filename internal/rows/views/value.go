@@ -29,7 +29,8 @@ func unpacked(text, kind string) string {
 func fresh(result, function string, args ...string) string {
 	spelled := slices.Clone(args)
 	for i, arg := range args {
-		if spelled[i] = "'NULL'"; arg != "NULL" {
+		spelled[i] = "'NULL'"
+		if arg != "NULL" {
 			spelled[i] = "tine_run.as_sql(" + arg + ")"
 		}
 	}
@@ -41,7 +42,8 @@ func fresh(result, function string, args ...string) string {
 func (t table) Image(pattern string) string {
 	values := make([]string, len(t.Columns))
 	for i, c := range t.All() {
-		if values[i] = each([]*schema.Column{c}, pattern, ""); !t.sends(c) {
+		values[i] = each([]*schema.Column{c}, pattern, "")
+		if !t.sends(c) {
 			values[i] = "tine_run.pack(" + values[i] + ")"
 		}
 	}

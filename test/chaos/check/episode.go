@@ -65,7 +65,8 @@ func Episode(e *h.Episode) (violations []Violation) {
 	for _, name := range slices.Sorted(maps.Keys(branches)) {
 		b := branches[name]
 		steps, v := b.steps(branches)
-		if v = cmp.Or(v, b.access(), ledger(b.ops), b.provenance(steps)); v == nil {
+		v = cmp.Or(v, b.access(), ledger(b.ops), b.provenance(steps))
+		if v == nil {
 			v = b.order(steps)
 		}
 		if v != nil {

@@ -116,7 +116,8 @@ func (s *sweep) run(initial state) (order []int, stuck int, _ error) {
 		case steps[e.step].optional():
 			s.offered = append(s.offered, e.step)
 		case e.reply:
-			if possible = s.force(possible, slotOf[e.step]); time.Now().After(s.deadline) {
+			possible = s.force(possible, slotOf[e.step])
+			if time.Now().After(s.deadline) {
 				return nil, 0, fmt.Errorf("no order of its %d operations was found in %v", len(steps), searchTime)
 			}
 			if len(possible) == 0 {

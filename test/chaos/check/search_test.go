@@ -52,7 +52,8 @@ func reference(s *step, now state) (legal bool, next state) {
 func askPorcupine(steps []step) bool {
 	ops := make([]porcupine.Operation, len(steps))
 	for i, s := range steps {
-		if ops[i] = (porcupine.Operation{Input: &steps[i], Call: int64(s.Call), Return: int64(s.Return)}); s.Outcome == h.Unknown {
+		ops[i] = (porcupine.Operation{Input: &steps[i], Call: int64(s.Call), Return: int64(s.Return)})
+		if s.Outcome == h.Unknown {
 			ops[i].Return = math.MaxInt64
 		}
 	}
@@ -83,7 +84,8 @@ func invent(random *rand.Rand, like shape) (steps []step) {
 		for n := []int{1, 1, 1, 2, 3}[random.IntN(5)]; n > 0 && (s.Kind != h.Swap || len(s.Values) == 0); n-- {
 			c := h.Cell(first - first%h.Keys + (first+n)%min(h.Keys, like.cells))
 			written++
-			switch s.Values[c] = written; {
+			s.Values[c] = written
+			switch {
 			case s.Kind == h.Read && now[c] != h.Absent && random.IntN(3) == 0:
 				s.Values[c] = h.Present
 			case s.Kind == h.Read:
@@ -106,7 +108,8 @@ func invent(random *rand.Rand, like shape) (steps []step) {
 		switch {
 		case s.changes() && mayBeLost && random.IntN(100) < like.unknown:
 			s.Outcome, s.Call = h.Unknown, max(0, s.Call-time.Duration(random.IntN(20)))
-			if s.Return = s.Call + 1; random.IntN(2) == 0 {
+			s.Return = s.Call + 1
+			if random.IntN(2) == 0 {
 				next = now
 			}
 		case !legal:

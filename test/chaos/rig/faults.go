@@ -137,7 +137,8 @@ func (r *Rig) Inflict(ctx, stop context.Context, s Schedule) error {
 			err = r.settle(ctx)
 		}
 		span.To = r.Log.Now()
-		if r.Log.Add(h.Entry{Fault: &span}); err != nil {
+		r.Log.Add(h.Entry{Fault: &span})
+		if err != nil {
 			return fmt.Errorf("%s on %s: %w", span.Name, span.On, err)
 		}
 	}

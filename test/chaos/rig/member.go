@@ -63,7 +63,8 @@ func (m *member) launch() error {
 	cmd.Env = append(client.WithoutAdmin(os.Environ()), m.rig.environment()...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, m.identity()
 	process, err := child.Start(cmd, syscall.SIGKILL)
-	if m.process = process; err != nil {
+	m.process = process
+	if err != nil {
 		return err
 	}
 	go func() {

@@ -108,7 +108,8 @@ func (r *Rig) Harass(ctx context.Context, seed uint64, scenario string) {
 			r.arm(ctx, steps[random.IntN(len(steps))], action, 100*time.Millisecond)
 		case "discards":
 			r.arm(ctx, racePoints[random.IntN(len(racePoints))], stall, 100*time.Millisecond)
-			if sleep(ctx, 300*time.Millisecond); random.IntN(20) == 0 {
+			sleep(ctx, 300*time.Millisecond)
+			if random.IntN(20) == 0 {
 				r.arm(ctx, reclaimPoints[random.IntN(len(reclaimPoints))], fmt.Sprint(random.IntN(1000), "ms"), 3*time.Second)
 			}
 		default:

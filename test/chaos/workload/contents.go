@@ -30,7 +30,8 @@ func contents(area string, c h.Cell, v h.Value) []byte {
 func saw(op *h.Op, area string, c h.Cell, data []byte) {
 	number, _, _ := bytes.Cut(data, []byte(" "))
 	v, err := strconv.Atoi(string(number))
-	if op.Values[c] = h.Value(v); err != nil || !bytes.Equal(data, contents(area, c, h.Value(v))) {
+	op.Values[c] = h.Value(v)
+	if err != nil || !bytes.Equal(data, contents(area, c, h.Value(v))) {
 		op.Values[c], op.Note = h.Garbled, fmt.Sprintf("%d bytes: %.60q", len(data), data)
 	}
 }

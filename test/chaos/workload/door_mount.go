@@ -116,7 +116,8 @@ func (s *session) viaMount(_ context.Context, op *h.Op) error {
 	if err := s.mounted.replies.Decode(&reply); err != nil {
 		return err
 	}
-	if *op = reply.Op; reply.Error != "" {
+	*op = reply.Op
+	if reply.Error != "" {
 		return errors.New(reply.Error)
 	}
 	return nil

@@ -60,7 +60,8 @@ func (e *episode) record(op *h.Op, send func() error) error {
 		op.Note = err.Error()
 	}
 	if op.Outcome == "" {
-		if op.Outcome = h.Done; err != nil {
+		op.Outcome = h.Done
+		if err != nil {
 			op.Outcome = h.Unknown
 		}
 	}
@@ -112,7 +113,8 @@ func (e *episode) control(op *h.Op, call func(ctx context.Context, id string) er
 	err := e.record(op, func() error {
 		err := e.insist(ctx, func(ctx context.Context) error {
 			err := call(ctx, id)
-			if op.Gone = errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDiscarded); op.Gone {
+			op.Gone = errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDiscarded)
+			if op.Gone {
 				op.Outcome = h.Failed
 				return nil
 			}

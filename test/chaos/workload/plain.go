@@ -38,7 +38,8 @@ func (r *run) awaitNone(name string, differences func(context.Context) ([]string
 		if err != nil {
 			return err
 		}
-		if differing = now; len(now) > 0 {
+		differing = now
+		if len(now) > 0 {
 			return fmt.Errorf("not written back: %q", now)
 		}
 		return nil
@@ -60,9 +61,11 @@ func (r *run) differences(ctx context.Context, dir string) (differing []string, 
 	expected := map[string]bool{".tine": true}
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name())
-		if expected[name] = true; entry.IsDir() {
+		expected[name] = true
+		if entry.IsDir() {
 			below, err := r.differences(ctx, name)
-			if differing = append(differing, below...); err != nil {
+			differing = append(differing, below...)
+			if err != nil {
 				return nil, err
 			}
 			continue

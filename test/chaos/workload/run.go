@@ -109,7 +109,8 @@ func Run(ctx context.Context, config Config, during func() error) error {
 				e := r.newEpisode(prefix, count.Add(1))
 				r.Scenario(e)
 				running.Go(func() {
-					if e.later.Wait(); ctx.Err() == nil {
+					e.later.Wait()
+					if ctx.Err() == nil {
 						r.Log.Add(h.Entry{Episode: &e.history})
 					}
 				})
@@ -118,7 +119,8 @@ func Run(ctx context.Context, config Config, during func() error) error {
 	}
 	err := during()
 	close(over)
-	if running.Wait(); ctx.Err() != nil {
+	running.Wait()
+	if ctx.Err() != nil {
 		return errors.New("the run was cut short")
 	}
 	err = errors.Join(err, r.awaitWriteBack("at the end"))

@@ -213,7 +213,8 @@ func discards(root *session) {
 	for range 4 {
 		s, _ := root.fork(root.branch, false)
 		for depth := root.rand.IntN(8); s != nil; depth-- {
-			if _ = s.cycle(s.rand.IntN(h.Keys)); depth == 0 && s.rand.IntN(4) == 0 {
+			_ = s.cycle(s.rand.IntN(h.Keys))
+			if depth == 0 && s.rand.IntN(4) == 0 {
 				s.linger(s.discard)
 				break
 			}
@@ -281,7 +282,8 @@ func (s *session) rollouts(n int, work func(s *session, key int)) {
 				if fork.rand.IntN(6) == 0 {
 					key = fork.rand.IntN(h.Keys)
 				}
-				if work(fork, key); !s.discarded(fork.branch.Name) {
+				work(fork, key)
+				if !s.discarded(fork.branch.Name) {
 					fork.release()
 				}
 				if s.ending() {

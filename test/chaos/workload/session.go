@@ -59,7 +59,8 @@ func (s *session) do(kind h.Kind, deletes bool, cells ...h.Cell) error {
 	door := [...]func(context.Context, *h.Op) error{s.viaSQL, s.viaFiles, s.viaS3, s.viaSQL}[cells[0].Store()]
 	limit := s.timeout
 	if cells[0].Store() == h.Files {
-		if limit = longestAttempt; s.mounted != nil {
+		limit = longestAttempt
+		if s.mounted != nil {
 			door = s.viaMount
 		}
 	}
@@ -72,7 +73,8 @@ func (s *session) do(kind h.Kind, deletes bool, cells ...h.Cell) error {
 	for deadline, pause := time.Now().Add(s.patience), 10*time.Millisecond; ; pause = min(2*pause, 200*time.Millisecond) {
 		op := h.Op{Kind: kind, Branch: s.branch.Name, Values: h.Values{}}
 		for _, c := range cells {
-			if op.Values[c] = h.Absent; kind != h.Read && !deletes {
+			op.Values[c] = h.Absent
+			if kind != h.Read && !deletes {
 				op.Values[c] = h.Value(s.written.Add(1))
 			}
 		}

@@ -24,7 +24,8 @@ func diff(a, b []string) (edits []edit) {
 	now.slide(old)
 	for i, j := 0, 0; i <= len(a); i, j = i+1, j+1 {
 		e := edit{Start: i, End: old.runEnd(i), ReplStart: j, ReplEnd: now.runEnd(j)}
-		if i, j = e.End, e.ReplEnd; e.Start < e.End || e.ReplStart < e.ReplEnd {
+		i, j = e.End, e.ReplEnd
+		if e.Start < e.End || e.ReplStart < e.ReplEnd {
 			edits = append(edits, e)
 		}
 	}
@@ -54,7 +55,8 @@ func (m marked) shared(from, to int, others []string) (lines []string, at []int)
 		known[line] = true
 	}
 	for i := from; i < to; i++ {
-		if m.changed[i] = !known[m.lines[i]]; !m.changed[i] {
+		m.changed[i] = !known[m.lines[i]]
+		if !m.changed[i] {
 			lines, at = append(lines, m.lines[i]), append(at, i)
 		}
 	}
@@ -83,7 +85,8 @@ func (m marked) slide(other marked) {
 		faced = append(faced, other.changed[j])
 	}
 	for r := (run{marked: m}); r.from <= len(m.lines); r.from, r.kept = r.to+1, r.kept+1 {
-		if r.to = m.runEnd(r.from); r.to == r.from {
+		r.to = m.runEnd(r.from)
+		if r.to == r.from {
 			continue
 		}
 		best := 0

@@ -74,7 +74,8 @@ func TestLinesAgreeWithGit(t *testing.T) {
 				base, ours, theirs := a.text(was), a.text(a.edit(both, 1+a.IntN(3))), a.text(a.edit(both, 1+a.IntN(3)))
 				want, clean := mergeFile(t, dir, base, ours, theirs)
 				got, err := Lines(base, ours, theirs)
-				if verdicts[[2]bool{clean, err == nil}]++; clean && err == nil {
+				verdicts[[2]bool{clean, err == nil}]++
+				if clean && err == nil {
 					require.Equal(t, string(want), string(got), "base %q\nours %q\ntheirs %q", base, ours, theirs)
 				}
 			}

@@ -83,7 +83,8 @@ func into(to **branch.Snapshot) snapshotTarget { return snapshotTarget{to} }
 
 func (s snapshotTarget) Scan(value any) error {
 	text, ok := value.(string)
-	if *s.to = nil; !ok {
+	*s.to = nil
+	if !ok {
 		return nil
 	}
 	snapshot, err := branch.ParseSnapshot(text)

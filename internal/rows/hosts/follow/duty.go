@@ -93,7 +93,8 @@ func (f *Follower) serve(ctx context.Context, host *pgx.Conn) error {
 		if err == nil && due(&swept, sweepEvery) {
 			err = f.forgetSequences(step, host)
 		}
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 	}

@@ -201,7 +201,8 @@ func (f *Follower) takeTurns(ctx context.Context) {
 func (f *Follower) report(ctx context.Context, failure error) {
 	f.mu.Lock()
 	news := failure != nil && fmt.Sprint(failure) != fmt.Sprint(f.failure)
-	if f.failure = failure; news {
+	f.failure = failure
+	if news {
 		close(f.moved)
 		f.moved = make(chan struct{})
 	}

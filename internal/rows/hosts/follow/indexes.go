@@ -21,7 +21,8 @@ func (f *Follower) keepIndexes(ctx context.Context) {
 		if seek, _ := f.share(); !seek {
 			continue
 		}
-		if pause = indexEvery; using(ctx, f.host, func(host *pgx.Conn) error { return f.buildIndexes(ctx, host) }) != nil {
+		pause = indexEvery
+		if using(ctx, f.host, func(host *pgx.Conn) error { return f.buildIndexes(ctx, host) }) != nil {
 			pause *= 6
 		}
 	}

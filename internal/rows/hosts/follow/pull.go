@@ -258,7 +258,8 @@ func (a *applier) carry(ctx context.Context, table *table, statement string) fun
 		for result.Next() {
 			row := result.RawValues()
 			past, now = append(past, pgtype.Text{String: string(row[0]), Valid: true}), append(now, pgtype.Text{String: string(row[1]), Valid: row[1] != nil})
-			if a.bytes += len(row[0]) + len(row[1]); a.bytes >= chunkBytes {
+			a.bytes += len(row[0]) + len(row[1])
+			if a.bytes >= chunkBytes {
 				a.queue(table, statement, past, now)
 				if err := a.flush(ctx); err != nil {
 					return err

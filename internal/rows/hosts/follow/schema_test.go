@@ -76,7 +76,8 @@ func TestAHostCatchesUpOnAWholeMigration(t *testing.T) {
 	w.check()
 	w.unwatched(func() {
 		for i, step := range migration {
-			if w.sql(someWrites, step.sql); i%3 == 0 {
+			w.sql(someWrites, step.sql)
+			if i%3 == 0 {
 				w.fork()
 				w.prune(false)
 			}

@@ -58,7 +58,8 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 	all, err := pgx.CollectRows(result, func(row pgx.CollectableRow) (*table, error) {
 		t := new(table)
 		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced)
-		if t.statements = map[string]string{}; t.copied != nil {
+		t.statements = map[string]string{}
+		if t.copied != nil {
 			set.copied[t.ID] = t
 		}
 		return t, err

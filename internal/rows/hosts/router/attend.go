@@ -84,7 +84,8 @@ func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) boo
 	if err == nil {
 		err = follow.Vet(ctx, r.main.Store, s.Store)
 	}
-	if s.note(host.Name, follow.Status{}, err); err != nil {
+	s.note(host.Name, follow.Status{}, err)
+	if err != nil {
 		r.publish(ctx, host.ID, false)
 		retry.Sleep(ctx, probeEvery)
 	}

@@ -60,7 +60,8 @@ func (r *Router) bequeath(ctx context.Context, home *server, plan *branch.Merge)
 	}
 	var sources []branch.ID
 	for view, i := plan.Source, 0; i < len(plan.Layers); view, i = view.Parent, i+1 {
-		if sources = append(sources, view.Branch); view.Host == home.Host() {
+		sources = append(sources, view.Branch)
+		if view.Host == home.Host() {
 			if err := home.follower.Surrender(ctx, []branch.ID{view.Branch}, plan.Layers[i].Rows); err != nil {
 				return err
 			}

@@ -115,7 +115,8 @@ func (s *server) health() (follow.Status, error) {
 func (s *server) note(name string, status follow.Status, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch s.status = status; {
+	s.status = status
+	switch {
 	case errors.Is(err, context.Canceled):
 		s.down(branch.ErrUnavailable.Withf("this node has let go of row host %q", name))
 	case err != nil && s.up.Err() == nil:

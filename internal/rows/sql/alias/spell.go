@@ -357,7 +357,8 @@ func (p *Pass) SpellResults(statement *pg.Node) (spelled []uint32) {
 	outer, alias := &pg.SelectStmt{WithClause: inner.WithClause}, &pg.Alias{Aliasname: "tine_unspelled"}
 	for i, name := range names {
 		value := syntax.Column(fmt.Sprint("tine_column", i))
-		if alias.Colnames = append(alias.Colnames, value.GetColumnRef().Fields[0]); spelledTypes[types[i]] != 0 {
+		alias.Colnames = append(alias.Colnames, value.GetColumnRef().Fields[0])
+		if spelledTypes[types[i]] != 0 {
 			value = pg.MakeFuncCallNode(syntax.NameNodes(syntax.Spell), []*pg.Node{value}, -1)
 		} else if row, ok := rows[i]; ok {
 			value = syntax.Expression("$1::pg_catalog.text", s.spelledRow(value, row))

@@ -162,8 +162,11 @@ func (b *binder) results(list []*pg.Node, in *level) []Column {
 		if !syntax.IsStar(target.Val) {
 			results = append(results, Column{cmp.Or(target.Name, syntax.ColumnName(target.Val)), v})
 			known = known && (target.Name != "" || !namedByStar(target.Val))
-		} else if known = known && v.Fields != nil && len(results) <= maxColumns; known {
-			results = append(results, v.Fields...)
+		} else {
+			known = known && v.Fields != nil && len(results) <= maxColumns
+			if known {
+				results = append(results, v.Fields...)
+			}
 		}
 	}
 	if !known {

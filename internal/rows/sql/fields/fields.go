@@ -132,7 +132,8 @@ func (in Input) eachField(statement *pg.Node, visit func(*pg.Node, field)) {
 				visit(part, f)
 			}
 			if part.GetAIndirection() == nil {
-				if n.Node = part.Node; i+1 < len(e.Indirection) {
+				n.Node = part.Node
+				if i+1 < len(e.Indirection) {
 					n.Node = indirection(part, e.Indirection[i+1:]).Node
 					look(n, scope)
 				}

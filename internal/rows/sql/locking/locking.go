@@ -125,7 +125,8 @@ func (in Input) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *Locks) (rows 
 		item.GetRangeSubselect().Alias.Colnames = syntax.NameNodes(names...)
 	}
 	inner := item.GetRangeSubselect().Subquery.GetSelectStmt()
-	if in.checkLockable(inner, locks.Command); inner.WithClause != nil {
+	in.checkLockable(inner, locks.Command)
+	if inner.WithClause != nil {
 		panic(syntax.Unsupported("%s of a view or subquery that has a WITH clause", locks.Command))
 	}
 	for _, below := range syntax.Leaves(inner.FromClause...) {
@@ -155,7 +156,8 @@ func lockOn(s *pg.SelectStmt, name string) (strength int, wait string) {
 			strength, policy = max(strength, int(clause.Strength-pg.LockClauseStrength_LCS_NONE)), max(policy, clause.WaitPolicy)
 		}
 	}
-	if wait = waitPolicies[policy]; wait == "" {
+	wait = waitPolicies[policy]
+	if wait == "" {
 		wait = "w"
 	}
 	return strength, wait

@@ -84,7 +84,8 @@ func (p *program) find(words ...string) int {
 
 // take removes n tokens, and returns their text.
 func (p *program) take(n int) string {
-	if n = min(n, len(p.tokens)); n == 0 {
+	n = min(n, len(p.tokens))
+	if n == 0 {
 		return ""
 	}
 	text := p.text[p.tokens[0].start:p.tokens[n-1].end]

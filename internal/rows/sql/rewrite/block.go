@@ -60,7 +60,8 @@ func (b *Branch) translateAltering(ctx context.Context, sql string, scope Scope,
 		for ; len(known.pending) > 0; known.pending = known.pending[1:] {
 			b.remember(known.pending[0], t.executed(known.pending[0]))
 		}
-		if statement = must(t.run(sql)); statement.target != "" {
+		statement = must(t.run(sql))
+		if statement.target != "" {
 			panic(errAltersInWrite)
 		}
 	})
@@ -137,7 +138,8 @@ func (p *program) piece(f form, translate func() string) string {
 	t.Meter.NamedObjects = false
 	text := try()
 	depends := t.Meter.NamedObjects || failed
-	if t.Meter.NamedObjects = t.Meter.NamedObjects || before; !t.alters || !depends {
+	t.Meter.NamedObjects = t.Meter.NamedObjects || before
+	if !t.alters || !depends {
 		return text
 	}
 	number, variants := 0, []variant{{t.Catalog.Generation, text}}

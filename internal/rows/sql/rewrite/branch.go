@@ -234,9 +234,11 @@ func (b *Branch) rewrite(ctx context.Context, sql string, scope Scope, doubt dou
 			return nil, err
 		}
 	}
-	if key.given = statement.given(scope); key.given != 0 {
+	key.given = statement.given(scope)
+	if key.given != 0 {
 		var err error
-		if statement, ok = r.statements.GetIfPresent(key); !ok {
+		statement, ok = r.statements.GetIfPresent(key)
+		if !ok {
 			if statement, err = b.translate(ctx, key, scope, doubt); err != nil {
 				return nil, err
 			}
@@ -269,7 +271,8 @@ func (b *Branch) translate(ctx context.Context, key statementKey, scope Scope, d
 func (b *Branch) withLiteralsLifted(ctx context.Context, key statementKey, scope Scope, doubt doubt) (*Statement, bool) {
 	original := key.sql
 	var values []string
-	if key.sql, values = b.lift(original); len(values) == 0 {
+	key.sql, values = b.lift(original)
+	if len(values) == 0 {
 		return nil, false
 	}
 	shared, ok := b.rewriter.statements.GetIfPresent(key)

@@ -146,7 +146,8 @@ func (t *Translation) insertDirectly(s *pg.InsertStmt, table *schema.Table, read
 	row := insert.SelectStmt.GetSelectStmt().ValuesLists[0].GetList()
 	for i, value := range values {
 		if value.GetSetToDefault() != nil {
-			if value = t.directDefault(table, names[i], read, &form); value == nil {
+			value = t.directDefault(table, names[i], read, &form)
+			if value == nil {
 				return
 			}
 		}

@@ -55,7 +55,8 @@ func (t *Translation) lookup() string {
 func (b *Branch) learn(ctx context.Context, source string) bool {
 	known := &b.translations
 	var wanted dynamicSQL
-	if known.misses++; known.misses > maxMisses || len(known.encoded) > maxTranslationSize || json.Unmarshal([]byte(source), &wanted) != nil {
+	known.misses++
+	if known.misses > maxMisses || len(known.encoded) > maxTranslationSize || json.Unmarshal([]byte(source), &wanted) != nil {
 		return false
 	}
 	switch a := known.alterations; {

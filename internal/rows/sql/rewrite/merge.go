@@ -57,7 +57,8 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	for _, arm := range arms[1:] {
 		arms[0] = selectNode(&pg.SelectStmt{Op: pg.SetOperation_SETOP_UNION, All: true, Larg: arms[0].GetSelectStmt(), Rarg: arm.GetSelectStmt()})
 	}
-	if n.Node = arms[0].Node; len(m.ReturningList) == 0 {
+	n.Node = arms[0].Node
+	if len(m.ReturningList) == 0 {
 		n.Node = parse("INSERT INTO tine_run.tally SELECT").Node
 		n.GetInsertStmt().SelectStmt = arms[0]
 	}
@@ -99,7 +100,8 @@ func (m *merging) condition(when *pg.MergeWhenClause, earlier []*pg.Node) (from 
 		lookup.FromClause, lookup.WhereClause = []*pg.Node{m.Twin(in)}, m.Twin(m.JoinCondition)
 		return test
 	}
-	switch from = []*pg.Node{m.Twin(m.source)}; when.MatchKind {
+	from = []*pg.Node{m.Twin(m.source)}
+	switch when.MatchKind {
 	case pg.MergeMatchKind_MERGE_WHEN_MATCHED:
 		where = m.Twin(m.JoinCondition)
 	case pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE:

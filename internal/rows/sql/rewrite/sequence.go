@@ -50,7 +50,8 @@ func (t *Translation) standIn(function string, s *schema.Sequence, rest string) 
 		if s.Real == nil {
 			ceiling = must(t.branch.rewriter.runtime.Ceiling(t.Context, s.OID))
 		}
-		if bound = &shape.Max; shape.Increment < 0 {
+		bound = &shape.Max
+		if shape.Increment < 0 {
 			bound = &shape.Min
 		}
 		return fmt.Sprintf("tine_run.nextval(%s, '{%s}', %s, %s)", s.Arguments(), strings.Join(t.fedBy(s), ","), within(shape, ceiling), within(shape, bound))

@@ -100,7 +100,8 @@ func (t *Translation) createTempTable(n *pg.Node) {
 	t.Temp = append(slices.Clip(t.Temp), s.Relation.Relname)
 	s.TableElts = slices.DeleteFunc(slices.Clone(elements), func(n *pg.Node) bool { return n.GetTableLikeClause() != nil }) // which are translated
 	eachChild(s, t.walk)
-	if s.TableElts = elements; indexes == nil {
+	s.TableElts = elements
+	if indexes == nil {
 		return
 	} else if s.IfNotExists {
 		panic(unsupported("CREATE TEMP TABLE IF NOT EXISTS with another table's indexes"))

@@ -157,10 +157,13 @@ func (t *Translation) truncate(n *pg.Node) {
 			for _, member := range t.Family(relation.Table) {
 				relations = append(relations, Relation{Name: member.Name, Table: member})
 			}
-		} else if relation = t.target(r, "TRUNCATE"); relation.Table != nil {
-			relations = append(relations, relation)
 		} else {
-			temporary.Relations = append(temporary.Relations, item)
+			relation = t.target(r, "TRUNCATE")
+			if relation.Table != nil {
+				relations = append(relations, relation)
+			} else {
+				temporary.Relations = append(temporary.Relations, item)
+			}
 		}
 	}
 	if len(relations) == 0 {

@@ -107,7 +107,8 @@ func (t *Translation) hasInsteadTrigger(view *schema.View, command string) bool 
 // view's INSTEAD OF triggers, or else reads from its table's writer, and
 // PostgreSQL decides whether it can be written through.
 func (t *Translation) writableView(view *schema.View, command string, variant views.Variant) schema.Name {
-	if t.view(view); t.hasInsteadTrigger(view, command) {
+	t.view(view)
+	if t.hasInsteadTrigger(view, command) {
 		return t.builder.InsteadOf(view, t.view(view))
 	}
 	s, r := base(view)

@@ -136,7 +136,8 @@ func (p *planner) write(n *pg.Node) {
 	if src.Table == nil || read.Params > maxParams || MayFoldAway(query) {
 		return
 	}
-	if read.Few = src.Indexed(src.Listed(sources)); !read.Few && (n.GetUpdateStmt() == nil || len(*returning) > 0) {
+	read.Few = src.Indexed(src.Listed(sources))
+	if !read.Few && (n.GetUpdateStmt() == nil || len(*returning) > 0) {
 		return
 	}
 	*returning = analysis.ExpandStars(*returning, src.Alias, analysis.ColumnNames(src.Table), true)

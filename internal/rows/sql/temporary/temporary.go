@@ -31,7 +31,8 @@ func Point(in *analysis.Statement, kind pg.ObjectType, object *pg.Node) bool {
 	names, parts := &[]*pg.Node{}, 0
 	switch {
 	case kind == pg.ObjectType_OBJECT_TYPE:
-		if names = &object.GetTypeName().Names; !in.IsTemp(syntax.Qualified(*names)) {
+		names = &object.GetTypeName().Names
+		if !in.IsTemp(syntax.Qualified(*names)) {
 			return false
 		}
 	case slices.Contains(partKinds, kind):

@@ -107,7 +107,8 @@ func (m *merger) mergeRefs() (map[string]string, error) {
 			return nil, cmp.Or(err, fmt.Errorf("one side has %q checked out, and the other has moved it from elsewhere", current))
 		}
 	}
-	if delete(refs, current); !tip.IsZero() {
+	delete(refs, current)
+	if !tip.IsZero() {
 		refs[current] = tip.String()
 	}
 	for _, name := range keys(base, ours) {
