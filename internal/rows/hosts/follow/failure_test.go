@@ -157,6 +157,9 @@ func TestEitherServerMayCrash(t *testing.T) {
 	// Main's unlogged rows outlive a crash of the host. For one of main's, see TestCutsRefuseTheUnloggedTablesThatACrashEmptied.
 	w.sql(`CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY); INSERT INTO scratch DEFAULT VALUES`)
 	w.compare(w.fork())
+	// Nor are a table's rows lost because its OID on main is that of something unlogged on the host.
+	_, err := w.host.Pool().Exec(t.Context(), `UPDATE tine.tables SET leaves = ARRAY['tine.lives'::regclass::oid] WHERE id = 1`)
+	require.NoError(t, err)
 	servers[1].Crash()
 	start(1)
 	w.host = open(t, w.hostURL, 1)

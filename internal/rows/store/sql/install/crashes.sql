@@ -17,6 +17,7 @@ CREATE OR REPLACE FUNCTION tine.note_losses() RETURNS void
 LANGUAGE sql AS $$
     INSERT INTO tine.losses SELECT id FROM tine.tables
     WHERE NOT EXISTS (SELECT FROM tine.lives) AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (leaves) AND relpersistence = 'u')
+      AND to_regclass('tine.following') IS NULL -- a row host's copies are logged, and its leaves are OIDs of main's server
     ON CONFLICT DO NOTHING
 $$;
 
