@@ -77,7 +77,7 @@ func (r *run) mount(b client.Branch, side int, local bool) (m *mount, err error)
 	}
 	if shared {
 		m.unmount = exec.Command(r.Tine, "unmount", m.dir)
-		m.unmount.Stderr = r.MountLog
+		m.unmount.Stderr, m.unmount.SysProcAttr = r.MountLog, &syscall.SysProcAttr{Credential: server.SysProcAttr.Credential}
 		r.FoundShared(mounted.PID)
 	}
 	hand := exec.Command("/proc/self/exe", HandCommand, m.dir)

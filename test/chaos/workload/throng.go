@@ -23,12 +23,13 @@ func thronging(e *episode) {
 		busy.add(func(s *session) error { time.Sleep(4 * throngPace); return s.changeRow(swapKey) })
 		busy.add(func(s *session) error { time.Sleep(throngPace); s.textual = true; return s.list(h.Rows) })
 		var working, merging sync.WaitGroup
+		working.Add(throngSize)
 		for range throngSize {
 			s, err := root.fork(root.branch, false)
 			if err != nil {
-				break
+				working.Done()
+				continue
 			}
-			working.Add(1)
 			merging.Go(func() {
 				key := 1 + s.rand.IntN(2)
 				s.jostle(key, root.turn)
