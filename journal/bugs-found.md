@@ -194,6 +194,33 @@ the request had *finished*. A merge whose source was discarded or expired meanwh
 114 violations in 90 seconds of `answers`, on a build made before kept answers were committed. Two changes had each added a field to a shard's record of a branch under one CBOR key, and the
 library dropped both, so no door learned that another had written. A test now fails on any such pair.
 
+### A fork showed a view's earlier text
+
+**Seen.** Once, in `merges --schemas` with ten episodes. Main acknowledged `CREATE OR REPLACE VIEW` and read the new text. A fork that was asked for 133 ms later had a later row, and the old view.
+
+**Cause.** A rename has every object described again, since any definition may hold the old name. `pg_get_viewdef` reads a view's rule and only then waits for its lock. So the
+rename waited out the replacement with the old text in hand, saw that it differed from the new description, and recorded it. Tables were safe, since each has a row that is locked first.
+The history does not show that a rename ran just then, but the test gives the same wrong answer. If the view was being dropped, the rename failed.
+
+| Fix | |
+|---|---|
+| Lock the description first, as for tables | Not built. It deadlocks with a session that has the view locked and has yet to describe it. |
+| A rename excludes all other DDL | Not built. Two renames would deadlock. |
+| **Describe, and only if that differs, describe again and lock the version that was current before** | Built. It starts again if that version has gone. `TestARenameKeepsWhatOthersDoToAViewMeanwhile` fails without it. |
+
+Functions are described from a session's caches, which can lag behind its snapshot, so the second description waits for those. No test opens that window.
+
+### A row host's crash condemned a logged table
+
+**Seen.** As a leak: after a medley, two row hosts held three rows and one in `tine.changes`, which only main's server should write.
+
+**First guess.** That one of the event triggers had been left on there. Two short runs that recorded each such row's statement made none.
+
+**Cause.** Reading every statement that writes the table left one that can run on a host: the one that notes which unlogged tables a crash has emptied. It looked main's OIDs up in the host's
+catalog, where any of Tine's own unlogged tables and indexes can have the same number. That host's forks are then refused the table. No read in the run was.
+
+**Fix.** A host notes no losses, since its copies are logged. `TestEitherServerMayCrash` now makes two OIDs equal, and fails without that.
+
 ## In the checker
 
 | Mistake | How it showed | Change |
