@@ -64,9 +64,6 @@ type Merge struct {
 // Upward reports whether the target is an ancestor of the source.
 func (m *Merge) Upward() bool { return m.Source.DescendsFrom(m.Target.Branch) }
 
-// Crossed reports whether Base may be older than what both sides last had at some key.
-func (m *Merge) Crossed() bool { return m.Tangled || len(m.Agreed) > 1 }
-
 // MergeOptions narrow a merge, or settle the conflicts of an earlier attempt.
 type MergeOptions struct {
 	Exclude []Exclusion `json:"exclude,omitempty"`

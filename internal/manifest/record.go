@@ -11,7 +11,8 @@ import (
 )
 
 // format is the version of the records and commands that this code reads and writes.
-// An older manifest takes it with the first thing that older code would get wrong: a row host (2), or an inherited database, a merge or a token (3).
+// 2 adds row hosts; 3 inherited databases, the log of merges and tokens; 4 merges that overlap, and markers.
+// An older manifest takes this version with its next row host, inherited database, merge or token.
 const format = 4
 
 // A record's key is one of these bytes, then big-endian numbers.

@@ -64,15 +64,14 @@ func (r *Replicas) Put(ctx context.Context, id blob.ID, stored []byte) error {
 		case p := <-results:
 			if p.err == nil {
 				acks++
-			} else {
-				failures = append(failures, p.err)
-				if len(order)-len(failures) < r.quorum() {
-					return unavailable("store it", failures)
-				} else {
-					order[copies-1].hurry()
-					another()
-				}
+				continue
 			}
+			failures = append(failures, p.err)
+			if len(order)-len(failures) < r.quorum() {
+				return unavailable("store it", failures)
+			}
+			order[copies-1].hurry()
+			another()
 		case <-hedge.C:
 			another()
 		case <-ctx.Done():
