@@ -48,6 +48,41 @@ Tryton looks at `information_schema` between its changes, and has not been profi
 What is left of the 200 statements is spread thin: about 3 s in the server, of which describing is the largest part at 0.6 s, and 0.9 s in Go. A branch still makes about ten relations and sixteen functions for a table that it creates and writes.
 [Real databases](branch-databases.md#real-databases) come close to the goals, and break the other promises.
 
+## Where the rest goes
+
+A second profile looked for a wait or a repeated step whose removal would bring the 200 statements within 5 times plain. It found none, and no code changed.
+They are 40 rounds of the five statements below, after `CREATE DATABASE`. The load average was 230 to 310.
+
+On a new cluster they took 7.3 to 7.9 s against 0.9 to 1.1 s plain, and in its second fork, under other names, 6.2 to 6.3 s against 0.7 to 1.1 s. That is 5.6 to 8.7 times, over eight runs.
+Four more runs took 6.8 to 19.7 s against 0.7 to 1.0 s, nearly all of the excess in their `INSERT`s. The cause was not found.
+
+| Statement | In a fork, in those eight runs |
+|---|---|
+| `CREATE TABLE`, with a serial key and a unique column | 37 to 47 ms |
+| `ADD` a column with a default | 18 to 22 ms |
+| `ADD FOREIGN KEY` | 17 to 21 ms |
+| `CREATE INDEX` | 20 to 26 ms |
+| The first `INSERT` | 41 to 56 ms |
+
+One run of 7.5 s under `pg_stat_statements` spent 3.7 s in the server's statements. The node's figures are from a CPU profile of another run.
+
+| Work | Time |
+|---|---|
+| Describing what a statement left, 159 times | 0.76 s |
+| Side tables, their indexes and sequences | 0.45 s |
+| Generated views and functions | about 0.4 s |
+| The user's statements, in the scratch database | 0.36 s |
+| Moving the branch to its next generation | 0.27 s |
+| Opening and closing the transactions that make Tine's objects | 0.21 s |
+| The inserts themselves | 0.19 s |
+| The node: generating views, which parses and prints their expressions | 0.5 s |
+| The node: planning the changes | 0.4 s |
+
+The statement log shows about 13 statements in the server for each of the user's, on three connections. Only the user's own commit waits for the disk, as in a plain database.
+The largest part is a tenth of the whole, so reaching 5 times takes most of these together, or one of the designs below.
+
+One wrong guess: a new node once stood still for 0.8 s with no statement running, and collapsing its huge pages was suspected. With that off, side by side, the times were the same.
+
 ## Not built
 
 | Idea | What it needs |
