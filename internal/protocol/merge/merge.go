@@ -95,7 +95,7 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 		rowsTried = true
 		staging, err = m.Rows.Stage(ctx, plan)
 		fault.Point("merge.rows-staged")
-		if err != nil || len(staging.Conflicts) > 0 {
+		if err != nil || len(staging.Conflicts) > 0 && !fault.Planted("reveal-refused") {
 			return cmp.Or(err, errUndo)
 		}
 		before.start(ctx, plan)
