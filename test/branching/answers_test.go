@@ -377,7 +377,11 @@ func TestKeptAnswersAcrossAReload(t *testing.T) {
 		require.NoError(t, admin.PgConn().Exec(t.Context(), "ALTER SYSTEM "+step[0]).Close())
 		printed(admin, "SELECT pg_reload_conf()")
 		require.Eventually(t, func() bool { return printed(admin, sql) == step[1] }, 30*time.Second, time.Millisecond)
-		// The server signals its processes one by one, and takes a new connection only once it has signalled all.
+		for conn, want := range forks {
+			require.Equal(t, want, printed(conn, "WITH asked AS (SELECT) "+sql), "during %s", step[0])
+			require.Equal(t, want, printed(conn, sql), "during %s", step[0])
+		}
+		// Only a new fork needs this wait. The server signals its processes one by one, and takes a new connection only once it has signalled all.
 		later, err := pgx.Connect(t.Context(), shared.Plan.DatabaseURL())
 		require.NoError(t, err)
 		require.NoError(t, later.Close(t.Context()))

@@ -187,6 +187,7 @@ func TestForksRefuseWhatTheyShareOnceMainHasChangedIt(t *testing.T) {
 	}
 	require.Equal(t, was, before.outcome(copied), "a domain has a copy")
 	require.Equal(t, was, after.outcome(copied))
+	require.Equal(t, []string{"9"}, after.column(`SELECT 9::small`))
 	require.Contains(t, before.outcome(`SELECT 9::small`), "23514")
 	require.Equal(t, []string{"5"}, before.column(`SELECT step(2, 3)`), "a call by name has a copy")
 }

@@ -58,6 +58,7 @@ func show(t *testing.T, c *cluster.Cluster) string {
 	for _, listed := range branches {
 		b := c.Branch(t, listed.Name)
 		fmt.Fprintln(&out, "==", b.Name, b.ID, b.Parent, b.Depth, b.Snapshot, b.Labels, "{"+b.Credentials.User, b.Credentials.Secret+"}")
+		b.Credentials.SQLUser = "" // the login that earlier releases gave out must still open main
 		conn := cluster.SQL(t, b)
 		for _, table := range texts(t, conn, `SELECT table_name::text FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1`) {
 			fmt.Fprintln(&out, "table", table, texts(t, conn, `SELECT t::text FROM `+table+` t ORDER BY 1`))

@@ -106,15 +106,26 @@ func TestAJoinOfWrittenTablesUsesMainsIndex(t *testing.T) {
 }
 
 func TestALookUpNeverReadsAllOfABranchsVersions(t *testing.T) {
+	t.Run("few", func(t *testing.T) { cascadeAfterVacuum(t, 50) })
+	t.Run("none", func(t *testing.T) { cascadeAfterVacuum(t, 0) })
+}
+
+// cascadeAfterVacuum counts what a cascade reads once the planner knows how many versions there are.
+func cascadeAfterVacuum(t *testing.T, versions int) {
 	w := newWorld(t, `CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON DELETE CASCADE);
 		CREATE INDEX ON child (parent); CREATE TABLE totals (id int PRIMARY KEY, n int);
 		INSERT INTO parent SELECT generate_series(1, 400); INSERT INTO child SELECT n, 1 + n % 400 FROM generate_series(1, 1600) n; INSERT INTO totals SELECT id, 0 FROM parent;
 		CREATE FUNCTION tally() RETURNS trigger LANGUAGE plpgsql AS
 		'BEGIN UPDATE totals SET n = n + (SELECT count(*) FROM totals WHERE id = OLD.id) WHERE id = OLD.id; RETURN NULL; END';
 		CREATE TRIGGER tally AFTER DELETE ON parent FOR EACH ROW EXECUTE FUNCTION tally(); ANALYZE`, Options{})
+	if versions == 0 && w.main.must(`SHOW server_version_num`) < "180000" {
+		t.Skip("before PostgreSQL 18 this search can take the index on the key: see Large tables in docs/sql.md")
+	}
 	s := w.open(w.fork(w.root))
-	w.open(w.fork(w.root)).must(`UPDATE child SET parent = parent WHERE id < 50`)
-	w.main.script(`VACUUM ANALYZE`) // after which the versions are known to be few
+	if versions > 0 {
+		w.open(w.fork(w.root)).must(`UPDATE child SET parent = parent WHERE id < ` + strconv.Itoa(versions))
+	}
+	w.main.script(`VACUUM ANALYZE`)
 	s.script(`BEGIN`)
 	s.must(`DELETE FROM parent`)
 	read, err := strconv.Atoi(plainOutcome(s, `SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace`))
