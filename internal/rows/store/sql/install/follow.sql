@@ -408,7 +408,8 @@ BEGIN
         PERFORM tine.retire(t) FROM tine.tables t
         WHERE relation IS NOT NULL AND NOT EXISTS (SELECT FROM pg_class WHERE oid = relation AND NOT relispartition);
         PERFORM CASE WHEN tine.must_preserve(name) THEN tine.refuse_loss(name) ELSE tine.drop_side_tables(id) END
-        FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL;
+        FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL
+          AND to_regclass('tine_rows.v' || id) IS NOT NULL; -- or reclaim has dropped them all since the snapshot
         PERFORM tine.put_object(kind, object, NULL) FROM (
             SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move')
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
