@@ -37,3 +37,4 @@ LEFT JOIN LATERAL ( -- the described object that it comes with
         UNION ALL SELECT p.pronamespace, p.proname WHERE p.oid IS NOT NULL
     ) found (home, name) LIMIT 1
 ) owner (name) ON true
+WHERE identity IS NOT NULL -- or it has been dropped since the snapshot, as reclaim does to the copies of types
