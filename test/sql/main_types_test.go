@@ -210,6 +210,7 @@ func TestMainWaitsForAStatementThatNamesAType(t *testing.T) {
 		`SELECT @, ` + value,
 		`SELECT @, ` + value + ` FROM notes`,
 		`UPDATE notes SET note = @ || ` + value + ` RETURNING note`,
+		`MERGE INTO notes USING (SELECT @ AS pause) s ON true WHEN MATCHED THEN UPDATE SET note = pause || ` + value + `; TABLE notes`,
 		`DO $$ BEGIN PERFORM @; RAISE NOTICE '%', ` + value + `; END $$`,
 		`SELECT late()`,
 	} {
