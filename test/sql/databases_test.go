@@ -38,6 +38,11 @@ func TestABranchHasDatabasesOfItsOwn(t *testing.T) {
 	require.Equal(t, []string{"Odd | one 0"}, odd.column(`SELECT current_database() || ' ' || count(*) FROM information_schema.tables WHERE table_schema = 'public'`))
 	odd.must(`CREATE TABLE people (id serial PRIMARY KEY); INSERT INTO people DEFAULT VALUES`)
 	require.Equal(t, []string{"Odd | one"}, odd.column(`SELECT table_catalog FROM information_schema.tables WHERE table_name = 'people'`))
+	for _, s := range []*session{admin, odd} {
+		require.Equal(t, []string{"t"}, s.column(`SELECT least(pg_database_size(current_database()), pg_database_size('Odd | one')) > 0`))
+		require.Equal(t, []string{"t", "t", "t"}, s.column(`SELECT pg_database_size(oid) > 0 AND pg_database_size(datname) > 0 FROM pg_database WHERE NOT datistemplate`))
+		require.Equal(t, "error 3D000 [I]", s.outcome(`SELECT pg_database_size('nothing')`))
+	}
 
 	admin.must(`CREATE DATABASE clone TEMPLATE "Odd | one"`)
 	admin.must(`CREATE DATABASE copy TEMPLATE ` + first)

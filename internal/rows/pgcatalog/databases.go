@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // Maintenance is the database to which tools connect in order to create others. Every branch has its own.
@@ -17,9 +20,24 @@ const Maintenance = "postgres"
 type Databases func(ctx context.Context, owner branch.ID) ([]*branch.View, error)
 
 // databases returns the query for pg_database. The branch's own are like its first, but for their names.
+func (c *Catalogs) databases(t *rewrite.Translation, columns string) (string, error) {
+	names, err := c.databaseNames(t)
+	return fmt.Sprintf("SELECT %s FROM (%s) pg_database", columns, render("databases", names)), err
+}
+
+// databaseSize stands for pg_database_size, since the server does not know the branch's own databases.
+func (s statement) databaseSize(database *pg.Node) (*pg.Node, error) {
+	names, err := s.databaseNames(s.Translation)
+	if err != nil {
+		return nil, err
+	}
+	return function("tine_run", "pg_database_size", database, syntax.Expression("ARRAY["+names+"]::pg_catalog.text[]")), nil
+}
+
+// databaseNames lists the branch's own databases, in SQL.
 //
 // A function's translation serves every branch, so inside one the only such database is the session's own.
-func (c *Catalogs) databases(t *rewrite.Translation, columns string) (string, error) {
+func (c *Catalogs) databaseNames(t *rewrite.Translation) (string, error) {
 	names := []string{schema.Literal(Maintenance), "tine_run.current_database()"}
 	t.NeedContext()
 	if t.Text() != "" {
@@ -31,5 +49,5 @@ func (c *Catalogs) databases(t *rewrite.Translation, columns string) (string, er
 			names = append(names, schema.Literal(view.Database.Name))
 		}
 	}
-	return fmt.Sprintf("SELECT %s FROM (%s) pg_database", columns, render("databases", strings.Join(names, ", "))), nil
+	return strings.Join(names, ", "), nil
 }

@@ -67,6 +67,8 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 	case name == "current_database":
 		return function("tine_run", name, call.Args...), nil
 	case len(call.GetArgs()) == 0:
+	case name == "pg_database_size" && len(call.Args) == 1:
+		return s.databaseSize(call.Args[0])
 	case name == "pg_describe_object", name == "pg_get_object_address", strings.HasPrefix(name, "pg_identify_object"), readsNames.MatchString(name):
 		return nil, &pgconn.PgError{Code: "0A000", Message: "function " + name + " is not supported in a branch"}
 	case privileges[name] == len(call.Args):

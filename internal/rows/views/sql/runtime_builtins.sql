@@ -10,6 +10,14 @@ LANGUAGE sql STABLE RETURN CASE tine_run.field(-1) WHEN '' THEN 'tine' || tine_r
 CREATE OR REPLACE FUNCTION tine_run."current_catalog"() RETURNS name
 LANGUAGE sql STABLE RETURN tine_run.current_database();
 
+-- A branch's own databases are all stored in the host's. Their OIDs are those of databases.sql in package pgcatalog.
+CREATE OR REPLACE FUNCTION tine_run.pg_database_size(database name, own text[]) RETURNS int8
+LANGUAGE sql RETURN pg_database_size(CASE WHEN database = ANY (own) THEN current_database() ELSE database END);
+
+CREATE OR REPLACE FUNCTION tine_run.pg_database_size(database oid, own text[]) RETURNS int8
+LANGUAGE sql RETURN CASE WHEN database IN (SELECT (hashtext(name) & 1073741823 | 1073741824)::oid FROM unnest(own) name)
+    THEN pg_database_size(current_database()) ELSE pg_database_size(database) END;
+
 -- What holds the rows of one of main's tables on a row host, where main's OIDs may name something else.
 CREATE OR REPLACE FUNCTION tine_run.copy_of(relation regclass) RETURNS regclass
 LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN coalesce(
