@@ -79,3 +79,9 @@ dead rows.
 
 The reclaimer first took its horizon with an ordinary cut. Main copies a table before destructive DDL whenever a cut exists, and so one always did,
 with no fork anywhere. Horizons are now markers that say that nobody reads through them.
+
+## Updating rows twice
+
+Updating the same 100,000 rows twice in one transaction on main once ran for over six minutes. The recorder's search of the history was then changed so that it cannot use the index on `tine_to`, though the slow run
+was never reproduced. With that change, on a busy 32-core machine, the first update took 1.9 to 3.7 s and the second 2.6 to 4.6 s. That is one run each on PostgreSQL 15 and 18, with keys of one and two columns,
+and an empty history that was fresh, analyzed, vacuumed or both.
