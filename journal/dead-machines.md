@@ -49,3 +49,5 @@ with one seed, at a load of over 100. Each fault came two or three times.
 | Without the database | 0.6; 6.4 | 0.7; 5.5 |
 
 The 10.4 s was not traced. It matches the ten seconds after which the database frees a silent node's locks.
+
+One second of grace was too little. On a machine at a load of over 150, `TestEnvStartsTheRelay` lost its session to a node that was only slow. The grace is now two seconds, which adds one to the first row.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -229,4 +230,15 @@ func TestLargeDirectoryIsListedRenamedAndEmptied(t *testing.T) {
 	for name, times := range seen {
 		require.Equal(t, 1, times, name)
 	}
+}
+
+func TestAnInterruptedMountEndsThoughItIsInUse(t *testing.T) {
+	b := fork(t, "main")
+	dir, pid := mountedAlone(t, b)
+	held := open(t, dir+"/held", os.O_CREATE|os.O_WRONLY)
+	_, err := held.WriteString("not yet closed")
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGTERM))
+	require.Eventually(t, func() bool { return syscall.Kill(pid, 0) != nil }, patience, 50*time.Millisecond)
+	require.Equal(t, "not yet closed", committed(t, b, "held"))
 }

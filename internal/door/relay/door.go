@@ -19,7 +19,7 @@ import (
 const (
 	probeEvery = 500 * time.Millisecond
 	// grace is added to a door's head start over its rivals, since being cut off costs clients their transactions.
-	grace        = time.Second
+	grace        = 2 * time.Second
 	probeTimeout = 3 * time.Second
 	// hopelessAfter is how long a door may be silent before its clients are cut off even though no other answers.
 	hopelessAfter = 30 * time.Second

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/base/retry"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -42,6 +44,10 @@ func (r *Request) attach() (fd int, err error) {
 	return attach(source, r.Dir, r.AllowOther)
 }
 
+// lastUse is how long a process that has been told to stop goes on serving a mount that is still in use. A mount
+// namespace that was made meanwhile, as a container's is, may hold a copy of it for ever.
+const lastUse = 5 * time.Second
+
 // Serve mounts a branch, calls ready, and serves it from this process until it is
 // unmounted. The end of ctx unmounts it. The process must not use the mount itself.
 func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
@@ -53,7 +59,14 @@ func (h *Host) Serve(ctx context.Context, r Request, ready func()) error {
 	if err != nil {
 		return errors.Join(err, detach(r.Dir))
 	}
-	defer context.AfterFunc(ctx, func() { _ = detach(r.Dir) })()
+	served, done := context.WithCancel(context.Background())
+	defer done()
+	defer context.AfterFunc(ctx, func() {
+		_ = detach(r.Dir)
+		if retry.Sleep(served, lastUse) {
+			m.abandon()
+		}
+	})()
 	ready()
 	return m.serve(ctx)
 }
