@@ -21,11 +21,11 @@ At release 0.3.0 (38b2ef9), 145 statements differed, besides 54 queries of the c
 |---|---|---|
 | **Tine** | **77** | |
 | Main refuses DDL on a type, or on a table's row type, that a fork holds | 33 | Fixed |
-| `pg_locks` is empty | 11 | Refused in a statement, but not through a view, as here |
+| `pg_locks` is empty | 11 | Refused, in a view or function too |
 | `PG_CONTEXT` names Tine's functions | 5 | Fixed |
-| A volatile function runs another number of times | 5 | Remain. In each the planner calls it elsewhere, and the rows are the same |
-| `restrict_nonsystem_relation_kind` is ignored | 3 | `SET` is refused |
-| A `regclass` is spelled as on main, or as a number | 2 | One fixed. `tableoid::regclass` in a check's table still has its schema |
+| A function runs another number of times | 5 | Remain. In each the planner calls it elsewhere, and the rows are the same. [See below](#what-became-of-those) |
+| `restrict_nonsystem_relation_kind` is ignored | 3 | Refused, but for pg_dump's own statement |
+| A `regclass` is spelled as on main, or as a number | 2 | Fixed |
 | `SET EXPRESSION` ignores partitions' own expressions | 2 | Fixed |
 | `plpgsql.extra_errors` is ignored | 2 | Fixed |
 | A scalar function's whole row is a record in `MERGE` | 1 | Fixed, and `f.*` is refused |
@@ -53,6 +53,17 @@ At 720f721, 96 statements differ, and 31 queries of the catalogs.
 | Calls of a volatile function | 5 |
 | A `regclass` with its schema | 1 |
 | New, since main now accepts the DDL before it: a fork inserts past a check that a change of a row type has broken, where PostgreSQL raises `42804`. The merge then fails. | 1 |
+
+## What became of those
+
+The suite was not run again. `corners.sql` and `records.sql`, in `test/sql/testdata/scripts`, hold the cases.
+
+- `pg_locks` was judged by the client's text, which does not show what a view or function asks. Each is now judged by its own tree.
+- Two of the five counts of calls, at lines 872 and 922 of `subselect.sql`, follow `ALTER FUNCTION … STABLE`. That lets the planner call a function as seldom as it likes, so PostgreSQL promises no count.
+  With the function volatile, the counts agree. The other three were not traced again.
+- `tableoid::regclass::text` has no schema now.
+- pg_dump sets `restrict_nonsystem_relation_kind` on every run, so refusing all of `set_config` would stop dumps. Its one statement is known by its text.
+- A `record` that `EXECUTE` fills has no type to ask about. `record_send` writes each field's type before its value, so the check reads that. It costs a copy of the record each time one is printed or filled.
 
 ## What was learned
 

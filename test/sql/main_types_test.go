@@ -43,6 +43,7 @@ const typesUse = `
 	SELECT 9::small, pg_typeof(9::small), pg_typeof('{1}'::small[])
 	SELECT 10::small
 	SELECT pg_typeof(s), pg_typeof(s + 1), pg_typeof(m), pg_typeof(ms) FROM (TABLE t) sub WHERE id = 1
+	SELECT COLLATION FOR (word), COLLATION FOR ('a' COLLATE bytes), COLLATION FOR ('a'::text) FROM keyed
 	SELECT best()
 	TABLE cheerful
 	TABLE firsts

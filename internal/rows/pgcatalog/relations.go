@@ -37,7 +37,7 @@ var namesRelation = regexp.MustCompile(`(?i)\brelation\b`)
 
 // locks returns the query for pg_locks. Those on relations are on Tine's, and say nothing of the user's.
 func locks(t *rewrite.Translation, columns string) (string, error) {
-	if namesRelation.MatchString(t.Text()) {
+	if t.NamesRelation() || namesRelation.MatchString(t.Text()) {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "showing locks on relations is not supported in a branch")
 	}
 	return "SELECT " + columns + " FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation IS NULL OFFSET 0", nil

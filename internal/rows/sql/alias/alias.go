@@ -19,6 +19,7 @@ type Pass struct {
 	Variables *Variables // of its routine, or nil
 
 	mixed map[any]bool // see unmixed.go
+	rows  map[any]bool // those that may be records with no named type
 }
 
 // Columns has the type of each column of a catalog that is an alias, by its name alone.

@@ -79,10 +79,13 @@ func (p *Pass) castToNames(statement *pg.Node) {
 			found = append(found, conversion{cast.Arg, known.Type})
 		}
 		if row := filledRow(n); row != nil {
-			if base := p.Bound.Of(row); Holds(base.Type) || hasAlias(base.Fields) {
+			base := p.Bound.Of(row)
+			if Holds(base.Type) || hasAlias(base.Fields) {
 				panic(errHiddenAlias)
 			}
-			p.noteMixed(row)
+			if base.Opaque() || base.Type.Is("record") {
+				p.noteRow(row)
+			}
 		}
 		if p.readsAlias(n) {
 			panic(errHiddenAlias)

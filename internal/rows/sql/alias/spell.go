@@ -254,6 +254,8 @@ func (s speller) spell(e *pg.Node) {
 		e.Node = pg.MakeFuncCallNode(syntax.NameNodes(syntax.Spell), []*pg.Node{{Node: e.Node}}, -1).Node
 	case s.Bound != nil && NeedsSpelling(s.Bound.Of(e).Value) && (!syntax.IsStar(e) || e.GetColumnRef() != nil):
 		e.Node = s.spelledRow(&pg.Node{Node: e.Node}, s.Bound.Of(e).Value).Node
+	default:
+		s.notePrintedRecord(e)
 	}
 }
 
@@ -287,6 +289,8 @@ func (p *Pass) spellNames(statement *pg.Node) {
 			printed = []*pg.Node{e.Lexpr, e.Rexpr}
 		case call != nil && printsArguments.MatchString(syntax.Qualified(call.Funcname).Name):
 			printed = call.Args
+		case len(call.GetArgs()) == 1 && syntax.Qualified(call.Funcname).Name == "hstore":
+			p.notePrintedRecord(call.Args[0])
 		case call != nil:
 			p.castNames(call)
 		}

@@ -92,12 +92,34 @@ func (p *Pass) noteMixed(n *pg.Node) {
 	p.mixed[n.Node] = true
 }
 
+// noteRow has a value checked each time that it is computed, since the type of a record does not tell its fields.
+func (p *Pass) noteRow(n *pg.Node) {
+	if p.rows == nil {
+		p.rows = map[any]bool{}
+	}
+	p.rows[n.Node] = true
+}
+
+// notePrintedRecord does that for a value that becomes text, if it is a variable that may hold a record.
+func (p *Pass) notePrintedRecord(e *pg.Node) {
+	parts := syntax.NameParts(e.GetColumnRef().GetFields())
+	if len(parts) > 1 && syntax.IsStar(e) {
+		parts = parts[:len(parts)-1]
+	}
+	if p.Variables != nil && p.Site == analysis.Piece && p.Variables.Named(parts).Is("record", "anyelement") && p.Bound != nil && p.Bound.Of(e).From == "" {
+		p.noteRow(e)
+	}
+}
+
 // CheckMixed returns what adds the check to a node, once that has been translated.
 func (p *Pass) CheckMixed(n *pg.Node) (finish func()) {
-	if !p.mixed[n.Node] {
+	check := "tine_run.unmixed($1)"
+	if p.rows[n.Node] {
+		check = "tine_run.unmixed_row($1)"
+	} else if !p.mixed[n.Node] {
 		return func() {}
 	}
-	return func() { n.Node = syntax.Expression("tine_run.unmixed($1)", &pg.Node{Node: n.Node}).Node }
+	return func() { n.Node = syntax.Expression(check, &pg.Node{Node: n.Node}).Node }
 }
 
 // isPlain reports whether a node is a variable that is declared with some other type.

@@ -321,6 +321,7 @@ func (b *binder) operation(x *pg.A_Expr, e *Expression, in *level) Value {
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		b.compare(e, name, x.Lexpr, x.Rexpr)
 		if wanted := b.at(x.Lexpr).Wanted; wanted != nil && wanted == left.Type {
+			left.Origin = Origin{}
 			return left
 		}
 		return Value{}

@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -241,7 +242,7 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 		case v.Fields != nil:
 			columns = append(columns, v.Fields...)
 			it.row.Type = v.Type
-		case v.Type == nil || v.Type.Kind == "c" || v.Type.Kind == "p" || b.namesItsResult(call):
+		case v.Type == nil || v.Type.Kind == "c" || v.Type.Kind == "p" || b.namesItsResult(call) && (len(b.at(call).Routines) > 1 || b.resultName(call) == ""):
 			known = false
 		default:
 			name := syntax.ColumnName(call)
@@ -263,12 +264,37 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 	return it.as(f.Alias)
 }
 
-// resultName returns the name of a built-in function's one OUT parameter, which names its column.
+// resultName returns the name of a function's one OUT parameter, which names its column.
 func (b *binder) resultName(call *pg.Node) string {
 	if runs := b.at(call).Runs; len(runs) > 0 && len(runs[0].out) == 1 {
 		return runs[0].out[0].Name
 	}
+	if routines := b.at(call).Routines; len(routines) == 1 {
+		return ResultName(routines[0])
+	}
 	return ""
+}
+
+// ResultName returns the name of a routine's OUT parameter, if it has just one.
+func ResultName(f *schema.Function) string {
+	if !namedResult.MatchString(f.Arguments + " " + f.Result) {
+		return ""
+	}
+	header := "CREATE FUNCTION f(" + f.Arguments + ")"
+	if strings.HasPrefix(f.Result, "TABLE(") {
+		header += " RETURNS " + f.Result
+	}
+	var names []string
+	for _, n := range syntax.Parse(header).GetCreateFunctionStmt().Parameters {
+		switch p := n.GetFunctionParameter(); p.Mode {
+		case pg.FunctionParameterMode_FUNC_PARAM_OUT, pg.FunctionParameterMode_FUNC_PARAM_INOUT, pg.FunctionParameterMode_FUNC_PARAM_TABLE:
+			names = append(names, p.Name)
+		}
+	}
+	if len(names) != 1 {
+		return ""
+	}
+	return names[0]
 }
 
 // namesItsResult reports whether a function of the catalog's may have such a parameter.

@@ -33,7 +33,7 @@ func originated(columns []Column, relation Relation) []Column {
 		for number++; slices.Contains(dropped, number); {
 			number++
 		}
-		columns[i].Origin = Origin{Table: oid, Column: uint16(number)}
+		columns[i].Origin.Table, columns[i].Origin.Column = oid, uint16(number)
 		if table := relation.Table; table != nil {
 			if c := table.Column(columns[i].Name); c != nil && c.Type != c.Stored {
 				columns[i].Origin.Declared = c.Type

@@ -126,7 +126,6 @@ func limitSet(s *pg.VariableSetStmt) (changed bool) {
 	if s.Kind != pg.VariableSetKind_VAR_SET_VALUE {
 		return false
 	}
-	// pg_dump gives it to set_config as a precaution, and that stays without effect.
 	if strings.EqualFold(s.Name, "restrict_nonsystem_relation_kind") && strings.Contains(strings.ToLower(strings.Join(Values(s), ",")), "view") {
 		panic(syntax.Unsupported("keeping out views with %s", s.Name))
 	}

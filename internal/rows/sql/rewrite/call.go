@@ -18,6 +18,13 @@ import (
 // replacedFunctions have stand-ins of the same name in tine_run.
 var replacedFunctions = regexp.MustCompile(`^(set_config|pg_(cancel|terminate)_backend|pg_notify|lastval|current_query|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
 
+// isDumpPrecaution recognises pg_dump's guard against a table being swapped for a view while it runs. A branch reads
+// every table through a view, so any other such request is refused. This one is let through, without its views.
+func isDumpPrecaution(sql string, value *pg.Node) bool {
+	given, _ := stringConstant(value)
+	return given == "view, foreign-table" && strings.HasPrefix(sql, "SELECT set_config(name, 'view, foreign-table', false) FROM pg_settings WHERE name =")
+}
+
 var namesQuery = regexp.MustCompile(`(?i)current_query`)
 
 // asksForQuery reports whether a statement may come to call current_query, which must then find the client's text.
@@ -52,6 +59,9 @@ func (t *Translation) call(n *pg.Node) {
 		if setting, _ := stringConstant(append(f.Args, nil)[0]); name.Name == "set_config" {
 			t.control().CheckSetting(setting)
 		}
+		if len(f.Args) == 3 && isDumpPrecaution(t.Text(), f.Args[1]) {
+			f.Args[1] = pg.MakeAConstStrNode("foreign-table", -1)
+		}
 		f.Funcname, t.uses.token = nameNodes("tine_run", name.Name), true
 		t.result.Writes = t.result.Writes || name.Name == "pg_notify"
 		t.noteState()
@@ -69,6 +79,8 @@ func (t *Translation) call(n *pg.Node) {
 		t.callEnum(f, name.Name)
 	case name.Name == "pg_typeof" && len(own) == 0:
 		t.callTypeOf(n)
+	case name.Name == "pg_collation_for" && len(own) == 0:
+		t.callCollationFor(n)
 	case name.Name == "setseed":
 		t.noteState()
 	}

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -81,18 +82,44 @@ func (t *Translation) rewordMessage(n *pg.Node) bool {
 // callTypeOf makes pg_typeof give the type that the branch's catalogs show.
 func (t *Translation) callTypeOf(n *pg.Node) {
 	arguments := n.GetFuncCall().Args
-	if !t.spells() || len(arguments) != 1 || !alias.MayBeRow(arguments[0], t.Bound) {
+	if !t.spells() || len(arguments) != 1 {
+		return
+	}
+	declared := ""
+	if t.Bound != nil {
+		declared = t.declaredType(arguments[0])
+	}
+	if declared == "" && !alias.MayBeRow(arguments[0], t.Bound) {
 		return
 	}
 	known := "NULL"
 	if t.Bound != nil && t.Bound.Of(arguments[0]).Partition != nil { // whose rows have no generated type
 		known = schema.Literal(t.Bound.Of(arguments[0]).Partition.SQL())
-	} else if t.Bound != nil && arguments[0].GetColumnRef() != nil && t.Bound.Of(arguments[0]).Origin.Declared != "" {
-		known = schema.Literal(t.usersSpelling(t.Bound.Of(arguments[0]).Origin.Declared))
+	} else if declared != "" {
+		known = schema.Literal(t.usersSpelling(declared))
 	}
 	n.GetFuncCall().Funcname = nameNodes("pg_catalog", "pg_typeof")
 	n.Node = expression(fmt.Sprintf("%s.client_type($1, %s)::pg_catalog.regtype", t.builder.Legend(t.space.legend), known), &pg.Node{Node: n.Node}).Node
 	t.hooked(n)
+}
+
+// callCollationFor gives the branch's name for a collation that main has since renamed or dropped.
+func (t *Translation) callCollationFor(n *pg.Node) {
+	t.ties.types, t.Meter.NamedObjects = true, true
+	names := map[string]string{}
+	for _, move := range t.Catalog.Moved {
+		if move.Kind != schema.MovedCollation || move.Lost {
+			continue
+		}
+		parts := []string{move.From.Schema, move.From.Name}
+		if slices.Contains(t.Path, move.From.Schema) {
+			parts = parts[1:]
+		}
+		names[move.To.SQL()] = deparseExpression(column(parts...))
+	}
+	if len(names) > 0 {
+		n.Node = expression("tine_run.collation_name($1, $2)", &pg.Node{Node: n.Node}, pg.MakeAConstStrNode(string(must(json.Marshal(names))), -1)).Node
+	}
 }
 
 // usersSpelling turns the name under which a column's type lives into the one that the branch knows.

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -21,6 +22,9 @@ func (m *merging) sourceResults(name string) []*pg.Node {
 			if parts := nameParts(n.GetColumnRef().GetFields()); slices.Equal(parts, []string{name}) {
 				known := m.Bound.Of(n)
 				whole = whole || known.Type != nil && known.From == "" && !known.Variable
+				if known.Type == nil && known.From == "" && !known.Variable && m.namesResultOtherwise(name) {
+					panic(sqlstate.Hinted(unsupported("the whole row of %s, in MERGE from a polymorphic or overloaded function,", name), "Name the column."))
+				}
 			}
 			operands := append([]*pg.Node{n.GetTypeCast().GetArg(), n.GetAExpr().GetLexpr(), n.GetAExpr().GetRexpr()}, n.GetFuncCall().GetArgs()...)
 			for _, operand := range operands {
@@ -38,4 +42,13 @@ func (m *merging) sourceResults(name string) []*pg.Node {
 		panic(sqlstate.Hinted(unsupported("MERGE with RETURNING *, that uses the whole row of a function,"), "Name the columns."))
 	}
 	return results("*, %s", schema.Quote(name))
+}
+
+// namesResultOtherwise reports whether the source may be a function of one column, which does not have the source's name.
+func (m *merging) namesResultOtherwise(name string) bool {
+	return contains(m.SourceRelation, func(n *pg.Node) bool {
+		return slices.ContainsFunc(m.Bound.Of(n).Routines, func(f *schema.Function) bool {
+			return !slices.Contains([]string{"", name}, bind.ResultName(f))
+		})
+	})
 }

@@ -54,6 +54,8 @@ type Translation struct {
 type survey struct {
 	versioned     bool // it may read versioned rows, and so needs guards
 	severalWrites bool // it may write a table in more than one place
+	readsDomain   bool // it names a column whose domain is not stored
+	namesRelation bool // see NamesRelation
 }
 
 // A clause is a part of a statement that has rules of its own.

@@ -162,7 +162,10 @@ func (t *Translation) noteState() {
 func (t *Translation) survey(statement *pg.Node) {
 	writes := 0
 	inspect(statement, func(n *pg.Node) bool {
+		t.noteLocks(n)
 		switch v := n.Node.(type) {
+		case *pg.Node_ColumnRef:
+			t.surveyed.readsDomain = t.surveyed.readsDomain || t.Bound.Of(n).Origin.Declared != ""
 		case *pg.Node_RangeVar:
 			t.surveyed.versioned = t.surveyed.versioned || !t.Find(schema.Name{Schema: v.RangeVar.Schemaname, Name: v.RangeVar.Relname}).System
 		case *pg.Node_FuncCall:
@@ -188,8 +191,21 @@ func (t *Translation) include(query *pg.Node) *pg.Node {
 	inner.admit()
 	t.Bound.Include(inner.Bound)
 	t.surveyed.versioned = true
+	inspect(query, func(n *pg.Node) bool {
+		t.noteLocks(n)
+		return true
+	})
 	return query
 }
+
+func (t *Translation) noteLocks(n *pg.Node) {
+	if n.GetString_().GetSval() == "relation" || n.GetAConst().GetSval().GetSval() == "relation" {
+		t.surveyed.namesRelation = true
+	}
+}
+
+// NamesRelation reports whether the statement, view or piece of a routine has "relation" as a name or a string, as one does that asks pg_locks about tables.
+func (t *Translation) NamesRelation() bool { return t.surveyed.namesRelation }
 
 // stored translates an expression of a definition, which has no subquery.
 func (t *Translation) stored(e *pg.Node) {

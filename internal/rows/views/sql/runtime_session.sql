@@ -11,6 +11,8 @@ BEGIN
         RETURN tine_run.set_replication_role(value, is_local);
     ELSIF rule IS NULL AND lower(name) ~ '^(tine\.|[^.]*$)' OR lower(name) IN ('standard_conforming_strings', 'client_encoding') THEN
         RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
+    ELSIF lower(name) = 'restrict_nonsystem_relation_kind' AND value ~* 'view' THEN
+        RAISE 'keeping out views with % is not supported in a branch', name USING ERRCODE = 'TN004';
     ELSIF rule = 'held' THEN
         RETURN pg_catalog.current_setting(name, true);
     END IF;

@@ -18,3 +18,7 @@ END $$;
 -- An expression that gives the value back.
 CREATE OR REPLACE FUNCTION tine_run.as_sql(value anyelement) RETURNS text
 LANGUAGE sql STABLE AS $$ SELECT pg_catalog.format('tine_run.unpack(%L, NULL::%s)', tine_run.pack(value), pg_catalog.pg_typeof(value)) $$;
+
+-- What COLLATION FOR has given, by the branch's name for it. The keys of moved say where main has put collations.
+CREATE OR REPLACE FUNCTION tine_run.collation_name(given text, moved jsonb) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+RETURN coalesce((SELECT value FROM pg_catalog.jsonb_each_text(moved) WHERE pg_catalog.to_regcollation(key) = pg_catalog.to_regcollation(given) LIMIT 1), given);
