@@ -68,6 +68,20 @@ func TestDirectUpdatesMeetFencesAndLimits(t *testing.T) {
 	require.ErrorContains(t, err, "discarded")
 }
 
+func TestQueriesOfNoTableMeetFences(t *testing.T) {
+	door := startDoor(t, Config{})
+	for _, query := range []string{"SELECT word FROM constant", "SELECT said()"} {
+		id := fork(t)
+		conn := door.connect(t, id)
+		exec(t, conn, "CREATE VIEW constant AS SELECT 'own'::text AS word")
+		exec(t, conn, "CREATE FUNCTION said() RETURNS text LANGUAGE sql RETURN 'own'")
+		require.Equal(t, "own", value[string](t, conn, query))
+		require.NoError(t, store.Fence(t.Context(), []branch.ID{id})) // of which the door does not hear
+		_, err := conn.Exec(t.Context(), query)
+		require.ErrorContains(t, err, "discarded", query)
+	}
+}
+
 func TestRacingDirectWritesBreakNoConstraint(t *testing.T) {
 	doors, id := []testDoor{startDoor(t, Config{}), startDoor(t, Config{})}, fork(t)
 	statements := []string{

@@ -131,6 +131,9 @@ func (r *Runtime) UsersFunctions(ctx context.Context, names []string) (found []s
 // inherited one, and whether the transaction has written anything.
 const GenerationSQL = `SELECT tine_run.generation($1), pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL, tine_run.era()`
 
+// ConfirmSQL is GenerationSQL for a session, and fails if the branch is discarded. A statement that reads no table meets no other fence.
+const ConfirmSQL = GenerationSQL + ` WHERE tine_run.lives($1)`
+
 // Generation returns what GenerationSQL would outside a transaction.
 func (r *Runtime) Generation(ctx context.Context, id branch.ID) (generation string, era int64, err error) {
 	err = r.store.Pool().QueryRow(ctx, GenerationSQL, int64(id)).Scan(&generation, nil, &era)

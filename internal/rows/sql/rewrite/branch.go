@@ -130,7 +130,7 @@ func (b *Branch) sign() {
 
 // confirm adopts the schema that the session's transaction sees.
 func (b *Branch) confirm(ctx context.Context, scope Scope) error {
-	answer := scope.Ask(views.GenerationSQL, b.lineage.Branch)
+	answer := scope.Ask(views.ConfirmSQL, b.lineage.Branch)
 	if len(answer) == 0 {
 		return branch.ErrUnavailable.Withf("the branch's schema could not be read")
 	}

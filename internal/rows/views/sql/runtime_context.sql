@@ -44,6 +44,15 @@ BEGIN
     RAISE 'could not serialize access due to a concurrent change of the schema' USING ERRCODE = 'TN003', DETAIL = generation;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.lives(branch int8) RETURNS bool
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF tine.fenced(branch) THEN
+        RAISE 'branch discarded' USING ERRCODE = 'TN002';
+    END IF;
+    RETURN true;
+END $$;
+
 -- Every read passes this, in the snapshot of its data: the branch is not
 -- discarded, and has the schema for which the statement was rewritten.
 CREATE OR REPLACE FUNCTION tine_run.admit(branch int8, generation text) RETURNS bool
