@@ -39,3 +39,13 @@ about four fifths busy, with much the same split between processes, and main's s
 
 Merges are the clearest limit. They take turns, and each has some tens of round trips of at least 2 ms between busy machines. The runs at 48 landed about 3,000 an hour,
 which is the target's rate with nothing to spare, so a wave of them queued for tens of seconds. Landing several in one transaction would lift that, and was not built.
+
+## With mounts
+
+Every run above read files through the Go client. The first with mounts had 20,096 rollouts on seven machines of eight cores, at 0.3.0, and offered about half as much again as they could serve.
+It did not slow down: it stopped. After six minutes an eighth had failed and almost none had ended. [Overload](overload.md) has the nodes' part. The clients' part was that each call which took half a second
+probed up to three doors, every second, by a read that went through the shard's leader. One leader had 29,000 such reads waiting. Slow calls now share a probe, and make none while commits get through.
+The benchmark also sent every mount to main's three doors, which [hid another fault](mount-cpu.md#a-cache-that-suits-the-machine).
+
+That run was not repeated at its size on separate machines. One machine with six nodes then took 18,972 mounts, saturated, and kept answering.
+Three and twelve machines with mounts served 26,902 and 84,619 rollouts an hour, which is 3.15 times. Of two of the twelve that were sampled, one was 89% busy and the other 53%, so uneven load is now a fourth likely cause.
