@@ -221,6 +221,19 @@ catalog, where any of Tine's own unlogged tables and indexes can have the same n
 
 **Fix.** A host notes no losses, since its copies are logged. `TestEitherServerMayCrash` now makes two OIDs equal, and fails without that.
 
+### A view was read after its branch's discard
+
+**Seen.** Once, in a medley. A read of a view that names no table began just after `discard` had returned, and was answered. A node had lost its quorum a second before.
+
+**Cause.** A statement meets the fence where it reads a table. One that reads none has the branch's schema confirmed first, and that query did not look at the fence. So a node that had not heard of the discard went on answering.
+
+**Fix.** It looks. `TestQueriesOfNoTableMeetFences` fails without that. Such a node still answers a statement that names nothing of the branch's, such as `SELECT 1`.
+
+### A bucket kept seven markers
+
+With `--bucket`, two runs of one seed each ended with seven blobs in SeaweedFS. The second, of one minute, listed them: all were the 48-byte marker by which a cluster knows its store.
+One is needed. No collector lists a marker, so a spare one stays for good. `findMarker` leaves the one that it has stored if recording it fails, and each retry stores another. That is the likely cause, but it was not confirmed, and it is not fixed. The checker also took its first count before any was there, so even one would have failed the run.
+
 ## In the checker
 
 | Mistake | How it showed | Change |

@@ -1,6 +1,29 @@
 # The checker's runs
 
-[Guarantees](../docs/guarantees.md#results) has the current results. These are the earlier ones, and how the checker came to cover 0.3.0.
+[Guarantees](../docs/guarantees.md#results) has the current results. These are the earlier ones, and how the checker came to cover each release.
+
+## Covering 0.4.0
+
+**Problem.** Most of what is new is a shortcut that no client can see, so a run could pass without meeting it. The workload had no plain `INSERT`, no file over a page, and a process for each mount.
+Its driver asks for integers in binary, and only answers in text are composed. So the nodes were given counters, and the report prints them.
+
+| Run | Composed answers | Writes in shared commits | Patches |
+|---|---|---|---|
+| `mixed`, 7 minutes | 9 | 0 | 0 |
+| Medley, 5 minutes | 2,061 | 0 | 0 |
+| `throng`, 4 minutes | 8,482 | 5,977 | 0 |
+| `shortcuts`, 5 minutes | 7,390 | 786 | 1,389 |
+
+| Choice | Why | What it leaves out |
+|---|---|---|
+| A plain `INSERT` is a swap that expects no row | The model then judges a duplicate key too, unchanged. | |
+| Ten paced forks make a node busy | A switch that forced sharing would not check the rule that decides it. | Loads of 32 writes |
+| A large file's cells are three of its pages, and others are written again as they were | Edits pile up, and every byte of the file is still known. | The loss of such a rewrite |
+| `shortcuts` is a second medley | Old seeds keep their meaning. | Schema changes in those episodes |
+
+Only the first option of each was built. Two new planted bugs were each caught within a minute. An old one, `reveal-refused`, went uncaught for seven minutes: a refused merge no longer stages its files, so it had nothing to reveal.
+
+None of the three bugs that were fixed was in a shortcut. All came from `--schemas`, and two of them from a view that reads no table.
 
 ## Covering 0.3.0
 
@@ -22,7 +45,43 @@ Only the first option of each was built. Four planted bugs were caught under the
 | Medley with two hosts, 4 minutes | Before `39b6820` | **Failed**: a leaked row, which was a lost update |
 | `answers --stock --faults adrift`, one fault of 83 s | Before `40893b7` | **Failed**: relayed clients hung. Passed with that commit's change. |
 
-[bugs-found.md](bugs-found.md) explains these, and the failure in the current results.
+[bugs-found.md](bugs-found.md) explains these, and the failure below.
+
+## Runs for 0.3.0
+
+The runs use PostgreSQL 18 and the stand-in stores. A *medley* is `--scenario medley --stock --schemas`: every kind of merge, kept answers, appends from
+two mounts, nested directories, schema changes and relayed clients. "Hosts" are two row hosts of three servers each.
+
+| Run | Commit | Covered | Verdict |
+|---|---|---|---|
+| Medley, 10 minutes, seed 11 | `e0c5d9d` | 326,779 operations, 1,202 merges, 55 faults | Passed |
+| The same with hosts and `--turnover`, seed 12 | `e0c5d9d` | 394,104 operations, 1,021 merges, 56 faults | **Failed** once: a revert landed, and its repeated call was told that it could not. Fixed in `97cedbc`. |
+| `mixed` with hosts and `--faults all`, 9 minutes, seed 13 | `e0c5d9d` | 386,464 operations, 1,589 merges, 57 faults | Passed |
+| Medley on six machines, 9 minutes | `e0c5d9d` | 549,180 operations, 1,964 merges; 7 partitions, 2 pauses and 7 power cuts, of which two lost the disk and one took all six | Passed |
+| The same with hosts | `e0c5d9d` | 534,314 operations, 1,296 merges; the same faults | Passed |
+| The first two again, 6 minutes each | `04379dd` | 740,678 operations, 2,309 merges, 73 faults | Passed |
+| Six machines again, without hosts and with, 4.5 minutes each | `04379dd` | 575,387 operations, 1,307 merges; in each, 2 partitions, a pause and 4 power cuts | Passed |
+| Medley without hosts and with, 4.5 minutes each, seeds 41 and 42 | `38f5812` | 497,948 operations, 1,347 merges, 53 faults | Passed |
+
+`chaos run` shared a 32-core machine with other work, at a load of about 100. On six machines, three virtual ones of two cores each ran a node and the file and S3 servers,
+three of four cores ran PostgreSQL, and a seventh ran `chaos record`. A power cut there drops every write that was not synced.
+
+A rollout fails if one operation takes a minute, retries included, and the target is under 0.1%. Two failed, of 2,217 and 3,255 in their runs, and both were merges into main that landed.
+One took 72 s and was sent 40 times, across seven faults. The other took 71 s on six machines, while a database server lost power and then a node was cut off; why so long is not known.
+The longest wait of a probe on six machines was 21 s, for rows through the relay.
+
+These are the longest waits in seconds, in the first two runs.
+Each kind of fault came only a few times, and the load lengthens them.
+
+| Fault | Control calls | Files | Objects | Rows | Through the relay | Target |
+|---|---|---|---|---|---|---|
+| A node is killed, or loses its power or disk | 1.8 | **3.2** | 2.4 | 1.9 | 2.3 | 3 |
+| A node is paused, frozen or cut off | 3.0 | **5.5** | **3.7** | **8.8** | **12.3** | 3 |
+| A node loses only the database | 1.4 | 1.4 | 1.6 | **13.9** | **8.6** | 3 |
+| Main's primary is killed, frozen or cut off | | | | 9.5 | 9.1 | 15 |
+| A row host's primary, likewise | | | | 11.4 | 8.6 | 15 |
+| Two nodes at once | 4.6 | 7.1 | 5.8 | 6.2 | 6.4 | |
+| Every server loses power | 7.4 | 8.7 | 8.6 | 13.9 | 9.3 | |
 
 ## Runs for 0.2.0
 
