@@ -14,7 +14,7 @@ import (
 )
 
 // Protocol is the first bytes that each end sends, inside TLS if that is used.
-const Protocol = "tinerpc4"
+const Protocol = "tinerpc5"
 
 const (
 	nonceSize        = 24

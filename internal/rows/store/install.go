@@ -17,7 +17,7 @@ import (
 )
 
 // format numbers the layout of Tine's tables. sql/upgrade has the steps to each from the one before.
-const format = 4
+const format = 5
 
 // installLock is the advisory lock of whoever is installing. See tine.lock_key.
 const installLock = -1<<62 + 1
