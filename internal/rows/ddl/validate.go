@@ -76,9 +76,16 @@ func (v *validator) table(before, after *schema.Table, missing func(*schema.Colu
 			v.index(p)
 		}
 	}
+	if everything {
+		v.referrers(after)
+	}
+}
+
+// referrers adds the foreign keys by which other tables point at parent.
+func (v *validator) referrers(parent *schema.Table) {
 	for _, other := range v.catalog.Tables {
 		for _, p := range partsOf(other) {
-			if everything && other != after && p.key != nil && v.catalog.Table(p.key.Parent) == after && !strings.HasSuffix(p.body, " NOT VALID") {
+			if other != parent && p.key != nil && v.catalog.Table(p.key.Parent) == parent && !strings.HasSuffix(p.body, " NOT VALID") {
 				v.foreignKey(p)
 			}
 		}

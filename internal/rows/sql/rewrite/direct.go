@@ -179,8 +179,8 @@ func (t *Translation) directDefault(table *schema.Table, name string, read views
 	switch draws := strings.HasPrefix(text, "tine_run.nextval("); {
 	case !ok || draws && form.draws:
 		return nil
-	case text == "":
-		return syntax.Default()
+	case text == "": // the side table's own default is the value with which the column was added
+		return expression("NULL")
 	case !draws:
 		return expression(text)
 	}

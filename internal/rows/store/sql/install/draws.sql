@@ -158,10 +158,11 @@ BEGIN
     FOR n IN 1 .. cardinality(columns) BY 2 LOOP
         EXECUTE format($sql$
             SELECT $1 || ARRAY(
-                SELECT (SELECT %3$s(%2$I)::int8 FROM tine_rows.v%1$s WHERE tine_branch = b) FROM unnest($2) b
-                UNION ALL SELECT %3$s(%2$I) FROM tine_rows.l%1$s WHERE $3
-                UNION ALL SELECT %3$s(%2$I) FROM tine_rows.h%1$s WHERE $3)
-        $sql$, columns[n]::int8, columns[n + 1], last) INTO keys USING keys, branches, inherited = 'null';
+                SELECT (SELECT %3$s(%2$I)::int8 FROM tine_rows.v%1$s WHERE tine_branch = b) FROM unnest($2) b)
+        $sql$, columns[n]::int8, columns[n + 1], last) INTO keys USING keys, branches;
+        CONTINUE WHEN inherited IS DISTINCT FROM 'null' OR to_regclass('tine_rows.h' || columns[n]) IS NULL; -- a branch's own table has only versions
+        EXECUTE format('SELECT $1 || ARRAY[(SELECT %3$s(%2$I) FROM tine_rows.l%1$s), (SELECT %3$s(%2$I) FROM tine_rows.h%1$s)]::int8[]',
+            columns[n]::int8, columns[n + 1], last) INTO keys USING keys;
     END LOOP;
     RETURN (SELECT CASE WHEN rising THEN max(key) ELSE min(key) END FROM unnest(keys) key);
 END $$;
