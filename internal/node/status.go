@@ -61,7 +61,7 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 		live, discarded := s.Census()
 		status.Branches, status.Discarded = live, len(s.Unfenced())+len(s.Unneeded())
 		status.Retired, status.Horizon = discarded-status.Discarded, s.Horizon.Rows.Marker
-		status.Merges, status.Recent = mergeStatuses(s, s.Merges()), mergeStatuses(s, s.Recent())
+		status.Merges, status.Recent = mergeStatuses(ctx, s, s.Merges()), mergeStatuses(ctx, s, s.Recent())
 	})
 	status.Hosts = hostStatuses(hosts, reports)
 	return status, nil
@@ -74,7 +74,7 @@ func storeStatus(store branch.Store, held branch.Usage, err error) api.StoreStat
 	return api.StoreStatus{Store: store, Held: held}
 }
 
-func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus {
+func mergeStatuses(ctx context.Context, s *manifest.State, merges []manifest.Merge) []api.MergeStatus {
 	statuses := []api.MergeStatus{}
 	for _, m := range merges {
 		if m.DryRun {
@@ -84,12 +84,21 @@ func mergeStatuses(s *manifest.State, merges []manifest.Merge) []api.MergeStatus
 		if s.HasTurn(&m) {
 			waiting = "staging"
 		}
+		if !seesBothSides(ctx, s, m) {
+			m.Report.Conflicts = nil // they quote both sides
+		}
 		statuses = append(statuses, api.MergeStatus{
 			ID: uint64(m.Logged()), Branch: m.SourceName, Into: m.TargetName, State: cmp.Or(string(m.Verdict), waiting),
 			Coordinator: m.Coordinator, Started: time.UnixMilli(m.Started).UTC(), Conflicts: m.Report.Conflicts,
 		})
 	}
 	return statuses
+}
+
+// seesBothSides reports whether the caller may read a merge's source and target. Once one is gone, only a caller who reaches all may.
+func seesBothSides(ctx context.Context, s *manifest.State, m manifest.Merge) bool {
+	reaches := func(id branch.ID) bool { return s.Branch(id).Name != "" && mayReach(ctx, s, id) == nil }
+	return reaches(branch.Main) || m.Cut != nil && reaches(m.Cut.Branch) && reaches(m.Target)
 }
 
 // doors lists this node's doors, then those of a few others for a client to move

@@ -91,6 +91,8 @@ func (c Session) CheckSet(s *pg.VariableSetStmt) bool {
 		panic(sqlstate.Errorf(sqlstate.Denied, "permission denied for a schema in search_path"))
 	case name == "standard_conforming_strings" && len(values) > 0 && values[0] != "on":
 		panic(syntax.Unsupported("turning standard_conforming_strings off"))
+	case name == "client_encoding" && len(values) > 0 && !readAsUTF8(values[0]):
+		panic(syntax.Unsupported("a client_encoding other than UTF8"))
 	case s.Kind == pg.VariableSetKind_VAR_RESET_ALL && c.Routine:
 		panic(syntax.Unsupported("RESET ALL inside a function"))
 	case s.Kind == pg.VariableSetKind_VAR_SET_MULTI: // the characteristics of a transaction
@@ -98,6 +100,14 @@ func (c Session) CheckSet(s *pg.VariableSetStmt) bool {
 		c.CheckSetting(name)
 	}
 	return limitSet(s)
+}
+
+var notAlphanumeric = regexp.MustCompile(`[^a-zA-Z0-9]`)
+
+// readAsUTF8 reports whether the server splits text in this encoding into the characters that the rewriter saw.
+// Like the server, it ignores case and punctuation in the name.
+func readAsUTF8(encoding string) bool {
+	return slices.Contains([]string{"utf8", "unicode", "sqlascii"}, strings.ToLower(notAlphanumeric.ReplaceAllString(encoding, "")))
 }
 
 // assumesOwnRole reports whether a SET asks for the role that all branches' sessions have, as installers do with their login.

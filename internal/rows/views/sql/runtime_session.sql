@@ -4,14 +4,15 @@
 CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
 LANGUAGE plpgsql AS $$
 DECLARE
-    rule text := {{literal .}}::jsonb ->> lower(name);
+    folded text COLLATE "C" := lower(name COLLATE "C"); -- as the server folds it, and not by the caller's collation
+    rule text := {{literal .}}::jsonb ->> folded;
     given text;
 BEGIN
-    IF lower(name) = 'session_replication_role' THEN
-        RETURN tine_run.set_replication_role(value, is_local);
-    ELSIF rule IS NULL AND lower(name) ~ '^(tine\.|[^.]*$)' OR lower(name) IN ('standard_conforming_strings', 'client_encoding') THEN
+    IF folded = 'session_replication_role' THEN
+        RETURN tine_run.set_replication_role(value COLLATE "C", is_local);
+    ELSIF rule IS NULL AND folded ~ '^(tine\.|[^.]*$)' OR folded IN ('standard_conforming_strings', 'client_encoding') THEN
         RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
-    ELSIF lower(name) = 'restrict_nonsystem_relation_kind' AND value ~* 'view' THEN
+    ELSIF folded = 'restrict_nonsystem_relation_kind' AND value COLLATE "C" ~* 'view' THEN
         RAISE 'keeping out views with % is not supported in a branch', name USING ERRCODE = 'TN004';
     ELSIF rule = 'held' THEN
         RETURN pg_catalog.current_setting(name, true);
@@ -92,6 +93,13 @@ LANGUAGE sql SET lock_timeout = 0 RETURN (
     SELECT count(CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END)
     FROM generate_series(1, times));
 
+-- The server's key for one of a branch's. It depends on the cluster's secret, so no branch can aim at another's lock, main's or Tine's.
+CREATE OR REPLACE FUNCTION tine_run.scatter(key int8, space int8) RETURNS int8
+LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ('x' || encode(sha256(tine_run.key() || int8send(tine_run.branch()) || int8send(space) || int8send(key)), 'hex'))::bit(64)::int8;
+END $$;
+
 -- Main shares the server's lock table, so a session may take only so much of it. Counting is slow, and is
 -- done now and then. space tells the two forms of key apart, and is negative if the lock is being taken.
 CREATE OR REPLACE FUNCTION tine_run.advisory_key(key int8, space int8) RETURNS int8
@@ -101,7 +109,7 @@ BEGIN
        AND (SELECT count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()) > 3000 THEN
         RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
     END IF;
-    RETURN key # hashint8extended(tine_run.branch(), abs(space));
+    RETURN tine_run.scatter(key, abs(space));
 END $$;
 
 -- A stand-in for each built-in function, in both forms.
