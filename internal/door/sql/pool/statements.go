@@ -66,6 +66,9 @@ func (p *Prepared) Matches(other *Prepared) bool {
 	return p == other || p != nil && p.Columns != 0 && p.Columns == other.Columns && p.Types == other.Types
 }
 
+// Absent is a name that the door gives to no statement.
+func (s *Statements) Absent() string { return s.prefix + "refused" }
+
 // Find returns the statement for a key, or nil.
 func (s *Statements) Find(key Key) *Prepared {
 	p := s.named[key]

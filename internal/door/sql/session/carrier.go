@@ -40,6 +40,7 @@ func (f *freight) carry(l *load) {
 	c.status, c.synced = idle, true
 	c.lease.Holder, c.lease.Share = &c.pipe, &f.share
 	c.state.start(&c.pipe, nil)
+	c.state.startup = l.settings
 	c.state.setSettings(l.settings)
 	l.carrier.Store(&c.pipe)
 

@@ -39,10 +39,14 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 	}
 	switch {
 	case pl.state.scope.Describing:
+	case !p.drain(): // in a pipeline, an earlier statement may yet fail
+		return nil
 	case p.status != idle:
 		err = sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", plan.Tag)
 	case pl.database.View.ReadOnly:
 		err = sqlstate.Hinted(sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a snapshot", plan.Tag), "Fork it first.")
+	case p.readOnly():
+		err = sqlstate.Errorf(sqlstate.ReadOnly, "cannot execute %s in a read-only transaction", plan.Tag)
 	case create != nil:
 		err = databases.Create(ctx, pl.owner, create, func(option, value string) bool { return len(p.query(databaseOptionSQL, option, value)) > 0 })
 	default:
@@ -53,4 +57,10 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 		return nil
 	}
 	return plan
+}
+
+// readOnly also holds if the session has failed.
+func (p *pipe) readOnly() bool {
+	shown := p.query("SHOW transaction_read_only")
+	return shown == nil || shown[0][0] == "on"
 }

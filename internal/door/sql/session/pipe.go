@@ -147,9 +147,11 @@ func (p *pipe) fail(err error) {
 
 // provoke makes the backend fail.
 func (p *pipe) provoke(err error) {
-	p.backend.Begin('D').Byte('S').String("refused by Tine").End()
-	p.expect(reply{to: 'D', refusal: err})
-	p.drain()
+	p.backend.Begin('D').Byte('S').String(p.backend.Absent()).End()
+	p.expect(reply{to: 'D', hidden: true, refusal: err})
+	if p.drain() { // the client has learnt the name, and prepared such a statement
+		p.end(err)
+	}
 }
 
 // lose ends the session because its backend broke.

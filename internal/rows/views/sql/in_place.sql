@@ -12,6 +12,7 @@ DECLARE
 {{- if .HasConstraints}}
     tine_had CONSTANT bool := true;
     tine_has CONSTANT bool := {{$update}};
+    tine_level CONSTANT int := pg_trigger_depth();
 {{- end}}
     tine_done bool;
 BEGIN

@@ -33,7 +33,7 @@ CREATE OR REPLACE FUNCTION tine_run.callers() RETURNS int8
 LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT coalesce(bit_xor(hashtextextended(caller, 0)), 0) FROM (
-        SELECT concat_ws(' ', oid, oprnamespace::regnamespace, oprcode::oid) FROM pg_operator WHERE oid >= 16384
+        SELECT concat_ws(' ', oid, (SELECT nspname FROM pg_namespace n WHERE n.oid = oprnamespace), oprcode::oid) FROM pg_operator WHERE oid >= 16384
         UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384) own (caller));
 END $$;
 

@@ -44,7 +44,7 @@ CREATE OR REPLACE FUNCTION tine_run.isolation() RETURNS text
 LANGUAGE sql STABLE RETURN CASE tine_run.recall('tine.reads') WHEN '' THEN current_setting('transaction_isolation') ELSE 'serializable' END;
 
 CREATE OR REPLACE FUNCTION tine_run.items_written() RETURNS int8[]
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
     t record;
     items int8[] := '{}';

@@ -11,7 +11,7 @@ WITH custom (name) AS (
 ), changed (name, value) AS (
     SELECT pg_catalog.lower(name), setting
     FROM pg_catalog.pg_settings
-    WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
+    WHERE source = 'session' AND name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')
     UNION ALL
     SELECT name, pg_catalog.current_setting(name, true)
     FROM custom
