@@ -137,6 +137,10 @@ func (m *Merger) cutSides(ctx context.Context, r Request, record *manifest.Merge
 	if r.readOnly {
 		target = source
 	}
+	// The target's server may not yet have what the target inherits, if nobody has connected to it.
+	if err := m.Rows.Gather(ctx, target.Host, target.Parent, target.Cut); err != nil {
+		return err
+	}
 	record.Cut, err = m.gather(ctx, source, target.Host)
 	return err
 }

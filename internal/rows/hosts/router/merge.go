@@ -23,6 +23,9 @@ func (r *Router) Gather(ctx context.Context, host branch.HostID, view *branch.Vi
 
 // Stage runs on the target's home, as if the source had always been there.
 func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
+	if _, err := r.Reach(ctx, plan.Target); err != nil {
+		return branch.Staging{}, err
+	}
 	home, err := r.gather(ctx, plan.Target.Host, plan.Source, plan.Layers[0])
 	if err == nil && home != r.main && plan.ID != 0 {
 		err = r.bequeath(ctx, home, plan)

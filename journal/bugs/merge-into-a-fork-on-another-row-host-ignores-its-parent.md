@@ -1,0 +1,7 @@
+# A merge into a fork on another row host ignored its parent
+
+- **Seen.** A fork that nobody had connected to took a merge as if its parent had written nothing.
+- **Cause.** A merge brought only its source to the target's home. A branch's first connection waits for what it inherits, and a merge did not. The schema that it read too early was also cached under the cut's marker.
+- **Fix.** `Router.Stage` calls `Reach` on the target before it reads anything, and the coordinator does the same before it queues.
+- **Test.** `test/bugs/merges/A-merge-into-a-fork-on-another-row-host-ignores-its-parent`
+- **Cost.** A merge into a fresh fork on a row host waits for the host, as a first connection does.
