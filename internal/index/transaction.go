@@ -11,7 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/index/shard"
 )
 
-// The limits of one transaction, which is one entry of a Raft log.
+// The limits of one transaction, which is one entry of a Raft log unless it is a merge's.
 const (
 	MaxWrites = 250_000
 	MaxBytes  = consensus.MaxCommand - 2<<20
@@ -21,6 +21,7 @@ const (
 // private copy of the layer, which becomes the cached view if they commit.
 type transaction struct {
 	*reader
+	before *layer // as it was at the first write
 	reads  []shard.Span
 	seen   []*Entry // that were read, and have contents
 	writes []write
@@ -71,7 +72,7 @@ func (t *transaction) Land(space Space, key string, entry *Entry, origin Stamp) 
 		t.err = branch.ErrInvalid.Withf("there is no space %d", space)
 	}
 	if len(t.writes) == 0 {
-		t.layer, t.slots = t.layer.edit(), map[string]int{}
+		t.before, t.layer, t.slots = t.layer, t.layer.edit(), map[string]int{}
 	}
 	w := write{keyOf(space, key), &Record{Entry: entry, Stamp: Stamp{Branch: t.layer.id.branch}, Origin: origin}}
 	w.record.Key = w.key[1:]
@@ -94,28 +95,36 @@ func (t *transaction) Upload(extents []blob.Extent) { t.stored = append(t.stored
 func (t *transaction) prepare(c *shard.Commit) error {
 	c.Base, c.Reads = t.layer.head, shard.Join(t.reads)
 	c.Writes = make([]shard.Version, len(t.writes))
-	size := 0
+	size := c.Reads.Bytes()
 	for i, w := range t.writes {
-		v := shard.Version{Key: w.key, OriginBranch: w.record.Origin.Branch, OriginFrom: w.record.Origin.From}
-		if entry := w.record.Entry; entry != nil {
-			v.Blobs, v.Data = blobsOf(entry), codec.Marshal(entry)
+		v := versionOf(w.key, w.record)
+		if !v.Deleted() {
 			c.Bytes += int64(len(v.Key) + len(v.Data))
 		}
 		c.Writes[i] = v
-		size += len(v.Key) + len(v.Data) + 96*len(v.Blobs) + 16
+		size += weight(v)
 	}
-	for _, span := range c.Reads {
-		size += len(span.From) + len(span.To) + 4
+	if c.Merge != 0 {
+		c.Reads = c.Reads.Within(mergeReadBytes)
+		c.Uploads = blobsOf(&Entry{Extents: t.stored}) // the merge's cuts keep the other blobs that it lands
+		return nil
 	}
 	if size > MaxBytes {
 		return branch.ErrLimit.Withf("one step can change at most %d MiB of names and metadata; split it up", MaxBytes>>20)
 	}
-	if c.Merge != 0 {
-		c.Uploads = blobsOf(&Entry{Extents: t.stored})
-		return nil // the merge's cuts keep the other blobs that it lands
-	}
 	return t.findUploads(c)
 }
+
+func versionOf(key string, record *Record) shard.Version {
+	v := shard.Version{Key: key, OriginBranch: record.Origin.Branch, OriginFrom: record.Origin.From}
+	if record.Entry != nil {
+		v.Blobs, v.Data = blobsOf(record.Entry), codec.Marshal(record.Entry)
+	}
+	return v
+}
+
+// weight is about how long a version is in a command.
+func weight(v shard.Version) int { return len(v.Key) + len(v.Data) + 96*len(v.Blobs) + 16 }
 
 // findUploads finds the blobs that the transaction did not get from a version
 // that it read. Nothing keeps those, so the shard has to vouch for them.

@@ -28,4 +28,6 @@ type Txn interface {
 	Land(space Space, key string, entry *Entry, origin Stamp)
 	// Upload names contents that a merge has stored for its target. Other transactions need not.
 	Upload(extents []blob.Extent)
+	// FitsMerge returns ErrLimit if the writes so far are too many to be staged, or to be undone afterwards.
+	FitsMerge() error
 }

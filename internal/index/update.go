@@ -92,7 +92,12 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 		}
 	}
 	base, t, start := r.layer, &transaction{reader: r}, time.Now()
-	err = r.run(func(Reader) error { return u.fn(t) })
+	err = r.run(func(Reader) error {
+		if err := u.fn(t); err != nil || c.Merge == 0 {
+			return err
+		}
+		return t.FitsMerge()
+	})
 	u.runs, u.took = u.runs+1, time.Since(start)
 
 	switch {
@@ -103,6 +108,9 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 		if err = t.prepare(&c); err == nil {
 			if fresh, err := u.getReady(); err != nil || !fresh {
 				return err == nil, err
+			}
+			if err := x.sendParts(ctx, u.view.Shard, &c); err != nil {
+				return false, err
 			}
 			sent = true
 			return u.commit(ctx, t, base, &c)

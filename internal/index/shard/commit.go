@@ -26,6 +26,7 @@ type Commit struct {
 	Holder  Holder         `cbor:"9,keyasint,omitempty"`
 	Request string         `cbor:"10,keyasint,omitempty"` // the client's id, if it gave one
 	Merge   branch.MergeID `cbor:"11,keyasint,omitempty"` // if set, stage the writes
+	Parts   int            `cbor:"12,keyasint,omitempty"` // how many have gone ahead with more of a merge's writes
 }
 
 func (s *step) commit(c *Commit) Result {

@@ -71,6 +71,7 @@ func (s *step) drop(ids []branch.ID) error {
 		}
 	}
 	for _, id := range ids {
+		s.deleteUnder(parts.of(id))
 		b := s.Branch(id)
 		if b.dropped {
 			continue

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -23,7 +24,8 @@ const (
 	byAge    table = 'w' // version, key → nothing: see recent.go
 	requests table = 'q' // branch, request id → nothing
 	locks    table = 'm' // branch → lock of its staged merge
-	staged   table = 'n' // branch → the writes of its staged merge
+	staged   table = 'n' // branch, and a number for each Part → the writes of its staged merge
+	parts    table = 'a' // branch, merge, attempt, number → the writes of a Part
 	fences   table = 'f' // last slot of a range → first slot
 	dropping table = 'd' // branch → where its sweep stopped, until its versions are gone
 	kept     table = 'k' // branch, cut → nothing
@@ -124,6 +126,16 @@ func (s State) hasUnder(prefix []byte) bool {
 		return true
 	}
 	return false
+}
+
+func (s *step) deleteUnder(prefix []byte) {
+	var keys [][]byte
+	for key := range s.under(prefix) {
+		keys = append(keys, bytes.Clone(key))
+	}
+	for _, key := range keys {
+		s.w.Delete(key)
+	}
 }
 
 func load[T any](s State, key []byte) (value T, ok bool) {

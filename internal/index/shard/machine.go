@@ -16,8 +16,8 @@ import (
 )
 
 // format is the version of the commands, the key layout and what versions hold. Each includes
-// the ones before: 2 adds extents that have a patch.
-const format = 2
+// the ones before: 2 adds extents that have a patch, and 3 merges that are staged in parts.
+const format = 3
 
 // Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
 type Command struct {
@@ -42,6 +42,7 @@ type Command struct {
 	Follow *Follow        `cbor:"17,keyasint,omitempty"`
 	Freeze *Freeze        `cbor:"18,keyasint,omitempty"`
 	Hold   branch.Hold    `cbor:"19,keyasint,omitempty"`
+	Part   *Part          `cbor:"21,keyasint,omitempty"`
 	Claim  *Claim         `cbor:"31,keyasint,omitempty"`
 }
 
@@ -184,6 +185,8 @@ func (s *step) run(c Command) Result {
 		result.Err = ErrDeposed
 	case c.Commit != nil:
 		return s.commit(c.Commit)
+	case c.Part != nil:
+		result.Err = s.keepPart(c.Part)
 	case c.Close != nil:
 		result.Version, result.Err = s.closeMerge(c.Close)
 	case c.Reveal != nil:

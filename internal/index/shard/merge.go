@@ -57,15 +57,25 @@ func (s *step) stage(b *Branch, c *Commit) error {
 	if b.Closed {
 		return branch.ErrBusy.Withf("merge %d is closed", c.Merge)
 	}
-	if err := s.admit(b, c); err != nil {
+	ahead := s.partsOf(c)
+	if len(ahead) != c.Parts { // a delivery of this commit has taken them already
+		return ErrConflict
+	}
+	whole := *c
+	whole.Writes = slices.Concat(c.Writes, slices.Concat(ahead...))
+	if err := s.admit(b, &whole); err != nil {
 		return err
 	}
-	s.refer(b, c.Writes, c.Uploads, false)
+	s.refer(b, whole.Writes, c.Uploads, false)
 	s.unstage(c.Branch, b)
-	keys := keysOf(c.Writes)
+	keys := keysOf(whole.Writes)
 	slices.Sort(keys)
 	s.w.Set(locks.of(c.Branch), codec.Marshal(lock{c.Reads, keys}))
 	s.w.Set(staged.of(c.Branch), codec.Marshal(c.Writes))
+	for i, writes := range ahead {
+		s.w.Set(staged.key(uint64(c.Branch), uint64(i)), codec.Marshal(writes))
+	}
+	s.forgetParts(c.Branch, c.Merge)
 	b.Merge = c.Merge
 	s.save(c.Branch, b)
 	return nil
@@ -91,6 +101,7 @@ func (s *step) finishMerge(m *MergeStep, reveal bool) branch.Version {
 	if b.dropped {
 		return 0
 	}
+	s.forgetParts(m.Target, m.ID)
 	var revealed branch.Version
 	if b.Merge == m.ID {
 		if writes := s.stagedWrites(m.Target); reveal && len(writes) > 0 {
@@ -105,8 +116,7 @@ func (s *step) finishMerge(m *MergeStep, reveal bool) branch.Version {
 }
 
 func (s State) stagedWrites(id branch.ID) []Version {
-	writes, _ := load[[]Version](s, staged.of(id))
-	return writes
+	return slices.Concat(s.writesUnder(staged.of(id))...)
 }
 
 func (s *step) unstage(id branch.ID, b *Branch) {
@@ -119,6 +129,6 @@ func (s *step) unstage(id branch.ID, b *Branch) {
 		}
 	}
 	s.w.Delete(locks.of(id))
-	s.w.Delete(staged.of(id))
+	s.deleteUnder(staged.of(id))
 	b.Merge, b.Closed = 0, false
 }

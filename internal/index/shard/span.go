@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -44,3 +45,24 @@ func (s Spans) Contains(key string) bool {
 
 // ContainsAny reports whether any of keys is in the set.
 func (s Spans) ContainsAny(keys []string) bool { return slices.ContainsFunc(keys, s.Contains) }
+
+// Bytes is about how long the set is when encoded.
+func (s Spans) Bytes() (size int) {
+	for _, span := range s {
+		size += len(span.From) + len(span.To) + 4
+	}
+	return size
+}
+
+// Within returns a set that includes s and is no longer than limit, by taking in the gaps between neighbours.
+func (s Spans) Within(limit int) Spans {
+	for len(s) > 1 && s.Bytes() > limit {
+		wider := make(Spans, 0, len(s)/2+1)
+		for pair := range slices.Chunk(s, 2) {
+			last := pair[len(pair)-1]
+			wider = append(wider, Span{From: pair[0].From, To: cmp.Or(last.To, last.From+"\x00")})
+		}
+		s = wider
+	}
+	return s
+}
