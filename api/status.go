@@ -25,9 +25,10 @@ type NodeStatus struct {
 	Address  string   `json:"address"`
 	Up       bool     `json:"up"`
 	Draining bool     `json:"draining,omitempty"`
-	Aside    bool     `json:"aside,omitempty"` // it leaves its work to nodes that lack less
-	Lacks    []string `json:"lacks,omitempty"` // the stores that it cannot reach
-	Groups   int      `json:"groups"`          // Raft groups that it holds a copy of
+	Aside    bool     `json:"aside,omitempty"`   // it leaves its work to nodes that lack less
+	Lacks    []string `json:"lacks,omitempty"`   // the stores that it cannot reach
+	Failing  []string `json:"failing,omitempty"` // its background jobs that keep failing; its log says why
+	Groups   int      `json:"groups"`            // Raft groups that it holds a copy of
 	Leads    int      `json:"leads"`
 }
 

@@ -46,6 +46,9 @@ func printStatus(w io.Writer, status api.Status) {
 		if n.Up && len(n.Lacks) > 0 {
 			state += ", without " + strings.Join(n.Lacks, ", ")
 		}
+		if n.Up && len(n.Failing) > 0 {
+			state += ", failing to " + strings.Join(n.Failing, ", ")
+		}
 		return []any{n.Name, n.Address, state, n.Groups, n.Leads}
 	})
 	fmt.Fprintln(w)

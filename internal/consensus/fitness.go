@@ -11,6 +11,8 @@ type Fitness struct {
 	Lacks []string
 	// Aside means that the node hands over what it leads, and is handed nothing. It still votes.
 	Aside bool
+	// Failing names the node's background jobs that keep failing. It steers nothing.
+	Failing []string
 }
 
 // strandedTicks is how long a node stands aside before a group that has no other kind of voter is given one.

@@ -28,18 +28,36 @@ func (m *Manifest) Leading() bool {
 // whichever node leads the manifest. Leadership only spares the cluster repeated
 // work: a paused node resumes its round, so a round must be safe beside another.
 func (m *Manifest) Duty(ctx context.Context, name string, pause time.Duration, round func(context.Context) error) {
-	repeat(ctx, m.Leading, name, pause, round)
+	m.repeat(ctx, m.Leading, name, pause, round)
 }
 
-func repeat(ctx context.Context, due func() bool, name string, pause time.Duration, round func(context.Context) error) {
+// failingFor is how long a job must fail before Failing names it.
+const failingFor = 20 * time.Second
+
+// Failing names this node's jobs that keep failing. Its log says why.
+func (m *Manifest) Failing() (jobs []string) {
+	for name, since := range m.failing.Range {
+		if time.Since(since.(time.Time)) > failingFor {
+			jobs = append(jobs, name.(string))
+		}
+	}
+	slices.Sort(jobs)
+	return jobs
+}
+
+func (m *Manifest) repeat(ctx context.Context, due func() bool, name string, pause time.Duration, round func(context.Context) error) {
+	defer m.failing.Delete(name)
 	var last string
 	for ctx.Err() == nil {
 		rest := pause
 		if !due() {
 			rest = max(rest, TickInterval/2)
+			m.failing.Delete(name)
 		} else if err := round(ctx); err == nil {
 			last = ""
+			m.failing.Delete(name)
 		} else {
+			m.failing.LoadOrStore(name, time.Now())
 			rest = max(rest, TickInterval/2)
 			if err.Error() != last && ctx.Err() == nil {
 				last = err.Error()
@@ -69,7 +87,7 @@ func (m *Manifest) ServerDuty(ctx context.Context, host branch.HostID, name stri
 	if host == branch.MainHost {
 		m.Duty(ctx, name, pause, round)
 	} else {
-		repeat(ctx, func() bool { return true }, fmt.Sprintf("%s on row host %d", name, host), pause, round)
+		m.repeat(ctx, func() bool { return true }, fmt.Sprintf("%s on row host %d", name, host), pause, round)
 	}
 }
 

@@ -53,7 +53,7 @@ func (n *node) Status(ctx context.Context) (api.Status, error) {
 	for _, peer := range n.host.Nodes() {
 		status.Nodes = append(status.Nodes, api.NodeStatus{
 			Name: string(peer.Name), Address: peer.Addr, Up: peer.Up, Draining: peer.Draining, Groups: len(peer.Groups), Leads: len(peer.Leads),
-			Aside: peer.Fitness.Aside, Lacks: peer.Fitness.Lacks,
+			Aside: peer.Fitness.Aside, Lacks: peer.Fitness.Lacks, Failing: peer.Fitness.Failing,
 		})
 	}
 	n.manifest.Read(func(s *manifest.State) {

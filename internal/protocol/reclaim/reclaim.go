@@ -84,7 +84,9 @@ func paced(round func(context.Context) error) func(context.Context) error {
 // prune deletes the versions that neither a kept cut nor any later one can see.
 // It commits the horizon that it read a round ago, which no cut still on its way
 // to the manifest is likely to precede.
+// A store that fails holds up no other.
 func (r *Reclaimer) prune(ctx context.Context) error {
+	var pruned error
 	if r.nextHorizon != nil {
 		if _, err := r.Manifest.Do(ctx, manifest.Command{Horizon: r.nextHorizon}); err != nil {
 			return err
@@ -95,17 +97,15 @@ func (r *Reclaimer) prune(ctx context.Context) error {
 		if fault.Planted("prune-live-cuts") {
 			retention.Cuts = nil
 		}
-		if err := errors.Join(r.Rows.Prune(ctx, branch.MainHost, retention), r.Index.Prune(ctx, retention)); err != nil {
-			return err
-		}
+		pruned = errors.Join(r.Index.Prune(ctx, retention), r.Rows.Prune(ctx, branch.MainHost, retention))
 	}
 	rows, rowsErr := r.Rows.Horizon(ctx, branch.MainHost)
 	versions, indexErr := r.Index.Versions(ctx)
 	if err := errors.Join(rowsErr, indexErr); err != nil {
-		return err
+		return errors.Join(pruned, err)
 	}
 	r.nextHorizon = &branch.Horizon{Rows: rows, Index: versions}
-	return nil
+	return pruned
 }
 
 // pruneHost does for a row host what prune does for main's server, at the host's own pace.

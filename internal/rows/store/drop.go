@@ -15,7 +15,8 @@ import (
 // so that fences join up although a server is home to only some branches.
 func (s *Store) Fence(ctx context.Context, ids []branch.ID, gaps ...branch.ID) error {
 	return classify("fencing branches", s.witnessed(ctx, s.decisions, func(conn *pgxpool.Conn) error {
-		_, err := conn.Exec(ctx, `SELECT tine.fence($1, $2, $3)`, ids, gaps, max(s.Discards(), 1))
+		// An earlier fence may be waiting for a standby. A caller that gave up behind it would leave a backend there.
+		_, err := conn.Exec(ctx, `SELECT set_config('lock_timeout', '2s', true), tine.fence($1, $2, $3)`, ids, gaps, max(s.Discards(), 1))
 		return err
 	}))
 }
@@ -47,7 +48,17 @@ func (s *Store) Writing(ctx context.Context) (ids []branch.ID, err error) {
 // Drop deletes the versions of fenced branches. Those of a branch in which a
 // transaction is still writing go in a later Drop or Prune.
 func (s *Store) Drop(ctx context.Context, ids []branch.ID) error {
-	return classify("deleting branches", s.drop(ctx, ids))
+	if err := s.drop(ctx, ids); err != nil {
+		return classify("deleting branches", err)
+	}
+	_ = s.dropAbandoned(ctx) // so that schemas go as fast as they come; Prune tries again, and reports a failure
+	return nil
+}
+
+func (s *Store) dropAbandoned(ctx context.Context) error {
+	s.dropping.Lock()
+	defer s.dropping.Unlock()
+	return s.whenFree(ctx, script("abandoned"))
 }
 
 func (s *Store) drop(ctx context.Context, ids []branch.ID) error {

@@ -56,12 +56,11 @@ func (s *Store) Prune(ctx context.Context, keep *branch.Retention) error {
 		err = s.prune(ctx, keep)
 	}
 	if sqlstate.Of(err) == sqlstate.UndefinedTable { // dropped meanwhile; the next round covers this one too
-		return nil
-	} else if err != nil {
-		return classify("pruning versions", err)
+		err = nil
+	} else if err == nil {
+		s.pruned = keep
 	}
-	s.pruned = keep
-	return classify("pruning versions", errors.Join(s.drop(ctx, nil), s.whenFree(ctx, script("tidy"))))
+	return classify("pruning versions", errors.Join(err, s.drop(ctx, nil), s.dropAbandoned(ctx), s.whenFree(ctx, script("tidy"))))
 }
 
 // holdBack returns keep with a horizon that every row host has pulled.
@@ -95,10 +94,17 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if err != nil {
 		return err
 	}
+	var failure error // one table that cannot be pruned does not keep the others from it
 	for _, table := range tables {
-		if err := s.pruneTable(ctx, p, table); err != nil {
-			return fmt.Errorf("%s: %w", table.Name.Name, err)
+		if err := s.pruneTable(ctx, p, table); err != nil && failure == nil {
+			failure = fmt.Errorf("%s: %w", table.Name.Name, err)
 		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if failure != nil {
+		return failure
 	}
 	var markers []uint64
 	for _, cuts := range own.Cuts {

@@ -19,6 +19,7 @@ BEGIN
     END IF;
     PERFORM tine.check_open(reader);
     FOR t IN SELECT * FROM tine.occupied() LOOP
+        CONTINUE WHEN NOT EXISTS (SELECT FROM tine.written(ARRAY[t.id], branches));
         EXECUTE format('SELECT count(*) FROM (SELECT FROM tine_rows.v%s WHERE %s LIMIT $3 + 1) s', t.id, inherited)
         INTO size USING branches, snapshots, budget;
         budget := budget - size;

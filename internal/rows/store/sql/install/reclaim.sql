@@ -1,5 +1,16 @@
 -- Work on every table's side tables in one call. The caller turns sequential scans off.
 
+-- Runs a query for one value, and gives back its locks, which a transaction would keep. The server's lock table has room
+-- for a few thousand in all, so whatever visits a number of tables that grows with the cluster does it through this.
+CREATE OR REPLACE FUNCTION tine.glance(query text, OUT answer text)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    EXECUTE query INTO answer;
+    RAISE SQLSTATE 'TN0GL';
+EXCEPTION WHEN SQLSTATE 'TN0GL' THEN
+    NULL;
+END $$;
+
 -- Which of these tables the branches have written.
 CREATE OR REPLACE FUNCTION tine.written(tables int8[], branches int8[]) RETURNS SETOF int8
 LANGUAGE plpgsql STABLE AS $$
@@ -7,7 +18,9 @@ DECLARE
     id int8;
 BEGIN
     FOREACH id IN ARRAY tables LOOP
-        RETURN QUERY EXECUTE format('SELECT $1 FROM tine_rows.v%s WHERE tine_branch = ANY ($2) LIMIT 1', id) USING id, branches;
+        IF tine.glance(format('SELECT true FROM tine_rows.v%s WHERE tine_branch = ANY (%L::int8[]) LIMIT 1', id, branches))::bool THEN
+            RETURN NEXT id;
+        END IF;
     END LOOP;
 END $$;
 
@@ -46,9 +59,10 @@ BEGIN
     bytes := 0;
     FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND pg_relation_size(oid) > 0 LOOP
         BEGIN
-            EXECUTE format('SELECT count(*), coalesce(avg(%s), 0) FROM (SELECT * FROM %s LIMIT %s) r',
+            SELECT measured[1], measured[2] INTO counted, width FROM CAST(tine.glance(format(
+                'SELECT ARRAY[count(*), coalesce(avg(%s), 0)] FROM (SELECT * FROM %s LIMIT %s) r',
                 (SELECT string_agg(format('coalesce(pg_column_size(%I), 0)', attname), ' + ') || ' + 28'
-                 FROM pg_attribute WHERE attrelid = side AND attnum > 0 AND NOT attisdropped), side, bound) INTO counted, width;
+                 FROM pg_attribute WHERE attrelid = side AND attnum > 0 AND NOT attisdropped), side, bound)) AS float8[]) measured;
         EXCEPTION WHEN undefined_table OR undefined_column OR syntax_error OR null_value_not_allowed THEN
             CONTINUE WHEN pg_relation_size(side) IS NULL; -- reclaim has dropped it meanwhile
             RAISE;
@@ -61,15 +75,51 @@ BEGIN
     END LOOP;
 END $$;
 
--- Drops what was built for a generation, and its record.
+-- A schema's views, tables, functions and types, each after those that can depend on it.
+CREATE OR REPLACE FUNCTION tine.contents(schema oid) RETURNS TABLE (catalog oid, object oid)
+LANGUAGE sql STABLE AS $$
+    SELECT classid, objid FROM ONLY pg_depend d
+    WHERE (refclassid, refobjid) = ('pg_namespace'::regclass, schema)
+      AND (classid IN ('pg_proc'::regclass, 'pg_type'::regclass)
+           OR classid = 'pg_class'::regclass AND (SELECT relkind IN ('v', 'r') FROM pg_class WHERE oid = objid))
+      AND NOT EXISTS (SELECT FROM ONLY pg_depend part WHERE (part.classid, part.objid, part.deptype) = (d.classid, d.objid, 'i'))
+    ORDER BY objid DESC
+$$;
+
+-- Drops one of Tine's schemas a few objects to a transaction, since each takes several places in the server's lock table.
+CREATE OR REPLACE PROCEDURE tine.dismantle(schema oid)
+LANGUAGE plpgsql AS $$
+DECLARE
+    o record;
+    statement text;
+BEGIN
+    FOR o IN SELECT * FROM tine.contents(schema) WITH ORDINALITY LOOP
+        PERFORM set_config('client_min_messages', 'warning', true);
+        SELECT format('DROP %s IF EXISTS %s CASCADE', type, identity) INTO statement FROM pg_identify_object(o.catalog, o.object, 0) WHERE identity IS NOT NULL;
+        EXECUTE coalesce(statement, '');
+        IF o.ordinality % 20 = 0 THEN
+            COMMIT;
+        END IF;
+    END LOOP;
+    PERFORM set_config('client_min_messages', 'warning', true);
+    EXECUTE coalesce((SELECT format('DROP SCHEMA IF EXISTS %I CASCADE', nspname) FROM pg_namespace WHERE oid = schema), '');
+END $$;
+
+-- Drops what was built for a generation, and its record. A large schema is only put out of use here: see abandoned.sql.
 CREATE OR REPLACE FUNCTION tine.drop_generation(generation text) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
-    schema name;
+    space record;
+    room int8 := 100; -- objects
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.era_lock());
-    FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_' || generation) LOOP
-        EXECUTE format('DROP SCHEMA IF EXISTS %I CASCADE', schema);
+    FOR space IN SELECT oid, nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_' || generation) AND nspname !~ '_past0' LOOP
+        room := room - (SELECT count(*) FROM tine.contents(space.oid));
+        IF room >= 0 THEN
+            EXECUTE format('DROP SCHEMA IF EXISTS %I CASCADE', space.nspname);
+        ELSE
+            EXECUTE format('ALTER SCHEMA %I RENAME TO %I', space.nspname, left(space.nspname, 23) || '_past0' || space.oid);
+        END IF;
     END LOOP;
     DELETE FROM tine.generations g WHERE g.generation = drop_generation.generation;
 END $$;
@@ -82,8 +132,8 @@ DECLARE
     side regclass;
 BEGIN
     FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND relname !~ '^[kf]' LOOP
-        EXECUTE format($sql$SELECT least($1, (SELECT %1$s FROM %2$s WHERE %1$s <> '9223372036854775807' ORDER BY 1 LIMIT 1))$sql$,
-            CASE WHEN side::text ^@ 'tine_rows.o' THEN 'tine_xid' ELSE 'tine_to' END, side) INTO oldest USING oldest;
+        oldest := least(oldest, tine.glance(format($sql$SELECT %1$s FROM %2$s WHERE %1$s <> '9223372036854775807' ORDER BY 1 LIMIT 1$sql$,
+            CASE WHEN side::text ^@ 'tine_rows.o' THEN 'tine_xid' ELSE 'tine_to' END, side))::xid8);
     END LOOP;
     RETURN oldest;
 END $$;

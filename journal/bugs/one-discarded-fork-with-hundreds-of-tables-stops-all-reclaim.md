@@ -1,0 +1,11 @@
+# One discarded fork with hundreds of tables stopped all reclaim
+
+**Showed.** That fork was never reclaimed, and kept every other from it.
+
+**Cause.** PostgreSQL's lock table is shared and small, and a transaction keeps every lock until it ends. A generation's schema holds some twenty objects for each table used, and was dropped in one.
+
+**Fix.** `tine.drop_generation` only renames a large schema out of use, in the transaction that deletes its record. `tine.dismantle` then drops it twenty objects to a transaction, and resumes after any interruption.
+
+**Test.** `test/bugs/scale/C-one-discarded-fork-with-hundreds-of-tables-stops-all-reclaim`.
+
+**Cost.** None.
