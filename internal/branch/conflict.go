@@ -37,6 +37,8 @@ type Conflict struct {
 	Base   json.RawMessage `json:"base"`
 	Ours   json.RawMessage `json:"ours"`
 	Theirs json.RawMessage `json:"theirs"`
+	// Shortened means that long texts are cut off, to keep the report within ReportBytes.
+	Shortened bool `json:"shortened,omitempty"`
 }
 
 // ConflictID derives a Conflict's ID from its key and the identity of the

@@ -23,10 +23,10 @@ func (m *Manifest) Lookup(ctx context.Context, name string) (view *branch.View, 
 }
 
 // Earlier explains a call that failed with err before it reached the log. If it
-// is a retry, its branch may have gone only since the first try: then Earlier
+// is a retry, what is in its way may have come only since the first try: then Earlier
 // returns that try's outcome, or its merge if that is under way. Otherwise it returns err.
 func (m *Manifest) Earlier(ctx context.Context, request *Request, err error) (Outcome, error) {
-	if !errors.Is(err, branch.ErrNotFound) && !errors.Is(err, branch.ErrDiscarded) {
+	if errors.Is(err, branch.ErrUnavailable) || ctx.Err() != nil { // which claims nothing about the outcome
 		return Outcome{}, err
 	}
 	outcome, first := m.Do(ctx, Command{Request: request})

@@ -3,6 +3,7 @@ package manifest
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,7 @@ type Manifest struct {
 	opened  map[branch.ID]opening
 
 	discards atomic.Int64
+	failing  sync.Map // a job's name → when it began to fail
 }
 
 // New returns a manifest that starts to work once a consensus.Host runs its Group.
@@ -81,12 +83,12 @@ func (m *Manifest) change(fn func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fn()
-	m.discards.Store(int64(m.state.NextBranch) - int64(len(m.state.names)))
+	m.discards.Store(int64(m.state.NextBranch) - int64(m.state.branches.Len()-len(m.state.unfenced)-len(m.state.retired)))
 	close(m.changed)
 	m.changed = make(chan struct{})
 }
 
-// Discards rises with each discard that this copy applies, after the branch's Gone
+// Discards rises with each branch or database that this copy discards, after the branch's Gone
 // is closed. Two copies that give the same number have applied the same discards.
 func (m *Manifest) Discards() int64 { return m.discards.Load() }
 
@@ -122,8 +124,8 @@ func (m *Manifest) withGroup(ctx context.Context, fn func(*consensus.Group) erro
 			return err
 		}
 		err := fn(group)
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, branch.ErrLimit) {
+			return err
 		}
 		select {
 		case <-time.After(retryPause):

@@ -70,7 +70,10 @@ func LoadState(r consensus.Reader) (*State, error) {
 		each(r, branchRecord, func(b Branch) { s.link(b) }),
 		each(r, keptRecord, s.linkKept),
 		each(r, mergeRecord, s.linkMerge),
-		each(r, endedRecord, func(m Merge) { s.recent = append(s.recent, m) }),
+		each(r, endedRecord, func(m Merge) {
+			m.Report = m.Report.brief()
+			s.recent = append(s.recent, m)
+		}),
 		each(r, tokenRecord, s.tokens.link),
 		each(r, receiptRecord, s.linkReceipt),
 	)

@@ -110,6 +110,7 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 
 // describeConflicts fills in the rows of each side.
 func (st *staging) describeConflicts(ctx context.Context) error {
+	room := branch.ReportBytes
 	for _, l := range st.landings {
 		var keys []string
 		conflicts := map[string]*branch.Conflict{}
@@ -130,6 +131,7 @@ func (st *staging) describeConflicts(ctx context.Context) error {
 			if conflict.Theirs == nil {
 				conflict.Theirs = orNull(theirs)
 			}
+			room = conflict.Fit(room)
 			return nil
 		})
 		if err != nil {

@@ -150,6 +150,7 @@ class Conflict:
     theirs: Json | None
     table: str | None = None
     detail: str = ""
+    shortened: bool = False  # long texts are cut off, since the report would be too large
 
     def take(self, side: Literal["ours", "theirs"]) -> Choice:
         """The choice to pass to the next merge."""

@@ -1,0 +1,11 @@
+# A merge with large conflicting rows never got an answer
+
+**Showed.** Each try ended with "the outcome is not known yet".
+
+**Cause.** A report held three whole rows for each conflict, and travels in one entry of the manifest's log. The manifest retried an entry that was over its limit until the call timed out.
+
+**Fix.** The first 4 MiB of conflicts are reported whole. The rest have their long values cut off, and say so in `shortened`. An entry that is too large fails at once.
+
+**Test.** `test/bugs/core/C-merge-with-large-conflicting-rows-never-gets-an-answer`, and `TestAConflictIsShortenedOnlyIfItLacksRoom`.
+
+**Cost.** A report of 4 to 32 MiB used to be whole.
