@@ -7,9 +7,22 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Probe returns an error unless the store answers a read. It asks for a blob that was never written.
+// Prober is a driver that can do without some of its servers, all of which a read of a missing blob would wait for.
+type Prober interface {
+	Probe(context.Context) error
+}
+
+// Probe returns an error unless the store answers.
 func (s *Store) Probe(ctx context.Context) error {
-	_, err := s.driver.Get(ctx, NewID(branch.Main, 1), 0, 1)
+	if prober, ok := s.driver.(Prober); ok {
+		return prober.Probe(ctx)
+	}
+	return ProbeDriver(ctx, s.driver)
+}
+
+// ProbeDriver asks for a blob that was never written.
+func ProbeDriver(ctx context.Context, driver Driver) error {
+	_, err := driver.Get(ctx, NewID(branch.Main, 1), 0, 1)
 	if errors.Is(err, ErrMissing) {
 		return nil
 	}

@@ -45,7 +45,7 @@ func (n *node) watchFitness(ctx context.Context) {
 
 	level := time.Now() // when this node was last no worse off than any other
 	for retry.Sleep(ctx, fitnessEvery) {
-		var now consensus.Fitness
+		now := consensus.Fitness{Failing: n.manifest.Failing()}
 		for name, lost := range map[string]bool{lackDatabase: n.rows.Lost(), lackTree: treeLost.Load(), lackBucket: bucketLost.Load()} {
 			if lost {
 				now.Lacks = append(now.Lacks, name)
@@ -87,12 +87,24 @@ func (n *node) probeTree(ctx context.Context) error {
 	return errors.Join(n.blobs[index.Files].Probe(ctx), n.plain.Present(ctx))
 }
 
-// watchStore notes whether a store has failed two probes in a row, until ctx ends.
+// watchStore notes whether a store has failed two probes in a row, until ctx ends. A call to a hung
+// file system cannot be interrupted, so a probe that is late counts as failed, and no other begins until it ends.
 func watchStore(ctx context.Context, probe func(context.Context) error, lost *atomic.Bool) {
+	var outcome chan error // of the probe under way
 	failed := false
 	for retry.Sleep(ctx, blobProbeEvery) {
 		probing, cancel := context.WithTimeout(ctx, blobProbeTimeout)
-		err := probe(probing)
+		if outcome == nil || len(outcome) > 0 {
+			outcome = make(chan error, 1)
+			go func(outcome chan<- error) { outcome <- probe(probing) }(outcome)
+		}
+		var err error
+		select {
+		case err = <-outcome:
+			outcome = nil
+		case <-probing.Done():
+			err = probing.Err()
+		}
 		cancel()
 		lost.Store(failed && err != nil)
 		failed = err != nil
