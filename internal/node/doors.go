@@ -26,6 +26,7 @@ import (
 type sockets struct {
 	peer, control net.Listener
 	sql, s3, file string
+	clients       socket.Room
 }
 
 // listen tries every port before anything else starts, so that a clash shows at once.
@@ -65,7 +66,7 @@ func (n *node) bind(name, address string) (net.Listener, error) {
 		return nil, fmt.Errorf("%s address: %w", name, err)
 	}
 	n.onStop(func() { _ = listener.Close() })
-	return socket.Listener(listener), nil
+	return n.bound(name, listener)
 }
 
 // serve runs one listener's loop. If it ends before the node does, the node stops.

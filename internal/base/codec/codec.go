@@ -12,13 +12,24 @@ import (
 
 var (
 	encoder = must(cbor.EncOptions{String: cbor.StringToByteString, Time: cbor.TimeUnixMicro}.UserBufferEncMode())
-	decoder = must(cbor.DecOptions{
+	decoder = newDecoder(math.MaxInt32)
+	wary    = newDecoder(1 << 17)
+)
+
+func newDecoder(maxElements int) cbor.DecMode {
+	return must(cbor.DecOptions{
 		ByteStringToString:  cbor.ByteStringToStringAllowed,
 		FieldNameByteString: cbor.FieldNameByteStringAllowed,
-		MaxArrayElements:    math.MaxInt32,
-		MaxMapPairs:         math.MaxInt32,
+		MaxArrayElements:    maxElements,
+		MaxMapPairs:         maxElements,
 	}.DecMode())
-)
+}
+
+// Raw is a value that stays encoded.
+type Raw = cbor.RawMessage
+
+// UnmarshalUntrusted is Unmarshal, but refuses a very long list, whose elements may each grow from a byte to a struct.
+func UnmarshalUntrusted(data []byte, v any) error { return wary.Unmarshal(data, v) }
 
 // Marshal encodes v. It panics on a type that CBOR cannot hold, which is a bug.
 func Marshal(v any) []byte { return must(encoder.Marshal(v)) }

@@ -18,7 +18,9 @@ const (
 	maxCalls       = 1 << 16 // in progress on one connection
 	smallCall      = 1 << 10 // bytes; it is taken whatever others hold
 	maxIdleWorkers = 32
-	acceptPause    = 50 * time.Millisecond
+	// stalledAfter is how long a call may take to arrive while others are refused for want of the room that it holds.
+	stalledAfter = 2 * time.Second
+	acceptPause  = 50 * time.Millisecond
 )
 
 type callHandler func(ctx context.Context, body *buffer) (*buffer, error)
@@ -41,6 +43,7 @@ type Server struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 	bytes    atomic.Int64
+	arriving sync.Map // *caller → when its call, which is not small, began to arrive
 	calls    sync.Map // name → callHandler
 	notices  sync.Map // name → *noticeHandler
 }
@@ -79,6 +82,7 @@ func (s *Server) Close() { s.cancel() }
 // caller is the server's end of one connection.
 type caller struct {
 	*Server
+	raw   net.Conn
 	wire  *wire
 	work  chan request
 	idle  atomic.Int32
@@ -102,7 +106,7 @@ func (s *Server) ServeConn(raw net.Conn) {
 		_ = raw.Close()
 		return
 	}
-	c := &caller{Server: s, wire: newWire(conn), work: make(chan request), running: map[uint64]context.CancelFunc{}}
+	c := &caller{Server: s, raw: raw, wire: newWire(conn), work: make(chan request), running: map[uint64]context.CancelFunc{}}
 	_ = c.wire.close(c.readRequests())
 	close(c.work)
 	c.mu.Lock()
@@ -115,6 +119,9 @@ func (s *Server) ServeConn(raw net.Conn) {
 func (c *caller) readRequests() error {
 	for {
 		f, err := c.wire.receive(c.reserve)
+		if len(f.body) > smallCall {
+			c.arriving.Delete(c)
+		}
 		if err != nil {
 			if f.kind == kindCall {
 				c.bytes.Add(-int64(len(f.body)))
@@ -157,7 +164,21 @@ func (c *caller) reserve(size int) bool {
 	if room {
 		c.bytes.Add(int64(size))
 	}
+	if room && size > smallCall {
+		c.arriving.Store(c, time.Now())
+	} else if !room {
+		c.dropStalled()
+	}
 	return room
+}
+
+func (s *Server) dropStalled() {
+	for c, since := range s.arriving.Range {
+		if time.Since(since.(time.Time)) > stalledAfter {
+			s.arriving.Delete(c)
+			_ = c.(*caller).raw.Close()
+		}
+	}
 }
 
 func (c *caller) admit(f frame) {

@@ -11,7 +11,8 @@ import (
 	"time"
 )
 
-const maxDocument = 8 << 20
+// maxElements allows for the largest body, 10,000 parts with every checksum.
+const maxDocument, maxElements = 8 << 20, 100_000
 
 // Document builds an XML response. Unlike encoding/xml, it writes a control
 // character as a reference, as S3 does, and so never shows a key as another.
@@ -104,6 +105,9 @@ func ReadXML(body io.Reader, into any, known func(path string) bool) error {
 	}
 	if len(text) == maxDocument {
 		return MalformedXML.Withf("an XML body must be under %d MiB", maxDocument>>20)
+	}
+	if bytes.Count(text, []byte("<"))-bytes.Count(text, []byte("</")) > maxElements {
+		return MalformedXML.Withf("an XML body may have at most %d elements", maxElements)
 	}
 	if err := xml.Unmarshal(text, into); err != nil {
 		return MalformedXML.Withf("%s: %v", MalformedXML.Message, err)

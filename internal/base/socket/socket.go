@@ -60,6 +60,7 @@ type conn struct {
 	raw      syscall.RawConn
 	in, out  transfer
 	gathered []byte // guarded by out
+	leave    func() // if it has a place in a Room
 }
 
 // transfer is the call in progress in one direction. It is kept here so that a call allocates nothing.

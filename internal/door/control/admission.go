@@ -1,6 +1,7 @@
 package control
 
 import (
+	"io"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
@@ -29,17 +30,34 @@ func Admit(memory int64, next http.Handler) http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c, limited := classes[r.URL.Path]; limited {
-			body := r.ContentLength
-			if body < 0 || body > MaxRequestBytes {
-				body = MaxRequestBytes
-			}
-			weight := min(callBytes+bodyFactor*body+c.reply, c.size)
+			weight := min(callBytes+c.reply, c.size)
 			if !c.share.TryAcquire(weight) {
-				fail(w, branch.ErrBusy.Withf("this node has too many such calls in progress; try again, or on another node"))
+				fail(w, errCrowded)
 				return
 			}
-			defer c.share.Release(weight)
+			body := &charged{ReadCloser: r.Body, share: c.share, held: weight, most: c.size}
+			defer func() { c.share.Release(body.held) }()
+			r.Body = body
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+var errCrowded = branch.ErrBusy.Withf("this node has too many such calls in progress; try again, or on another node")
+
+// charged is a body that takes room as it arrives, so that one which is only announced takes none.
+type charged struct {
+	io.ReadCloser
+	share      *semaphore.Weighted
+	held, most int64
+}
+
+func (c *charged) Read(p []byte) (int, error) {
+	n, err := c.ReadCloser.Read(p)
+	more := min(bodyFactor*int64(n), c.most-c.held)
+	if !c.share.TryAcquire(more) {
+		return n, errCrowded
+	}
+	c.held += more
+	return n, err
 }

@@ -9,7 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -17,6 +19,9 @@ import (
 
 // MaxRequestBytes bounds a request's body.
 const MaxRequestBytes = 4 << 20
+
+// bodyTimeout bounds how long a call holds its room before its body has arrived.
+const bodyTimeout = 10 * time.Second
 
 var statuses = map[branch.Code]int{
 	branch.ErrInvalid.Code:     http.StatusBadRequest,
@@ -36,7 +41,16 @@ var statuses = map[branch.Code]int{
 // decode reads exactly one JSON object with no unknown field, so that a
 // misspelt "dry_run" cannot land a merge. An empty body is an empty object.
 func decode(w http.ResponseWriter, r *http.Request, request any) error {
+	connection := http.NewResponseController(w)
+	_ = connection.SetReadDeadline(time.Now().Add(bodyTimeout))
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, MaxRequestBytes))
+	if errors.Is(err, errCrowded) {
+		return errCrowded
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return branch.ErrBusy.Withf("the request's body did not arrive within %v; try again", bodyTimeout)
+	}
+	_ = connection.SetReadDeadline(time.Time{}) // a call may take longer
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return branch.ErrLimit.Withf("the request is over %d MiB; split it into several", MaxRequestBytes>>20)
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
@@ -73,9 +74,9 @@ func inTurn[Body, Reply any](d *Door, fn handler[Body, Reply]) handler[Body, Rep
 	}
 }
 
-// handle serves method to callers that prove which branch they are.
+// handle serves method to callers that prove which branch they are. Only then is the body decoded.
 func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.Request[Body], Reply], fn handler[Body, Reply]) {
-	method.Handle(s, func(ctx context.Context, request *filewire.Request[Body]) (*Reply, error) {
+	rpc.Method[filewire.Request[codec.Raw], Reply](method).Handle(s, func(ctx context.Context, request *filewire.Request[codec.Raw]) (*Reply, error) {
 		access, err := d.directory.Open(ctx, request.User)
 		if err != nil {
 			return nil, err
@@ -83,7 +84,11 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 		if subtle.ConstantTimeCompare([]byte(request.Secret), []byte(access.Secret)) != 1 {
 			return nil, branch.ErrDenied.Withf("wrong credentials; get the branch's own from `tine env`")
 		}
-		return fn(ctx, access, &request.Body)
+		body := new(Body)
+		if err := codec.UnmarshalUntrusted(request.Body, body); err != nil {
+			return nil, branch.ErrInvalid.Withf("malformed %s request: %v", method, err)
+		}
+		return fn(ctx, access, body)
 	})
 }
 

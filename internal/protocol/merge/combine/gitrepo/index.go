@@ -54,6 +54,9 @@ func Staged(contents []byte) string {
 }
 
 func parseIndex(contents []byte) (*stage, error) {
+	if overgrown(contents) {
+		return nil, fmt.Errorf("%w: its index has names that are damaged, or too long", ErrFormat)
+	}
 	var parsed index.Index
 	if err := index.NewDecoder(bytes.NewReader(contents)).Decode(&parsed); err != nil {
 		return nil, fmt.Errorf("%w: its index is split, sparse or damaged (%w)", ErrFormat, err)

@@ -1,0 +1,13 @@
+# The file door decoded a call before it checked the credentials
+
+**Showed.** One call of 9 MB with wrong credentials took gigabytes.
+
+**Cause.** Each byte of a list became a struct, before anything was checked.
+
+**Fix.** The body stays encoded until the credentials are right, and a list in it may have 131,072 elements.
+
+**Test.** `test/bugs/guards/C-file-door-takes-gigabytes-for-a-call-with-wrong-credentials`.
+
+**Cost.** One more copy of each call's body.
+
+**Not done, or wrong at first.** Lists within lists are not counted together, so a caller with a branch's credentials can still make a call grow many times over.

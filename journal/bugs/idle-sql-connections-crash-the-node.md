@@ -1,0 +1,11 @@
+# Idle connections crashed a node
+
+**Showed.** Clients took every descriptor, and the node panicked when its journal needed a new file.
+
+**Cause.** The doors accepted without bound.
+
+**Fix.** The doors and the control API share one count of connections (`socket.Room`), which leaves 2,048 descriptors, or half the limit, to the node. Past it, SQL clients get 53300 and others are hung up on.
+
+**Test.** `test/bugs/scale/C-idle-sql-connections-crash-the-node`.
+
+**Cost.** A node takes that many fewer connections. A relay takes a full node for one that turns clients away, and moves its clients if another answers.

@@ -1,0 +1,11 @@
+# XML bodies took a node past its memory
+
+**Showed.** Twelve requests of 8 MB took over a gigabyte.
+
+**Cause.** Every element was built before any was counted.
+
+**Fix.** A body with over 100,000 elements is refused before it is decoded.
+
+**Test.** `test/bugs/guards/C-xml-bodies-of-one-fork-take-a-node-past-its-memory`.
+
+**Cost.** None.
