@@ -1,7 +1,7 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 PACKAGES ?= ./...
 
-.PHONY: build demo test chaos chaos-planted lint dist clean
+.PHONY: build demo test test-go test-bugs chaos chaos-planted lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -10,8 +10,16 @@ build:
 demo: $(if $(wildcard go.mod),build)
 	scripts/with demo scripts/demo
 
+# The cases come after the other tests and not beside them, since many wait on clocks.
 test:
+	$(MAKE) -j1 --keep-going test-go $(if $(filter ./...,$(PACKAGES)),test-bugs)
+
+test-go:
 	scripts/with test scripts/test $(PACKAGES)
+
+# As root. For some only: make test-bugs CASES='merges/A-*'
+test-bugs:
+	scripts/with test test/bugs/run '$(or $(CASES),*)'
 
 # Five minutes of faults, as root. For other runs: make chaos CHAOS='--seed 2 --duration 30m'
 chaos:
