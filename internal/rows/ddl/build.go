@@ -10,7 +10,11 @@ import (
 
 // Migration takes a database from one schema to another. Rows that keep to the
 // new schema can be written between Before and After, whatever either requires.
-type Migration struct{ Before, After []string }
+type Migration struct {
+	Before, After []string
+	// Guarded are tables that After locks against writers, although it does not alter them.
+	Guarded []schema.Name
+}
 
 type builder struct {
 	Migration
@@ -23,7 +27,7 @@ type builder struct {
 }
 
 // Build returns the Migration for a database whose objects already have the names that to gives them.
-// It empties the tables of from that are listed.
+// It empties the tables of from that are listed, and leaves what to lacks to Drops.
 func Build(from, to *schema.Catalog, emptied []*schema.Table) Migration {
 	return (&builder{from: from, to: to, was: bySerial(from), emptied: emptied}).build()
 }
@@ -39,7 +43,7 @@ func (b *builder) build() Migration {
 	created := b.dropParts()
 	fresh := slices.Clone(created)
 	for _, table := range emptied {
-		b.before("TRUNCATE %s", table.SQL())
+		b.before("TRUNCATE %s%s", map[bool]string{true: "ONLY "}[table.PartitionBy == ""], table.SQL())
 	}
 	objects := objectsOf(to)
 	if !b.alone {
@@ -58,11 +62,12 @@ func (b *builder) build() Migration {
 		}
 	}
 	for _, index := range b.props {
-		b.after("DROP INDEX %s", index)
+		b.after("DROP INDEX IF EXISTS %s", index)
 	}
 	for _, p := range created {
 		if p.key != nil {
 			b.after("%s", p.create)
+			b.Guarded = append(b.Guarded, p.key.Parent)
 		}
 		if p.key != nil && !b.faithful {
 			b.After = append(b.After, keySwitches(p.on, p.key)...)
@@ -251,18 +256,20 @@ func NewLabels(from, to *schema.Type) (statements []string) {
 	return statements
 }
 
+// finishSequence alters one that exists ahead of the rows: whoever has drawn from it may come to wait for one of them.
 func (b *builder) finishSequence(s *schema.Sequence) {
 	was, existed := b.was[s.Serial()].(*schema.Sequence)
 	if existed && sequenceOptions(was) != sequenceOptions(s) {
-		b.after("ALTER %s%s", signature(s), sequenceOptions(s))
+		b.before("ALTER %s%s", signature(s), sequenceOptions(s))
 	}
-	if !s.Identity && (existed && sequenceOwner(was) != sequenceOwner(s) || !existed && s.OwnerTable != nil) {
+	if !s.Identity && existed && sequenceOwner(was) != sequenceOwner(s) {
+		b.before("ALTER %s OWNED BY %s", signature(s), sequenceOwner(s))
+	} else if !s.Identity && !existed && s.OwnerTable != nil {
 		b.after("ALTER %s OWNED BY %s", signature(s), sequenceOwner(s))
 	}
 }
 
 func (b *builder) finish() {
-	kept := bySerial(b.to)
 	for _, o := range objectsOf(b.to) {
 		was, existed := b.was[o.Head().Serial()]
 		if existed {
@@ -274,16 +281,6 @@ func (b *builder) finish() {
 			for _, parent := range table.Inherits {
 				b.after("ALTER TABLE %s INHERIT %s", table.SQL(), parent.SQL())
 			}
-		}
-	}
-	for _, o := range slices.Backward(inOrder(appendAll(nil, b.from.Types))) {
-		if kept[o.Head().Serial()] == nil {
-			b.after("DROP %s", signature(o))
-		}
-	}
-	for _, namespace := range b.from.Schemas {
-		if !hasSchema(b.to, namespace.Name) {
-			b.after("DROP SCHEMA %s", schema.Quote(namespace.Name))
 		}
 	}
 }

@@ -14,14 +14,11 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 	emptied := slices.Contains(b.emptied, was)
 	if was == nil {
 		b.create(t)
-	}
-	for i := range t.Columns {
-		c := &t.Columns[i]
-		old := &schema.Column{NotNull: c.NeverNull()}
-		if was != nil {
-			old = b.column(t, was.ColumnByID(t.ColumnID(c)), c, emptied)
+		for i, c := range t.Columns {
+			b.finishColumn(t, &schema.Column{NotNull: c.NeverNull()}, &t.Columns[i])
 		}
-		b.finishColumn(t, old, c)
+	} else {
+		b.columns(was, t, emptied)
 	}
 	b.requirements(t.Name, t.Columns, func(c *schema.Column) *schema.Column { return cmp.Or(was, &schema.Table{}).ColumnByID(t.ColumnID(c)) })
 	if was != nil {
@@ -99,18 +96,45 @@ func isKey(t *schema.Table, index *schema.Index, columns []string) bool {
 	})
 }
 
-// column makes a column ready for rows, and returns it as it then is.
-func (b *builder) column(t *schema.Table, was, c *schema.Column, emptied bool) *schema.Column {
-	if was == nil {
-		b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(c), clause(" DEFAULT ", c.Missing))
-		return &schema.Column{Default: c.Missing}
+// columns readies those of a table for rows. An expression lets go of other columns first, and takes hold of them last.
+func (b *builder) columns(was, t *schema.Table, emptied bool) {
+	alter := func(c *schema.Column) string {
+		return "ALTER TABLE " + t.SQL() + " ALTER COLUMN " + schema.Quote(c.Name)
 	}
+	now := make([]*schema.Column, len(t.Columns))
+	for i, c := range t.Columns {
+		now[i] = was.ColumnByID(t.ColumnID(&c))
+		if now[i] != nil && now[i].Generated != "" && c.Generated == "" {
+			b.before("%s DROP EXPRESSION", alter(&c))
+			plain := *now[i]
+			plain.Default, plain.Generated, now[i] = "", "", &plain
+		}
+	}
+	for i, c := range t.Columns {
+		if now[i] != nil {
+			now[i] = b.column(alter(&c), now[i], &c, emptied)
+		}
+	}
+	for i, c := range t.Columns {
+		if now[i] == nil {
+			b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(&c), clause(" DEFAULT ", c.Missing))
+			now[i] = &schema.Column{Default: c.Missing}
+			if c.Generated != "" {
+				now[i].Default, now[i].Generated = c.Default, c.Generated
+			}
+		}
+	}
+	for i, c := range t.Columns {
+		if c.Generated != "" && now[i].Default != c.Default {
+			b.before("%s SET EXPRESSION AS (%s)", alter(&c), c.Default)
+		}
+		b.finishColumn(t, now[i], &c)
+	}
+}
+
+// column gives one that exists its type, and returns it as it then is.
+func (b *builder) column(alter string, was, c *schema.Column, emptied bool) *schema.Column {
 	now := *was
-	alter := "ALTER TABLE " + t.SQL() + " ALTER COLUMN " + schema.Quote(c.Name)
-	if was.Generated != "" && c.Generated == "" {
-		b.before("%s DROP EXPRESSION", alter)
-		now.Default, now.Generated = "", ""
-	}
 	if columnType(was) != columnType(c) || emptied && c.Converted != "" {
 		if plainDefault(&now) != "" {
 			b.before("%s DROP DEFAULT", alter)
@@ -121,9 +145,6 @@ func (b *builder) column(t *schema.Table, was, c *schema.Column, emptied bool) *
 			using = " USING NULL"
 		}
 		b.before("%s TYPE %s%s", alter, columnType(c), using)
-	}
-	if c.Generated != "" && was.Default != c.Default {
-		b.before("%s SET EXPRESSION AS (%s)", alter, c.Default)
 	}
 	if was.NotNull && !c.NotNull {
 		b.before("%s DROP NOT NULL", alter)
@@ -149,4 +170,20 @@ func (b *builder) finishColumn(t *schema.Table, was, c *schema.Column) {
 		b.after("%s SET GENERATED %s", alter, identityKinds[c.Identity])
 	}
 	b.comment("COLUMN "+t.SQL()+"."+schema.Quote(c.Name), was.Comment, c.Comment)
+}
+
+// ReachesChildren reports whether taking a table from one generation to another would alter its children by INHERITS.
+func ReachesChildren(was, t *schema.Table) bool {
+	inherited := func(t *schema.Table) string {
+		text := columnIDs(t)
+		for _, c := range t.Columns {
+			c.Comment = ""
+			text += defineColumn(&c) + c.Converted
+		}
+		for _, check := range t.Checks {
+			text += check.Name + check.Definition
+		}
+		return text
+	}
+	return inherited(was) != inherited(t)
 }

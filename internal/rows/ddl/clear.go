@@ -8,35 +8,20 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// Clear returns the statements that drop from a database with schema from what
-// to lacks, and give the rest its names. They change more than they name, so
-// the caller describes the database again before it calls Build.
-func Clear(from, to *schema.Catalog) (statements []string) {
+// Rename returns the statements that give a database with schema from the names of to. What could not be dropped yet steps
+// aside if its name is wanted. They change more than they name, so the caller describes the database again before it calls Build.
+func Rename(from, to *schema.Catalog) (statements []string) {
 	to = withAttached(from, to)
 	kept := bySerial(to)
-	for _, namespace := range to.Schemas {
-		if !hasSchema(from, namespace.Name) {
-			statements = append(statements, "CREATE SCHEMA "+schema.Quote(namespace.Name))
-		}
-	}
+	statements = stepAside(from, to)
 	var moves []move
 	for _, o := range slices.Backward(objectsOf(from)) {
 		next, stays := kept[o.Head().Serial()]
-		if stays {
-			if table, ok := o.(*schema.Table); ok {
-				statements = append(statements, clearColumns(table, next.(*schema.Table))...)
-			}
-			moves = append(moves, move{o.Head().Name, next.Head().Name, func(from, to schema.Name) []string { return renameObject(o, from, to) }})
+		if !stays {
 			continue
 		}
-		sequence, _ := o.(*schema.Sequence)
-		if _, isType := o.(*schema.Type); isType {
-			if slices.ContainsFunc(objectsOf(to), func(other object) bool { return other.Head().Name == o.Head().Name }) {
-				statements = append(statements, "DROP "+signature(o))
-			}
-		} else if sequence == nil || !sequence.Identity {
-			statements = append(statements, "DROP "+ifExists(signature(o))+" CASCADE")
-		}
+		statements = append(statements, renameColumns(o, next)...)
+		moves = append(moves, move{o.Head().Name, next.Head().Name, func(from, to schema.Name) []string { return renameObject(o, from, to) }})
 	}
 	return append(statements, rename(moves)...)
 }
@@ -52,7 +37,7 @@ func findSchema(c *schema.Catalog, name string) *schema.Namespace {
 	return nil
 }
 
-// RenameSchemas returns the statements that precede Clear's, and after which the caller describes the database again.
+// RenameSchemas returns the statements that precede Loosen's, and after which the caller describes the database again.
 func RenameSchemas(from, to *schema.Catalog) []string {
 	var moves []move
 	for _, was := range from.Schemas {
@@ -65,29 +50,33 @@ func RenameSchemas(from, to *schema.Catalog) []string {
 	return rename(moves)
 }
 
-func clearColumns(from, to *schema.Table) (statements []string) {
-	alter := "ALTER TABLE " + from.SQL()
+// renameColumns goes by identity in a table, and by position in a view.
+func renameColumns(o, next object) []string {
 	var moves []move
-	for _, partition := range from.Partitions {
-		if next := to.Partition(partition.Name); next == nil || next.Bound != partition.Bound {
-			statements = append(statements, "DROP TABLE IF EXISTS "+partition.SQL()+" CASCADE")
-		}
-	}
-	for i := range from.Columns {
-		c := &from.Columns[i]
-		next := to.ColumnByID(from.ColumnID(c))
-		if next == nil {
-			statements = append(statements, alter+" DROP COLUMN IF EXISTS "+schema.Quote(c.Name)+" CASCADE")
-			continue
-		}
-		if c.Identity != "" && next.Identity == "" {
-			statements = append(statements, alter+" ALTER "+schema.Quote(c.Name)+" DROP IDENTITY")
-		}
-		moves = append(moves, move{schema.Name{Name: c.Name}, schema.Name{Name: next.Name}, func(from, to schema.Name) []string {
-			return []string{alter + " RENAME " + schema.Quote(from.Name) + " TO " + schema.Quote(to.Name)}
+	add := func(from, to string) {
+		moves = append(moves, move{schema.Name{Name: from}, schema.Name{Name: to}, func(from, to schema.Name) []string {
+			return []string{renameColumn(o, from.Name, to.Name)}
 		}})
 	}
-	return append(statements, rename(moves)...)
+	switch from := o.(type) {
+	case *schema.Table:
+		for i, c := range from.Columns {
+			if to := next.(*schema.Table).ColumnByID(from.ColumnID(&from.Columns[i])); to != nil {
+				add(c.Name, to.Name)
+			}
+		}
+	case *schema.View:
+		for i, name := range next.(*schema.View).Columns {
+			if from.Kind == "v" && i < len(from.Columns) {
+				add(from.Columns[i], name)
+			}
+		}
+	}
+	return rename(moves)
+}
+
+func renameColumn(of object, from, to string) string {
+	return "ALTER " + signature(of) + " RENAME " + schema.Quote(from) + " TO " + schema.Quote(to)
 }
 
 type move struct {

@@ -59,8 +59,13 @@ var domainConstraint = regexp.MustCompile(` CONSTRAINT ` + identifier + ` CHECK 
 
 // domain goes by the old one's text, since main's description may be of format 1.
 func (b *builder) domain(was, t *schema.Type) {
-	if t.Domain == nil || t.Real == nil || was.Definition == t.Definition {
+	if t.Domain == nil || was.Definition == t.Definition {
 		return
+	}
+	for _, table := range b.from.Tables {
+		if slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return slices.Contains(mentions(c.Type), t.Name) }) {
+			b.Guarded = append(b.Guarded, table.Name)
+		}
 	}
 	alter := "ALTER DOMAIN " + t.SQL()
 	kept := map[string]bool{}

@@ -37,7 +37,7 @@ func Diff(base, ours *schema.Catalog) []branch.Change {
 }
 
 // Run returns the merged schema, and sets Changes and Conflicts. What the target
-// keeps is taken from current: Theirs, or what Clear has left of it.
+// keeps is taken from current: Theirs, or what the drops and renames have left of it.
 func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	m.Changes, m.Conflicts = nil, nil
 	views := objects[*schema.View]("view", nil)
@@ -249,7 +249,7 @@ func (m *Merge) checkLabels(merged *schema.Catalog) {
 	}
 }
 
-// checkTrimmings reports the tables whose policies or statistics the target has changed, if Clear's cascades have taken any.
+// checkTrimmings reports the tables whose policies or statistics the target has changed, if any has gone with a dropped column.
 func (m *Merge) checkTrimmings(current *schema.Catalog) {
 	for _, theirs := range m.Theirs.Tables {
 		if current == m.Theirs || len(theirs.Trimmings) == 0 {

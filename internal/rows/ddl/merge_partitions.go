@@ -9,7 +9,7 @@ import (
 
 // To the rest of a merge, a detached partition is a dropped one and a new table, and an attached table the reverse.
 // On main that would lose what descriptions leave out, such as grants. So main's own relation is detached before
-// anything is cleared, or kept until it can be attached. It is emptied, and its rows land like any others.
+// anything is dropped, or kept until it can be attached. It is emptied, and its rows land like any others.
 
 // Detach returns the statements that make tables of the partitions that the source has detached, even if it has attached
 // them elsewhere since. The catalog has those tables, under the identities that they have in merged.
@@ -69,7 +69,7 @@ func withAttached(from, to *schema.Catalog) *schema.Catalog {
 	return &more
 }
 
-// partition makes a new partition of t, out of the table that Clear has kept for it if there is one.
+// partition makes a new partition of t, out of the table that has been kept for it if there is one.
 func (b *builder) partition(t *schema.Table, p *schema.Partition, created []part) {
 	kept := b.from.Table(p.Name)
 	if kept == nil {

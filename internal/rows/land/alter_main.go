@@ -58,7 +58,29 @@ func (st *staging) altered(changes []branch.Change) []*schema.Table {
 	})
 }
 
+// checkChildren reports the tables that have gained children by INHERITS, which the source's changes would reach too.
+func (st *staging) checkChildren(changes []branch.Change) {
+	for _, theirs := range st.altered(changes) {
+		agreed, ours := schema.Counterpart(st.agreed.Tables, theirs), schema.Counterpart(st.ours.Tables, theirs)
+		if theirs.Inherited && agreed != nil && !agreed.Inherited && ours != nil && ddl.ReachesChildren(agreed, ours) {
+			st.refuse(theirs.Display(), "table "+theirs.Display(),
+				"the target has given this table children by INHERITS, which the source's change would reach too; make that change on main, or leave the table out")
+		}
+	}
+}
+
+// refuse reports a conflict in the schema that no choice settles.
+func (st *staging) refuse(table, key, detail string) {
+	conflict := bareConflict(branch.Schema, branch.BothChanged, table, key, detail)
+	conflict.ID = branch.ConflictID(branch.Schema, table, key, detail)
+	st.Conflicts = append(st.Conflicts, conflict)
+}
+
 func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
+	st.checkChildren(m.Changes)
+	if len(st.Conflicts) > 0 {
+		return nil
+	}
 	var altered, widened []uint32
 	for _, table := range st.altered(m.Changes) {
 		altered = append(altered, table.OID)
@@ -80,7 +102,8 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err := st.detach(ctx, owner, m, merged); err != nil {
 		return err
 	}
-	if err := st.change(ctx, owner, ddl.Clear(st.theirs, merged)); err != nil {
+	drops, err := st.clear(ctx, owner, merged)
+	if err != nil {
 		return err
 	}
 	merged = m.Run(st.theirs)
@@ -93,13 +116,25 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if err := st.change(ctx, owner, migration.Before); err != nil {
 		return err
 	}
+	if drops, err = st.dropDue(ctx, owner, drops, ddl.BeforeRows); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
 	if err := st.tie(ctx, merged, st.whole); err != nil {
 		return err
+	}
+	// Asked for after the rows, such a lock would deadlock with a writer who waits for one of them.
+	for _, table := range migration.Guarded {
+		if _, err := st.conn.Exec(ctx, "LOCK TABLE "+table.SQL()+" IN SHARE ROW EXCLUSIVE MODE"); err != nil {
+			return err
+		}
 	}
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	if err := st.change(ctx, owner, migration.After); err != nil {
+		return err
+	}
+	if _, err := st.dropDue(ctx, owner, drops, ddl.Last); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
 	if err := st.tie(ctx, merged, nil); err != nil {

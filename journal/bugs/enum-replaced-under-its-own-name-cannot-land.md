@@ -1,0 +1,11 @@
+# An enum replaced under its own name could not land
+
+**How it showed.** The merge was refused with `cannot drop type`.
+
+**Cause.** The old type was dropped first, because its name was wanted, while a column still had it.
+
+**Fix.** It is renamed aside, and dropped last.
+
+**Test.** `test/bugs/migrations/D-enum-replaced-under-its-own-name-cannot-land`.
+
+**Cost.** None.

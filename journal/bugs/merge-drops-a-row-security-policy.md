@@ -1,0 +1,13 @@
+# A merge dropped a row security policy
+
+**How it showed.** A fork dropped and recreated a function that a policy calls. The merge exited 0, and the policy was gone.
+
+**Cause.** A merge into main dropped with `CASCADE` before it had cut the ties that the source had cut, and then made again what descriptions hold. Policies, grants, publications, rows and positions are in no description.
+
+**Fix.** No drop cascades (`ddl/drops.go`, `land/drops.go`). Each is tried in a savepoint. One that PostgreSQL refuses waits, under another name if its own is wanted, until `Build` has cut the source's ties, and is tried again. If something still depends on it, as this policy does, that is a conflict which names the dependent.
+
+**Test.** `test/bugs/migrations/A-merge-drops-a-row-security-policy`.
+
+**Cost.** A savepoint for each drop, and up to three more readings of main's schema. A merge that relied on the cascade to remove a policy or a publication's column is now refused until that is changed on main.
+
+**What failed.** Dropping everything last was considered and not built: a view that goes must be gone before its column changes type, and a column before the rows land.

@@ -1,0 +1,11 @@
+# A merge set back a sequence that moved to another column
+
+**How it showed.** After the usual int-to-bigint migration, main's sequence began again at 1.
+
+**Cause.** PostgreSQL drops a sequence with the column that owns it, and the merge dropped the old column before it changed the owner.
+
+**Fix.** `ddl.Loosen` takes such a sequence from its owner before anything is dropped, and `Build` gives it the new one.
+
+**Test.** `test/bugs/migrations/A-merge-sets-back-a-sequence-that-moved-to-another-column`.
+
+**Cost.** None.
