@@ -91,6 +91,13 @@ func (h *Host) complain(cause error) {
 }
 
 func (h *Host) recheck() error {
+	if h.witness.rewound.Load() {
+		me := *h.identity.Load()
+		me.Void = true
+		h.setIdentity(me, nil)
+		h.withdraw()
+		return nil
+	}
 	names := h.acquaintances()
 	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	if worst(h.canvass(names[:min(len(names), recheckNodes)])) > verdictSound {
@@ -189,6 +196,7 @@ func (h *Host) join(id nodeID, first *registry, answers map[NodeName]*greeting) 
 			fault.Point("consensus.joined")
 			h.setIdentity(identity{Format: diskFormat, Name: h.config.Name, ID: id, Founding: first}, nil)
 			h.nextID = 0
+			h.witness.rewound.Store(false)
 			break
 		}
 	}

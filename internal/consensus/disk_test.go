@@ -53,6 +53,28 @@ func TestForgetfulDiskCannotVoteAwayAWrite(t *testing.T) {
 	}
 }
 
+func TestAMachinePutBackWithItsMemoryIsRefilled(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	c.Settle()
+	old := c.CopyDisk(1)
+	var values map[consensus.GroupID]uint64
+	for range 20 {
+		values = addToAll(t, c.Host(0))
+	}
+	requireAll(t, c.Host(1), values)
+	c.Partition(1)
+	c.SwapDisk(1, old)
+	h := c.Restart(1)
+	life := h.Life()
+	consensus.NeverStopped(h, c.Host(0))
+	consensus.NeverStopped(h, c.Host(2))
+	c.Heal()
+	c.Await("the node to rejoin under a new id", func() bool { return h.Life() != life })
+	c.Settle()
+	requireAll(t, h, values)
+}
+
 func TestEmptyFounderDoesNotFoundAgain(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3)

@@ -17,3 +17,11 @@ func Swamped(g *Group) bool {
 		return true
 	}
 }
+
+// NeverStopped makes a witness take h for the process that it last heard under h's id, as if h's memory had come back with its disk.
+func NeverStopped(h, witness *Host) {
+	w, id := &witness.witness, h.identity.Load().ID
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.marks[id] = mark{Boot: h.boot, Writes: w.marks[id].Writes}
+}

@@ -13,10 +13,10 @@ import (
 	"github.com/tinedb/tine/internal/base/rpc"
 )
 
-// raftNotice is an envelope, and its group's messages to one node.
+// raftNotice is an envelope, the mark of its receiver, and its group's messages to one node.
 const raftNotice rpc.Notice = "consensus.raft"
 
-const envelopeSize = 5*8 + 4
+const envelopeSize, markSize = 5*8 + 4, 2 * 8
 
 // peers knows how to reach the other nodes, and what each last said. An address
 // that a node gave for itself counts before a configured one, and that before
@@ -131,11 +131,13 @@ func (h *Host) unseal(body []byte) (group GroupID, rest []byte, ok bool) {
 
 // send packs messages into one notice, or a few if they are large, for the next dispatch.
 func (r *replica) send(to replicaID, messages []*pb.Message) {
-	if r.host.log.stalled() {
+	if r.host.log.stalled() || r.host.witness.rewound.Load() {
 		return
 	}
 	body, client := r.host.envelope(r.group.ID()), r.host.peers.notifierOf(to.node())
 	defer r.host.peers.unflushed.add(client)
+	heard := r.host.witness.markOf(to.node())
+	body = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(body, heard.Boot), heard.Writes)
 	for i, m := range messages {
 		body = binary.AppendUvarint(body, uint64(proto.Size(m)))
 		body = must(proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(body, m))
@@ -145,15 +147,16 @@ func (r *replica) send(to replicaID, messages []*pb.Message) {
 		if !raftNotice.Queue(client, body) && m.GetType() == pb.MsgApp {
 			r.chores.put(func() { r.raft.ReportUnreachable(uint64(to)) })
 		}
-		body = body[:envelopeSize]
+		body = body[:envelopeSize+markSize]
 	}
 }
 
 func (p *peers) receive(body []byte) {
 	group, body, ok := p.host.unseal(body)
-	if !ok {
+	if !ok || len(body) < markSize {
 		return
 	}
+	heard, body := mark{binary.BigEndian.Uint64(body), binary.BigEndian.Uint64(body[8:])}, body[markSize:]
 	var messages []*pb.Message
 	for len(body) > 0 {
 		encoded, n := protowire.ConsumeBytes(body)
@@ -163,7 +166,7 @@ func (p *peers) receive(body []byte) {
 		}
 		messages, body = append(messages, m), body[n:]
 	}
-	if len(messages) == 0 {
+	if len(messages) == 0 || replicaID(messages[0].GetTo()).node() == p.host.identity.Load().ID && !p.host.keepsUpWith(heard) {
 		return
 	}
 	if r := p.host.replicaFor(group, replicaID(messages[0].GetTo())); r != nil && r.inbox.len() < maxInbox {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -27,7 +28,12 @@ type mark struct {
 // stamped only once it is durable. So a node that starts below its mark has
 // lost writes, and a node that has lost a promise starts below the mark of
 // everyone who relied on it.
+//
+// A machine that is put back with its memory does not start. So Raft's messages
+// also tell each node its own mark, and one that is behind that mark leaves.
 type witness struct {
+	rewound atomic.Bool // this node is such a one
+
 	mu    sync.Mutex
 	marks map[nodeID]mark
 	dirty bool
@@ -53,6 +59,20 @@ func (w *witness) accept(s stamp) bool {
 	return true
 }
 
+func (w *witness) markOf(node nodeID) mark {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.marks[node]
+}
+
+// keepsUpWith reports whether this node still has all the writes that another has heard it make.
+func (h *Host) keepsUpWith(heard mark) bool {
+	if heard.Boot == h.boot && heard.Writes > h.log.writes.Load() {
+		h.witness.rewound.Store(true)
+	}
+	return !h.witness.rewound.Load()
+}
+
 func (w *witness) save(log *logStore) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -74,5 +94,5 @@ func (h *Host) stamp() stamp {
 // trusts reports whether Raft may hear from the sender.
 func (h *Host) trusts(s stamp) bool {
 	_, retired := h.registry().Retired[s.Node]
-	return h.admitted.Load() && s.Cluster == h.identity.Load().cluster() && !retired && h.witness.accept(s)
+	return h.admitted.Load() && !h.witness.rewound.Load() && s.Cluster == h.identity.Load().cluster() && !retired && h.witness.accept(s)
 }

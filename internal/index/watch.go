@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/expiry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
@@ -48,12 +49,7 @@ type promise struct {
 	For  time.Duration
 }
 
-// pending reports whether a deadline is still ahead by both clocks. The wall
-// clock can end a promise early, which covers a machine that was suspended.
-func pending(deadline time.Time) bool {
-	now := time.Now()
-	return now.Before(deadline) && now.Round(0).Before(deadline.Round(0))
-}
+func pending(deadline time.Time) bool { return expiry.Left(deadline) > 0 }
 
 // current returns the branch's watch, if its promise holds at this instant.
 func (ws *watches) current(id branch.ID) (watch, bool) {

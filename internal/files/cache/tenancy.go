@@ -6,17 +6,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/expiry"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-var processStart = time.Now()
-
 // term is an unbroken run of renewals. Leases end with the one they were granted in.
-type term struct{ end atomic.Int64 }
+type term struct{ end atomic.Pointer[time.Time] }
 
-func (t *term) left() time.Duration { return time.Duration(t.end.Load()) - time.Since(processStart) }
+func (t *term) left() time.Duration { return expiry.Left(*t.end.Load()) }
 
 type shard struct {
 	cluster uint64
@@ -95,7 +94,7 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 	if session.Cluster == nil {
 		return 0
 	}
-	sent := time.Since(processStart)
+	sent := time.Now()
 	reply, err := filewire.Call(ctx, session, filewire.RenewCall, filewire.RenewRequest{Holder: t.holder, After: after})
 	if err != nil {
 		return 0
@@ -114,7 +113,7 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 		current = new(term)
 	}
 	// The margin covers clocks that run at different rates, and the kernel's coarse one.
-	current.end.Store(int64(sent + reply.Term - reply.Term/16))
+	current.end.Store(new(sent.Add(reply.Term - reply.Term/16)))
 	t.term.Store(current)
 	return reply.Seq
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/base/expiry"
 	"github.com/tinedb/tine/internal/base/rpc"
 )
 
@@ -50,19 +51,19 @@ func (g *gate) begin(epoch uint64) *term {
 	return t
 }
 
-func (t *term) extend(expiry time.Time) {
+func (t *term) extend(until time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.expiry.Store(&expiry)
+	t.expiry.Store(&until)
 	if t.lapse != nil && t.lapse.Stop() {
-		t.lapse.Reset(time.Until(expiry))
+		t.lapse.Reset(time.Until(until))
 		return
 	}
 	lease, cancel := context.WithCancel(t.ctx)
-	t.lease, t.lapse = lease, time.AfterFunc(time.Until(expiry), cancel)
+	t.lease, t.lapse = lease, time.AfterFunc(time.Until(until), cancel)
 }
 
-func (t *term) valid() bool { return time.Now().Before(*t.expiry.Load()) && t.ctx.Err() == nil }
+func (t *term) valid() bool { return expiry.Left(*t.expiry.Load()) > 0 && t.ctx.Err() == nil }
 
 // admit returns the context that a client's connection lasts for, or nil.
 func (t *term) admit() context.Context {
