@@ -49,8 +49,8 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 		return table, nil
 	}
 	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})
-	if agreed := schema.Counterpart(st.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && ours.ID != ours.Family && (agreed == nil || agreed.ID != ours.ID) {
-		return nil, nil // main's ledger was begun anew
+	if len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, schema.Counterpart(st.agreed.Tables, ours)) {
+		return nil, nil
 	}
 	fitted := table
 	for i, c := range lineage.Columns(table) {
@@ -72,6 +72,15 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 		fitted = &copied
 	}
 	return fitted, nil
+}
+
+// begunAnew reports whether main's ledger of a table lacks what has happened since agreed, which may be nil.
+// One that began with a branch's own table does not: it holds that table's rows as additions.
+func begunAnew(ours, agreed *schema.Table) bool {
+	if agreed == nil {
+		return ours.ID != ours.Family
+	}
+	return agreed.ID != ours.ID && (ours.ID != ours.Family || !agreed.Private)
 }
 
 // makeCopy returns table in new side tables of the target's, which the rows of ours are to fill.
@@ -119,10 +128,9 @@ func (st *staging) checkFills(ctx context.Context) error {
 			if st.target.IsMainNow() || !hasMainsDefault(c) {
 				continue
 			}
-			inert, err := st.inertDefault(ctx, st.theirs, c)
-			if err != nil {
+			if harmless, err := st.fillsHarmlessly(ctx, l, c); err != nil {
 				return err
-			} else if inert && c.Identity == "" || slices.Contains(harmlessDefaults, c.Default) {
+			} else if harmless {
 				continue
 			}
 			events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
@@ -138,14 +146,27 @@ func (st *staging) checkFills(ctx context.Context) error {
 	return nil
 }
 
+// fillsHarmlessly reports whether Tine itself can compute a column's default. In a ledger, entries that cancel must get the same.
+func (st *staging) fillsHarmlessly(ctx context.Context, l *landing, c *schema.Column) (bool, error) {
+	switch {
+	case c.Default != randomDefault:
+		return st.fillsAlike(ctx, c)
+	case len(l.Theirs.Key) > 0:
+		return true, nil
+	}
+	return ask.One[bool](ctx, st.conn, "SELECT NOT EXISTS (SELECT FROM ("+render("versions", l)+") o WHERE tine_deleted)")
+}
+
 // inertDefault reports whether a column's default is immutable, and runs none of the user's code.
 func (st *staging) inertDefault(ctx context.Context, catalog *schema.Catalog, c *schema.Column) (bool, error) {
 	alone := &schema.Table{Columns: []schema.Column{*c}}
 	return ddl.Inert(ctx, st.conn, catalog, alone, lineage.Columns(alone))
 }
 
-// harmlessDefaults are not immutable, but run no code of the user's.
-var harmlessDefaults = []string{"now()", "CURRENT_TIMESTAMP", "CURRENT_DATE", "gen_random_uuid()"}
+// These defaults are not immutable, but run no code of the user's.
+var clockDefaults = []string{"now()", "CURRENT_TIMESTAMP", "CURRENT_DATE"}
+
+const randomDefault = "gen_random_uuid()"
 
 // hasMainsDefault reports whether a column that the side tables have gets a value in a row that does not name it.
 func hasMainsDefault(c *schema.Column) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -45,9 +46,22 @@ func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err
 		changed, err = st.write(ctx, l.owner, render("changes identity", l))
 		st.replace[l.Theirs.OID] = changed > 0
 	}
-	return st.replace[l.Theirs.OID] || slices.ContainsFunc(l.Theirs.Parts(), func(part schema.Partition) bool {
+	deferrable := slices.ContainsFunc(l.Theirs.Parts(), func(part schema.Partition) bool {
 		return slices.ContainsFunc(part.Indexes, func(index schema.Index) bool { return index.Deferrable })
-	}), err
+	})
+	if whole := st.replace[l.Theirs.OID] || deferrable; err != nil || whole || len(l.Theirs.Key) == 0 {
+		return whole, err
+	}
+	return st.changesKeys(ctx, l)
+}
+
+// changesKeys reports whether a row may land under another key than it has, and so as a delete and an insert.
+func (st *staging) changesKeys(ctx context.Context, l *landing) (bool, error) {
+	if l.Undo == nil {
+		return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("moved keys", l)+")")
+	}
+	events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
+	return events&ddl.Inserts != 0 && events&ddl.Deletes != 0, err
 }
 
 // apply writes every landing to the target.
@@ -72,6 +86,9 @@ func (st *staging) apply(ctx context.Context) error {
 
 func (st *staging) applyToBranch(ctx context.Context, l *landing) error {
 	changes, err := ask.One[int](ctx, st.conn, render("write versions", l))
+	if err == nil && len(l.Gone) > 0 {
+		_, err = st.conn.Exec(ctx, render("settle ledger", l))
+	}
 	return cmp.Or(err, st.count(l, "", changes))
 }
 

@@ -43,6 +43,9 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if _, err := st.enforce(ctx, r); err != nil {
 			return err
 		}
+		if err := st.checkOverruled(ctx, r); err != nil {
+			return err
+		}
 		if err := st.joinLatecomers(ctx, r.landing); err != nil {
 			return err
 		}
@@ -92,9 +95,7 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 		if found.Identity == "parent" {
 			l = r.parent
 		}
-		conflict := branch.Conflict{Store: branch.Rows, Kind: r.kind, Table: l.Theirs.Display(), Key: found.Key, Detail: r.detail, Theirs: found.Holder}
-		conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, found.Key, r.detail+found.Identity+string(found.Holder))
-		conflict.Detail = cmp.Or(conflict.Detail, l.joins.refused[found.Key])
+		conflict := r.conflict(l, found)
 		reported := slices.ContainsFunc(st.Conflicts, func(c branch.Conflict) bool { return c.Table == conflict.Table && c.Key == conflict.Key })
 		switch choice := st.choices[conflict.ID]; {
 		case choice == branch.Theirs:
@@ -106,6 +107,14 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 		}
 	}
 	return skipped, err
+}
+
+// conflict returns the one that a finding in a landing stands for.
+func (r rule) conflict(l *landing, found finding) branch.Conflict {
+	conflict := branch.Conflict{Store: branch.Rows, Kind: r.kind, Table: l.Theirs.Display(), Key: found.Key, Theirs: found.Holder}
+	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, found.Key, r.detail+found.Identity+string(found.Holder))
+	conflict.Detail = cmp.Or(r.detail, l.joins.refused[found.Key])
+	return conflict
 }
 
 // describeConflicts fills in the rows of each side.

@@ -18,6 +18,7 @@ import (
 // landing is one table's part in a merge, and the argument of its templates.
 type landing struct {
 	Ours, Base, Theirs    lineage.Table // Ours has only the plan's layers; Base may have no Table
+	Source                lineage.Table // Ours with all its layers
 	Left                  lineage.Layer // the target, as far as the source knows it; without a cut if it does not
 	Known, Received       lineage.Layers
 	MainHad, MainHas, Had lineage.Layers // as in branch.Merge
@@ -26,11 +27,15 @@ type landing struct {
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
 	overruled             []string // keys at which a choice takes ours, which settles every way in which both sides changed them
+	halves                []string // those of Skipped that follow from other choices
+	Gone                  []string // those of overruled that a ledger no longer has
+	Declined              bool     // a choice leaves all of ours out
 	Vacated               string   // true of a version v that goes with a partition of main's, and does not land
 
-	Shared   []*schema.Column // the target's columns that the source has too
-	Added    []*schema.Column // and the others
-	unfilled []*schema.Column // those of Added whose defaults cannot run, and need not
+	Shared   []*schema.Column          // the target's columns that the source has too
+	Added    []*schema.Column          // and the others
+	unfilled []*schema.Column          // those of Added whose defaults cannot run, and need not
+	matched  map[*schema.Column]string // a literal for some of Added: see matchRemovals
 	source   map[*schema.Column]*schema.Column
 
 	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
@@ -52,6 +57,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Ours:     lineage.Table{Table: ours, Layers: lineage.FromCuts(plan.Layers)},
 		Base:     lineage.Table{Table: base, Layers: lineage.At(plan.Base)},
 		Theirs:   theirs,
+		Source:   lineage.Table{Table: ours, Layers: lineage.Of(plan.Source, plan.Layers[0])},
 		Left:     lineage.Layer{Branch: plan.Target.Branch, Cut: plan.Known[plan.Target.Branch]},
 		Known:    lineage.Known(plan.Known),
 		Received: lineage.Known(plan.Received),
@@ -62,7 +68,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		source:   map[*schema.Column]*schema.Column{},
 	}
 	if plan.Undo != nil {
-		l.Ours.Layers = lineage.Of(plan.Source, plan.Layers[0])
+		l.Ours = l.Source
 	}
 	for _, column := range lineage.Columns(theirs.Table) {
 		l.source[column] = ours.ColumnByID(theirs.ColumnID(column))
@@ -125,6 +131,8 @@ func relabel(c, from *schema.Column, value string) string {
 func (l *landing) Fill(c *schema.Column) string {
 	value := cmp.Or(c.Default, "NULL")
 	switch {
+	case l.matched[c] != "":
+		value = l.matched[c]
 	case !l.Theirs.Layers.IsMainNow() && (!hasMainsDefault(c) || slices.Contains(l.unfilled, c)): // a branch's defaults can run only in the branch
 		value = cmp.Or(c.Missing, "NULL")
 	case c.Generated != "":

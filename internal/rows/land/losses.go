@@ -141,10 +141,8 @@ func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 		query.Keys = render("versions", l)
 		wrote, err = st.sourceWrote(ctx, w.at.Table)
 	} else {
-		var write string
 		query.Keys = render("target writes", l)
-		write, err = st.targetWrite(ctx, w.at.Table)
-		wrote = write != ""
+		wrote, err = st.targetWrote(ctx, w.at.Table)
 	}
 	if err != nil || !wrote {
 		return err
@@ -191,22 +189,26 @@ func (st *staging) sourceWrote(ctx context.Context, ours *schema.Table) (bool, e
 	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", newLanding(st.plan, ours, nil, lineage.Table{Table: ours}))+")")
 }
 
-// targetWrite identifies the target's latest change to a table's rows that the source has not seen, if there is one.
+// targetWrite identifies the target's changes to a table's rows that the source has not seen, if there are any.
 func (st *staging) targetWrite(ctx context.Context, theirs *schema.Table) (string, error) {
+	if wrote, err := st.targetWrote(ctx, theirs); err != nil || !wrote {
+		return "", err
+	}
+	state, err := ask.One[string](ctx, st.conn, render("target's state", newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs, Layers: st.target})))
+	return fmt.Sprint(state, "/", theirs.ID), err
+}
+
+// targetWrote reports whether there are.
+func (st *staging) targetWrote(ctx context.Context, theirs *schema.Table) (bool, error) {
 	l := newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs, Layers: st.target})
-	writes := render("target writes", l)
-	write, err := ask.One[string](ctx, st.conn, "SELECT coalesce((SELECT tine_xid FROM ("+writes+") w ORDER BY 1 DESC LIMIT 1)::text, '')")
+	wrote, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("target writes", l)+")")
 	base, agreed := schema.Counterpart(st.left.Tables, theirs), schema.Counterpart(st.agreed.Tables, theirs)
 	if (st.target.IsMainNow() || l.Unknown().HasMain()) && base != nil && base.ID != theirs.ID && (len(theirs.Key) == 0 || agreed == nil || !theirs.Continues(agreed)) {
-		write += fmt.Sprint("/", theirs.ID) // its history does not reach back far enough to tell
+		wrote = true // its history does not reach back far enough to tell
 	}
-	if err != nil || write == "" || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(st.agreedAt) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
-		return write, err
+	if err != nil || !wrote || !st.target.IsMainNow() || len(theirs.Key) > 0 || len(st.agreedAt) == 1 || agreed == nil || ddl.Altered(agreed, theirs) {
+		return wrote, err
 	}
 	// Main's ledger does not say which entries the source's own merges made, so only the rows can tell.
-	differs, err := ask.One[bool](ctx, st.conn, render("ledgers differ", []lineage.Table{{Table: agreed, Layers: st.agreedAt}, {Table: theirs, Layers: st.target}}))
-	if !differs {
-		write = ""
-	}
-	return write, err
+	return ask.One[bool](ctx, st.conn, render("ledgers differ", []lineage.Table{{Table: agreed, Layers: st.agreedAt}, {Table: theirs, Layers: st.target}}))
 }

@@ -67,6 +67,25 @@ func (st *staging) restoreColumns(ctx context.Context, before, after *schema.Tab
 	return &table, nil
 }
 
+// carryHistory tells earlier forks of the keys that are gone from a table which a revert has refilled under new side tables.
+// Those forks count as continuing it, and the refill itself leaves history only of the keys that it writes.
+func (st *staging) carryHistory(ctx context.Context, l *landing) error {
+	if st.plan.Undo == nil || !l.whole || len(l.Theirs.Key) == 0 {
+		return nil
+	}
+	carried := map[int64]bool{l.Theirs.ID: true}
+	for _, earlier := range []*schema.Table{l.Ours.Table, schema.Counterpart(st.found.Tables, l.Ours.Table)} {
+		if earlier == nil || carried[earlier.ID] || !ddl.Related(earlier, l.Ours.Table) {
+			continue
+		}
+		carried[earlier.ID] = true
+		if _, err := st.conn.Exec(ctx, render("carry history", l.Theirs.KeyedAs(earlier))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // noteSequences records where the sequences stand that the merge drops from main. No cut can read one that is being dropped.
 func (st *staging) noteSequences(ctx context.Context, merged *schema.Catalog) error {
 	st.Written.Sequences = map[uint32]*int64{}

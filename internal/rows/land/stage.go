@@ -212,7 +212,7 @@ func (st *staging) run(ctx context.Context) error {
 // land checks the source's rows and writes them.
 func (st *staging) land(ctx context.Context) error {
 	steps := []func(context.Context) error{
-		st.pair, st.checkFills, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkConstraints,
+		st.pair, st.checkFills, st.matchRemovals, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkResult,
 		st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
 	}
 	for _, step := range steps {
@@ -228,6 +228,9 @@ func (st *staging) land(ctx context.Context) error {
 	}
 	for _, l := range st.landings {
 		st.noteLedger(l)
+		if err := st.carryHistory(ctx, l); err != nil {
+			return err
+		}
 	}
 	if err := st.disownEdits(ctx); err != nil {
 		return err

@@ -88,11 +88,11 @@ func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.
 	}
 	stale = stale || st.plan.Options.Combine && st.target.IsMainNow() // it has seen no joined row
 	for ; !stale && len(reads) > 0; reads = reads[1:] {
-		write, err := st.targetWrite(ctx, reads[0])
+		wrote, err := st.targetWrote(ctx, reads[0])
 		if err != nil {
 			return err
 		}
-		stale = write != ""
+		stale = wrote
 	}
 	if stale && st.target.IsMainNow() {
 		l.checked = append(l.checked, g)

@@ -1,13 +1,15 @@
 {{/* Writes one version, or one entry of a ledger. The caller holds the row's lock.
 It may give the tine_place of the row that it read: the race is then lost if the branch
-has made another version since, and the result is false if this transaction has. */}}
+has made another version since, and the result is false if this transaction has.
+A deletion is marked as moved if the row lives on under another key, which a merge must know. */}}
 {{define "store"}}
-CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL) RETURNS bool {{template "definer"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL, tine_moved bool DEFAULT false) RETURNS bool {{template "definer"}}
 {{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}} AS $$
 DECLARE
     tine_own int8 := tine_run.verified_branch();
     tine_kept {{.Row}};
     tine_place tid;
+    tine_more jsonb;
 BEGIN
 {{- if .HeldByExtensions}}
     IF tine_gone THEN
@@ -20,10 +22,12 @@ BEGIN
         tine_row := tine_kept;
     END IF;
 {{- end}}
+{{- if .Extras}}
+    tine_more := jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]);
+{{- end}}
     LOOP
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
-        VALUES (tine_own, tine_gone,
-            {{if .Extras}}jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]){{else}}NULL{{end}}
+        VALUES (tine_own, tine_gone, CASE WHEN tine_moved THEN coalesce(tine_more, '{}') || '{"tine_moved": null}' ELSE tine_more END
             {{each .Fields ", tine_row.@name"}})
         {{if .Key}}ON CONFLICT (tine_branch, {{list .Keys "@field"}}, tine_to) DO NOTHING{{end}};
         IF FOUND THEN

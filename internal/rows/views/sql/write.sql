@@ -207,7 +207,7 @@ BEGIN
     END IF;
 
     IF tine_had {{if .Key}}AND NOT (tine_has AND {{all .Keys "tine_new.@name @equal tine_old.@name"}}){{end}} THEN
-        tine_done := {{if .Key}}tine_run.lock_row({{.ID}}, {{.Hash "tine_old"}}, 4, 'w') AND {{end}}{{.Need "store"}}(tine_old, true);
+        tine_done := {{if .Key}}tine_run.lock_row({{.ID}}, {{.Hash "tine_old"}}, 4, 'w') AND {{end}}{{.Need "store"}}(tine_old, true{{if .Key}}, NULL, tine_has{{end}});
     END IF;
     IF tine_has THEN
         tine_done := {{.Need "store"}}(tine_new, false);

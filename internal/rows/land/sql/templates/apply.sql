@@ -57,8 +57,8 @@ SELECT EXISTS (SELECT FROM ({{template "ours" .}}) o WHERE NOT o.tine_deleted AN
 
 {{/* A row, if a column changes that no UPDATE may set. */}}
 {{define "changes identity"}}
-SELECT FROM ({{template "news" .}}) n WHERE tine_existed AND NOT tine_deleted
-    AND (false {{range .Theirs.Columns}}{{if eq .Identity "a"}} OR {{.Field}} <> old_{{.Field}}{{end}}{{end}}) LIMIT 1
+SELECT FROM ({{template "ours" .}}) o, LATERAL ({{template "their row" .}}) t WHERE NOT o.tine_deleted
+    AND (false {{range .Shared}}{{if eq .Identity "a"}} OR o.{{.Field}} <> t.{{.Field}}{{end}}{{end}}) LIMIT 1
 {{end}}
 
 {{/* An update that takes every old row out before it puts any new one in. */}}
@@ -111,9 +111,11 @@ closed AS (
 written AS (
     INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_deleted, tine_extra
         {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
-    SELECT {{.Left.Branch}}, tine_origin_branch, tine_origin_from, tine_deleted, {{extras .Theirs.Table "n"}}
+    SELECT {{.Left.Branch}}, tine_origin_branch, tine_origin_from, tine_deleted,
+        {{if .Theirs.Key}}CASE WHEN {{template "is moved" .}} THEN coalesce({{extras .Theirs.Table "o"}}, '{}'::jsonb) || '{"tine_moved": null}' ELSE {{end}}
+        {{- extras .Theirs.Table "o"}}{{if .Theirs.Key}} END{{end}}
         {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}}
-    FROM n {{if .Theirs.Key}}WHERE (SELECT count(*) FROM closed) >= 0{{end}}
+    FROM n o {{if .Theirs.Key}}WHERE (SELECT count(*) FROM closed) >= 0{{end}}
 )
 SELECT count(*) FROM {{if .Theirs.Key}}n WHERE tine_existed OR NOT tine_deleted{{else}}({{template "ours" .}}) net{{end}}
 {{end}}

@@ -13,7 +13,7 @@ SELECT * FROM (
     {{- if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
     {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
 {{- end}}
-) o {{with .Skipped}}WHERE {{$.KeyOf "o"}} <> ALL ({{texts .}}){{end}}
+) o {{if .Declined}}WHERE false{{else if .Skipped}}WHERE {{.KeyOf "o"}} <> ALL ({{texts .Skipped}}){{end}}
 {{end}}
 
 {{/* Those that branches wrote, but for a ledger's entries that arrive as main's. */}}
@@ -35,12 +35,12 @@ FROM (
 ) o WHERE tine_copy <= abs(tine_net)
 {{- end}}{{end}}
 
-{{/* Rows o as they would land, beside the target's rows that they replace. */}}
+{{/* Rows o as they would land, and whether they replace rows of the target's. */}}
 {{define "complete"}}
 SELECT o.tine_origin_branch, o.tine_origin_from, o.tine_deleted, {{.KeyOf "o"}} AS tine_key
     {{- range .Shared}}, o.{{.Field}}{{end}}
     {{- range .Added}}, {{$.Fill .}} AS {{.Field}}{{end}}
-{{- if .Theirs.Key}}, t.tine_weight IS NOT NULL AS tine_existed {{range .Theirs.Columns}}, t.{{.Field}} AS old_{{.Field}}{{end}}
+{{- if .Theirs.Key}}, t.tine_weight IS NOT NULL AS tine_existed
 FROM o LEFT JOIN LATERAL ({{template "their row" .}}) t ON true
 {{- else}} FROM o{{end}}
 {{end}}
@@ -75,7 +75,7 @@ WITH n AS ({{template "news" .}})
 SELECT tine_key, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS tine_weight {{range .Theirs.Columns}}, {{.Field}}{{end}} FROM n
 {{- if .Theirs.Key}} WHERE NOT tine_deleted
 UNION ALL
-SELECT tine_key, -1 {{range .Theirs.Columns}}, old_{{.Field}}{{end}} FROM n WHERE tine_existed
+SELECT tine_key, -1 {{range .Theirs.Columns}}, t.{{.Field}}{{end}} FROM n o, LATERAL ({{template "their row" .}}) t WHERE tine_existed
 {{- end}}{{end}}
 
 {{define "diff"}}
@@ -144,15 +144,37 @@ wanted AS (
 (SELECT copies FROM wanted) ? {{digest (columns .Theirs.Table) "t"}}
 {{- end}}
 
-{{/* The keys that the target has written and the source has not taken in, and the transactions that did. */}}
+{{/* Up to two of the sets of values that the removed rows had in the target's own columns, as the source's cut of main shows them. */}}
+{{define "unmatched values"}}
+WITH wanted AS (SELECT jsonb_object_agg({{digest .Shared "o"}}, true) AS rows FROM ({{template "ours" .}}) o WHERE tine_deleted)
+SELECT DISTINCT own FROM (
+    SELECT ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}{{$.Text . "t"}}{{end}}] AS own, {{digest .Shared "t"}} AS digest, tine_weight
+    FROM ({{template "rows" .Inherited}}) t) t
+WHERE (SELECT rows FROM wanted) ? digest GROUP BY own, digest HAVING sum(tine_weight) > 0 LIMIT 2
+{{end}}
+
+{{/* A number that changes with each of the target's writes, and not when reclaim thins out main's history. That keeps
+     the last write of each key, and takes from a ledger only entries that cancel. */}}
+{{define "target's state"}}
+SELECT coalesce(sum(stamp)::text, '') FROM (
+{{- if .Theirs.Key}}
+    SELECT hashtextextended(max(tine_stamp)::text, 0) FROM ({{template "target writes" .}}) w GROUP BY tine_branch, {{digest .Theirs.KeyColumns "w"}}
+{{- else}}
+    SELECT tine_stamp FROM ({{template "target writes" .}}) w
+{{- end}}) stamps (stamp)
+{{end}}
+
+{{/* The keys that the target has written and the source has not taken in, each with its layer and a stamp. */}}
 {{define "target writes"}}
 {{- if not .Theirs.Layers.IsMainNow}}
-SELECT tine_from AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.Versions}} t
+SELECT tine_branch, tine_from::text::int8 AS tine_stamp {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.Versions}} t
 WHERE {{(.Theirs.Layers.Beyond .Known).Holds "t"}}
   AND NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- if .Unknown.HasMain}} UNION ALL{{end}}{{end}}
 {{- if or .Theirs.Layers.IsMainNow .Unknown.HasMain}}
-SELECT tine_to AS tine_xid {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
+SELECT 1 AS tine_branch, {{if .Theirs.Key}}tine_order{{else}}CASE WHEN tine_absent THEN 1 ELSE -1 END *
+    (hashtextextended(ROW({{range $i, $c := .Theirs.Columns}}{{if $i}}, {{end}}{{.FromMain "h"}}{{end}})::text, 0) >> 1){{end}} AS tine_stamp
+    {{- range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
 WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
 {{- if .Theirs.Key}} AND NOT EXISTS (
     SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "h"}} AND {{.Theirs.Layers.Main.Sees "m.tine_xid"}}

@@ -102,7 +102,8 @@ WHERE NOT {{.Had.Has "s.tine_branch" "s.tine_from"}} AND NOT {{.Had.Has "s.tine_
 {{/* The branches that wrote ours. */}}
 {{define "writers"}}SELECT DISTINCT v.tine_branch {{template "unreceived versions" .}}{{end}}
 
-{{/* Up to two of the values that a column has in the source's rows which do not land, and how many have each. The argument is a fillQuery. */}}
+{{/* Up to two of the values that a column has in the source's rows which do not land, and how many have each. The argument is a fillQuery.
+     In a ledger those include the rows that are removed, and an entry that lacks its row's value shows as a second one. */}}
 {{define "resting values"}}
 SELECT value, sum(weight)::int8 FROM (
     SELECT r.{{.Column.Field}}::text COLLATE "C" AS value, tine_weight AS weight
@@ -112,8 +113,9 @@ SELECT value, sum(weight)::int8 FROM (
     ) o, LATERAL ({{template "row by key" .Rows.KeyedAs .Rows.Table}}) r
     UNION ALL SELECT value::text COLLATE "C", 1 FROM ({{template "sample" .}}) sampled
 {{- else}} FROM ({{template "rows" .Rows}}) r{{end}}
-    UNION ALL SELECT o.{{.Column.Field}}::text COLLATE "C", -1 FROM ({{template "ours" .Landing}}) o WHERE NOT tine_deleted
-) counted GROUP BY 1 HAVING sum(weight) > 0 LIMIT 2
+    UNION ALL SELECT o.{{.Column.Field}}::text COLLATE "C", CASE WHEN tine_deleted THEN 1 ELSE -1 END FROM ({{template "ours" .Landing}}) o
+    {{- if .Rows.Key}} WHERE NOT tine_deleted{{end}}
+) counted GROUP BY 1 HAVING sum(weight) {{if .Rows.Key}}>{{else}}<>{{end}} 0 LIMIT 2
 {{end}}
 
 {{define "sample"}}
@@ -152,3 +154,12 @@ SELECT key, before::json, after::json, count(*) OVER () FROM (
 
 {{/* Whether version v is in a stretch's lineage, and not in the other's. */}}
 {{define "is unshared"}}{{(.Rows.Layers.Beyond .Other).Holds "v"}} AND NOT {{.Other.Has "v.tine_branch" "v.tine_from"}}{{end}}
+
+{{/* Marks as written the keys that an earlier generation has history of, and that the refilled table lacks. The argument is a lookup. */}}
+{{define "carry history"}}
+INSERT INTO {{.Rows.History}} (tine_absent, {{template "key fields" .Rows}})
+SELECT true, * FROM (
+    SELECT DISTINCT {{range $i, $c := .Rows.KeyColumns}}{{if $i}}, {{end}}{{(index $.Of.KeyColumns $i).Field}}::text::{{.Stored}}{{collate .Collation}} AS {{.Field}}{{end}}
+    FROM {{.Of.History}}) o
+WHERE NOT EXISTS ({{template "row by key" .Rows.KeyedAs .Rows.Table}})
+{{end}}

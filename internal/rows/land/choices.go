@@ -1,0 +1,92 @@
+package land
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// An update in a table without a key, or of a row's key, is stored as a removal and an addition. A choice names one of
+// the two. If the other went ahead alone, a row that nobody deleted would go, or one would be doubled. Nothing says
+// for certain which two belong together, so whatever may be the other half is a further conflict.
+
+// halvesQuery is the argument of the templates that look for those.
+type halvesQuery struct {
+	All     *landing // with nothing left out
+	Skipped []string
+	Chosen  []string // those of Skipped that are not other halves themselves
+}
+
+// Rest returns the shared columns that a change of key leaves alone.
+func (q halvesQuery) Rest() []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(q.All.Shared), func(c *schema.Column) bool { return c.Generated != "" || slices.Contains(q.All.Theirs.Key, c.Name) })
+}
+
+// checkResult reports the rows that would break a constraint, or that choices would tear from their other halves.
+func (st *staging) checkResult(ctx context.Context) error {
+	contested := len(st.Conflicts)
+	for again := true; again; {
+		st.Conflicts, again = st.Conflicts[:contested], false
+		if err := st.checkConstraints(ctx); err != nil {
+			return err
+		}
+		for _, l := range st.landings {
+			skipped, err := st.checkHalves(ctx, l)
+			if err != nil {
+				return err
+			}
+			again = again || skipped
+		}
+	}
+	return nil
+}
+
+// checkHalves does the second for one table, and reports whether a choice has left more out.
+func (st *staging) checkHalves(ctx context.Context, l *landing) (skipped bool, err error) {
+	if len(l.Skipped) == 0 || l.whole || l.Declined {
+		return false, nil
+	}
+	all := *l
+	all.Skipped = nil
+	query := halvesQuery{&all, l.Skipped, slices.DeleteFunc(slices.Clone(l.Skipped), func(key string) bool { return slices.Contains(l.halves, key) })}
+	if len(l.Theirs.Key) > 0 {
+		const detail = "the source may have changed a row's key between this and one that a choice leaves out; take theirs to leave this out too, or ours to land it alone"
+		skipped, err = st.enforce(ctx, rule{kind: branch.BothChanged, detail: detail, query: render("other halves", query), landing: l})
+		l.halves = append(l.halves, l.Skipped[len(query.Skipped):]...)
+		return skipped, err
+	}
+	if splits, err := ask.One[bool](ctx, st.conn, render("splits an update", query)); err != nil || !splits {
+		return false, err
+	}
+	const detail = "this table has no key, so a row that a choice leaves out may be half of an update; " +
+		"take theirs to leave out all of the source's changes to its rows, or ours to land the others as they are"
+	conflict := bareConflict(branch.Rows, branch.BothChanged, l.Theirs.Display(), "rows", detail)
+	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, strings.Join(slices.Sorted(slices.Values(l.Skipped)), " "))
+	if st.choices[conflict.ID] == "" {
+		st.Conflicts = append(st.Conflicts, conflict)
+	}
+	l.Declined = st.choices[conflict.ID] == branch.Theirs
+	return l.Declined, nil
+}
+
+// checkOverruled takes back each choice of ours over a row that a ledger has lost, if the target may have updated it.
+func (st *staging) checkOverruled(ctx context.Context, r rule) error {
+	l := r.landing
+	if len(l.Theirs.Key) > 0 || len(l.overruled) == 0 {
+		return nil
+	}
+	l.Gone = slices.Clone(l.overruled)
+	if replaced, err := ask.One[bool](ctx, st.conn, render("may be replaced", l)); err != nil || !replaced {
+		return err
+	}
+	for _, key := range l.Gone[:min(len(l.Gone), max(branch.MaxConflicts-len(st.Conflicts), 0))] {
+		conflict := r.conflict(l, finding{Key: key})
+		conflict.Detail += ", and ours cannot be taken, since any of the target's new rows may be what it made of this one; take theirs, or leave the table out"
+		st.Conflicts = append(st.Conflicts, conflict)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package land
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A ledger finds the rows to remove by all their values, and the source has none for a column that main has added since.
+// The default need not be what main's rows got: it may be now(), or have been dropped. So that value is read from the
+// rows that the source inherited. The source's additions get it too, since any of them may be an update.
+
+// Inherited is the target's table at the cut of main that the source knows.
+func (l *landing) Inherited() lineage.Table {
+	return lineage.Table{Table: l.Theirs.Table, Layers: lineage.Layers{l.Known.Of(branch.Main)}}
+}
+
+// Unmatched returns the columns whose values must be found in that way.
+func (l *landing) Unmatched() []*schema.Column {
+	return slices.DeleteFunc(slices.Clone(l.Added), func(c *schema.Column) bool { return c.Extra || c.Missing != "" || c.Generated != "" })
+}
+
+// matchRemovals finds those values. Where there is no single one, the removals do not match, and are conflicts.
+func (st *staging) matchRemovals(ctx context.Context) error {
+	for _, l := range st.landings {
+		columns, left := l.Unmatched(), schema.Counterpart(st.left.Tables, l.Theirs.Table)
+		if len(l.Theirs.Key) > 0 || len(columns) == 0 || l.whole || l.Theirs.Private || left == nil || left.ID != l.Theirs.ID {
+			continue
+		}
+		events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
+		if err != nil {
+			return err
+		} else if events&ddl.Deletes == 0 {
+			continue
+		}
+		found, err := ask.All[[]*string](ctx, st.conn, render("unmatched values", l))
+		if err != nil {
+			return err
+		} else if len(found) != 1 {
+			continue
+		}
+		l.matched = map[*schema.Column]string{}
+		for i, c := range columns {
+			shared, err := st.fillsAlike(ctx, c)
+			switch {
+			case err != nil:
+				return err
+			case !shared && events&ddl.Inserts != 0: // one row's value must not pass to another
+			case found[0][i] == nil:
+				l.matched[c] = "NULL"
+			default:
+				l.matched[c] = schema.Literal(*found[0][i])
+			}
+		}
+	}
+	return nil
+}
+
+// fillsAlike reports whether the rows that one statement inserts all get the same default in one of the target's columns.
+func (st *staging) fillsAlike(ctx context.Context, c *schema.Column) (bool, error) {
+	if c.Identity != "" || c.Default == "" || slices.Contains(clockDefaults, c.Default) {
+		return c.Identity == "", nil
+	}
+	return st.inertDefault(ctx, st.theirs, c)
+}

@@ -1,0 +1,47 @@
+{{/* What a choice does to the rows beside its own. See choices.go. The argument is a landing, unless it says otherwise. */}}
+
+{{/* The keys that the source's rows have left by an update, rather than by a deletion. */}}
+{{define "moved keys"}}
+SELECT {{.KeyOf "o"}} FROM (
+    SELECT {{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}{{$.Value .}} AS {{.Field}}{{end}}
+    {{template "unreceived versions" .}} AND v.tine_deleted AND v.tine_extra ? 'tine_moved') o
+{{end}}
+
+{{define "is moved"}}{{if .Undo}}false{{else}}CASE WHEN o.tine_deleted THEN {{.KeyOf "o"}} IN ({{template "moved keys" .}}) ELSE false END{{end}}{{end}}
+
+{{/* The deletions and insertions that may be one update with a row that a choice leaves out. Main's history, and so a revert,
+     marks no key as moved: there the two share a transaction and their other values. The argument is a halvesQuery. */}}
+{{define "other halves"}}
+WITH changes AS (
+    SELECT {{.All.KeyOf "o"}} AS key, o.tine_deleted AS deleted, {{template "is moved" .All}} AS moved, o.tine_origin_from AS writer,
+        t.tine_weight IS NOT NULL AS held, CASE WHEN o.tine_deleted THEN {{digest .Rest "t"}} ELSE {{digest .Rest "o"}} END AS rest
+    FROM ({{template "ours" .All}}) o LEFT JOIN LATERAL ({{template "their row" .All}}) t ON true
+), left_out AS MATERIALIZED (SELECT * FROM changes WHERE key = ANY ({{texts .Chosen}}))
+SELECT key, '', NULL::json FROM changes c WHERE key <> ALL ({{texts .Skipped}}) AND held = deleted AND EXISTS (
+    SELECT FROM left_out l WHERE l.deleted <> c.deleted AND (l.moved OR c.moved OR l.writer = c.writer AND l.rest = c.rest))
+{{end}}
+
+{{/* Whether a ledger would lose a removal and keep an addition, or the reverse. The argument is a halvesQuery. */}}
+{{define "splits an update"}}
+SELECT coalesce(bool_or(skipped AND tine_deleted) AND bool_or(NOT skipped AND NOT tine_deleted)
+             OR bool_or(skipped AND NOT tine_deleted) AND bool_or(NOT skipped AND tine_deleted), false)
+FROM (SELECT tine_deleted, {{.All.KeyOf "o"}} = ANY ({{texts .Skipped}}) AS skipped FROM ({{template "ours" .All}}) o) o
+{{end}}
+
+{{/* Whether the merged ledger would have a row that the source lacks, or keep an overruled one that differs only in the target's own columns. */}}
+{{define "may be replaced"}}
+SELECT EXISTS (SELECT FROM (
+    SELECT {{.KeyOf "t"}} AS key, tine_weight AS weight FROM ({{template "rows" .Theirs}}) t
+    UNION ALL SELECT {{.KeyOf "o"}}, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM ({{template "ours" .}}) o
+    UNION ALL SELECT {{.KeyOf "o"}}, -tine_weight FROM (SELECT tine_weight {{template "found values" .}} FROM ({{template "rows" .Source}}) r) o
+) sides GROUP BY key HAVING sum(weight) > 0 OR sum(weight) = 0 AND key = ANY ({{texts .Gone}}))
+{{end}}
+
+{{/* A branch's ledger has taken a second removal of a row. An addition of its own makes up for that, wherever the two travel. */}}
+{{define "settle ledger"}}
+INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_extra {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
+SELECT {{.Left.Branch}}, {{extras .Theirs.Table "n"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
+    SELECT *, sum(tine_weight) OVER same AS tine_net, row_number() OVER same AS tine_copy FROM ({{template "rows" .Theirs}}) t
+    WHERE {{.KeyOf "t"}} = ANY ({{texts .Gone}}) WINDOW same AS (PARTITION BY {{digest (columns .Theirs.Table) "t"}})
+) n WHERE tine_copy <= -tine_net
+{{end}}

@@ -1,0 +1,11 @@
+# A revert's refill forgot main's deletions
+
+**Seen.** After the revert of a change of type, an earlier fork's update brought back a row that main had deleted, and a refresh never removed that row.
+
+**Cause.** The revert refills the table under new side tables, which earlier forks count as continuing the old. The new history had only the keys that the refill wrote.
+
+**Fix.** `carryHistory` marks every other key of the old histories as written by the revert. A table with no key had a second fault, found by reading: a refresh took the new ledger for a continuation of the old. It now copies the table (`begunAnew`).
+
+**Test.** The script, and `TestARevertsRefillKeepsMainsDeletions`.
+
+**Cost.** The revert reads the old history once. A table that 0.4.0 has already refilled is not mended: discard the forks that are older than that revert.
