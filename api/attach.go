@@ -52,4 +52,6 @@ type DetachReply struct {
 // ExportRequest asks for a branch's schema and rows, as a script for psql.
 type ExportRequest struct {
 	Branch string `json:"branch"` // any but main, which pg_dump can read
+	// WithoutLargeObjects lets it go on although main has large objects.
+	WithoutLargeObjects bool `json:"without_large_objects,omitempty"`
 }

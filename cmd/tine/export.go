@@ -43,6 +43,7 @@ func init() {
 			}
 		}),
 	}
+	cmd.Flags().BoolVar(&request.WithoutLargeObjects, "without-large-objects", false, "go on although main has large objects, which no export holds")
 	cmd.Flags().StringVar(&request.Bucket, "objects", "", "put the objects, with their headers, in the empty bucket at this s3:// `URL`")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -114,7 +115,7 @@ func replaceDir(parent *os.File, name string, item Item, old string) error {
 	}
 	return errors.Join(ownIfAllowed(item, made.Chown(int(item.UID), int(item.GID))),
 		dropAttributes(inside(parent, name), item.Meta), setAttributes(inside(parent, name), item),
-		made.Chmod(item.Mode), made.Sync(), made.Close(), parent.Sync())
+		setMode(made, item), made.Sync(), made.Close(), parent.Sync())
 }
 
 // ownIfAllowed lets a node that does not run as root keep the files it writes, unless they have an owner to lose.
@@ -146,7 +147,7 @@ func build(path string, item Item, contents io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	if _, err := io.CopyN(file, NewSection(contents, 0, item.Size), item.Size); err != nil {
+	if err := writeSparse(file, contents, item.Size); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	var stat unix.Stat_t
@@ -154,7 +155,37 @@ func build(path string, item Item, contents io.ReaderAt) error {
 		item = Unprivileged(item) // or it would run as the node's user
 	}
 	// A change of owner clears privileges, and one of mode may bar the way to attributes.
-	return errors.Join(err, dropInheritedACL(path), setAttributes(path, item), file.Chmod(item.Mode), file.Sync(), file.Close())
+	return errors.Join(err, dropInheritedACL(path), setAttributes(path, item), setMode(file, item), file.Sync(), file.Close())
+}
+
+// writeSparse leaves a hole for each stretch of zeros.
+func writeSparse(file *os.File, contents io.ReaderAt, size int64) error {
+	source, block := NewSection(contents, 0, size), make([]byte, min(size, frameSize))
+	for off := int64(0); off < size; off += frameSize {
+		block = block[:min(size-off, frameSize)]
+		if _, err := io.ReadFull(source, block); err != nil {
+			return err
+		}
+		if bytes.Equal(block, zeros[:len(block)]) {
+			continue
+		}
+		if _, err := file.WriteAt(block, off); err != nil {
+			return err
+		}
+	}
+	return file.Truncate(size)
+}
+
+// setMode fails if the kernel drops a setgid bit, as it does for a process that is not in the group.
+func setMode(file *os.File, item Item) error {
+	if err := file.Chmod(item.Mode); err != nil || item.Mode&fs.ModeSetgid == 0 || !item.KeepOwner {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode()&fs.ModeSetgid == 0 {
+		return fmt.Errorf("%q would lose its setgid bit; give the node CAP_FSETID: %w", item.Path, fs.ErrPermission)
+	}
+	return err
 }
 
 func (d *dir) Remove(_ context.Context, path, old string) error {
@@ -179,11 +210,4 @@ func (d *dir) Remove(_ context.Context, path, old string) error {
 		return &fs.PathError{Op: "remove", Path: path, Err: err}
 	}
 	return parent.Sync()
-}
-
-func (d *dir) Purge(context.Context) error {
-	if err := d.clearSwaps("", 0); err != nil {
-		return err
-	}
-	return errors.Join(os.RemoveAll(filepath.Join(d.root, Reserved)), SyncDir(d.root))
 }

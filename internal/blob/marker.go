@@ -5,19 +5,11 @@ import (
 	"errors"
 )
 
-// A marker is a blob by which a cluster knows its store from any other, such as the
-// empty directory under a tree that is not mounted. It is a note, so no collector lists it.
-
-const markerText = "This file tells Tine that the store is mounted.\n"
-
-// Mark stores a new marker.
-func (s *Store) Mark(ctx context.Context) (ID, error) {
-	id, stored := NewNote([]byte(markerText))
-	return id, s.driver.Put(ctx, id, stored)
-}
-
-// Marked reports whether the store has a marker.
+// Marked reports whether the store has a marker: the note by which releases before 0.5.0 knew it from any other.
 func (s *Store) Marked(ctx context.Context, id ID) (bool, error) {
+	if !id.Valid() {
+		return false, nil
+	}
 	_, err := s.driver.Get(ctx, id, 0, id.StoredSize())
 	if errors.Is(err, ErrMissing) {
 		return false, nil
@@ -33,4 +25,11 @@ func (s *Store) guard(ctx context.Context) error {
 		return nil
 	}
 	return s.Guard(ctx)
+}
+
+func (s *Store) guardDeletes(ctx context.Context) error {
+	if s.GuardDeletes == nil {
+		return nil
+	}
+	return s.GuardDeletes(ctx)
 }

@@ -96,6 +96,12 @@ func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, error) {
 	}
 }
 
+// Preserved reports whether the piece of an original that an extent points into has a sound copy.
+func (s *Store) Preserved(ctx context.Context, e Extent) bool {
+	_, err := GetVerified(ctx, s.driver, e.Blob, 0, e.Blob.StoredSize())
+	return err == nil
+}
+
 func (s *Store) fetchPreserved(ctx context.Context, e Extent) (piece, error) {
 	return s.fetchBlob(ctx, e.Blob, e.Offset%MaxSize, e.Length)
 }

@@ -44,6 +44,9 @@ type Item struct {
 	// KeepOwner and KeepAttributes make Replace fail if it may not set them, where it would go on without.
 	KeepOwner, KeepAttributes bool
 
+	// Nested says that an object's key, read as a path, lies above or below another's. Some servers cannot hold both.
+	Nested bool
+
 	// Meta holds a file's extended attributes, or an object's headers under their
 	// lower-case names. Walk leaves an object's out.
 	Meta map[string]string
@@ -56,6 +59,7 @@ func Storable(mode fs.FileMode) bool { return mode.Type()&^(fs.ModeDir|fs.ModeSy
 // reserved prefix. No call follows a symbolic link. The directory and S3
 // drivers are Plain; a replicated set of stand-ins holds only blobs.
 type Plain interface {
+	Reserve
 	// Mounted reports whether the store is a directory. One can be unmounted at any
 	// time, and its tags move when its contents do not.
 	Mounted() bool
@@ -79,6 +83,4 @@ type Plain interface {
 	Remove(ctx context.Context, path, old string) error
 	// Recover brings to light any outside write that a dead node's Replace or Remove had moved aside.
 	Recover(ctx context.Context) error
-	// Purge removes the reserved prefix and every blob in it.
-	Purge(ctx context.Context) error
 }

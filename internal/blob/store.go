@@ -41,6 +41,8 @@ type Store struct {
 	Retag func(context.Context, Extent) (string, error)
 	// Guard, if set before use, returns an error while the driver is not looking at the cluster's store.
 	Guard func(context.Context) error
+	// GuardDeletes is a Guard that relies on no earlier look.
+	GuardDeletes func(context.Context) error
 
 	driver  Driver
 	cache   *otter.Cache[span, []byte] // verified
@@ -175,7 +177,7 @@ func (s *Store) Delete(ctx context.Context, ids []ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	if err := s.guard(ctx); err != nil {
+	if err := s.guardDeletes(ctx); err != nil {
 		return err
 	}
 	return s.driver.Delete(ctx, ids)

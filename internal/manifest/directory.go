@@ -14,7 +14,7 @@ import (
 
 // Credential returns the secret that opens a branch. It is derived, not stored.
 func (s *State) Credential(id branch.ID) string {
-	mac := hmac.New(sha256.New, []byte(s.Secret))
+	mac := hmac.New(sha256.New, s.signingKey(func(e epoch) bool { return e.Branch <= id }))
 	mac.Write([]byte("door " + id.User()))
 	return hex.EncodeToString(mac.Sum(nil)[:20])
 }

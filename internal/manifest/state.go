@@ -59,6 +59,7 @@ type root struct {
 	Round      uint64        `cbor:"12,keyasint,omitempty"` // the turns that every host counts as having had
 
 	LastToken TokenID `cbor:"30,keyasint,omitempty"`
+	Epochs    []epoch `cbor:"60,keyasint,omitempty"` // one for each restore
 }
 
 // NewState returns the state of a cluster that has not been founded.
@@ -107,6 +108,8 @@ type Command struct {
 
 	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on
 
+	Skip *Skip `cbor:"60,keyasint,omitempty"`
+
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
 }
@@ -147,6 +150,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 	switch {
 	case c.Found != nil:
 		s.found(w, c.Found)
+	case c.Skip != nil:
+		s.skip(c.Skip)
 	case c.Tick != nil:
 		s.tick(w, c.Tick)
 	case c.Fork != nil:

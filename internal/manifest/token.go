@@ -105,7 +105,7 @@ func (s *State) Tokens() []Token { return s.tokens.byID.Values() }
 
 // TokenSecret returns what a token's bearer presents. It is derived, not stored.
 func (s *State) TokenSecret(id TokenID) string {
-	mac := hmac.New(sha256.New, []byte(s.Secret))
+	mac := hmac.New(sha256.New, s.signingKey(func(e epoch) bool { return e.Token <= id }))
 	fmt.Fprint(mac, "token ", id)
 	return fmt.Sprintf("%s%d_%x", tokenPrefix, id, mac.Sum(nil)[:20])
 }

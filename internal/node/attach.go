@@ -50,5 +50,10 @@ func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer)
 	if err != nil {
 		return err
 	}
+	if !r.WithoutLargeObjects {
+		if err := n.rows.CheckNoLargeObjects(ctx); err != nil {
+			return err
+		}
+	}
 	return n.router.Export(ctx, view, w)
 }

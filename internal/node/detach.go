@@ -19,6 +19,9 @@ const transactionWait = 2 * time.Second
 // Detach implements api.Service.
 func (n *node) Detach(ctx context.Context, r api.DetachRequest) (api.DetachReply, error) {
 	forks := &departure{node: n, request: r}
+	if !r.Discard {
+		forks.compareSnapshots(ctx)
+	}
 	if err := n.plain.Detach(ctx, forks); err != nil {
 		return forks.reply, err
 	}
@@ -30,7 +33,8 @@ type departure struct {
 	node    *node
 	request api.DetachRequest
 	reply   api.DetachReply
-	names   []string // of every fork, once they are held
+	names   []string            // of every fork, once they are held
+	spare   map[branch.ID]error // for each snapshot that was compared, nil if it can go
 }
 
 func (d *departure) Hold(ctx context.Context, hold branch.Hold) error {
@@ -56,7 +60,10 @@ func (d *departure) Check(ctx context.Context) error {
 	if err := d.node.awaitTransactions(ctx); err != nil {
 		return err
 	}
-	return d.node.checkMerged(ctx, d.names)
+	if err := d.node.checkMerged(ctx, d.names); err != nil {
+		return err
+	}
+	return d.checkSnapshots()
 }
 
 func (d *departure) Discard(ctx context.Context) error {
@@ -103,15 +110,11 @@ func (n *node) checkMerged(ctx context.Context, names []string) error {
 	const most = 10
 	var unmerged []string
 	for _, name := range names {
-		report, err := n.Merge(ctx, api.MergeRequest{Branch: name, Into: branch.MainName, DryRun: true})
+		holds, err := n.holdsMore(ctx, name)
 		if err != nil && !errors.Is(err, branch.ErrNotFound) && !errors.Is(err, branch.ErrDiscarded) {
 			return fmt.Errorf("comparing %s with main: %w", name, err)
 		}
-		changes := len(report.Conflicts)
-		for _, count := range report.Counts {
-			changes += count
-		}
-		if changes > 0 {
+		if holds {
 			unmerged = append(unmerged, name)
 		}
 		if len(unmerged) == most {
@@ -121,6 +124,75 @@ func (n *node) checkMerged(ctx context.Context, names []string) error {
 	}
 	if len(unmerged) > 0 {
 		return branch.ErrInvalid.Withf("unmerged work would be lost in %s; merge or export it, or detach with --discard", strings.Join(unmerged, ", "))
+	}
+	return nil
+}
+
+// holdsMore reports whether a branch has another database, or anything to merge into main.
+func (n *node) holdsMore(ctx context.Context, name string) (bool, error) {
+	var databases int
+	err := n.readManifest(ctx, func(s *manifest.State) error {
+		held, err := s.Named(name)
+		databases = len(s.Databases(held.ID))
+		return err
+	})
+	if err != nil || databases > 0 {
+		return err == nil, err
+	}
+	report, err := n.Merge(ctx, api.MergeRequest{Branch: name, Into: branch.MainName, DryRun: true})
+	return len(report.Conflicts)+total(report.Counts) > 0, err
+}
+
+func total(counts map[branch.Store]int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+// A snapshot is there to keep what main has since changed or removed, of which a merge would bring nothing.
+
+func (n *node) snapshots() (snapshots []manifest.Branch) {
+	n.manifest.Read(func(s *manifest.State) {
+		for b := range s.Live(branch.Main) {
+			if b.ReadOnly {
+				snapshots = append(snapshots, b)
+			}
+		}
+	})
+	return snapshots
+}
+
+// compareSnapshots goes on until one cannot be spared. It comes before the freeze, after which main cannot be cut.
+func (d *departure) compareSnapshots(ctx context.Context) {
+	d.spare = map[branch.ID]error{}
+	if d.node.manifest.Sync(ctx) != nil {
+		return
+	}
+	for _, snapshot := range d.node.snapshots() {
+		diff, err := d.node.Diff(ctx, api.DiffRequest{Branch: branch.MainName, Against: snapshot.Name, Limit: maxDiff})
+		switch {
+		case errors.Is(err, branch.ErrNotFound), errors.Is(err, branch.ErrDiscarded):
+			continue
+		case err != nil:
+			err = branch.ErrInvalid.Withf("the snapshot %s could not be compared with main (%v); try again, discard it, or detach with --discard", snapshot.Name, err)
+		case total(diff.Counts) > len(diff.Changes), slices.ContainsFunc(diff.Changes, func(c api.Change) bool { return c.Op != branch.Added }):
+			err = branch.ErrInvalid.Withf("what main has changed or removed would be lost in the snapshot %s; export or discard it, or detach with --discard", snapshot.Name)
+		}
+		d.spare[snapshot.ID] = err
+		if err != nil {
+			return
+		}
+	}
+}
+
+func (d *departure) checkSnapshots() error {
+	for _, snapshot := range d.node.snapshots() {
+		if err, compared := d.spare[snapshot.ID]; err != nil {
+			return err
+		} else if !compared {
+			return branch.ErrInvalid.Withf("the snapshot %s has not been compared with main; try again", snapshot.Name)
+		}
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"runtime/debug"
@@ -119,6 +118,7 @@ func (n *node) start(ctx context.Context) error {
 		return err
 	}
 	n.startProtocols(ctx)
+	n.awaitRestoredHosts(ctx)
 	if err := n.openDoors(); err != nil {
 		return err
 	}
@@ -185,6 +185,7 @@ func (n *node) openStores(ctx context.Context) error {
 	}
 	n.rows, err = rowstore.Open(ctx, rowstore.Config{
 		URL: n.config.Database, Secret: secret, Latest: latest, Record: n.manifest.RecordMarker, Discards: n.manifest.Discards,
+		Horizon: n.horizon, Committed: n.manifest.Committed,
 	})
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
@@ -198,17 +199,7 @@ func (n *node) openStores(ctx context.Context) error {
 	if detached || err != nil {
 		return err
 	}
-	for { // the database may be starting, or failing over
-		if err = n.rows.Install(ctx); !errors.Is(err, branch.ErrUnavailable) && !errors.Is(err, branch.ErrBusy) {
-			return err
-		}
-		slog.Warn("waiting for the database", "error", err)
-		select {
-		case <-time.After(500 * time.Millisecond):
-		case <-ctx.Done():
-			return err
-		}
-	}
+	return n.install(ctx)
 }
 
 func (n *node) startProtocols(ctx context.Context) {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/drivers"
@@ -25,6 +26,8 @@ func Inspect(ctx context.Context, config Config, dryRun bool) (Survey, error) {
 		return Survey{}, err
 	}
 	survey := Survey{Problems: []string{}, Stores: map[branch.Store]attach.Survey{}}
+	kept, _ := os.ReadDir(config.Dir)
+	resumed := len(kept) > 0 || config.Restore != ""
 	note := func(store branch.Store, err error) {
 		if err != nil {
 			survey.Problems = append(survey.Problems, fmt.Sprintf("%s: %v", store, err))
@@ -37,7 +40,7 @@ func Inspect(ctx context.Context, config Config, dryRun bool) (Survey, error) {
 	}{{branch.Files, config.Files}, {branch.Objects, config.Objects}} {
 		driver, err := drivers.Open(ctx, store.location)
 		if err == nil {
-			survey.Stores[store.name], err = attach.Check(ctx, blob.NewStore(driver), dryRun)
+			survey.Stores[store.name], err = attach.Check(ctx, store.name, blob.NewStore(driver), dryRun, resumed)
 			_ = driver.Close()
 		}
 		note(store.name, err)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,9 @@ type s3Bucket struct {
 	kmsContext map[string]string // as in S3Config
 
 	heedsPut, heedsDelete atomic.Bool // known to refuse a call whose condition fails
+
+	probing sync.Mutex
+	probed  map[string]bool // what the server does with keys
 }
 
 // OpenS3 returns the driver for a bucket on any S3 endpoint.
@@ -87,7 +91,7 @@ func newS3Bucket(settings aws.Config, name string) *s3Bucket {
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	})
-	return &s3Bucket{client: client, name: &name, maxWhole: 5 << 30}
+	return &s3Bucket{client: client, name: &name, maxWhole: 5 << 30, probed: map[string]bool{}}
 }
 
 // patientRetryer slows down under throttling. The SDK's own gives up after three

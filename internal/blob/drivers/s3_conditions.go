@@ -9,6 +9,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -38,7 +39,7 @@ func (b *s3Bucket) requireRefusal(ctx context.Context, known *atomic.Bool, verb 
 	if known.Load() {
 		return nil
 	}
-	key := new(KeyPrefix + "probe-" + rand.Text())
+	key := new(KeyPrefix + blob.ProbePrefix + rand.Text())
 	if _, err := b.client.PutObject(ctx, &s3.PutObjectInput{Bucket: b.name, Key: key}); err != nil {
 		return err
 	}

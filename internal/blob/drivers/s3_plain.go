@@ -1,8 +1,10 @@
 package drivers
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -24,30 +26,6 @@ const (
 	// pastReserved sorts after every key that Tine writes under KeyPrefix.
 	pastReserved = KeyPrefix + "\U0010FFFF"
 )
-
-// objects yields the objects under prefix whose keys follow after.
-func (b *s3Bucket) objects(ctx context.Context, prefix, after string) iter.Seq2[types.Object, error] {
-	return func(yield func(types.Object, error) bool) {
-		pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{
-			Bucket: b.name, Prefix: &prefix, StartAfter: &after, EncodingType: types.EncodingTypeUrl,
-		})
-		for pages.HasMorePages() {
-			page, err := pages.NextPage(ctx)
-			if err != nil {
-				yield(types.Object{}, err)
-				return
-			}
-			for _, object := range page.Contents {
-				if page.EncodingType == types.EncodingTypeUrl {
-					*object.Key, err = url.QueryUnescape(*object.Key)
-				}
-				if !yield(object, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-}
 
 func (b *s3Bucket) Walk(ctx context.Context, after string) iter.Seq2[blob.Item, error] {
 	return func(yield func(blob.Item, error) bool) {
@@ -87,15 +65,29 @@ func changed(key string, err error) error {
 	return err
 }
 
+// denied makes fs.ErrPermission of the answers for an object of another account, or under a customer's key.
+func denied(err error) error {
+	if isCode(err, "Forbidden", "AccessDenied", "BadRequest") {
+		return fmt.Errorf("%w: %w", fs.ErrPermission, err)
+	}
+	return err
+}
+
 func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 	if err := checkKey(key); err != nil {
 		return blob.Item{}, err
 	}
+	missing := &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
+	if oddities(key) != nil {
+		if listed, err := b.listed(ctx, key); !listed {
+			return blob.Item{}, cmp.Or[error](err, missing)
+		}
+	}
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
 	if isCode(err, "NotFound", "NoSuchKey") {
-		return blob.Item{}, &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
+		return blob.Item{}, missing
 	} else if err != nil {
-		return blob.Item{}, err
+		return blob.Item{}, denied(err)
 	}
 	meta := map[string]string{}
 	for name, values := range rawResponse(out).Header {
@@ -107,7 +99,7 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 	if aws.ToInt32(out.TagCount) > 0 {
 		tagging, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: b.name, Key: &key})
 		if err != nil {
-			return blob.Item{}, err
+			return blob.Item{}, denied(err)
 		}
 		tags := url.Values{}
 		for _, tag := range tagging.TagSet {
@@ -146,6 +138,9 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		return "", err
 	}
 	if err := b.requireConditionalPuts(ctx); err != nil {
+		return "", err
+	}
+	if err := b.requireKept(ctx, item); err != nil {
 		return "", err
 	}
 	ifMatch, ifNoneMatch := quote(old), (*string)(nil)
@@ -245,23 +240,3 @@ func (*s3Bucket) Mounted() bool { return false }
 func (*s3Bucket) Interrupt(context.Context, string) error { return nil }
 
 func (b *s3Bucket) Recover(context.Context) error { return nil }
-
-func (b *s3Bucket) Purge(ctx context.Context) error {
-	var batch []types.ObjectIdentifier
-	for object, err := range b.objects(ctx, KeyPrefix, "") {
-		if err != nil {
-			return err
-		}
-		batch = append(batch, types.ObjectIdentifier{Key: object.Key})
-		if len(batch) == maxDeleteBatch {
-			if err := b.deleteObjects(ctx, batch); err != nil {
-				return err
-			}
-			batch = nil
-		}
-	}
-	if len(batch) == 0 {
-		return nil
-	}
-	return b.deleteObjects(ctx, batch)
-}

@@ -26,6 +26,9 @@ var instantClasses = []string{standardClass, "REDUCED_REDUNDANCY", "STANDARD_IA"
 
 // describe returns the headers and tags that an object keeps from a request.
 func describe(header http.Header) (map[string]string, error) {
+	if header.Get(unpackHeader) != "" {
+		return nil, s3wire.InvalidArgument.Withf("only a single PutObject can unpack an archive; send it whole, as 'aws s3api put-object' does")
+	}
 	meta := map[string]string{}
 	var userSize, size int
 	for name, values := range header {

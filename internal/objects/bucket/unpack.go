@@ -20,7 +20,7 @@ const maxUnpacked = 10_000
 // Unpack puts each file of a tar archive under its name, all in one step. Their
 // contents share blobs, so small objects cost a fraction of a Put each.
 func (b *Bucket) Unpack(ctx context.Context, view *branch.View, archive io.Reader) error {
-	members := &members{archive: tar.NewReader(archive), view: view}
+	members := &members{archive: tar.NewReader(unending{archive}), view: view}
 	all, err := b.Store(ctx, view, members)
 	if errors.Is(err, tar.ErrHeader) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return s3wire.InvalidArgument.Withf("the body is not a whole tar archive")
@@ -41,6 +41,20 @@ func (b *Bucket) Unpack(ctx context.Context, view *branch.View, archive io.Reade
 		}
 		return nil
 	})
+}
+
+// unending fails a reader that asks for more than there is. A whole archive says where it ends, and one that was cut between members does not.
+type unending struct{ io.Reader }
+
+func (u unending) Read(p []byte) (int, error) {
+	n, err := u.Reader.Read(p)
+	switch {
+	case err != io.EOF:
+		return n, err
+	case n > 0:
+		return n, nil
+	}
+	return 0, io.ErrUnexpectedEOF
 }
 
 // members reads the contents of an archive's files, one after another.

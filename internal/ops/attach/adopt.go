@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 
@@ -52,25 +53,22 @@ func (m *mirror) listing(ctx context.Context) (l listing, err error) {
 
 // adoptAll lists the store as main's first versions, from where an earlier call stopped.
 func (m *mirror) adoptAll(ctx context.Context) error {
-	if m.attached.Load() {
-		return nil
+	if err := m.acquire(ctx, true); err != nil || m.attached.Load() {
+		return err
 	}
 	from, err := m.listing(ctx)
 	m.attached.Store(from.done)
 	if err != nil || from.done {
 		return err
 	}
-	if taken := checkUnused(ctx, m.blobs.Unguarded()); taken != nil {
-		if now, err := m.listing(ctx); err != nil || now.done { // then the blobs are our own
-			return err
-		}
-		return fmt.Errorf("%s: %w", m.store(), taken)
-	}
 	if err := m.present(ctx); err != nil {
 		return err
 	}
-	if err = m.list(ctx, from); errors.Is(err, errListed) {
+	switch err = m.list(ctx, from); {
+	case errors.Is(err, errListed):
 		return nil
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, branch.ErrLimit):
+		return refusal{fmt.Errorf("%w; let Tine read it or move it out of the store, and start again, or give up with 'tine abandon'", m.wrap(err))}
 	}
 	return err
 }
@@ -177,7 +175,10 @@ func (m *mirror) adoptBatch(ctx context.Context, items []blob.Item, cursor listi
 				txn.Put(m.space.Ledger(), m.key(placed, items[i].Path), record)
 			}
 		})
-		if err != nil {
+		if errors.Is(err, branch.ErrLimit) {
+			largest := slices.MaxFunc(items, func(a, b blob.Item) int { return footprint(&a) - footprint(&b) })
+			return fmt.Errorf("%q is too large to index: %w", largest.Path, err)
+		} else if err != nil {
 			return err
 		}
 	}

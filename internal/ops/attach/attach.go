@@ -8,7 +8,6 @@ package attach
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,13 +71,14 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		jobs.Go(func() {
 			duty(ctx, "attach "+string(m.store()), followPause, func(ctx context.Context) error {
 				err := m.adoptAll(ctx)
-				if errors.Is(err, errTaken) {
+				if isRefusal(err) {
 					stop(err)
 				}
 				return err
 			})
 		})
 		jobs.Go(func() { m.examineReported(ctx) })
+		jobs.Go(func() { m.defend(ctx) })
 		afterwards("write back", followPause, m.follow)
 		afterwards("digest", followPause, m.digestAll)
 		afterwards("retry", retryPause, m.retry)
@@ -89,7 +89,7 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 	}
 	stop(nil)
 	jobs.Wait()
-	if cause := context.Cause(ctx); errors.Is(cause, errTaken) {
+	if cause := context.Cause(ctx); isRefusal(cause) {
 		return cause
 	}
 	return nil

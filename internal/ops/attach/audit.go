@@ -15,7 +15,7 @@ const auditRate = 1000
 
 // audit marks the paths that have been changed outside Tine.
 func (m *mirror) audit(ctx context.Context) error {
-	return m.compare(ctx, pageSize*time.Second/auditRate, func(names []string) error {
+	return m.compare(ctx, pageSize*time.Second/auditRate, false, func(names []string) error {
 		return m.work(ctx, names, shard.Latest, examining)
 	})
 }
@@ -40,8 +40,8 @@ func (m *mirror) examineReported(ctx context.Context) {
 
 // compare walks the store beside the ledger, resting after each page, and passes
 // on the paths in which they differ. Either may have moved on since, so these
-// are only suspects. A directory precedes its entries.
-func (m *mirror) compare(ctx context.Context, rest time.Duration, suspect func(names []string) error) error {
+// are only suspects. A directory precedes its entries. If it is thorough, every path is one.
+func (m *mirror) compare(ctx context.Context, rest time.Duration, thorough bool, suspect func(names []string) error) error {
 	if err := m.present(ctx); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (m *mirror) compare(ctx context.Context, rest time.Duration, suspect func(n
 		switch {
 		case !inStore:
 			names = append(names, m.name(record.Key))
-		case inLedger && !m.asListed(record.Entry, &item), !inLedger && blob.Storable(item.Mode):
+		case inLedger && (thorough || unsecured(record.Entry) || !m.asListed(record.Entry, &item)), !inLedger && blob.Storable(item.Mode):
 			names = append(names, item.Path)
 		}
 		if inStore {

@@ -3,6 +3,7 @@ package attach
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -46,7 +47,7 @@ func (s *Stores) Detach(ctx context.Context, forks Forks) error {
 		return err
 	}
 	for _, m := range s.mirrors {
-		if err := m.plain.Purge(ctx); err != nil {
+		if err := m.purge(ctx); err != nil {
 			return err
 		}
 	}
@@ -115,12 +116,43 @@ func (m *mirror) flush(ctx context.Context) error {
 	if err := m.eachPage(ctx, intent, insist); err != nil {
 		return err
 	}
-	return m.eachPage(ctx, mark, insist)
+	if err := m.eachPage(ctx, mark, func(names []string) error { return m.writeBack(ctx, names, shard.Latest) }); err != nil {
+		return err
+	}
+	// Marks are only hints, and the purge takes main's other copy, so every path is compared with the ledger.
+	for from := ""; ; {
+		var page []index.Record
+		err := m.index.Read(ctx, mainView, func(r index.Reader) error {
+			page = firstOf(r.Scan(m.space, from, ""), pageSize)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 {
+			return m.eachPage(ctx, placed, insist)
+		}
+		var keys []string
+		for _, record := range page {
+			keys, from = append(keys, record.Key), record.Key+"\x00"
+		}
+		if err := insist(m.names(index.Backlog{Keys: keys})); err != nil {
+			return err
+		}
+	}
 }
 
 // insist tries some paths once more, and names one that is still not written.
 func (m *mirror) insist(ctx context.Context, names []string) error {
-	if err := m.work(ctx, names, shard.Latest, settling, removing, putting); err != nil {
+	all := names
+	err := m.index.Read(ctx, mainView, func(r index.Reader) error {
+		names = slices.DeleteFunc(slices.Clone(all), func(name string) bool { p := m.load(r, name); return p.written() && p.intent.Entry == nil })
+		return nil
+	})
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	if err := m.writeBack(ctx, names, shard.Latest); err != nil {
 		return err
 	}
 	return m.index.Read(ctx, mainView, func(r index.Reader) error {

@@ -22,25 +22,29 @@ import (
 
 // mirror is one store that has real paths.
 type mirror struct {
-	index *index.Index
-	space index.Space
-	blobs *blob.Store
-	plain blob.Plain
+	index   *index.Index
+	space   index.Space
+	blobs   *blob.Store
+	plain   blob.Plain
+	reserve blob.Reserve
 
 	reported chan string // paths that a read on this node found changed
 	attached atomic.Bool
 	digests  digests
 	digested atomic.Bool
 	listed   atomic.Int64 // bytes, towards smallTree
-	marker   atomic.Pointer[blob.ID]
-	marked   atomic.Bool // the marker has been seen in the store
+	owner    atomic.Pointer[owner]
+	seen     atomic.Bool // the owner record was in the store at the last look
 	writing  sync.Mutex  // keeps this node's jobs off each other's paths
 	retried  string      // the last mark that was tried again
 }
 
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
-	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
-	blobs.OnChanged, blobs.Retag, blobs.Guard = m.report, m.retag, m.present
+	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reserve: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
+	if space == index.Objects && m.plain.Mounted() {
+		m.plain = objectDir{m.plain}
+	}
+	blobs.OnChanged, blobs.Retag, blobs.Guard, blobs.GuardDeletes = m.report, m.retag, m.present, m.owned
 	return m
 }
 
@@ -58,7 +62,9 @@ const (
 	mark kind = "m"
 	// linked is by identity, not by path. Of a real file with several names, it has one in Target, and the device in Inode.
 	linked kind = "l"
-	// state has the keys with which the first listing and the digests keep their places, and the marker.
+	// waiting has, by a handle on some contents and then by path, a write to a free path that has failed. See order.go.
+	waiting kind = "w"
+	// state has the keys with which the first listing and the digests keep their places, and the store's owner.
 	state kind = "s"
 )
 
@@ -130,13 +136,7 @@ func (m *mirror) records(ctx context.Context, k kind, after string) iter.Seq2[in
 		for from := m.key(k, after); ; {
 			var page []index.Record
 			err := m.index.Read(ctx, mainView, func(r index.Reader) error {
-				page = nil
-				for record := range r.Scan(m.space.Ledger(), from+"\x00", string(k[0]+1)) {
-					page = append(page, record)
-					if len(page) == pageSize {
-						break
-					}
-				}
+				page = firstOf(r.Scan(m.space.Ledger(), from+"\x00", string(k[0]+1)), pageSize)
 				return nil
 			})
 			if err != nil {
@@ -154,6 +154,16 @@ func (m *mirror) records(ctx context.Context, k kind, after string) iter.Seq2[in
 			}
 		}
 	}
+}
+
+func firstOf(records iter.Seq[index.Record], n int) (page []index.Record) {
+	for record := range records {
+		page = append(page, record)
+		if len(page) == n {
+			break
+		}
+	}
+	return page
 }
 
 func (m *mirror) page(ctx context.Context, k kind, after string) (names []string, err error) {
@@ -223,7 +233,7 @@ func (m *mirror) adopted(item *blob.Item, extents []blob.Extent, digest string) 
 		entry.ETag, entry.Meta = item.Tag, bucket.Adopted(item.Meta)
 	}
 	record = m.sighting(item)
-	record.Extents, record.Inode, record.Target = extents, entry.Inode, digest
+	record.Extents, record.Inode, record.Target, record.Vouched = extents, entry.Inode, digest, true
 	return entry, record
 }
 

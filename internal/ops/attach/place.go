@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -29,8 +30,11 @@ func (m *mirror) examine(ctx context.Context, j *job) error {
 	if err := m.outsideChange(ctx, old, item); err != nil || item == nil {
 		return err
 	}
-	if now := m.sighting(item); now.ETag != old.ETag || now.Modified != old.Modified || now.Changed != old.Changed {
-		now.Extents, now.Inode, now.Target = old.Extents, old.Inode, old.Target
+	if err := m.secureLate(ctx, j.path); err != nil {
+		return err
+	}
+	if now := m.sighting(item); now.ETag != old.ETag || now.Modified != old.Modified || now.Changed != old.Changed || unsecured(old) {
+		now.Extents, now.Inode, now.Target, now.Vouched = old.Extents, old.Inode, old.Target, true
 		if now.Target == "" {
 			if now.Target, err = m.digest(ctx, item); err != nil {
 				return err
@@ -96,6 +100,12 @@ func (m *mirror) holds(ctx context.Context, item *blob.Item, entry *index.Entry)
 // clear returns what is at the path, if anything, once nothing would be lost with it.
 func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	defer fault.Point("attach.cleared")
+	if j.onlyCopy() {
+		return blob.Item{}, errLost
+	}
+	if j.awaited != "" {
+		return blob.Item{}, fmt.Errorf("kept until its contents have been written to %q", j.awaited)
+	}
 	item, err := m.look(ctx, j.name)
 	if err != nil || item == nil {
 		return blob.Item{}, err
@@ -149,6 +159,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	}
 	entry := j.intent.Entry
 	item := m.itemOf(j.name, entry)
+	item.Nested = j.nested
 	switch {
 	case old.Tag == "":
 	case m.space == index.Objects:
@@ -162,6 +173,9 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 		item = blob.Unprivileged(item)
 	}
 	item.KeepOwner = item.KeepOwner || old.Tag != "" && old.UID == item.UID && old.GID == item.GID
+	if err := m.secure(ctx, entry); err != nil {
+		return err
+	}
 	digest, err := m.digestOfEntry(ctx, entry)
 	if err != nil {
 		return err
@@ -179,7 +193,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	if old.Tag != "" && m.keepsAttributes(j) && !sameAttributes(j.placed.Entry, m.sighting(&old)) {
 		record.Changed = j.placed.Entry.Changed // main still lacks them
 	}
-	record.Inode, record.Target = entry.Inode, digest
+	record.Inode, record.Target, record.Vouched = entry.Inode, digest, true
 	j.place(record, j.intent.Origin)
 	return nil
 }

@@ -11,12 +11,14 @@ import (
 // job is one pass's work on one path.
 type job struct {
 	*path
-	now    *index.Entry // the path's placed record, if moved
-	origin index.Stamp
-	moved  bool
-	linkOf *link // another path of the same file, already written
-	unsure bool  // the path may have been changed, or yet be
-	err    error
+	now     *index.Entry // the path's placed record, if moved
+	origin  index.Stamp
+	moved   bool
+	linkOf  *link  // another path of the same file, already written
+	awaited string // a path that has to get these contents before this one may lose them
+	nested  bool   // as in blob.Item
+	unsure  bool   // the path may have been changed, or yet be
+	err     error
 }
 
 func (j *job) place(record *index.Entry, origin index.Stamp) {
@@ -64,10 +66,14 @@ func (m *mirror) note(txn index.Txn, j *job, now *path, through branch.Version) 
 	if j.intent.Entry != nil && !j.unsure && now.intent.Origin == j.intent.Origin {
 		m.set(txn, intent, j.name, nil, index.Stamp{})
 	}
+	m.noteWaiting(txn, j)
 	switch marked := now.mark.Entry; {
 	case errors.Is(j.err, errUnchanged):
 	case j.err == nil:
-		m.set(txn, mark, j.name, nil, index.Stamp{})
+		// The mark may be for a later version of main, of which this job knows nothing.
+		if marked != nil && txn.Get(m.space, m.mainKey(j.name)).Stamp == j.main.Stamp {
+			m.set(txn, mark, j.name, nil, index.Stamp{})
+		}
 	case j.main.Stamp.From <= through && (marked == nil || marked.Target != j.err.Error()):
 		m.set(txn, mark, j.name, &index.Entry{Target: j.err.Error()}, index.Stamp{})
 	}

@@ -47,8 +47,9 @@ func (s *Stores) Rescan(ctx context.Context, dryRun bool, snapshot Snapshot) (ap
 	r := rescan{dryRun: dryRun, snapshot: snapshot, reply: &reply}
 	for _, r.mirror = range s.mirrors {
 		// A directory that has gone comes last, once its entries have, so that no commit is large.
+		// The listing of a bucket shows no change of tags.
 		var directories []string
-		err := r.compare(ctx, 0, func(names []string) error {
+		err := r.compare(ctx, 0, r.space == index.Objects, func(names []string) error {
 			later, err := r.adopt(ctx, names, false)
 			directories = append(directories, later...)
 			return err
@@ -79,8 +80,6 @@ type finding struct {
 	digest string
 	intact bool // it has the contents that the ledger knew
 }
-
-var errLost = errors.New("made from an original that was changed outside Tine")
 
 // adopt returns the directories that have gone, unless it is their turn.
 func (r *rescan) adopt(ctx context.Context, names []string, last bool) (later []string, err error) {
@@ -156,7 +155,7 @@ func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
 		f.why = why
 	case why != nil:
 		return why
-	case !f.written() && r.lost(ctx, f.main.Entry):
+	case f.onlyCopy(), (!f.written() || unsecured(f.placed.Entry)) && r.lost(ctx, f.main.Entry):
 		f.why = errLost
 	}
 	if f.why == nil || f.item == nil || r.dryRun {

@@ -72,12 +72,13 @@ func (m *mirror) retry(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(m.writeBack(ctx, append(marked, unsettled...), shard.Latest), recoverErr)
+	return cmp.Or(m.writeBack(ctx, append(marked, unsettled...), shard.Latest), m.forgetWaiting(ctx), recoverErr)
 }
 
 // pass is one kind of work on real paths.
 type pass struct {
 	backward bool // a directory comes after its entries
+	blocking bool // it takes only the paths that block others
 	takes    func(*path) bool
 	intends  func(*path) *index.Entry // nil for a pass that changes no path
 	run      func(*mirror, context.Context, *job) error
@@ -91,14 +92,25 @@ var (
 		intends:  func(*path) *index.Entry { return gone },
 		run:      (*mirror).remove,
 	}
-	putting = pass{
-		takes:   func(p *path) bool { return p.intent.Entry == nil && !p.inTheWay() && !p.written() },
+	clearing = pass{backward: true, blocking: true, takes: removing.takes, intends: removing.intends, run: removing.run}
+	creating = pass{
+		takes:   func(p *path) bool { return p.isNew() && p.due() },
+		intends: (*path).wanted,
+		run:     (*mirror).put,
+	}
+	replacing = pass{
+		takes:   func(p *path) bool { return !p.isNew() && p.due() },
 		intends: (*path).wanted,
 		run:     (*mirror).put,
 	}
 	examining   = pass{takes: func(p *path) bool { return p.intent.Entry == nil && p.written() }, run: (*mirror).examine}
 	reexamining = pass{takes: func(p *path) bool { return p.mark.Entry != nil && examining.takes(p) }, run: (*mirror).examine}
 )
+
+func (p *path) due() bool { return p.intent.Entry == nil && !p.inTheWay() && !p.written() }
+
+// isNew reports whether writing the path would replace no contents.
+func (p *path) isNew() bool { return p.placed.Entry == nil || isDir(p.placed.Entry) }
 
 // inTheWay reports whether what is at the path has to be removed, not replaced.
 func (p *path) inTheWay() bool {
@@ -111,7 +123,7 @@ func (p *path) inTheWay() bool {
 // since may depend on paths that are not among them. If it fails it is left
 // unmarked, for that later change to bring up again.
 func (m *mirror) writeBack(ctx context.Context, names []string, through branch.Version) error {
-	return m.work(ctx, names, through, settling, removing, putting, reexamining)
+	return m.work(ctx, names, through, settling, clearing, creating, replacing, removing, reexamining)
 }
 
 func (m *mirror) work(ctx context.Context, names []string, through branch.Version, passes ...pass) error {
@@ -119,13 +131,14 @@ func (m *mirror) work(ctx context.Context, names []string, through branch.Versio
 	defer m.writing.Unlock()
 	slices.Sort(names) // a directory precedes its entries
 	names = slices.Compact(names)
+	twins := caseTwins(names)
 	for _, pass := range passes {
 		order := slices.Clone(names)
 		if pass.backward {
 			slices.Reverse(order)
 		}
 		for step := range slices.Chunk(order, stepPaths) {
-			jobs, err := m.begin(ctx, pass, step)
+			jobs, err := m.begin(ctx, pass, step, twins)
 			if err == nil && len(jobs) > 0 {
 				err = m.runStep(ctx, pass, jobs, through)
 			}
@@ -150,7 +163,7 @@ func (m *mirror) runStep(ctx context.Context, pass pass, jobs []*job, through br
 }
 
 // begin commits the intents, which also keep the contents that are to be copied.
-func (m *mirror) begin(ctx context.Context, pass pass, names []string) (jobs []*job, err error) {
+func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map[string]bool) (jobs []*job, err error) {
 	err = m.update(ctx, func(txn index.Txn) error {
 		jobs = nil
 		for _, name := range names {
@@ -158,11 +171,19 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string) (jobs []*
 			if !pass.takes(p) {
 				continue
 			}
-			jobs = append(jobs, &job{path: p})
+			blocks := pass.backward && (twins[name] || m.blocks(txn, p))
+			if pass.blocking && !blocks {
+				continue
+			}
+			j := &job{path: p}
+			jobs = append(jobs, j)
 			if pass.intends != nil {
 				p.intent = index.Record{Entry: pass.intends(p), Origin: p.main.Stamp}
 				m.set(txn, intent, name, p.intent.Entry, p.intent.Origin)
-				jobs[len(jobs)-1].linkOf = m.writtenLink(txn, p.intent.Entry)
+				j.linkOf, j.nested = m.writtenLink(txn, p.intent.Entry), !pass.backward && m.nested(txn, p)
+				if !blocks {
+					j.awaited = m.awaited(txn, p)
+				}
 			}
 		}
 		return nil

@@ -32,6 +32,8 @@ type Request struct {
 	Branch string
 	Dir    string
 	Bucket string // the s3:// URL of an empty bucket; default: objects go in Dir
+
+	WithoutLargeObjects bool
 }
 
 // Progress counts what has been written. It may be read at any time.
@@ -66,8 +68,9 @@ func Run(ctx context.Context, c *client.Client, request Request, progress *Progr
 		return err
 	}
 	script := filepath.Join(request.Dir, "database.sql")
+	rows := api.ExportRequest{Branch: snapshot.Name, WithoutLargeObjects: request.WithoutLargeObjects}
 	stores, copying := errgroup.WithContext(ctx)
-	stores.Go(func() error { return writeRows(copying, c, snapshot.Name, script+".part") })
+	stores.Go(func() error { return writeRows(copying, c, rows, script+".part") })
 	stores.Go(func() error { return writeFiles(copying, snapshot, files, progress) })
 	stores.Go(func() error { return writeObjects(copying, snapshot, objects, request.Bucket == "", progress) })
 	if err := stores.Wait(); err != nil {
@@ -105,15 +108,14 @@ func openEmpty(ctx context.Context, location string, makeDir bool) (blob.Plain, 
 	if err != nil {
 		return nil, err
 	}
-	store := blob.NewStore(driver)
-	plain := store.Plain()
+	plain := blob.NewStore(driver).Plain()
 	if plain == nil {
 		return nil, errors.New("stand-ins cannot hold plain objects; name a bucket as s3://BUCKET")
 	}
 	for _, err := range plain.Walk(ctx, "") {
 		return nil, cmp.Or(err, errNotEmpty)
 	}
-	for _, err := range store.List(ctx, time.Time{}, time.Now().AddDate(100, 0, 0)) { // which Purge would delete
+	for _, err := range plain.Reserved(ctx) { // a cluster may have attached it
 		return nil, cmp.Or(err, errNotEmpty)
 	}
 	return plain, nil
@@ -121,12 +123,12 @@ func openEmpty(ctx context.Context, location string, makeDir bool) (blob.Plain, 
 
 var errNotEmpty = errors.New("the bucket is not empty; export into a new one")
 
-func writeRows(ctx context.Context, c *client.Client, name, path string) error {
+func writeRows(ctx context.Context, c *client.Client, request api.ExportRequest, path string) error {
 	script, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(c.ExportRows(ctx, api.ExportRequest{Branch: name}, script), script.Sync(), script.Close())
+	return cmp.Or(c.ExportRows(ctx, request, script), script.Sync(), script.Close())
 }
 
 // ranges reads contents with one call for each ReadAt.

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -31,6 +32,14 @@ func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) erro
 		return classify("exporting the database", err)
 	}
 	return out.Flush()
+}
+
+// CheckNoLargeObjects refuses a database that has any. They have no versions, so no export can hold them.
+func (s *Store) CheckNoLargeObjects(ctx context.Context) error {
+	if found, err := ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM pg_largeobject_metadata)`); !found {
+		return classify("exporting the database", err)
+	}
+	return branch.ErrUnsupported.Withf("main has large objects, which are part of no branch; export with --without-large-objects, and copy those with pg_dump")
 }
 
 func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, out *bufio.Writer) error {

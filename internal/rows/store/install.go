@@ -46,7 +46,7 @@ func (s *Store) Install(ctx context.Context) error {
 		return branch.ErrInvalid.Withf("the database is not ready for Tine: %s", strings.Join(problems, " "))
 	}
 	return classify("installing Tine in the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
-		ready, err := installFunctions(ctx, conn, s.owner())
+		ready, err := s.installFunctions(ctx, conn)
 		if err != nil || ready {
 			return err
 		}
@@ -56,7 +56,9 @@ func (s *Store) Install(ctx context.Context) error {
 
 // Uninstall removes everything that Tine has added, and with it the rows of
 // every branch. Like Install, it locks one table at a time and can be resumed.
-func (s *Store) Uninstall(ctx context.Context) error {
+func (s *Store) Uninstall(ctx context.Context) error { return s.uninstall(ctx, s.checkOwner) }
+
+func (s *Store) uninstall(ctx context.Context, check func(context.Context, *pgx.Conn) error) error {
 	staged, err := s.Staged(ctx)
 	if err != nil {
 		return err
@@ -65,6 +67,9 @@ func (s *Store) Uninstall(ctx context.Context) error {
 		return branch.ErrBusy.Withf("merge %d has not finished; let a node finish it first", staged[0])
 	}
 	return classify("removing Tine from the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
+		if err := check(ctx, conn); err != nil {
+			return err
+		}
 		statements, err := ask.All[string](ctx, conn, script("uninstall"))
 		for _, statement := range statements {
 			if err := patiently(ctx, conn, statement); err != nil {
@@ -90,7 +95,8 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 	return fn(conn)
 }
 
-func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready bool, err error) {
+func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
+	owner := s.owner()
 	var functions string
 	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "crashes", "followers", "defaults", "conceal"} {
 		functions += script("install/" + name)
@@ -117,8 +123,14 @@ func installFunctions(ctx context.Context, conn *pgx.Conn, owner string) (ready 
 		} else if err == nil && !ours {
 			err = errOtherOwner
 		}
+		if err == nil {
+			err = s.checkNotAhead(ctx, conn)
+		}
 		if err != nil || current && found == format {
 			return ready, err
+		}
+		if err := s.endMerges(ctx, conn); err != nil {
+			return false, err
 		}
 		if found < format {
 			functions += script("redescribe")

@@ -21,6 +21,17 @@ var errOtherOwner = branch.ErrInvalid.Withf("the database holds the branches of 
 // owner names the cluster in the database, without giving its secret away.
 func (s *Store) owner() string { return fmt.Sprintf("%x", sha256.Sum256([]byte("owner "+s.secret))) }
 
+// checkOwner refuses a database in which another cluster has installed Tine.
+func (s *Store) checkOwner(ctx context.Context, conn *pgx.Conn) error {
+	if installed, err := ask.One[bool](ctx, conn, `SELECT to_regclass('tine.state') IS NOT NULL`); !installed {
+		return err
+	}
+	if others, err := ask.One[bool](ctx, conn, `SELECT EXISTS (SELECT FROM tine.state WHERE owner <> $1)`, s.owner()); !others {
+		return err
+	}
+	return branch.ErrInvalid.Withf("another Tine cluster has attached the database, so it stays as it is; stop this cluster's nodes")
+}
+
 // Between reports whether the database has reached one cut, and whether it has
 // got as far as a later one, on this history or on another since a restore.
 func (s *Store) Between(ctx context.Context, from, to branch.RowCut) (reached, passed bool, err error) {
@@ -46,6 +57,11 @@ type Span struct{ From, To branch.RowCut }
 func (s *Store) ExpectRestored(ctx context.Context, backup string, host branch.HostID, span Span) error {
 	_, err := s.admin.Exec(ctx, `INSERT INTO tine.restored_hosts VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, host, backup, span)
 	return classify("recording a restore", err)
+}
+
+// ExpectsRestored reports whether some row host has yet to pass CheckRestored.
+func (s *Store) ExpectsRestored(ctx context.Context) (bool, error) {
+	return ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.restored_hosts WHERE NOT checked)`)
 }
 
 // CheckRestored fails if host is not what ExpectRestored has asked for. Otherwise it calls restart, unless a node has.
@@ -123,5 +139,5 @@ func (s *Store) Abandon(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.Uninstall(ctx)
+	return s.uninstall(ctx, func(context.Context, *pgx.Conn) error { return nil })
 }

@@ -37,6 +37,10 @@ type Config struct {
 	Latest func() branch.RowCut
 	// Record, if set, has the manifest record a marker, for Latest to return on every node.
 	Record func(context.Context, branch.RowCut) error
+	// Horizon, if set, returns the manifest's horizon as of the call. Install refuses a database that has passed it.
+	Horizon func(context.Context) (branch.RowCut, error)
+	// Committed, if set, gives a merge a verdict unless it has one, for Install to carry out before an upgrade.
+	Committed func(context.Context, branch.MergeID) (bool, error)
 	// Discards, if set, counts the discards that this node knows of, in an order that all nodes agree on.
 	Discards func() int64
 	// Watches, if set, says whether this node looks after the server unasked. Without that, an idle Store soon has no connections.
@@ -49,6 +53,8 @@ type Store struct {
 	host     branch.HostID
 	latest   func() branch.RowCut
 	discards func() int64
+	horizon  func(context.Context) (branch.RowCut, error)
+	decide   func(context.Context, branch.MergeID) (bool, error)
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses *pgxpool.Pool
@@ -120,7 +126,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, closed: ctx.Done()}
-	s.witness.record = config.Record
+	s.witness.record, s.horizon, s.decide = config.Record, config.Horizon, config.Committed
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
 	if config.Watches != nil {
 		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second

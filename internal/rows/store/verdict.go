@@ -12,7 +12,10 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-const databaseOID = "database"
+const (
+	databaseOID    = "database"
+	preparedMerges = `FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^tine:\d+:\d+$'`
+)
 
 // transactionName returns a merge's prepared transaction as a literal. The databases of a server share one list of them.
 func transactionName(conn *pgxpool.Conn, id branch.MergeID) string {
@@ -52,7 +55,6 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 
 // Staged lists the merges that have a prepared transaction.
 func (s *Store) Staged(ctx context.Context) ([]branch.MergeID, error) {
-	ids, err := ask.All[branch.MergeID](ctx, s.decisions, `
-		SELECT split_part(gid, ':', 3)::int8 FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^tine:\d+:\d+$'`)
+	ids, err := ask.All[branch.MergeID](ctx, s.decisions, `SELECT split_part(gid, ':', 3)::int8 `+preparedMerges)
 	return ids, classify("listing staged merges", err)
 }

@@ -141,11 +141,26 @@ func installFunctions(ctx context.Context, tx pgx.Tx) error {
 // Restart makes a host forget what it has of main, which a restore has taken back, and keep its branches.
 // No Follower may be open.
 func Restart(ctx context.Context, main, host *rowstore.Store) error {
+	if err := passLentKeys(ctx, main, host); err != nil {
+		return unavailable("restarting a row host", err)
+	}
 	if _, err := host.Pool().Exec(ctx, script("host/restart")); err != nil {
 		return unavailable("restarting a row host", err)
 	}
 	_, err := main.Pool().Exec(ctx, `INSERT INTO tine.followers VALUES ($1) ON CONFLICT (host) DO UPDATE SET floor = NULL`, host.Host())
 	return unavailable("restarting a row host", err)
+}
+
+// passLentKeys moves main's sequences past the blocks that it lent after its own backup, and before the host's.
+func passLentKeys(ctx context.Context, main, host *rowstore.Store) error {
+	var sequence uint32
+	var last int64
+	lent, _ := host.Pool().Query(ctx, script("host/lent"))
+	_, err := pgx.ForEachRow(lent, []any{&sequence, &last}, func() error {
+		_, err := main.Pool().Exec(ctx, `SELECT tine.draw_up_to($1, $2) WHERE (tine.sequence_options($1)).seqrelid IS NOT NULL`, sequence, last)
+		return err
+	})
+	return err
 }
 
 // Dismiss makes main forget a host, and keep nothing more for it.

@@ -7,6 +7,7 @@ LANGUAGE sql IMMUTABLE AS $$
 $$;
 
 -- Takes a table from one list of fields to another. It locks the table only if they differ.
+-- An upgrade may have added a field that the earlier list lacks.
 CREATE OR REPLACE FUNCTION tine.refit(target text, was jsonb, now jsonb) RETURNS bool
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -17,7 +18,7 @@ BEGIN
         RAISE 'a type that % uses has another name on main', target USING ERRCODE = 'dependent_objects_still_exist';
     END IF;
     SELECT string_agg(CASE WHEN n.type IS NULL THEN format('DROP %I CASCADE', name)
-        ELSE format('ADD %I %s DEFAULT %s', name, n.type, coalesce(n."default", quote_nullable(n.missing ->> 0))) END, ', ' ORDER BY n.ordinal)
+        ELSE format('ADD IF NOT EXISTS %I %s DEFAULT %s', name, n.type, coalesce(n."default", quote_nullable(n.missing ->> 0))) END, ', ' ORDER BY n.ordinal)
     INTO changes FROM tine.fields_of(was) w FULL JOIN tine.fields_of(now) n USING (name) WHERE w.type IS NULL OR n.type IS NULL;
     IF changes IS NOT NULL THEN
         EXECUTE format('ALTER TABLE %s %s', target, changes);

@@ -1,0 +1,11 @@
+# Attach never ended on an object that it may not read
+
+**How it showed.** It printed the same count for ever.
+
+**Cause.** Every error was tried again.
+
+**Fix.** A denied path, or one too large to index, ends the attach with its name. Run again, it goes on from there.
+
+**Test.** `test/bugs/operating/C-attach-never-ends-on-an-object-that-it-may-not-read`
+
+**Cost.** The dry run still asks for no headers, so it does not find such an object.

@@ -1,0 +1,13 @@
+# After a restore, old credentials opened new branches
+
+**How it showed.** A fork made after the backup had the id, and so the credentials, of the first fork made after the restore. So had tokens and merges.
+
+**Cause.** The counters were restored as they were, and secrets are derived from ids.
+
+**Fix.** The first start after a restore moves the three counters to the milliseconds since 2026, and begins an epoch. Secrets of ids from then on also depend on the number that the restore gave the cluster, so they differ even if the clock is wrong.
+
+**Test.** `test/bugs/operating/A-credentials-from-after-a-backup-open-another-branch`
+
+**Cost.** Ids and generated names have eleven digits after a restore. The manifest has a new command, and keeps three numbers for each restore.
+
+**What failed.** Adding a fixed gap would give the same ids to two restores of one backup.

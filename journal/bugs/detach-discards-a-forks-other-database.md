@@ -1,0 +1,11 @@
+# Detach discarded a fork's other database
+
+**How it showed.** Rows in a database that a fork had created went without `--discard`.
+
+**Cause.** Unmerged work was judged by a dry run of a merge, which covers only the first database.
+
+**Fix.** A branch that has another database stops a detach.
+
+**Test.** `test/bugs/operating/A-detach-discards-a-forks-other-database`
+
+**Cost.** Nothing.

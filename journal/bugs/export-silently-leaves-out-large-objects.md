@@ -1,0 +1,11 @@
+# Export left out large objects without a word
+
+**How it showed.** It exited 0, and the loaded rows pointed at nothing.
+
+**Cause.** Large objects have no versions, and export never looked for them.
+
+**Fix.** Export refuses while main has any, unless given `--without-large-objects`.
+
+**Test.** `test/bugs/operating/B-export-silently-leaves-out-large-objects`
+
+**Cost.** They must be copied with `pg_dump`.

@@ -1,0 +1,11 @@
+# Starting over deleted the only copy of a file that was being renamed
+
+**How it showed.** By reading: during a rename the contents were only under `.tine/`, which starting over deletes.
+
+**Cause.** Write-back removed every old path before it wrote any new one, and even if that then failed.
+
+**Fix.** It first removes only what is in the way, then writes free paths, then replaces, and removes the rest last. A write to a free path that fails is recorded, and the path that has those contents stays until it succeeds.
+
+**Test.** `TestMovedContentsStayUntilTheirNewPathHasThem`
+
+**Cost.** A rename needs room for both names for a moment. Where two paths swap, or the old one is in the way of the new, one file is still only under `.tine/` for a moment.
