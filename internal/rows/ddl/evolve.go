@@ -18,6 +18,7 @@ type evolution struct {
 	*trial
 	tx     pgx.Tx
 	change *Change
+	taken  map[uint32]bool // the numbers that no new object may have
 
 	next     *schema.Catalog
 	first    []Step // under the old generation
@@ -95,10 +96,11 @@ func evolve[S any, T interface {
 			next.Head().OID, next.Head().Origin = original.Head().OID, original.Head().Origin
 			objects[slices.Index(objects, original)] = next
 		} else {
-			if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&next.Head().OID); err != nil {
+			oid, err := e.newOID(ctx)
+			if err != nil {
 				return err
 			}
-			objects = append(objects, next)
+			next.Head().OID, objects = oid, append(objects, next)
 		}
 		if slices.ContainsFunc(e.Catalog.Views, func(v *schema.View) bool { return v.Kind == "f" && v.Name == next.Head().Name }) {
 			return failure("42P07", "relation %q already exists", next.Head().Name.Name)
@@ -112,7 +114,7 @@ func evolve[S any, T interface {
 	return nil
 }
 
-func (e *evolution) schemas(ctx context.Context) error {
+func (e *evolution) schemas(ctx context.Context) (err error) {
 	e.next.Schemas = slices.DeleteFunc(slices.Clone(e.Catalog.Schemas), func(n *schema.Namespace) bool {
 		return hasSchema(e.before, n.Name) && !hasSchema(e.after, n.Name)
 	})
@@ -123,7 +125,7 @@ func (e *evolution) schemas(ctx context.Context) error {
 			continue
 		} else if i >= 0 {
 			next.OID = findSchema(e.Catalog, e.before.Schemas[i].Name).OID
-		} else if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&next.OID); err != nil {
+		} else if next.OID, err = e.newOID(ctx); err != nil {
 			return err
 		}
 		e.next.Schemas = append(slices.DeleteFunc(e.next.Schemas, func(n *schema.Namespace) bool { return n.OID == next.OID }), next)
@@ -201,20 +203,16 @@ func (e *evolution) evolveType(ctx context.Context, next, original, before, afte
 			}
 		}
 	}
-	if next.Kind == "d" { // its checks run as they are written
-		if pure, err := Pure(ctx, e.tx, e.next, next.Definition); err != nil {
-			return err
-		} else if !pure {
-			return refuse("a domain that calls anything but immutable built-in functions is not supported")
-		}
-	}
 	if next.Real, err = e.annex(ctx, next.Name.Name); err != nil {
 		return err
 	}
 	if next.Kind == "e" {
 		return e.createEnum(ctx, next, original)
 	}
-	_, err = e.tx.Exec(ctx, Realize(e.next, next.Definition))
+	pure, err := e.create(ctx, *next.Real, next.Definition)
+	if err == nil && !pure { // its checks run as they are written
+		return refuse("a domain that calls anything but immutable built-in functions is not supported")
+	}
 	return err
 }
 

@@ -124,14 +124,14 @@ func stable[T any](after, before, original []T, name func(T) string) []T {
 	return kept
 }
 
-func (e *evolution) identifyPartitions(ctx context.Context, next, original *schema.Table) error {
+func (e *evolution) identifyPartitions(ctx context.Context, next, original *schema.Table) (err error) {
 	next.Partitions = slices.Clone(next.Partitions)
 	for i := range next.Partitions {
 		p := &next.Partitions[i]
 		trial, from := e.counterpartsOf(p.OID)
 		switch {
 		case from == nil:
-			if err := e.tx.QueryRow(ctx, `SELECT tine.new_oid()`).Scan(&p.OID); err != nil {
+			if p.OID, err = e.newOID(ctx); err != nil {
 				return err
 			}
 		case trial.OID == p.OID:
@@ -168,14 +168,12 @@ func (e *evolution) anchorHashes(ctx context.Context, next, after *schema.Table)
 		if err != nil {
 			return err
 		}
-		create := Realize(e.next, createTable(&schema.Table{Object: schema.Object{Name: *anchor}, Columns: after.Columns, PartitionBy: parent.PartitionBy}))
-		if pure, err := Pure(ctx, e.tx, e.next, create); err != nil || !pure {
+		create := createTable(&schema.Table{Object: schema.Object{Name: *anchor}, Columns: after.Columns, PartitionBy: parent.PartitionBy})
+		if pure, err := e.create(ctx, *anchor, create); err != nil || !pure {
 			return cmp.Or(err, error(refuse("hash partitions of a table that calls the schema's own functions are not supported")))
 		}
 		var oid uint32
-		if _, err := e.tx.Exec(ctx, create); err != nil {
-			return err
-		} else if err := e.tx.QueryRow(ctx, `SELECT $1::text::regclass::oid`, anchor.SQL()).Scan(&oid); err != nil {
+		if err := e.tx.QueryRow(ctx, `SELECT $1::text::regclass::oid`, anchor.SQL()).Scan(&oid); err != nil {
 			return err
 		}
 		const call = "satisfies_hash_partition('%d'"

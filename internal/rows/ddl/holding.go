@@ -108,7 +108,8 @@ func (h *holding) load(ctx context.Context, sel *selection) error {
 		return nil
 	}
 	h.settings, h.known = nil, nil
-	_, err := h.conn.Exec(ctx, "RESET ALL; SET LOCAL check_function_bodies = off;\n"+strings.Join(script, ";\n"))
+	const reset = "RESET ALL; SET LOCAL check_function_bodies = off" // afterwards too, since a function that an index folds can change settings
+	_, err := h.conn.Exec(ctx, reset+";\n"+strings.Join(script, ";\n")+";\n"+reset)
 	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && cause.Code[:2] == "42" {
 		refusal := refuse("this part of the schema cannot be changed")
 		refusal.Detail = "It depends on something that Tine does not version: " + cause.Message + "."

@@ -13,10 +13,8 @@ import (
 func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table, defaulted []*schema.Column) (bool, error) {
 	var expressions []string
 	for i, column := range t.Columns {
-		names := mentions(column.Type)
-		if slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind != "e" && slices.Contains(names, t.Name) }) ||
-			slices.ContainsFunc(names, func(n schema.Name) bool { return c.Table(n) != nil }) {
-			return false, nil // it may be, or hold, a domain
+		if mayHoldDomain(c, column.Type) {
+			return false, nil
 		}
 		if column.Generated != "" || slices.Contains(defaulted, &t.Columns[i]) {
 			expressions = append(expressions, column.Default)
@@ -40,10 +38,14 @@ func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table,
 			return false, nil
 		}
 	}
-	if !functionCall.MatchString(text) {
-		return true, nil
-	}
 	return Pure(ctx, db, c, text)
+}
+
+// mayHoldDomain reports whether a type may be a domain, or have one inside.
+func mayHoldDomain(c *schema.Catalog, typeName string) bool {
+	names := mentions(typeName)
+	return slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind != "e" && slices.Contains(names, t.Name) }) ||
+		slices.ContainsFunc(names, func(n schema.Name) bool { return c.Table(n) != nil })
 }
 
 // BringsCode reports whether taking main to merged, and writing its rows, may run code that main does not have yet.

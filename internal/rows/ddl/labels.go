@@ -88,7 +88,7 @@ func usesOf(c *schema.Catalog, enum *schema.Type, label string) (count int) {
 			text = withoutBody(f)
 		}
 		for _, rest := range strings.Split(text, "'"+strings.ReplaceAll(label, "'", "''")+"'::")[1:] {
-			if names := mentions(rest); len(names) > 0 && names[0] == enum.Name {
+			if name, _ := schema.SplitName(rest); name == enum.Name {
 				count++
 			}
 		}

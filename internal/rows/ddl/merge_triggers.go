@@ -74,8 +74,8 @@ func firingLike(table *schema.Table, occasion string) (triggers []schema.Trigger
 // firing spells when a trigger fires, and its arguments, in a way that no rename changes.
 func firing(table *schema.Table, g schema.Trigger) string {
 	text := g.Definition[max(strings.Index(g.Definition, " BEFORE "), strings.Index(g.Definition, " AFTER "), 0):]
-	text = qualifiedName.ReplaceAllStringFunc(text, func(match string) string {
-		if name := mentions(match)[0]; name == table.Name || name == g.Function {
+	text = replaceNames(text, func(match string) string {
+		if name, _ := schema.SplitName(match); name == table.Name || name == g.Function {
 			return ""
 		}
 		return match
@@ -125,7 +125,7 @@ func (g Trigger) Reads(c *schema.Catalog) []*schema.Table {
 		grew = len(unread) < before
 	}
 	return slices.DeleteFunc(slices.Clone(c.Tables), func(t *schema.Table) bool {
-		return !words["execute"] && !slices.ContainsFunc(t.Parts(), func(p schema.Partition) bool { return words[p.Name.Name] })
+		return !words[anything] && !slices.ContainsFunc(t.Parts(), func(p schema.Partition) bool { return words[p.Name.Name] })
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Siblings run the same migrations, so a node keeps the outcomes of trials. An outcome's key covers all that the scratch
@@ -68,7 +69,9 @@ func (p *Planner) recall(ctx context.Context, r Request, s *statement, l loan, r
 		return run()
 	}
 	var own *outcome
+	ran := false
 	shared, err := p.outcomes.Get(ctx, digestText(s.sql, r.Path, r.Settings, l.digest()), otter.LoaderFunc[digest, *outcome](func(context.Context, digest) (_ *outcome, err error) {
+		ran = true
 		own, err = run()
 		if err == nil && own.passing {
 			return nil, errPassing
@@ -76,6 +79,7 @@ func (p *Planner) recall(ctx context.Context, r Request, s *statement, l loan, r
 		return own, err
 	}))
 	switch {
+	case !ran && sqlstate.Of(err) == queryCanceled: // which was for the branch that ran it
 	case !errors.Is(err, errPassing):
 		return shared, err
 	case own != nil:

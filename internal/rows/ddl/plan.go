@@ -21,6 +21,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Config holds what a Planner works with.
@@ -36,13 +37,17 @@ type Planner struct {
 	Config
 	revision  string // of the scripts that set up a scratch database
 	scratches *scratches
+	queues    *queues
 	outcomes  *otter.Cache[digest, *outcome]
 	latest    atomic.Pointer[surroundings]
 }
 
 // New returns a Planner. It connects when first used.
 func New(config Config) *Planner {
-	return &Planner{Config: config, revision: fmt.Sprintf("%x", digestText(scratchSQL, config.Describe)), scratches: newScratches(), outcomes: newOutcomes()}
+	return &Planner{
+		Config: config, revision: fmt.Sprintf("%x", digestText(scratchSQL, config.Describe)),
+		scratches: newScratches(), queues: &queues{running: map[branch.ID]chan struct{}{}}, outcomes: newOutcomes(),
+	}
 }
 
 // Request is one statement of a branch's session.
@@ -99,7 +104,7 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 		}
 	}
 	t, err := p.try(ctx, r, s)
-	if err != nil && !s.solitary && ctx.Err() == nil { // only a trial that shared nothing can say that a statement fails
+	if err != nil && !s.solitary && ctx.Err() == nil && sqlstate.Of(err) != queryCanceled { // only a trial that shared nothing can say that a statement fails
 		s.solitary, s.reach = true, reachesSelection
 		t, err = p.try(ctx, r, s)
 	}

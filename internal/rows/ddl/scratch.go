@@ -28,6 +28,8 @@ type scratch struct {
 	conn   *pgxpool.Conn // that connection, while there is a holding
 	holds  *holding
 	loans  int // so far
+	// exposed is set once the user's code may have run on conn, which then serves nobody else.
+	exposed bool
 }
 
 // A loan is what a scratch database is wanted for.
@@ -113,8 +115,12 @@ func (s *scratch) release() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	_, _ = s.conn.Exec(ctx, "ROLLBACK") // the pool closes a connection that is left in a transaction
-	s.conn.Release()
-	s.conn, s.holds = nil, nil
+	if s.exposed {
+		_ = s.conn.Hijack().Close(ctx)
+	} else {
+		s.conn.Release()
+	}
+	s.conn, s.holds, s.exposed = nil, nil, false
 }
 
 func (s *scratch) close() {
@@ -159,6 +165,17 @@ func (l loan) rank(s *scratch) int {
 
 // lend calls fn with a holding that has all of the loan's selection.
 func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) error {
+	use := p.use
+	if l.hasCode() {
+		use = p.supervise
+	}
+	if l.hasCode() && l.user != 0 {
+		leave, err := p.queues.enter(ctx, l.user)
+		if err != nil {
+			return err
+		}
+		defer leave()
+	}
 	for tries := 1; ; tries++ {
 		s, err := p.scratches.take(ctx, l.rank)
 		if err != nil {
@@ -174,9 +191,10 @@ func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) err
 		}
 		defer p.scratches.put(s, false)
 		if err == nil {
-			err = p.use(ctx, s.holds, l, fn)
+			s.exposed = l.hasCode()
+			err = use(ctx, s.holds, l, fn)
 		}
-		if err != nil || l.solitary || s.holds.tainted || len(s.holds.objects) > mostHeld || time.Since(s.holds.began) > longestHold {
+		if err != nil || l.solitary || s.exposed || s.holds.tainted || len(s.holds.objects) > mostHeld || time.Since(s.holds.began) > longestHold {
 			s.release()
 		}
 		return err

@@ -43,6 +43,8 @@ func (p *Planner) connect(ctx context.Context, number int) (*pgxpool.Pool, error
 	config.ConnConfig.Database, config.AfterConnect = s.name, nil
 	config.ConnConfig.User, config.ConnConfig.Password = s.role, p.Password
 	config.ConnConfig.RuntimeParams["statement_timeout"] = "1min"
+	config.ConnConfig.RuntimeParams["client_connection_check_interval"] = "5s" // in case this node dies
+	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe    // the user's code could replace a statement that has a name
 	config.ConnConfig.OnNotice = func(conn *pgconn.PgConn, notice *pgconn.Notice) {
 		if notices, ok := conn.CustomData()[noticesKey].(*[]*pgconn.Notice); ok {
 			*notices = append(*notices, notice)

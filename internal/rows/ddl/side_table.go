@@ -71,6 +71,9 @@ func (e *evolution) fitSideTable(ctx context.Context, t, original *schema.Table,
 		return done, err
 	}
 	for _, c := range added {
+		if c.Missing != "" && mayHoldDomain(e.next, declared(c)) && mentions(c.Stored) != nil {
+			continue // reading the literal would run the domain's checks as Tine
+		}
 		done, err := alter(fmt.Sprintf("ALTER TABLE %s ADD %s %s%s%s", t.Versions(), c.Field, c.Stored, clause(" COLLATE ", c.Collation), clause(" DEFAULT ", c.Missing)))
 		if err != nil {
 			return err

@@ -13,8 +13,8 @@ import (
 
 // unrealize is the reverse of Realize.
 func unrealize(c *schema.Catalog, text string) string {
-	return qualifiedName.ReplaceAllStringFunc(text, func(match string) string {
-		name := mentions(match)[0]
+	return replaceNames(text, func(match string) string {
+		name, _ := schema.SplitName(match)
 		if i := slices.IndexFunc(c.Types, func(t *schema.Type) bool { return t.Real != nil && *t.Real == name }); i >= 0 {
 			return c.Types[i].SQL()
 		}

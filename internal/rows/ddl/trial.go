@@ -144,6 +144,12 @@ func (a *attempt) run(ctx context.Context) (_ *trial, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if a.sel.hasCode() { // which may have changed how the server prints
+		a.settings = map[string]string{}
+		if err := a.adopt(ctx, a.Path, a.Settings); err != nil {
+			return nil, err
+		}
+	}
 	var after undescribed
 	if a.now, after, err = a.describeSince(ctx, a.watchedOIDs(), before, search); err != nil {
 		return nil, err
@@ -167,6 +173,9 @@ func (a *attempt) run(ctx context.Context) (_ *trial, err error) {
 
 // callable reports whether a statement can run a function's body with no rows, as it folds a constant.
 func callable(f *schema.Function) bool { return f.Interpreted() && f.Result != "trigger" }
+
+// hasCode reports whether the user's code can run in a scratch database that is given the selection.
+func (sel *selection) hasCode() bool { return slices.ContainsFunc(sel.Functions, callable) }
 
 // watchedOIDs includes those of partitions, which the statement may make tables.
 func (a *attempt) watchedOIDs() []uint32 {

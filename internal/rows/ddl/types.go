@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -12,9 +11,8 @@ import (
 )
 
 var (
-	functionCall = regexp.MustCompile(identifier + `\(`)
-	sizedType    = regexp.MustCompile(`^(character varying|numeric)\((\d+)(,\d+)?\)$`)
-	integers     = []string{"smallint", "integer", "bigint", "numeric"}
+	sizedType = regexp.MustCompile(`^(character varying|numeric)\((\d+)(,\d+)?\)$`)
+	integers  = []string{"smallint", "integer", "bigint", "numeric"}
 )
 
 // widens reports whether every value of one type is a value of another, with the same text.
@@ -32,21 +30,6 @@ func widens(from, to string) bool {
 	isText := func(name string) bool { return name == "text" || name == "character varying" }
 	rank := slices.Index(integers, from)
 	return from == to || isText(from) && isText(to) || rank >= 0 && rank < slices.Index(integers, to)
-}
-
-// Pure reports whether deparsed SQL calls only built-in functions that just compute, and so may run as it is with any rights.
-func Pure(ctx context.Context, db Database, c *schema.Catalog, sql string) (pure bool, err error) {
-	var called []string
-	for _, match := range functionCall.FindAllStringSubmatch(sql, -1) {
-		called = append(called, unquote(match[1]))
-	}
-	if slices.ContainsFunc(c.Functions, func(f *schema.Function) bool { return slices.Contains(called, f.Name.Name) }) {
-		return false, nil
-	}
-	err = db.QueryRow(ctx, `
-		SELECT NOT EXISTS (SELECT FROM pg_proc WHERE proname = ANY ($1) GROUP BY proname
-			HAVING NOT bool_or(provolatile = 'i') OR bool_or(provolatile = 'v' OR prosecdef))`, called).Scan(&pure)
-	return pure, err
 }
 
 func literals(values []string) string {
@@ -77,9 +60,9 @@ func (e *evolution) followTypes() error {
 // rebind returns the table with each enum column stored as the type that it has in catalog to.
 func rebind(table *schema.Table, from, to *schema.Catalog) *schema.Table {
 	for i, c := range table.Columns {
-		names := mentions(declared(&c))
+		name, _ := schema.SplitName(declared(&c))
 		j := slices.IndexFunc(to.Types, func(t *schema.Type) bool {
-			return len(names) == 1 && t.Name == names[0] && t.Kind == "e" && t.Real != nil
+			return t.Name == name && t.Kind == "e" && t.Real != nil
 		})
 		if j < 0 || slices.Contains(mentions(c.Stored), *to.Types[j].Real) {
 			continue

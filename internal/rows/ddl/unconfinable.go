@@ -51,7 +51,7 @@ func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]string {
 			if _, seen := calls[from]; !seen {
 				calls[from] = table
 				words := wordsOf(from.body) // a body is not deparsed, and its names resolve only when it runs
-				follow(from, table, func(o *schema.Object) bool { return words[o.Name.Name] || words["execute"] })
+				follow(from, table, func(o *schema.Object) bool { return words[o.Name.Name] || words[anything] })
 			}
 		}
 	}

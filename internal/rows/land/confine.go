@@ -94,19 +94,34 @@ var sideTable = regexp.MustCompile(`(?s)\bE'(?:[^'\\]|''|\\.)*'|'[^']*'|"[^"]*"|
 
 // confine runs a statement in owner's cell. A superuser has Tine's rights, so another role stands in wherever the source's code may run.
 func (st *staging) confine(ctx context.Context, owner, kind, statement string) ([]finding, error) {
+	if !st.bringsCode || kind == kindDDL && !ddl.Evaluates(st.ours, statement) {
+		return st.runAsOwner(ctx, owner, kind, statement)
+	}
 	var super bool
-	if st.bringsCode && (kind != kindDDL || ddl.Evaluates(st.ours, statement)) {
-		if err := st.conn.QueryRow(ctx, `SELECT rolsuper FROM pg_roles WHERE rolname = $1`, owner).Scan(&super); err != nil {
-			return nil, err
-		}
+	var restore string
+	if err := st.conn.QueryRow(ctx, `SELECT rolsuper, tine.withhold() FROM pg_roles WHERE rolname = $1`, owner).Scan(&super, &restore); err != nil {
+		return nil, err
 	}
-	if !super {
-		c, err := st.openCell(ctx, cell{Owner: owner})
-		if err != nil {
-			return nil, err
-		}
-		return st.runInCell(ctx, c, kind, statement)
+	run := st.runAsOwner
+	if super {
+		run = st.runAsStandIn
 	}
+	findings, err := run(ctx, owner, kind, statement)
+	if err != nil {
+		return nil, err
+	}
+	return findings, st.exec(ctx, []string{restore})
+}
+
+func (st *staging) runAsOwner(ctx context.Context, owner, kind, statement string) ([]finding, error) {
+	c, err := st.openCell(ctx, cell{Owner: owner})
+	if err != nil {
+		return nil, err
+	}
+	return st.runInCell(ctx, c, kind, statement)
+}
+
+func (st *staging) runAsStandIn(ctx context.Context, owner, kind, statement string) ([]finding, error) {
 	c, err := st.openCell(ctx, cell{Owner: fmt.Sprint("tine_merge_", st.xid), StandIn: true})
 	if err != nil {
 		return nil, err

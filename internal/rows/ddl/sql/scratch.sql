@@ -21,6 +21,24 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A function that a statement evaluates may make nothing: the trial would take that for the statement's own work, which Tine has vetted.
+CREATE OR REPLACE FUNCTION tine.refuse_nested_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lc_messages = 'C' SECURITY DEFINER AS $$
+DECLARE
+    stack text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    IF session_user ^@ 'tine_branch_scratch_' AND stack ~ E'\n(PL/pgSQL function (?!inline_code_block line)|SQL function )' THEN
+        RAISE 'a schema change in a function that a schema change calls is not supported in a branch' USING ERRCODE = 'feature_not_supported';
+    END IF;
+END $$;
+
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_nested') THEN
+        CREATE EVENT TRIGGER tine_nested ON ddl_command_start EXECUTE FUNCTION tine.refuse_nested_ddl();
+    END IF;
+END $$;
+
 -- The value that a new column has in the rows that were there before it, if they all have the same.
 CREATE OR REPLACE FUNCTION tine.missing(relation oid, field text) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan

@@ -12,6 +12,24 @@ BEGIN
     EXECUTE statement;
 END $$;
 
+-- It belongs to the branch role, and inside it no other role can be assumed.
+CREATE OR REPLACE FUNCTION tine_run.as_branch(statement text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE statement;
+END $$;
+
+-- Runs the statement that creates a branch's type or table in an annex, with the rights of a branch. The object is then the caller's.
+CREATE OR REPLACE FUNCTION tine_run.create_in_annex(kind text, annex name, name name, statement text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    role regrole := (SELECT proowner FROM pg_proc WHERE oid = 'tine_run.as_branch'::regproc);
+BEGIN
+    EXECUTE format('GRANT CREATE ON SCHEMA %I TO %s', annex, role);
+    PERFORM tine_run.as_branch(statement);
+    EXECUTE format('ALTER %s %2$I.%3$I OWNER TO CURRENT_USER; REVOKE CREATE ON SCHEMA %2$I FROM %4$s', kind, annex, name, role);
+END $$;
+
 -- Whether another transaction has written the branch's table since a snapshot.
 CREATE OR REPLACE FUNCTION tine_run.written_after(id int8, snapshot pg_snapshot) RETURNS bool
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -29,4 +29,5 @@ GRANT SELECT, INSERT, DELETE ON tine_run.events, tine_run.latch, tine_run.tally 
 GRANT SELECT, INSERT, UPDATE, DELETE ON tine_run.spilled TO {{.Role}};
 GRANT SELECT ON tine_run.schemas, tine.last_fence, tine.last_altered, tine.last_hold, tine_run.last_caller TO {{.Role}};
 ALTER FUNCTION tine_run.answer_latest OWNER TO {{.Role}};
+ALTER FUNCTION tine_run.as_branch OWNER TO {{.Role}};
 SELECT tine.conceal(); -- these grants, from dumps

@@ -39,6 +39,30 @@ BEGIN
     END IF;
 END $$;
 
+-- Takes from every role, in this transaction's eyes alone, the built-in functions whose effects no rollback undoes. So a source's
+-- code leaves no trace of a merge that does not land. Returns the statements that give them back.
+CREATE OR REPLACE FUNCTION tine.withhold() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    held record;
+    undo text := '';
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('tine withhold', 0)); -- two updates of one function's rights would fail the second
+    FOR held IN
+        SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END AS who, string_agg(oid::regprocedure::text, ', ') AS routines
+        FROM pg_proc, aclexplode(coalesce(proacl, acldefault('f', proowner)))
+        WHERE pronamespace = 'pg_catalog'::regnamespace AND grantee <> proowner AND NOT is_grantable AND proname = ANY ('{setval, setseed,
+            pg_advisory_lock, pg_advisory_lock_shared, pg_try_advisory_lock, pg_try_advisory_lock_shared,
+            pg_advisory_unlock, pg_advisory_unlock_shared, pg_advisory_unlock_all, pg_cancel_backend, pg_terminate_backend, pg_logical_emit_message,
+            pg_create_physical_replication_slot, pg_create_logical_replication_slot, pg_drop_replication_slot, pg_replication_slot_advance}')
+        GROUP BY grantee
+    LOOP
+        EXECUTE format('REVOKE EXECUTE ON FUNCTION %s FROM %s', held.routines, held.who);
+        undo := undo || format('GRANT EXECUTE ON FUNCTION %s TO %s;', held.routines, held.who);
+    END LOOP;
+    RETURN undo;
+END $$;
+
 -- The user's functions that PostgreSQL calls for whoever uses an object, and that object.
 CREATE OR REPLACE FUNCTION tine.ambient_calls() RETURNS TABLE (function oid, caller text)
 LANGUAGE sql STABLE AS $$
