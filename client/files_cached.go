@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tinedb/tine/api"
 	filecache "github.com/tinedb/tine/internal/files/cache"
@@ -54,8 +55,8 @@ func (c *cached) Unlocked(slow func()) {
 	slow()
 }
 
-func (*cached) LeaseEnded() {}
-func (*cached) Vacate()     {}
+func (*cached) LeaseEnded(time.Duration) {}
+func (*cached) Vacate()                  {}
 
 // usable reports whether there is a cache, and it has its lease.
 func (c *cached) usable() bool {

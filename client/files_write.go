@@ -38,22 +38,48 @@ func (f *Files) WriteFile(ctx context.Context, path string, data []byte, perm fs
 }
 
 // Upload is WriteFile from a stream. As on a disk, readers see the file grow:
-// to hide that, upload to another name and Rename.
+// to hide that, upload to another name and Rename. It fails if the file is renamed or replaced meanwhile.
 func (f *Files) Upload(ctx context.Context, path string, r io.Reader, perm fs.FileMode) error {
 	var part bytes.Buffer
+	var inode uint64
 	for off := int64(0); ; off += filewire.MaxWrite {
 		part.Reset()
-		_, err := io.CopyN(&part, r, filewire.MaxWrite)
-		last := errors.Is(err, io.EOF)
-		if err != nil && !last {
+		n, err := part.ReadFrom(io.LimitReader(r, filewire.MaxWrite))
+		if err != nil {
 			return pathError("write", path, err)
 		}
-		op := writeOp(path, part.Bytes(), perm)
-		if off > 0 {
-			op.Verb, op.Edit.Keep, op.Edit.Writes[0].Offset = filewire.Update, nil, off
+		op, last := writeOp(path, part.Bytes(), perm), n < filewire.MaxWrite
+		switch {
+		case off > 0:
+			op.Verb, op.Inode, op.Edit.Keep, op.Edit.Writes[0].Offset = filewire.Update, inode, nil, off
+			err = f.apply(ctx, "write", op)
+		case last:
+			err = f.apply(ctx, "write", op)
+		default:
+			inode, err = f.begin(ctx, op)
 		}
-		if err := f.apply(ctx, "write", op); err != nil || last {
+		if err != nil || last {
 			return err
+		}
+	}
+}
+
+// begin commits the first part of an upload, and returns the inode that took it.
+func (f *Files) begin(ctx context.Context, op filewire.Op) (uint64, error) {
+	const tries = 8 // while others keep making or replacing the file
+	for try := 1; ; try++ {
+		now, err := f.stat(ctx, op.Path, 0)
+		switch {
+		case err == nil:
+			op.Verb, op.Inode, op.Exclusive = filewire.Update, now.File.Inode, false
+		case errors.Is(err, ErrNotFound):
+			op.Verb, op.Inode, op.Exclusive = filewire.Create, filewire.NewInode(), true
+		default:
+			return 0, pathError("write", op.Path, err)
+		}
+		err = f.apply(ctx, "write", op)
+		if try == tries || !errors.Is(err, filewire.ErrStale) && !errors.Is(err, ErrExists) {
+			return op.Inode, err
 		}
 	}
 }

@@ -132,13 +132,17 @@ func (q *Queue) attempt(ctx context.Context, winner api.MergeRequest, check Chec
 		landing.Rejected = check(checking, t.Branch)
 	}
 	q.discard(ctx, t.Branch)
+	if ctx.Err() != nil { // which is no verdict on the winner
+		landing.MergeReply, landing.Rejected = api.MergeReply{}, nil
+		return false, ctx.Err()
+	}
 	passed := t.took.Landed && landing.Rejected == nil
 	if !passed {
 		q.leave(own) // those behind need not wait to learn that
 		landing.MergeReply = api.MergeReply{Conflicts: t.took.Conflicts}
 	}
 	if !<-foreseen {
-		landing.MergeReply = api.MergeReply{}
+		landing.MergeReply, landing.Rejected = api.MergeReply{}, nil
 		return false, ctx.Err()
 	}
 	if passed {
@@ -155,34 +159,50 @@ type trial struct {
 	took    api.MergeReply
 }
 
-func (q *Queue) makeTrial(ctx context.Context, own *place) (t trial, err error) {
+// makeTrial starts again, without it, if the merge of a winner ahead fails. That may have landed all the same, and its failure is its own to report.
+func (q *Queue) makeTrial(ctx context.Context, own *place) (trial, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	for omitted := []*place{}; ; {
+		t, failed, err := q.tryTrial(ctx, own, omitted)
+		if failed == nil || failed == own || ctx.Err() != nil {
+			return t, err
+		}
+		omitted = append(omitted, failed)
+	}
+}
+
+func (q *Queue) tryTrial(ctx context.Context, own *place, omitted []*place) (t trial, failed *place, err error) {
 	log, err := q.client.Log(ctx, api.LogRequest{Branch: q.target, Limit: 1})
 	if err != nil {
-		return t, err
+		return t, nil, err
 	}
 	t.base = log.Last
 	t.Branch, err = q.fork(ctx, q.target, false)
 	if err != nil {
-		return t, err
+		return t, nil, err
 	}
 	for _, p := range slices.Concat(q.waiting, []*place{own}) {
+		if slices.Contains(omitted, p) {
+			t.guesses = append(t.guesses, guess{p, false})
+			continue
+		}
 		merge := p.merge
 		merge.Into, merge.KeepSeconds = t.Name, new(0.0)
 		t.took, err = q.client.Merge(ctx, merge)
-		if p != own && ctx.Err() == nil { // its failure is its own to report
-			t.guesses = append(t.guesses, guess{p, t.took.Landed})
-		} else if err != nil {
+		if err != nil {
 			q.discard(ctx, t.Branch)
-			return t, err
+			return t, p, err
+		}
+		if p != own {
+			t.guesses = append(t.guesses, guess{p, t.took.Landed})
 		}
 	}
 	if t.took.Landed {
 		own.guesses = t.guesses
 		q.waiting = append(q.waiting, own)
 	}
-	return t, nil
+	return t, nil, nil
 }
 
 // await reports whether every guess was right. It returns as soon as one is not.

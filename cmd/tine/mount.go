@@ -58,7 +58,7 @@ func init() {
 	root.AddCommand(cmd, &cobra.Command{
 		Use:     "unmount DIR...",
 		Aliases: []string{"umount"},
-		Short:   "Unmount trees",
+		Short:   "Unmount trees, and fail if a write to one was dropped",
 		Args:    arguments(1, many),
 		RunE: func(_ *cobra.Command, dirs []string) (err error) {
 			for _, dir := range dirs {

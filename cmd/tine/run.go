@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/client"
-	"github.com/tinedb/tine/internal/files/mount"
 )
 
 func init() {
@@ -51,10 +50,7 @@ func init() {
 			}
 			defer mounted.Close()
 			ended := runIn(environ, mounted.Dir, args[1:])
-			if !local {
-				return ended
-			}
-			return cmp.Or(mount.Sync(mounted.Dir), ended)
+			return cmp.Or(mounted.Finish(), ended)
 		},
 	}
 	doorsFlag(cmd)

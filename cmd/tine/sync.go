@@ -44,7 +44,7 @@ func init() {
 
 	root.AddCommand(release, &cobra.Command{
 		Use:   "sync DIR...",
-		Short: "Acknowledge all that has been written in local mounts",
+		Short: "Acknowledge all that has been written in mounts",
 		Args:  arguments(1, many),
 		RunE: func(_ *cobra.Command, dirs []string) (err error) {
 			for _, dir := range dirs {

@@ -36,6 +36,17 @@ func Start(addr *net.UnixAddr, env []string, program string, args ...string) err
 	return nil
 }
 
+// Sandbox describes the namespaces and control groups whose end would be this process's too, as far as /proc shows them.
+func Sandbox() string {
+	groups, _ := os.ReadFile("/proc/self/cgroup")
+	sandbox := string(groups)
+	for _, kind := range []string{"pid", "cgroup", "user"} {
+		namespace, _ := os.Readlink("/proc/self/ns/" + kind)
+		sandbox += namespace
+	}
+	return sandbox
+}
+
 // CheckPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.
 // The error ends with the advice.
 func CheckPeer(conn *net.UnixConn, advice string) (pid int, err error) {

@@ -20,6 +20,9 @@ const (
 	redialPause = 20 * time.Millisecond
 )
 
+// ErrUntrusted comes with the ErrDenied that is the client's own, for a certificate that does not verify.
+var ErrUntrusted = errors.New("the server is not trusted")
+
 // Client calls one server. It dials when first used, and again after a failure.
 type Client struct {
 	// Dial opens the connection. It may be replaced before the first use.
@@ -141,10 +144,10 @@ func (c *Client) connect() (*wire, error) {
 		}
 		_ = conn.Close()
 	}
-	kind := branch.ErrUnavailable
 	if errors.As(err, new(*tls.CertificateVerificationError)) {
-		kind = branch.ErrDenied
+		return nil, fmt.Errorf("%w: %w", branch.ErrDenied.Withf("cannot connect to %s: %v", c.addr, err), ErrUntrusted)
 	}
+	kind := branch.ErrUnavailable
 	errors.As(err, &kind)
 	return nil, kind.Withf("cannot connect to %s: %v", c.addr, err)
 }

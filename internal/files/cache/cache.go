@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -24,8 +25,8 @@ type Owner interface {
 	sync.Locker
 	// Unlocked runs something slow without the lock.
 	Unlocked(slow func())
-	// LeaseEnded drops whatever the owner has cached for itself.
-	LeaseEnded()
+	// LeaseEnded drops whatever the owner has cached for itself. That stays true during the grace, if Vacate has not returned.
+	LeaseEnded(grace time.Duration)
 	// Vacate runs without the lock, and returns once others may write the branch.
 	Vacate()
 }
@@ -39,6 +40,10 @@ type Cache struct {
 	Session filewire.Session
 	Branch  filewire.OpenReply
 	Wire    sync.RWMutex
+	// Scratch is the directory that Download tries first, if any.
+	Scratch string
+	// Broken, if it is set before the first use, is called in place of a panic in the cache's own goroutines.
+	Broken func()
 
 	host   *Host
 	owner  Owner
@@ -85,16 +90,24 @@ func (c *Cache) Start(ctx context.Context) {
 	c.lineage = c.host.lineageOf(ctx, c)
 	c.tenancy = c.host.join(c)
 	c.acquire(ctx)
-	go c.watch()
+	go c.guarded(c.watch)
+}
+
+func (c *Cache) guarded(work func()) {
+	if c.Broken != nil {
+		defer contain.Panic(c.Broken)
+	}
+	work()
 }
 
 // Close gives the lease back. No commit may be under way. It takes the owner's lock itself.
 func (c *Cache) Close() {
 	c.cancel()
-	c.owner.Lock()
-	holder, held := c.tenancy.holder, c.lease.id
-	c.End()
-	c.owner.Unlock()
+	var holder, held uint64
+	c.locked(func() {
+		holder, held = c.tenancy.holder, c.lease.id
+		c.End()
+	})
 	if held != 0 {
 		c.release(holder, held)
 	}
@@ -104,14 +117,21 @@ func (c *Cache) Close() {
 func (c *Cache) watch() {
 	for c.ctx.Err() == nil {
 		_, err := filewire.Call(c.ctx, c.Session, filewire.WatchCall, filewire.None{})
-		if errors.Is(err, branch.ErrDiscarded) || errors.Is(err, branch.ErrDenied) {
-			c.owner.Lock()
-			defer c.owner.Unlock()
-			c.End()
+		switch {
+		case errors.Is(err, branch.ErrDiscarded):
+			c.locked(c.End)
 			return
+		case errors.Is(err, branch.ErrDenied):
+			c.locked(c.DropLease)
 		}
 		retry.Sleep(c.ctx, time.Second)
 	}
+}
+
+func (c *Cache) locked(work func()) {
+	c.owner.Lock()
+	defer c.owner.Unlock()
+	work()
 }
 
 // End gives up caching for good.

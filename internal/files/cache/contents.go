@@ -95,10 +95,10 @@ func (c *Cache) Prefetch(file *filewire.File, from, to int64) {
 			default:
 				return
 			}
-			go func() {
+			go c.guarded(func() {
+				defer func() { <-c.host.guesses }()
 				_, _ = c.fetch(c.ctx, file, i, at)
-				<-c.host.guesses
-			}()
+			})
 		}
 		from, to = from-e.Length, to-e.Length
 		if to <= 0 {

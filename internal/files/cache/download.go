@@ -11,7 +11,7 @@ import (
 
 // Download copies a file to one on the local disk that has no name, leaving its holes as holes. It stops once the copy is not wanted.
 func (c *Cache) Download(ctx context.Context, file *filewire.File, wanted func() bool) (*os.File, error) {
-	to, err := os.CreateTemp("", "tine-unlinked-")
+	to, err := c.createScratch()
 	if err != nil {
 		return nil, err
 	}
@@ -35,4 +35,20 @@ func (c *Cache) Download(ctx context.Context, file *filewire.File, wanted func()
 		return nil, errors.Join(err, to.Close())
 	}
 	return to, nil
+}
+
+// createScratch does not rely on this process's TMPDIR, which is that of a caller who may be long gone.
+func (c *Cache) createScratch() (*os.File, error) {
+	var failures error
+	for _, dir := range []string{c.Scratch, "/tmp", "/var/tmp", "/dev/shm"} {
+		if dir == "" {
+			continue
+		}
+		file, err := os.CreateTemp(dir, "tine-unlinked-")
+		if err == nil {
+			return file, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
 }

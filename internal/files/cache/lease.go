@@ -37,7 +37,7 @@ func (c *Cache) Leased() bool {
 	}
 	if l := &c.lease; !l.acquiring && !l.ended && time.Now().After(l.restUntil) {
 		l.acquiring = true
-		go c.acquire(c.ctx)
+		go c.guarded(func() { c.acquire(c.ctx) })
 	}
 	return false
 }
@@ -103,10 +103,12 @@ func (c *Cache) acquire(ctx context.Context) {
 }
 
 // DropLease forgets all that the lease covered, here and in the owner.
-func (c *Cache) DropLease() {
+func (c *Cache) DropLease() { c.dropLease(0) }
+
+func (c *Cache) dropLease(grace time.Duration) {
 	if c.term.Load() != nil {
 		c.dropListings()
-		c.owner.LeaseEnded()
+		c.owner.LeaseEnded(grace)
 		c.term.Store(nil)
 	}
 }
@@ -117,17 +119,34 @@ func (c *Cache) recall(holder, id uint64) {
 	l := &c.lease
 	l.recalled = max(l.recalled, id)
 	if l.id != 0 && l.id <= id {
-		c.DropLease()
+		c.dropLease(c.Left())
 		if time.Since(l.granted) > max(l.rest, time.Second) {
 			l.rest = 0
 		}
 		l.id, l.rest = 0, min(max(2*l.rest, shortestRest), longestRest)
 		l.restUntil = time.Now().Add(l.rest)
 	}
-	go func() {
+	go c.vacate(holder, id)
+}
+
+func (c *Cache) vacate(holder, id uint64) {
+	c.guarded(func() {
 		c.owner.Vacate()
 		c.release(holder, id)
-	}()
+	})
+}
+
+// GiveBack ends the lease, as a recall would, and returns once others may write. It takes the owner's lock itself.
+func (c *Cache) GiveBack() {
+	var holder, id uint64
+	c.locked(func() {
+		holder, id = c.tenancy.holder, c.lease.id
+		c.DropLease()
+		c.lease.id, c.lease.recalled, c.lease.restUntil = 0, max(c.lease.recalled, id), time.Now().Add(time.Second)
+	})
+	if id != 0 {
+		c.vacate(holder, id)
+	}
 }
 
 // release saves the branch's writers from waiting for the lease to run out.
@@ -146,10 +165,7 @@ func (c *Cache) Disown() {
 		return
 	}
 	if c.lease.id != 0 {
-		go func(holder, id uint64) {
-			c.owner.Vacate()
-			c.release(holder, id)
-		}(c.tenancy.holder, c.lease.id)
+		go c.vacate(c.tenancy.holder, c.lease.id)
 	}
 	c.host.leave(c.tenancy, c.Branch.Branch, false)
 	c.tenancy, c.lease.id = c.host.join(c), 0

@@ -103,6 +103,9 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 		t.awaitPaging()
 		t.settle()
 	}
+	if desk.Leave {
+		t.yield()
+	}
 	if wanted && t.hold.number != desk.Hold { // once only: the cutter may already have heard of the first
 		t.beginHold(desk.Hold)
 	}
@@ -111,7 +114,7 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 	}
 	answer.Answered = desk.Asked
 	err := t.flush()
-	if err == nil && !wanted {
+	if err == nil && !wanted && !t.leaving {
 		answer.Rest = t.offerRest()
 	}
 	return answer, err

@@ -14,6 +14,9 @@ const (
 	sealAfter = time.Second
 	// opBytes is about what an op takes in memory, besides its paths.
 	opBytes = 256
+	// A record takes about plainRecord bytes in a commit, besides its paths and the like. Each weightBytes of those weigh as one more record.
+	plainRecord = 128
+	weightBytes = 2048
 
 	// Writers wait while their mount has maxUnsent bytes that are not in the branch. Once
 	// all of the process's mounts have maxAllUnsent, they wait while it has any batch on its way.
@@ -58,7 +61,8 @@ type outbox struct {
 
 func (t *Tree) log(op filewire.Op, weight int) {
 	t.open.ops = append(t.open.ops, op)
-	t.weigh(weight, opBytes+len(op.Path)+len(op.To))
+	paths := len(op.Path) + len(op.To)
+	t.weigh(weight+paths/weightBytes, opBytes+paths)
 }
 
 func (t *Tree) weigh(weight, bytes int) {
@@ -82,7 +86,7 @@ func (t *Tree) noteChange() {
 	case t.open.weight >= maxWeight || t.open.bytes >= maxBytes:
 		t.seal()
 	case t.timer == nil:
-		t.timer = time.AfterFunc(sealAfter, t.sealWhenQuiet)
+		t.timer = time.AfterFunc(sealAfter, t.guard(t.sealWhenQuiet))
 	}
 }
 

@@ -15,6 +15,7 @@ func (t *Tree) ReadAt(n *Node, buf []byte, off int64) ([]byte, error) {
 			shown = min(shown, d.keep)
 		}
 		part := buf[:min(max(shown-off, 0), int64(len(buf)))]
+		clear(buf) // which has last held anybody's bytes
 		var err error
 		if scratch == nil {
 			err = t.cache.ReadAt(t.ctx, base, part, off, t.unlocked)
@@ -46,6 +47,9 @@ func (n *Node) Stored() int64 {
 	stored := n.base.Stored()
 	for _, d := range n.drafts {
 		stored += int64(d.bytes)
+	}
+	if n.Paged { // a mapping may have been filled, and tar takes a file with no blocks for one hole
+		stored = max(stored, 1)
 	}
 	return min(stored, n.File.Size)
 }
@@ -94,6 +98,9 @@ func (t *Tree) Write(n *Node, w Write) error {
 	}
 	now, err := t.admit(k)
 	if err != nil {
+		if w.Paged && n.Links > 0 {
+			t.dropped = err
+		}
 		return err
 	}
 	t.edit(n, now, func(d *draft) { d.write(w.Offset, w.Data) })

@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 
@@ -9,12 +10,13 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 const (
-	// firstCookie comes after those of "." and "..".
-	firstCookie = 3
+	// firstCookie is the highest. Each new name goes before the others, so a listing that has begun has an end.
+	firstCookie = 1 << 62
 	// listsAtOnce bounds the calls that list a directory's descendants.
 	listsAtOnce = 16
 )
@@ -22,7 +24,7 @@ const (
 type directory struct {
 	path    string
 	entries map[string]*entry // nil until it is listed
-	order   []*entry          // by cookie, with some that have been removed
+	order   []*entry          // by falling cookie, with some that have been removed
 	cookies uint64            // given so far
 	listing bool
 }
@@ -38,14 +40,22 @@ type entry struct {
 func (e *entry) path() string { return filewire.Join(e.parent.dir.path, e.name) }
 
 // enter gives n a name in a listed directory.
-func enter(parent *Node, name string, n *Node) {
+func enter(parent *Node, name string, n *Node) *entry {
 	d := parent.dir
-	e := &entry{parent: parent, name: name, node: n, cookie: firstCookie + d.cookies}
+	e := &entry{parent: parent, name: name, node: n, cookie: firstCookie - d.cookies}
 	d.cookies++
-	d.entries[name], d.order, n.names = e, append(d.order, e), append(n.names, e)
+	d.entries[name], d.order = e, append(d.order, e)
+	return e.give(n)
+}
+
+// give makes the name n's. It keeps its place, so that a listing neither misses nor repeats a file that is saved by a rename.
+func (e *entry) give(n *Node) *entry {
+	e.node.dropName(e)
+	e.node, n.names = n, append(n.names, e)
 	if n.dir != nil {
 		n.dir.path = e.path()
 	}
+	return e
 }
 
 // leave undoes enter.
@@ -83,7 +93,7 @@ func (t *Tree) list(n *Node) error {
 
 func (t *Tree) fill(n *Node, l *filecache.Listing) {
 	n.dir.entries, n.dir.order = make(map[string]*entry, len(l.Entries)), make([]*entry, 0, len(l.Entries))
-	for _, listed := range l.Entries {
+	for _, listed := range slices.Backward(l.Entries) {
 		file := listed.File
 		child := t.linked[file.Inode] // which is newer than any listing
 		if child == nil {
@@ -108,6 +118,7 @@ func (t *Tree) listBelow(top *Node, limit int) error {
 			t.unlocked(func() {
 				for _, n := range unlisted {
 					calls.Go(func() error {
+						defer contain.Panic(t.crash)
 						t.Lock()
 						defer t.Unlock()
 						return t.list(n)
@@ -116,7 +127,7 @@ func (t *Tree) listBelow(top *Node, limit int) error {
 				err = calls.Wait()
 			})
 		}
-		if err != nil {
+		if err := cmp.Or(err, t.failure); err != nil {
 			return err
 		}
 		var next []*Node
@@ -197,9 +208,9 @@ func (n *Node) After(after uint64) (name string, found *Node, cookie uint64) {
 	return "", nil, 0
 }
 
-func (d *directory) after(cookie uint64) []*entry {
-	start, _ := slices.BinarySearchFunc(d.order, cookie+1, func(e *entry, cookie uint64) int { return cmp.Compare(e.cookie, cookie) })
-	return d.order[start:]
+func (d *directory) after(cookie uint64) iter.Seq2[int, *entry] {
+	end, _ := slices.BinarySearchFunc(d.order, cookie, func(e *entry, cookie uint64) int { return cmp.Compare(cookie, e.cookie) })
+	return slices.Backward(d.order[:end])
 }
 
 // Place returns the directory that has one of the node's names, and that name's cookie. It returns nil for the root, or a node with no name.
@@ -215,7 +226,7 @@ func (n *Node) Listed() (path string, entries int) { return n.dir.path, len(n.di
 
 // Subdirs returns those of a directory, if it has been listed.
 func (n *Node) Subdirs() (found []*Node) {
-	for _, e := range n.dir.order {
+	for _, e := range n.dir.after(0) {
 		if e.node != nil && e.node.dir != nil {
 			found = append(found, e.node)
 		}

@@ -11,7 +11,7 @@ import (
 // A batch that the branch refused could never be sent, so each change of a name is first held to all of package tree's rules.
 // The kernel has checked the types of what it names, and keeps the directories locked for as long as a call waits.
 
-// maxMoveBytes keeps the records that a directory's move writes within one commit.
+// maxMoveBytes keeps the records that a directory's move writes within one commit, with room for the rest of a batch.
 const maxMoveBytes = 24 << 20
 
 // free returns the path of a name that a listed directory can take, if it has none such.
@@ -92,16 +92,17 @@ func (t *Tree) Link(n, dir *Node, name string) error {
 		return err
 	case n.Links == 0:
 		return branch.ErrNotFound
-	case n.Links >= filewire.MaxLinks:
+	case n.Links >= filewire.MaxLinks || n.recordBytes(n.Links+1, len(path)) > maxMoveBytes/2:
 		return filewire.ErrTooManyLinks
 	}
+	before := n.recordBytes(n.Links, 0)
 	n.Links++
 	n.born = 0
 	t.log(filewire.Op{Verb: filewire.Link, Path: n.path(), To: path, Time: now}, 1)
 	enter(dir, name, n)
 	t.touch(n, now)
 	t.touchDir(dir, now)
-	t.weigh(n.Links/8, 0)
+	t.weigh(n.Links/8+(n.recordBytes(n.Links, 0)-before)/weightBytes, 0)
 	t.noteChange()
 	return nil
 }
@@ -118,10 +119,10 @@ func (t *Tree) condemn(dir *Node, name string) error {
 	return t.listNames(n)
 }
 
-// unname takes away a name, which must not be that of a directory with entries.
+// unname takes a name from its node, which must not be a directory with entries. The caller removes the entry, or gives it to another.
 func (t *Tree) unname(e *entry, now int64) {
 	n, dir := e.node, e.parent
-	e.leave()
+	n.dropName(e)
 	n.Links--
 	t.touch(n, now)
 	t.touchDir(dir, now)
@@ -151,6 +152,7 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	}
 	t.log(filewire.Op{Verb: filewire.Remove, Path: e.path(), Time: now}, 1)
 	t.unname(e, now)
+	e.leave()
 	t.noteChange()
 	return nil
 }
@@ -195,20 +197,23 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	if err := cost.check(); err != nil {
 		return err
 	}
-	if cost.records > maxWeight {
+	weight := max(cost.records, cost.bytes/weightBytes)
+	if weight > maxWeight {
 		t.seal()
 	}
-	t.log(op, cost.records)
+	t.log(op, weight)
 	moved := from.node
-	from.leave()
-	if exchange {
-		other := to.node
-		to.leave()
-		t.arrive(oldDir, oldName, other, now)
-	} else if to != nil {
+	switch {
+	case exchange:
+		t.arrive(from.give(to.node), now)
+	case to != nil:
+		from.leave()
 		t.unname(to, now)
+	default:
+		from.leave()
+		to = enter(newDir, newName, moved)
 	}
-	t.arrive(newDir, newName, moved, now)
+	t.arrive(to.give(moved), now)
 	t.touchDir(oldDir, now)
 	t.noteChange()
 	return nil
@@ -223,10 +228,9 @@ func (t *Tree) readyToMove(dir *Node, name string) error {
 }
 
 // arrive is the second half of a move.
-func (t *Tree) arrive(dir *Node, name string, n *Node, now int64) {
-	enter(dir, name, n)
-	t.touchDir(dir, now)
-	t.follow(n)
+func (t *Tree) arrive(e *entry, now int64) {
+	t.touchDir(e.parent, now)
+	t.follow(e.node)
 }
 
 // follow gives the directories below one that has moved their new paths. The branch gives a file
@@ -253,15 +257,14 @@ type move struct {
 
 // add counts a node and all below it, given the lengths of its old and new paths.
 func (m *move) add(n *Node, from, to int) {
-	const record, extent = 128, 200
 	m.records++
-	m.bytes += n.Links * (from + to*n.Links + record + extent*(len(n.base.Extents)+len(n.drafts)))
+	m.bytes += n.recordBytes(n.Links, max(to-from, 0)*n.Links) + from + to
 	m.longest = max(m.longest, to)
 	if n.dir == nil {
 		return
 	}
 	m.records++ // its times
-	m.bytes += from + to + record
+	m.bytes += from + to + plainRecord
 	for name, e := range n.dir.entries {
 		m.add(e.node, from+1+len(name), to+1+len(name))
 	}

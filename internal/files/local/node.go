@@ -99,7 +99,25 @@ func (t *Tree) touch(n *Node, now int64) *filewire.File {
 }
 
 // weight is roughly how many ordinary records a change of the node costs. Each of its names gets one that lists them all.
-func (n *Node) weight() int { return 1 + n.Links*n.Links/16 + len(n.base.Extents)*n.Links/16 }
+func (n *Node) weight() int { return 1 + n.recordBytes(n.Links, 0)/weightBytes }
+
+// recordBytes is about what the node takes in a commit if it has so many names, and their paths grow by so many bytes in all.
+func (n *Node) recordBytes(links, growth int) int {
+	const extent = 200
+	each := plainRecord + growth + len(n.File.Target) + extent*(len(n.base.Extents)+len(n.drafts))
+	for name, value := range n.File.Xattrs {
+		each += len(name) + len(value)
+	}
+	for _, e := range n.names {
+		each += len(e.parent.dir.path) + 1 + len(e.name)
+	}
+	if len(n.names) < n.Links {
+		for _, path := range n.base.Links {
+			each += len(path)
+		}
+	}
+	return links * each
+}
 
 // Attributes is a change of some of them, in the order of its fields.
 type Attributes struct {

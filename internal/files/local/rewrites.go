@@ -15,10 +15,11 @@ import (
 // No promise rests on this. The kernel is told not to report closes, which would cost every reader a request, so /proc is asked.
 
 const (
-	// Patience is counted in looks and not in time, so that a pause of the whole process does not use it up.
 	rewritePatience = 500 * time.Millisecond
-	settleStep      = time.Millisecond
-	quietStep       = 25 * time.Millisecond
+	// longestLook bounds a look at /proc, and what it counts for, so that a pause of the whole process does not use patience up.
+	longestLook = 100 * time.Millisecond
+	settleStep  = time.Millisecond
+	quietStep   = 25 * time.Millisecond
 )
 
 type rewrites struct {
@@ -44,15 +45,17 @@ func (t *Tree) rewriting(step time.Duration) bool {
 	for _, w := range asked {
 		inodes[w.thread] = nil
 	}
+	began, unread := time.Now(), map[uint32]bool{}
 	if len(inodes) > 0 {
 		t.unlocked(func() {
 			for thread := range inodes {
-				inodes[thread] = openInodes(thread)
+				inodes[thread], unread[thread] = openInodes(thread, began.Add(longestLook))
 			}
 		})
 	}
+	step += min(time.Since(began), longestLook)
 	for n, w := range asked {
-		closed := !slices.Contains(inodes[w.thread], n.File.Inode)
+		closed := !unread[w.thread] && !slices.Contains(inodes[w.thread], n.File.Inode)
 		w.waited += step
 		if t.rewrites.open[n] == w && (closed || n.Links == 0 || w.waited > rewritePatience) {
 			delete(t.rewrites.open, n)
@@ -61,11 +64,17 @@ func (t *Tree) rewriting(step time.Duration) bool {
 	return len(t.rewrites.open) > 0
 }
 
-// openInodes returns those that a thread has open, as far as this process may know.
-func openInodes(thread uint32) (inodes []uint64) {
+// openInodes returns those that a thread has open, as far as this process may know, and whether time ran out first.
+func openInodes(thread uint32, deadline time.Time) (inodes []uint64, more bool) {
 	dir := fmt.Sprintf("/proc/%d/fdinfo/", thread)
+	if time.Now().After(deadline) {
+		return nil, true
+	}
 	descriptors, _ := os.ReadDir(dir)
 	for _, descriptor := range descriptors {
+		if time.Now().After(deadline) {
+			return inodes, true
+		}
 		info, _ := os.ReadFile(dir + descriptor.Name())
 		_, rest, _ := bytes.Cut(info, []byte("\nino:\t"))
 		digits, _, _ := bytes.Cut(rest, []byte("\n"))
@@ -73,7 +82,7 @@ func openInodes(thread uint32) (inodes []uint64) {
 			inodes = append(inodes, inode)
 		}
 	}
-	return inodes
+	return inodes, false
 }
 
 // settle returns at an instant when no file is being rewritten, or patience has run out.

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/branch"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -24,9 +27,7 @@ func (t *Tree) ship() {
 		}
 		b := t.queue[0]
 		t.preserveAll(b.orphans)
-		t.Unlock()
 		files, err := t.send(b)
-		t.Lock()
 		switch {
 		case err == nil:
 			t.land(b, files)
@@ -42,8 +43,10 @@ func (t *Tree) ship() {
 	}
 }
 
-// send commits a batch, and returns the files that it edited. It may be repeated, since the branch knows the batch by its number.
+// send commits a batch without the lock, and returns the files that it edited. It may be repeated, since the branch knows the batch by its number.
 func (t *Tree) send(b *batch) ([]*filewire.File, error) {
+	t.Unlock()
+	defer t.Lock()
 	session := t.cache.Session
 	fault.Point("local.send")
 	reply, err := session.Apply(t.ctx, filewire.ApplyRequest{Holder: uint64(t.owner), Owner: t.owner, Number: b.number, Ops: b.ops})
@@ -55,20 +58,31 @@ func (t *Tree) send(b *batch) ([]*filewire.File, error) {
 		changed[c.Path] = c.File
 	}
 	files := make([]*filewire.File, len(b.edits))
+	var calls errgroup.Group
+	calls.SetLimit(listsAtOnce)
 	for i, e := range b.edits {
+		// A reply lists nothing below a directory that has moved, and a repeated one nothing at all.
 		files[i] = changed[e.path]
-		if reply.Repeated {
-			now, err := filewire.Call(t.ctx, session, filewire.StatCall, filewire.StatRequest{Path: e.path, AsSent: true})
-			if err != nil {
-				return nil, err
-			}
-			files[i] = now.File
-		}
-		if files[i] == nil { // only another client can have removed it
-			return nil, filewire.ErrDisowned
+		if files[i] == nil {
+			calls.Go(func() (err error) {
+				files[i], err = t.asSent(e.path)
+				return err
+			})
 		}
 	}
-	return files, nil
+	return files, calls.Wait()
+}
+
+// asSent returns a file that the last batch has written. If that is missing, sending the batch again shows whether the branch has been taken.
+func (t *Tree) asSent(path string) (*filewire.File, error) {
+	now, err := filewire.Call(t.ctx, t.cache.Session, filewire.StatCall, filewire.StatRequest{Path: path, AsSent: true})
+	if err != nil {
+		return nil, err
+	}
+	if now.File == nil {
+		return nil, branch.ErrInternal.Withf("%q is not in the branch, though it was sent", path)
+	}
+	return now.File, nil
 }
 
 // land makes a batch's drafts part of their files' bases.

@@ -16,10 +16,11 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// Kernel is what shows a Tree to programs. Its methods are called without the lock.
+// Kernel is what shows a Tree to programs. Its methods are called without the lock, but for Lost, which must not take it.
 type Kernel interface {
 	// Away runs something slow, while other requests are served.
 	Away(slow func())
@@ -51,6 +52,8 @@ type Tree struct {
 	rewrites rewrites
 	rest     rest
 
+	leaving bool  // it takes no more changes, since the branch is about to be given up
+	dropped error // why a store to a mapping was refused, which its program may never hear
 	failure error // once the branch is gone or another's, or the mount has ended
 }
 
@@ -60,8 +63,8 @@ const RootID = 1
 // ErrSnapshot means that there is nothing to own.
 var ErrSnapshot = errors.New("the branch is a snapshot")
 
-// Own takes a branch, and says where for others' errors. The Tree can be used once it is started.
-func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, where string) (*Tree, error) {
+// Own takes a branch, and says where for others' errors. Orphans are kept in scratch. The Tree can be used once it is started.
+func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, scratch, where string) (*Tree, error) {
 	cache, stop, err := caches.OpenOwned(ctx, session)
 	if err != nil {
 		return nil, err
@@ -70,6 +73,7 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 		stop()
 		return nil, ErrSnapshot
 	}
+	cache.Scratch = scratch
 	t := &Tree{cache: cache, owner: filewire.Owner(filewire.NewSecret()), linked: map[uint64]*Node{}}
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
@@ -91,43 +95,20 @@ func (t *Tree) Start(kernel Kernel) {
 	t.Lock()
 	defer t.Unlock()
 	t.kernel = kernel
-	go t.ship()
-	go t.attend()
+	t.cache.Broken = t.crash
+	go t.guard(t.ship)()
+	go t.guard(t.attend)()
 }
 
-// Close sends what is left and gives the branch up. It tries until ctx has ended and an attempt has failed.
-// If changes cannot be sent the branch stays owned, so that nobody takes it for complete. It takes the lock itself.
-func (t *Tree) Close(ctx context.Context) error {
-	t.Lock()
-	err := t.flush()
-	for err != nil && t.failure == nil && !errors.Is(err, branch.ErrLimit) && ctx.Err() == nil {
-		err = t.flush()
-	}
-	lost := t.failure != nil
-	t.Unlock()
-	t.cancel()
-	if err == nil && !lost {
-		err = t.disown()
-		for errors.Is(err, branch.ErrUnavailable) && ctx.Err() == nil {
-			err = t.disown()
-		}
-	}
+// guard is for work that runs in a goroutine of its own.
+func (t *Tree) guard(work func()) func() { return contain.Guard(t.crash, work) }
+
+// crash ends a mount whose work has panicked. The branch stays owned. It takes the lock itself.
+func (t *Tree) crash() {
 	t.Lock()
 	defer t.Unlock()
-	t.fail(filewire.ErrDisowned)
-	for _, n := range t.known {
-		n.dropScratch()
-	}
-	t.release(t.unsent)
-	if errors.Is(err, branch.ErrDiscarded) || errors.Is(err, branch.ErrDenied) {
-		return nil
-	}
-	return err
-}
-
-func (t *Tree) disown() error {
-	_, err := filewire.Call(context.Background(), t.cache.Session, filewire.DisownCall, t.owner)
-	return err
+	t.fail(branch.ErrInternal.Withf("the mount met a bug in Tine, which its log describes; 'tine release' takes the branch back"))
+	t.kernel.Lost()
 }
 
 // Gone returns the error for every call, once the branch has been discarded or taken away.
@@ -141,25 +122,28 @@ func (t *Tree) fail(err error) {
 	t.changed.Broadcast()
 }
 
-// refused takes note of the cluster's refusal, and reports whether it is final.
+// refused takes note of the cluster's refusal, and reports whether it is final. Only a door's own word
+// that the branch is gone or another's is: after anything else the changes may yet be wanted.
 func (t *Tree) refused(err error) bool {
-	if errors.Is(err, branch.ErrDenied) { // its credentials ended with it
-		err = branch.ErrDiscarded
-	}
 	if t.failure == nil && (errors.Is(err, branch.ErrDiscarded) || errors.Is(err, filewire.ErrDisowned)) {
 		t.fail(err)
-		go t.kernel.Lost()
+		t.kernel.Lost()
 	}
 	return t.failure != nil || t.ctx.Err() != nil
 }
 
 func (t *Tree) unlocked(slow func()) {
 	t.Unlock()
+	defer t.Lock()
 	t.kernel.Away(slow)
-	t.Lock()
 }
 
 func (t *Tree) wait() { t.kernel.Away(t.changed.Wait) }
+
+// lasting reports whether an error is a door's refusal, which waiting is unlikely to end.
+func lasting(err error) bool {
+	return errors.Is(err, branch.ErrLimit) || errors.Is(err, branch.ErrDenied)
+}
 
 // A kind of change has its own reasons to wait.
 type kind int
@@ -177,7 +161,9 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 		switch {
 		case t.failure != nil:
 			return 0, t.failure
-		case t.stalled != nil && (congested || errors.Is(t.stalled, branch.ErrLimit)):
+		case t.leaving:
+			return 0, filewire.ErrDisowned
+		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled
 		case t.rest.count.Stands() && !t.rest.ending && !t.hold.stands:
 			if err := t.endRest(); err != nil {

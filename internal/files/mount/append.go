@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // The kernel may cut one write into several requests, and does not say which is the
@@ -22,10 +24,14 @@ const (
 	maxPiece = maxTransfer - 4096
 	// minCutPiece is the least that direct I/O sends of a longer write: one byte from each of a request's pages.
 	minCutPiece = maxTransfer / 4096
-	// sequelWait is how long a draft is held for a call that sends nothing more.
+	// sequelWait is how long a draft is held for a call that sends nothing more, unless its thread is seen to be stalled.
 	sequelWait = 5 * time.Second
+	// sleepWait is how long it is held for a thread that cannot be interrupted, if /proc does not say in which call.
+	sleepWait = 5 * time.Minute
 	// blindWait stands in for it if /proc cannot tell. A sequel comes within microseconds of running again.
 	blindWait = 250 * time.Millisecond
+	// lookPause is between looks at a call. A fifth of each wait must be spent looking, so that a pause of this process does not use it up.
+	lookPause = time.Millisecond
 	// maxWriteCall is the most that Linux writes in one call.
 	maxWriteCall = 2 << 30
 )
@@ -57,6 +63,17 @@ func (c writeCall) numbered() bool {
 	return c.number != unnumbered && !bytes.HasPrefix(name, []byte("iou-"))
 }
 
+// stalled reports whether the thread, which has sent nothing for so long, is asleep in a write.
+func (c writeCall) stalled(quiet time.Duration) bool {
+	if call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", c.thread)); err == nil {
+		digits, _, _ := bytes.Cut(call, []byte(" "))
+		number, err := strconv.Atoi(string(digits))
+		return err == nil && slices.Contains([]int{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, number)
+	}
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.thread))
+	return quiet < sleepWait && bytes.Contains(status, []byte("\nState:\tD"))
+}
+
 // mayHaveSequel reports whether the kernel can have cut a write where this piece ends. A descriptor that
 // got O_APPEND from fcntl uses the page cache, which cuts wherever the caller's memory has to be paged in.
 func mayHaveSequel(in *fuse.WriteIn) bool {
@@ -83,27 +100,36 @@ func (n *node) beginAppend(in *fuse.WriteIn) *writeCall {
 
 // held reports whether the draft may end in the middle of an append.
 func (d *draft) held() bool {
-	return d.unfinished != nil && d.bytes <= maxWriteCall+maxDraftBytes && d.quiet() < sequelWait
+	return d.unfinished != nil && d.bytes <= maxWriteCall+maxDraftBytes
 }
 
 func (d *draft) quiet() time.Duration { return time.Since(time.Unix(0, d.changed)) }
 
 // awaitSequel returns once n's draft can be committed. It takes no new write from then on.
 func (m *fileSystem) awaitSequel(n *node) {
-	began := time.Now()
-	for d, pause := n.draft, time.Duration(0); d != nil && n.draft == d; pause = time.Millisecond {
+	var looked, idle time.Duration // in all, and since the last sign of the call
+	for d, pause := n.draft, time.Duration(0); d != nil && n.draft == d; pause = lookPause {
 		d.due = true
 		if !d.held() {
 			return
 		}
-		call := d.unfinished
-		var ended, numbered bool
+		call, changed, quiet := d.unfinished, d.changed, d.quiet()
+		var ended, numbered, stalled bool
 		m.Unlocked(func() {
 			time.Sleep(pause)
 			ended = currentWrite(call.thread) != *call
 			numbered = ended || call.numbered()
+			stalled = !ended && numbered && call.stalled(quiet)
 		})
-		givenUp := !numbered && (d.quiet() > blindWait || time.Since(began) > sequelWait)
+		looked, idle = looked+pause, idle+pause
+		if stalled || d.changed != changed {
+			idle = 0
+		}
+		wait := sequelWait
+		if !numbered {
+			wait = blindWait
+		}
+		givenUp := d.quiet() > wait && idle > wait/5 || !numbered && looked > sequelWait
 		if ended && d.unfinished == call || givenUp {
 			d.unfinished = nil
 		}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -116,35 +117,56 @@ func receiveDevice(conn *net.UnixConn, buf []byte) (n, fd int, err error) {
 	return 0, 0, errors.New("no FUSE device came with the message; check the limit on open files")
 }
 
-// Unmount takes a mount off dir, and fails if a local mount's changes may not have reached its branch.
-// Files that are open stay usable until they are closed.
-func Unmount(dir string) error {
-	if !isMountRoot(dir) {
-		return fmt.Errorf("nothing is mounted on %s", dir)
-	}
-	var unsent error
-	if isLocal(dir) {
-		unsent = Sync(dir)
-	}
-	if errors.Is(unsent, unix.ESTALE) { // a user has discarded or released the branch
-		unsent = nil
-	}
-	return errors.Join(unsent, detach(dir))
-}
-
 // localMark is in the name of a local mount's source, which can be read without asking the mount.
 const localMark = " (local)"
 
-func isLocal(dir string) bool {
+// kind is that of a file system.
+type kind int
+
+const (
+	otherKind kind = iota
+	defaultKind
+	localKind
+)
+
+// kindAt returns the kind of the file system that holds dir.
+func kindAt(dir string) kind {
+	if isOrdinary(dir) { // which saves reading thousands of mounts
+		return otherKind
+	}
 	device := deviceAt(unix.AT_FDCWD, dir)
 	mounts, _ := os.ReadFile("/proc/self/mountinfo")
 	number, mark := fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)), strings.ReplaceAll(localMark, " ", `\040`)
 	for line := range strings.Lines(string(mounts)) {
-		if fields := strings.Fields(line); fields[2] == number {
-			return strings.HasSuffix(fields[len(fields)-2], mark)
+		fields := strings.Fields(line)
+		switch last := len(fields) - 1; {
+		case fields[2] != number || fields[last-2] != "fuse.tine":
+		case strings.HasSuffix(fields[last-1], mark):
+			return localKind
+		default:
+			return defaultKind
 		}
 	}
-	return false
+	return otherKind
+}
+
+// isOrdinary reports whether dir is known not to be in a FUSE file system, none of which has a major number.
+func isOrdinary(dir string) bool {
+	device := deviceAt(unix.AT_FDCWD, dir)
+	return device == 0 || unix.Major(device) != 0
+}
+
+// checkPlace refuses a directory, which need not exist yet, in a default mount. The kernel detaches what is mounted there
+// whenever it must forget all of that mount's names, and the same path would then lead into the outer branch.
+func checkPlace(dir string) error {
+	above := filepath.Dir(dir)
+	for deviceAt(unix.AT_FDCWD, above) == 0 && above != "/" {
+		above = filepath.Dir(above)
+	}
+	if kindAt(above) == defaultKind || !isMountRoot(dir) && kindAt(dir) == defaultKind {
+		return fmt.Errorf("%s is inside another branch's mount, which could take its writes; mount it elsewhere, and make a symbolic link to it", dir)
+	}
+	return nil
 }
 
 func detach(dir string) error {

@@ -79,6 +79,7 @@ func (m *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 		if err := m.refresh(n); err != nil {
 			return m.status(err)
 		}
+		n.looked = time.Now()
 		m.tell(n, &out.Attr)
 		out.SetTimeout(m.attrTimeout(n))
 		if !m.scan.tainted || !n.file.Mode.IsDir() {
@@ -89,19 +90,24 @@ func (m *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 }
 
 // SetAttr commits at once, unless it is part of writing a file: ftruncate, or a
-// change by the thread whose writes are still in the draft.
+// change of attributes by the thread whose writes are still in the draft.
 func (m *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := m.nodes[in.NodeId]
 	size, resize := in.GetSize()
 	if size > filewire.MaxSize {
 		return m.status(filewire.ErrTooLarge)
 	}
-	d, err := m.edit(n, func(d *draft) bool { return !resize || !d.edit.Append })
+	accepted := false
+	d, err := m.edit(n, func(d *draft) bool {
+		accepted = d.accepted
+		return !resize || !d.edit.Append
+	})
 	if err != nil {
 		return m.status(err)
 	}
 	_, byHandle := in.GetFh()
-	writing := n.writers > 0 && (resize && byHandle || d.author == in.Pid && in.Pid != 0)
+	writing := n.writers > 0 && (resize && byHandle || !resize && d.author == in.Pid && in.Pid != 0)
+	d.accepted = accepted || writing
 	if resize {
 		d.truncate(int64(size))
 	}
@@ -124,6 +130,7 @@ func (m *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 		d.edit.Modified = new(d.changed)
 	}
 	if !writing {
+		n.noteIdle(in.Pid)
 		if err := m.flush(n); err != nil {
 			return m.status(err)
 		}

@@ -24,8 +24,12 @@ func (m *fileSystem) claimed(l *locks) bool {
 func (m *fileSystem) claim(l *locks, shared bool) (taken bool, err error) {
 	defer l.occupy()()
 	// Two mounts that create one lock file must agree on its inode.
-	// And those who come to share a claim must see what was written under it.
-	if m.unborn[l.node] || shared && !l.shared && m.claimed(l) {
+	// And those who come to share a claim must see what was written under it, to whichever file.
+	sharing := shared && !l.shared && m.claimed(l)
+	if sharing {
+		m.flushAll()
+	}
+	if sharing || m.unborn[l.node] {
 		if err := m.flush(l.node); err != nil {
 			return false, err
 		}
@@ -74,7 +78,7 @@ func (m *fileSystem) tend(l *locks) {
 		_, _ = m.claim(l, l.shareable()) // if it is lost, writes say so
 	default:
 		defer l.occupy()()
-		_ = m.flush(l.node)   // its writer hears of a failure
+		m.flushAll()          // a lock may guard other files, as a database's does its journal
 		m.cache.BeginAsking() // a commit under way names the claim
 		delete(m.claims, l)
 		m.cache.Wire.RUnlock()

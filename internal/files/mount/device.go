@@ -5,9 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/files/contain"
 )
 
 const (
@@ -15,6 +19,7 @@ const (
 	headroom    = 4096
 	smallSize   = 4096 + headroom
 
+	opSetAttr, opSymlink, opLink, opWrite, opCreate, opIoctl, opRename2    = 4, 6, 13, 16, 35, 39, 45
 	opLookup, opGetAttr, opOpen, opRead, opRelease                         = 1, 3, 14, 15, 18
 	opGetXattr, opListXattr, opInit, opReadDir, opInterrupt, opReadDirPlus = 22, 23, 26, 28, 36, 44
 )
@@ -36,10 +41,12 @@ type device struct {
 	lock        sync.Locker
 	beforeReply func()
 
-	storm  storm // guarded by lock
-	crew   *hands
-	ending sync.Once
-	closed chan struct{} // no more requests will come
+	storm   storm   // guarded by lock
+	holders holders // likewise
+	crashed atomic.Bool
+	crew    *hands
+	ending  sync.Once
+	closed  chan struct{} // no more requests will come
 }
 
 // sharedOptions are for a mount whose branch others may write.
@@ -54,6 +61,12 @@ var sharedOptions = fuse.MountOptions{
 
 func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*device, error) {
 	d := &device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
+	d.holders = holders{}
+	options.PanicHandler = func(cause any) fuse.Status {
+		contain.Report(cause)
+		d.crash()
+		return fuse.EIO
+	}
 	d.protocol = fuse.NewProtocolServer(fs, &options)
 	var err error
 	if d.crew, err = crew(); err != nil {
@@ -77,6 +90,12 @@ func (d *device) close() {
 	d.end()
 }
 
+// crash ends a mount whose work has panicked, and whose state cannot be trusted. Every call then fails.
+func (d *device) crash() {
+	d.crashed.Store(true)
+	d.close()
+}
+
 func (d *device) end() { d.ending.Do(func() { close(d.closed) }) }
 
 // work answers requests until there is none, and reports whether the next is likely to come at once.
@@ -93,8 +112,8 @@ func (d *device) work() (hurried bool) {
 // away runs something slow on behalf of a request.
 func (d *device) away(wait func()) {
 	d.crew.leave(d)
+	defer d.crew.join()
 	wait()
-	d.crew.join()
 }
 
 // next returns a request with the lock held, or nil if there is none yet.
@@ -116,6 +135,7 @@ func (d *device) next() (request []byte, hurried bool) {
 }
 
 func (d *device) answer(request []byte) {
+	defer contain.Panic(d.crash)
 	large := (*[maxTransfer + headroom]byte)(request[:cap(request)])
 	// A request may wait long, so it keeps the large buffer only if it needs it.
 	small := smallBuffers.Get().(*[smallSize]byte)
@@ -132,11 +152,7 @@ func (d *device) answer(request []byte) {
 	default:
 		defer largeBuffers.Put(large)
 	}
-	n := answerDirectly(d.fs, request, reply)
-	if n == 0 {
-		n, _ = d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
-	}
-	d.lock.Unlock()
+	n := d.handle(request, reply)
 	if op == opInit {
 		amendInit(request, reply[outHeaderSize:])
 	}
@@ -145,6 +161,23 @@ func (d *device) answer(request []byte) {
 		d.beforeReply()
 		_ = d.write(reply[:n]) // fails if the caller has gone
 	}
+}
+
+// handle returns the length of the reply, if there is one, and gives up the lock.
+func (d *device) handle(request, reply []byte) int {
+	defer d.lock.Unlock()
+	if held := d.holders.add(request); held != 0 {
+		defer d.holders.remove(held)
+	}
+	if n := answerDirectly(d.fs, request, reply); n > 0 {
+		return n
+	}
+	fault.Point("mount.request")
+	n, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	if !status.Ok() { // its caller could not even be killed without a reply
+		return frame(at[fuse.InHeader](request), status, 0, reply)
+	}
+	return n
 }
 
 // amendInit sets what go-fuse has no option for. It ties the size of a write to the number
@@ -156,40 +189,4 @@ func amendInit(request, reply []byte) {
 	if at[fuse.InitIn](request).Minor < firstWithEpochs && out.Flags&fuse.CAP_READDIRPLUS_AUTO != 0 {
 		out.Flags &^= fuse.CAP_READDIRPLUS | fuse.CAP_READDIRPLUS_AUTO
 	}
-}
-
-// noticeRoom is what a notice with three words takes before its data.
-const noticeRoom = outHeaderSize + 3*8
-
-// notice writes a header and words at the start of buf, where data of that size follows them.
-func notice(buf []byte, code int32, size int, words ...uint64) []byte {
-	length := outHeaderSize + 8*len(words) + size
-	buf = binary.NativeEndian.AppendUint32(buf[:0], uint32(length))
-	buf = binary.NativeEndian.AppendUint32(buf, uint32(-code))
-	buf = binary.NativeEndian.AppendUint64(buf, 0)
-	for _, word := range words {
-		buf = binary.NativeEndian.AppendUint64(buf, word)
-	}
-	return buf[:length]
-}
-
-// store puts a whole file, which follows noticeRoom in buf, in the page cache. No read of it may be under way.
-func (d *device) store(id uint64, buf []byte) error {
-	var size [8]byte
-	binary.NativeEndian.PutUint32(size[:], uint32(len(buf)-noticeRoom))
-	return d.write(notice(buf, fuse.NOTIFY_STORE_CACHE, len(buf)-noticeRoom, id, 0, binary.NativeEndian.Uint64(size[:])))
-}
-
-// forgetNames makes the kernel look every name up again. It takes no lock, and
-// fails before Linux 6.16.
-func (d *device) forgetNames() error { return d.write(notice(nil, fuse.NOTIFY_INC_EPOCH, 0)) }
-
-// forgetAttributes takes no lock either, and voids any reply that is on its way.
-func (d *device) forgetAttributes(id uint64) error {
-	return d.write(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, ^uint64(0), 0))
-}
-
-// forgetPages is forgetAttributes for contents too. It waits for their reads and writes.
-func (d *device) forgetPages(id uint64) error {
-	return d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, 0, 0))
 }

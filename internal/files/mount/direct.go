@@ -1,8 +1,7 @@
 package mount
 
 import (
-	"log/slog"
-	"runtime/debug"
+	"syscall"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -29,20 +28,9 @@ func blank[T any](reply []byte) (*T, int) {
 
 // answerDirectly returns the length of the reply, or zero if the request is for go-fuse.
 // None of these can be interrupted.
-func answerDirectly(fs fuse.RawFileSystem, request, reply []byte) (n int) {
-	in, status, size := at[fuse.InHeader](request), fuse.EIO, 0
-	defer func() {
-		if cause := recover(); cause != nil {
-			slog.Error("a file operation failed", "panic", cause, "stack", string(debug.Stack()))
-		} else if size < 0 {
-			return
-		}
-		n = outHeaderSize
-		if status.Ok() {
-			n += size
-		}
-		*at[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: in.Unique}
-	}()
+func answerDirectly(fs fuse.RawFileSystem, request, reply []byte) int {
+	in, size := at[fuse.InHeader](request), 0
+	var status fuse.Status
 	switch in.Opcode {
 	case opLookup:
 		var out *fuse.EntryOut
@@ -59,8 +47,20 @@ func answerDirectly(fs fuse.RawFileSystem, request, reply []byte) (n int) {
 	case opRelease:
 		fs.Release(nil, at[fuse.ReleaseIn](request))
 		status = fuse.OK
+	case opIoctl:
+		status = fuse.Status(syscall.ENOTTY)
 	default:
-		size = -1
+		return 0
 	}
-	return 0
+	return frame(in, status, size, reply)
+}
+
+// frame gives a reply, whose body has that size unless it is an error, its header. It returns the whole length.
+func frame(in *fuse.InHeader, status fuse.Status, size int, reply []byte) int {
+	n := outHeaderSize
+	if status.Ok() {
+		n += size
+	}
+	*at[fuse.OutHeader](reply) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: in.Unique}
+	return n
 }

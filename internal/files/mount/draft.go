@@ -23,6 +23,10 @@ type draft struct {
 	timer   *time.Timer
 	owner   *change // that is committing it
 
+	accepted bool  // some call has returned whose edit is in it
+	charged  int64 // to the mount's unsent bytes
+	failure  error // why it was not committed
+
 	unfinished *writeCall // that made its last append, if there may be a sequel
 	due        bool       // somebody is waiting to commit it
 }

@@ -10,25 +10,28 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// A file handle's lowest bit says whether closing it must commit.
+// A file handle's lowest bit says whether closing it must commit, and the next whether it bypasses the page cache.
 const (
 	readHandle = iota
 	writeHandle
+	uncachedHandle
 )
 
 func (m *fileSystem) newHandle(kind uint64) uint64 {
 	m.lastID++
-	return m.lastID<<1 | kind
+	return m.lastID<<2 | kind
 }
 
-// writeFlags keeps two kinds of write out of the page cache. It would cut an append into
+// newWriter keeps two kinds of write out of the page cache. It would cut an append into
 // more pieces. And it would ask about capabilities before each write that replaces a
 // file, for the sake of pages that it drops as soon as it sees the new time.
-func writeFlags(openFlags uint32) uint32 {
-	if openFlags&syscall.O_APPEND != 0 || openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_TRUNC {
-		return fuse.FOPEN_DIRECT_IO
+// But only through the page cache does the kernel say when a synchronous write has ended.
+func (m *fileSystem) newWriter(openFlags uint32) (handle uint64, flags uint32) {
+	replaces := openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_TRUNC
+	if (openFlags&syscall.O_APPEND != 0 || replaces) && openFlags&syscall.O_DSYNC == 0 {
+		return m.newHandle(writeHandle | uncachedHandle), fuse.FOPEN_DIRECT_IO
 	}
-	return 0
+	return m.newHandle(writeHandle), 0
 }
 
 func (m *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -50,7 +53,7 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 		if err := m.writable(); err != nil {
 			return err
 		}
-		out.Fh, out.OpenFlags = m.newHandle(writeHandle), writeFlags(in.Flags)
+		out.Fh, out.OpenFlags = m.newWriter(in.Flags)
 		n.writers++
 	}
 	n.opens++
@@ -77,6 +80,9 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 	}
 	n.used = true
 	m.guard(n)
+	if !m.cache.Current(n.asked) {
+		m.watchPages(n)
+	}
 	if n.paged == n.version {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	} else if n.opens == 1 {
@@ -87,9 +93,13 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 
 func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	if err := m.readyToRead(n); err != nil {
+		return nil, m.status(err)
+	}
 	m.readAhead(n, off, int64(len(buf)))
 	for {
-		file := n.file
+		file, draft := n.file, n.draft
+		clear(buf) // which has last held anybody's bytes
 		err := m.readBase(n, buf, off)
 		if errors.Is(err, filewire.ErrStale) && n.file == file {
 			// The version may have been replaced, and then reclaimed.
@@ -98,7 +108,7 @@ func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 				return nil, m.status(err)
 			}
 		}
-		if n.file != file {
+		if n.file != file || draft != nil && n.draft != draft {
 			continue
 		}
 		if err != nil {
@@ -107,6 +117,9 @@ func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		buf = buf[:min(max(n.draft.over(file).Size-off, 0), int64(len(buf)))]
 		if n.draft != nil {
 			n.draft.overlay(file, buf, off)
+		}
+		if !m.cache.Current(n.asked) {
+			m.watchPages(n)
 		}
 		return fuse.ReadResultData(buf), fuse.OK
 	}
@@ -132,6 +145,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	if off+int64(in.Size) > filewire.MaxSize {
 		return 0, m.status(filewire.ErrTooLarge)
 	}
+	m.makeRoom(n)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
 	var unfinished *writeCall
 	if appending {
@@ -155,7 +169,12 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 		d.write(off, part, appending)
 		off += int64(len(part))
 	}
-	return in.Size, fuse.OK
+	m.charge(d, max(int64(d.bytes)-d.charged, 0))
+	if in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 { // by RWF_DSYNC, and no FSYNC follows
+		d.unfinished = nil
+		err = m.flush(n)
+	}
+	return in.Size, m.status(err)
 }
 
 // Flush is close. Release comes too late to commit in: close has returned by then.
@@ -177,6 +196,11 @@ func (m *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return m.status(m.flush(n))
 }
 
+// FsyncDir commits the directory's new files, whose names would otherwise wait for their close.
+func (m *fileSystem) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	return m.status(m.bearAll(m.nodes[in.NodeId]))
+}
+
 func (m *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	m.close(m.nodes[in.NodeId], in.Fh)
 }
@@ -184,7 +208,7 @@ func (m *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 func (m *fileSystem) close(n *node, handle uint64) {
 	m.unlockAll(n, func(l lock) bool { return l.handle == handle })
 	if handle&1 == writeHandle {
-		// A mapping may have been written after close. All that is left is to log a failure.
+		// A mapping may have been written after close. A failure is left for the log, and for whoever next acknowledges.
 		if n.draft != nil && n.writers == 1 {
 			m.status(m.flush(n))
 		}

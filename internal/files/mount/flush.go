@@ -3,6 +3,9 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -25,10 +28,11 @@ func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
 		case n.draft == nil:
 			flush := func() { _ = m.flush(n) } // its writer hears of a failure
 			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
+			m.edited[n] = true
 		case !suits(n.draft):
 			_ = m.flush(n) // n.failed tells
 		default:
-			n.draft.changed = time.Now().UnixNano()
+			n.draft.changed, n.draft.accepted = time.Now().UnixNano(), true
 			return n.draft, nil
 		}
 	}
@@ -42,18 +46,54 @@ const maxChases = 8
 // flush commits n's draft.
 func (m *fileSystem) flush(n *node) error {
 	for chases := 0; n.draft != nil; chases++ {
+		d := n.draft
 		m.awaitSequel(n)
-		moved, err := m.commitDraft(n, chases < maxChases)
-		if !moved {
-			return cmp.Or(err, n.failed)
+		if n.draft == d && m.commitDraft(n, chases < maxChases) {
+			_ = m.locate(n) // or the next attempt fails as this one did
 		}
-		_ = m.locate(n) // or the next attempt fails as this one did
+		if n.draft != d { // whoever committed it
+			return cmp.Or(d.failure, n.failed)
+		}
 	}
 	return n.failed
 }
 
+// flushAll commits every draft that there is now. Their writers hear of a failure, and so does whoever next acknowledges.
+func (m *fileSystem) flushAll() {
+	for _, n := range slices.Collect(maps.Keys(m.edited)) {
+		_ = m.flush(n)
+	}
+}
+
+// Writers commit drafts while their mount has maxUnsent bytes in them. Once all of the process's have maxAllUnsent, each keeps only one draft's worth.
+const maxUnsent, maxAllUnsent = 128 << 20, 512 << 20
+
+var allUnsent atomic.Int64
+
+func (m *fileSystem) charge(d *draft, bytes int64) {
+	d.charged += bytes
+	m.unsent += bytes
+	allUnsent.Add(bytes)
+}
+
+// makeRoom leaves alone a draft that may end in the middle of an append, whose next piece could be the caller's.
+func (m *fileSystem) makeRoom(writing *node) {
+	for m.unsent > maxUnsent || m.unsent > maxDraftBytes && allUnsent.Load() > maxAllUnsent {
+		var largest *node
+		for n := range m.edited {
+			if (n != writing || !n.draft.held()) && (largest == nil || n.draft.charged > largest.draft.charged) {
+				largest = n
+			}
+		}
+		if largest == nil || largest.draft.charged == 0 || writing.draft != nil && writing.draft.held() && writing.draft.due {
+			return
+		}
+		_ = m.flush(largest) // its writer hears of a failure
+	}
+}
+
 // commitDraft keeps the draft if it may chase the file, and another client has moved or removed that.
-func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool, err error) {
+func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool) {
 	c := &change{}
 	d := n.draft // a later one may be in the middle of an append
 	c.prepare = func() ([]filewire.Op, error) {
@@ -83,8 +123,8 @@ func (m *fileSystem) commitDraft(n *node, chase bool) (moved bool, err error) {
 			m.flushed(n, reply, err)
 		}
 	}
-	err = m.commit(c)
-	return moved, err
+	_ = m.commit(c) // the draft has the failure
+	return moved
 }
 
 // amend commits n's draft, and then an edit that no draft can hold. For a removed file it calls local instead.
@@ -116,9 +156,14 @@ func (m *fileSystem) flushed(n *node, reply *filewire.ApplyReply, err error) {
 	}
 	m.beaten = m.beaten || born && n.reserved && errors.Is(err, filewire.ErrLockLost)
 	d.timer.Stop()
-	n.draft, n.busy = nil, false
+	n.draft, n.busy, d.failure = nil, false, err
+	m.charge(d, -d.charged)
+	delete(m.edited, n)
 	delete(m.unborn, n)
 	if err != nil {
+		if d.accepted && !n.removed {
+			m.losses.note(n.path, err)
+		}
 		if n.writers > 0 {
 			n.failed = err
 		}

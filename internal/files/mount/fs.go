@@ -16,6 +16,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
+	"github.com/tinedb/tine/internal/files/contain"
 	"github.com/tinedb/tine/internal/files/local"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -42,6 +43,11 @@ type fileSystem struct {
 	inodes map[uint64]*node
 	unborn map[*node]bool
 	opened map[*node]bool
+	edited map[*node]bool // those with a draft
+
+	unsent    int64 // bytes in drafts
+	losses    losses
+	temporary bool // as in Request
 
 	trackDue   time.Time            // zero if no round is due
 	seen       branch.Version       // the latest that tracking has shown
@@ -49,6 +55,7 @@ type fileSystem struct {
 	gitIndexes map[string]*gitIndex // by directory
 	beaten     bool                 // to a reserved name
 
+	pages  pageWatch
 	sweep  sweep
 	scan   scan
 	claims map[*locks]filewire.Claim
@@ -75,26 +82,30 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 	}
 	root := &node{id: fuse.FUSE_ROOT_ID, lookups: 1, file: &filewire.File{Mode: rootMode, Inode: filewire.RootInode}}
 	m := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, lastID: root.id,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, lastID: root.id, temporary: r.Temporary,
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
-		unborn: map[*node]bool{}, opened: map[*node]bool{}, streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{},
+		unborn: map[*node]bool{}, opened: map[*node]bool{}, edited: map[*node]bool{},
+		streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{},
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}},
 	}
 	m.scan.at, m.scan.errands = r, map[*node]*errand{}
+	m.pages.nodes = map[*node]bool{}
 	m.changed = sync.NewCond(m)
 	var err error
 	if m.cache, err = h.caches.Open(ctx, r.session(), m); err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
-	if m.device, err = newDevice(fd, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
+	if m.device, err = newDevice(fd, m, m, m.beforeReply, sharedOptions); err != nil {
 		return nil, err
 	}
+	m.cache.Broken, m.cache.Scratch = m.device.crash, r.Scratch
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.cache.Start(ctx)
 	return m, nil
 }
 
 func (m *fileSystem) serve(context.Context) error {
+	defer m.device.close()
 	if init, _ := m.device.next(); init != nil { // which mounting has queued, and before which the kernel takes no notice
 		m.device.answer(init)
 		m.Lock()
@@ -105,6 +116,9 @@ func (m *fileSystem) serve(context.Context) error {
 	m.inBackground(m.settle)
 	m.cancel()
 	m.Lock()
+	for n := range m.edited { // there are none unless it has crashed
+		m.charge(n.draft, -n.draft.charged)
+	}
 	claims := m.claims
 	m.claims = map[*locks]filewire.Claim{}
 	m.Unlock()
@@ -112,15 +126,15 @@ func (m *fileSystem) serve(context.Context) error {
 		m.disclaim(claim)
 	}
 	m.cache.Close()
-	m.device.close()
+	if m.device.crashed.Load() {
+		return errors.New("the mount met a bug in Tine")
+	}
 	return nil
 }
 
 // settle ends all writing, so that none follows in the name of a lease that has been given up.
 func (m *fileSystem) settle() {
-	for _, n := range m.nodes {
-		m.status(m.flush(n))
-	}
+	m.flushAll()
 	for m.committing || len(m.queue) > 0 {
 		m.wait()
 	}
@@ -136,14 +150,18 @@ func (m *fileSystem) abandon() {
 
 func (m *fileSystem) Unlocked(slow func()) {
 	m.Unlock()
+	defer m.Lock()
 	m.device.away(slow)
-	m.Lock()
 }
 
 // inBackground runs work as if it were a request.
 func (m *fileSystem) inBackground(work func()) {
+	defer contain.Panic(m.device.crash)
 	m.Lock()
 	defer m.Unlock()
+	if m.device.crashed.Load() {
+		return
+	}
 	m.device.crew.join()
 	defer m.device.crew.leave(m.device)
 	work()

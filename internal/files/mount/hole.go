@@ -43,6 +43,7 @@ func (m *fileSystem) punch(n *node, off, length int64) error {
 // Lseek is asked only for the next data or hole.
 func (m *fileSystem) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	m.launder(n)
 	_ = m.flush(n) // its writer hears of a failure
 	if err := m.refresh(n); err != nil {
 		return m.status(err)
@@ -81,6 +82,9 @@ func (n *node) stored(size int64) int64 {
 	stored := n.file.Stored()
 	if n.draft != nil {
 		stored += int64(n.draft.bytes)
+	}
+	if n.writers > 0 { // a mapping may have been filled, and tar takes a file with no blocks for one hole
+		stored = max(stored, 1)
 	}
 	return min(stored, size)
 }

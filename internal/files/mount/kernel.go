@@ -3,12 +3,11 @@ package mount
 import (
 	"errors"
 	"maps"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	filecache "github.com/tinedb/tine/internal/files/cache"
 )
 
 const (
@@ -31,20 +30,10 @@ const (
 type kernelCache struct {
 	epochs     bool                // it can forget every name at once
 	guards     map[*node]time.Time // and when they expire
-	namesUntil time.Time           // without epochs
-	unopened   int                 // files described since one was last opened
-}
-
-// nameTimeout is for a name, or its absence, as it was at that ticket.
-func (m *fileSystem) nameTimeout(asked filecache.Ticket) time.Duration {
-	switch {
-	case !m.cache.Current(asked):
-		return 0
-	case m.kernel.epochs:
-		return forever
-	}
-	m.kernel.namesUntil = time.Now().Add(nameLife + jiffies)
-	return min(nameLife, m.cache.Left())
+	namesUntil time.Time           // when the last of those that are not kept for ever expires
+	names      names
+	expiry     atomic.Pointer[expiry] // while one is under way
+	unopened   int                    // files described since one was last opened
 }
 
 func (m *fileSystem) attrTimeout(n *node) time.Duration {
@@ -75,11 +64,14 @@ func (m *fileSystem) guard(n *node) {
 
 // LeaseEnded leaves in guards those that the kernel does not know, because the
 // reply that introduces them, or its notice of forgetting them, is on the way.
-func (m *fileSystem) LeaseEnded() {
+func (m *fileSystem) LeaseEnded(grace time.Duration) {
 	m.trackIn(trackSoon)
 	m.taint()
 	if m.kernel.epochs {
-		_ = m.device.forgetNames()
+		m.expireNames(grace)
+	}
+	for n := range m.opened {
+		m.watchPages(n)
 	}
 	m.revokeGuards()
 }
@@ -97,6 +89,7 @@ func (m *fileSystem) Vacate() {
 			_ = m.flush(n) // its writer hears of a failure
 		}
 		m.keep(m.exposed())
+		m.vacatePages()
 	})
 	m.awaitEmptyKernel()
 }
@@ -105,7 +98,7 @@ func (m *fileSystem) Vacate() {
 func (m *fileSystem) awaitEmptyKernel() {
 	m.Lock()
 	names := m.kernel.namesUntil
-	for m.revokeGuards(); len(m.kernel.guards) > 0 && m.ctx.Err() == nil; m.revokeGuards() {
+	for m.revokeGuards(); (m.expiring() || len(m.kernel.guards) > 0) && m.ctx.Err() == nil; m.revokeGuards() {
 		m.Unlock()
 		time.Sleep(time.Millisecond)
 		m.Lock()
@@ -122,12 +115,10 @@ func (m *fileSystem) tell(n *node, out *fuse.Attr) {
 	for {
 		m.describe(n, out)
 		told := [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
-		version := n.version
-		if n.paged == version || n.told != told {
+		if n.paged == n.version || n.told != told {
 			n.told = told
 			return
 		}
-		m.Unlocked(func() { _ = m.device.forgetPages(n.id) })
-		n.paged = max(n.paged, version)
+		m.dropPages(n)
 	}
 }

@@ -46,8 +46,8 @@ func (m *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.
 }
 
 func (m *fileSystem) listingToRead(dir *node, fromStart bool) (*filecache.Listing, error) {
-	for n := m.unbornIn(dir.path); n != nil && fromStart; n = m.unbornIn(dir.path) {
-		_ = m.flush(n) // its writer hears of a failure
+	if fromStart {
+		_ = m.bearAll(dir) // their writers hear of a failure
 	}
 	if dir.nameless {
 		return &filecache.Listing{}, nil
@@ -61,6 +61,14 @@ func (m *fileSystem) listingToRead(dir *node, fromStart bool) (*filecache.Listin
 	m.cache.BeginAsking()
 	defer m.cache.Wire.RUnlock()
 	return m.cache.List(m.ctx, dir.path, true)
+}
+
+// bearAll commits the files in dir whose creation is still in their drafts.
+func (m *fileSystem) bearAll(dir *node) (err error) {
+	for n := m.unbornIn(dir.path); n != nil; n = m.unbornIn(dir.path) {
+		err = cmp.Or(m.flush(n), err)
+	}
+	return err
 }
 
 // unbornIn returns a file in dir whose creation is still in its draft, or nil.

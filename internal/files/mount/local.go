@@ -41,7 +41,7 @@ var localOptions = fuse.MountOptions{
 // own is open for a local mount. It leaves the device to its caller if the branch is a snapshot.
 func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 	machine, _ := os.Hostname()
-	tree, err := local.Own(ctx, h.caches, r.session(), fmt.Sprintf("%.64s:%.400s", machine, r.Dir))
+	tree, err := local.Own(ctx, h.caches, r.session(), r.Scratch, fmt.Sprintf("%.64s:%.400s", machine, r.Dir))
 	if errors.Is(err, local.ErrSnapshot) {
 		return nil, err
 	}
@@ -58,6 +58,7 @@ func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 
 // serve returns once the branch has been unmounted, and has every change. It stops waiting for the cluster a minute after ctx ends.
 func (m *localFS) serve(ctx context.Context) error {
+	defer m.device.close()
 	m.tree.Lock()
 	m.walk(eagerEntries)
 	m.tree.Unlock()
@@ -65,7 +66,6 @@ func (m *localFS) serve(ctx context.Context) error {
 	m.tree.Lock()
 	m.guide.at = nil
 	m.tree.Unlock()
-	defer m.device.close()
 	if err := m.tree.Close(ctx); err != nil {
 		return fmt.Errorf("the local mount's last changes were not sent: %w", err)
 	}
@@ -240,6 +240,9 @@ func (m *localFS) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirE
 }
 
 func (m *localFS) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
+	if asks(in, name) {
+		return answer(m.acknowledge(name), buf)
+	}
 	return getXattr(m.tree.Node(in.NodeId).File, name, buf)
 }
 

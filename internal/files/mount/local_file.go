@@ -1,9 +1,6 @@
 package mount
 
 import (
-	"errors"
-	"fmt"
-	"os"
 	"syscall"
 	"time"
 
@@ -29,6 +26,9 @@ func (m *localFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 	}
 	if end := off + int64(len(buf)); len(buf) >= smallFile { // the kernel is reading ahead
 		m.tree.Prefetch(n, end, end+min(end, aheadBytes))
+	}
+	if !n.Paged && n.Stored() == 0 { // which is about to change
+		_ = m.device.forgetAttributes(n.ID)
 	}
 	n.Paged = true
 	buf, err := m.tree.ReadAt(n, buf, off)
@@ -105,26 +105,6 @@ func (m *localFS) WriteBack() {
 
 func (m *localFS) unlocked(slow func()) {
 	m.tree.Unlock()
+	defer m.tree.Lock()
 	m.device.away(slow)
-	m.tree.Lock()
-}
-
-// Sync returns once the branch that is mounted on dir, or above it, has all that programs have written there.
-func Sync(dir string) error {
-	opened, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	var statfs unix.Statfs_t
-	if err := unix.Fstatfs(int(opened.Fd()), &statfs); err != nil {
-		return &os.PathError{Op: "statfs", Path: dir, Err: err}
-	}
-	if statfs.Type != unix.FUSE_SUPER_MAGIC {
-		return fmt.Errorf("%s is not in a mounted branch", dir)
-	}
-	if err := errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(opened.Fd()))), opened.Sync()); err != nil {
-		return fmt.Errorf("the changes in %s are not acknowledged: %w", dir, err)
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"time"
 
+	"github.com/tinedb/tine/internal/files/contain"
 	"github.com/tinedb/tine/internal/files/local"
 )
 
@@ -110,6 +111,7 @@ func (m *localFS) dispatch() {
 func (m *localFS) send(kind errandKind, path string, size int, done func()) bool {
 	g := &m.guide
 	sent := m.host.scouts.send(kind, g.at, path, size, func(found bool) {
+		defer contain.Panic(m.device.crash)
 		m.tree.Lock()
 		defer m.tree.Unlock()
 		g.errands--
@@ -125,6 +127,7 @@ func (m *localFS) send(kind errandKind, path string, size int, done func()) bool
 	}
 	g.paused = true
 	time.AfterFunc(errandPause, func() {
+		defer contain.Panic(m.device.crash)
 		m.tree.Lock()
 		defer m.tree.Unlock()
 		g.paused = m.host.scouts.failed()

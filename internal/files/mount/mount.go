@@ -25,6 +25,8 @@ type Request struct {
 	Local bool
 	// Temporary has the mount process unmount and remove Dir if the caller dies.
 	Temporary bool
+	// Scratch is where files that have no name are kept. Mounting sets it to the caller's temporary directory.
+	Scratch string
 }
 
 func (r *Request) session() filewire.Session {
@@ -34,6 +36,13 @@ func (r *Request) session() filewire.Session {
 func (r *Request) attach() (fd int, err error) {
 	if r.Dir, err = filepath.Abs(r.Dir); err != nil {
 		return 0, err
+	}
+	if err := checkPlace(r.Dir); err != nil {
+		return 0, err
+	}
+	// The mount process must not use a mount of its own.
+	if scratch, err := filepath.Abs(os.TempDir()); err == nil && kindAt(scratch) == otherKind && !filewire.Within(scratch, r.Dir) {
+		r.Scratch = scratch
 	}
 	// If this fails, attach has the better explanation.
 	_ = os.MkdirAll(r.Dir, 0o777) //nolint:gosec // as mkdir does, less the umask

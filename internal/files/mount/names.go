@@ -69,7 +69,7 @@ func (m *fileSystem) make(in *fuse.InHeader, name string, mode fs.FileMode, targ
 func (m *fileSystem) makeEntry(in *fuse.InHeader, name string, mode fs.FileMode, target string, out *fuse.EntryOut) fuse.Status {
 	n, err := m.make(in, name, mode, target)
 	if err == nil {
-		m.introduce(n, n.asked, out)
+		m.introduce(in, name, n, n.asked, out)
 	}
 	return m.status(err)
 }
@@ -89,7 +89,7 @@ func (m *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name 
 func (m *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	n, err := m.link(m.nodes[in.Oldnodeid], m.nodes[in.NodeId], name)
 	if err == nil {
-		m.introduce(n, n.asked, out)
+		m.introduce(&in.InHeader, name, n, n.asked, out)
 	}
 	return m.status(err)
 }
@@ -133,12 +133,12 @@ func (m *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	if s := m.streaks[in.Pid]; exclusive && s != nil {
 		s.open = n
 	}
-	m.created(n, since, in, out)
+	m.created(n, name, since, in, out)
 	return fuse.OK
 }
 
 // created opens a file that was made after that version.
-func (m *fileSystem) created(n *node, since branch.Version, in *fuse.CreateIn, out *fuse.CreateOut) {
+func (m *fileSystem) created(n *node, name string, since branch.Version, in *fuse.CreateIn, out *fuse.CreateOut) {
 	n.used = true
 	n.opens++
 	n.writers++
@@ -146,8 +146,9 @@ func (m *fileSystem) created(n *node, since branch.Version, in *fuse.CreateIn, o
 	if !m.cache.Current(n.asked) {
 		m.trackIn(trackSoon)
 	}
-	out.Fh, out.OpenFlags = m.newHandle(writeHandle), fuse.FOPEN_KEEP_CACHE|writeFlags(in.Flags)
-	m.introduce(n, n.asked, &out.EntryOut)
+	out.Fh, out.OpenFlags = m.newWriter(in.Flags)
+	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	m.introduce(&in.InHeader, name, n, n.asked, &out.EntryOut)
 }
 
 func (m *fileSystem) conceive(in *fuse.CreateIn, name string) (*node, error) {
@@ -163,6 +164,9 @@ func (m *fileSystem) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	n := m.learn(path, file, m.cache.Tick())
 	n.lookups++
 	m.unborn[n], n.reserved = true, in.Flags&syscall.O_EXCL != 0
+	if l := m.cache.Cached(dir.path); l != nil && l.Get(name) != nil { // since the kernel looked
+		n.asked = 0
+	}
 	d, err := m.edit(n, anyDraft)
 	if err != nil {
 		return nil, err

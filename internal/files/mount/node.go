@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -41,7 +42,8 @@ type node struct {
 	version, paged uint64
 	told           [3]uint64
 	unguarded      bool
-	used           bool // it has been opened
+	used           bool      // it has been opened
+	looked         time.Time // when it was last brought up to date for a read
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }
@@ -119,12 +121,17 @@ func (m *fileSystem) refresh(n *node) error {
 }
 
 func (m *fileSystem) lookAgain(n *node) error {
-	if n.nameless || m.unborn[n] || m.cache.Current(n.asked) {
+	if n.nameless || m.cache.Current(n.asked) {
 		return nil
 	}
+	covers := false
 	use := func(path string, file *filewire.File, asked filecache.Ticket) {
 		switch {
 		case n.removed || n.lookups == 0 || asked < n.asked:
+		case m.unborn[n] && file == nil:
+			n.asked = asked
+		case m.unborn[n]:
+			covers = true
 		case path == "" || sameFile(n.file, file):
 			m.place(n, path)
 			m.update(n, file, asked)
@@ -133,6 +140,10 @@ func (m *fileSystem) lookAgain(n *node) error {
 		}
 	}
 	err := m.cache.Look(m.ctx, func() (string, error) { return n.path, nil }, use)
+	if covers { // another client has made the name, and the two files are to be one
+		_ = m.flush(n) // its writer hears of a failure
+		return m.lookAgain(n)
+	}
 	for _, link := range n.file.Links {
 		if err == nil && n.nameless {
 			err = m.cache.Look(m.ctx, func() (string, error) { return link, nil }, use)
@@ -157,9 +168,9 @@ func (m *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 	case err != nil:
 		return m.status(err)
 	case n == nil:
-		out.SetEntryTimeout(m.nameTimeout(asked))
+		out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, nil, asked))
 	default:
-		m.introduce(n, asked, out)
+		m.introduce(in, name, n, asked, out)
 	}
 	return fuse.OK
 }
@@ -167,9 +178,11 @@ func (m *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 // lookup returns the node of a name, or nil, and counts the kernel's reference to it.
 func (m *fileSystem) lookup(dir *node, name string) (n *node, asked filecache.Ticket, err error) {
 	// A file that is open under another name has been renamed, and must stay one node.
-	var renamed *node
+	var renamed, covering *node
 	use := func(path string, file *filewire.File, at filecache.Ticket) {
-		if unborn := m.paths[path]; m.unborn[unborn] {
+		if unborn := m.paths[path]; m.unborn[unborn] && file != nil {
+			covering = unborn
+		} else if m.unborn[unborn] {
 			n = unborn
 		} else if file != nil && renamed == nil && m.known(path, file) == nil && m.astray(m.inodes[file.Inode]) {
 			renamed = m.inodes[file.Inode]
@@ -187,16 +200,21 @@ func (m *fileSystem) lookup(dir *node, name string) (n *node, asked filecache.Ti
 			err = m.cache.Look(m.ctx, where, use)
 		}
 	}
+	if covering != nil { // as in lookAgain
+		_ = m.flush(covering)
+		return m.lookup(dir, name)
+	}
 	return n, asked, err
 }
 
-func (m *fileSystem) introduce(n *node, asked filecache.Ticket, out *fuse.EntryOut) {
+// introduce answers a request about a name in a directory.
+func (m *fileSystem) introduce(in *fuse.InHeader, name string, n *node, asked filecache.Ticket, out *fuse.EntryOut) {
 	out.NodeId = n.id
 	if n.lookups == 1 {
 		n.paged = n.version // the kernel has nothing of it yet
 	}
 	m.tell(n, &out.Attr)
-	out.SetEntryTimeout(m.nameTimeout(asked))
+	out.SetEntryTimeout(m.nameTimeout(m.nodes[in.NodeId], name, n, asked))
 	out.SetAttrTimeout(m.attrTimeout(n))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -52,6 +53,7 @@ func (m *fileSystem) scout(dir *node, name string) {
 	e, back := &errand{awaited: name}, make(chan struct{})
 	dir.scouted, s.errands[dir] = true, e
 	done := func(found bool) {
+		defer contain.Panic(m.device.crash)
 		m.Lock()
 		defer m.Unlock()
 		m.welcome(dir, e, found)
@@ -60,7 +62,7 @@ func (m *fileSystem) scout(dir *node, name string) {
 	at, path, size, listed := s.at, dir.path, (len(l.Entries)+2)*entryRoom, dir.listed
 	m.Unlocked(func() {
 		if listed { // or the kernel answers the scout itself
-			_ = m.device.forgetPages(dir.id)
+			_ = m.device.forgetListing(dir.id)
 		}
 		if !m.host.scouts.send(listErrand, at, path, size, done) {
 			done(true)
@@ -82,7 +84,7 @@ func (m *fileSystem) welcome(dir *node, e *errand, found bool) {
 		s.laden--
 	}
 	if s.tainted && s.laden == 0 {
-		_ = m.device.forgetNames()
+		m.forgetAllNames()
 		s.tainted = false
 		m.changed.Broadcast()
 	}
@@ -136,6 +138,7 @@ func (m *fileSystem) entrust(e *errand, dir *node, file *filewire.File, out *fus
 	m.place(n, path)
 	n.asked, n.lookups, n.unguarded, out.NodeId = m.cache.Tick(), 1, true, n.id
 	m.tell(n, &out.Attr)
+	m.noteName(dir, file.Name, n)
 	out.SetEntryTimeout(forever)
 	out.SetAttrTimeout(forever)
 }

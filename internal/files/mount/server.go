@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/files/contain"
 )
 
 const (
@@ -75,6 +76,7 @@ func (s *server) run(ctx context.Context) {
 			full := s.serving.Add(1) > s.capacity
 			mounts.Go(func() {
 				defer s.serving.Add(-1)
+				defer contain.Panic(func() {}) // its deferred calls have ended the mount
 				s.serveHanded(ctx, conn, full)
 			})
 			continue
@@ -124,12 +126,10 @@ func respond(conn *net.UnixConn, err error) {
 
 func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool) {
 	t, m := s.receive(ctx, conn, full)
-	_ = conn.Close()
-	<-s.arriving
 	if m == nil {
 		return
 	}
-	defer context.AfterFunc(ctx, m.abandon)()
+	defer context.AfterFunc(ctx, contain.Guard(func() {}, m.abandon))()
 	if t.Temporary {
 		defer s.tenants.add(t)()
 	}
@@ -140,6 +140,10 @@ func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool)
 
 // receive answers a caller, and returns its mount if that is now to be served.
 func (s *server) receive(ctx context.Context, conn *net.UnixConn, full bool) (t *tenant, m served) {
+	defer func() {
+		_ = conn.Close()
+		<-s.arriving
+	}()
 	pid, err := checkPeer(conn)
 	if err != nil {
 		return nil, nil

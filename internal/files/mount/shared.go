@@ -81,13 +81,14 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 // Close unmounts the branch.
 func (m *Mounted) Close() error { return detach(m.Dir) }
 
-// socketOf names an abstract socket, which leaves nothing behind when its process dies.
+// socketOf names an abstract socket, which leaves nothing behind when its process dies. That process is killed with the
+// PID namespace or the control group of whoever started it, so only those who would be killed as well may share it.
 func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	info, err := os.Stat(program)
 	if err != nil {
 		return nil, err
 	}
-	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS))
+	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, daemon.Sandbox()))
 	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
 }
 

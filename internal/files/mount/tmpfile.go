@@ -20,7 +20,7 @@ func (m *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.Cre
 		m.forget(n)
 		return m.status(err)
 	}
-	m.created(n, 0, in, out)
+	m.created(n, "", 0, in, out)
 	out.Nlink = 1 // the kernel takes one off
 	return fuse.OK
 }

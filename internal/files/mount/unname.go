@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,7 +21,7 @@ func (m *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fu
 func (m *fileSystem) remove(verb filewire.Verb, in *fuse.InHeader, name string) fuse.Status {
 	dir := m.nodes[in.NodeId]
 	var victim *node
-	return m.status(m.commit(&change{
+	return m.status(m.commitRemoval(&victim, change{
 		alone: func() bool {
 			n := m.paths[filewire.Join(dir.path, name)]
 			return verb == filewire.Rmdir || n == nil || n.opens > 0 || n.draft != nil || n.file.Links != nil
@@ -33,10 +34,32 @@ func (m *fileSystem) remove(verb filewire.Verb, in *fuse.InHeader, name string) 
 			if victim, err = m.condemn(path); err != nil || m.unborn[victim] {
 				return nil, err
 			}
-			return []filewire.Op{{Verb: verb, Path: path, Time: time.Now().UnixNano()}}, nil
+			return []filewire.Op{{Verb: verb, Path: path, Time: time.Now().UnixNano(), Victim: m.atStake(victim)}}, nil
 		},
 		done: func(_ *filewire.ApplyReply, err error) { m.bury(victim, err) },
 	}))
+}
+
+// atStake returns the inode of a victim whose later writes will go nowhere, and which must therefore really be losing its last name.
+func (m *fileSystem) atStake(victim *node) uint64 {
+	if victim == nil || victim.opens == 0 || m.unborn[victim] {
+		return 0
+	}
+	return victim.file.Inode
+}
+
+// commitRemoval commits a change that sets victim, and again if another client has moved, replaced or linked that file.
+func (m *fileSystem) commitRemoval(victim **node, c change) error {
+	for chases := 0; ; chases++ {
+		*victim = nil
+		err := m.commit(new(c))
+		if !errors.Is(err, filewire.ErrStale) || *victim == nil || chases == maxChases {
+			return err
+		}
+		if err := m.refresh(*victim); err != nil {
+			return err
+		}
+	}
 }
 
 // condemn readies whatever is at path for removal. It returns the node that
@@ -89,7 +112,7 @@ func (m *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 		return m.status(err)
 	}
 	var victim *node
-	return m.status(m.commit(&change{
+	return m.status(m.commitRemoval(&victim, change{
 		alone: always,
 		prepare: func() (_ []filewire.Op, err error) {
 			op.Time = time.Now().UnixNano()
@@ -99,12 +122,15 @@ func (m *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 			if err == nil && op.Verb == filewire.Rename {
 				victim, err = m.condemn(op.To)
 			}
+			op.Victim = m.atStake(victim)
 			return []filewire.Op{op}, err
 		},
 		done: func(_ *filewire.ApplyReply, err error) {
 			m.bury(victim, err)
 			if err == nil {
 				m.move(op.Path, op.To, op.Verb == filewire.Exchange)
+				m.noteMove(newDir, newName, m.paths[op.To])
+				m.noteMove(oldDir, oldName, m.paths[op.Path])
 			}
 		},
 	}))

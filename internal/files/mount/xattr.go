@@ -13,6 +13,9 @@ import (
 )
 
 func (m *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, buf []byte) (uint32, fuse.Status) {
+	if asks(in, name) {
+		return answer(m.acknowledge(name), buf)
+	}
 	n := m.nodes[in.NodeId]
 	if blob.UserAttribute(name) {
 		if err := m.refresh(n); err != nil {

@@ -35,14 +35,18 @@ type state struct {
 func stateOf(r index.Reader) state {
 	s, record := state{owner: ownerOf(r)}, r.Get(index.Claims, deskKey)
 	if e := record.Entry; e != nil {
-		s.Desk = filewire.Desk{Asked: e.Size, Answered: e.Modified, Hold: e.Changed, Stage: filewire.Stage(e.UID), Rest: filewire.Rest(e.Inode)}
+		s.Desk = filewire.Desk{Asked: e.Size, Answered: e.Modified, Hold: e.Changed, Stage: filewire.Stage(e.UID), Rest: filewire.Rest(e.Inode), Leave: e.GID != 0}
 	}
 	s.Version = record.Stamp.From
 	return s
 }
 
 func (s state) put(txn index.Txn) {
-	txn.Put(index.Claims, deskKey, &index.Entry{Size: s.Asked, Modified: s.Answered, Changed: s.Hold, UID: uint32(s.Stage), Inode: uint64(s.Rest)})
+	entry := &index.Entry{Size: s.Asked, Modified: s.Answered, Changed: s.Hold, UID: uint32(s.Stage), Inode: uint64(s.Rest)}
+	if s.Leave {
+		entry.GID = 1
+	}
+	txn.Put(index.Claims, deskKey, entry)
 }
 
 func (s state) ownedBy(owner *index.Entry) bool {
@@ -62,15 +66,25 @@ func (d desk) update(ctx context.Context, fn func(index.Txn) error) error {
 	return d.index.Update(ctx, d.view, index.WriteOptions{}, fn)
 }
 
+// demand is what an owner is asked for.
+type demand int
+
+const (
+	toSend  demand = iota
+	toHold         // and let nothing change until a cut has been taken
+	toLeave        // and let nothing change again
+)
+
 // ask leaves a request, whose number is then Asked.
-func (d desk) ask(ctx context.Context, hold bool) (asked state, err error) {
+func (d desk) ask(ctx context.Context, what demand) (asked state, err error) {
 	err = d.update(ctx, func(txn index.Txn) error {
 		asked = stateOf(txn)
 		if asked.owner == nil {
 			return errLeft
 		}
 		asked.Asked++
-		if hold {
+		asked.Leave = asked.Leave || what == toLeave
+		if what == toHold {
 			asked.Hold, asked.Stage = asked.Asked, filewire.HoldWanted
 		}
 		asked.put(txn)
@@ -108,11 +122,17 @@ func (d desk) await(ctx context.Context, owner *index.Entry, limit time.Duration
 // maxExtensions bounds the wait for an owner that is still sending a backlog.
 const maxExtensions = 4
 
-func (d desk) catchUp(ctx context.Context, limit time.Duration) error {
-	asked, err := d.ask(ctx, false)
+// hear asks, and returns once the owner has answered.
+func (d desk) hear(ctx context.Context, what demand, limit time.Duration) error {
+	asked, err := d.ask(ctx, what)
 	if err == nil {
 		_, err = d.await(ctx, asked.owner, limit, func(now filewire.Desk) bool { return now.Answered >= asked.Asked })
 	}
+	return err
+}
+
+func (d desk) catchUp(ctx context.Context) error {
+	err := d.hear(ctx, toSend, patience)
 	if errors.Is(err, errLeft) { // whoever owns it now began after the call
 		return nil
 	}
@@ -140,7 +160,7 @@ func CatchUp(ctx context.Context, ix *index.Index, view *branch.View) error {
 	if fault.Planted("skip-owner") {
 		return nil
 	}
-	return desk{ix, view}.catchUp(ctx, patience)
+	return desk{ix, view}.catchUp(ctx)
 }
 
 // Cut runs cut, which returns a version from index.Cut, so that the version has all that the branch's owner had at the instant of the cut.
@@ -164,7 +184,7 @@ func Cut(ctx context.Context, ix *index.Index, view *branch.View, cut func() (br
 }
 
 func (d desk) holding(ctx context.Context, cut func() (branch.Version, error)) error {
-	asked, err := d.ask(ctx, true)
+	asked, err := d.ask(ctx, toHold)
 	if err != nil {
 		return err
 	}

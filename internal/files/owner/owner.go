@@ -106,7 +106,7 @@ func WhenFree(ctx context.Context, ix *index.Index, view *branch.View, write fun
 	}
 	// One that is leaving has stopped answering. One that answers may be about to notice that it has been unmounted.
 	d := desk{ix, view}
-	if silent := d.catchUp(ctx, patience); silent != nil {
+	if silent := d.catchUp(ctx); silent != nil {
 		return silent
 	}
 	if now, err := d.read(ctx); err == nil && now.owner != nil {
@@ -124,7 +124,7 @@ func Disown(ctx context.Context, ix *index.Index, view *branch.View, leaving fil
 			return reply, err
 		}
 		leaving, reply.Where = filewire.Owner(now.owner.Inode), now.owner.Target
-		reply.Synced = d.catchUp(ctx, lastCall) == nil
+		reply.Synced = d.hear(ctx, toLeave, lastCall) == nil
 	}
 	err := d.update(ctx, func(txn index.Txn) error {
 		if Admit(txn, leaving) == nil {

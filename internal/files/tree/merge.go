@@ -72,8 +72,10 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 // have keeps the target's, since programs may be working in it.
 func renumber(records, replaced []index.Record) []index.Record {
 	freed, landing := map[uint64]bool{}, map[uint64]bool{}
+	had, salt := map[string]uint64{}, filewire.NewSecret()
 	for i, record := range records {
 		freed[inode(replaced[i].Entry)], landing[inode(record.Entry)] = true, true
+		had[Path(record.Key)] = inode(replaced[i].Entry)
 	}
 	records = slices.Clone(records)
 	for i, record := range records {
@@ -81,10 +83,13 @@ func renumber(records, replaced []index.Record) []index.Record {
 			continue
 		}
 		entry, theirs := *record.Entry, replaced[i].Entry
-		if isDir(&entry) && isDir(theirs) && !landing[theirs.Inode] {
+		switch path := PathsOf(Path(record.Key), &entry)[0]; {
+		case isDir(&entry) && isDir(theirs) && !landing[theirs.Inode]:
 			entry.Inode = theirs.Inode
-		} else {
-			entry.Inode = filewire.DeriveInode(entry.Inode, PathsOf(Path(record.Key), &entry)[0])
+		case filewire.Derived(had[path], entry.Inode, path) && !landing[had[path]]: // an earlier merge brought the same file here
+			entry.Inode = had[path]
+		default:
+			entry.Inode = filewire.DeriveInode(entry.Inode, path, salt)
 		}
 		records[i].Entry = &entry
 	}

@@ -35,6 +35,15 @@ func (w *writer) apply(op *filewire.Op) error {
 	if op.Inode != 0 && (entry == nil || entry.Inode != op.Inode) {
 		return filewire.ErrStale
 	}
+	if op.Victim != 0 {
+		victim := entry
+		if op.Verb == filewire.Rename {
+			victim = get(w.txn, op.To)
+		}
+		if inode(victim) != op.Victim || victim.Links != nil {
+			return filewire.ErrStale
+		}
+	}
 	if entry == nil {
 		return branch.ErrNotFound
 	}

@@ -24,7 +24,8 @@ const (
 // Cluster is this process's connections to one cluster's file doors.
 type Cluster struct {
 	doors  []*door
-	routes []route // by a session's first door, then by the door that it is trying
+	routes []route     // by a session's first door, then by the door that it is trying
+	known  atomic.Bool // some door has answered
 }
 
 // door is shunned from when a call fails until a probe succeeds, so that no
@@ -84,7 +85,7 @@ func (s Session) probe(ctx context.Context, door int) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	_, err := ProbeCall.Call(ctx, s.Cluster.doors[door].Client, &Request[None]{User: s.User, Secret: s.Secret})
-	if !errors.Is(err, branch.ErrUnavailable) {
+	if !errors.Is(err, branch.ErrUnavailable) && !errors.Is(err, rpc.ErrUntrusted) {
 		return nil
 	}
 	return err

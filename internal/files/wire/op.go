@@ -39,6 +39,8 @@ type Op struct {
 	// Parents makes Create add missing directories.
 	Parents bool `cbor:"10,keyasint,omitempty"`
 	Edit    Edit `cbor:"11,keyasint,omitzero"`
+	// Victim, if not zero, is the inode whose last name Unlink or Rename takes. If it would not, it fails with ErrStale.
+	Victim uint64 `cbor:"12,keyasint,omitempty"`
 }
 
 // Edit changes a file's contents and attributes, in the order of its fields.

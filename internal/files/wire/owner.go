@@ -40,7 +40,7 @@ type TakeReply struct {
 // DisownReply says what became of a branch's owner.
 type DisownReply struct {
 	Where  string `cbor:"1,keyasint,omitempty"` // empty if there was none
-	Synced bool   `cbor:"2,keyasint,omitempty"` // it sent its changes first
+	Synced bool   `cbor:"2,keyasint,omitempty"` // it stopped taking changes, and sent all that it had
 }
 
 // AttendRequest waits for the desk to change from the version that its owner has seen.
@@ -59,6 +59,8 @@ type Desk struct {
 	Hold  int64 `cbor:"4,keyasint,omitempty"`
 	Stage Stage `cbor:"5,keyasint,omitempty"`
 	Rest  Rest  `cbor:"6,keyasint,omitempty"`
+	// Leave says that a user is taking the branch. The owner takes no more changes, from before its next answer on.
+	Leave bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Rest counts the times that an owner has begun or ended a rest. While it rests it has

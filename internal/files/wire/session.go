@@ -42,18 +42,27 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	}
 	request := &Request[Body]{User: s.User, Secret: s.Secret, Body: body}
 	var deadline time.Time
-	turn := s.first
+	turn, untrusted := s.first, 0
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
 		turn = s.pick(turn)
 		reply, err = attempt(ctx, s, turn, method, request)
-		switch {
-		case errors.Is(err, branch.ErrUnavailable):
+		if errors.Is(err, rpc.ErrUntrusted) {
+			// If no door has ever been trusted the client's settings are wrong. Otherwise it is an outage like any other.
+			untrusted++
+			if untrusted >= len(doors) && !lost && !s.Cluster.known.Load() {
+				return nil, false, err
+			}
+			doors[turn].shunned.Store(true)
+			turn++
+			err = branch.ErrUnavailable.Withf("%v", err)
+		} else if errors.Is(err, branch.ErrUnavailable) {
 			lost = true
 			if ctx.Err() == nil {
 				doors[turn].shunned.Store(true)
 				turn++
 			}
-		case !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall):
+		} else if !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall) {
+			s.Cluster.known.Store(true)
 			return reply, lost, err
 		}
 		if deadline.IsZero() {

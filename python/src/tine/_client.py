@@ -251,7 +251,7 @@ class Branch:
             yield path
 
     def sync(self, directory: str | os.PathLike[str]) -> None:
-        """Acknowledges all that has been written in the branch's local mount at `directory`."""
+        """Acknowledges all that has been written in the branch's mount at `directory`, and raises if a write was dropped."""
         self._client._tine("sync", "--", os.fspath(directory))
 
     def release(self) -> None:

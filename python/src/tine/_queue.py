@@ -130,13 +130,25 @@ class Queue:
             return result if result.landed else None, result.conflicts
 
     def _make_trial(self, own: _Place) -> _Trial:
-        with self._lock, contextlib.ExitStack() as undo:
+        omitted: list[_Place] = []
+        with self._lock:
+            while True:
+                made = self._try_trial(own, omitted)
+                if isinstance(made, _Trial):
+                    return made
+                omitted.append(made)
+
+    def _try_trial(self, own: _Place, omitted: list[_Place]) -> _Trial | _Place:
+        """Returns a winner ahead instead, if its merge fails. That may have landed all the same, and its failure is its own to report."""
+        with contextlib.ExitStack() as undo:
             base = max([0, *(entry.id for entry in self._client.log(self._target, limit=1))])
             branch = undo.enter_context(self._fork(self._target, "trial"))
             guesses = dict.fromkeys((place.landed for place in self._waiting), False)
             for place in self._waiting:
-                with contextlib.suppress(TineError):  # its failure is its own to report
-                    guesses[place.landed] = place.merge(branch.name, keep=0).landed
+                try:
+                    guesses[place.landed] = place not in omitted and place.merge(branch.name, keep=0).landed
+                except TineError:
+                    return place
             took = own.merge(branch.name, keep=0)
             if took.landed:
                 own.guesses = guesses

@@ -1,0 +1,119 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// A command asks a mount whether the branch has all its writes by reading an extended attribute. The kernel passes that
+// on even when the mount refuses everything else, and the answer can say more than an errno: it is empty, or an error's code and text.
+
+const (
+	askSync  = "system.tine.sync"
+	askLeave = "system.tine.leave" // the last question: a local mount also gives its branch up
+
+	maxAnswer = 8 << 10
+)
+
+var errNotMounted = errors.New("not in a mounted branch")
+
+// Sync returns once the branch that is mounted on dir, or above it, has all that programs have written there.
+// It fails if a write has been dropped since the last Sync.
+func Sync(dir string) error { return ask(dir, askSync) }
+
+// Finish is the last Sync before Close. It fails if the mount has ever dropped a write. A local mount gives its branch up.
+func (m *Mounted) Finish() error { return ask(m.Dir, askLeave) }
+
+// Unmount finishes a mount and takes it off dir. It does not fail for the writes to a branch that has been discarded.
+func Unmount(dir string) error {
+	if !isMountRoot(dir) {
+		return fmt.Errorf("nothing is mounted on %s", dir)
+	}
+	err := ask(dir, askLeave)
+	// A default mount whose process has died had acknowledged every file that was closed.
+	if errors.Is(err, branch.ErrDiscarded) || errors.Is(err, errNotMounted) || errors.Is(err, unix.ENOTCONN) && kindAt(dir) != localKind {
+		err = nil
+	}
+	return errors.Join(err, detach(dir))
+}
+
+func ask(dir, question string) error {
+	var paging error
+	if opened, err := os.Open(dir); err == nil { // if not, the mount has the better explanation
+		var statfs unix.Statfs_t
+		if unix.Fstatfs(int(opened.Fd()), &statfs) == nil && statfs.Type == unix.FUSE_SUPER_MAGIC {
+			paging = os.NewSyscallError("syncfs", unix.Syncfs(int(opened.Fd())))
+		}
+		_ = opened.Close()
+	}
+	answer := make([]byte, maxAnswer)
+	n, err := unix.Getxattr(dir, question, answer)
+	switch {
+	case errors.Is(err, unix.ENOTSUP) || errors.Is(err, unix.ENODATA):
+		return fmt.Errorf("%s is %w", dir, errNotMounted)
+	case err == nil && n > 0:
+		code, message, _ := strings.Cut(string(answer[:n]), " ")
+		err = &branch.Error{Code: branch.Code(code), Message: message}
+	}
+	if err := cmp.Or(err, paging); err != nil {
+		return fmt.Errorf("the changes in %s are not acknowledged: %w", dir, err)
+	}
+	return nil
+}
+
+// asks reports whether the name of an extended attribute is a question that its caller may put.
+func asks(in *fuse.InHeader, name string) bool {
+	return name == askSync || name == askLeave && (in.Uid == 0 || int(in.Uid) == os.Geteuid())
+}
+
+func answer(err error, buf []byte) (uint32, fuse.Status) {
+	if err == nil {
+		return 0, fuse.OK
+	}
+	return fit(fmt.Sprintf("%s %.*s", branch.AsError(err).Code, maxAnswer/5, err), buf)
+}
+
+// losses is the writes that a default mount has accepted and then failed to commit. The program that made one may not have checked its close.
+type losses struct{ first, unsynced error }
+
+func (l *losses) note(path string, cause error) {
+	err := fmt.Errorf("a write to %q was dropped: %w", path, cause)
+	if l.first == nil || errors.Is(l.first, branch.ErrDiscarded) {
+		l.first = err
+	}
+	l.unsynced = cmp.Or(l.unsynced, err)
+}
+
+func (m *fileSystem) acknowledge(question string) (err error) {
+	for _, n := range m.openNodes() {
+		m.launder(n)
+	}
+	m.flushAll()
+	err, m.losses.unsynced = m.losses.unsynced, nil
+	if question != askLeave {
+		return err
+	}
+	if m.temporary && m.kernel.epochs { // this process may end with its caller, and the branch's writers would wait for the lease
+		m.Unlocked(m.cache.GiveBack)
+	}
+	return m.losses.first
+}
+
+func (m *localFS) acknowledge(question string) error {
+	if m.tree.Gone() != nil { // so its caller could not have mappings written back
+		m.unlocked(m.WriteBack)
+	}
+	m.awaitPagedWrites()
+	if question == askLeave {
+		return m.tree.Leave()
+	}
+	return m.tree.Sync()
+}

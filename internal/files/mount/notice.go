@@ -1,0 +1,108 @@
+package mount
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// noticeRoom is what a notice with three words takes before its data.
+const noticeRoom = outHeaderSize + 3*8
+
+// notice writes a header and words at the start of buf, where data of that size follows them.
+func notice(buf []byte, code int32, size int, words ...uint64) []byte {
+	length := outHeaderSize + 8*len(words) + size
+	buf = binary.NativeEndian.AppendUint32(buf[:0], uint32(length))
+	buf = binary.NativeEndian.AppendUint32(buf, uint32(-code))
+	buf = binary.NativeEndian.AppendUint64(buf, 0)
+	for _, word := range words {
+		buf = binary.NativeEndian.AppendUint64(buf, word)
+	}
+	return buf[:length]
+}
+
+// store puts a whole file, which follows noticeRoom in buf, in the page cache. No read of it may be under way.
+func (d *device) store(id uint64, buf []byte) error {
+	var size [8]byte
+	binary.NativeEndian.PutUint32(size[:], uint32(len(buf)-noticeRoom))
+	return d.write(notice(buf, fuse.NOTIFY_STORE_CACHE, len(buf)-noticeRoom, id, 0, binary.NativeEndian.Uint64(size[:])))
+}
+
+// forgetNames makes the kernel look every name up again. It takes no lock, and
+// fails before Linux 6.16.
+func (d *device) forgetNames() error { return d.write(notice(nil, fuse.NOTIFY_INC_EPOCH, 0)) }
+
+// forgetAttributes takes no lock either, and voids any reply that is on its way.
+func (d *device) forgetAttributes(id uint64) error {
+	return d.write(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, ^uint64(0), 0))
+}
+
+// forgetPages is forgetAttributes for contents too. It waits for their reads and writes, without the lock.
+func (d *device) forgetPages(id uint64) error {
+	d.awaitHolders(id)
+	return d.forgetListing(id)
+}
+
+// forgetListing is forgetPages for a directory, whose pages no request holds.
+func (d *device) forgetListing(id uint64) error {
+	return d.writeSlowly(notice(nil, fuse.NOTIFY_INVAL_INODE, 0, id, 0, 0))
+}
+
+// forgetName makes the kernel look a name up again. With keep it goes on using the entry if
+// the answer is the same. It waits for the calls that have the directory locked, without the lock.
+func (d *device) forgetName(dir uint64, name string, keep bool) error {
+	const expireOnly = 1
+	var flags uint32
+	if keep {
+		flags = expireOnly
+	}
+	word := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(len(name))), flags)
+	message := notice(make([]byte, noticeRoom+len(name)), fuse.NOTIFY_INVAL_ENTRY, len(name)+1, dir, binary.NativeEndian.Uint64(word))
+	copy(message[len(message)-len(name)-1:], name)
+	d.awaitHolders(dir)
+	return d.writeSlowly(message)
+}
+
+// holders counts, by node, the requests whose callers have its pages, or the directory, locked.
+//
+// A notice that waits for such a lock cannot be interrupted. If this process were killed meanwhile nobody would answer the
+// request, so the process could never end, nor its mounts fail. Therefore a notice first waits here, for as long as those requests are stalled.
+type holders map[uint64]holding
+
+type holding struct{ begun, ended int }
+
+// add returns the node that a request holds, or zero.
+func (h holders) add(request []byte) uint64 {
+	in := at[fuse.InHeader](request)
+	switch op := in.Opcode; {
+	case op == opWrite && at[fuse.WriteIn](request).WriteFlags&fuse.WRITE_LOCKOWNER == 0:
+	case op == opRead || op == opLookup || op == opSetAttr || op == opCreate || op == opRename2 || op == opReadDir || op == opReadDirPlus:
+	case op >= opSymlink && op <= opLink:
+	default:
+		return 0
+	}
+	h[in.NodeId] = holding{h[in.NodeId].begun + 1, h[in.NodeId].ended}
+	return in.NodeId
+}
+
+func (h holders) remove(id uint64) {
+	h[id] = holding{h[id].begun, h[id].ended + 1}
+	if h[id].begun == h[id].ended {
+		delete(h, id)
+	}
+}
+
+// awaitHolders returns once as many requests have ended as now hold a node. It takes the lock itself.
+func (d *device) awaitHolders(id uint64) {
+	look := func() holding {
+		d.lock.Lock()
+		defer d.lock.Unlock()
+		return d.holders[id]
+	}
+	first := look()
+	for now, pause := first, 50*time.Microsecond; now.begun >= first.begun && now.ended < first.begun && !d.crashed.Load(); now = look() {
+		time.Sleep(pause)
+		pause = min(2*pause, 10*time.Millisecond)
+	}
+}

@@ -1,0 +1,108 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// The kernel checks a file's attributes before read(2), but not before sendfile, splice or a fault in a mapping.
+// So a recall drops open files' pages. Without a lease nobody says when they change, and the mount keeps looking.
+
+const (
+	// lookEvery is how often it does, and how long a look will do for reads.
+	lookEvery = 50 * time.Millisecond
+	// pagesLimit is how long a recall waits for pages that are being read from a slow store, or written behind a commit that the recall holds up.
+	pagesLimit = time.Second
+)
+
+// pageWatch is the open files of which the kernel may have pages that no lease covers.
+type pageWatch struct {
+	nodes    map[*node]bool
+	watching bool
+}
+
+// readyToRead brings a file up to date, unless that has just been done.
+func (m *fileSystem) readyToRead(n *node) error {
+	if m.unborn[n] || m.cache.Current(n.asked) || time.Since(n.looked) < lookEvery {
+		return nil
+	}
+	defer func() { n.looked = time.Now() }()
+	return m.refresh(n)
+}
+
+func (m *fileSystem) watchPages(n *node) {
+	w := &m.pages
+	if !m.opened[n] || n.removed {
+		return
+	}
+	w.nodes[n] = true
+	if !w.watching {
+		w.watching = true
+		time.AfterFunc(lookEvery, func() { m.inBackground(m.lookAtPages) })
+	}
+}
+
+// lookAtPages takes at most a tenth of the time, however many files there are.
+func (m *fileSystem) lookAtPages() {
+	const rest = 9
+	w, began := &m.pages, time.Now()
+	for _, n := range slices.Collect(maps.Keys(w.nodes)) {
+		if m.opened[n] && m.refresh(n) != nil {
+			continue
+		}
+		if !m.opened[n] || n.nameless && !m.astray(n) || m.cache.Current(n.asked) {
+			delete(w.nodes, n)
+		}
+		if m.opened[n] && n.paged != n.version {
+			m.dropPages(n)
+		}
+	}
+	w.watching = len(w.nodes) > 0 && m.ctx.Err() == nil
+	if w.watching {
+		time.AfterFunc(max(lookEvery, rest*min(time.Since(began), trackEvery/rest)), func() { m.inBackground(m.lookAtPages) })
+	}
+}
+
+// dropPages also has the kernel send what has been stored through mappings.
+func (m *fileSystem) dropPages(n *node) {
+	version, forget := n.version, m.device.forgetPages
+	if n.file.Mode.IsDir() {
+		forget = m.device.forgetListing
+	}
+	m.Unlocked(func() { _ = forget(n.id) })
+	n.paged = max(n.paged, version)
+}
+
+// vacatePages drops those of every open file. Each is watched again once it is read.
+func (m *fileSystem) vacatePages() {
+	if len(m.opened) == 0 {
+		return
+	}
+	dropped := make(chan struct{})
+	go m.inBackground(func() {
+		defer close(dropped)
+		for _, n := range m.openNodes() {
+			n.looked = time.Time{}
+			if n.writers == 0 { // or it may gain pages with no read
+				delete(m.pages.nodes, n)
+			}
+			m.dropPages(n)
+		}
+	})
+	m.Unlocked(func() {
+		select {
+		case <-dropped:
+		case <-time.After(pagesLimit):
+		}
+	})
+}
+
+// launder has the kernel send what has been stored through mappings of a file.
+func (m *fileSystem) launder(n *node) {
+	if n.writers > 0 {
+		m.dropPages(n)
+	}
+}
+
+func (m *fileSystem) openNodes() []*node { return slices.Collect(maps.Keys(m.opened)) }

@@ -1,0 +1,13 @@
+# An append tore when its writer stalled
+
+**Showed.** A `writev` that stalled for 7 s landed in pieces, with another mount's lines between.
+
+**Cause.** A draft was held for the rest of a call for five seconds by the clock.
+
+**Fix.** It is held for as long as `/proc` shows the thread asleep in a write. Otherwise part of the wait must be spent looking, so that a pause does not use it up.
+
+**Test.** `test/bugs/files/B-an-append-tears-when-its-writer-stalls`
+
+**Cost.** Others who close or sync that file in the same mount wait for the stalled call, as on a disk.
+
+**What is left, or did not work.** A thread that `/proc` does not show still gets only 250 ms.

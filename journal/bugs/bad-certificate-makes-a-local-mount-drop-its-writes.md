@@ -1,0 +1,11 @@
+# A bad certificate made a local mount drop its changes
+
+**Showed.** Five seconds of a certificate that did not verify lost a closed file.
+
+**Cause.** The client reported it as `denied`, which the mount took for a discard.
+
+**Fix.** Such a failure is marked as the client's own. A session tries the other doors, and treats it as an outage unless no door has ever answered. `denied` ends neither a local mount nor a cache: the mount keeps its changes and refuses new ones.
+
+**Test.** `test/bugs/files/A-bad-certificate-makes-a-local-mount-drop-its-writes`
+
+**Cost.** None.

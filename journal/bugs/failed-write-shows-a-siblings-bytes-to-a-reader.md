@@ -1,0 +1,11 @@
+# A read could return a sibling's bytes
+
+**Showed.** A refused commit during a slow read gave bytes of a file that only another branch had.
+
+**Cause.** The read filled only what its draft kept, the draft was dropped meanwhile, and the rest of a pooled buffer was returned as it was.
+
+**Fix.** A read starts again if the draft has gone. Both kinds of mount also clear the buffer first.
+
+**Test.** `test/bugs/files/A-failed-write-shows-a-siblings-bytes-to-a-reader`
+
+**Cost.** Clearing each buffer.

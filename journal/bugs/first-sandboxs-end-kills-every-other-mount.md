@@ -1,0 +1,11 @@
+# The first sandbox's end killed every other mount
+
+**Showed.** A rollout in its own PID namespace ended, and another's mount answered `ENOTCONN`.
+
+**Cause.** The shared mount process lived in the namespace and control group of whoever had started it.
+
+**Fix.** Its socket is named by the caller's PID, user and cgroup namespaces and control groups as well. `tine run` gives its lease or its branch back before it exits, since the process may end with it.
+
+**Test.** `test/bugs/files/A-first-sandboxs-end-kills-every-other-mount`
+
+**Cost.** Sandboxes that are isolated in this way no longer share a cache. To share one, mount from outside and bind the directory in.

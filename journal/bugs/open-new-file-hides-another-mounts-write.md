@@ -1,0 +1,11 @@
+# A new open file hid another mount's write
+
+**Showed.** For up to five seconds a reader saw the empty file, and not the line that another mount had closed.
+
+**Cause.** Nothing looked beneath a file whose creation was still in its draft.
+
+**Fix.** Once its lease has ended the mount looks, and if the name exists commits its own creation onto it first.
+
+**Test.** `test/bugs/files/B-open-new-file-hides-another-mounts-write`
+
+**Cost.** A call for each `fstat` of such a file while the branch is uncached.

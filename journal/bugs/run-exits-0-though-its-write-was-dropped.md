@@ -1,0 +1,11 @@
+# `tine run` exited 0 though a write was dropped
+
+**Showed.** `echo x >> f` on an owned branch printed nothing, exited 0 and wrote nothing.
+
+**Cause.** Only `close` reported the refusal, which shells ignore, and `tine run` checked only local mounts.
+
+**Fix.** A default mount records each write that it accepted and could not commit. `tine run`, `tine unmount` and `tine sync` have it commit every draft, and fail with the file's name and the reason.
+
+**Test.** `test/bugs/files/A-run-exits-0-though-its-write-was-dropped`
+
+**Cost.** They also fail if the program did see the error, which the mount cannot know.

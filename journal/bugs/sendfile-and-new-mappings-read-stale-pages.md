@@ -1,0 +1,13 @@
+# `sendfile` and new mappings read stale pages
+
+**Showed.** They gave the old bytes 12 s after another mount's write.
+
+**Cause.** The kernel checks attributes only before `read`, and a recall dropped only those.
+
+**Fix.** A recall drops open files' pages. Without a lease a READ first brings the file up to date, and the mount looks every 50 ms at the files that have pages (`mount/pages.go`).
+
+**Test.** `test/bugs/files/B-sendfile-and-new-mappings-read-stale-pages`
+
+**Cost.** Open files are read again after a recall, and polled while the branch is uncached.
+
+**What is left, or did not work.** Without a lease these calls can still be one look behind, and they do not see a file grow. Closing that would take a lease for each page fault, and a recall for each write to main.

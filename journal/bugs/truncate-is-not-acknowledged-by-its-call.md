@@ -1,0 +1,11 @@
+# `truncate` was not acknowledged by its call
+
+**Showed.** Another mount still saw the old size.
+
+**Cause.** A change by a thread with unclosed writes to the file waited for its `close`, even a change of size by name.
+
+**Fix.** Only `ftruncate` and changes of attributes wait.
+
+**Test.** `test/bugs/files/B-truncate-is-not-acknowledged-by-its-call`
+
+**Cost.** None.

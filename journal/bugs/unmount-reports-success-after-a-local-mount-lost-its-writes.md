@@ -1,0 +1,11 @@
+# `tine unmount` exited 0 after a local mount had lost changes
+
+**Showed.** A paused mount was released with a closed file unsent, and `tine unmount` exited 0.
+
+**Cause.** `Unmount` took every `ESTALE` for a discard. An errno could not say whether anything had been lost.
+
+**Fix.** The command asks the mount by reading the extended attribute `system.tine.leave`, which the kernel passes on even when the root cannot be opened. The answer is an error with its code. Only a discarded branch is excused.
+
+**Test.** `test/bugs/files/A-unmount-reports-success-after-a-local-mount-lost-its-writes`
+
+**Cost.** None.
