@@ -34,6 +34,8 @@ type Rows interface {
 	Fence(context.Context, branch.HostID, []branch.ID) error
 	Drop(context.Context, branch.HostID, []branch.ID) error
 	Prune(context.Context, branch.HostID, *branch.Retention) error
+	// Auditor returns a round that compares main's schema with what Tine says of it.
+	Auditor() func(context.Context) error
 }
 
 // Reclaimer works while its node leads the manifest, and on the row hosts that its node looks after.
@@ -60,7 +62,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 			duties.Wait()
 		})
 	})
-	for name, round := range map[string]func(context.Context) error{"drop": r.drop, "prune": r.prune, "collect blobs": r.collect} {
+	for name, round := range map[string]func(context.Context) error{"drop": r.drop, "prune": r.prune, "collect blobs": r.collect, "audit": r.Rows.Auditor()} {
 		jobs.Go(func() { r.Manifest.Duty(ctx, name, interval, paced(round)) })
 	}
 	jobs.Wait()

@@ -81,7 +81,7 @@ func (s *Store) uninstall(ctx context.Context, check func(context.Context, *pgx.
 }
 
 // exclusively runs fn on a connection of its own that holds the install lock,
-// and that gives up on any other lock before the application queues up behind it.
+// and that gives up on any other lock before the application queues up behind it. The user's event triggers do not fire for it.
 func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error {
 	pooled, err := s.admin.Acquire(ctx)
 	if err != nil {
@@ -89,7 +89,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 	}
 	conn := pooled.Hijack()
 	defer conn.Close(ctx)
-	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_lock(%d); SET lock_timeout = '100ms'`, installLock)); err != nil {
+	if _, err := conn.Exec(ctx, fmt.Sprintf(`SELECT pg_advisory_lock(%d); SET lock_timeout = '100ms'; SET session_replication_role = replica`, installLock)); err != nil {
 		return err
 	}
 	return fn(conn)
@@ -98,7 +98,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "cuts", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "crashes", "followers", "defaults", "conceal"} {
+	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "crashes", "audit", "followers", "defaults", "conceal"} {
 		functions += script("install/" + name)
 	}
 	first := script("install/publications") + script("install/numbers")

@@ -63,3 +63,6 @@ func (r *Router) sweep(ctx context.Context, s *server) error {
 	}
 	return s.Drop(ctx, ids)
 }
+
+// Auditor is that of main's server. Row hosts take its descriptions.
+func (r *Router) Auditor() func(context.Context) error { return r.main.Auditor() }

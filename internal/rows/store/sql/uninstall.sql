@@ -25,8 +25,10 @@ SELECT statement FROM (
             EXECUTE coalesce(widening, '');
         END $$ $sql$ END WHERE to_regclass('tine.state') IS NOT NULL
     UNION ALL
-    SELECT CASE WHEN starts_with(nspname, 'tine_g_') THEN 5 ELSE 7 END, format('DROP SCHEMA IF EXISTS %I CASCADE', nspname)
-    FROM pg_namespace WHERE starts_with(nspname, 'tine_') AND to_regclass('tine.state') IS NOT NULL
+    SELECT CASE WHEN starts_with(nspname, 'tine_g_') THEN 5 ELSE 7 END,
+        CASE WHEN to_regproc('tine.dismantle') IS NULL THEN format('DROP SCHEMA IF EXISTS %I CASCADE', nspname) ELSE format('CALL tine.dismantle(%s)', oid) END
+    FROM pg_namespace WHERE to_regclass('tine.state') IS NOT NULL -- as tine.is_own
+      AND nspname ~ '^tine_(rows|run|main|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+)$'
     UNION ALL
     SELECT 6, format('DROP TABLE IF EXISTS %s CASCADE', oid::regclass) FROM pg_class WHERE relnamespace = to_regnamespace('tine_rows') AND relkind = 'r'
     UNION ALL

@@ -150,7 +150,7 @@ BEGIN
         LIMIT 1
     {{- end}}
     ) nearest WHERE NOT tine_deleted;
-    RETURN CASE WHEN FOUND THEN tine_found END;
+    RETURN CASE WHEN tine.sees_rewrites() AND FOUND THEN tine_found END;
 END $$
 {{end}}
 

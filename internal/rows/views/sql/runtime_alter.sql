@@ -43,7 +43,7 @@ END $$;
 
 -- For tine.is_registered.
 CREATE OR REPLACE FUNCTION tine_run.is_registered(name text) RETURNS bool
-LANGUAGE sql STABLE SECURITY DEFINER RETURN EXISTS (SELECT FROM tine.generations WHERE generation = name);
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN EXISTS (SELECT FROM tine.generations WHERE generation = name);
 
 -- Runs the steps of a change, and returns the number of rows that its tag counts.
 CREATE OR REPLACE FUNCTION tine_run.alter(steps jsonb) RETURNS int8

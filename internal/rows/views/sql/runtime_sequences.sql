@@ -11,7 +11,7 @@ END $$;
 
 -- For tine.annexed.
 CREATE OR REPLACE FUNCTION tine_run.annexed(sequence oid) RETURNS oid
-LANGUAGE sql STABLE SECURITY DEFINER RETURN (SELECT local::oid FROM tine.sequences s WHERE s.sequence = $1 AND owner = tine_run.verified_branch());
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp RETURN (SELECT local::oid FROM tine.sequences s WHERE s.sequence = $1 AND owner = tine_run.verified_branch());
 
 -- Together, branches get half of what one of main's sequences had left when the first of them came to it.
 CREATE OR REPLACE FUNCTION tine_run.ceiling(sequence oid) RETURNS int8

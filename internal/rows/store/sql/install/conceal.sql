@@ -21,22 +21,22 @@ BEGIN
     RETURN true;
 END $$;
 
-CREATE OR REPLACE FUNCTION tine.is_own(schema text) RETURNS bool
-LANGUAGE sql IMMUTABLE RETURN schema ~ '^tine(_|$)';
-
--- Has pg_dump take the grants on the objects that this transaction has concealed for their first.
-CREATE OR REPLACE FUNCTION tine.conceal_grants() RETURNS void
+-- Has pg_dump take the grants on the objects that this transaction has concealed, or on all of Tine's, for their first.
+DROP FUNCTION IF EXISTS tine.conceal_grants();
+CREATE OR REPLACE FUNCTION tine.conceal_grants(everything bool DEFAULT false) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     o record;
 BEGIN
-    FOR o IN SELECT classid, objid, acl FROM information_schema.tine_concealed, LATERAL (SELECT CASE classid
+    FOR o IN SELECT classid, objid, acl FROM (
+            SELECT * FROM information_schema.tine_concealed WHERE everything
+            UNION ALL SELECT * FROM information_schema.tine_concealed WHERE made = pg_current_xact_id_if_assigned() AND NOT everything
+        ) concealed, LATERAL (SELECT CASE classid
             WHEN 'pg_class'::regclass THEN (SELECT relacl FROM pg_class WHERE oid = objid)
             WHEN 'pg_proc'::regclass THEN (SELECT proacl FROM pg_proc WHERE oid = objid)
             WHEN 'pg_type'::regclass THEN (SELECT typacl FROM pg_type WHERE oid = objid)
             WHEN 'pg_namespace'::regclass THEN (SELECT nspacl FROM pg_namespace WHERE oid = objid) END OFFSET 0) a (acl)
-        WHERE made = pg_current_xact_id_if_assigned()
-          AND acl IS DISTINCT FROM (SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (objid, classid, 0))
+        WHERE acl IS DISTINCT FROM (SELECT initprivs FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (objid, classid, 0))
     LOOP
         PERFORM tine.put_first_grants(o.classid, o.objid, 'e', o.acl);
     END LOOP;
@@ -47,6 +47,31 @@ LANGUAGE plpgsql AS $$
 BEGIN
     DELETE FROM pg_init_privs WHERE (objoid, classoid, objsubid) = (object, catalog, 0);
     INSERT INTO pg_init_privs SELECT object, catalog, 0, kind, acl WHERE acl IS NOT NULL;
+    -- From PostgreSQL 17 on, REASSIGN OWNED and DROP OWNED keep these right if they are listed. Before it, the audit does.
+    IF current_setting('server_version_num')::int >= 170000 THEN
+        DELETE FROM pg_shdepend WHERE (dbid, classid, objid, objsubid, deptype) = ((SELECT oid FROM pg_database WHERE datname = current_database()), catalog, object, 0, 'i');
+        INSERT INTO pg_shdepend SELECT DISTINCT d.oid, catalog, object, 0, 'pg_authid'::regclass::oid, role, 'i'::"char"
+        FROM pg_database d, aclexplode(acl), unnest(ARRAY[grantor, grantee]) role WHERE datname = current_database() AND role >= 16384;
+    END IF;
+END $$;
+
+-- Takes back what the user's default privileges have granted on Tine's objects. Those roles could read every fork's rows, and may be dropped.
+CREATE OR REPLACE FUNCTION tine.revoke_defaults(objects oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    statement text;
+BEGIN
+    FOR statement IN SELECT DISTINCT format('REVOKE ALL ON %s %s FROM %s CASCADE', kind, name, grantee::regrole) FROM (
+            SELECT 'TABLE', oid::regclass::text, relowner, relacl, relnamespace FROM pg_class WHERE oid = ANY (objects)
+            UNION ALL SELECT 'ROUTINE', oid::regprocedure::text, proowner, proacl, pronamespace FROM pg_proc WHERE oid = ANY (objects)
+            UNION ALL SELECT 'TYPE', oid::regtype::text, typowner, typacl, typnamespace FROM pg_type WHERE oid = ANY (objects)
+            UNION ALL SELECT 'SCHEMA', oid::regnamespace::text, nspowner, nspacl, oid FROM pg_namespace WHERE oid = ANY (objects)
+        ) o (kind, name, owner, acl, home), aclexplode(acl)
+        WHERE grantee NOT IN (0, owner) AND grantee IN (SELECT d.grantee FROM pg_default_acl, aclexplode(defaclacl) d WHERE defaclrole = owner)
+          AND tine.is_own(home::regnamespace::text) AND home::regnamespace::text !~ '^tine_merge_' AND NOT starts_with(pg_get_userbyid(grantee), 'tine_branch')
+    LOOP
+        EXECUTE statement;
+    END LOOP;
 END $$;
 
 -- Does the same for the branch role's use of the user's schemas, or undoes it.
@@ -72,7 +97,24 @@ BEGIN
     ON CONFLICT (classid, objid) DO UPDATE SET made = DEFAULT;
     -- Decoding skips the writes to what it takes for the scratch copy of a table's rewrite.
     UPDATE pg_class SET relrewrite = oid WHERE oid = ANY (objects) AND relkind = 'r' AND relrewrite = 0 AND tine.is_own(relnamespace::regnamespace::text);
+    PERFORM tine.revoke_defaults(objects) WHERE EXISTS (SELECT FROM pg_default_acl);
     PERFORM tine.conceal_grants();
+END $$;
+
+-- Gives dumps and logical decoding back the user's schemas that an earlier release took for Tine's.
+CREATE OR REPLACE FUNCTION tine.reveal_strays() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    stray record;
+BEGIN
+    FOR stray IN DELETE FROM information_schema.tine_concealed c USING pg_namespace n
+        WHERE NOT tine.is_own(nspname) AND (c.classid, c.objid) IN (
+            SELECT n.tableoid, n.oid UNION ALL SELECT classid, objid FROM ONLY pg_depend WHERE (refclassid, refobjid) = (n.tableoid, n.oid))
+        RETURNING c.classid, c.objid
+    LOOP
+        PERFORM tine.put_first_grants(stray.classid, stray.objid, 'e', NULL) WHERE NOT tine.in_extension(stray.classid, stray.objid);
+        UPDATE pg_class SET relrewrite = 0 WHERE (tableoid, oid, relrewrite) = (stray.classid, stray.objid, stray.objid);
+    END LOOP;
 END $$;
 
 -- Conceals all that exists. The table is where neither pg_dump nor pg_upgrade looks, so it is made again after an upgrade.
@@ -92,6 +134,7 @@ BEGIN
         CREATE INDEX tine_concealed_made ON information_schema.tine_concealed (made);
         UPDATE pg_class SET relrewrite = oid WHERE oid = 'information_schema.tine_concealed'::text::regclass;
     END IF;
+    PERFORM tine.reveal_strays();
     PERFORM tine.conceal_objects(array_agg(catalog), array_agg(object)) FROM (
         SELECT tableoid, oid FROM pg_namespace WHERE tine.is_own(nspname)
         UNION ALL
@@ -151,6 +194,22 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Refuses the user a schema with a reserved name, or a table in one of Tine's, which no dump would have and detach would drop.
+CREATE OR REPLACE FUNCTION tine.refuse_reserved() RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    taken text;
+BEGIN
+    SELECT object_identity INTO taken FROM pg_event_trigger_ddl_commands() d
+    WHERE CASE WHEN object_type = 'schema' THEN command_tag IN ('CREATE SCHEMA', 'ALTER SCHEMA') AND object_identity ~ '^"?tine(_|$)'
+               ELSE object_type IN ('table', 'materialized view') AND tine.is_own(schema_name) AND schema_name !~ '^tine_(merge|a)_' END
+      AND NOT EXISTS (SELECT FROM information_schema.tine_concealed c WHERE (c.classid, c.objid) = (d.classid, d.objid));
+    IF FOUND AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
+        RAISE 'the name % is reserved', taken USING ERRCODE = 'reserved_name',
+            DETAIL = 'Schemas named tine or tine_* are Tine''s own.', HINT = 'Give the schema another name.';
+    END IF;
+END $$;
+
 -- Follows Tine's DDL and the user's.
 CREATE OR REPLACE FUNCTION tine.keep_concealed() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan
@@ -177,6 +236,7 @@ BEGIN
         WHERE (c.classid, c.objid, 0) = (d.classid, d.objid, d.objsubid) AND NOT is_temporary;
         RETURN;
     END IF;
+    PERFORM tine.refuse_reserved();
     SELECT array_agg(classid), array_agg(objid) INTO catalogs, objects FROM pg_event_trigger_ddl_commands()
     WHERE objsubid = 0 AND object_type NOT IN ('index', 'trigger') AND CASE object_type
         WHEN 'schema' THEN tine.is_own(object_identity)

@@ -7,7 +7,7 @@
 CREATE OR REPLACE FUNCTION tine_rows.lost(name text) RETURNS SETOF record
 LANGUAGE plpgsql STABLE ROWS 1 AS $$
 BEGIN
-    RAISE 'a crash of the database emptied unlogged table %, and this branch has lost its rows', name
+    RAISE 'this branch has lost the rows of table %: it is unlogged and a crash of the database emptied it, or Tine''s triggers on it were off', name
     USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again. A logged table keeps its rows through a crash.';
 END $$;
 GRANT EXECUTE ON FUNCTION tine_rows.lost TO PUBLIC;

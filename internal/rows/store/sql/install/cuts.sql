@@ -53,15 +53,8 @@ BEGIN
     IF NOT tine.read_committed() THEN
         PERFORM tine.require_seen(t) FROM tine.tables t JOIN pg_class c ON c.oid = relation WHERE t.name = must_preserve.name;
     END IF;
-    PERFORM tine.note_rewrite();
-    RETURN true;
-END $$;
-
-CREATE OR REPLACE FUNCTION tine.note_rewrite() RETURNS int8
-LANGUAGE plpgsql AS $$
-BEGIN
     PERFORM tine.note_losses();
-    RETURN setval('tine.last_rewrite', pg_current_xact_id()::text::int8);
+    RETURN true;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.fenced(branch int8) RETURNS bool
@@ -69,20 +62,11 @@ LANGUAGE sql STABLE PARALLEL SAFE RETURN EXISTS (SELECT FROM tine.fences WHERE s
 
 CREATE OR REPLACE FUNCTION tine.check_open(branch int8) RETURNS bool
 LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    rewriter xid8;
 BEGIN
     IF EXISTS (SELECT FROM tine.fences WHERE span @> branch) THEN
         RAISE 'branch discarded' USING ERRCODE = 'TN002';
     END IF;
-    IF NOT tine.read_committed() THEN
-        rewriter := pg_sequence_last_value('tine.last_rewrite')::text::xid8;
-        IF NOT pg_visible_in_snapshot(rewriter, pg_current_snapshot()) AND pg_xact_status(rewriter) = 'committed' THEN
-            RAISE 'could not serialize access due to a concurrent change of a whole table on main'
-            USING ERRCODE = 'serialization_failure';
-        END IF;
-    END IF;
-    RETURN true;
+    RETURN tine.sees_rewrites();
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.begin_write(branch int8) RETURNS bool

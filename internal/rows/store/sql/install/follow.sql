@@ -7,17 +7,20 @@ LANGUAGE plpgsql AS $$
 DECLARE
     was pg_class := (SELECT c FROM pg_class c WHERE oid = leaf);
     required int2[] := ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND attnotnull);
+    always int2[] := ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = leaf AND attidentity = 'a');
 BEGIN
-    IF t.created = pg_current_xact_id() OR pg_relation_size(leaf) = 0 THEN
+    IF NOT tine.is_known(t) OR pg_relation_size(leaf) = 0 THEN
+        RETURN;
+    ELSIF NOT tine.must_preserve(t.name) THEN
         RETURN;
     END IF;
-    UPDATE pg_class SET relhastriggers = false, relhasrules = false, relchecks = 0, relrewrite = oid,
+    UPDATE pg_class SET relhastriggers = false, relhasrules = false, relchecks = 0, relrewrite = oid, relrowsecurity = false, relacl = NULL,
         relreplident = CASE WHEN pg_get_replica_identity_index(oid) IS NULL THEN 'f' ELSE relreplident END WHERE oid = leaf;
-    UPDATE pg_attribute SET attnotnull = false WHERE attrelid = leaf AND attnum = ANY (required);
+    UPDATE pg_attribute SET attnotnull = false, attidentity = CASE attidentity WHEN 'a' THEN 'd' ELSE attidentity END WHERE attrelid = leaf AND attnum = ANY (required);
     PERFORM tine.record_leaf_added(t, leaf);
-    UPDATE pg_attribute SET attnotnull = true WHERE attrelid = leaf AND attnum = ANY (required);
-    UPDATE pg_class SET (relhastriggers, relhasrules, relchecks, relrewrite, relreplident)
-        = (was.relhastriggers, was.relhasrules, was.relchecks, was.relrewrite, was.relreplident) WHERE oid = leaf;
+    UPDATE pg_attribute SET attnotnull = true, attidentity = CASE WHEN attnum = ANY (always) THEN 'a' ELSE attidentity END WHERE attrelid = leaf AND attnum = ANY (required);
+    UPDATE pg_class SET (relhastriggers, relhasrules, relchecks, relrewrite, relreplident, relrowsecurity, relacl)
+        = (was.relhastriggers, was.relhasrules, was.relchecks, was.relrewrite, was.relreplident, was.relrowsecurity, was.relacl) WHERE oid = leaf;
 END $$;
 
 -- Brings a table's side tables and triggers in step with it, and returns what its description says of them.
@@ -43,6 +46,7 @@ BEGIN
         VALUES (target, target::regclass, columns_now, tine.key_fields(description)) RETURNING * INTO t;
         PERFORM tine.create_versions(t), tine.create_history(t), tine.create_live(t), tine.take_over_recorder(t), tine.create_recorder(t);
         t.family := tine.succeed(t);
+        t.leaves := leaves_now; -- whose rows are where these side tables begin
     ELSE
         gone := ARRAY(SELECT field FROM tine.columns(t.columns) WHERE name IS NULL EXCEPT SELECT field FROM tine.columns(columns_now));
         UPDATE tine.kept SET dropped = true WHERE id = t.id AND field = ANY (gone) AND NOT dropped;
@@ -55,7 +59,7 @@ BEGIN
         nameless := t.columns @> '[{"name": null}]';
         t.columns := columns_now;
         IF added IS NOT NULL THEN
-            PERFORM tine.exclude_readers(t.id);
+            PERFORM tine.exclude_readers(t.id), tine.seize('tine_rows.h' || t.id);
             EXECUTE format('ALTER TABLE tine_rows.h%1$s %2$s; ALTER TABLE tine_rows.v%1$s %2$s', t.id, added);
         END IF;
         PERFORM tine.create_live(t) WHERE added IS NOT NULL OR nameless;
@@ -70,7 +74,7 @@ BEGIN
     FOR leaf IN SELECT unnest(t.leaves) EXCEPT SELECT unnest(leaves_now) LOOP
         IF EXISTS (SELECT FROM pg_class WHERE oid = leaf) THEN
             PERFORM tine.unwatch(t, leaf);
-        ELSIF t.created <> pg_current_xact_id() AND tine.must_preserve(t.name) THEN
+        ELSIF tine.is_known(t) AND tine.must_preserve(t.name) THEN
             PERFORM tine.refuse_loss(t.name);
         END IF;
     END LOOP;
@@ -116,6 +120,7 @@ BEGIN
     ELSE
         UPDATE tine.objects o SET to_xid = pg_current_xact_id() WHERE o.id = current.id;
     END IF;
+    PERFORM tine.note_description();
     PERFORM tine.note_redefinition() WHERE current.kind IN ('function', 'type', 'shared');
     IF description IS NOT NULL THEN
         INSERT INTO tine.objects (kind, object, description) VALUES (kind, object, description);
@@ -195,17 +200,25 @@ LANGUAGE sql STABLE RETURN coalesce(CASE current_setting('tine.installing', true
     ELSE current_setting('tine.installing', true) = (SELECT password FROM tine.state) END, false);
 
 -- Whether an event trigger has work to do. If so, it is kept from firing for its own DDL until it calls tine.leave.
+-- So are the user's, if there are any: that setting discards every plan of the session.
+-- A function that catches errors must enter inside the block, whose rollback then leaves for it.
 CREATE OR REPLACE FUNCTION tine.enter() RETURNS bool
-LANGUAGE sql RETURN CASE
-    WHEN starts_with(session_user, 'tine_branch') OR tine.own_ddl() THEN false
-    ELSE set_config('tine.installing', (SELECT password FROM tine.state), true) <> '' END;
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF starts_with(session_user, 'tine_branch') OR tine.own_ddl() THEN
+        RETURN false;
+    END IF;
+    PERFORM set_config('tine.installing', password, true), set_config('tine.replication_role', current_setting('session_replication_role'), true) FROM tine.state;
+    PERFORM set_config('session_replication_role', 'replica', true) WHERE EXISTS (SELECT FROM pg_event_trigger WHERE evtenabled = 'O');
+    RETURN true;
+END $$;
 
 -- Shared by whoever changes main's descriptions.
 CREATE OR REPLACE FUNCTION tine.schema_lock() RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine schema', 0);
 
 CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
-LANGUAGE sql RETURN set_config('tine.installing', 'off', true);
+LANGUAGE sql RETURN set_config('tine.installing', 'off', true) || set_config('session_replication_role', current_setting('tine.replication_role'), true);
 
 DROP FUNCTION IF EXISTS tine.let_go(text);
 -- What was kept for forks that are gone must not hold on to the user's types and functions.
@@ -218,7 +231,7 @@ BEGIN
     IF tine.any_cut() THEN
         RETURN;
     END IF;
-    PERFORM tine.retire(t) FROM tine.tables t
+    PERFORM tine.disturb(relation), tine.retire(t) FROM tine.tables t
     WHERE CASE WHEN relation IS NOT NULL AND columns @> '[{"name": null}]' THEN NOT tine.must_preserve(name) END;
     PERFORM tine.drop_side_tables(id) FROM tine.tables WHERE CASE WHEN retired <> pg_current_xact_id() THEN NOT tine.must_preserve(name) END;
     FOR schema IN SELECT nspname FROM pg_namespace WHERE starts_with(nspname, 'tine_g_') LOOP
@@ -240,27 +253,45 @@ BEGIN
     RETURN false;
 END $$;
 
--- This one keeps the caller's search_path, to learn it, and so qualifies every name.
+-- Notes how the caller's statement is to be read. It is no definer, since it must keep the caller's settings to learn them.
+CREATE OR REPLACE FUNCTION tine.note_caller() RETURNS event_trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_catalog.set_config('tine.path', pg_catalog.current_schemas(true)::pg_catalog.text, true),
+        pg_catalog.set_config('tine.conforming', pg_catalog.current_setting('standard_conforming_strings'), true);
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.callers_path() RETURNS name[]
+LANGUAGE sql STABLE RETURN coalesce(nullif(current_setting('tine.path', true), ''), '{}')::name[];
+
 CREATE OR REPLACE FUNCTION tine.before_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
-    drops_index CONSTANT bool := pg_catalog.texteq(TG_TAG, 'DROP INDEX'); -- which may allow no earlier write
+    drops_index CONSTANT bool := TG_TAG = 'DROP INDEX'; -- which may allow no earlier write
+    path CONSTANT name[] := tine.callers_path();
+    backslashes CONSTANT bool := current_setting('tine.conforming', true) IS NOT DISTINCT FROM 'off';
+    plan jsonb;
 BEGIN
     PERFORM tine.admit_ddl();
-    PERFORM pg_catalog.set_config('tine.plan', '', true), pg_catalog.set_config('tine.findings', '', true);
+    PERFORM set_config('tine.plan', '', true), set_config('tine.findings', '', true);
     IF tine.rehearsing() THEN
         PERFORM tine.loosen();
         RETURN;
     END IF;
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
-    PERFORM tine.before_refresh(pg_catalog.current_schemas(true), NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)
-    WHERE pg_catalog.texteq(TG_TAG, 'REFRESH MATERIALIZED VIEW');
-    IF pg_catalog.textregexeq(TG_TAG, '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)') AND tine.enter()
-       OR pg_catalog.texteq(TG_TAG, 'CREATE VIEW') AND tine.enter_if_a_view_is_stored() THEN
-        PERFORM tine.let_go() WHERE NOT drops_index;
-        PERFORM pg_catalog.set_config('tine.plan', tine.plan_ddl(TG_TAG, pg_catalog.current_schemas(true),
-            NOT pg_catalog.current_setting('standard_conforming_strings')::pg_catalog.bool)::pg_catalog.text, true);
-        UPDATE tine.cells SET statements = pg_catalog.int4pl(statements, 1); -- for the rehearsal
+    PERFORM tine.before_refresh(path, backslashes) WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
+    IF TG_TAG ~ '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)' AND tine.enter()
+       OR TG_TAG = 'CREATE VIEW' AND tine.enter_if_a_view_is_stored() THEN
+        plan := tine.plan_ddl(TG_TAG, path, backslashes);
+        IF tine.concerns_main(plan) THEN
+            PERFORM tine.require_latest_schema();
+            -- A concurrent statement commits midway, and a cut could then miss the side tables that only its end puts back.
+            PERFORM tine.let_go() WHERE NOT drops_index AND NOT plan @? '$[*].detached ? (@ != null)';
+        ELSE
+            plan := '[]';
+        END IF;
+        PERFORM set_config('tine.plan', plan::text, true);
+        UPDATE tine.cells SET statements = statements + 1; -- for the rehearsal
         PERFORM tine.leave();
     END IF;
 END $$;
@@ -270,7 +301,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 BEGIN
     PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
-    PERFORM tine.note_rewrite() FROM tine.tables WHERE pg_event_trigger_table_rewrite_oid() = ANY (leaves);
+    PERFORM tine.note_rewrite(id, leaf) FROM tine.tables, pg_event_trigger_table_rewrite_oid() leaf WHERE leaf = ANY (leaves);
     UPDATE tine.tables SET former = NULL
     WHERE pg_event_trigger_table_rewrite_reason() & 4 = 4 -- a column's values are converted
       AND former <> ALL (coalesce(nullif(current_setting('tine.widened', true), ''), '{}')::oid[])
@@ -281,8 +312,24 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.after_drop() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM set_config('tine.dropped', 'on', true) FROM pg_event_trigger_dropped_objects() WHERE normal AND NOT original AND schema_name !~ '^tine(_|$)' LIMIT 1;
+    PERFORM set_config('tine.dropped', 'on', true) FROM pg_event_trigger_dropped_objects()
+    WHERE NOT is_temporary AND (original AND TG_TAG ^@ 'DROP' OR normal AND NOT original) AND (schema_name ~ '^tine(_|$)') IS NOT TRUE LIMIT 1;
 END $$;
+
+-- The relation or type in whose description an object is, or else the object itself.
+CREATE OR REPLACE FUNCTION tine.holder_of(class oid, part oid) RETURNS TABLE (catalog oid, object oid)
+LANGUAGE sql STABLE ROWS 1 AS $$
+    SELECT CASE WHEN relation IS NOT NULL THEN 'pg_class'::regclass::oid WHEN domain IS NOT NULL THEN 'pg_type'::regclass ELSE class END, coalesce(relation, domain, part)
+    FROM (SELECT CASE class
+        WHEN 'pg_class'::regclass THEN (SELECT indrelid FROM pg_index WHERE indexrelid = part)
+        WHEN 'pg_attrdef'::regclass THEN (SELECT adrelid FROM pg_attrdef WHERE oid = part)
+        WHEN 'pg_trigger'::regclass THEN (SELECT tgrelid FROM pg_trigger WHERE oid = part)
+        WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE oid = part)
+        WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = part)
+        WHEN 'pg_constraint'::regclass THEN (SELECT nullif(conrelid, 0) FROM pg_constraint WHERE oid = part)
+        WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = part) END,
+        (SELECT nullif(contypid, 0) FROM pg_constraint WHERE class = 'pg_constraint'::regclass AND oid = part) OFFSET 0) holders (relation, domain)
+$$;
 
 -- The objects whose descriptions the finished command may have changed.
 CREATE OR REPLACE FUNCTION tine.touched(tag text) RETURNS SETOF oid
@@ -290,14 +337,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
     RETURN QUERY
     WITH RECURSIVE named (object) AS (
-        SELECT CASE classid
-            WHEN 'pg_trigger'::regclass THEN (SELECT tgrelid FROM pg_trigger WHERE oid = objid)
-            WHEN 'pg_policy'::regclass THEN (SELECT polrelid FROM pg_policy WHERE oid = objid)
-            WHEN 'pg_statistic_ext'::regclass THEN (SELECT stxrelid FROM pg_statistic_ext WHERE oid = objid)
-            WHEN 'pg_constraint'::regclass THEN (SELECT greatest(conrelid, contypid) FROM pg_constraint WHERE oid = objid)
-            WHEN 'pg_rewrite'::regclass THEN (SELECT ev_class FROM pg_rewrite WHERE oid = objid)
-            ELSE objid END
-        FROM pg_event_trigger_ddl_commands()
+        SELECT h.object FROM pg_event_trigger_ddl_commands(), tine.holder_of(classid, objid) h
         UNION
         SELECT unnest(string_to_array(current_setting('tine.disturbed', true), ',')::oid[])
         UNION
@@ -339,8 +379,7 @@ BEGIN
     RETURN QUERY -- What lost its side tables or a partition beforehand needs them back.
     SELECT object::oid FROM tine.objects LEFT JOIN tine.tables ON relation = object::oid
     WHERE (kind, to_xid) = ('table', '9223372036854775807')
-      AND (relation IS NULL OR (tag ^@ 'DROP' AND description ->> 'partition_by' IS NOT NULL)
-           OR tine.tables.id IN (SELECT id FROM tine.kept WHERE NOT dropped));
+      AND (relation IS NULL OR tine.tables.id IN (SELECT id FROM tine.kept WHERE NOT dropped));
 END $$;
 
 -- The names in a description by which other objects' definitions can refer to it, each under something that a rename leaves alone.
@@ -351,14 +390,33 @@ LANGUAGE sql IMMUTABLE AS $$
     SELECT coalesce(c ->> 'field', 'c' || n), coalesce(c -> 'name', c)::text FROM jsonb_path_query(description, '$.columns[*]') WITH ORDINALITY l (c, n)
 $$;
 
--- Refreshes some objects, and says whether anything has another name now.
-CREATE OR REPLACE FUNCTION tine.refresh_all(objects oid[]) RETURNS bool
+-- The objects whose descriptions can spell the names of some others, or of their parts. A relation passes that on only through its row type.
+CREATE OR REPLACE FUNCTION tine.dependants(objects oid[]) RETURNS SETOF oid
+LANGUAGE sql STABLE AS $$
+    WITH RECURSIVE found (catalog, object, passes) AS (
+        SELECT catalog::oid, part, true FROM unnest(objects) object, unnest('{pg_class, pg_type, pg_proc}'::regclass[]) catalog,
+            LATERAL (SELECT object UNION SELECT relid FROM pg_partition_tree(object) UNION SELECT typrelid FROM pg_type WHERE oid = object AND typrelid <> 0) parts (part)
+        UNION
+        SELECT next.* FROM found, LATERAL (
+            SELECT classid, objid FROM ONLY pg_depend WHERE passes AND (refclassid, refobjid) = (catalog, object)
+            UNION ALL -- a table names its columns' sequences
+            SELECT refclassid, refobjid FROM ONLY pg_depend JOIN pg_sequence ON seqrelid = objid WHERE passes AND (classid, objid, refclassid) = (catalog, object, catalog)
+        ) d, tine.holder_of(classid, objid) h, LATERAL (
+            SELECT h.catalog, h.object, h.catalog <> 'pg_class'::regclass
+            UNION ALL SELECT 'pg_type'::regclass, reltype, true FROM pg_class WHERE (tableoid, oid) = (h.catalog, h.object) AND reltype <> 0) next
+    )
+    SELECT coalesce(CASE WHEN catalog = 'pg_class'::regclass THEN pg_partition_root(object)::oid END, object) FROM found
+$$;
+
+-- Refreshes some objects, and returns those that have another name now, or have a part that does.
+DROP FUNCTION IF EXISTS tine.refresh_all;
+CREATE FUNCTION tine.refresh_all(objects oid[]) RETURNS oid[]
 LANGUAGE plpgsql AS $$
 DECLARE
     o record;
     was jsonb;
     now jsonb;
-    renamed bool := false;
+    renamed oid[] := '{}';
 BEGIN
     -- Partitioned tables first: a partition must leave its parent before it is adopted by itself.
     FOR o IN SELECT kind, object FROM tine.present WHERE object = ANY (objects) AND tine.is_users(schema)
@@ -367,14 +425,22 @@ BEGIN
         was := tine.current_description(o.kind, o.object);
         PERFORM tine.refresh(o.kind, o.object);
         now := tine.current_description(o.kind, o.object);
-        renamed := renamed OR was <> now AND (o.kind = 'type' AND (now ->> 'kind' = 'c' OR NOT now -> 'labels' @> (was -> 'labels'))
-            OR EXISTS (SELECT FROM tine.names_in(was) w JOIN tine.names_in(now) n USING (part) WHERE w.name <> n.name)) IS TRUE;
+        IF was <> now AND (o.kind = 'type' AND (now ->> 'kind' = 'c' OR NOT now -> 'labels' @> (was -> 'labels'))
+            OR EXISTS (SELECT FROM tine.names_in(was) w JOIN tine.names_in(now) n USING (part) WHERE w.name <> n.name)) THEN
+            renamed := renamed || o.object;
+        END IF;
     END LOOP;
-    RETURN renamed IS TRUE;
+    RETURN renamed;
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.current_description(kind text, object oid) RETURNS jsonb
 LANGUAGE sql RETURN (SELECT description FROM tine.objects o WHERE (o.kind, o.object, to_xid) = ($1, $2::int8, '9223372036854775807'));
+
+-- Whether the finished command has changed nothing but temporary objects.
+CREATE OR REPLACE FUNCTION tine.was_only_temporary(tag text) RETURNS bool
+LANGUAGE sql STABLE RETURN concat(current_setting('tine.dropped', true), current_setting('tine.disturbed', true)) = '' AND (
+    SELECT coalesce(bool_and(schema_name IS NOT DISTINCT FROM 'pg_temp'), tag IN ('DROP TABLE', 'DROP VIEW', 'DROP INDEX', 'DROP SEQUENCE', 'DROP FUNCTION'))
+    FROM pg_event_trigger_ddl_commands());
 
 CREATE OR REPLACE FUNCTION tine.after_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET constraint_exclusion = off
@@ -383,7 +449,7 @@ SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
 DECLARE
     touched oid[];
     undescribed bool; -- the command may have renamed something that has no description
-    renamed bool;
+    renamed oid[];
 BEGIN
     PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
     PERFORM tine.after_refresh() WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
@@ -394,15 +460,17 @@ BEGIN
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
         RETURN;
     END IF;
-    IF NOT tine.enter() THEN
+    IF tine.was_only_temporary(TG_TAG) THEN
+        RETURN;
+    ELSIF NOT tine.enter() THEN
         RETURN;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    PERFORM tine.require_latest_schema();
     PERFORM tine.follow_upgrade();
     touched := ARRAY(SELECT tine.touched(TG_TAG));
     undescribed := TG_TAG ~ '^ALTER (COLLATION|EXTENSION|OPERATOR|TEXT SEARCH)' OR TG_TAG = 'ALTER TYPE' AND EXISTS (
         SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_type t ON classid = t.tableoid AND objid = t.oid WHERE typtype NOT IN ('e', 'd', 'c'));
-    PERFORM set_config('tine.disturbed', '', true), set_config('tine.dropped', '', true);
 
     IF TG_TAG !~ '^CREATE' THEN
         PERFORM tine.retire(t) FROM tine.tables t
@@ -415,10 +483,13 @@ BEGIN
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
     renamed := tine.refresh_all(touched);
-    IF renamed OR undescribed THEN -- deparsed text anywhere may hold the old name
+    IF undescribed OR TG_TAG = 'ALTER SCHEMA' AND renamed <> '{}' THEN -- deparsed text anywhere may hold the old name
         PERFORM tine.refresh_all(ARRAY(SELECT object FROM tine.present WHERE tine.is_users(schema)));
+    ELSIF renamed <> '{}' THEN
+        PERFORM tine.refresh_all(ARRAY(SELECT tine.dependants(renamed)));
     END IF;
-    PERFORM tine.leave();
+    PERFORM tine.require_latest_schema();
+    PERFORM set_config('tine.disturbed', '', true), set_config('tine.dropped', '', true), tine.leave();
 END $$;
 
 -- Those that an upgrade has dropped.
@@ -430,11 +501,13 @@ DECLARE
     missing record;
 BEGIN
     FOR missing IN SELECT * FROM (VALUES
+        ('tine_before', 'ddl_command_start', 'note_caller'),
         ('tine_before_ddl', 'ddl_command_start', 'before_ddl'),
         ('tine_before_ddl_2', 'ddl_command_start', 'rehearse_ddl'),
         ('tine_before_ddl_3', 'ddl_command_start', 'preserve'),
         ('tine_before_rewrite', 'table_rewrite', 'before_rewrite'),
         ('tine_after_drop', 'sql_drop', 'after_drop'),
+        ('tine_note_tenant', 'ddl_command_end', 'note_tenant'),
         ('tine_after_ddl', 'ddl_command_end', 'after_ddl')
     ) triggers (name, event, function) WHERE name NOT IN (SELECT evtname FROM pg_event_trigger)
     LOOP

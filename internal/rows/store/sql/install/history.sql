@@ -62,17 +62,24 @@ LANGUAGE sql STABLE RETURN (SELECT format($sql$
         RETURN NULL;
     END IF;
 $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
-    concat(tine.each(key - -1, 'h.%1$s %5$s OLD.%2$s AND ', ''), replace(last_equal, '.=) ', '.>=) '), ' AND ', replace(last_equal, '.=) ', '.<=) ')),
-    tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '), tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'),
+    concat(tine.each(key - -1, 'h.%1$s %5$s OLD.%2$s::%3$s AND ', ''), tine.each(bounds, 'h.%1$s %5$s OLD.%2$s::%3$s', ' AND ')),
+    tine.each(key, 'NEW.%2$s::%3$s %5$s OLD.%2$s::%3$s', ' AND '), tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'),
     $sql$NOT starts_with(session_user, 'tine_branch') AND current_setting('tine.doubting', true) IS DISTINCT FROM 'on'$sql$, key -> -1 ->> 'field')
-FROM tine.key_columns(t) key, tine.each(jsonb_build_array(key -> -1), 'h.%1$s %5$s OLD.%2$s') last_equal
-WHERE key -> -1 ->> 'equal' LIKE '%.=)' AND strpos(key -> -1 ->> 'name', '.=) ') = 0 AND NOT t.columns @> '[{"generated": "v"}]');
+FROM tine.key_columns(t) key, LATERAL (
+    SELECT jsonb_agg(key -> -1 || jsonb_build_object('equal', tine.operator(amopopr)) ORDER BY amopstrategy DESC)
+    FROM pg_index JOIN pg_opclass c ON c.oid = indclass[indnkeyatts - 2]
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype) = (opcfamily, opcintype, opcintype) AND amopstrategy IN (2, 4) -- at most, and at least
+    WHERE indexrelid = to_regclass(format('tine_rows.h%s_key', t.id))) b (bounds)
+WHERE jsonb_array_length(bounds) = 2 AND NOT t.columns @> '[{"generated": "v"}]');
 
 -- A row is this transaction's own only if its history says so: it holds the place of the latest row that each
 -- insertion or first update has led to. A rewrite moves them all, but leaves no event queued, so by then the key's
 -- committed row has been recorded. Any other row that seems to be its own is recorded under a doubt. Either the hint
 -- is wrong, or the event that made the row is still queued, as when one trigger updates a row of the statement
 -- that fired it. That event takes the record back.
+--
+-- A row that the transaction both brings to a key and takes away leaves no record. Under a deferred key
+-- another row may hold that key all the while, and the record would say that it had been replaced.
 --
 -- The writer's history row has the same xmin as the row itself, which finds it near the end of
 -- the index even on a hot key. Only ids of the last 2^31 are sure to differ in those 32 bits.
@@ -105,9 +112,15 @@ BEGIN
             IF TG_OP <> 'INSERT' THEN
                 IF age(OLD.xmin) <= 0 AND tine.wrote(OLD.xmin) THEN
                     doubted := true;
-                    UPDATE tine_rows.h%1$s h SET tine_place = CASE WHEN %5$s THEN tine_made END
-                    WHERE %4$s AND %9$s AND (h.tine_place = OLD.ctid OR h.tine_file IS DISTINCT FROM tine_storage);
-                    replaces := NOT FOUND;
+                    IF (%5$s AND tine_made IS NOT NULL) IS NOT TRUE THEN
+                        DELETE FROM tine_rows.h%1$s h WHERE %4$s AND %9$s AND h.tine_absent AND (h.tine_file, h.tine_place) = (tine_storage, OLD.ctid);
+                        replaces := NOT FOUND;
+                    END IF;
+                    IF replaces THEN
+                        UPDATE tine_rows.h%1$s h SET tine_place = CASE WHEN %5$s THEN tine_made END
+                        WHERE %4$s AND %9$s AND (h.tine_place = OLD.ctid OR h.tine_file IS DISTINCT FROM tine_storage);
+                        replaces := NOT FOUND;
+                    END IF;
                 END IF;
                 IF replaces THEN
                     INSERT INTO tine_rows.h%1$s (tine_from, tine_file, tine_place, tine_absent %2$s) VALUES (coalesce(
@@ -122,12 +135,12 @@ BEGIN
                     END IF;
                 END IF;
             END IF;
-            IF TG_OP = 'INSERT' OR (TG_OP = 'UPDATE' AND NOT (%5$s)) THEN
+            IF tine_made IS NOT NULL AND (TG_OP = 'INSERT' OR NOT (%5$s)) THEN
                 INSERT INTO tine_rows.h%1$s (tine_file, tine_place, tine_absent %6$s) VALUES (tine_storage, tine_made, true %7$s);
             END IF;
         $sql$, t.id, tine.each(t.columns, ', %s', ''), tine.trigger_values(t.columns, 'OLD'),
-            tine.each(key, 'h.%1$s %5$s OLD.%2$s', ' AND '), tine.each(key, 'NEW.%2$s %5$s OLD.%2$s', ' AND '),
-            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s', ' AND '),
+            tine.each(key, 'h.%1$s %5$s OLD.%2$s::%3$s', ' AND '), tine.each(key, 'NEW.%2$s::%3$s %5$s OLD.%2$s::%3$s', ' AND '),
+            tine.each(key, ', %s', ''), tine.trigger_values(key, 'NEW'), tine.each(key, 'h.%1$s %5$s NEW.%2$s::%3$s', ' AND '),
             -- By a plain equality, the index on tine_to would seem as good as the key's, though it holds all that the transaction wrote.
             'h.tine_to >= pg_current_xact_id() AND (h.tine_to = pg_current_xact_id()) IS TRUE');
         usual := tine.usual_records(t);
@@ -153,7 +166,10 @@ BEGIN
             END IF;
             IF TG_OP = 'TRUNCATE' THEN
                 PERFORM tine.before_truncate(t, TG_RELID) FROM tine.tables t WHERE t.id = %s;
-            ELSE
+                IF NOT FOUND THEN -- the side tables are newer than the snapshot
+                    PERFORM tine.refuse_old_schema();
+                END IF;
+            ELSIF current_setting('tine.doubting', true) IS DISTINCT FROM 'on' OR NOT tine.is_being_truncated(TG_RELID) THEN
                 %s
             END IF;
             RETURN NULL;
@@ -175,15 +191,17 @@ BEGIN
         UPDATE pg_trigger SET tgparentid = 0 WHERE tgrelid = leaf AND tgparentid = oid;
         EXECUTE format($sql$
             CREATE OR REPLACE TRIGGER tine_history AFTER INSERT OR UPDATE OR DELETE ON %1$s FOR EACH ROW EXECUTE FUNCTION tine_rows.record%2$s();
-            CREATE OR REPLACE TRIGGER tine_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION tine_rows.record%2$s();
-            ALTER TABLE %1$s ENABLE ALWAYS TRIGGER tine_history, ENABLE ALWAYS TRIGGER tine_truncate
+            CREATE OR REPLACE TRIGGER tine_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION tine_rows.record%2$s()
         $sql$, leaf, t.id);
-        UPDATE pg_trigger SET tgparentid = oid WHERE tgrelid = leaf AND tgname IN ('tine_history', 'tine_truncate');
+        -- ALTER TABLE would refuse a table that has deferred events. The second update has every session read the triggers again.
+        UPDATE pg_trigger SET tgparentid = oid, tgenabled = 'A' WHERE tgrelid = leaf AND tgname IN ('tine_history', 'tine_truncate');
+        UPDATE pg_class SET relhastriggers = true WHERE oid = leaf;
     END IF;
 END $$;
 
 -- Records the rows of source, whose columns are named by field, as deleted. Virtual columns, which may fail,
 -- are left for readers to compute, unless they help to tell the rows apart.
+-- Under a deferred key, a row's writer need not have left the key's last record. It is found as a recorder finds it.
 CREATE OR REPLACE FUNCTION tine.record_removed(t tine.tables, source text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -191,8 +209,11 @@ DECLARE
 BEGIN
     EXECUTE format($sql$
         INSERT INTO tine_rows.h%1$s (tine_from, tine_absent %2$s)
-        SELECT coalesce(previous.tine_to, '0'), false %3$s FROM %4$s l
-        LEFT JOIN LATERAL (SELECT tine_to FROM tine_rows.h%1$s h WHERE %5$s ORDER BY tine_order DESC LIMIT 1) previous ON true
+        SELECT CASE WHEN previous.xmin <> l.tine_xmin THEN coalesce((
+            SELECT tine_to FROM tine_rows.h%1$s h WHERE %5$s AND h.xmin = l.tine_xmin AND tine_to <> pg_current_xact_id()
+            AND tine_to > greatest(pg_current_xact_id()::text::int8 - 2147483648, 0)::text::xid8 ORDER BY tine_to DESC LIMIT 1), previous.tine_to)
+            ELSE coalesce(previous.tine_to, '0') END, false %3$s FROM %4$s l
+        LEFT JOIN LATERAL (SELECT tine_to, xmin FROM tine_rows.h%1$s h WHERE %5$s ORDER BY tine_order DESC LIMIT 1) previous ON true
         WHERE previous.tine_to IS DISTINCT FROM pg_current_xact_id()
     $sql$, t.id, tine.each(columns, ', %s', ''), tine.each(columns, ', l.%s', ''), source,
         coalesce(tine.each(tine.key_columns(t), 'h.%1$s %5$s l.%1$s', ' AND '), 'false'));
@@ -201,26 +222,45 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.record_leaf_removed(t tine.tables, leaf regclass) RETURNS void
 LANGUAGE plpgsql SET enable_seqscan = off SET jit = off SET constraint_exclusion = off AS $$
 BEGIN
-    IF t.created <> pg_current_xact_id() AND tine.must_preserve(t.name) THEN
+    IF tine.is_known(t) AND tine.must_preserve(t.name) THEN
         EXECUTE format('LOCK TABLE ONLY %s', leaf);
-        PERFORM tine.record_removed(t, format('(SELECT %s FROM ONLY %s)', tine.each(t.columns, '%2$s AS %1$s'), leaf));
+        PERFORM tine.note_rewrite(t.id, leaf);
+        PERFORM tine.record_removed(t, format('(SELECT xmin AS tine_xmin %s FROM ONLY %s)', tine.each(t.columns, ', %2$s::%3$s%4$s AS %1$s', ''), leaf));
     END IF;
+END $$;
+
+-- Runs a statement that may call the code of a table's owner, with that owner's rights and the caller's search_path. While
+-- PostgreSQL fills a materialized view, it forbids deferred triggers and temporary objects, and takes back every setting afterwards.
+CREATE OR REPLACE FUNCTION tine.run_as_owner(relation oid, statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    name CONSTANT text := 'tine_rows.as_owner' || relation;
+BEGIN
+    EXECUTE format($sql$
+        CREATE FUNCTION %1$s() RETURNS bool LANGUAGE sql SECURITY DEFINER SET search_path = %2$s BEGIN ATOMIC %3$s; SELECT true; END;
+        ALTER FUNCTION %1$s OWNER TO %4$I
+    $sql$, name, coalesce((SELECT string_agg(quote_ident(schema), ', ') FROM unnest(tine.callers_path()) schema WHERE schema !~ '^pg_temp'), 'pg_catalog') || ', pg_temp',
+        statement, (SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = relation));
+    EXECUTE format('CREATE MATERIALIZED VIEW %1$s AS SELECT tine.call_as_user(%1$L); DROP MATERIALIZED VIEW %1$s; DROP FUNCTION %1$s', name);
+END $$;
+
+-- The user's code must not pass for Tine's, nor learn how to.
+CREATE OR REPLACE FUNCTION tine.call_as_user(function text) RETURNS bool
+LANGUAGE plpgsql SET tine.installing = off SET session_replication_role = origin AS $$
+BEGIN
+    EXECUTE format('SELECT %s()', function);
+    RETURN true;
 END $$;
 
 -- Records the rows of a newly attached partition as inserted. Readers take a row
 -- older than their cut to be in it, so the rows are written afresh too.
 CREATE OR REPLACE FUNCTION tine.record_leaf_added(t tine.tables, leaf regclass) RETURNS void
-LANGUAGE plpgsql SET session_replication_role = replica AS $$
+LANGUAGE plpgsql SET jit = off SET constraint_exclusion = off AS $$
 BEGIN
-    IF pg_relation_size(leaf) > 0 AND t.created <> pg_current_xact_id() AND tine.must_preserve(t.name) THEN
-        EXECUTE format($sql$
-            WITH fresh AS (UPDATE ONLY %2$s SET %3$I = %3$I RETURNING *)
-            INSERT INTO tine_rows.h%1$s (tine_absent, %4$s) SELECT true, %5$s FROM fresh
-        $sql$, t.id, leaf,
-            (SELECT attname FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped
-             ORDER BY attgenerated <> '' OR attidentity = 'a' LIMIT 1),
-            tine.each(t.columns, '%s'), tine.each(t.columns, '%2$s'));
-    END IF;
+    PERFORM tine.note_rewrite(t.id);
+    PERFORM tine.run_as_owner(leaf, format('UPDATE ONLY %s SET %2$I = %2$I', leaf, attname))
+    FROM (SELECT attname FROM pg_attribute WHERE attrelid = leaf AND attnum > 0 AND NOT attisdropped ORDER BY attgenerated <> '' LIMIT 1) first;
+    EXECUTE format('INSERT INTO tine_rows.h%s (tine_absent, %s) SELECT true, %s FROM ONLY %s', t.id, tine.each(t.columns, '%s'), tine.each(t.columns, '%2$s'), leaf);
 END $$;
 
 CREATE OR REPLACE FUNCTION tine.unwatch(t tine.tables, leaf regclass) RETURNS void

@@ -141,7 +141,40 @@ BEGIN
               OR h.relkind = 'i' AND h.relname !~ '_p?key$' THEN
             EXECUTE coalesce((SELECT format('DROP %s %s CASCADE', CASE WHEN h.holder_class = 'pg_proc'::regclass THEN 'ROUTINE' WHEN h.relkind = 'c' THEN 'TYPE' ELSE type END, identity)
                 FROM pg_identify_object(h.holder_class, h.holder, 0) WHERE identity IS NOT NULL), '');
+            INSERT INTO tine.changes (side) SELECT substring(h.relname FROM '\d+')::int8 WHERE h.relkind = 'i' AND h.schema = 'tine_rows'; -- row hosts have it too
         END IF;
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.note_tenant() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF starts_with(session_user, 'tine_branch') AND pg_my_temp_schema() <> 0 THEN
+        INSERT INTO tine.tenants AS t VALUES (pg_my_temp_schema(), pg_backend_pid()) ON CONFLICT (schema) DO UPDATE SET pid = excluded.pid WHERE t.pid <> excluded.pid;
+    END IF;
+END $$;
+
+-- The temporary objects of forks, by OID, with their schemas.
+CREATE OR REPLACE FUNCTION tine.temporaries() RETURNS jsonb
+LANGUAGE sql STABLE AS $$
+    SELECT jsonb_object_agg(objid, refobjid) FROM tine.tenants JOIN ONLY pg_depend ON (refclassid, refobjid) = ('pg_namespace'::regclass, schema)
+$$;
+
+-- Ends the sessions whose temporary objects this transaction has dropped or maimed, lest they go on without. The argument is tine.temporaries from before.
+CREATE OR REPLACE FUNCTION tine.evict(temporaries jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    tenant int;
+BEGIN
+    FOR tenant IN SELECT DISTINCT t.pid FROM pg_locks l JOIN tine.tenants t ON schema = (temporaries ->> coalesce(relation, objid)::text)::oid
+        WHERE l.pid = pg_backend_pid() AND locktype IN ('relation', 'object') AND mode = 'AccessExclusiveLock'
+    LOOP
+        LOOP
+            PERFORM pg_stat_clear_snapshot();
+            EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = tenant AND starts_with(usename, 'tine_branch'));
+            EXIT WHEN tine.signal(tenant, true);
+            PERFORM pg_sleep(0.01);
+        END LOOP;
     END LOOP;
 END $$;
 

@@ -71,7 +71,6 @@ CREATE OR REPLACE FUNCTION tine.keep_columns(t tine.tables, names name[]) RETURN
 LANGUAGE plpgsql SET enable_seqscan = off AS $$
 DECLARE
     fields text[] := ARRAY(SELECT field FROM tine.columns(t.columns) c WHERE c.name = ANY (names));
-    key text := array_to_string(t.key, ', ');
     k tine.kept;
     changed text;
 BEGIN
@@ -83,12 +82,13 @@ BEGIN
     PERFORM tine.copy_column(t, f) FROM unnest(fields) f;
     PERFORM tine.exclude_readers(t.id);
     EXECUTE format('LOCK TABLE %s', t.relation::regclass);
-    PERFORM tine.note_rewrite();
+    PERFORM tine.note_rewrite(t.id);
     SELECT * INTO STRICT t FROM tine.tables WHERE id = t.id AND relation IS NOT NULL; -- others may have altered it meanwhile
     FOR k IN SELECT * FROM tine.kept WHERE id = t.id AND field = ANY (fields) LOOP
-        changed := format('(%s) IN (SELECT %1$s FROM tine_rows.h%s WHERE tine_to = pg_current_xact_id() '
-            'OR tine_to >= pg_snapshot_xmin(%3$L) AND NOT pg_visible_in_snapshot(tine_to, %3$L))', key, t.id, k.as_of);
-        EXECUTE format('DELETE FROM tine_rows.k%1$s_%2$s WHERE %3$s; INSERT INTO tine_rows.k%1$s_%2$s %4$s AND %3$s',
+        changed := format('EXISTS (SELECT FROM tine_rows.h%2$s h WHERE %1$s AND (tine_to = pg_current_xact_id() '
+            'OR tine_to >= pg_snapshot_xmin(%3$L) AND NOT pg_visible_in_snapshot(tine_to, %3$L)))',
+            tine.each(tine.key_columns(t), 'h.%1$s %5$s r.%1$s', ' AND '), t.id, k.as_of);
+        EXECUTE format('DELETE FROM tine_rows.k%1$s_%2$s r WHERE %3$s; INSERT INTO tine_rows.k%1$s_%2$s SELECT * FROM (%4$s) r WHERE %3$s',
             t.id, k.field, changed, tine.unusual_rows(t, k.field, k.usual));
         PERFORM tine.create_lookup(t, k.field, format($sql$
             DECLARE

@@ -49,7 +49,11 @@ DECLARE
 BEGIN
     PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
     PERFORM tine.refuse_loss(name) FROM tine.tables WHERE relation = ANY (refreshed) AND id <> ALL (suspects);
-    PERFORM tine.refresh('view', relation), tine.note_rewrite() FROM tine.tables WHERE relation = ANY (refreshed);
+    PERFORM tine.require_latest_schema() WHERE EXISTS (SELECT unnest(refreshed) EXCEPT SELECT relation FROM tine.tables);
+    PERFORM tine.refresh('view', relation) FROM tine.tables WHERE relation = ANY (refreshed);
+    -- A concurrent refresh, which takes no such lock, writes rows as any statement does.
+    PERFORM tine.note_rewrite(id) FROM tine.tables WHERE relation = ANY (refreshed)
+        AND relation IN (SELECT l.relation FROM pg_locks l WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
     PERFORM tine.record_all(t, true) FROM tine.tables t WHERE id = ANY (suspects);
     PERFORM set_config('tine.refreshing', '', true);
     PERFORM tine.leave() WHERE entered;

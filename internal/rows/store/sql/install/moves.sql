@@ -99,7 +99,7 @@ BEGIN
     FOR change IN SELECT side, id, string_agg(format('ALTER %1$I DROP DEFAULT, ALTER %1$I TYPE %2$s%3$s', field, type, conversion), ', ') AS actions
         FROM tine.moved_columns(moves) GROUP BY 1, 2 ORDER BY id, side::text DESC
     LOOP
-        PERFORM tine.release('pg_class'::regclass, change.side), tine.note_rewrite();
+        PERFORM tine.release('pg_class'::regclass, change.side), tine.note_rewrite(change.id);
         EXECUTE format('DROP VIEW IF EXISTS tine_rows.l%s CASCADE; ALTER TABLE %s %s', change.id, change.side, change.actions);
         ids := ids || change.id;
     END LOOP;
@@ -212,6 +212,7 @@ DECLARE
     home text;
     t tine.tables;
     converted int8[];
+    temporaries CONSTANT jsonb := tine.temporaries();
 BEGIN
     -- Waits for the statements that name types: see eraQuery in package rewrite. A rename ends an era without waiting for those.
     EXECUTE coalesce((SELECT 'LOCK TABLE ' || string_agg(c.oid::regclass::text, ', ' ORDER BY c.oid) FROM pg_class c
@@ -240,7 +241,7 @@ BEGIN
     PERFORM tine.run_in_any_order(copies.finishing);
     PERFORM tine.release(catalog, object) FROM jsonb_to_recordset(changed) AS (catalog oid, object oid);
     PERFORM tine.drop_moved(kind, object) FROM tine.moves_in(moves) WHERE "from" ->> 'schema' ^@ 'tine_';
-    PERFORM tine.begin_era(era, moves);
+    PERFORM tine.evict(temporaries), tine.begin_era(era, moves);
 END $$;
 
 -- Drops a branch's type or an earlier copy, once another has taken its place.

@@ -4,6 +4,12 @@
 -- all the user's schemas, takes in each new schema, and is made what it was when Tine is removed.
 
 CREATE SCHEMA IF NOT EXISTS tine;
+
+-- Whether Tine gives a schema that name. All names that begin so are reserved, but an earlier release let users take them.
+-- uninstall.sql, which runs on any release's functions or none, has the same list.
+CREATE OR REPLACE FUNCTION tine.is_own(schema text) RETURNS bool
+LANGUAGE sql IMMUTABLE RETURN schema ~ '^tine(_(rows|run|main|catalog_\d+|g_[0-9a-f]{16}(_\w+)?|a_\d+s?|stage_\d+|(was|merge)_\d+_\d+))?$';
+
 CREATE TABLE IF NOT EXISTS tine.publications (name name PRIMARY KEY, publication oid NOT NULL);
 
 CREATE OR REPLACE FUNCTION tine.narrow_publications() RETURNS void
@@ -22,7 +28,7 @@ BEGIN
     LOCK tine.publications IN ROW SHARE MODE;
     FOR p IN SELECT pubname, string_agg(quote_ident(nspname), ', ') AS schemas
         FROM tine.publications JOIN pg_publication b ON pubname = name, pg_namespace n
-        WHERE nspname !~ '^(pg_|tine_|tine$|information_schema$)'
+        WHERE nspname !~ '^(pg_|information_schema$)' AND NOT tine.is_own(nspname)
           AND NOT EXISTS (SELECT FROM pg_publication_namespace WHERE (pnpubid, pnnspid) = (b.oid, n.oid))
         GROUP BY pubname
     LOOP

@@ -61,6 +61,12 @@ BEGIN
     RETURN plan;
 END $$;
 
+-- False only if a plan is sure to name no relation but temporary ones.
+CREATE OR REPLACE FUNCTION tine.concerns_main(plan jsonb) RETURNS bool
+LANGUAGE sql STABLE RETURN plan = '[]' OR EXISTS (
+    SELECT FROM jsonb_to_recordset(plan) AS (named oid[])
+    WHERE named IS NULL OR EXISTS (SELECT unnest(named) EXCEPT SELECT oid FROM pg_class WHERE oid = ANY (named) AND relpersistence = 't'));
+
 -- It is no definer, and keeps the caller's search_path.
 CREATE OR REPLACE FUNCTION tine.rehearse_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SET client_min_messages = error AS $$
@@ -101,8 +107,17 @@ CREATE OR REPLACE FUNCTION tine.loosen() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
+    target regclass;
 BEGIN
     PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
+    -- The statement would wait for this lock anyway, while its holder replaced the view.
+    FOR target IN SELECT relation FROM tine.tables JOIN pg_class c ON c.oid = relation WHERE named ? relation::text AND relkind <> 'm' ORDER BY id LOOP
+        BEGIN
+            EXECUTE format('LOCK TABLE ONLY %s', target);
+        EXCEPTION WHEN undefined_table OR syntax_error THEN
+            NULL; -- it has been dropped or renamed, which the statement will find for itself
+        END;
+    END LOOP;
     PERFORM tine.loosen_holds() WHERE current_setting('tine.step')::jsonb -> 'retypes' = 'true';
     DELETE FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
         SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
@@ -120,7 +135,7 @@ BEGIN
         SELECT coalesce(jsonb_agg(jsonb_build_object(
             'id', t.id,
             'whole', NOT EXISTS (SELECT FROM pg_class WHERE oid = t.relation) OR converts AND EXISTS (
-                SELECT FROM pg_attribute WHERE attrelid = t.relation AND attnum > 0 AND tine.wrote(xmin)),
+                SELECT FROM pg_attribute WHERE attrelid = ANY (t.relation || t.leaves) AND attnum > 0 AND tine.wrote(xmin)),
             'columns', ARRAY(
                 SELECT c.name FROM tine.columns(t.columns) c JOIN pg_attribute ON attrelid = t.relation AND 'c' || attnum = field
                 WHERE attisdropped AND c.name IS NOT NULL),
@@ -131,23 +146,44 @@ END $$;
 -- Waits for the branches that use a table, and holds up new ones. A branch locks the versions before it locks main's
 -- table, so DDL must too. If this transaction has locked main's table already, the branch is to lose the deadlock.
 CREATE OR REPLACE FUNCTION tine.exclude_readers(id int8) RETURNS void
-LANGUAGE plpgsql SET deadlock_timeout = '10s' AS $$
+LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format('LOCK TABLE tine_rows.v%s', id);
+    PERFORM tine.seize('tine_rows.v' || id);
+END $$;
+
+-- Locks a side table. If this transaction has a weaker lock already, for which one of the table's holders waits, PostgreSQL
+-- calls that a deadlock at once, whatever the timeout. A branch then gives way, and Tine's own work soon gives up by itself.
+CREATE OR REPLACE FUNCTION tine.seize(side text) RETURNS void
+LANGUAGE plpgsql SET deadlock_timeout = '10s' AS $$
+DECLARE
+    deadline CONSTANT timestamptz := clock_timestamp() + interval '5 seconds';
+BEGIN
+    LOOP
+        BEGIN
+            EXECUTE 'LOCK TABLE ' || side;
+            RETURN;
+        EXCEPTION WHEN deadlock_detected THEN
+            IF clock_timestamp() > deadline THEN
+                RAISE;
+            END IF;
+        END;
+        PERFORM tine.signal(pid, true) FROM pg_locks JOIN pg_stat_activity USING (pid)
+        WHERE relation = side::regclass AND database = datid AND NOT granted AND starts_with(usename, 'tine_branch');
+        PERFORM pg_sleep(0.05), pg_stat_clear_snapshot();
+    END LOOP;
 END $$;
 
 -- A transaction with one snapshot can copy a table only if nobody has written it since. This keeps writers out, and
 -- asks the history by building an index on it, which reads the rows that the snapshot hides, deleted ones too.
 CREATE OR REPLACE FUNCTION tine.require_seen(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
-DECLARE
-    rewriter xid8;
 BEGIN
-    EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', t.relation::regclass);
+    IF (SELECT relkind FROM pg_class WHERE oid = t.relation) <> 'm' THEN -- a refresh waits for the entry instead
+        EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', t.relation::regclass);
+    END IF;
     PERFORM FROM tine.tables WHERE id = t.id FOR UPDATE;
-    rewriter := pg_sequence_last_value('tine.last_rewrite')::text::xid8;
     BEGIN
-        IF NOT pg_visible_in_snapshot(rewriter, pg_current_snapshot()) AND pg_xact_status(rewriter) = 'committed' THEN
+        IF t.id = ANY (tine.unseen_rewrites()) THEN
             RAISE division_by_zero;
         END IF;
         EXECUTE format('CREATE INDEX ON tine_rows.h%s ((tine_order / 0)) WHERE tine_to <> %L AND NOT pg_visible_in_snapshot(tine_to, %L)',
@@ -164,6 +200,18 @@ END $$;
 -- Has after_ddl look at a table again, whatever the statement turns out to do.
 CREATE OR REPLACE FUNCTION tine.disturb(relation oid) RETURNS text
 LANGUAGE sql RETURN set_config('tine.disturbed', concat_ws(',', nullif(current_setting('tine.disturbed', true), ''), relation), true);
+
+-- Cuts refuse partitions whose rows have left their table, and that are not yet tables of their own.
+CREATE OR REPLACE FUNCTION tine.describe_detaching(relation oid, detached oid[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    was CONSTANT jsonb := tine.current_description('table', relation);
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    PERFORM tine.put_object('table', relation::int8, jsonb_set(was, '{partitions}', jsonb_agg(
+        p || CASE WHEN (p ->> 'oid')::oid = ANY (detached) THEN '{"refused": "an unfinished DETACH PARTITION CONCURRENTLY"}'::jsonb ELSE '{}' END ORDER BY n)))
+    FROM jsonb_array_elements(was -> 'partitions') WITH ORDINALITY l (p, n);
+END $$;
 
 CREATE OR REPLACE FUNCTION tine.preserve() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET constraint_exclusion = off
@@ -203,7 +251,7 @@ BEGIN
         FOR t IN SELECT * FROM tine.tables WHERE leaves && step.detached AND relation <> ALL (step.detached) LOOP
             PERFORM tine.exclude_readers(t.id);
             PERFORM tine.unwatch(t, leaf) FROM unnest(t.leaves) leaf WHERE leaf = ANY (step.detached);
-            PERFORM tine.create_live(t, step.detached);
+            PERFORM tine.create_live(t, step.detached), tine.describe_detaching(t.relation, step.detached);
         END LOOP;
         PERFORM tine.exclude_readers(id) FROM (
             SELECT id FROM tine.tables WHERE step.exclusive AND (relation = ANY (step.named) OR leaves && step.named) ORDER BY id) used;

@@ -57,7 +57,7 @@ BEGIN
         WHERE wanted.name IS NULL OR existing.name IS NULL ORDER BY name DESC
     LOOP
         IF mirror.side IS NULL THEN
-            PERFORM tine.exclude_readers(t.id);
+            PERFORM tine.exclude_readers(t.id), tine.seize('tine_rows.h' || t.id);
             EXECUTE format('DROP INDEX tine_rows.%I', mirror.name);
             CONTINUE;
         END IF;
@@ -68,7 +68,7 @@ BEGIN
                     CASE WHEN mirror.keys ^@ '(' THEN mirror.keys END, mirror.side, mirror.predicate);
             END IF;
             EXECUTE format('CREATE INDEX %I ON %s (%s)%s', mirror.name, mirror.side, mirror.keys, mirror.predicate);
-        EXCEPTION WHEN data_exception OR program_limit_exceeded OR undefined_column THEN
+        EXCEPTION WHEN data_exception OR program_limit_exceeded OR undefined_column OR undefined_table THEN
             NULL; -- it cannot hold every version, or is of the whole row; reads do without it
         END;
     END LOOP;

@@ -25,6 +25,10 @@ LANGUAGE sql IMMUTABLE RETURN ARRAY(
     SELECT field FROM jsonb_array_elements_text(nullif(description -> 'key', 'null')) WITH ORDINALITY k (name, position)
     JOIN tine.columns(description -> 'columns') c USING (name) ORDER BY k.position);
 
+-- Whether another transaction can have a cut that reads some side tables, or that merges by the record which they took over.
+CREATE OR REPLACE FUNCTION tine.is_known(t tine.tables) RETURNS bool
+LANGUAGE sql RETURN t.created <> pg_current_xact_id() OR t.family IS NOT NULL;
+
 CREATE OR REPLACE FUNCTION tine.create_versions(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
@@ -109,6 +113,7 @@ BEGIN
         SELECT field FROM tine.kept k WHERE k.id = $1
         UNION SELECT field FROM tine.tables t, tine.columns(t.columns) c WHERE t.id = $1 AND c.name IS NULL) kept;
     DELETE FROM tine.tables t WHERE t.id = drop_side_tables.id;
+    DELETE FROM tine.rewrites WHERE side = drop_side_tables.id;
     DELETE FROM tine.shared_tables t WHERE t.id = drop_side_tables.id;
 END $$;
 
@@ -131,6 +136,8 @@ BEGIN
         IF (SELECT relkind FROM pg_class WHERE oid = t.relation) IS DISTINCT FROM 'm' THEN -- a refresh waits for the update below instead
             EXECUTE format('LOCK TABLE %s', t.relation::regclass);
         END IF;
+        PERFORM tine.note_rewrite(t.id);
+        t.columns := (SELECT columns FROM tine.tables WHERE id = t.id); -- others may have altered it meanwhile
     END IF;
     UPDATE tine.tables SET relation = NULL, former = relation, leaves = '{}',
         retired = pg_current_xact_id(), copied = tine.next_order()

@@ -132,9 +132,17 @@ CREATE SEQUENCE tine.last_drawn MINVALUE -9223372036854775808 CYCLE;
 -- History rows, by tine_order, that their own transaction may yet take back. See tine.create_recorder.
 CREATE UNLOGGED TABLE tine.doubts (xact xid8, file oid, place tid, entry int8 NOT NULL, PRIMARY KEY (xact, file, place));
 
--- The last transaction that changed main in a way that older snapshots cannot
+-- The greatest transaction that changed main in a way that older snapshots cannot
 -- read past. It is a sequence so that those snapshots see it.
 CREATE SEQUENCE tine.last_rewrite;
+
+-- Rows that a change updates so that older snapshots can tell. A leaf of 0 is the whole table. See unseen.sql.
+CREATE TABLE tine.rewrites (side int8, leaf oid, PRIMARY KEY (side, leaf));
+CREATE TABLE tine.turns (turn int PRIMARY KEY, taker xid8);
+INSERT INTO tine.turns SELECT generate_series(1, 200);
+
+-- The backend of the fork that last made something in each temporary schema. See tine.evict.
+CREATE UNLOGGED TABLE tine.tenants (schema oid PRIMARY KEY, pid int NOT NULL);
 
 -- The greatest branch.Hold. It is a sequence so that every snapshot sees it at once.
 CREATE SEQUENCE tine.last_hold;

@@ -10,6 +10,12 @@
 CREATE OR REPLACE FUNCTION tine.twin(id int8) RETURNS regclass
 LANGUAGE sql STABLE RETURN to_regclass('tine_rows.f' || id);
 
+-- Whether the user's own BEFORE TRUNCATE triggers, of any table in the statement, may have yet to fire.
+CREATE OR REPLACE FUNCTION tine.truncation_has_triggers() RETURNS bool
+LANGUAGE sql RETURN EXISTS (
+    SELECT FROM pg_trigger WHERE CASE WHEN tgtype & 34 = 34 AND tgenabled <> 'D' AND tgname <> 'tine_truncate'
+    THEN tgrelid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()) END);
+
 -- A small table is cheaper to copy, and forks then merge across the statement row by row.
 CREATE OR REPLACE FUNCTION tine.can_hand_over(t tine.tables) RETURNS bool
 LANGUAGE sql RETURN pg_table_size(t.relation) >= 2 << 20 AND t.created <> pg_current_xact_id() AND tine.read_committed() AND tine.any_cut()
@@ -17,9 +23,7 @@ LANGUAGE sql RETURN pg_table_size(t.relation) >= 2 << 20 AND t.created <> pg_cur
     AND NOT EXISTS (SELECT FROM tine.cells) -- a merge relies on the side tables that it found
     AND EXISTS (SELECT FROM pg_class c JOIN pg_am a ON a.oid = relam WHERE c.oid = t.relation AND (relkind, relpersistence, amname) = ('r', 'p', 'heap'))
     AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.relation AND attgenerated = 'v')
-    AND NOT EXISTS ( -- the user's own BEFORE TRUNCATE triggers, of any table in the statement, may have yet to fire
-        SELECT FROM pg_trigger WHERE tgtype & 34 = 34 AND tgenabled <> 'D' AND tgname <> 'tine_truncate'
-        AND tgrelid IN (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()));
+    AND NOT tine.truncation_has_triggers();
 
 -- Dropped columns still take room in old rows, and added ones have a value for the rows that lack them. A last column makes sure of a TOAST table.
 CREATE OR REPLACE FUNCTION tine.create_twin(t tine.tables) RETURNS void
@@ -49,13 +53,13 @@ DECLARE
     i record;
 BEGIN
     FOR i IN SELECT indexrelid, indcheckxmin, format('f%s_i%s', t.id, indexrelid) || CASE WHEN indisunique AND indpred IS NULL AND indexprs IS NULL THEN '_key' ELSE '' END AS name,
-            CASE WHEN indisunique THEN 'UNIQUE ' ELSE '' END AS uniqueness, relname
+            CASE WHEN indisunique THEN 'UNIQUE ' ELSE '' END AS uniqueness, relname, indisexclusion
         FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indrelid = t.relation AND indisvalid AND NOT EXISTS (
             SELECT FROM ONLY pg_depend WHERE (classid, objid) = (c.tableoid, c.oid) AND NOT tine.in_extension(refclassid, refobjid)
             AND refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_opclass'::regclass, 'pg_type'::regclass))
     LOOP
         PERFORM tine.use_tablespace_of(i.indexrelid);
-        EXECUTE format('CREATE %sINDEX %I ON tine_rows.f%s', i.uniqueness, i.name, t.id)
+        EXECUTE format('CREATE %sINDEX %I ON tine_rows.f%s', CASE WHEN NOT i.indisexclusion THEN i.uniqueness END, i.name, t.id) -- only a constraint can make GiST unique
             || substr(pg_get_indexdef(i.indexrelid), 1 + length(format('CREATE %sINDEX %I ON %s', i.uniqueness, i.relname, t.relation::regclass)));
         original := i.indexrelid;
         twin := ('tine_rows.' || i.name)::regclass;
@@ -101,12 +105,17 @@ CREATE OR REPLACE FUNCTION tine.hand_over_files(t tine.tables) RETURNS bool
 LANGUAGE plpgsql SET session_replication_role = replica SET default_tablespace = '' SET deadlock_timeout = '1500ms' SET quote_all_identifiers = off
 SET client_min_messages = warning SET enable_seqscan = on SET jit = off SET constraint_exclusion = off SET standard_conforming_strings = on AS $$
 DECLARE
-    entered CONSTANT bool := tine.enter();
+    entered bool;
     original CONSTANT oid := t.relation;
     frozen tine.tables := t;
     indexes oid[];
     twins oid[];
 BEGIN
+    -- Giving the twin a column's missing value would run the checks of the domains in it, as a superuser.
+    IF tine.checked_parts(ARRAY(SELECT tine.base_type(atttypid, NULL)::regtype::oid FROM pg_attribute WHERE attrelid = original AND atthasmissing)) <> '{}' THEN
+        RETURN false;
+    END IF;
+    entered := tine.enter();
     PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
     PERFORM tine.create_twin(t);
     frozen.relation := tine.twin(t.id);
@@ -120,7 +129,7 @@ BEGIN
     PERFORM tine.refresh('table', original);
     PERFORM tine.leave() WHERE entered;
     RETURN true;
-EXCEPTION WHEN deadlock_detected OR too_many_columns OR duplicate_column THEN
+EXCEPTION WHEN OTHERS THEN -- such as a deadlock, or a shape that the twin cannot take
     RETURN false;
 END $$;
 
@@ -140,5 +149,28 @@ BEGIN
             RETURN;
         END IF;
     END IF;
+    -- A file that is new in this transaction is emptied where it is, and its places come again.
+    DELETE FROM tine.doubts WHERE (xact, file) = (pg_current_xact_id(), pg_relation_filenode(leaf));
     PERFORM tine.record_leaf_removed(t, leaf);
+    IF tine.is_known(t) AND tine.any_cut() AND tine.truncation_has_triggers() THEN
+        INSERT INTO tine.doubts SELECT pg_current_xact_id(), pg_relation_filenode(leaf), '(0,0)', pg_trigger_depth() * CASE WHEN tine.wrote(xmin) THEN -1 ELSE 1 END
+        FROM pg_class WHERE oid = leaf;
+        PERFORM set_config('tine.doubting', 'on', true);
+    END IF;
+END $$;
+
+-- Whether a write is by a BEFORE TRUNCATE trigger that fired after Tine's. The history has every row as gone already, and must hear no more.
+-- tine.before_truncate leaves a doubt at a place that no row has. Its entry is the depth of triggers, negative if the file may outlast the statement.
+CREATE OR REPLACE FUNCTION tine.is_being_truncated(leaf regclass) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    depth int8;
+BEGIN
+    DELETE FROM tine.doubts WHERE (xact, file, place) = (pg_current_xact_id(), pg_relation_filenode(leaf), '(0,0)') AND abs(entry) >= pg_trigger_depth();
+    SELECT entry INTO depth FROM tine.doubts WHERE (xact, file, place) = (pg_current_xact_id(), pg_relation_filenode(leaf), '(0,0)');
+    IF depth < 0 THEN
+        RAISE 'Tine cannot tell whether this trigger writes % before or after its truncation', leaf
+        USING ERRCODE = 'feature_not_supported', HINT = 'Commit the transaction''s earlier TRUNCATE or ALTER of that table first.';
+    END IF;
+    RETURN FOUND;
 END $$;

@@ -41,10 +41,11 @@ CREATE OR REPLACE FUNCTION tine.follow_eras() RETURNS void
 LANGUAGE plpgsql SET deadlock_timeout = '10s' AS $$
 DECLARE
     latest CONSTANT int8 := tine.recorded_era();
+    temporaries CONSTANT jsonb := tine.temporaries();
 BEGIN
     IF latest <> tine.era() THEN
         PERFORM tine.end_era();
         PERFORM tine.follow_moves(description -> 'moves') FROM (SELECT * FROM tine.objects WHERE kind = 'move' AND object > tine.era() ORDER BY object) eras;
-        PERFORM tine.set_era(latest);
+        PERFORM tine.evict(temporaries), tine.set_era(latest);
     END IF;
 END $$;

@@ -1,0 +1,88 @@
+-- Comparing what Tine says of main with the catalogs. Some DDL fires no event trigger, a superuser can turn
+-- them off, and an earlier release missed more. What was missed is adopted; a history with a gap is never read again.
+
+-- Whether every table that some side tables stand for still reports to them. It takes no lock.
+CREATE OR REPLACE FUNCTION tine.is_watched(t tine.tables) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_class WHERE oid = t.relation AND NOT relispartition)
+    AND EXISTS (SELECT FROM pg_class WHERE relname = ('l' || t.id)::name AND relnamespace = to_regnamespace('tine_rows'))
+    AND 2 * cardinality(t.leaves) = (
+        SELECT count(*) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+        WHERE tgrelid = ANY (t.leaves) AND tgname IN ('tine_history', 'tine_truncate') AND tgenabled = 'A' AND proname = ('record' || t.id)::name);
+
+-- Whether the history of a table can have a gap.
+CREATE OR REPLACE FUNCTION tine.has_gap(t tine.tables) RETURNS bool
+LANGUAGE sql STABLE RETURN NOT tine.is_watched(t) OR (SELECT NOT (now @> t.leaves AND now <@ t.leaves) FROM tine.leaves(t.relation) now);
+
+-- The objects that are plainly out of step.
+CREATE OR REPLACE FUNCTION tine.suspects() RETURNS TABLE (kind text, object int8)
+LANGUAGE sql STABLE SET enable_seqscan = on AS $$
+    SELECT kind, object FROM (SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) p
+    FULL JOIN (SELECT id, kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move')) o USING (kind, object)
+    WHERE p.object IS NULL OR id IS NULL OR kind = 'table' AND object NOT IN (SELECT relation::int8 FROM tine.tables WHERE relation IS NOT NULL)
+    UNION
+    SELECT CASE relkind WHEN 'm' THEN 'view' ELSE 'table' END, relation::int8 FROM tine.tables t LEFT JOIN pg_class c ON c.oid = relation
+    WHERE relation IS NOT NULL AND NOT tine.is_watched(t)
+$$;
+
+CREATE OR REPLACE FUNCTION tine.is_present(kind text, object int8) RETURNS bool
+LANGUAGE sql STABLE RETURN $2 > 0 AND EXISTS (SELECT FROM tine.present p WHERE (p.kind, p.object) = ($1, greatest($2, 0)::oid) AND tine.is_users(schema));
+
+CREATE OR REPLACE FUNCTION tine.is_in_step(kind text, object int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    current CONSTANT tine.objects := (SELECT o FROM tine.objects o WHERE (o.kind, o.object, to_xid) = ($1, $2, '9223372036854775807'));
+    t CONSTANT tine.tables := (SELECT t FROM tine.tables t WHERE $1 IN ('table', 'view') AND relation = greatest($2, 0)::oid);
+BEGIN
+    IF t.id IS NOT NULL AND tine.has_gap(t) THEN
+        RETURN false;
+    ELSIF NOT tine.is_present(kind, object) THEN
+        RETURN current.id IS NULL;
+    ELSIF current.id IS NULL OR kind = 'table' AND t.id IS NULL THEN
+        RETURN false;
+    END IF;
+    RETURN current.description - '{id,family,rows,unfilled}'::text[] = tine.following_on(current, tine.describe(kind, object::oid))
+        OR EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending AND pg_partition_root(inhparent) = t.relation); -- see tine.describe_detaching
+END $$;
+
+-- Ends side tables whose history has a gap. Every cut that reads them fails from now on.
+CREATE OR REPLACE FUNCTION tine.distrust(t tine.tables) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+BEGIN
+    PERFORM tine.exclude_readers(t.id);
+    UPDATE tine.tables SET relation = NULL, leaves = '{}', retired = pg_current_xact_id(), copied = tine.next_order() WHERE id = t.id;
+    INSERT INTO tine.losses VALUES (t.id) ON CONFLICT DO NOTHING;
+    INSERT INTO tine.changes (side, unrecorded) VALUES (t.id, true);
+    EXECUTE format('DROP FUNCTION IF EXISTS tine_rows.record%s() CASCADE', t.id);
+    PERFORM tine.empty_live(t);
+    PERFORM tine.refuse_reads(t.id);
+END $$;
+
+-- Brings one object in step, and says what that took, if anything.
+CREATE OR REPLACE FUNCTION tine.mend(kind text, object int8) RETURNS text
+LANGUAGE plpgsql SET enable_seqscan = on SET enable_mergejoin = on AS $$
+DECLARE
+    name text;
+    t tine.tables;
+BEGIN
+    IF tine.is_in_step(kind, object) THEN
+        RETURN NULL;
+    END IF;
+    -- DDL may have been under way. This waits for it, and holds up no reader or writer.
+    EXECUTE coalesce((SELECT format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass) FROM pg_class WHERE kind = 'table' AND oid = greatest(object, 0)::oid), '');
+    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    SELECT * INTO t FROM tine.tables WHERE kind IN ('table', 'view') AND relation = greatest(object, 0)::oid FOR UPDATE;
+    IF tine.is_in_step(kind, object) THEN
+        RETURN NULL;
+    END IF;
+    name := (SELECT concat_ws('.', d ->> 'schema', d ->> 'name') FROM tine.objects o, LATERAL (SELECT description) was (d) WHERE (o.kind, o.object, to_xid) = ($1, $2, '9223372036854775807'));
+    IF t.id IS NOT NULL AND tine.has_gap(t) THEN
+        PERFORM tine.distrust(t);
+        name := concat(name, ', which earlier forks can no longer read');
+    END IF;
+    IF tine.is_present(kind, object) THEN
+        PERFORM tine.refresh(kind, object::oid);
+    ELSE
+        PERFORM tine.put_object(kind, object, NULL);
+    END IF;
+    RETURN concat_ws(' ', kind, coalesce(name, tine.current_description(kind, greatest(object, 0)::oid) ->> 'name'));
+END $$;

@@ -1,0 +1,11 @@
+# The user's event triggers fired for Tine's tables
+
+**How it showed.** One that demands a key failed every `CREATE TABLE`.
+
+**Cause.** Only one of Tine's functions turned them off.
+
+**Fix.** `tine.enter` and the installer do.
+
+**Test.** `test/bugs/main/D-mains-own-event-trigger-fires-for-tines-tables-and-fails-every-create`
+
+**Cost.** Where there are such triggers, DDL discards the session's plans. Those enabled `ALWAYS` still fire.

@@ -1,0 +1,11 @@
+# A row that passed through a deferred key hid its holder
+
+**How it showed.** A snapshot lost a row that main later updated.
+
+**Cause.** The passing row left a record for the key, as if it had replaced the holder.
+
+**Fix.** A row that a transaction both brings to a key and takes away leaves no record.
+
+**Test.** `test/bugs/main/B-row-that-passes-through-a-deferred-key-hides-its-holder-from-snapshots`
+
+**Cost.** One more statement for each such row. Histories written before cannot be mended.

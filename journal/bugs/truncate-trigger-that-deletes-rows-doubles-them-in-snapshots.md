@@ -1,0 +1,11 @@
+# A TRUNCATE trigger that deleted rows doubled them in snapshots
+
+**How it showed.** Each row showed twice.
+
+**Cause.** Tine's trigger recorded every row as gone, and the user's later one had them recorded again.
+
+**Fix.** Writes between Tine's trigger and the truncation are not recorded (`TestWritesOfTruncateTriggersAreRecordedOnce`).
+
+**Test.** `test/bugs/main/B-truncate-trigger-that-deletes-rows-doubles-them-in-snapshots`
+
+**Cost.** If the same transaction has already truncated or altered the table, a trigger's write cannot be placed before or after, and is refused.
