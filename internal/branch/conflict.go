@@ -97,4 +97,5 @@ type Staging struct {
 	Carried   []ID // the source's ancestors whose changes it brings too
 	Written   Written
 	Joined    []Joined
+	Omitted   Omission
 }

@@ -26,15 +26,17 @@ func (k Knowledge) Covers(cut *Cut) bool { return k[cut.Branch] != nil && k[cut.
 // theirs is the target's now (a deletion is a version). Then:
 //
 //  1. if Received has ours, the key is skipped;
-//  2. if there is no theirs, or Known has it, ours lands;
+//  2. if there is no theirs, or Known has it outside the gaps of Unseen, ours lands;
 //  3. otherwise both sides changed the key.
 //
 // So a store must keep a branch's latest version of a key, deletion or not, with
 // its origin, for as long as it keeps any cut of that branch from before it.
 type Merge struct {
-	ID     MergeID // zero for a dry run, which leaves nothing staged
-	Source *View
-	Target *View
+	ID MergeID // zero for a dry run, which leaves nothing staged
+	// Refused says that another store has conflicts already, so main is not to be altered even for a trial.
+	Refused bool
+	Source  *View
+	Target  *View
 	// Layers are the cuts that make up "ours", nearest first: a fresh one of Source, then
 	// each of its ancestors' that Target's own lineage does not hold. The last may be main's.
 	Layers   []*Cut
@@ -47,11 +49,20 @@ type Merge struct {
 	Agreed  []Instant
 	Base    Instant // the first of them, unless reclaim has taken it
 	Tangled bool    // both sides also have writes that none of them holds
+	// Common is the schema that both sides have, if that may not be the first of Agreed's.
+	Common *Common
+
+	// Unseen are the source's gaps, and Declined the target's. Where Known has a version's origin, that says whether it is in one.
+	Unseen, Declined Gaps
+	// Unsure says that the source has a receipt from before gaps were recorded.
+	Unsure bool
 
 	// Since, if set, leaves out all that it holds. Received includes that, and Had is what the target really
 	// has. Ours is a conflict if the version of its key at Since is left out, since it was built on that.
 	Since *Instant
 	Had   Knowledge
+	// HadCommon is what Common would be without Since, if the merge declines some of a branch's writes for good.
+	HadCommon *Common
 	// If the merge brings main's writes, these are what main had received before and after them. Otherwise they are nil.
 	MainHad, MainHas Knowledge
 

@@ -70,6 +70,7 @@ type Report struct {
 	Carries   []string             `cbor:"3,keyasint,omitempty"` // the source's ancestors whose changes it brings too
 	Written   branch.Written       `cbor:"4,keyasint"`
 	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
+	Omitted   branch.Omission      `cbor:"10,keyasint,omitempty"`
 }
 
 // Decide gives a merge its verdict. The first to reach the log stands.
@@ -193,7 +194,11 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 		return m.outcome()
 	}
 	m.Verdict, m.Report = d.Verdict, d.Report
-	if _, err := s.live(m.Target); err != nil {
+	_, err := s.live(m.Target)
+	if d.Before != nil { // a merge that is to be kept does not land without its cut
+		_, err = s.admit(d.Before)
+	}
+	if err != nil {
 		m.Verdict, m.Report = Aborted, Report{}
 	}
 	if m.Verdict == Committed {
@@ -211,17 +216,20 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.Format = format
 	s.number(m)
 	plan := s.Plan(m.ID)
-	for _, cut := range brought(plan) {
-		s.addReceipt(w, receipt{Target: m.Target, At: d.ClosedAt, Cut: cut})
+	given := s.receiptsFor
+	if plan.Undo != nil {
+		given = s.receiptsForRevert
 	}
+	for _, r := range given(plan, d.Report) {
+		r.Target, r.At = m.Target, d.ClosedAt
+		s.addReceipt(w, r)
+	}
+	m.Report.Omitted = branch.Omission{} // the receipts have it now
 	if d.Report.Written.Generation != "" {
 		s.borrow(w, plan)
 	}
 	m.Ended = max(d.Ended, m.Started)
-	if d.Before == nil {
-		return
-	}
-	if _, err := s.admit(d.Before); err == nil {
+	if d.Before != nil {
 		m.Undo = &branch.Undo{Before: d.Before, Rows: d.Report.Written}
 		s.addCut(w, d.Before)
 		s.holdCut(d.Before.Rows.Marker)
@@ -257,8 +265,7 @@ func (s *State) finish(w consensus.Writer, id branch.MergeID, revealed branch.Ve
 	}
 	s.giveTurns(w, m.Target)
 	ended := *m
-	ended.Report.Conflicts = slices.Clone(m.Report.Conflicts[:min(len(m.Report.Conflicts), recentConflicts)])
-	ended.Report.Joined = slices.Clone(m.Report.Joined[:min(len(m.Report.Joined), recentConflicts)])
+	ended.Report = m.Report.brief()
 	put(w, key(endedRecord, uint64(id)), ended)
 	s.recent = append(s.recent, ended)
 	slices.SortFunc(s.recent, func(a, b Merge) int { return cmp.Compare(a.ID, b.ID) })

@@ -8,7 +8,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 )
 
-// Plan returns what the stores need to stage a merge, or nil if it has finished.
+// Plan returns a merge's sides and what each knows, or nil if it has finished.
 // Once the merge has its turn, the plan no longer changes.
 func (s *State) Plan(id branch.MergeID) *branch.Merge {
 	m, ok := s.merges.Get(id)
@@ -43,9 +43,13 @@ func planComparison(plan *branch.Merge, m *Merge) {
 	plan.Known, plan.Received = knowledgeOf(plan.Layers), knowledgeOf(plan.Base.Cuts())
 }
 
+// now returns a branch with all that it has written. Only the cut's Index says so.
+func now(view *branch.View) branch.Instant {
+	return branch.Instant{View: view, Cut: &branch.Cut{Branch: view.Branch, Index: math.MaxUint64}}
+}
+
 func (s *State) planMerge(plan *branch.Merge, m *Merge) {
-	source := branch.Instant{View: plan.Source, Cut: m.Cut}
-	target := branch.Instant{View: plan.Target, Cut: &branch.Cut{Branch: m.Target, Index: math.MaxUint64}}
+	source, target := branch.Instant{View: plan.Source, Cut: m.Cut}, now(plan.Target)
 	plan.Layers = unshared(source.Cuts(), target.Cuts())
 	// What both sides inherit has brought nothing that either could meet again, so its receipts are left out.
 	plan.Known = s.receipts.knowledge(plan.Layers)
@@ -74,6 +78,24 @@ func (s *State) planMerge(plan *branch.Merge, m *Merge) {
 		delete(plan.MainHad, branch.Main)
 		delete(plan.MainHas, branch.Main)
 	}
+}
+
+// PlanToStage is Plan, with the rest of what staging reads.
+func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
+	plan := s.Plan(id)
+	if plan == nil || plan.Undo != nil || plan.Agreed == nil {
+		return plan
+	}
+	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
+	s.findGaps(plan, source.Cuts(), target.Cuts())
+	plan.Common = s.findCommon(plan, source, target, plan.Received)
+	declines := func(cut *branch.Cut) bool {
+		return plan.Received[cut.Branch] != nil && !plan.Had.Covers(plan.Received[cut.Branch])
+	}
+	if plan.Since != nil && slices.ContainsFunc(brought(plan), declines) {
+		plan.HadCommon = s.findCommon(plan, source, target, plan.Had)
+	}
+	return plan
 }
 
 // findBase chooses between the latest instant of the source's lineage that the target has, and the reverse.

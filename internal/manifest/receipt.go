@@ -18,6 +18,25 @@ type receipt struct {
 	// Holds says that the receipt keeps Cut from reclaim, as the base of the next
 	// merge between the two. It does so for as long as Cut's branch has a record.
 	Holds bool `cbor:"4,keyasint,omitempty"`
+
+	Gaps branch.Gaps `cbor:"5,keyasint,omitempty"`
+	// Sure says that Gaps are all that there are. Before format 5 none was recorded.
+	Sure bool `cbor:"6,keyasint,omitempty"`
+	// Plain says that Cut's branch has itself changed no schema.
+	Plain bool `cbor:"7,keyasint,omitempty"`
+	// Took is the stretch of the branch that the merge brought or, if it was a revert, has Undone.
+	Took   *branch.Gap `cbor:"8,keyasint,omitempty"`
+	Undone bool        `cbor:"9,keyasint,omitempty"`
+	// Ends are the markers of the other cuts that it holds: reclaim would blur which writes lie between two that are not kept.
+	Ends []uint64 `cbor:"10,keyasint,omitempty"`
+}
+
+// markers returns those of the cuts that r holds.
+func (r receipt) markers() []uint64 {
+	if !r.Holds {
+		return nil
+	}
+	return append([]uint64{r.Cut.Rows.Marker}, r.Ends...)
 }
 
 func (r receipt) key() []byte {
@@ -47,13 +66,20 @@ func (s *State) linkReceipt(r receipt) {
 		rs.holders[of] = map[branch.ID]bool{}
 	}
 	rs.of[r.Target][of], rs.holders[of][r.Target] = append(rs.of[r.Target][of], r), true
-	if r.Holds {
-		s.holdCut(r.Cut.Rows.Marker)
+	for _, marker := range r.markers() {
+		s.holdCut(marker)
 	}
 }
 
 func (s *State) addReceipt(w consensus.Writer, r receipt) {
-	r.Holds = s.cuts[r.Cut.Rows.Marker] != nil
+	r.Holds, r.Ends = s.cuts[r.Cut.Rows.Marker] != nil, nil
+	for _, gap := range r.Gaps {
+		for _, end := range []*branch.Cut{gap.From, gap.To} {
+			if end != nil && s.cuts[end.Rows.Marker] != nil {
+				r.Ends = append(r.Ends, end.Rows.Marker)
+			}
+		}
+	}
 	s.linkReceipt(r)
 	put(w, r.key(), r)
 	s.thinReceipts(w, r.Target, r.Cut.Branch)
@@ -86,8 +112,12 @@ func (s *State) thinReceipts(w consensus.Writer, target, of branch.ID) {
 
 func (s *State) dropReceipt(w consensus.Writer, r receipt) {
 	w.Delete(r.key())
-	if r.Holds {
-		s.releaseCut(w, r.Cut.Rows.Marker)
+	s.releaseReceipt(w, r)
+}
+
+func (s *State) releaseReceipt(w consensus.Writer, r receipt) {
+	for _, marker := range r.markers() {
+		s.releaseCut(w, marker)
 	}
 }
 
@@ -104,6 +134,19 @@ func (s *State) removeReceipts(w consensus.Writer, target, of branch.ID) {
 	if len(rs.holders[of]) == 0 {
 		delete(rs.holders, of)
 	}
+}
+
+// latest returns a lineage's last receipt for a branch, or nil.
+func (rs receipts) latest(layers []*branch.Cut, of branch.ID) *receipt {
+	for _, layer := range layers {
+		list := rs.of[layer.Branch][of]
+		for i := len(list) - 1; i >= 0; i-- {
+			if list[i].At <= layer.Index {
+				return &list[i]
+			}
+		}
+	}
+	return nil
 }
 
 // knowledge returns what the given cuts hold, and what their branches had received by then.
@@ -152,8 +195,8 @@ func (s *State) forgetReceipts(w consensus.Writer, gone branch.ID) {
 	for _, target := range slices.Sorted(maps.Keys(rs.holders[gone])) {
 		for i := range rs.of[target][gone] {
 			if r := &rs.of[target][gone][i]; r.Holds {
-				r.Holds = false
-				s.releaseCut(w, r.Cut.Rows.Marker)
+				s.releaseReceipt(w, *r)
+				r.Holds, r.Ends = false, nil
 				put(w, r.key(), *r)
 			}
 		}

@@ -56,7 +56,8 @@ type world struct {
 	// A world either reverts merges, or keeps a table without a key.
 	reverts bool
 	entries int
-	merges  []landedMerge // into main, not reverted
+	merges  []landedMerge   // into main, not reverted
+	brought map[*write]bool // by those
 
 	landed, refused, joined int
 }
@@ -70,8 +71,8 @@ func TestRandomTrees(t *testing.T) {
 }
 
 func growTree(t *testing.T, seed uint64) {
-	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, holds: map[*state]bool{}}}
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0}
+	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
 		m := w.live[w.rand.IntN(len(w.live))]
@@ -158,8 +159,8 @@ func (w *world) revert() {
 		switch {
 		case p.store == branch.Rows && before == "" && wrote.value == "": // it changed no row
 		case now != wrote && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
-		case now == wrote, p.store == branch.Files && now.value != "" && now.value == wrote.value:
-			restored[p] = &write{value: before}
+		case now == wrote, p.store == branch.Files && now.value != "" && now.value == wrote.value && !w.brought[now]:
+			restored[p] = &write{value: before, store: p.store}
 		case p.store == branch.Rows || now.value != before:
 			conflicts = append(conflicts, p)
 		}
@@ -179,7 +180,7 @@ func (w *world) revert() {
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next, was := &write{}, m.contents()[p]
+	next, was := &write{store: p.store}, m.contents()[p]
 	if was != "" && w.rand.IntN(4) == 0 {
 		m.remove(p)
 	} else {
@@ -255,6 +256,9 @@ func (w *world) merge(m *model) {
 	}
 	if kept {
 		w.merges = append(w.merges, landedMerge{reply.ID, landing, maps.Clone(target.current)})
+		for p, landed := range landing {
+			w.brought[landed] = landed == m.current[p]
+		}
 	}
 	w.landed++
 	w.joined += len(reply.Joined)

@@ -16,6 +16,7 @@ import (
 // are two columns of a row, and the first and last of three lines of a file or object.
 type write struct {
 	value string
+	store api.Store
 	entry int // the row that it also added to a table without a key, if any
 }
 
@@ -29,13 +30,16 @@ func valueFrom(parts ...string) string { return strings.Join(parts, "\n\n") }
 type state struct {
 	current map[place]*write
 	seen    map[*write]bool // every write in its history
+	unseen  map[*write]bool // those of them that a merge left out, so that they count as received and no more
 	lineage []*state        // each instant at which it, or before that an ancestor, was forked or merged from
 	holds   map[*state]bool // those, and the instants that merges have brought
 }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.current), maps.Clone(s.seen), slices.Clone(s.lineage), maps.Clone(s.holds)}
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds)}
 }
+
+func (s *state) saw(w *write) bool { return s.seen[w] && !s.unseen[w] }
 
 // cut makes the present an instant.
 func (s *state) cut() *state {
@@ -87,7 +91,7 @@ func (m merging) outcome() (landing map[place]*write, conflicts []place) {
 		builtOnOmitted := under != nil && !m.theirs.seen[under] && (under.value != valueOf(theirs) || p.store == branch.Rows && under.value != "")
 		switch {
 		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded:
-		case (theirs == nil || m.ours.seen[theirs]) && !builtOnOmitted:
+		case (theirs == nil || m.ours.saw(theirs)) && !builtOnOmitted:
 			landing[p] = ours
 		default:
 			if lands, settled := m.settle(p); !settled {
@@ -104,17 +108,21 @@ func (m merging) outcome() (landing map[place]*write, conflicts []place) {
 func (m merging) settle(p place) (lands *write, settled bool) {
 	ours, theirs := m.ours.current[p].value, valueOf(m.theirs.current[p])
 	var bases []string
+	shared := true
 	for _, base := range m.bases() {
-		bases = append(bases, valueOf(base.current[p]))
+		was := base.current[p]
+		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.seen[was] || m.since.seen[was]))
 	}
 	untouched := func(value string) bool {
 		return value != "" && !slices.ContainsFunc(bases, func(base string) bool { return base != value })
 	}
 	byContents := p.store == branch.Files || p.store == branch.Objects && m.combine
 	switch {
-	case p.store != branch.Rows && ours == theirs:
+	case p.store != branch.Rows && ours == "" && theirs == "":
 		return nil, true
-	case bases == nil:
+	case p.store != branch.Rows && ours == theirs:
+		return m.ours.current[p], true
+	case bases == nil || !shared:
 		return nil, false
 	case byContents && untouched(ours):
 		return nil, true
@@ -134,7 +142,7 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 			return nil, false
 		}
 	}
-	return &write{value: valueFrom(joined...)}, true
+	return &write{value: valueFrom(joined...), store: p.store}, true
 }
 
 // joinPart returns "" for a conflict. The same edit of a line on both sides is none, but of a column it is.
@@ -152,15 +160,15 @@ func joinPart(was []string, ours, theirs string, column bool) string {
 
 // land carries the merge out.
 func (m merging) land(landing map[place]*write) {
+	m.ours.cut()
+	for w := range m.ours.seen {
+		if !m.since.seen[w] && !m.theirs.seen[w] {
+			m.theirs.seen[w], m.theirs.unseen[w] = true, m.ours.unseen[w] || w.store == m.excluded
+		}
+	}
 	maps.Copy(m.theirs.current, landing)
 	for _, w := range landing {
 		m.theirs.seen[w] = true
-	}
-	m.ours.cut()
-	for w := range m.ours.seen {
-		if !m.since.seen[w] {
-			m.theirs.seen[w] = true
-		}
 	}
 	for s := range m.ours.holds {
 		if !m.since.holds[s] {

@@ -63,10 +63,15 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 		plan.Options = r.Options
 		decision.Report, failure = do(ctx, plan, before)
 	}
-	if failure == nil && !r.DryRun && len(decision.Report.Conflicts) == 0 {
+	var rows branch.RowCut
+	lands := !r.DryRun && len(decision.Report.Conflicts) == 0
+	if failure == nil && lands {
+		rows, failure = before.take(ctx, plan)
+	}
+	if failure == nil && lands {
 		defer time.AfterFunc(closeTimeout, giveUp).Stop()
 		decision.Verdict = manifest.Committed
-		failure = m.close(ctx, plan, before, &decision)
+		failure = m.close(ctx, plan, rows, &decision)
 	}
 	if fault.Planted("reveal-refused") && failure == nil && !r.DryRun && decision.Verdict == manifest.Refused {
 		_, _ = m.Index.CloseMerge(ctx, plan.Target, plan.ID)
@@ -232,7 +237,7 @@ func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge, after *b
 		if _, recorded := s.Merge(record.ID); recorded && !record.DryRun && !s.HasTurn(record) {
 			return false
 		}
-		plan = s.Plan(record.ID)
+		plan = s.PlanToStage(record.ID)
 		if last := s.Branch(record.Target).LastMerge; after != nil && last != *after {
 			stale = branch.ErrOvertaken.Withf("the latest merge into %q is %d, not %d, so nothing was merged; check against what it holds now", record.TargetName, last, *after)
 		} else if record.Reverts != 0 && s.Kept(record.Reverts) == nil {
@@ -247,8 +252,7 @@ func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge, after *b
 }
 
 // close holds the target's forks and readers until the verdict is carried out, so all else is done before it.
-func (m *Merger) close(ctx context.Context, plan *branch.Merge, before *marker, decision *manifest.Decide) (err error) {
-	rows := before.take(ctx, plan)
+func (m *Merger) close(ctx context.Context, plan *branch.Merge, rows branch.RowCut, decision *manifest.Decide) (err error) {
 	decision.ClosedAt, err = m.Index.CloseMerge(ctx, plan.Target, plan.ID)
 	if err == nil && fault.Planted("reveal-before-decide") {
 		_, err = m.Index.Reveal(ctx, plan.Target, plan.ID)

@@ -13,6 +13,7 @@ import (
 // the merge's record, or nil if it had already finished. Every step may be
 // repeated, by any number of nodes at once.
 func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manifest.Merge, error) {
+	decision.Report = decision.Report.Bounded()
 	outcome, err := m.Manifest.Do(ctx, manifest.Command{Decide: &decision})
 	if err != nil || outcome.Merge == nil {
 		return nil, err

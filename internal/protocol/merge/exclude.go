@@ -23,11 +23,8 @@ func (s Space) exclude(records []index.Record, exclusions []branch.Exclusion) ([
 		if x.Store != s.store {
 			continue
 		}
-		glob := globOf(x.Name)
-		excluded := func(r index.Record) bool {
-			name := s.name(r.Key)
-			return s.under(name, x.Name) || glob != "" && underGlob(name, glob)
-		}
+		excludes := s.excluder(x.Name)
+		excluded := func(r index.Record) bool { return excludes(r.Key) }
 		if slices.ContainsFunc(records, excluded) {
 			kept = slices.DeleteFunc(kept, excluded)
 		} else if err := s.checkIdle(records, x.Name); err != nil {
@@ -35,6 +32,15 @@ func (s Space) exclude(records []index.Record, exclusions []branch.Exclusion) ([
 		}
 	}
 	return kept, nil
+}
+
+// excluder returns a test for the keys that an exclusion names.
+func (s Space) excluder(exclusion string) func(key string) bool {
+	glob := globOf(exclusion)
+	return func(key string) bool {
+		name := s.name(key)
+		return s.under(name, exclusion) || glob != "" && underGlob(name, glob)
+	}
 }
 
 // checkIdle judges an exclusion that matches none of the records.

@@ -24,6 +24,7 @@ var (
 	errTooMuch    = fmt.Errorf("a merge joins at most %d MiB in one store", maxJoined>>20)
 	errAttributes = errors.New("both sides changed its attributes, or it has hard links")
 	errCrossed    = errors.New("each side has taken a merge that the other lacks, which leaves the base in doubt")
+	errUnshared   = errors.New(branch.NoSharedBase)
 )
 
 // joiner settles keys of one space that both sides wrote, by what they hold. It serves one run of a transaction.
@@ -46,6 +47,16 @@ type joiner struct {
 	made      map[string][]byte       // the contents of landing entries that have no extents yet
 	size      int                     // of made
 	staged    map[*index.Entry]string // the digests of the git indexes that have been read
+
+	repositories map[string]bool // the git directories that have been joined or refused
+}
+
+// joinedText is what came of joining a key's lines with one version of the target's.
+type joinedText struct {
+	theirs   index.Stamp
+	entry    *index.Entry
+	contents []byte
+	refusal  error
 }
 
 // outcome is what a merge does in one space.
@@ -54,16 +65,18 @@ type outcome struct {
 	landing   []index.Record
 	contested []index.Record // ours, for each of the conflicts
 	made      map[string][]byte
+	unchanged map[string]bool // the keys that land with what the target has already
+	misfits   map[string]misfit
 }
 
 // settle takes from the outcome each conflict that is none, and with Combine each that can be joined.
 func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, o *outcome) error {
-	bases, err := m.bases(ctx, plan, space, o.contested)
-	if err != nil || len(o.contested) == 0 && !plan.Options.Combine {
+	bases, err := m.read(ctx, plan.Base, space, o.contested)
+	if err != nil || len(news) == 0 {
 		return err
 	}
 	j := &joiner{
-		Merger: m, txn: txn, plan: plan, space: space,
+		Merger: m, txn: txn, plan: plan, space: space, repositories: map[string]bool{},
 		landing: map[string]index.Record{}, conflicts: map[string]branch.Conflict{}, made: map[string][]byte{}, staged: map[*index.Entry]string{},
 	}
 	for _, record := range o.landing {
@@ -77,8 +90,8 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 	}
 	for i, ours := range o.contested {
 		conflict := o.Conflicts[i]
-		conflict.Base = space.describe(bases[i])
-		settled, err := j.settleKey(ctx, ours, []*index.Entry{bases[i], others[i].Entry}[:min(len(plan.Agreed), 2)], &conflict)
+		conflict.Base = space.describe(bases[i].Entry)
+		settled, err := j.settleKey(ctx, ours, []index.Record{bases[i], others[i]}[:min(len(plan.Agreed), 2)], &conflict)
 		if err != nil {
 			return err
 		} else if !settled {
@@ -90,13 +103,21 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 			return err
 		}
 	}
-	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made}
+	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, unchanged: o.unchanged}
+	if space.id == index.Files {
+		if err := j.guardObjects(ctx); err != nil {
+			return err
+		}
+		if o.misfits, err = j.reshape(ctx); err != nil {
+			return err
+		}
+	}
 	for _, key := range slices.Sorted(maps.Keys(j.conflicts)) {
 		o.Conflicts = append(o.Conflicts, j.conflicts[key])
 	}
 	for _, key := range slices.Sorted(maps.Keys(j.landing)) {
 		o.landing = append(o.landing, j.landing[key])
-		if j.landing[key].Entry != nil || j.theirs(key) != nil {
+		if !o.unchanged[key] && (j.landing[key].Entry != nil || j.theirs(key) != nil) {
 			o.Changes++
 		}
 	}
@@ -106,8 +127,12 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, key).Entry }
 
 // settleKey decides a key that both sides wrote, or gives its conflict the reason why not.
-func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*index.Entry, conflict *branch.Conflict) (settled bool, err error) {
-	theirs, name := j.theirs(ours.Key), conflict.Key
+func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []index.Record, conflict *branch.Conflict) (settled bool, err error) {
+	theirs, name, shared := j.theirs(ours.Key), conflict.Key, true
+	var bases []*index.Entry
+	for _, version := range versions {
+		bases, shared = append(bases, version.Entry), shared && j.space.shared(j.plan, version)
+	}
 	if dir, _ := splitGit(name); dir != "" && j.space.id == index.Files && strings.HasSuffix(name, ".lock") && ours.Entry == nil {
 		return false, awaitGit(dir, time.Unix(0, theirs.Modified)) // the source has let go of a lock that the target now holds
 	}
@@ -130,8 +155,13 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*inde
 		return false, err
 	case j.plan.Tangled, j.space.id != index.Files && !j.plan.Options.Combine, j.space.needsTimes(name, ours.Entry, theirs):
 		return false, err
+	case !shared:
+		conflict.Detail = errUnshared.Error()
+		return false, err
 	case resembles(ours.Entry, bases...):
 		return true, nil
+	case j.plan.Undo != nil && j.txn.Get(j.space.id, ours.Key).Origin != (index.Stamp{}) && !isGitIndex(name):
+		return false, err // a later merge wants it as it is
 	case resembles(theirs, bases...):
 		ours.Origin = originOf(j.plan, ours)
 		j.landing[ours.Key] = ours
@@ -150,16 +180,36 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, bases []*inde
 
 // joinLines lands a key's text with both sides' edits, or returns a refusal. The error is the store's.
 func (j *joiner) joinLines(ctx context.Context, key string, bases []*index.Entry, ours, theirs *index.Entry) (refusal, err error) {
+	stamp := j.txn.Get(j.space.id, key).Stamp
+	text, known := j.space.joins[key]
+	if !known || text.theirs != stamp {
+		if text, err = j.joinText(ctx, bases, ours, theirs); err != nil {
+			return nil, err
+		}
+		if j.size+len(text.contents) > maxJoined {
+			text = joinedText{refusal: errTooMuch}
+		}
+		text.theirs = stamp
+		j.space.joins[key] = text
+	}
+	if text.refusal != nil {
+		return text.refusal, nil
+	}
+	entry := *text.entry
+	return j.make(key, &entry, text.contents), nil
+}
+
+func (j *joiner) joinText(ctx context.Context, bases []*index.Entry, ours, theirs *index.Entry) (_ joinedText, err error) {
 	sides := append([]*index.Entry{ours, theirs}, bases...)
 	texts := make([][]byte, len(sides))
 	for i, side := range sides {
 		if side == nil || !side.Mode.IsRegular() {
-			return combine.ErrNotEdited, nil
+			return joinedText{refusal: combine.ErrNotEdited}, nil
 		} else if side.Size > combine.MaxText {
-			return combine.ErrTooLarge, nil
+			return joinedText{refusal: combine.ErrTooLarge}, nil
 		}
 		if texts[i], err = j.space.contents(ctx, side); err != nil {
-			return nil, err
+			return joinedText{}, err
 		}
 	}
 	var joined *index.Entry
@@ -167,20 +217,20 @@ func (j *joiner) joinLines(ctx context.Context, key string, bases []*index.Entry
 	for i, base := range bases {
 		text, refusal := combine.Lines(texts[2+i], texts[0], texts[1])
 		if refusal != nil {
-			return refusal, nil
+			return joinedText{refusal: refusal}, nil
 		}
 		entry := j.space.joinEntry(base, ours, theirs, text)
 		if entry == nil {
-			return errAttributes, nil
+			return joinedText{refusal: errAttributes}, nil
 		}
 		if joined != nil {
 			if same, err := j.space.same(ctx, withoutContents(joined), withoutContents(entry)); !same || !bytes.Equal(contents, text) {
-				return errCrossed, err
+				return joinedText{refusal: errCrossed}, err
 			}
 		}
 		joined, contents = entry, text
 	}
-	return j.make(key, joined, contents), nil
+	return joinedText{entry: joined, contents: contents}, nil
 }
 
 func withoutContents(entry *index.Entry) *index.Entry {

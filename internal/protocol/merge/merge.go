@@ -9,6 +9,7 @@ package merge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -107,9 +108,14 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 	fault.Point("merge.files-staged")
 	if !rowsTried { // a dry run, or already refused: rows only add to the report
 		dry := *plan
-		dry.ID = 0
+		dry.ID, dry.Refused = 0, plan.ID != 0
 		staging, err = m.Rows.Stage(ctx, &dry)
+		if len(report.Conflicts) > 0 && errors.Is(err, branch.ErrUnsupported) {
+			err = nil
+		}
 	}
+	report.Omitted = staging.Omitted
+	report.Omitted.Names = omittedNames(plan)
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

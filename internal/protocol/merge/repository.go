@@ -99,6 +99,9 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 		var v verdict
 		err := r.Index.ReadCut(ctx, base.View, base.Cut, func(base index.Reader) (err error) {
 			v, err = r.mergeFrom(ctx, base, ours)
+			if !r.space.shared(r.plan, base.Get(index.Files, r.key("logs/HEAD"))) {
+				v.refusal, v.Diverged = errUnshared, true
+			}
 			return err
 		})
 		if err != nil || v.absent {
@@ -134,6 +137,7 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 		r.explain(refusal)
 		return nil
 	}
+	r.repositories[r.dir] = true
 	for _, key := range r.written {
 		delete(r.landing, key)
 		delete(r.conflicts, key)
@@ -241,11 +245,7 @@ func (r repository) like(model *index.Entry) *index.Entry {
 func (r repository) makeRoom(name string) (refusal error) {
 	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
 		key := r.key(dir)
-		entry := r.theirs(key)
-		if record, lands := r.landing[key]; lands {
-			entry = record.Entry
-		}
-		if entry == nil {
+		if entry := r.merged(key); entry == nil {
 			r.landing[key] = index.Record{Key: key, Entry: r.like(r.theirs(tree.Key(r.dir)))}
 		} else if !entry.Mode.IsDir() {
 			return fmt.Errorf("%q is not a directory", dir)

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -11,10 +10,10 @@ import (
 )
 
 const (
-	// undoTimeout bounds how long a merge waits for the cut that its revert would need. It lands without one.
-	undoTimeout = time.Second
+	// undoTimeout bounds how long a merge waits for the cut that its revert would need. Without one it is tried again.
+	undoTimeout = 10 * time.Second
 	// undoAge is the age at which that cut is taken again, lest reclaim overtake it.
-	undoAge = undoTimeout / 2
+	undoAge = time.Second / 2
 )
 
 // marker takes the cut of the target's rows that a revert needs. Any instant at which the merge's are prepared will do.
@@ -25,6 +24,7 @@ type marker struct {
 	taking sync.WaitGroup
 	taken  time.Time
 	cut    branch.RowCut
+	err    error
 }
 
 // start takes the cut in the background.
@@ -35,23 +35,22 @@ func (k *marker) start(ctx context.Context, plan *branch.Merge) {
 	k.taking.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, undoTimeout)
 		defer cancel()
-		cut, err := k.Rows.Cut(ctx, plan.Target)
-		if err != nil {
-			slog.Warn("a merge may not be revertible", "merge", plan.ID, "cause", err)
-			cut = branch.RowCut{}
-		}
-		k.cut, k.taken = cut, time.Now()
+		k.cut, k.err = k.Rows.Cut(ctx, plan.Target)
+		k.taken = time.Now()
 	})
 }
 
-// take returns a recent cut, or a zero one.
-func (k *marker) take(ctx context.Context, plan *branch.Merge) branch.RowCut {
+// take returns a recent cut, or a zero one if none is wanted.
+func (k *marker) take(ctx context.Context, plan *branch.Merge) (branch.RowCut, error) {
 	k.taking.Wait()
 	if time.Since(k.taken) > undoAge {
 		k.start(ctx, plan)
 		k.taking.Wait()
 	}
-	return k.cut
+	if k.err != nil {
+		return branch.RowCut{}, branch.ErrBusy.Withf("nothing was merged, since the target could not be cut for a revert; try again (%v)", k.err)
+	}
+	return k.cut, nil
 }
 
 // reverted returns the target of a merge that can be reverted.

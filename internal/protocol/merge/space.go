@@ -2,10 +2,12 @@ package merge
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
@@ -26,6 +28,26 @@ type Space struct {
 	land      func(index.Txn, []index.Record) []branch.Conflict
 	blobs     *blob.Store
 	joinEntry func(base, ours, theirs *index.Entry, contents []byte) *index.Entry
+	joins     map[string]joinedText // by key; see remembering
+}
+
+// remembering returns a copy for one merge. Its transaction runs again whenever the target
+// writes a key that it has read, and would never end if each run read all the contents anew.
+func (s Space) remembering() Space {
+	same, compared := s.same, map[[sha256.Size]byte]bool{}
+	s.joins = map[string]joinedText{}
+	s.same = func(ctx context.Context, a, b *index.Entry) (bool, error) {
+		pair := sha256.Sum256(codec.Marshal([]*index.Entry{a, b}))
+		if equal, known := compared[pair]; known {
+			return equal, nil
+		}
+		equal, err := same(ctx, a, b)
+		if err == nil {
+			compared[pair] = equal
+		}
+		return equal, err
+	}
+	return s
 }
 
 // Files returns the Space of a file tree.

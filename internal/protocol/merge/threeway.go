@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,10 +43,14 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 			}
 		}
 	}
+	spaces := make([]Space, len(m.Spaces))
+	for i, space := range m.Spaces {
+		spaces[i] = space.remembering()
+	}
 	threeWay := func(txn index.Txn) error {
 		report = manifest.Report{Counts: map[branch.Store]int{}}
 		made := make([]map[string][]byte, len(m.Spaces))
-		for i, space := range m.Spaces {
+		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {
 				if err := owner.Admit(txn, 0); err != nil {
 					return err
@@ -59,8 +64,10 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 			report.Joined = append(report.Joined, staging.Joined...)
 			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
 		}
-		if plan.ID == 0 || len(report.Conflicts) > 0 {
+		if len(report.Conflicts) > 0 {
 			return errUndo
+		} else if plan.ID == 0 {
+			return cmp.Or(txn.FitsMerge(), errUndo)
 		}
 		for i, space := range m.Spaces {
 			if err := space.storeMade(ctx, txn, plan.Target.Branch, made[i]); err != nil {
@@ -86,10 +93,10 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
 	}
-	var staging outcome
+	staging := outcome{unchanged: map[string]bool{}}
 	for _, ours := range news {
 		theirs := txn.Get(space.id, ours.Key)
-		contended := theirs.Stamp != (index.Stamp{}) && !has(plan.Known, theirs)
+		contended := theirs.Stamp != (index.Stamp{}) && !space.saw(plan, theirs)
 		var detail string
 		if earlier, builtOn := omitted[ours.Key]; builtOn && !contended {
 			same, err := space.same(ctx, earlier, theirs.Entry)
@@ -105,6 +112,11 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			}
 			name := space.name(ours.Key)
 			id := branch.ConflictID(space.store, "", name, fmt.Sprint(theirs.Stamp))
+			if same && ours.Entry != nil && !ours.Entry.Mode.IsDir() && plan.Undo == nil {
+				// It lands all the same, so that a revert of whatever wrote theirs finds a later write.
+				staging.landing = append(staging.landing, index.Record{Key: ours.Key, Entry: theirs.Entry, Origin: originOf(plan, ours)})
+				staging.unchanged[ours.Key] = true
+			}
 			if same || choices[id] == branch.Theirs {
 				continue
 			}
@@ -128,6 +140,9 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	if err := m.settle(ctx, txn, plan, space, news, &staging); err != nil {
 		return staging, err
 	}
-	staging.Conflicts = append(staging.Conflicts, space.land(txn, staging.landing)...)
+	for _, conflict := range space.land(txn, staging.landing) {
+		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
+		staging.Conflicts = append(staging.Conflicts, conflict)
+	}
 	return staging, nil
 }

@@ -18,6 +18,7 @@ type Merge struct {
 	Choices            map[string]branch.Side
 	// ToBranch says that the target stores rows as the result describes, where main is altered to match it.
 	ToBranch bool
+	Doubts
 
 	Changes   []branch.Change
 	Conflicts []branch.Conflict
@@ -166,6 +167,7 @@ func mergeList[T comparable](m *Merge, k kind[T], base, ours, theirs, current []
 func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	var none T
 	label := k.label(cmp.Or(s.ours, s.theirs, s.base, s.current))
+	s.base = trueBase(m, k, s)
 	weChanged, theyChanged := !k.same(s.base, s.ours), !k.same(s.base, s.theirs)
 	weChanged = weChanged || s.base != none && s.ours != none && k.rebuilt != nil && k.rebuilt(s.base, s.ours)
 	present := s.ours != none && s.theirs != none && s.current != none

@@ -172,12 +172,3 @@ const randomDefault = "gen_random_uuid()"
 func hasMainsDefault(c *schema.Column) bool {
 	return !c.Extra && c.Missing == "" && (c.Default != "" || c.Identity != "")
 }
-
-// checkApart refuses the schema changes that only a merge into an ancestor can carry.
-func (st *staging) checkApart() error {
-	plan := st.plan
-	if plan.Undo == nil && !st.target.IsMainNow() && !plan.Upward() && st.tangled && st.found.Generation != st.agreed.Generation {
-		return branch.ErrUnsupported.Withf("both branches have changed the schema, and their merges have crossed, so they have no common schema to start from; merge one into main, and main into the other")
-	}
-	return nil
-}

@@ -116,6 +116,10 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	if err != nil {
 		return err
 	}
+	unshared, err := st.unsharedBases(ctx, l)
+	if err != nil {
+		return err
+	}
 	var key, identity string
 	var text []byte
 	size := 0
@@ -126,6 +130,9 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 			obstacle = fmt.Sprintf("a merge joins at most %d rows of a table, and %d MiB of their values", maxJoinedRows, maxJoinedBytes>>20)
 		}
 		if st.choices[branch.ConflictID(branch.Rows, l.Theirs.Display(), key, identity)] != "" {
+			return nil
+		} else if unshared[key] {
+			found.refused[key] = branch.NoSharedBase
 			return nil
 		}
 		var changes columnChanges

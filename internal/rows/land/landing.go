@@ -23,6 +23,7 @@ type landing struct {
 	Known, Received       lineage.Layers
 	MainHad, MainHas, Had lineage.Layers // as in branch.Merge
 	Omitted               stretch        // what the plan's Since leaves out
+	unseen                branch.Gaps    // the source's, in this table
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
@@ -63,6 +64,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Received: lineage.Known(plan.Received),
 		MainHad:  lineage.Known(plan.MainHad),
 		MainHas:  lineage.Known(plan.MainHas),
+		unseen:   plan.Unseen.InTable(ours.Serial()),
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},

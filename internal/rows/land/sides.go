@@ -48,7 +48,7 @@ func (l *landing) OnMain() stretch {
 
 // Unknown is the part of the target, a branch, that the source does not know.
 func (l *landing) Unknown() stretch {
-	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Known.Of(branch.Main)}
+	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Seen().Of(branch.Main)}
 }
 
 // Cancels reports whether main may bring a ledger's entries back to the target.
@@ -153,9 +153,10 @@ func (st *staging) checkRewrites(ctx context.Context) error {
 		l := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
 		l.Ours.Layers, l.Received, l.MainHas = lineage.At(*st.plan.Since), lineage.Known(st.plan.Had), nil
 		omits, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
+		theirs := schema.Counterpart(st.found.Tables, earlier)
 		if err != nil {
 			return err
-		} else if omits {
+		} else if omits || theirs != nil && earlier.Private && !ddl.Related(earlier, theirs) { // a large TRUNCATE leaves no rows to find
 			st.tableConflict(earlier, "the source has rewritten this table, with changes in it that the merge leaves out", "", branch.Ours)
 		}
 	}

@@ -31,12 +31,13 @@ type staging struct {
 	target      lineage.Layers
 	base, ours  *schema.Catalog
 	agreed      *schema.Catalog // the latest that both sides have
-	tangled     bool            // both sides may also have schema changes that agreed lacks
+	inexact     bool            // both sides may also have had schema changes that agreed lacks
 	agreedAt    lineage.Layers
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
 	written     []*schema.Table
 	set         []uint32        // the sequences that the source has set, by OID
 	excluded    map[uint32]bool // tables, by serial
+	omitted     branch.Omission // by the plan, whatever the target holds
 	choices     map[string]branch.Side
 
 	// What earlier tries have learned.
@@ -53,6 +54,7 @@ type staging struct {
 	whole      map[uint32]int64   // by serial, the family of each of our tables that replaces the target's rows
 	vacated    map[uint32]vacancy // by serial
 	joinable   map[uint32]int     // by serial, the rows that could be joined under the target's old schema
+	unplaced   []branch.Piece     // the source's tables and columns that choices keep out
 	landings   []*landing
 	fired      *landing // the latest whose triggers have fired
 	cells      []cell
@@ -63,8 +65,10 @@ type staging struct {
 // Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
 func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	st, err := ld.newStaging(ctx, plan)
-	if err != nil || len(st.written) == 0 && len(st.set) == 0 && !st.altering() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
+	if err != nil {
 		return branch.Staging{}, err
+	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
+		return branch.Staging{Omitted: st.omitted}, nil
 	}
 	carried, err := st.carried(ctx)
 	if err != nil {
@@ -73,7 +77,7 @@ func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging
 	for err = errAgain; errors.Is(err, errAgain); {
 		err = ld.Durably(ctx, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 	}
-	st.Carried = carried
+	st.Carried, st.Omitted = carried, st.omissions()
 	return st.Staging, err
 }
 
@@ -88,12 +92,9 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 	if err := st.checkGreatest(); err != nil {
 		return nil, err
 	}
-	for _, exclusion := range plan.Options.Exclude {
-		if exclusion.Store == branch.Rows || exclusion.Store == branch.Schema {
-			if err := st.exclude(exclusion.Name); err != nil {
-				return nil, err
-			}
-		}
+	offered := st.ours
+	if err := st.exclude(ctx); err != nil {
+		return nil, err
 	}
 	if plan.Undo != nil {
 		err = st.checkRevertible()
@@ -103,9 +104,7 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 	if err != nil {
 		return nil, err
 	}
-	st.written, err = ld.written(ctx, plan, st.ours)
-	st.written = slices.DeleteFunc(st.written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
-	return st, err
+	return st, st.omit(ctx, offered)
 }
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {

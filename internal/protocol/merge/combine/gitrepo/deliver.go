@@ -66,6 +66,9 @@ func (o *objects) deliver(result *Result) error {
 		}
 	}
 	for pack, hashes := range packed {
+		if o.coming != nil && o.coming(pack) {
+			continue
+		}
 		err := errTooLarge
 		if len(hashes) < unpackLimit {
 			err = o.unpack(result, hashes...)

@@ -30,6 +30,7 @@ type objects struct {
 	cache        map[plumbing.Hash]loaded
 	made         map[plumbing.Hash]bool
 	wanted       []wish
+	coming       func(*pack) bool // if set, whether the target gets a pack of the source's anyway
 }
 
 func newObjects(ours, theirs state, left *budget) *objects {

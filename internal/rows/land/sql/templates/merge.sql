@@ -109,16 +109,16 @@ SELECT min(tine_key), '', NULL::json FROM (
 SELECT {{.KeyOf "o"}}, coalesce(m.tine_xid, h.tine_to)::text, NULL::json FROM ({{template "ours" .}}) o
 LEFT JOIN LATERAL (
     SELECT * FROM (SELECT tine_to, tine_order {{template "their history" .}}
-        AND {{.Left.Misses "h.tine_to"}} AND h.tine_to IS DISTINCT FROM pg_current_xact_id_if_assigned() {{template "in key order" .}}) h
+        AND {{.Unknown.Floor.Misses "h.tine_to"}} AND h.tine_to IS DISTINCT FROM pg_current_xact_id_if_assigned() {{template "in key order" .}}) h
     ORDER BY tine_order DESC LIMIT 1) h ON true
 LEFT JOIN LATERAL (
     SELECT * FROM {{.Theirs.Origins}} m
-    WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND {{.Left.Misses "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
+    WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND {{.Unknown.Floor.Misses "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
     {{latestOrigin .Theirs.Table}} LIMIT 1) m ON true
-WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}}
+WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Saw "1" "coalesce(m.tine_xid, h.tine_to)" "m.tine_origin_branch" "m.tine_origin_from"}}
 {{- else}}
 SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
-WHERE NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+WHERE NOT {{.Saw "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- if not .Theirs.Private}} OR {{template "may be older" .}}{{end}}
 {{- end}}{{end}}
 
@@ -168,17 +168,18 @@ SELECT coalesce(sum(stamp)::text, '') FROM (
 {{define "target writes"}}
 {{- if not .Theirs.Layers.IsMainNow}}
 SELECT tine_branch, tine_from::text::int8 AS tine_stamp {{range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.Versions}} t
-WHERE {{(.Theirs.Layers.Beyond .Known).Holds "t"}}
-  AND NOT {{.Known.Has "t.tine_branch" "t.tine_from"}} AND NOT {{.Known.Has "t.tine_origin_branch" "t.tine_origin_from"}}
+WHERE {{(.Theirs.Layers.Beyond .Seen).Holds "t"}}
+  AND NOT {{.Saw "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- if .Unknown.HasMain}} UNION ALL{{end}}{{end}}
 {{- if or .Theirs.Layers.IsMainNow .Unknown.HasMain}}
 SELECT 1 AS tine_branch, {{if .Theirs.Key}}tine_order{{else}}CASE WHEN tine_absent THEN 1 ELSE -1 END *
     (hashtextextended(ROW({{range $i, $c := .Theirs.Columns}}{{if $i}}, {{end}}{{.FromMain "h"}}{{end}})::text, 0) >> 1){{end}} AS tine_stamp
     {{- range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
 WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
+{{- if .Gapped}} AND NOT {{.SawOrigin "1" "h.tine_to"}}{{end}}
 {{- if .Theirs.Key}} AND NOT EXISTS (
     SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "h"}} AND {{.Theirs.Layers.Main.Sees "m.tine_xid"}}
-      AND tine_after >= h.tine_order AND {{.Known.Has "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
+      AND tine_after >= h.tine_order AND {{.SawOrigin "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
 {{- end}}{{end}}{{end}}
 
 {{/* How many rows have a value that one side gave them, and a hash of those. The argument is a columnQuery.

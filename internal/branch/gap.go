@@ -1,0 +1,71 @@
+package branch
+
+import "slices"
+
+// NoSharedBase is the detail of a conflict that cannot be joined because of what was left out.
+const NoSharedBase = "an earlier merge left out a change to this, so the two sides have no base in common"
+
+// Gap is part of a branch's writes that another has received and never seen, because a merge left them
+// out or was undone. No merge offers them again. Nor does the other branch know them, so it overwrites none unasked.
+type Gap struct {
+	From *Cut     `cbor:"1,keyasint,omitempty"` // the writes are after this, if it is set
+	To   *Cut     `cbor:"2,keyasint"`           // and in this
+	Of   Omission `cbor:"3,keyasint"`
+}
+
+// Omission says what a merge left out.
+type Omission struct {
+	All    bool        `cbor:"1,keyasint,omitempty"` // every row, file and object
+	Tables []uint32    `cbor:"2,keyasint,omitempty"` // the rows of these, by serial
+	Names  []Exclusion `cbor:"3,keyasint,omitempty"` // files and objects
+	Pieces []Piece     `cbor:"4,keyasint,omitempty"`
+}
+
+// Piece is a change to one part of a schema that was left out. A digest is empty where there is no such part.
+type Piece struct {
+	Key     string `cbor:"1,keyasint"`
+	Offered string `cbor:"2,keyasint,omitempty"` // a digest of its definition with the change
+	Kept    string `cbor:"3,keyasint,omitempty"` // and without
+}
+
+// Empty reports whether nothing was left out.
+func (o Omission) Empty() bool { return !o.All && len(o.Tables)+len(o.Names)+len(o.Pieces) == 0 }
+
+// HasTable reports whether a table's rows were left out.
+func (o Omission) HasTable(serial uint32) bool { return o.All || slices.Contains(o.Tables, serial) }
+
+// Gaps are those of one side of a merge, in any number of branches.
+type Gaps []Gap
+
+// Where returns those that left something out.
+func (g Gaps) Where(left func(Omission) bool) (gaps Gaps) {
+	for _, gap := range g {
+		if left(gap.Of) {
+			gaps = append(gaps, gap)
+		}
+	}
+	return gaps
+}
+
+// InTable returns those that left out a table's rows.
+func (g Gaps) InTable(serial uint32) Gaps {
+	return g.Where(func(o Omission) bool { return o.HasTable(serial) })
+}
+
+// Common describes the schema that both sides of a merge have. It is that of one instant, or else
+// what comes of merging two others. With neither, it is no longer known.
+type Common struct {
+	At                 *Instant
+	Base, Ours, Theirs *Common
+}
+
+// Instants returns those that it is made of.
+func (c *Common) Instants() []Instant {
+	switch {
+	case c == nil:
+		return nil
+	case c.At != nil:
+		return []Instant{*c.At}
+	}
+	return slices.Concat(c.Base.Instants(), c.Ours.Instants(), c.Theirs.Instants())
+}

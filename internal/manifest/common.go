@@ -1,0 +1,143 @@
+package manifest
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Rows have identities, but schemas merge from a base, which must hold exactly the changes that both sides have.
+// No one instant does if those came by several routes, or if a merge has left out an ancestor.
+
+// maxCommon bounds the steps in describing one base. What lies beyond them counts as not known.
+const maxCommon = 48
+
+// memory returns the latest cut of a branch that something has taken in, or nil.
+type memory func(branch.ID) *branch.Cut
+
+func (m memory) covers(cut *branch.Cut) bool {
+	had := m(cut.Branch)
+	return had != nil && had.Covers(cut)
+}
+
+// and returns what both have.
+func (m memory) and(other memory) memory {
+	return func(id branch.ID) *branch.Cut {
+		cut := m(id)
+		if cut == nil || other.covers(cut) {
+			return cut
+		}
+		return other(id)
+	}
+}
+
+// or returns what either has.
+func (m memory) or(other memory) memory {
+	return func(id branch.ID) *branch.Cut {
+		if cut := m(id); cut != nil && !other.covers(cut) {
+			return cut
+		}
+		return other(id)
+	}
+}
+
+// memory returns what a lineage holds and has received.
+func (rs receipts) memory(layers []*branch.Cut) memory {
+	return func(id branch.ID) *branch.Cut {
+		if r := rs.latest(layers, id); r != nil {
+			return r.Cut
+		} else if i := slices.IndexFunc(layers, func(cut *branch.Cut) bool { return cut.Branch == id }); i >= 0 {
+			return layers[i]
+		}
+		return nil
+	}
+}
+
+// commonFinder describes the bases of one plan.
+type commonFinder struct {
+	*State
+	source   []*branch.Cut
+	branches []branch.ID // those that both sides may have, the likeliest bases first
+	likely   int         // how many of those there are
+	steps    int
+}
+
+// findCommon returns the schema that a plan's source shares with a target that has received some knowledge.
+func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, received branch.Knowledge) *branch.Common {
+	f := &commonFinder{State: s, source: source.Cuts()}
+	for _, agreed := range plan.Agreed {
+		f.branches = append(f.branches, agreed.View.Branch)
+	}
+	f.likely = len(f.branches) + 1
+	f.branches = append(append(f.branches, branch.Main), slices.Sorted(maps.Keys(received))...)
+	lineage := s.receipts.memory(target.Cuts())
+	var theirs memory = func(id branch.ID) *branch.Cut {
+		if cut := received[id]; cut != nil {
+			return cut
+		}
+		return lineage(id)
+	}
+	return f.common(s.receipts.memory(f.source).and(theirs))
+}
+
+// tip is a cut that no other in a memory holds.
+type tip struct {
+	cut     *branch.Cut
+	instant *branch.Instant // nil if it can no longer be read
+	holds   memory
+}
+
+func (f *commonFinder) tips(shared memory) (tips []tip) {
+	for i, id := range f.branches {
+		cut := shared(id)
+		if cut == nil || slices.ContainsFunc(tips, func(t tip) bool { return t.holds.covers(cut) }) {
+			continue
+		}
+		if r := f.receipts.latest(f.source, id); i >= f.likely && r != nil && r.Plain {
+			continue
+		}
+		next := tip{cut: cut, holds: f.receipts.memory([]*branch.Cut{cut})}
+		if n := f.node(id); n != nil && f.cuts[cut.Rows.Marker] != nil {
+			next.instant = &branch.Instant{View: &n.view, Cut: cut}
+			next.holds = f.receipts.memory(next.instant.Cuts())
+			tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
+		}
+		tips = append(tips, next)
+	}
+	return tips
+}
+
+// common merges the tips of a memory, each from what it shares with those before it.
+func (f *commonFinder) common(shared memory) *branch.Common {
+	f.steps++
+	if f.steps > maxCommon {
+		return &branch.Common{}
+	}
+	all := &branch.Common{}
+	var held memory
+	for i, t := range f.tips(shared) {
+		next := f.within(t, shared)
+		if i == 0 {
+			all, held = next, t.holds
+			continue
+		}
+		all, held = &branch.Common{Base: f.common(shared.and(held).and(t.holds)), Ours: next, Theirs: all}, held.or(t.holds)
+	}
+	return all
+}
+
+// within returns a tip without what it inherits from ancestors that one side has never received.
+func (f *commonFinder) within(t tip, shared memory) *branch.Common {
+	whole := &branch.Common{At: t.instant}
+	if t.instant == nil {
+		return whole
+	}
+	for view, cut := range t.instant.View.Ancestors() {
+		if !view.ReadOnly && !shared.covers(cut) {
+			omitted := &branch.Instant{View: view, Cut: cut}
+			return &branch.Common{Base: &branch.Common{At: omitted}, Ours: f.common(shared.and(f.receipts.memory(omitted.Cuts()))), Theirs: whole}
+		}
+	}
+	return whole
+}

@@ -1,0 +1,109 @@
+package manifest
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// A receipt says what really landed: its gaps are the writes in its cut that the target has never seen.
+// Each receipt has all the gaps of the one before it, and those that the merge's source had in what it brought.
+
+// findGaps gives a plan those of both sides.
+func (s *State) findGaps(plan *branch.Merge, source, target []*branch.Cut) {
+	for _, id := range slices.Sorted(maps.Keys(plan.Known)) {
+		if r := s.receipts.latest(source, id); r != nil {
+			plan.Unseen = append(plan.Unseen, r.Gaps...)
+			plan.Unsure = plan.Unsure || !r.Sure && (id == plan.Target.Branch || plan.Target.DescendsFrom(id))
+		}
+		if r := s.receipts.latest(target, id); r != nil {
+			plan.Declined = append(plan.Declined, r.Gaps...)
+		}
+	}
+}
+
+// receiptsFor returns those that a merge gives its target, but for their version.
+func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt) {
+	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}.Cuts(), now(plan.Target).Cuts()
+	had, omitted := plan.Received, report.Omitted
+	if plan.Since != nil {
+		had = plan.Had
+	}
+	for _, cut := range brought(plan) {
+		from := had[cut.Branch]
+		r := receipt{Cut: cut, Took: &branch.Gap{From: from, To: cut}, Sure: true, Plain: report.Written.Generation == "" && omitted.Pieces == nil}
+		if earlier := s.receipts.latest(target, cut.Branch); earlier != nil {
+			r.Gaps, r.Sure, r.Plain = slices.Clone(earlier.Gaps), earlier.Sure, r.Plain && earlier.Plain
+		} else if from != nil {
+			r.Plain = false // nothing says what the branch did before the target was forked from it
+		}
+		if passed := s.receipts.latest(source, cut.Branch); passed != nil {
+			r.Sure, r.Plain = r.Sure && passed.Sure, passed.Plain
+			for _, gap := range passed.Gaps {
+				if from != nil && (gap.From == nil || from.Covers(gap.From)) {
+					gap.From = from
+				}
+				r.addGap(gap)
+			}
+		}
+		if declined := plan.Received[cut.Branch]; declined != nil {
+			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}})
+		}
+		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
+		given = append(given, r)
+	}
+	return given
+}
+
+// receiptsForRevert returns new receipts for what a revert's merge took from the target's ancestors or cousins,
+// which have it still. The target has no longer seen that, or has again if it is a revert that is undone.
+// A revert of a descendant's work is the target's verdict on it, and travels like any write.
+func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []receipt) {
+	target, foreign := s.node(plan.Target.Branch), false
+	for _, of := range slices.Sorted(maps.Keys(s.receipts.of[target.ID])) {
+		list := s.receipts.of[target.ID][of]
+		i := slices.IndexFunc(list, func(r receipt) bool { return r.At == plan.Undo.Before.Index })
+		if i < 0 {
+			continue
+		}
+		foreign = foreign || list[i].Undone || s.node(of) != nil && !s.node(of).descendsFrom(target)
+		r := list[len(list)-1]
+		r.Gaps, r.Took, r.Undone = slices.Clone(r.Gaps), list[i].Took, !list[i].Undone
+		if r.Took == nil { // an earlier release did not record where the merge began
+			r.Took = &branch.Gap{From: knowledgeOf(now(plan.Target).Cuts()[1:])[of], To: list[i].Cut}
+		}
+		if r.Undone {
+			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: branch.Omission{All: true, Pieces: report.Omitted.Pieces}})
+		} else if report.Omitted.Tables == nil && report.Omitted.Names == nil {
+			r.Gaps = slices.DeleteFunc(r.Gaps, func(g branch.Gap) bool {
+				return g.Of.All && sameCut(g.From, r.Took.From) && sameCut(g.To, r.Took.To)
+			})
+		}
+		given = append(given, r)
+	}
+	if !foreign {
+		return nil
+	}
+	return given
+}
+
+// addGap adds one unless it is empty. One that continues another lengthens it, so repeating an exclusion costs nothing.
+func (r *receipt) addGap(gap branch.Gap) {
+	if gap.Of.Empty() || gap.From != nil && gap.From.Covers(gap.To) {
+		return
+	}
+	i := slices.IndexFunc(r.Gaps, func(g branch.Gap) bool {
+		return !g.Of.All && sameCut(g.To, gap.From) && reflect.DeepEqual(g.Of, gap.Of)
+	})
+	if i >= 0 {
+		r.Gaps[i].To = gap.To
+	} else {
+		r.Gaps = append(r.Gaps, gap)
+	}
+}
+
+func sameCut(a, b *branch.Cut) bool {
+	return a == b || a != nil && b != nil && a.Rows.Marker == b.Rows.Marker
+}

@@ -1,0 +1,35 @@
+package gitrepo
+
+import (
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/go-git/go-git/v5/plumbing"
+	"github.com/go-git/go-git/v5/plumbing/filemode"
+)
+
+// Supply returns the objects that a target needs, besides those that it is getting, if some of the source's files land as they are.
+func Supply(ours, theirs fs.FS, lands func(name string) bool) (_ Result, err error) {
+	m := &merger{Result: Result{Write: map[string][]byte{}}, left: maxBytes}
+	for dir, s := range map[*fs.FS]*state{&ours: &m.ours, &theirs: &m.theirs} {
+		if *s, err = m.load(*dir); err != nil {
+			return Result{}, err
+		}
+	}
+	m.objects = newObjects(m.ours, m.theirs, &m.left)
+	for name, value := range m.ours.refs {
+		if !strings.HasPrefix(value, "ref: ") && (lands(name) || lands("packed-refs")) {
+			m.objects.want(plumbing.NewHash(value))
+		}
+	}
+	for name, entry := range m.ours.index.entries {
+		if lands("index") && entry.Mode != filemode.Submodule && !entry.IntentToAdd && stagedOf(entry) != stagedOf(m.theirs.index.entries[name]) {
+			m.objects.wantBlob(entry.Hash)
+		}
+	}
+	m.objects.coming = func(p *pack) bool { return lands(p.name + ".pack") }
+	err = m.objects.deliver(&m.Result)
+	m.Copy = slices.DeleteFunc(m.Copy, lands)
+	return m.Result, err
+}

@@ -1,0 +1,34 @@
+package merge
+
+import (
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// omits reports whether a key was left out.
+func (s Space) omits(o branch.Omission, key string) bool {
+	return o.All || slices.ContainsFunc(o.Names, func(x branch.Exclusion) bool { return x.Store == s.store && s.excluder(x.Name)(key) })
+}
+
+// saw reports whether the plan's source has seen a version, and not merely received it.
+func (s Space) saw(plan *branch.Merge, version index.Record) bool {
+	stamp := version.Stamp
+	if has(plan.Known, index.Record{Stamp: version.Origin}) {
+		stamp = version.Origin
+	}
+	return has(plan.Known, version) && !slices.ContainsFunc(plan.Unseen, func(gap branch.Gap) bool {
+		return gap.To.Branch == stamp.Branch && stamp.From <= gap.To.Index && (gap.From == nil || gap.From.Index < stamp.From) && s.omits(gap.Of, version.Key)
+	})
+}
+
+// shared reports whether a version at one of the plan's bases is one that both sides started from.
+func (s Space) shared(plan *branch.Merge, base index.Record) bool {
+	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || s.saw(plan, base) && has(plan.Received, base)
+}
+
+// omittedNames returns the files and objects that a merge leaves out.
+func omittedNames(plan *branch.Merge) []branch.Exclusion {
+	return slices.DeleteFunc(slices.Clone(plan.Options.Exclude), func(x branch.Exclusion) bool { return x.Store != branch.Files && x.Store != branch.Objects })
+}

@@ -1,0 +1,109 @@
+package merge
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
+)
+
+// Where a git directory merges file by file, each side's refs may name objects that the other has
+// pruned, or never got. So the target loses none, and gains those that the source's refs need.
+
+// gitDir returns the git directory whose objects a path is among, if that outlives the merge. It may be bare, or a submodule's.
+func (j *joiner) gitDir(path string) string {
+	for at := 0; ; at++ {
+		i := strings.Index(path[at:]+"/", "/objects/")
+		if i < 0 {
+			return ""
+		}
+		at += i
+		if dir := path[:at]; j.merged(tree.Key(dir+"/HEAD")) != nil && isDir(j.merged(tree.Key(dir+"/refs"))) {
+			return dir
+		}
+	}
+}
+
+// partial reports whether the target may lack some of the source's writes to a git directory after the merge.
+func (r repository) partial() bool {
+	narrowed := func(o branch.Omission) bool {
+		return o.All || slices.ContainsFunc(o.Names, func(x branch.Exclusion) bool { return x.Store == branch.Files })
+	}
+	plan := r.plan
+	return plan.Undo != nil || plan.Since != nil || plan.Options.Choices != nil || plan.Declined.Where(narrowed) != nil || narrowed(branch.Omission{Names: plan.Options.Exclude})
+}
+
+// apart reports whether the merged git directory may differ from the source's.
+func (r repository) apart() (apart bool) {
+	apart = r.partial()
+	tree.Walk(r.txn, r.dir, func(record index.Record) bool {
+		apart = apart || record.Stamp != (index.Stamp{}) && !r.space.saw(r.plan, record)
+		return !apart && record.Key != r.key("objects")
+	})
+	return apart
+}
+
+// guardObjects keeps whole each repository that the merge writes to and has not joined.
+func (j *joiner) guardObjects(ctx context.Context) error {
+	objects := map[string][]string{}
+	for key := range j.landing {
+		if dir := j.gitDir(tree.Path(key)); dir != "" {
+			objects[dir] = append(objects[dir], key)
+		} else if dir, inside := splitGit(tree.Path(key)); gitrepo.Managed(inside) && objects[dir] == nil && j.gitDir(dir+"/objects") != "" {
+			objects[dir] = []string{}
+		}
+	}
+	for key := range j.conflicts {
+		if j.plan.Undo != nil && j.gitDir(tree.Path(key)) != "" { // git has touched it since
+			delete(j.conflicts, key)
+		}
+	}
+	for _, dir := range slices.Sorted(maps.Keys(objects)) {
+		r := repository{j, dir, objects[dir], time.Now()}
+		if j.repositories[dir] || r.theirs(r.key("HEAD")) == nil {
+			continue
+		}
+		if err := r.guard(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r repository) guard(ctx context.Context) error {
+	apart := r.apart()
+	for _, key := range r.written {
+		if apart && r.landing[key].Entry == nil && r.theirs(key) != nil {
+			delete(r.landing, key)
+		}
+	}
+	for _, key := range r.written {
+		if r.landing[key].Entry != nil {
+			_ = r.makeRoom(strings.TrimPrefix(tree.Path(key), r.dir+"/")) // what is in the way is a conflict of the tree's shape
+		}
+	}
+	lands := func(name string) bool { return r.landing[r.key(name)].Entry != nil }
+	if !apart || len(r.conflicts) > 0 {
+		return nil
+	}
+	return r.Index.ReadCut(ctx, r.plan.Source, r.plan.Layers[0], func(ours index.Reader) error {
+		source, target := tree.NewFS(ctx, ours, r.space.blobs, r.dir), tree.NewFS(ctx, r.txn, r.space.blobs, r.dir)
+		result, refusal := gitrepo.Supply(source, target, lands)
+		if source.Err() != nil || target.Err() != nil {
+			return errors.Join(source.Err(), target.Err())
+		} else if refusal == nil {
+			refusal = r.land(result, ours)
+		}
+		if refusal != nil && r.plan.Declined.Where(func(o branch.Omission) bool { return r.space.omits(o, r.key("objects")) }) != nil {
+			r.refuse(refusal)
+		}
+		return nil
+	})
+}

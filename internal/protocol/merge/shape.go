@@ -1,0 +1,125 @@
+package merge
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// A choice settles a path at which the merged tree would have no valid shape. Theirs leaves the source's change there
+// out, with whatever rests on it. Ours lands it, and changes as much else of the target as that takes.
+
+func isDir(entry *index.Entry) bool { return entry != nil && entry.Mode.IsDir() }
+
+// merged returns what a key is to hold.
+func (j *joiner) merged(key string) *index.Entry {
+	if record, lands := j.landing[key]; lands {
+		return record.Entry
+	}
+	return j.theirs(key)
+}
+
+// misfit is a landing record that may break the tree's shape.
+type misfit struct {
+	id       string   // of its conflict, which covers all that ours would replace
+	above    []string // the keys of the directories that it lacks
+	stranded []string // of the target's entries in the directory that it removes
+	links    []string // of its other names, on either side
+}
+
+// misfits returns them by path.
+func (j *joiner) misfits() map[string]misfit {
+	found := map[string]misfit{}
+	for key, record := range j.landing {
+		var m misfit
+		path, theirs := tree.Path(key), j.theirs(key)
+		for dir, _ := filewire.Split(path); record.Entry != nil && dir != "" && !isDir(j.merged(tree.Key(dir))); dir, _ = filewire.Split(dir) {
+			m.above = append(m.above, tree.Key(dir))
+		}
+		if isDir(theirs) && !isDir(record.Entry) {
+			tree.Walk(j.txn, path, func(below index.Record) bool {
+				if j.merged(below.Key) != nil {
+					m.stranded = append(m.stranded, below.Key)
+				}
+				return j.merged(below.Key) != nil
+			})
+		}
+		for _, entry := range []*index.Entry{record.Entry, theirs} {
+			for i := 0; entry != nil && i < len(entry.Links); i++ {
+				m.links = append(m.links, tree.Key(entry.Links[i]))
+			}
+		}
+		var stamps []index.Stamp
+		for _, other := range slices.Concat(m.above, m.stranded, m.links) {
+			stamps = append(stamps, j.txn.Get(index.Files, other).Stamp)
+		}
+		if stamps != nil {
+			m.id = branch.ConflictID(branch.Files, string(branch.TreeShape), path, fmt.Sprint(j.txn.Get(index.Files, key).Stamp, stamps))
+			found[path] = m
+		}
+	}
+	return found
+}
+
+// reshape carries out the choices, and returns the misfits that remain.
+func (j *joiner) reshape(ctx context.Context) (map[string]misfit, error) {
+	done := map[string]bool{}
+	for {
+		misfits, before := j.misfits(), len(done)
+		for _, path := range slices.Sorted(maps.Keys(misfits)) {
+			m := misfits[path]
+			if _, lands := j.landing[tree.Key(path)]; !lands || done[m.id] || j.choice(m.id) == "" {
+				continue
+			}
+			done[m.id] = true
+			if j.choice(m.id) == branch.Theirs {
+				j.leaveOut(path, m)
+			} else if err := j.makeWay(ctx, m); err != nil {
+				return nil, err
+			}
+		}
+		if len(done) == before {
+			return misfits, nil
+		}
+	}
+}
+
+func (j *joiner) leaveOut(path string, m misfit) {
+	for _, key := range append(m.links, tree.Key(path)) {
+		delete(j.landing, key)
+		delete(j.made, key)
+		for dir, _ := filewire.Split(tree.Path(key)); j.theirs(key) != nil && dir != "" && !isDir(j.merged(tree.Key(dir))); dir, _ = filewire.Split(dir) {
+			delete(j.landing, tree.Key(dir))
+		}
+	}
+	if m.above == nil {
+		return
+	}
+	for key := range j.landing {
+		if strings.HasPrefix(tree.Path(key), path+"/") {
+			delete(j.landing, key)
+		}
+	}
+}
+
+// makeWay lands the source's entries around a misfit, as the target's own writes.
+func (j *joiner) makeWay(ctx context.Context, m misfit) error {
+	for _, key := range m.stranded {
+		j.landing[key] = index.Record{Key: key}
+	}
+	return j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
+		for _, key := range slices.Concat(m.above, m.links) {
+			if _, lands := j.landing[key]; !lands {
+				j.landing[key] = index.Record{Key: key, Entry: ours.Get(index.Files, key).Entry}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,228 @@
+package land
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// What a merge leaves out goes into its receipts, as gaps. This file finds that, and heeds the gaps of earlier merges.
+
+// exclude takes the source's changes to the tables that the plan names out of the merge: to their rows, and to their definitions.
+// A name stands for every table that has it, or had it, on either side.
+func (st *staging) exclude(ctx context.Context) error {
+	offered, known := st.ours, slices.Concat(st.ours.Tables, st.agreed.Tables)
+	for _, x := range st.plan.Options.Exclude {
+		if x.Store != branch.Rows && x.Store != branch.Schema {
+			continue
+		}
+		target, err := st.CatalogAt(ctx, st.target)
+		if err != nil {
+			return err
+		}
+		found := false
+		for _, table := range slices.Concat(known, target.Tables) {
+			if table.Is(x.Name) && schema.Counterpart(known, table) != nil {
+				st.excluded[table.Serial()], found = true, true
+			}
+		}
+		if !found {
+			return branch.ErrInvalid.Withf("cannot leave out %q: the branch has no such table", x.Name)
+		}
+	}
+	if len(st.excluded) == 0 || !st.altering() {
+		return nil
+	}
+	if err := st.checkEntangled(); err != nil {
+		return err
+	}
+	ours := *offered
+	ours.Tables, ours.Sequences = nil, nil
+	for _, from := range []*schema.Catalog{offered, st.agreed} {
+		for _, table := range from.Tables {
+			if st.excluded[table.Serial()] == (from == st.agreed) {
+				ours.Tables = append(ours.Tables, table)
+			}
+		}
+		for _, sequence := range from.Sequences {
+			if st.excludesSequence(from, sequence) == (from == st.agreed) && schema.Counterpart(ours.Sequences, sequence) == nil {
+				ours.Sequences = append(ours.Sequences, sequence)
+			}
+		}
+	}
+	st.ours, st.omitted.Pieces = &ours, ddl.Omissions(&ours, offered)
+	return nil
+}
+
+func (st *staging) excludesSequence(c *schema.Catalog, sequence *schema.Sequence) bool {
+	return sequence.OwnerTable != nil && slices.ContainsFunc(c.Tables, func(t *schema.Table) bool {
+		return t.Name == *sequence.OwnerTable && st.excluded[t.Serial()]
+	})
+}
+
+// checkEntangled refuses to leave out one of two tables if a name or a partition has passed from one to the other.
+func (st *staging) checkEntangled() error {
+	relations := func(t *schema.Table) (all []any) {
+		for _, p := range t.Partitions {
+			all = append(all, p.OID, p.Name)
+		}
+		return append(all, t.Serial(), t.Name)
+	}
+	held := map[any]*schema.Table{}
+	for _, table := range st.agreed.Tables {
+		for _, relation := range relations(table) {
+			held[relation] = table
+		}
+	}
+	for _, table := range st.ours.Tables {
+		for _, relation := range relations(table) {
+			if was := held[relation]; was != nil && st.excluded[was.Serial()] != st.excluded[table.Serial()] {
+				return branch.ErrInvalid.Withf("the source has moved a partition or a name from %s to %s; leave out both, or neither", was.Display(), table.Display())
+			}
+		}
+	}
+	return nil
+}
+
+// omit records the changes to the schema that Since or a revert leaves out, and takes the excluded tables from those that are written.
+func (st *staging) omit(ctx context.Context, offered *schema.Catalog) error {
+	written, err := st.Lander.written(ctx, st.plan, offered)
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(offered.Tables, st.agreed.Tables) {
+		ours, agreed := schema.Counterpart(offered.Tables, table), schema.Counterpart(st.agreed.Tables, table)
+		untouched := ours != nil && agreed != nil && ours.Family == agreed.Family && !slices.Contains(written, ours)
+		if st.excluded[table.Serial()] && !untouched && !st.omitted.HasTable(table.Serial()) {
+			st.omitted.Tables = append(st.omitted.Tables, table.Serial())
+		}
+	}
+	st.written = slices.DeleteFunc(written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
+	switch {
+	case st.plan.Undo != nil && st.altering():
+		st.omitted.Pieces = ddl.Omissions(st.ours, st.agreed)
+	case st.plan.HadCommon != nil:
+		had, err := st.readCommon(ctx, st.plan.HadCommon)
+		if err == nil && had.Catalog != nil {
+			st.omitted.Pieces = append(st.omitted.Pieces, ddl.Omissions(had.Catalog, st.agreed)...)
+		}
+		return err
+	}
+	return nil
+}
+
+// omissions returns all that a merge which has been staged leaves out, with what its choices do.
+func (st *staging) omissions() branch.Omission {
+	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced)}
+	for _, table := range st.written {
+		if len(st.choices) > 0 && !slices.ContainsFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() }) {
+			all.Tables = append(all.Tables, table.Serial())
+		}
+	}
+	return all
+}
+
+// doubts returns how the agreed schema may differ from what the source started from.
+func (st *staging) doubts() ddl.Doubts {
+	doubts := ddl.Doubts{Unsure: st.plan.Unsure, Unfit: st.inexact}
+	for _, gap := range st.plan.Unseen {
+		doubts.Unseen = append(doubts.Unseen, gap.Of.Pieces...)
+	}
+	return doubts
+}
+
+// checkGaps reports the tables that would bring along, or lose, what an earlier merge left out.
+func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error {
+	for _, ours := range st.ours.Tables {
+		_, whole := st.whole[ours.Serial()]
+		unseen, declined := st.plan.Unseen.InTable(ours.Serial()), st.plan.Declined.InTable(ours.Serial())
+		theirs := schema.Counterpart(st.found.Tables, ours)
+		switch {
+		case whole && theirs != nil && ours.Private && declined != nil:
+			st.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
+		case whole && theirs != nil && unseen != nil && theirs.Private:
+			st.tableConflict(ours, "the target has rewritten this table, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)
+		case (unseen != nil || st.inexact) && schema.Counterpart(merged.Tables, ours) == nil && schema.Counterpart(st.agreed.Tables, ours) == nil && len(st.Conflicts) == 0:
+			wrote, err := st.sourceWrote(ctx, ours)
+			if err != nil {
+				return err
+			} else if wrote && len(st.choices) == 0 {
+				st.tableConflict(ours, "the target has dropped this table, so the rows written to it cannot land", "", branch.Theirs)
+			}
+		}
+	}
+	return nil
+}
+
+// Saw is SQL for whether the source has seen the version of the landing's table that has a stamp and an origin.
+func (l *landing) Saw(id, xid, originID, originXid string) string {
+	if !l.Gapped() {
+		return fmt.Sprintf("(%s OR %s)", l.Known.Has(id, xid), l.Known.Has(originID, originXid))
+	}
+	return fmt.Sprintf("(CASE WHEN %s THEN NOT (%s) ELSE %s AND NOT (%s) END)",
+		l.Known.Has(originID, originXid), l.inGap(originID, originXid), l.Known.Has(id, xid), l.inGap(id, xid))
+}
+
+// SawOrigin is the same for a version that is only known by its origin.
+func (l *landing) SawOrigin(id, xid string) string {
+	return fmt.Sprintf("(%s AND NOT (%s))", l.Known.Has(id, xid), l.inGap(id, xid))
+}
+
+func (l *landing) inGap(id, xid string) string {
+	tests := []string{"false"}
+	for _, gap := range l.unseen {
+		var before lineage.Layers
+		if gap.From != nil {
+			before = lineage.FromCuts([]*branch.Cut{gap.From})
+		}
+		tests = append(tests, lineage.FromCuts([]*branch.Cut{gap.To}).Has(id, xid)+" AND NOT "+before.Has(id, xid))
+	}
+	return strings.Join(tests, " OR ")
+}
+
+// Gapped reports whether the source has left out writes to the landing's table.
+func (l *landing) Gapped() bool { return l.unseen != nil }
+
+// Seen returns the layers of which the source has seen every write to the landing's table.
+func (l *landing) Seen() lineage.Layers {
+	seen := slices.Clone(l.Known)
+	for _, gap := range l.unseen {
+		i := slices.IndexFunc(seen, func(layer lineage.Layer) bool { return layer.Branch == gap.To.Branch })
+		switch {
+		case i < 0:
+		case gap.From == nil:
+			seen = slices.Delete(seen, i, i+1)
+		case seen[i].Cut.Covers(gap.From):
+			seen[i].Cut = gap.From
+		}
+	}
+	return seen
+}
+
+// BaseStretches returns what the source may not have seen of each base of a join.
+func (l *landing) BaseStretches() (all []stretch) {
+	for _, base := range l.joins.bases {
+		all = append(all, stretch{Rows: base, Of: l.Theirs.Table, Floor: l.Seen().Of(branch.Main)})
+	}
+	return all
+}
+
+// unsharedBases returns the keys that cannot be joined, since one side never had the row as the base has it.
+func (st *staging) unsharedBases(ctx context.Context, l *landing) (map[string]bool, error) {
+	if !l.Gapped() && (st.plan.Common == nil || st.plan.Common.At != nil) {
+		return nil, nil
+	}
+	keys, err := ask.All[string](ctx, st.conn, render("unshared bases", l))
+	unshared := map[string]bool{}
+	for _, key := range keys {
+		unshared[key] = true
+	}
+	return unshared, err
+}

@@ -1,0 +1,9 @@
+{{/* What earlier merges have left out. The argument is a landing; see omit.go. */}}
+
+{{/* The keys of ours whose version at a base is not one that both sides started from. */}}
+{{define "unshared bases"}}
+{{- range $i, $base := .BaseStretches}}{{if $i}} UNION {{end}}
+SELECT {{$.KeyOf "o"}} FROM ({{template "ours" $}}) o, LATERAL ({{template "stamp" $base}}) s
+WHERE NOT {{$.Saw "s.tine_branch" "s.tine_from" "s.tine_origin_branch" "s.tine_origin_from"}}
+   OR NOT ({{$.Received.Has "s.tine_branch" "s.tine_from"}} OR {{$.Received.Has "s.tine_origin_branch" "s.tine_origin_from"}})
+{{- end}}{{end}}

@@ -1,0 +1,7 @@
+# A merge after leaving out .git broke the repository
+
+- **Seen.** Main's branch named a commit whose parent and blobs had never landed.
+- **Cause.** A git directory merged file by file, so objects were added and removed with no regard to the refs that remained.
+- **Fix.** Unless the merged git directory is just the source's, no object is removed from it, and it is given those that the landing refs and index need. A revert never removes one.
+- **Test.** `test/bugs/merges/A-merge-after-leaving-out-dot-git-breaks-the-repository`
+- **Cost.** Such a merge lists the git directory outside `objects`, and reads both sides' refs. Pruned objects stay until the target runs `git gc`.

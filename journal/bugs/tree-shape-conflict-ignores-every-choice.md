@@ -1,0 +1,7 @@
+# No choice settled a tree_shape conflict
+
+- **Seen.** Ours and theirs both returned the same conflict.
+- **Cause.** These conflicts were found after the choices had been read.
+- **Fix.** Before landing, theirs takes the change out with what rests on it. Ours removes the target's entries, or makes the directories again. The conflict's id covers those entries.
+- **Test.** `test/bugs/merges/D-tree-shape-conflict-ignores-every-choice`
+- **Cost.** None.

@@ -1,0 +1,7 @@
+# Undoing a refresh and then merging deleted main's work
+
+- **Seen.** A fork reverted a refresh. Its next merge deleted the row, file and object that the refresh had brought.
+- **Cause.** A revert is the branch's own write, and its receipts still said that it had seen what it undid.
+- **Fix.** The revert of a merge that brought the work of an ancestor or a cousin turns all that the merge took into a gap, so the undoing is a conflict there. Reverting the revert closes the gap. Main's reverts travel as before.
+- **Test.** `test/bugs/merges/A-undoing-a-refresh-then-merging-deletes-mains-work`
+- **Cost.** Each receipt records where its merge began. Until that gap's keys are settled, the fork's own edits of them conflict too.
