@@ -52,8 +52,9 @@ type Lease struct {
 	Holder   Holder
 	Share    *Share
 	Term     Term
-	Settings string // that the holder will give the backend
-	Reading  bool   // it is for a short read
+	Settings string   // that the holder will give the backend
+	Custom   []string // sorted: the only custom settings that the backend may have had defined since its login
+	Reading  bool     // it is for a short read
 
 	since   clock.Instant // it was granted, or began to wait
 	index   int           // in Pool.leases

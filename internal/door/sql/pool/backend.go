@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,23 +30,40 @@ var (
 
 const signalTimeout = 10 * time.Second
 
+// Login is the settings with which a backend started. It never changes.
+type Login struct {
+	Given  []string          // the names of those that the database and the role gave it
+	Values map[string]string // of all that a session can change
+}
+
+// Plans says what the plans that functions keep on a backend may have taken in.
+type Plans struct {
+	Kept     bool   // some function has run
+	Settings string // under which all did
+	Of       Holder // if not nil, some may suit only this one
+}
+
 // Backend is one connection to PostgreSQL. Its fields belong to whoever has its
 // lease, and tell the next holder what the last ones left on the server.
 type Backend struct {
 	*wire.Conn
 	PID       uint32
-	Slot      string   // the number in the names of its temporary tables' files
-	Isolation string   // the server's default level
-	Inherited []string // the custom settings that the database gave it
+	Slot      string // the number in the names of its temporary tables' files
+	Isolation string // the server's default level
+	Login     *Login
 
 	Statements
 	Status     map[string]string // the parameters that the server reports
 	Settings   string            // as in Lease.Settings
-	SoiledBy   Holder            // may have left state that the door does not track
-	DrawnBy    Holder            // whose values currval returns
-	PortalLeft bool              // a failure may have left the door's portal open
+	Custom     []string          // as in Lease.Custom: what its holders may have defined, which it cannot forget
+	KeptFor    Holder            // may have defined others, whose names nobody knows
+	Plans      Plans
+	SoiledBy   Holder // may have left state that the door does not track
+	DrawnBy    Holder // whose values currval returns
+	PortalLeft bool   // a failure may have left the door's portal open
 
 	keeper    *Keeper
+	era       int64  // see Pool.Renew
 	started   string // with PID, names the process even across a failover
 	idleSince clock.Instant
 	reading   bool // its last work was a short read
@@ -72,9 +90,14 @@ func dial(ctx context.Context, config *pgconn.Config, keeper *Keeper) (*Backend,
 }
 
 func hijack(ctx context.Context, conn *pgconn.PgConn, keeper *Keeper) (*Backend, error) {
-	started := conn.ExecParams(ctx, startedSQL, nil, nil, nil, nil).Read()
+	started := conn.ExecParams(ctx, startedSQL, nil, nil, nil, []int16{0, 0, 0, 0, 1}).Read()
 	if started.Err != nil {
 		return nil, started.Err
+	}
+	row := started.Rows[0]
+	login := &Login{Given: strings.Fields(string(row[3]))}
+	if err := json.Unmarshal(row[4], &login.Values); err != nil {
+		return nil, err
 	}
 	if err := conn.SyncConn(ctx); err != nil {
 		return nil, err
@@ -83,10 +106,9 @@ func hijack(ctx context.Context, conn *pgconn.PgConn, keeper *Keeper) (*Backend,
 	if err != nil {
 		return nil, err
 	}
-	row := started.Rows[0]
 	return &Backend{
 		Conn: wire.NewConn(raw.Conn), PID: raw.PID, Status: maps.Clone(raw.ParameterStatuses), keeper: keeper,
-		started: string(row[0]), Isolation: string(row[1]), Slot: string(row[2]), Inherited: strings.Fields(string(row[3])),
+		started: string(row[0]), Isolation: string(row[1]), Slot: string(row[2]), Login: login,
 		Statements: Statements{prefix: "tine_" + rand.Text()[:8] + "_", named: map[Key]*Prepared{}},
 	}, nil
 }

@@ -73,6 +73,7 @@ type Pool struct {
 	waiting [terms]list.List // of *Share, served in turn
 	timer   *time.Timer
 	closed  bool
+	era     int64 // see Renew
 }
 
 // New does no I/O.
@@ -146,13 +147,17 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 	var patience <-chan time.Time
 	for mayDial := false; ; {
 		p.mu.Lock()
-		b := p.takeIdle(l)
+		b, era := p.takeIdle(l), p.era
 		p.mu.Unlock()
 		switch {
 		case b != nil:
 			return b, nil
 		case mayDial:
-			return dial(ctx, p.login(), p.keeper)
+			b, err := dial(ctx, p.login(), p.keeper)
+			if err == nil {
+				b.era = era
+			}
+			return b, err
 		case patience == nil:
 			patience = time.After(dialPatience)
 		}
@@ -173,15 +178,18 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 // a short statement's cost is fetching the backend's memory into the processor.
 func (p *Pool) takeIdle(l *Lease) *Backend {
 	for len(p.idle) > 0 {
-		i, best := 0, 0
+		i, best := 0, unfit
 		for at, b := range p.idle {
-			if fit := l.fit(b); fit >= best {
+			if fit := l.fit(b); fit >= best && fit != unfit {
 				i, best = at, fit
 			}
 		}
+		if best == unfit && len(p.idle)+len(p.leases) <= p.size { // or else the oldest makes room for a new one
+			return nil
+		}
 		b := p.idle[i]
 		p.idle = slices.Delete(p.idle, i, i+1)
-		if b.idleSince.Age() < recheckAfter || !b.HungUp() {
+		if best != unfit && (b.idleSince.Age() < recheckAfter || !b.HungUp()) {
 			return b
 		}
 		b.close()
@@ -189,18 +197,40 @@ func (p *Pool) takeIdle(l *Lease) *Backend {
 	return nil
 }
 
+const unfit = -1
+
 // fit ranks an idle backend by how little it must change to serve the lease.
 func (l *Lease) fit(b *Backend) int {
 	switch {
+	case b.KeptFor != nil && b.KeptFor != l.Holder, slices.ContainsFunc(b.Custom, l.lacks):
+		return unfit
 	case b.SoiledBy == l.Holder:
-		return 3
-	case b.SoiledBy != nil || b.Settings != l.Settings:
+		return 4
+	case b.Settings != l.Settings:
 		return 0
-	case b.reading == l.Reading: // so that a few backends do all the short reads
-		return 2
-	default:
+	case b.SoiledBy != nil:
 		return 1
+	case b.reading == l.Reading: // so that a few backends do all the short reads
+		return 3
+	default:
+		return 2
 	}
+}
+
+func (l *Lease) lacks(custom string) bool {
+	_, found := slices.BinarySearch(l.Custom, custom)
+	return !found
+}
+
+// Renew sees to it that every lease from now on gets a backend that has yet to log in.
+func (p *Pool) Renew() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.era++
+	for _, b := range p.idle {
+		b.close()
+	}
+	p.idle = nil
 }
 
 // Put ends a lease whose backend is fit for other clients.
@@ -230,7 +260,7 @@ func (p *Pool) end(l *Lease, b *Backend) {
 	p.revoke(l)
 	switch {
 	case b == nil:
-	case p.closed:
+	case p.closed, b.era != p.era:
 		b.close()
 	default:
 		b.idleSince = clock.Now()

@@ -38,6 +38,8 @@ type call struct {
 	hearing  *hearing // set while its answer may be kept
 	mainOnly bool     // see tryMainOnly
 
+	locked map[pool.Lock]int // how often its attempt has taken each of the session's advisory locks, less how often it has released it
+
 	opens     bool   // nothing precedes it in its transaction
 	indirect  bool   // its direct form has failed
 	spare     string // the use of a sequence that its direct form has made

@@ -16,7 +16,7 @@
 //	pipe                      borrows a backend, queues messages, and relays replies
 //	client                    is the socket, and the way to wake or end the goroutine
 //
-// The one way up is pipe.furnish, by which a fresh backend is given the session's state.
+// The ways up are pipe.furnish, by which a fresh backend is given the session's state, and the notices that say how that changes.
 //
 // Methods return no errors. They move the session's phase instead (see pipe.go), and
 // do nothing that matters unless it is serving.

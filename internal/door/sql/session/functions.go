@@ -2,6 +2,8 @@ package session
 
 import (
 	"context"
+	"crypto/rand"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -21,14 +23,17 @@ const functionsLife = 10 * time.Second
 type functions struct {
 	mu       sync.Mutex
 	harmless map[string]bool // true if it is PostgreSQL's own
+	traces   *traces
 	loaded   clock.Instant
+
+	settings, stamp string // see mainStampsSQL
 }
 
 // plan says what a statement of main's may do. It runs as it is.
 func (f *functions) plan(h *Home, st *statement) *rewrite.Statement {
 	plan := &rewrite.Statement{SQL: st.Text, Opaque: st.Kind == sqltext.Execute}
 	if strings.Contains(st.Text, "(") {
-		known := f.list(h)
+		known, _ := f.list(h)
 		for name := range sqltext.Calls(st.Text) {
 			builtin, harmless := known[name]
 			plan.Opaque, plan.RunsCode = plan.Opaque || !harmless, plan.RunsCode || !builtin
@@ -39,11 +44,11 @@ func (f *functions) plan(h *Home, st *statement) *rewrite.Statement {
 }
 
 // list returns nothing if the database does not answer, which makes every call suspect.
-func (f *functions) list(h *Home) map[string]bool {
+func (f *functions) list(h *Home) (map[string]bool, *traces) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.loaded != 0 && f.loaded.Age() < functionsLife {
-		return f.harmless
+		return f.harmless, f.traces
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, time.Second)
 	defer cancel()
@@ -55,5 +60,44 @@ func (f *functions) list(h *Home) map[string]bool {
 		f.harmless[name] = builtin
 		return nil
 	})
-	return f.harmless
+	found, err := loadTraces(ctx, h.Store.Pool())
+	switch {
+	case err != nil && f.traces != nil:
+		found = &traces{true, f.traces.custom, f.traces.hidden}
+	case err != nil:
+		found.any = true
+	case f.traces != nil && !slices.Equal(found.custom, f.traces.custom): // such code may have run unnoticed
+		h.pool.Renew()
+	}
+	f.traces = found
+	return f.harmless, f.traces
+}
+
+// expire has the next statement read main's code again.
+func (f *functions) expire() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.loaded = 0
+}
+
+// catchUp precedes each login to main, so that it finds all that has been committed there.
+// It returns a text that changes with the settings that the database and the role give.
+func (f *functions) catchUp(ctx context.Context, h *Home) string {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	var settings, stamp string
+	err := h.Store.Pool().QueryRow(ctx, mainStampsSQL).Scan(&settings, &stamp)
+	if err != nil {
+		settings = rand.Text()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if settings != f.settings {
+		h.pool.Renew()
+	}
+	if stamp != f.stamp {
+		f.loaded = 0
+	}
+	f.settings, f.stamp = settings, stamp
+	return settings
 }

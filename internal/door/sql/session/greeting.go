@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
+	"github.com/tinedb/tine/internal/door/sql/pool"
 )
 
 const (
@@ -24,6 +25,7 @@ type greetings struct {
 type greeting struct {
 	status    map[string]string
 	isolation string
+	login     *pool.Login
 }
 
 func (g *greetings) get(settings string) *greeting {
@@ -42,12 +44,12 @@ func (g *greetings) put(settings string, known *greeting) {
 }
 
 // greeting returns nil if the session fails, as it does if the server refuses the settings.
-func (p *pipe) greeting(startup *settings) *greeting {
-	known := p.home.greetings.get(startup.encoded)
+func (p *pipe) greeting(settings string) *greeting {
+	known := p.home.greetings.get(settings)
 	if known == nil && p.acquire() {
-		known = &greeting{maps.Clone(p.backend.Status), p.backend.Isolation}
+		known = &greeting{maps.Clone(p.backend.Status), p.backend.Isolation, p.backend.Login}
 		p.release(true)
-		p.home.greetings.put(startup.encoded, known)
+		p.home.greetings.put(settings, known)
 	}
 	return known
 }

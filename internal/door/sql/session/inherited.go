@@ -9,8 +9,33 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tinedb/tine/internal/door/sql/pool"
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
+
+// keepLogin gives a session of main, for good, the values that it started with, where a backend started with others.
+func (s *state) keepLogin(other *pool.Login) {
+	if s.login == nil || s.login == other {
+		return
+	}
+	for _, name := range slices.Concat(s.login.Given, other.Given) {
+		if _, own := s.startup.values[name]; own || s.login.Values[name] == other.Values[name] {
+			continue
+		}
+		s.startup = s.startup.with(name, s.login.Values[name])
+		if _, set := s.settings.values[name]; !set {
+			s.setSettings(s.settings.with(name, s.login.Values[name]))
+		}
+	}
+}
+
+func (s *settings) with(name, value string) *settings {
+	values := map[string]string{}
+	maps.Copy(values, s.values)
+	values[name] = value
+	return newSettings(values)
+}
 
 // disown marks as unset, for good, the custom settings that a backend was given and the branch was not.
 func (s *state) disown(inherited []string) {
@@ -20,21 +45,16 @@ func (s *state) disown(inherited []string) {
 	unset := strings.Fields(s.startup.values[rewrite.UnsetSettings])
 	before := len(unset)
 	for _, name := range inherited {
-		if _, own := s.startup.values[name]; !own && !slices.Contains(unset, name) {
+		if _, own := s.startup.values[name]; !own && strings.Contains(name, ".") && !slices.Contains(unset, name) {
 			unset = append(unset, name)
 		}
 	}
 	if len(unset) == before {
 		return
 	}
-	with := func(old *settings) *settings {
-		values := map[string]string{}
-		maps.Copy(values, old.values)
-		values[rewrite.UnsetSettings] = strings.Join(unset, " ")
-		return newSettings(values)
-	}
-	s.startup = with(s.startup)
-	s.setSettings(with(s.settings))
+	names := strings.Join(unset, " ")
+	s.startup = s.startup.with(rewrite.UnsetSettings, names)
+	s.setSettings(s.settings.with(rewrite.UnsetSettings, names))
 }
 
 // unset queues what blanks some settings, which are named with spaces between.
@@ -46,14 +66,11 @@ func (s *state) unset(names string) {
 
 var resets = regexp.MustCompile(`(?is)^\s*(?:RESET\s+(.+?)|SET\s+(?:SESSION\s+)?(.+?)\s*(?:=|\sTO\s|\s)\s*DEFAULT)[\s;]*$`)
 
-// followReset gives the rest of a transaction the session's own defaults, after a statement that may have asked for them.
+// followReset gives the session its own defaults, after a statement that may have asked for them.
 func (s *state) followReset(text string) {
 	p := s.pipe
-	if len(s.startup.values) == 0 || p.status != open || p.failed() {
-		return
-	}
-	match := resets.FindStringSubmatch(text)
-	if match == nil {
+	match := resets.FindStringSubmatch(sqltext.Uncommented(text))
+	if match == nil || p.status == aborted || p.failed() {
 		return
 	}
 	name := strings.NewReplacer(`"`, "", " ", "").Replace(strings.ToLower(match[1] + match[2]))
@@ -62,6 +79,9 @@ func (s *state) followReset(text string) {
 	if name != "all" {
 		maps.DeleteFunc(values, func(other, _ string) bool { return other != name })
 		unset = slices.DeleteFunc(unset, func(other string) bool { return other != name })
+	}
+	if name == "all" {
+		s.tellDefined()
 	}
 	s.unset(strings.Join(unset, " "))
 	if len(values) > 0 {

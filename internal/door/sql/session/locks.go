@@ -1,7 +1,11 @@
 package session
 
 import (
+	"fmt"
 	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/door/sql/pool"
 )
@@ -25,6 +29,39 @@ type shedLock struct {
 
 func (l shedLock) args() []string {
 	return []string{strconv.FormatInt(l.Key, 10), strconv.FormatBool(l.Exclusive)}
+}
+
+// hear takes in a codeLocking notice. c may be nil.
+func (l *locks) hear(c *call, notice *pgproto3.ErrorResponse) {
+	var lock pool.Lock
+	var times int
+	_, err := fmt.Sscan(notice.Message, &lock.Key, &lock.Exclusive, &times)
+	if c == nil || err != nil || !strings.HasPrefix(notice.Where, "PL/pgSQL function tine_run.note_lock(") { // anybody can raise a notice
+		return
+	}
+	if c.locked == nil {
+		c.locked = map[pool.Lock]int{}
+	}
+	c.locked[lock] += times
+	if c.locked[lock] == 0 {
+		delete(c.locked, lock)
+	}
+}
+
+// restore undoes what an attempt at a call has done to the session's locks, which no rollback does.
+func (l *locks) restore(c *call) {
+	p := l.pipe
+	if len(c.locked) == 0 {
+		return
+	}
+	alone := p.betweenTransactions()
+	for lock, times := range c.locked {
+		p.own("SELECT tine_run.advisory_undo($1, $2, $3)", append(shedLock{Lock: lock}.args(), strconv.Itoa(times))...)
+	}
+	c.locked = nil
+	if alone {
+		p.finish()
+	}
 }
 
 // leave runs between transactions, and reports whether the backend is left with no lock.

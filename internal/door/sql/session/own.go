@@ -16,6 +16,8 @@ var (
 	blockedSQL string
 	//go:embed sql/capture.sql
 	captureSQL string
+	//go:embed sql/code_uses.sql
+	codeUsesSQL string
 	//go:embed sql/database_option.sql
 	databaseOptionSQL string
 	//go:embed sql/force_durability.sql
@@ -24,6 +26,10 @@ var (
 	harmlessFunctionsSQL string
 	//go:embed sql/held_locks.sql
 	heldLocksSQL string
+	//go:embed sql/main_stamps.sql
+	mainStampsSQL string
+	//go:embed sql/stateful_code.sql
+	statefulCodeSQL string
 	//go:embed sql/overgrown.sql
 	overgrownSQL string
 	//go:embed sql/temporary.sql

@@ -86,6 +86,7 @@ type pipe struct {
 	mirroring   bool                      // so notifications are duplicates; see listens.mirror
 	relayed     func(channel string) bool // says which are
 	draws       *draws
+	state       *state
 
 	mu          sync.Mutex // taken to change the next two fields, and by other goroutines to read them
 	backend     *pool.Backend

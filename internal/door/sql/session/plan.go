@@ -167,6 +167,9 @@ func (pl *planner) after(c *call) {
 		if onServer {
 			p.backend.ForgetAll()
 		}
+		if st.Kind == sqltext.DiscardAll {
+			pl.state.followReset("RESET ALL")
+		}
 	}
 }
 

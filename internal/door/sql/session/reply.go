@@ -16,8 +16,11 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// codeLocking is the notice with which tine_run.advisory_take says that it takes a session's lock.
-const codeLocking = "TN010"
+// The notices of tine_run.note_lock and tine_run.note_setting.
+const (
+	codeLocking = "TN010"
+	codeSetting = "TN015"
+)
 
 // reply is what the door does with the answer to one message that it sent.
 type reply struct {
@@ -200,6 +203,9 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		p.end(errUnreplicated)
 	case notice.Code == codeLocking && p.branch != nil:
 		p.locked = true
+		p.state.locks.hear(c, &notice)
+	case notice.Code == codeSetting && p.branch != nil:
+		p.state.hearSetting(notice.Message, notice.Detail == "true")
 	case notice.Code == codeUsed && p.branch != nil:
 		p.draws.hear(c, notice.Message)
 	case notice.Code == codeRecorded && p.branch != nil:

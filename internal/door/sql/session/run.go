@@ -48,7 +48,7 @@ func (s *Session) run(c *call) {
 			s.transaction.concede(g, c)
 			break
 		}
-		s.transaction.rewind(g)
+		s.transaction.rewind(g, c)
 		if c.parse != nil {
 			s.planner.statements[c.statement.alias] = c.statement // the failure may have made the session forget it
 		}

@@ -67,7 +67,10 @@ func (s *Session) Cancel() { s.pipe.cancel(errCanceled) }
 // Start takes the parameters of the startup message, and queues those that the server reports.
 func (s *Session) Start(ctx context.Context, parameters map[string]string) (err error) {
 	p := &s.pipe
-	if p.home.rewriter != nil {
+	var given string
+	if p.home.rewriter == nil {
+		given = p.home.functions.catchUp(ctx, p.home)
+	} else {
 		p.branch, err = p.home.rewriter.Open(ctx, s.planner.database.View)
 		if err != nil {
 			return err
@@ -78,13 +81,13 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 		return err
 	}
 	s.state.setSettings(s.state.startup)
-	known := p.greeting(s.state.startup)
+	known := p.greeting(given + s.state.startup.encoded)
 	if known == nil {
 		return p.why()
 	}
 	s.transaction.serial.server = known.isolation
 	if p.branch == nil {
-		p.told = map[string]string{}
+		p.told, s.state.login = map[string]string{}, known.login
 	}
 	for name, value := range known.status {
 		p.tell(name, value)

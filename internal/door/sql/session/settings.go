@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"maps"
+	"slices"
 	"strings"
 	"unique"
 
@@ -22,6 +23,7 @@ type settings struct {
 	values            map[string]string // by lower-case name
 	encoded           string            // for applySettingsSQL; "" if there are none
 	digest            [sha256.Size]byte // of encoded
+	custom            []string          // the names of the custom ones, sorted
 	parsing           string            // those that can change what a statement means
 	isolation         string            // the default level, if it is not the server's
 	hidesWarnings     bool
@@ -32,6 +34,8 @@ func newSettings(values map[string]string) *settings {
 	for _, name := range doorSettings {
 		delete(values, name)
 	}
+	delete(values, rewrite.DefinedSettings)
+	custom := slices.DeleteFunc(slices.Sorted(maps.Keys(values)), func(name string) bool { return !strings.Contains(name, ".") })
 	parsing := maps.Clone(values)
 	maps.DeleteFunc(parsing, func(name, _ string) bool {
 		return name == "application_name" || strings.HasSuffix(name, "_timeout") || strings.Contains(name, ".")
@@ -39,7 +43,7 @@ func newSettings(values map[string]string) *settings {
 	isSet := func(name string) bool { return values[name] != "" && values[name] != "0" }
 	encoded := encodeJSON(values)
 	return &settings{
-		values: values, encoded: encoded, digest: sha256.Sum256([]byte(encoded)), parsing: encodeJSON(parsing), isolation: values["default_transaction_isolation"],
+		values: values, custom: custom, encoded: encoded, digest: sha256.Sum256([]byte(encoded)), parsing: encodeJSON(parsing), isolation: values["default_transaction_isolation"],
 		hidesWarnings:     isSet("client_min_messages"),
 		timesTransactions: isSet("idle_in_transaction_session_timeout") || isSet("transaction_timeout"),
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -12,14 +13,14 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/rows/answers"
+	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
 
 // state is what a client has built up in its session.
 //
-// A backend in the pool holds nothing of any client's but settings, which the
-// next client replaces. That holds because a transaction that may have changed
-// the session is followed by a capture, which asks the backend. Settings are
+// A backend is wiped before it serves another client: see adopt. So a transaction that
+// may have changed the session is followed by a capture, which asks the backend. Settings are
 // copied, to be replayed elsewhere. Channels, and a branch's advisory locks, go to the
 // keeper. Anything else (temporary tables, held cursors, PREPARE) pins the backend
 // to the client until a later capture finds it gone.
@@ -30,7 +31,8 @@ type state struct {
 	draws   draws
 
 	startup, settings *settings
-	custom            []string // custom settings that the client may have changed
+	login             *pool.Login // on main, of a backend that started when the session did
+	custom            []string    // custom settings that the client may have changed, and settings lacks
 	scope             rewrite.Scope
 	printing          answers.Style // see style
 	styled            *settings     // from which that was made
@@ -38,6 +40,8 @@ type state struct {
 	touched      bool // a capture is due
 	opaque       bool // and user code ran, which may have changed custom settings
 	unsettled    bool // the backend's settings may differ from settings, for this transaction
+	reworded     bool // even in those that change what a text means
+	defining     bool // main's code may have changed
 	scopeStale   bool
 	scopeHasTemp bool
 	pinned       bool
@@ -48,12 +52,14 @@ type state struct {
 func (s *state) start(p *pipe, account *pool.Account) {
 	s.pipe, s.draws.pipe, p.draws = p, p, &s.draws
 	s.listens.pipe, s.listens.account = p, account
+	p.state = s
 	p.relayed = s.listens.isRelayed
 	s.locks.pipe, s.locks.account = p, account
 }
 
 func (s *state) setSettings(to *settings) {
 	s.settings, s.scope.SearchPath, s.pipe.lease.Settings = to, to.searchPath(), to.encoded
+	s.pipe.lease.Custom = to.custom
 }
 
 // portable reports whether all of the session is in the door.
@@ -64,22 +70,19 @@ func (s *state) portable() bool {
 // note records what a statement that has just been queued may do to the session.
 func (s *state) note(c *call) {
 	p, st := s.pipe, c.statement
-	if p.branch == nil && c.plan.Writes {
-		p.backend.SoiledBy = p // by a trigger
+	if p.branch == nil {
+		s.noteOnMain(st)
+	} else {
+		s.noteInBranch(c)
 	}
 	s.opaque = s.opaque || c.plan.Opaque
 	s.stuck = s.stuck || st.Has(sqltext.Pins)
 	s.touched = s.touched || s.opaque || s.pinned && st.Kind != sqltext.Query || st.Has(sqltext.SetsSession|sqltext.Pins)
-	if st.Has(sqltext.SetsLocal) || s.unsettled && st.Kind.Controls() {
+	if st.Has(sqltext.SetsLocal) || c.plan.Opaque || s.unsettled && st.Kind.Controls() {
 		s.unsettled, s.scopeStale = true, true
 	}
 	if st.Has(sqltext.SetsSession) {
 		s.followReset(st.Text)
-	}
-	for _, name := range st.Settings {
-		if !slices.Contains(s.custom, name) {
-			s.custom = append(s.custom, name)
-		}
 	}
 	if len(c.plan.CreatesTemp) > 0 {
 		s.touched, s.unsettled, s.scopeStale = true, true, true
@@ -87,6 +90,84 @@ func (s *state) note(c *call) {
 	s.scopeHasTemp = s.scopeHasTemp || len(c.plan.CreatesTemp) > 0 || st.Kind == sqltext.Other && st.Has(sqltext.SetsSession)
 	if len(s.scope.Temp) > 0 && st.Kind == sqltext.Other {
 		s.scopeStale = true
+	}
+}
+
+func (s *state) noteOnMain(st *statement) {
+	p := s.pipe
+	s.define(st.Settings...)
+	effect := st.Effect
+	if st.Kind != sqltext.Set && !st.Kind.Controls() {
+		_, traces := p.home.functions.list(p.home)
+		effect |= traces.reached(st.Text)
+		s.stuck = s.stuck || effect&sqltext.Pins != 0
+		if traces.any {
+			s.define(traces.custom...)
+			s.touched, s.unsettled = true, true
+		}
+	}
+	if effect&sqltext.Defines != 0 {
+		p.backend.KeptFor = p
+	}
+	if st.Kind == sqltext.Other && !s.defining {
+		defined, _ := sqltext.Code(st.Text)
+		s.defining = defined != 0 || len(st.Settings) > 0
+	}
+}
+
+// noteInBranch leaves what code does to its notices: see hearSetting.
+func (s *state) noteInBranch(c *call) {
+	p, b, st := s.pipe, s.pipe.backend, c.statement
+	if st.Kind == sqltext.Set && s.define(st.Settings...) && p.status == open {
+		s.tellDefined()
+	}
+	s.reworded = s.reworded || st.Has(sqltext.SetsLocal) && st.Kind != sqltext.Query && len(st.Settings) == 0
+	if c.plan.Short || c.plan.Direct {
+		return
+	}
+	b.SoiledBy = p
+	if c.plan.RunsCode || c.plan.Opaque {
+		if s.reworded || c.plan.Bakes || b.Plans.Kept && b.Plans.Settings != s.settings.parsing {
+			b.Plans.Of = p
+		}
+		b.Plans.Kept, b.Plans.Settings = true, s.settings.parsing
+	}
+}
+
+// maxCustom bounds the custom settings of a session that changes backends. One with more keeps its own.
+const maxCustom = 1000
+
+// define notes custom settings that the backend may now have, even if only as empty text, and reports whether any is new.
+func (s *state) define(names ...string) (news bool) {
+	for _, name := range names {
+		if _, known := s.settings.values[name]; known || slices.Contains(s.custom, name) {
+			continue
+		}
+		s.touched = true
+		if len(s.custom)+len(s.settings.custom) >= maxCustom || len(name) > maxCustom {
+			s.stuck = true
+			continue
+		}
+		s.custom, news = append(s.custom, name), true
+	}
+	return news
+}
+
+// hearSetting takes in the notice with which a branch's code says that it changes a setting.
+func (s *state) hearSetting(name string, local bool) {
+	s.stuck = s.stuck || name == "seed"
+	s.touched, s.unsettled = s.touched || !local || s.stuck, true
+	if strings.Contains(name, ".") {
+		s.define(name)
+	} else if b := s.pipe.backend; b != nil {
+		s.reworded, s.scopeStale, b.Plans.Of = true, true, s.pipe
+	}
+}
+
+// tellDefined queues what tells a branch's backend which custom settings the session has. It takes no snapshot.
+func (s *state) tellDefined() {
+	if names := slices.Concat(s.settings.custom, s.custom); s.pipe.branch != nil && len(names) > 0 {
+		s.pipe.own("SET " + rewrite.DefinedSettings + " = " + schema.Literal(strings.Join(names, " ")))
 	}
 }
 
@@ -115,20 +196,40 @@ func (s *state) refreshScope() {
 // adopt gives a backend from the pool this session's settings and locks, and nobody else's state.
 func (s *state) adopt() {
 	p, b := s.pipe, s.pipe.backend
-	s.disown(b.Inherited)
+	s.disown(b.Login.Given)
+	s.keepLogin(b.Login)
 	soiled := b.SoiledBy != nil && b.SoiledBy != p
-	if soiled || b.Settings != s.settings.encoded {
+	misplanned := soiled && p.branch == nil || b.Plans.Of != p && (b.Plans.Of != nil || b.Plans.Kept && b.Plans.Settings != s.settings.parsing)
+	if soiled || misplanned || b.Settings != s.settings.encoded {
 		p.adopting = true
 		p.own("RESET ALL")
 		if soiled {
-			for _, sql := range []string{"CLOSE ALL", "UNLISTEN *", "DISCARD TEMP", "SELECT pg_catalog.pg_advisory_unlock_all()"} {
-				p.own(sql)
-			}
+			s.wipe()
+		}
+		if misplanned {
+			p.own("DISCARD PLANS")
+			b.Plans = pool.Plans{}
 		}
 		s.applySettings()
 		b.SoiledBy, p.adopting = nil, false
 	}
+	if p.branch == nil {
+		b.SoiledBy = p // even planning runs its code
+	}
 	s.locks.retake()
+}
+
+// wipe queues what removes all that another client may have left, besides settings and plans.
+func (s *state) wipe() {
+	p := s.pipe
+	if p.branch == nil {
+		p.own("RESET SESSION AUTHORIZATION")
+		p.own("RESET ROLE")
+	}
+	for _, sql := range []string{"CLOSE ALL", "UNLISTEN *", "DISCARD TEMP"} {
+		p.own(sql)
+	}
+	p.own("SELECT pg_catalog.pg_advisory_unlock_all(), pg_catalog.setseed($1)", strconv.FormatFloat(rand.Float64(), 'g', -1, 64))
 }
 
 func (s *state) applySettings() {
@@ -136,14 +237,28 @@ func (s *state) applySettings() {
 	if s.settings.encoded != "" {
 		s.pipe.own(applySettingsSQL, s.settings.encoded)
 	}
+	s.tellDefined()
 	s.pipe.insist()
 	s.pipe.backend.Settings = s.settings.encoded
+	s.markCustom()
+}
+
+// markCustom keeps a backend of main from clients that must not find this session's custom settings defined. A branch's cannot tell.
+func (s *state) markCustom() {
+	if b := s.pipe.backend; s.pipe.branch == nil {
+		b.Custom = slices.DeleteFunc(slices.Clone(s.settings.custom), func(name string) bool { return slices.Contains(b.Login.Given, name) })
+	}
 }
 
 // settle runs between transactions, and gives the backend up unless the session needs it.
 func (s *state) settle() {
 	p := s.pipe
 	fit := true
+	s.reworded = false
+	if s.defining {
+		p.home.functions.expire()
+		s.defining = false
+	}
 	switch {
 	case s.touched:
 		p.backend.AllowCancel(nil)
@@ -186,9 +301,8 @@ type captured struct {
 // statement_timeout, say) the backend stays pinned, and it is tried again later.
 func (s *state) capture() bool {
 	p, b := s.pipe, s.pipe.backend
-	custom := slices.Concat(s.custom, []string{rewrite.BranchReplicationRole}, slices.Collect(maps.Keys(s.settings.values)))
-	custom = slices.DeleteFunc(custom, func(name string) bool { return !strings.Contains(name, ".") })
-	rows := p.query(captureSQL, encodeJSON(append(custom, "")), strconv.FormatBool(s.opaque), sqltext.CustomSettingPattern,
+	custom := slices.Concat(s.custom, []string{rewrite.BranchReplicationRole}, s.settings.custom)
+	rows := p.query(captureSQL, encodeJSON(custom), strconv.FormatBool(s.opaque && p.branch == nil), sqltext.CustomSettingPattern,
 		p.home.pool.User(), strconv.FormatBool(p.locked || p.branch == nil))
 	var found captured
 	if rows == nil || decodeJSON(rows[0][0], &found) != nil {
@@ -209,7 +323,8 @@ func (s *state) capture() bool {
 	p.locked = found.Locked && p.branch != nil
 	s.pinned = s.stuck || found.Holding || found.Locked && p.branch == nil
 	s.touched, s.opaque, s.unsettled, s.scopeStale, s.custom = false, false, false, false, nil
-	if b.Settings != s.settings.encoded {
+	s.markCustom()
+	if b.Settings != s.settings.encoded || p.branch != nil && len(s.settings.custom) > 0 {
 		for _, name := range doorSettings {
 			p.own("RESET " + name)
 		}

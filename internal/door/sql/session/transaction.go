@@ -331,7 +331,8 @@ func (t *transaction) concede(g guard, c *call) {
 		return
 	}
 	failure := p.failure
-	t.rewind(g)
+	c.locked = nil // a statement that fails keeps them
+	t.rewind(g, c)
 	if p.drain() {
 		p.provoke(errCanceled)
 	}
@@ -339,7 +340,7 @@ func (t *transaction) concede(g guard, c *call) {
 }
 
 // rewind undoes a failed attempt.
-func (t *transaction) rewind(g guard) {
+func (t *transaction) rewind(g guard, c *call) {
 	p := t.pipe
 	p.finish()
 	p.recover()
@@ -349,13 +350,18 @@ func (t *transaction) rewind(g guard) {
 		p.own("ROLLBACK TO tine")
 		p.own("RELEASE tine")
 		p.status = open
+		t.state.locks.restore(c)
 	case follows:
 		p.own("ROLLBACK")
+		if len(c.locked) > 0 && p.finish() { // outside the transaction, which must have no snapshot yet
+			t.state.locks.restore(c)
+		}
 		p.own(g.opening)
 		p.status, t.opening, t.begun, t.wrote = open, g.opening, g.begun, false
 		t.began.move()
 		t.serial.forget()
 	default:
 		t.wrote = false
+		t.state.locks.restore(c)
 	}
 }

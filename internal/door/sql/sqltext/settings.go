@@ -1,6 +1,7 @@
 package sqltext
 
 import (
+	"iter"
 	"regexp"
 	"strings"
 )
@@ -11,8 +12,68 @@ const CustomSettingPattern = `(?:set_config\s*\(\s*'+|set\s+(?:session\s+)?"?)(\
 
 var customSetting = regexp.MustCompile(`(?i)` + CustomSettingPattern)
 
-// CustomSettings lists the matches of CustomSettingPattern in code.
-func CustomSettings(code string) []string {
+// isSpelledOut reports whether a setting's name is whole, and has no escape.
+var isSpelledOut = regexp.MustCompile(`^[\w$\x{80}-\x{10FFFF}]+(\.[\w$\x{80}-\x{10FFFF}]+)*$`).MatchString
+
+// leavesState are the effects that a session can notice after the statement.
+const leavesState = SetsLocal | SetsSession | Pins | Defines
+
+// Code returns what a function's body or a definition may do to its session, and the custom settings that it names.
+func Code(code string) (Effect, []string) {
+	var s Statement
+	s.noteCode(code)
+	return s.Effect & leavesState, s.Settings
+}
+
+var mayLeaveState = regexp.MustCompile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?)\b`)
+
+// maxQuoting bounds the depth of texts within texts that are read.
+const maxQuoting = 4
+
+func (s *Statement) noteCode(code string) { s.noteQuoted(code, 0, true) }
+
+// noteQuoted reads code, and each literal in it, which may be a body or the text of an EXECUTE. starts says that a statement may start it.
+func (s *Statement) noteQuoted(code string, depth int, starts bool) {
+	if depth > maxQuoting || !mayLeaveState.MatchString(code) {
+		return
+	}
+	executes := strings.Contains(strings.ToLower(code), "execute")
+	l := lexer{text: code}
+	var previous token
+	for t := l.next(); t.kind != end; previous, t = t, l.next() {
+		first := previous.kind == end && starts || previous.isSymbol(';') || previous.is("begin") || previous.is("then") || previous.is("else") || previous.is("loop")
+		switch rest := l; {
+		case t.isSymbol('('):
+			s.noteCall(previous, l)
+		case t.kind == literal: // " SET " that goes on from other text is an UPDATE's
+			s.noteQuoted(strings.ReplaceAll(t.text, "''", "'"), depth+1, executes && !previous.isSymbol('|') && strings.Contains(t.text, " "))
+		case first && (t.is("set") || t.is("reset")):
+			s.noteSet(rest.next(), &rest)
+		}
+	}
+}
+
+// Uncommented returns a statement from its first word on.
+func Uncommented(text string) string {
+	l := lexer{text: text}
+	l.skipSpace()
+	return text[l.at:]
+}
+
+// Names yields the identifiers of a text.
+func Names(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		l := lexer{text: text}
+		for t := l.next(); t.kind != end; t = l.next() {
+			if t.name() != "" && !yield(t.name()) {
+				return
+			}
+		}
+	}
+}
+
+// customSettings lists the matches of CustomSettingPattern in code.
+func customSettings(code string) []string {
 	var names []string
 	for _, match := range customSetting.FindAllStringSubmatch(code, -1) {
 		names = append(names, strings.ToLower(match[1]))

@@ -49,6 +49,7 @@ const (
 	Chains               // ends with AND CHAIN
 	Anchors              // shows which transaction it is in, as now() does, or a time to compare that with
 	ListsChannels        // calls pg_listening_channels
+	Defines              // gives the transaction a setting whose name is computed, and which the session then has as empty text
 )
 
 // Statement is one statement of a text.
@@ -98,6 +99,8 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 		case t.isSymbol('('):
 			parens++
 			s.noteCall(previous, *l)
+		case t.kind == quotedWord && previous.isSymbol('&') && strings.Contains(t.text, `\`): // U&"…" can spell any name
+			s.Effect |= SetsLocal | Pins
 		case t.isSymbol(')'):
 			parens--
 		case t.kind == literal:
@@ -195,28 +198,45 @@ func (s *Statement) noteCall(function token, arguments lexer) {
 func (s *Statement) noteSetConfig(l *lexer) {
 	s.Effect |= SetsLocal
 	name := l.next()
-	var last token
+	known := name.kind == literal && isSpelledOut(name.text) && endsArgument(*l)
+	var last, before token
 	for t, depth := name, 0; t.kind != end && (depth > 0 || !t.isSymbol(')')); t = l.next() {
 		if t.isSymbol('(') {
 			depth++
 		} else if t.isSymbol(')') {
 			depth--
 		}
-		last = t
+		before, last = last, t
 	}
-	switch {
-	case last.is("true"):
-	case name.kind == literal:
-		s.noteSetting(name.text)
-	default:
-		s.Effect |= Pins
+	if !known {
+		name.text = ""
 	}
+	s.noteSetting(name.text, last.is("true") && before.isSymbol(','))
 }
 
-func (s *Statement) noteSetting(name string) {
-	s.Effect |= SetsLocal | SetsSession
-	if strings.Contains(name, ".") {
-		s.Settings = append(s.Settings, strings.ToLower(name))
+// endsArgument reports whether at most a cast comes before the next comma.
+func endsArgument(l lexer) bool {
+	t := l.next()
+	if t.isSymbol(':') && l.next().isSymbol(':') && l.next().is("text") {
+		t = l.next()
+	}
+	return t.isSymbol(',')
+}
+
+// noteSetting takes "" for a name that is computed.
+func (s *Statement) noteSetting(name string, local bool) {
+	name = strings.ToLower(name)
+	s.Effect |= SetsLocal
+	if !local {
+		s.Effect |= SetsSession
+	}
+	switch {
+	case name == "seed", name == "" && !local:
+		s.Effect |= Pins
+	case name == "":
+		s.Effect |= Defines
+	case strings.Contains(name, "."):
+		s.Settings = append(s.Settings, name)
 	}
 }
 
@@ -270,7 +290,7 @@ func (s *Statement) classify(l *lexer) {
 		}
 	case first.is("do"), first.is("call"):
 		s.Effect |= Writes | Draws | SetsLocal | SetsSession
-		s.Settings = append(s.Settings, CustomSettings(s.Text)...)
+		s.noteCode(s.Text)
 	case second.is("database") && (first.is("create") || first.is("drop")):
 		s.Kind, s.Effect = Database, Writes
 	case first.is("load"):
@@ -279,6 +299,9 @@ func (s *Statement) classify(l *lexer) {
 		s.Kind = Copy
 		s.Effect |= Writes | Draws
 	case first.is("fetch"), first.is("move"), first.is("close"), first.is("declare"):
+	case first.is("create"), first.is("alter"): // the server tries out the SET of a function, a role or a database
+		s.Effect |= Writes
+		s.Settings = append(s.Settings, customSettings(s.Text)...)
 	default:
 		s.Effect |= Writes
 	}
@@ -286,23 +309,26 @@ func (s *Statement) classify(l *lexer) {
 
 func (s *Statement) classifySet(t token, l *lexer) {
 	s.Kind = Set
-	switch {
-	case t.is("transaction"), t.is("constraints"):
+	s.noteSet(t, l)
+}
+
+// noteSet reads what follows SET or RESET.
+func (s *Statement) noteSet(t token, l *lexer) {
+	if t.is("transaction") || t.is("constraints") {
 		return
-	case t.is("local"):
-		s.Effect |= SetsLocal
-		return
-	case t.is("session"):
+	}
+	local := t.is("local")
+	if local || t.is("session") {
 		t = l.next()
 	}
 	name := t.name()
-	for l.next().isSymbol('.') {
+	for t = l.next(); t.isSymbol('.'); t = l.next() {
 		name += "." + l.next().name()
 	}
-	s.noteSetting(name)
-	if name == "seed" {
-		s.Effect |= Pins
+	if !isSpelledOut(name) || t.isSymbol('%') || t.isSymbol('&') {
+		name = ""
 	}
+	s.noteSetting(name, local)
 }
 
 // maxName is the length to which PostgreSQL cuts a name.

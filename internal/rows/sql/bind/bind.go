@@ -30,10 +30,10 @@ type Expression struct {
 	Casts  []*Function
 	Wanted *Type
 
-	// Open is set if the node uses an operator that one created later could displace.
-	Open bool
-	// OpenCast is set if its value is converted in a way that a cast created later could displace.
-	OpenCast bool
+	// Open says what, if created later, could displace an operator that the node uses.
+	Open Reach
+	// OpenCast says what could displace the way in which its value is converted.
+	OpenCast Reach
 	// Mixed is set if its type is not known, and other values may be converted to that.
 	Mixed bool
 
@@ -46,6 +46,17 @@ type Expression struct {
 	// Table is set on a relation in FROM that is just a table's rows.
 	Table *schema.Table
 }
+
+// A Reach is a set of the operators and casts that main might create. Each includes those before it.
+type Reach int
+
+// The reaches. tine_run.callers knows their numbers.
+const (
+	NoCaller    Reach = iota
+	CoreCaller        // a cast between two of PostgreSQL's own types
+	UsualCaller       // any cast, and an operator with the name of one of PostgreSQL's
+	AnyCaller
+)
 
 // FieldAt returns what is known of one step of the node.
 func (e Expression) FieldAt(step int) Field {

@@ -189,12 +189,23 @@ func (b *binder) coerce(n *pg.Node, to *Type) {
 	b.want(n, to)
 	b.addCasts(e, b.castsOf(e.Value, to))
 	_, listed := b.casts[[2]*Type{e.Type, to}]
-	e.OpenCast = e.OpenCast || !listed && e.Type != nil && to != nil && displaceable(n, e.Value, to)
+	if !listed && e.Type != nil && to != nil {
+		e.OpenCast = max(e.OpenCast, displacers(n, e.Value, to))
+	}
 }
 
-// displaceable reports whether converting a node looks for a cast at all. ROW and ARRAY convert their parts instead.
-func displaceable(n *pg.Node, from Value, to *Type) bool {
-	return !from.Untyped && !from.Fickle && (from.Type != to || to == nil) && n.GetRowExpr() == nil && n.GetAArrayExpr() == nil
+// displacers returns the casts that converting a node might come to use. ROW and ARRAY convert their parts instead.
+func displacers(n *pg.Node, from Value, to *Type) Reach {
+	core := func(t *Type) bool {
+		return t != nil && t.Schema == "pg_catalog" && t.Kind == "b" && !t.Own
+	}
+	switch {
+	case from.Untyped, from.Fickle, from.Type == to && to != nil, n.GetRowExpr() != nil, n.GetAArrayExpr() != nil:
+		return NoCaller
+	case core(from.Type) && core(to) && !from.Own:
+		return CoreCaller
+	}
+	return UsualCaller
 }
 
 func (b *binder) addCasts(e *Expression, casts []*Function) {

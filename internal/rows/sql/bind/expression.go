@@ -183,7 +183,10 @@ func (b *binder) cast(c *pg.TypeCast, e *Expression, in *level) Value {
 		}
 	}
 	_, listed := b.casts[[2]*Type{from.Type, to.Type}]
-	b.at(c.Arg).OpenCast = !listed && displaceable(c.Arg, from, to.Type)
+	b.at(c.Arg).OpenCast = NoCaller
+	if !listed {
+		b.at(c.Arg).OpenCast = displacers(c.Arg, from, to.Type)
+	}
 	prints := to.Type.Is("text", "varchar") && from.Type != nil && !listed && from.Type != to.Type
 	switch {
 	case prints && from.Type.Kind != "c" && from.Type.Kind != "p" && (from.Type.Schema == "pg_catalog" || from.Type.Kind == "e" && len(b.ownCasts) == 0):
@@ -270,7 +273,13 @@ func (b *binder) operator(e *Expression, name schema.Name, nodes []*pg.Node, arg
 	for _, c := range chosen {
 		b.result.Implied = union(b.result.Implied, c.function)
 	}
-	e.Open = e.Open || !b.final(name, chosen, args)
+	switch {
+	case b.final(name, chosen, args):
+	case slices.ContainsFunc(b.operators[name.Name], func(c candidate) bool { return c.schema == "pg_catalog" && c.function.Extension == "" }):
+		e.Open = max(e.Open, UsualCaller)
+	default:
+		e.Open = AnyCaller
+	}
 	return b.apply(e, chosen, nodes, args)
 }
 

@@ -23,8 +23,8 @@ type Server struct {
 	Version    int               // as in server_version_num
 	SearchPath string            // main's default
 	Relations  map[string]string // the system's, each with its schema
-	// Callers changes with its operators and casts.
-	Callers int64
+	// Callers changes with its operators and casts, as far as each Reach goes.
+	Callers [AnyCaller + 1]int64
 
 	stamp      string
 	types      map[schema.Name]Value

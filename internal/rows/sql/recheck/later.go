@@ -28,24 +28,30 @@ type Later struct {
 	OpenFields []string // see package fields
 }
 
-// Add takes the statement once it has been translated.
-func (l Later) Add(m proto.Message) {
+// Add takes the statement once it has been translated. It returns the widest reach that it checks.
+func (l Later) Add(m proto.Message) (widest bind.Reach) {
+	add := func(child proto.Message) { widest = max(widest, l.Add(child)) }
 	if result, ok := m.(*pg.ResTarget); ok {
-		syntax.KeepName(result, func() { syntax.EachChild(m, l.Add) })
-		return
+		syntax.KeepName(result, func() { syntax.EachChild(m, add) })
+		return widest
 	}
 	n, _ := m.(*pg.Node)
-	checks := l.laterChecks(n)
-	syntax.EachChild(m, l.Add)
+	checks, widest := l.laterChecks(n)
+	syntax.EachChild(m, add)
 	if len(checks) > 0 {
 		l.carry(n, syntax.Expression(strings.Join(checks, " AND ")))
 	}
+	return widest
 }
 
-func (l Later) laterChecks(n *pg.Node) (checks []string) {
-	open := func(operand *pg.Node) bool { return l.Bound.Of(operand).Open }
-	if e := n.GetAExpr(); open(n) && !open(e.GetLexpr()) && !open(e.GetRexpr()) || l.Bound.Of(n).OpenCast { // one serves a whole chain of operators
-		checks = append(checks, fmt.Sprintf("tine_run.callers_are('%d', '%s')", l.Callers, l.Space))
+func (l Later) laterChecks(n *pg.Node) (checks []string, reach bind.Reach) {
+	open := func(operand *pg.Node) bind.Reach { return l.Bound.Of(operand).Open }
+	reach = l.Bound.Of(n).OpenCast
+	if e := n.GetAExpr(); open(n) > max(open(e.GetLexpr()), open(e.GetRexpr())) { // one serves a whole chain of operators
+		reach = max(reach, open(n))
+	}
+	if reach != bind.NoCaller {
+		checks = append(checks, fmt.Sprintf("tine_run.callers_are('%d', '%s', %d)", l.Callers[reach], l.Space, reach))
 	}
 	steps := n.GetAIndirection().GetIndirection()
 	if fields := n.GetColumnRef().GetFields(); len(fields) > 1 {
@@ -56,7 +62,7 @@ func (l Later) laterChecks(n *pg.Node) (checks []string) {
 			checks = append(checks, "tine_run.no_function("+schema.Literal(name)+")")
 		}
 	}
-	return checks
+	return checks, reach
 }
 
 // carry makes an expression or a join hold a check, and reports whether it found a place.

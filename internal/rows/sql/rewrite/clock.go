@@ -4,6 +4,7 @@ package rewrite
 // So whatever reads that time is pointed at a stand-in, which can be. See runtime_clock.sql in package views.
 
 import (
+	"regexp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -17,6 +18,9 @@ const (
 	// BackdateSQL takes such a time, and makes it the transaction's.
 	BackdateSQL = "SELECT pg_catalog.set_config('tine.began', $1, true) IS NULL"
 )
+
+// clockLiteral matches what PostgreSQL may read as the time at which it plans a statement.
+var clockLiteral = regexp.MustCompile(`(?i)^.{0,60}\b(now|today|tomorrow|yesterday)\b.{0,60}$`)
 
 // clockTypes has the type of each keyword that reads the clock.
 var clockTypes = map[string]string{

@@ -14,10 +14,11 @@ import (
 // was opened, and a session sets those in which its own branch differs. Custom settings are always the session's.
 
 // UnsetSettings lists the custom settings that backends have from the database, and a branch's cut has not.
-// UnsetSQL blanks such settings, and current_setting and SHOW then take them for missing.
+// UnsetSQL blanks such settings. current_setting and SHOW take one that is blank for missing, unless DefinedSettings lists it.
 const (
-	UnsetSettings = "tine_session.unset"
-	UnsetSQL      = "SELECT tine_run.unset($1)"
+	DefinedSettings = "tine_session.defined"
+	UnsetSettings   = "tine_session.unset"
+	UnsetSQL        = "SELECT tine_run.unset($1)"
 )
 
 // ConnConfig returns the settings with which to log in as the branch role, given the Baseline.

@@ -116,7 +116,7 @@ func (t *Translation) executed(source string) (translated string) {
 		switch {
 		case !alters:
 			for _, text := range texts {
-				translated += withOriginal(u.statementText(text), wanted.Text) + ";"
+				translated += announced(text, withOriginal(u.statementText(text), wanted.Text)) + ";"
 			}
 		case !wanted.Alters:
 			panic(unsupported("a schema change in a trigger, view or constraint"))

@@ -163,7 +163,13 @@ func (p *program) Statement(text, into string) string {
 	if p.t.changesSchema(text, p.t.alters) {
 		return "EXECUTE " + p.t.lookup() + schema.Literal(text) + ")"
 	}
-	return p.piece(asStatement, func() string { return p.query(text) + " " + into })
+	return p.piece(asStatement, func() string {
+		translated := p.query(text) + " " + into
+		if call := announcement(text); call != "" { // PERFORM would change FOUND
+			return "IF " + call + " THEN END IF; " + translated
+		}
+		return translated
+	})
 }
 
 func (p *program) Executed(expression string) string {

@@ -85,6 +85,7 @@ type space struct {
 	names       *names
 	// keepsState is set once any function copied here may leave state in its session.
 	keepsState atomic.Bool
+	bakes      atomic.Bool // likewise, see Statement.Bakes
 	dropped    atomic.Bool
 	notes      sync.Map
 }
@@ -205,6 +206,7 @@ type Statement struct {
 	RunsCode     bool // it runs a view, function or trigger of the user's
 	Commits      bool // it may end transactions by itself
 	Opaque       bool // it may leave state in the session
+	Bakes        bool // the plans that its functions keep may hold the time, or settings that are not the session's
 	Direct       bool // see Directly
 	OneRow       bool // it is direct, and finds its row by the key
 	Draws        bool // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly

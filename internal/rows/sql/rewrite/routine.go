@@ -83,6 +83,8 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 				if i := slices.Index(path, "$user"); i >= 0 {
 					path[i] = t.User
 				}
+			} else if !control.IsCustom(set.Name) { // what it calls is planned under that
+				t.space.bakes.Store(true)
 			}
 			return false
 		case "language", "strict", "cost", "rows":
@@ -122,7 +124,8 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 				inner.objects.CastResults(statement, results)
 			}
 			inner.inner(statement)
-			texts = append(texts, deparse(statement))
+			text := deparse(statement)
+			texts = append(texts, announced(text, text))
 		}
 		body = strings.Join(texts, ";\n")
 	}

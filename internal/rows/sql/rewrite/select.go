@@ -153,8 +153,9 @@ func (t *Translation) relation(n *pg.Node) {
 			syntax.Replace(n, parse(query))
 			return
 		}
-		fallthrough
+		point(r, relation.Name)
 	default:
+		t.uses.code = t.uses.code || relation.Temp // it may be a view
 		point(r, relation.Name)
 	}
 }

@@ -157,6 +157,7 @@ func (t *Translation) finished(sql string) *Statement {
 		(alias.MayMake.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
+	result.Bakes = t.uses.code && t.space.bakes.Load()
 	result.settleWatch()
 	return &result
 }

@@ -27,7 +27,7 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	case view.Kind != "v":
 		panic(sqlstate.Hinted(unsupported("reading %s", view.Name.Name), "Tine does not version foreign tables or extensions' tables."))
 	}
-	t.uses.code = true
+	t.uses.code, t.result.Retryable = true, true // see checkLater
 	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
 		inner, query := t.nested(nil), definition(view)
 		inner.prepare(query)

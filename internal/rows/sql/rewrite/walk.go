@@ -1,6 +1,9 @@
 package rewrite
 
 import (
+	"fmt"
+	"strings"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -95,7 +98,11 @@ func (t *Translation) walkAll(lists ...[]*pg.Node) {
 // node translates the nodes that need more than a walk of their children, and reports whether n is one.
 func (t *Translation) node(n *pg.Node) bool {
 	switch v := n.Node.(type) {
-	case *pg.Node_AConst, *pg.Node_ParamRef, *pg.Node_String_:
+	case *pg.Node_AConst:
+		if t.Routine && clockLiteral.MatchString(v.AConst.GetSval().GetSval()) {
+			t.space.bakes.Store(true)
+		}
+	case *pg.Node_ParamRef, *pg.Node_String_:
 	case *pg.Node_ResTarget:
 		keepName(v.ResTarget, func() { eachChild(v.ResTarget, t.walk) })
 	case *pg.Node_RangeVar:
@@ -153,9 +160,33 @@ func (t *Translation) noteWrite(command string) {
 
 // noteState records that the statement may leave state in its session.
 func (t *Translation) noteState() {
-	if t.Routine {
+	if t.Site != analysis.Client {
 		t.space.keepsState.Store(true)
 	}
+}
+
+// announcement returns, for a routine's SET, the call that must precede it to tell the door. Otherwise it is empty.
+func announcement(text string) string {
+	var set *pg.VariableSetStmt
+	_ = attempt(func() { set = parse(text).GetVariableSetStmt() }) // one that cannot be parsed is not run
+	if set == nil {
+		return ""
+	}
+	if strings.EqualFold(set.Name, ReplicationRole) {
+		set.Name = BranchReplicationRole
+	}
+	if strings.HasPrefix(strings.ToLower(set.Name), "transaction") {
+		return ""
+	}
+	return fmt.Sprintf("tine_run.note_setting(%s, %t)", schema.Literal(set.Name), set.IsLocal)
+}
+
+// announced puts a statement of SQL after its announcement, if it has one.
+func announced(original, translated string) string {
+	if call := announcement(original); call != "" {
+		return "SELECT " + call + "; " + translated
+	}
+	return translated
 }
 
 // survey notes what must be known of the whole statement before any part is translated.

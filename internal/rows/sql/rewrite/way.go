@@ -6,6 +6,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/fields"
 	"github.com/tinedb/tine/internal/rows/sql/footprint"
@@ -133,5 +135,8 @@ func (t *Translation) admit() { check(policy.Functions(t.Bound)) }
 
 // checkLater follows the walk.
 func (t *Translation) checkLater(statement *pg.Node) {
-	recheck.Later{Statement: &t.Statement, Space: t.space.Shared, OpenFields: t.openFields}.Add(statement)
+	reach := recheck.Later{Statement: &t.Statement, Space: t.space.Shared, OpenFields: t.openFields}.Add(statement)
+	// A check that fails has the statement translated again, which needs a savepoint in the middle of a transaction.
+	// Nearly every write has a check of the least reach, and hardly anybody makes such a cast.
+	t.result.Retryable = t.result.Retryable || reach > bind.CoreCaller && t.Site == analysis.Client
 }

@@ -3,8 +3,10 @@
 -- PostgreSQL plans with the latest catalogs, while a query of them sees its snapshot. So these checks are made by VOLATILE
 -- functions, which take a new snapshot where they can. Where they cannot, a sequence says whether the old one will do.
 
--- Each holds the greatest transaction that has made or moved such an object. Operators count as casts do.
+-- Each holds the greatest transaction that has made or moved such an object. Callers are operators and casts: see bind.Reach for their kinds.
 CREATE SEQUENCE IF NOT EXISTS tine_run.last_caller;
+CREATE SEQUENCE IF NOT EXISTS tine_run.last_usual_caller;
+CREATE SEQUENCE IF NOT EXISTS tine_run.last_core_caller;
 CREATE SEQUENCE IF NOT EXISTS tine_run.last_function;
 
 CREATE OR REPLACE FUNCTION tine_run.note_later() RETURNS event_trigger
@@ -12,6 +14,10 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF TG_TAG NOT LIKE '%FUNCTION' THEN
         PERFORM tine.note_writer('tine_run.last_caller');
+        PERFORM tine.note_writer('tine_run.last_usual_caller') WHERE TG_TAG NOT LIKE '%OPERATOR' OR EXISTS (
+            SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_operator o ON o.oid = objid JOIN pg_operator core USING (oprname) WHERE core.oid < 16384);
+        PERFORM tine.note_writer('tine_run.last_core_caller') FROM pg_event_trigger_ddl_commands() JOIN pg_cast c ON (c.tableoid, c.oid) = (classid, objid)
+        WHERE greatest(castsource, casttarget) < 16384;
     END IF;
     IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_type <> 'function' OR tine.is_users(schema_name)) THEN
         PERFORM tine.note_writer('tine_run.last_function');
@@ -28,21 +34,22 @@ DO $$ BEGIN
     END IF;
 END $$;
 
--- Stands for the operators and casts that are not PostgreSQL's own.
-CREATE OR REPLACE FUNCTION tine_run.callers() RETURNS int8
+-- Stands for the operators and casts that are not PostgreSQL's own, as far as a bind.Reach goes.
+CREATE OR REPLACE FUNCTION tine_run.callers(reach int) RETURNS int8
 LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT coalesce(bit_xor(hashtextextended(caller, 0)), 0) FROM (
-        SELECT concat_ws(' ', oid, (SELECT nspname FROM pg_namespace n WHERE n.oid = oprnamespace), oprcode::oid) FROM pg_operator WHERE oid >= 16384
-        UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384) own (caller));
+        SELECT concat_ws(' ', oid, (SELECT nspname FROM pg_namespace n WHERE n.oid = oprnamespace), oprcode::oid) FROM pg_operator
+        WHERE oid >= 16384 AND (reach = 3 OR reach = 2 AND oprname IN (SELECT oprname FROM pg_operator WHERE oid < 16384))
+        UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384 AND (reach > 1 OR greatest(castsource, casttarget) < 16384)) own (caller));
 END $$;
 
 -- The error has the door translate the statement again, in a new space.
-CREATE OR REPLACE FUNCTION tine_run.callers_are(known int8, space text) RETURNS bool
+CREATE OR REPLACE FUNCTION tine_run.callers_are(known int8, space text, reach int) RETURNS bool
 LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM tine_run.sees_writers('tine_run.last_caller');
-    IF tine_run.callers() <> known THEN
+    PERFORM tine_run.sees_writers((ARRAY['tine_run.last_core_caller', 'tine_run.last_usual_caller', 'tine_run.last_caller'])[reach]::regclass);
+    IF tine_run.callers(reach) <> known THEN
         RAISE 'main has changed its operators or casts since % was made', space USING ERRCODE = 'undefined_object';
     END IF;
     RETURN true;
@@ -78,5 +85,5 @@ BEGIN
     WHERE c.oid >= 16384 AND castcontext <> 'e' AND NOT tine.in_extension('pg_proc', p.oid) AND NOT EXISTS (
         SELECT FROM tine.objects WHERE kind = 'type' AND object IN (castsource::int8, casttarget::int8)
         GROUP BY object HAVING NOT bool_or(tine.current_in(tine_run.field(5)::pg_snapshot, from_xid, to_xid)));
-    RETURN tine_run.sees_writers('tine_run.last_caller');
+    RETURN tine_run.sees_writers('tine_run.last_usual_caller');
 END $$;

@@ -1,5 +1,24 @@
 -- What a branch's session keeps on the server: settings, advisory locks and temporary tables.
 
+-- Tells the door that a setting is about to change, and tine_run.current_setting that the session has it.
+CREATE OR REPLACE FUNCTION tine_run.note_setting(name text, is_local bool) RETURNS bool
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    folded CONSTANT text COLLATE "C" := lower(name COLLATE "C");
+    defined CONSTANT text COLLATE "C" := coalesce(current_setting('tine_session.defined', true), '');
+BEGIN
+    IF name IS NOT NULL THEN
+        RAISE INFO SQLSTATE 'TN015' USING MESSAGE = folded, DETAIL = (is_local IS TRUE)::text;
+    END IF;
+    IF folded LIKE '%.%' AND folded <> ALL (string_to_array(defined, ' ')) THEN
+        PERFORM set_config('tine_session.defined', defined || ' ' || folded, false);
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.setseed(seed float8) RETURNS void
+LANGUAGE sql STRICT RETURN pg_catalog.setseed(CASE WHEN tine_run.note_setting('seed', false) THEN seed END);
+
 -- The rules are those of package setting.
 CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
 LANGUAGE plpgsql AS $$
@@ -9,6 +28,7 @@ DECLARE
     given text;
 BEGIN
     IF folded = 'session_replication_role' THEN
+        PERFORM tine_run.note_setting('tine_session.replication_role', is_local);
         RETURN tine_run.set_replication_role(value COLLATE "C", is_local);
     ELSIF rule IS NULL AND folded ~ '^(tine\.|[^.]*$)' OR folded IN ('standard_conforming_strings', 'client_encoding') THEN
         RAISE 'permission denied to set parameter "%" in a branch', name USING ERRCODE = 'insufficient_privilege';
@@ -17,6 +37,7 @@ BEGIN
     ELSIF rule = 'held' THEN
         RETURN pg_catalog.current_setting(name, true);
     END IF;
+    PERFORM tine_run.note_setting(name, is_local);
     given := pg_catalog.set_config(name, value, is_local);
     IF rule IS NULL OR rule = 'free' OR value IS NULL THEN
         RETURN given;
@@ -31,6 +52,14 @@ END $$;
 -- wait for the shadow with nothing in hand, so its owner can always come back.
 CREATE OR REPLACE FUNCTION tine_run.shadow(key int8) RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN key # 6510615555426900570;
+
+-- Tells the door how many more times the session holds a lock.
+CREATE OR REPLACE FUNCTION tine_run.note_lock(key int8, exclusive bool, times int) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'TN010' USING MESSAGE = pg_catalog.concat_ws(' ', key, exclusive, times);
+    RETURN true;
+END $$;
 
 -- lasting says that the lock is the session's, not the transaction's. The door hears of those.
 CREATE OR REPLACE FUNCTION tine_run.advisory_take(key int8, exclusive bool, wait "char", lasting bool) RETURNS bool
@@ -48,7 +77,7 @@ BEGIN
             owned := tine_run.vacant(tine_run.shadow(key), exclusive);
             EXIT WHEN owned AND NOT lasting;
             IF owned THEN
-                RAISE INFO SQLSTATE 'TN010';
+                PERFORM tine_run.note_lock(key, exclusive, 1);
                 PERFORM CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END;
             END IF;
             RAISE SQLSTATE 'TN000'; -- which gives up the transaction's lock
@@ -88,6 +117,25 @@ BEGIN
     RETURN times;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine_run.advisory_release(key int8, exclusive bool) RETURNS bool
+LANGUAGE sql STRICT RETURN CASE
+    WHEN CASE WHEN exclusive THEN pg_catalog.pg_advisory_unlock(key) ELSE pg_catalog.pg_advisory_unlock_shared(key) END
+    THEN tine_run.note_lock(key, exclusive, -1) ELSE false END;
+
+CREATE OR REPLACE FUNCTION tine_run.pg_advisory_unlock_all() RETURNS void
+LANGUAGE sql BEGIN ATOMIC
+    SELECT count(tine_run.note_lock(key, exclusive, -tine_run.advisory_shed(key, exclusive)))
+    FROM (SELECT classid::int8 << 32 | objid::int8, mode = 'ExclusiveLock' FROM pg_catalog.pg_locks
+          WHERE locktype = 'advisory' AND objsubid = 1 AND pid = pg_catalog.pg_backend_pid()) held (key, exclusive);
+    SELECT pg_catalog.pg_advisory_unlock_all();
+END;
+
+-- Reverses what tine_run.note_lock has told of a statement that is to be run again.
+CREATE OR REPLACE FUNCTION tine_run.advisory_undo(key int8, exclusive bool, times int) RETURNS int8
+LANGUAGE sql RETURN (
+    SELECT count(CASE WHEN times > 0 THEN tine_run.advisory_release(key, exclusive) ELSE tine_run.advisory_take(key, exclusive, 'w', true) END)
+    FROM generate_series(1, abs(times)));
+
 CREATE OR REPLACE FUNCTION tine_run.advisory_retake(key int8, exclusive bool, times int) RETURNS int8
 LANGUAGE sql SET lock_timeout = 0 RETURN (
     SELECT count(CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END)
@@ -124,7 +172,7 @@ BEGIN
         WHERE pronamespace = 'pg_catalog'::regnamespace AND proname ~ '^pg_(try_)?advisory_' AND pronargs = 1
     LOOP
         body := CASE WHEN builtin.name ~ 'unlock'
-            THEN format('pg_catalog.%I(tine_run.advisory_key(%s, %s))', builtin.name, builtin.key, builtin.space)
+            THEN format('tine_run.advisory_release(tine_run.advisory_key(%s, %s), %L)', builtin.key, builtin.space, builtin.name !~ 'shared')
             ELSE format('tine_run.advisory_take(tine_run.advisory_key(%s, %s), %L, %L, %L)', builtin.key, -builtin.space,
                 builtin.name !~ 'shared', CASE WHEN builtin.name ~ 'try' THEN 'n' ELSE 'w' END, builtin.name !~ 'xact') END;
         EXECUTE format('CREATE OR REPLACE FUNCTION tine_run.%I(%s) RETURNS %s LANGUAGE sql RETURN %s', builtin.name, builtin.parameters, builtin.result,

@@ -1,5 +1,5 @@
--- A backend cannot forget a custom setting that the database gave it at login. So for a branch whose cut is
--- older than the setting it is blanked, and listed in tine_session.unset. See rewrite.UnsetSettings.
+-- A backend cannot forget a custom setting, whether another session defined it or the database gave it at login. It can only
+-- blank it. So one that is blank counts as missing, unless tine_session.defined lists it. See rewrite.UnsetSettings.
 
 -- Until an extension's library is loaded, its settings look like an application's. Whoever can call this could also call the extension.
 CREATE OR REPLACE FUNCTION tine_run.load_extensions() RETURNS void
@@ -29,7 +29,8 @@ LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $$
 DECLARE
     value CONSTANT text := pg_catalog.current_setting(name, missing_ok);
 BEGIN
-    IF value = '' AND lower(name) = ANY (string_to_array(pg_catalog.current_setting('tine_session.unset', true), ' ')) THEN
+    IF value = '' AND name COLLATE "C" LIKE '%.%' AND 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))
+       AND lower(name COLLATE "C") <> ALL (string_to_array(coalesce(pg_catalog.current_setting('tine_session.defined', true), ''), ' ')) THEN
         IF missing_ok THEN
             RETURN NULL;
         END IF;

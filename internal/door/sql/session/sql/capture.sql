@@ -7,7 +7,7 @@ WITH custom (name) AS (
     UNION
     SELECT pg_catalog.lower(found[1])
     FROM pg_catalog.pg_proc, pg_catalog.regexp_matches(prosrc, $3, 'gi') found
-    WHERE $2 AND oid >= 16384 AND (prosrc LIKE '%set_config%' OR pronamespace::pg_catalog.regnamespace::pg_catalog.text NOT LIKE 'tine%')
+    WHERE $2 AND oid >= 16384 AND pronamespace NOT IN (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname ~ '^tine(_|$)')
 ), changed (name, value) AS (
     SELECT pg_catalog.lower(name), setting
     FROM pg_catalog.pg_settings
@@ -15,7 +15,8 @@ WITH custom (name) AS (
     UNION ALL
     SELECT name, pg_catalog.current_setting(name, true)
     FROM custom
-    WHERE name LIKE '%.%' AND name NOT LIKE 'tine.%' AND pg_catalog.current_setting(name, true) <> ''
+    WHERE name LIKE '%.%' AND name NOT LIKE 'tine.%' AND 'NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name))
+      AND (name NOT LIKE 'tine\_session.%' OR pg_catalog.current_setting(name, true) <> '')
 )
 SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.json_build_object(
     'Settings', (SELECT pg_catalog.json_object_agg(name, value) FROM changed),

@@ -11,7 +11,7 @@ WITH members AS (
 SELECT json_build_object(
     'User', session_user,
     'Version', current_setting('server_version_num')::int,
-    'Callers', tine_run.callers(),
+    'Callers', ARRAY[0, tine_run.callers(1), tine_run.callers(2), tine_run.callers(3)],
     'SearchPath', coalesce(
         (SELECT substr(setting, 13) FROM pg_db_role_setting, unnest(setconfig) setting
          WHERE setting ^@ 'search_path=' AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))

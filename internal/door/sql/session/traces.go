@@ -1,0 +1,82 @@
+package session
+
+// Main's SQL is not rewritten, so its code cannot tell the door what it does to a session. The door reads that code instead.
+// Whatever it misses is still undone before the backend serves another client: see state.adopt.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tinedb/tine/internal/door/sql/sqltext"
+)
+
+// unreadable are the effects that no capture can find.
+const unreadable = sqltext.Pins | sqltext.Defines
+
+// written marks the name of a table whose code runs only when it is written.
+const written = ">"
+
+// traces is what main's functions, views, triggers and defaults may leave in a session. It never changes.
+type traces struct {
+	any    bool                      // so any statement may
+	custom []string                  // the custom settings that they name, sorted
+	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
+}
+
+type namedCode struct{ Name, Text string }
+
+func readCode(ctx context.Context, db *pgxpool.Pool, sql string) ([]namedCode, error) {
+	rows, _ := db.Query(ctx, sql)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[namedCode])
+}
+
+func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
+	stateful, err := readCode(ctx, db, statefulCodeSQL)
+	t := &traces{hidden: map[string]sqltext.Effect{}}
+	for _, code := range stateful {
+		effect, custom := sqltext.Code(code.Text)
+		t.any, t.custom = t.any || effect != 0, append(t.custom, custom...)
+		t.add(code.Name, effect&unreadable)
+	}
+	slices.Sort(t.custom)
+	t.custom = slices.Compact(t.custom)
+	if err != nil || len(t.hidden) == 0 {
+		return t, err
+	}
+	uses, err := readCode(ctx, db, codeUsesSQL)
+	for grown := true; grown; {
+		grown = false
+		for _, code := range uses {
+			grown = t.add(code.Name, t.reached(code.Text)) || grown
+		}
+	}
+	return t, err
+}
+
+// add reports whether the effect is news.
+func (t *traces) add(name string, effect sqltext.Effect) bool {
+	news := effect&^t.hidden[name] != 0
+	if news {
+		t.hidden[name] |= effect
+	}
+	return news
+}
+
+// reached returns the unreadable effects of all that a text names.
+func (t *traces) reached(text string) (effect sqltext.Effect) {
+	if len(t.hidden) == 0 {
+		return 0
+	}
+	writes := false
+	for name := range sqltext.Names(text) {
+		writes = writes || slices.Contains([]string{"insert", "update", "delete", "merge", "copy", "truncate"}, name)
+		effect |= t.hidden[name]
+		if writes {
+			effect |= t.hidden[written+name]
+		}
+	}
+	return effect
+}
