@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -114,7 +115,7 @@ func (s *Store) Compact(ctx context.Context, owner branch.ID, extents []Extent) 
 	joins.SetLimit(joinsAtOnce)
 	for i := range joined {
 		joins.Go(func() (err error) {
-			joined[i], err = s.join(ctx, owner, windows[i])
+			joined[i], err = mishap.Value(func() ([]Extent, error) { return s.join(ctx, owner, windows[i]) })
 			return err
 		})
 	}

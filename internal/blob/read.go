@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+
+	"github.com/tinedb/tine/internal/base/mishap"
 )
 
 const (
@@ -87,7 +89,11 @@ func (s *Store) Read(ctx context.Context, w io.Writer, extents []Extent, off, n 
 		if long && s.ahead.TryAcquire(1) {
 			fetched := make(chan piece, 1)
 			ahead = append(ahead, fetched)
-			go func() { fetched <- s.fetch(ctx, e) }()
+			go func() {
+				if bug := mishap.Run(func() { fetched <- s.fetch(ctx, e) }); bug != nil {
+					fetched <- failed(bug)
+				}
+			}()
 			continue
 		}
 		if err := drain(0); err != nil {

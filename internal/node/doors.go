@@ -98,11 +98,12 @@ func (n *node) openDoors() error {
 	sqlSocket, s3Socket, fileSocket = gated{sqlSocket, n}, gated{s3Socket, n}, gated{fileSocket, n}
 
 	sql := sqldoor.New(sqldoor.Config{
-		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter},
+		Directory: directory{n}, Databases: fork.Databases{Cutter: n.cutter}, Others: otherDoors{n},
 		Rows: n.rows, Homes: n.router, TLS: n.tls, PoolSize: n.config.PoolSize, Limits: n.config.SQLLimits.door(),
 		Writers: n.index, AnswerBytes: n.config.MemoryBytes / 8,
 	})
 	n.onStop(sql.Close)
+	otherDoors{n}.answer(sql)
 	n.serve("SQL", func() error { return sql.Serve(sqlSocket) })
 
 	pacer := new(pace.Pacer)

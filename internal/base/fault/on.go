@@ -20,7 +20,7 @@ var (
 
 // Point marks a step of a protocol. A test arms it by making a symbolic link
 // $TINE_FAULT_DIR/name. The first process to get there removes the link and obeys
-// its target: "kill", "pause" until SIGCONT, "abandon" the goroutine's work, or a
+// its target: "kill", "pause" until SIGCONT, "abandon" the goroutine's work, "panic", or a
 // duration to stall for.
 func Point(name string) {
 	if dir == "" {
@@ -37,6 +37,8 @@ func Point(name string) {
 		time.Sleep(stall)
 	case action == "abandon":
 		runtime.Goexit()
+	case action == "panic":
+		panic("fault point " + name)
 	case action == "pause":
 		runtime.LockOSThread() // the signal must stop this thread before any other
 		defer runtime.UnlockOSThread()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -236,11 +237,12 @@ func (c *caller) invoke(req request) (*buffer, error) {
 	if !ok {
 		return nil, branch.ErrUnavailable.Withf("%s is not served here; the server may be starting", req.name)
 	}
+	handle := func() (*buffer, error) { return fn.(callHandler)(req.ctx, req.held) }
 	if c.Observe == nil {
-		return fn.(callHandler)(req.ctx, req.held)
+		return mishap.Value(handle)
 	}
 	began := time.Now()
-	body, err := fn.(callHandler)(req.ctx, req.held)
+	body, err := mishap.Value(handle)
 	c.Observe(req.name, began, err)
 	return body, err
 }

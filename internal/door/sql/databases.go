@@ -105,7 +105,7 @@ func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop 
 		return errNoDatabase(drop.Dbname)
 	}
 	force := len(drop.Options) > 0
-	for start := time.Now(); ds.door.evict(view.Branch, force); {
+	for start := time.Now(); ds.inUse(ctx, view.Branch, force); {
 		if time.Since(start) > leaveWait || !retry.Sleep(ctx, session.WatchEvery/10) {
 			return sqlstate.Errorf(sqlstate.InUse, "database %q is being accessed by other users", drop.Dbname)
 		}
@@ -113,8 +113,19 @@ func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop 
 	return ds.door.config.Databases.Drop(ctx, view.Branch)
 }
 
-// evict reports whether this door has sessions in a database, and with force tells them to end.
-func (d *Door) evict(database branch.ID, force bool) (found bool) {
+// Others are the cluster's other doors.
+type Others interface {
+	// Evict calls Door.Evict on each that answers, and reports whether any has sessions in the database.
+	Evict(ctx context.Context, database branch.ID, force bool) bool
+}
+
+func (ds databases) inUse(ctx context.Context, database branch.ID, force bool) bool {
+	others := ds.door.config.Others
+	return ds.door.Evict(database, force) || others != nil && others.Evict(ctx, database, force)
+}
+
+// Evict reports whether this door has sessions in a database, and with force tells them to end.
+func (d *Door) Evict(database branch.ID, force bool) (found bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, s := range d.sessions {

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/sql/session"
@@ -36,6 +37,7 @@ const DefaultPoolSize = 16
 type Config struct {
 	Directory branch.Directory
 	Databases branch.Databases // if nil, a branch has only its first
+	Others    Others           // if nil, this is the only door
 	Rows      *rowstore.Store  // main's server
 	Homes     Homes            // if nil, that is every branch's
 	// PoolSize is the number of statements that branches run at once on each server. Open
@@ -133,15 +135,24 @@ func (d *Door) spawn(conn net.Conn) {
 func (d *Door) serve(socket net.Conn) {
 	defer socket.Close()
 	l := &login{door: d, socket: socket, client: wire.NewConn(socket)}
-	reason := l.run()
-	if reason == nil {
-		reason = l.guest.Serve()
-	}
+	var reason error
+	bug := mishap.Run(func() {
+		reason = l.run()
+		if reason == nil {
+			reason = l.guest.Serve()
+		}
+	})
 	if l.guest != nil {
-		l.guest.Close()
+		if bug != nil {
+			l.guest.Abandon()
+		}
+		_ = mishap.Run(l.guest.Close)
 		d.dismiss(l.guest)
 	}
-	session.Dismiss(l.client, reason)
+	if bug != nil {
+		reason = session.Crashed(bug)
+	}
+	_ = mishap.Run(func() { session.Dismiss(l.client, reason) })
 }
 
 // Close ends every session, rolling back open transactions.

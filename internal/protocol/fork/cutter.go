@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
@@ -95,7 +96,7 @@ func (c *Cutter) cutWhileWanted(view *branch.View) {
 			close(b.done)
 			continue
 		}
-		b.cut, b.err = c.cut(view)
+		b.cut, b.err = mishap.Value(func() (*branch.Cut, error) { return c.cut(view) })
 		if errors.Is(b.err, branch.ErrOwned) {
 			silent = b.err
 		}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -290,13 +291,15 @@ func (b *Branch) load(table *Table, t *written, hear, inherit bool) {
 	var inherited *inheritance
 	var own marks
 	var rows int
-	var err error
-	if hear {
-		own, rows, err = c.loadLayers(ctx, view, table, []int64{int64(view.Branch)})
-	}
+	err := mishap.Contain(func() (err error) {
+		if hear {
+			own, rows, err = c.loadLayers(ctx, view, table, []int64{int64(view.Branch)})
+		}
+		return err
+	})
 	unsound := errors.Is(err, errUnsound)
 	if err == nil && inherit {
-		inherited, err = c.inherit(ctx, view, table)
+		inherited, err = mishap.Value(func() (*inheritance, error) { return c.inherit(ctx, view, table) })
 	}
 
 	b.mu.Lock()

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/maypok86/otter/v2"
+
+	"github.com/tinedb/tine/internal/base/mishap"
 )
 
 const (
@@ -254,7 +256,7 @@ func (b *Branch) inheritRows(s *standing, key heritageKey, table *Table) {
 	ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
 	defer cancel()
 	fetch := func(ctx context.Context, _ heritageKey) (*heritage, error) {
-		return c.fetchHeritage(ctx, b.access.View, table, s.style)
+		return mishap.Value(func() (*heritage, error) { return c.fetchHeritage(ctx, b.access.View, table, s.style) })
 	}
 	inherited, err := c.heritages.Get(ctx, key, otter.LoaderFunc[heritageKey, *heritage](fetch))
 	b.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
@@ -31,7 +32,7 @@ func (c *Cache) noteFetch(from *heritage, l *views.Lineage) {
 		defer c.copies.filling.Unlock()
 		ctx, cancel := context.WithTimeout(c.ctx, loadTimeout)
 		defer cancel()
-		if err := c.fetchWhole(ctx, from, l, fetches*rowsPerFetch); err != nil {
+		if err := mishap.Contain(func() error { return c.fetchWhole(ctx, from, l, fetches*rowsPerFetch) }); err != nil {
 			slog.Debug("a table is not kept whole", "table", held.table.Display(), "error", err)
 		}
 	}()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -72,7 +73,7 @@ func (s *Shortcuts) Use() bool {
 	saved := c.saved.Add(int64(s.layers - 1 - len(s.pending)))
 	if next := c.next.Load(); saved >= next && next <= maxShortcut && c.runtime.building.CompareAndSwap(false, true) {
 		c.next.Store(2 * saved)
-		go c.build(s.view.Branch, saved)
+		go func() { _ = mishap.Run(func() { c.build(s.view.Branch, saved) }) }()
 	}
 	return false
 }

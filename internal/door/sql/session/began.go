@@ -15,7 +15,7 @@ var errClockMoved = sqlstate.Hinted(
 	"Repeat the transaction. Only literals such as 'now', and temporary tables' defaults, can fail so.")
 
 // began keeps a branch's now() at the client's BEGIN, although the door begins a transaction again
-// after parking it, and when its first statement has lost a race. It asks the backend for the
+// after parking it, and when its first statement must be translated again. It asks the backend for the
 // time before either can happen, and afterwards tells it to the functions that stand in for the clock.
 type began struct {
 	at    [][]string // the result of BeganSQL, once it has come
@@ -74,7 +74,7 @@ func (t *transaction) keepTime(c *call) {
 	if !b.moved || t.pipe.status != open {
 		return
 	}
-	if c.plan.RealClock || c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
+	if c.plan.RealClock || c.plan.CodeClock || c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
 		t.pipe.fail(errClockMoved)
 	}
 	if t.wrote || st.Kind != sqltext.Set && !st.Kind.Controls() { // else SET TRANSACTION may yet come

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 )
@@ -44,8 +45,15 @@ func (f *freight) carry(l *load) {
 	c.state.setSettings(l.settings)
 	l.carrier.Store(&c.pipe)
 
-	if c.acquire() {
-		c.deliver(c.board(l.parcels))
+	bug := mishap.Run(func() {
+		if c.acquire() {
+			c.deliver(c.board(l.parcels))
+		}
+	})
+	if bug != nil {
+		c.synced = false
+		c.end(Crashed(bug))
+		c.loseAll(l.parcels)
 	}
 	if c.backend != nil {
 		c.release(!c.ended())
@@ -92,10 +100,7 @@ func (c *carrier) deliver(parcels []*parcel) {
 		culprit := slices.IndexFunc(parcels, func(each *parcel) bool { return each.call == c.culprit })
 		switch {
 		case c.ended():
-			for _, each := range parcels {
-				each.reason = c.reason
-				each.settle(lost)
-			}
+			c.loseAll(parcels)
 			return
 		case committed, fault.Planted("deliver-undone"):
 			for _, each := range parcels {
@@ -108,6 +113,16 @@ func (c *carrier) deliver(parcels []*parcel) {
 		parcels[culprit].settle(refused)
 		parcels = slices.Delete(parcels, culprit, culprit+1)
 		c.recover()
+	}
+}
+
+// loseAll follows the carrier's end. Those parcels that are aboard may have been committed.
+func (c *carrier) loseAll(parcels []*parcel) {
+	for _, each := range parcels {
+		if each.fate.Load() == aboard {
+			each.reason = c.reason
+			each.settle(lost)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 )
@@ -16,7 +17,9 @@ func (p *pipe) copyIn() {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		p.relayNotices()
+		if bug := mishap.Run(p.relayNotices); bug != nil {
+			p.Interrupt(Crashed(bug))
+		}
 		_ = p.client.SetReadDeadline(clock.Past)
 	}()
 	clientErr, backendErr := pump(p.client.Conn, p.backend.Conn)

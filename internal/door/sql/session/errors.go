@@ -37,6 +37,11 @@ var (
 	}
 )
 
+// Crashed is the reason for which a session ends after a panic.
+func Crashed(bug error) error {
+	return sqlstate.Hinted(sqlstate.Errorf(sqlstate.Internal, "%v", bug), ErrLost.Hint)
+}
+
 func errOvergrown(limit int64) error {
 	return sqlstate.Hinted(sqlstate.Errorf(sqlstate.ConfigurationLimit, "terminating connection: its temporary tables took the branch past its limit of %d MB", limit>>20),
 		"Keep less in temporary tables, or raise the node's limit.")

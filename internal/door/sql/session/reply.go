@@ -272,8 +272,11 @@ func (p *pipe) onError(r *reply, body []byte) {
 // report passes the failure, if there is one, to the client.
 func (p *pipe) report() {
 	if p.failure != nil && !p.ended() {
-		if p.branch != nil {
-			p.branch.Stale(p.home.ctx, p.failure) // so that the client's next attempt succeeds
+		if said := *p.failure; p.branch != nil {
+			p.branch.Stale(p.home.ctx, p.failure)        // so that the client's next attempt succeeds
+			if p.culprit != nil && p.culprit.committed { // but nothing may invite one, which would repeat what is committed
+				*p.failure = said
+			}
 		}
 		p.translate(p.culprit, p.failure)
 		p.client.Send(p.failure)

@@ -76,8 +76,8 @@ func (s *Session) ride(c *call) (answered bool, lane clock.Instant) {
 	case lane == 0 && p.acquire(): // before anybody waits for it
 		joined, lane = p.home.road.gather(r)
 		if len(joined.riders) > 1 {
+			defer close(joined.done)
 			p.lead(joined.riders)
-			close(joined.done)
 			return r.answered, lane
 		}
 	}
@@ -132,6 +132,11 @@ func (p *pipe) lead(riders []*rider) {
 func (p *pipe) carry(r *rider) {
 	c, client := r.call, r.client
 	start, whole := client.Position(), true
+	defer func() {
+		if !r.answered {
+			client.Retract(start)
+		}
+	}()
 	if c.parse != nil {
 		client.Put('1', nil)
 	}
@@ -189,5 +194,4 @@ func (p *pipe) carry(r *rider) {
 		}
 		break
 	}
-	client.Retract(start)
 }

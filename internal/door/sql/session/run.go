@@ -155,7 +155,7 @@ type tries struct {
 // mayRepeat reports whether the call has failed in a way that another attempt could mend, and if so takes back its output.
 func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	p := &s.pipe
-	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c {
+	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c || c.committed {
 		return false
 	}
 	if p.failedDirectly(c) {
@@ -165,7 +165,7 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	} else if p.failure.Code != rewrite.CodeRetry {
 		return false
 	}
-	return tries.stale <= maxStale && !c.committed && p.client.Retract(c.start)
+	return tries.stale <= maxStale && p.client.Retract(c.start)
 }
 
 // checkPatience holds all the attempts together to what would stop one: the server sees each as a new statement.

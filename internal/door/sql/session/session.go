@@ -111,9 +111,16 @@ func (s *Session) Serve() error {
 	return p.reason
 }
 
+// Abandon precedes Close after a panic, when nothing is known of the backend, or of what the client has been told since it was last ready.
+func (s *Session) Abandon() {
+	s.pipe.synced = false
+	s.pipe.client.Retract(s.pipe.answered)
+}
+
 // Close rolls back what the client has left open, and releases its locks.
 func (s *Session) Close() {
 	p := &s.pipe
+	defer s.state.locks.account.Close()
 	if p.known != nil {
 		defer p.known.Close()
 		defer s.transaction.retire(p.synced && len(p.replies) == 0)
@@ -122,7 +129,6 @@ func (s *Session) Close() {
 		fit := p.synced && len(p.replies) == 0 && s.state.portable() && p.client.interrupted.Load() == nil
 		p.release(fit && (p.status == idle || p.rollBack()))
 	}
-	s.state.locks.account.Close()
 }
 
 func (s *Session) handle(kind byte, body []byte) {

@@ -303,7 +303,7 @@ func (t *transaction) guard(c *call) guard {
 		return guard{}
 	case c.opens:
 		return guard{kind: opens}
-	case t.opening != "" && !c.namesClock() && !t.state.scopeHasTemp:
+	case t.opening != "" && !c.namesClock() && !t.state.scopeHasTemp && !t.mayWaitLong(c):
 		if !p.implicit {
 			t.began.ask(p)
 		}
@@ -315,6 +315,11 @@ func (t *transaction) guard(c *call) guard {
 	default:
 		return guard{}
 	}
+}
+
+// mayWaitLong reports whether a first statement may wait for a row and then be run again. Beginning again would move the server's clock by that wait.
+func (t *transaction) mayWaitLong(c *call) bool {
+	return c.plan.Retryable && c.plan.Writes && c.isWhole() && !t.pipe.implicit && t.lightAfterReads()
 }
 
 func (t *transaction) unguard(g guard) {

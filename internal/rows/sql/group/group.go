@@ -14,6 +14,14 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
+// A source is a table of FROM, in one level of a query.
+type source struct {
+	*analysis.Statement
+	query *pg.SelectStmt
+	alias string
+	names []string // of its columns
+}
+
 // ByKey takes one level of a query, before it is translated.
 func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 	if len(s.GroupClause) == 0 {
@@ -23,49 +31,85 @@ func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 		if item.GetRangeVar() == nil {
 			continue
 		}
-		table, alias := in.Resolve(item.GetRangeVar()).Table, syntax.NameOf(item)
+		table := in.Resolve(item.GetRangeVar()).Table
 		if table == nil {
 			continue
 		}
-		names, _ := in.ItemColumns(item)
-		grouped := grouped(in, s, alias)
-		keyed := slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
-			return index.Constraint == "p" && !index.Deferrable && !slices.ContainsFunc(index.Keys, func(key schema.IndexKey) bool {
-				return !slices.Contains(grouped, names[slices.Index(analysis.ColumnNames(table), key.Column)])
-			})
-		})
-		if !keyed {
+		src := source{Statement: in, query: s, alias: syntax.NameOf(item)}
+		src.names, _ = in.ItemColumns(item)
+		if !src.keyed(table) {
 			continue
 		}
-		for i, name := range names {
-			switch uses := ungroupedUses(s, alias, name); {
-			case len(uses) == 0 || slices.Contains(grouped, name):
-			case groupable(table.Columns[i].Stored):
-				s.GroupClause = append(s.GroupClause, syntax.Column(alias, name))
-			default:
-				groupAsText(s, alias, names, name, table.Columns[i].Stored)
-			}
+		before := len(s.GroupClause)
+		wrapped := src.widen(table)
+		if table.Inherited && item.GetRangeVar().Inh && (wrapped || len(s.GroupClause) > before) { // where a key can occur twice
+			panic(syntax.Unsupported("naming a column of an inheritance tree that is grouped only by its key"))
 		}
 	}
 }
 
-// grouped returns the columns of a relation that are items of GROUP BY.
-func grouped(in *analysis.Statement, s *pg.SelectStmt, alias string) (names []string) {
-	for _, item := range s.GroupClause {
-		if n := int(item.GetAConst().GetIval().GetIval()); n > 0 && n <= len(s.TargetList) {
-			item = s.TargetList[n-1].GetResTarget().Val
-			if syntax.IsStar(item) && n == 1 {
-				if results, ok := in.ResultColumns(s); ok && len(results) > 0 {
-					item = syntax.Column(slices.DeleteFunc([]string{syntax.Qualified(item.GetColumnRef().Fields).Schema, results[0]}, func(s string) bool { return s == "" })...)
+func (src source) keyed(table *schema.Table) bool {
+	grouped := src.grouped(src.query.GroupClause, false)
+	return slices.ContainsFunc(table.Indexes, func(index schema.Index) bool {
+		return index.Constraint == "p" && !index.Deferrable && !slices.ContainsFunc(index.Keys, func(key schema.IndexKey) bool {
+			return !slices.Contains(grouped, src.names[slices.Index(analysis.ColumnNames(table), key.Column)])
+		})
+	})
+}
+
+// widen makes each use of the table's row valid, and reports whether it has put any in an aggregate.
+func (src source) widen(table *schema.Table) (wrapped bool) {
+	s := src.query
+	equatable := !slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return !groupable(c.Stored) })
+	if !equatable {
+		s.TargetList = analysis.ExpandStars(s.TargetList, src.alias, src.names, len(syntax.Leaves(s.FromClause...)) == 1)
+	}
+	grouped := src.grouped(s.GroupClause, true) // a column of a grouping set is NULL in the other sets
+	columns, rows := src.ungrouped()
+	for i, name := range src.names {
+		switch stored := table.Columns[i].Stored; {
+		case len(columns[name]) == 0 || slices.Contains(grouped, name):
+		case groupable(stored):
+			s.GroupClause = append(s.GroupClause, syntax.Column(src.alias, name))
+		default: // a type with no equality goes by way of its text
+			for _, use := range columns[name] {
+				if !syntax.IsStar(use) {
+					src.replace(use, "$1::pg_catalog.text::"+stored)
 				}
 			}
+			s.GroupClause = append(s.GroupClause, syntax.Expression("$1::pg_catalog.text", syntax.Column(src.alias, name)))
 		}
-		items := []*pg.Node{item}
-		if row := item.GetRowExpr(); row != nil {
-			items = row.Args
+	}
+	for _, use := range rows {
+		if equatable {
+			s.GroupClause = append(s.GroupClause, syntax.Clone(use))
+		} else {
+			src.replace(use, "(pg_catalog.array_agg($1))[1]")
 		}
-		for _, item := range items {
-			if name := syntax.Qualified(item.GetColumnRef().GetFields()); name.Name != "" && cmp.Or(name.Schema, alias) == alias {
+	}
+	return len(rows) > 0
+}
+
+// replace puts a use inside an expression. A result keeps its name.
+func (src source) replace(use *pg.Node, expression string) {
+	for _, n := range src.query.TargetList {
+		if result := n.GetResTarget(); result.Name == "" && !syntax.IsStar(result.Val) && syntax.Contains(n, func(part *pg.Node) bool { return part == use }) {
+			result.Name = syntax.ColumnName(result.Val)
+		}
+	}
+	use.Node = syntax.Expression(expression, &pg.Node{Node: use.Node}).Node
+}
+
+// grouped returns the table's columns that are items of GROUP BY, and if asked those of its grouping sets.
+func (src source) grouped(items []*pg.Node, inSets bool) (names []string) {
+	for _, item := range items {
+		switch item = src.meaning(item); {
+		case item.GetRowExpr() != nil:
+			names = append(names, src.grouped(item.GetRowExpr().Args, inSets)...)
+		case item.GetGroupingSet() != nil && inSets:
+			names = append(names, src.grouped(item.GetGroupingSet().Content, inSets)...)
+		default:
+			if name := syntax.Qualified(item.GetColumnRef().GetFields()); name.Name != "" && cmp.Or(name.Schema, src.alias) == src.alias {
 				names = append(names, name.Name)
 			}
 		}
@@ -73,34 +117,90 @@ func grouped(in *analysis.Statement, s *pg.SelectStmt, alias string) (names []st
 	return names
 }
 
-// ungroupedUses returns what may refer to a column, after grouping.
-func ungroupedUses(s *pg.SelectStmt, alias, name string) (uses []*pg.Node) {
-	for _, part := range slices.Concat(s.TargetList, s.SortClause, s.DistinctClause, s.WindowClause, []*pg.Node{s.HavingClause}) {
+// meaning returns the result that an item of GROUP BY stands for, by its number or its name, or else the item.
+func (src source) meaning(item *pg.Node) *pg.Node {
+	s := src.query
+	if n := int(item.GetAConst().GetIval().GetIval()); n > 0 && n <= len(s.TargetList) {
+		item = s.TargetList[n-1].GetResTarget().Val
+		if results, ok := src.ResultColumns(s); ok && len(results) > 0 && syntax.IsStar(item) && n == 1 {
+			return syntax.Column(slices.DeleteFunc([]string{syntax.Qualified(item.GetColumnRef().GetFields()).Schema, results[0]}, func(s string) bool { return s == "" })...)
+		}
+		return item
+	}
+	name := syntax.Qualified(item.GetColumnRef().GetFields())
+	if name.Schema != "" || name.Name == "" || src.isInput(name.Name) {
+		return item
+	}
+	if i := slices.IndexFunc(s.TargetList, func(n *pg.Node) bool { return n.GetResTarget().Name == name.Name }); i >= 0 {
+		return s.TargetList[i].GetResTarget().Val
+	}
+	return item
+}
+
+// isInput reports whether some item of FROM is known to have a column of that name.
+func (src source) isInput(name string) bool {
+	return slices.ContainsFunc(syntax.Leaves(src.query.FromClause...), func(item *pg.Node) bool {
+		names, _ := src.ItemColumns(item)
+		return slices.Contains(names, name)
+	})
+}
+
+// ungrouped returns what may refer to each column after grouping, and what refers to the whole row.
+func (src source) ungrouped() (columns map[string][]*pg.Node, rows []*pg.Node) {
+	s := src.query
+	columns = map[string][]*pg.Node{}
+	var visit func(part *pg.Node, nested bool)
+	visit = func(part *pg.Node, nested bool) {
+		lists := map[*pg.Node]bool{} // the places in which a star is its columns, and not a row
 		syntax.Inspect(part, func(n *pg.Node) bool {
-			if c := n.GetColumnRef(); c != nil {
-				if used := syntax.Qualified(c.Fields); cmp.Or(used.Schema, alias) == alias && cmp.Or(used.Name, name) == name {
-					uses = append(uses, n)
+			if call := n.GetFuncCall(); !nested && call != nil && call.Over == nil && src.Traits(syntax.Qualified(call.Funcname)).Aggregate && !call.AggWithinGroup {
+				return false
+			}
+			if link := n.GetSubLink(); link != nil && !nested { // whose aggregates are its own
+				visit(link.Testexpr, false)
+				visit(link.Subselect, true)
+				return false
+			}
+			for _, listed := range append([]*pg.Node{n.GetResTarget().GetVal()}, n.GetRowExpr().GetArgs()...) {
+				lists[listed] = true
+			}
+			if n.GetColumnRef() == nil {
+				return true
+			}
+			used := syntax.Qualified(n.GetColumnRef().Fields)
+			from := src.Bound.Of(n).From
+			switch {
+			case nested && !src.Bound.Of(n).Outer && from != "" && from != src.alias:
+			case used.Schema == "" && used.Name == src.alias && !src.isInput(src.alias), used.Schema == src.alias && used.Name == "" && !lists[n]:
+				rows = append(rows, n)
+			case cmp.Or(used.Schema, src.alias) != src.alias, nested && used == schema.Name{}:
+			case used.Name != "":
+				columns[used.Name] = append(columns[used.Name], n)
+			default:
+				for _, name := range src.names {
+					columns[name] = append(columns[name], n)
 				}
 			}
 			return true
 		})
 	}
-	return uses
+	for _, part := range slices.Concat(s.TargetList, s.SortClause, s.DistinctClause, s.WindowClause, []*pg.Node{s.HavingClause}) {
+		if key := cmp.Or(part.GetSortBy().GetNode(), part); !src.namesResult(key) {
+			visit(part, false)
+		}
+	}
+	return columns, rows
+}
+
+// namesResult reports whether a key of ORDER BY or DISTINCT ON is the name of a result, which it then means.
+func (src source) namesResult(key *pg.Node) bool {
+	name := syntax.Qualified(key.GetColumnRef().GetFields())
+	return key != src.query.HavingClause && name.Schema == "" && name.Name != "" &&
+		slices.ContainsFunc(src.query.TargetList, func(n *pg.Node) bool { return n.GetResTarget().Name == name.Name })
 }
 
 var withoutEquality = []string{"json", "xml", "point", "line", "lseg", "box", "path", "polygon", "circle", "jsonpath"}
 
 func groupable(stored string) bool {
 	return !slices.Contains(withoutEquality, strings.TrimRight(stored, "[]"))
-}
-
-// groupAsText groups by a column whose type has no equality, by way of its text.
-func groupAsText(s *pg.SelectStmt, alias string, names []string, name, stored string) {
-	s.TargetList = analysis.ExpandStars(s.TargetList, alias, names, len(syntax.Leaves(s.FromClause...)) == 1)
-	for _, use := range ungroupedUses(s, alias, name) {
-		if syntax.Qualified(use.GetColumnRef().Fields).Schema == alias && !syntax.IsStar(use) || len(use.GetColumnRef().Fields) == 1 && !syntax.IsStar(use) {
-			use.Node = syntax.Expression("$1::text::"+stored, &pg.Node{Node: use.Node}).Node
-		}
-	}
-	s.GroupClause = append(s.GroupClause, syntax.Expression("$1::text", syntax.Column(alias, name)))
 }

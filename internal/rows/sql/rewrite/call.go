@@ -117,6 +117,7 @@ func (t *Translation) callOwn(call *pg.FuncCall, candidates []*schema.Function, 
 	if slices.ContainsFunc(candidates, func(f *schema.Function) bool { return f.Volatility == "v" && f.Kind != "a" }) {
 		t.result.Writes = true
 	}
+	t.checkDomains(call, candidates)
 	name := candidates[0].Name
 	if slices.ContainsFunc(candidates, analysis.Copyable) {
 		name = t.routines(candidates, overloads)

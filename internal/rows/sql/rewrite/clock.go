@@ -4,7 +4,9 @@ package rewrite
 // So whatever reads that time is pointed at a stand-in, which can be. See runtime_clock.sql in package views.
 
 import (
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -38,6 +40,12 @@ func (t *Translation) mayReplaceClock() bool {
 	return t.clause != tempDefinition
 }
 
+// readsClock reports whether a literal that matches clockLiteral may be read as a time, and not as text.
+func (t *Translation) readsClock(literal *pg.Node) bool {
+	words := strings.Fields(literal.GetAConst().GetSval().GetSval())
+	return len(words) <= 2 && (t.Bound == nil || !t.Bound.Of(literal).Wanted.Is("text", "varchar"))
+}
+
 // clockKeyword translates CURRENT_DATE and its kin.
 func (t *Translation) clockKeyword(n *pg.Node) {
 	value := n.GetSqlvalueFunction()
@@ -54,14 +62,15 @@ func (t *Translation) clockKeyword(n *pg.Node) {
 }
 
 // clockCast translates 'now'::text::date and the like, which is how schemas from before PostgreSQL 10 spell those keywords.
+// Any other text may turn out to be 'now' too.
 func (t *Translation) clockCast(cast *pg.TypeCast) {
 	text, target := cast.GetArg().GetTypeCast(), qualified(cast.GetTypeName().GetNames()).Name
-	if text.GetArg().GetAConst().GetSval().GetSval() != "now" || qualified(text.TypeName.Names).Name != "text" || len(cast.TypeName.ArrayBounds) > 0 {
-		return
-	}
-	for _, clockType := range clockTypes {
-		if target == clockType && t.mayReplaceClock() {
-			cast.Arg = expression("tine_run.now()")
-		}
+	isNow := text.GetArg().GetAConst().GetSval().GetSval() == "now" && qualified(text.TypeName.Names).Name == "text" && len(cast.TypeName.ArrayBounds) == 0
+	switch {
+	case !slices.Contains(slices.Collect(maps.Values(clockTypes)), target):
+	case isNow && t.mayReplaceClock():
+		cast.Arg = expression("tine_run.now()")
+	case t.Bound != nil && t.clause != tempDefinition && !t.Bound.Of(cast.Arg).Untyped && t.Bound.Of(cast.Arg).Type.Is("text", "varchar", "bpchar"):
+		cast.Arg = expression("tine_run.timely($1)", cast.Arg)
 	}
 }

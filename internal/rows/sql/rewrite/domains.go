@@ -1,11 +1,14 @@
 package rewrite
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -17,7 +20,12 @@ var errComputedDomain = sqlstate.Hinted(unsupported("pg_typeof of this value, wh
 func (t *Translation) declaredType(e *pg.Node) string {
 	known := t.Bound.Of(e)
 	switch v := e.GetNode().(type) {
-	case *pg.Node_TypeCast, *pg.Node_AExpr:
+	case *pg.Node_TypeCast:
+		return ""
+	case *pg.Node_AExpr: // an array that is joined to another keeps its elements' type
+		if qualified(v.AExpr.Name).Name == "||" && known.Type.Elements() != nil && t.givesDomain(v.AExpr.Lexpr, v.AExpr.Rexpr) {
+			panic(errComputedDomain)
+		}
 		return ""
 	case *pg.Node_CollateClause:
 		return t.declaredType(v.CollateClause.Arg)
@@ -40,8 +48,9 @@ func (t *Translation) declaredType(e *pg.Node) string {
 		}
 		return ""
 	case *pg.Node_FuncCall:
-		passesType := slices.Contains(typePassers, qualified(v.FuncCall.Funcname).Name)
-		if passesType && len(v.FuncCall.Args) > 0 && t.declaredType(v.FuncCall.Args[0]) != "" {
+		passesType := slices.Contains(typePassers, qualified(v.FuncCall.Funcname).Name) ||
+			slices.ContainsFunc(known.Routines, func(f *schema.Function) bool { return polymorphic.MatchString(f.Result) })
+		if passesType && t.givesDomain(v.FuncCall.Args...) {
 			panic(errComputedDomain)
 		}
 		return ""
@@ -52,8 +61,39 @@ func (t *Translation) declaredType(e *pg.Node) string {
 	return known.Origin.Declared
 }
 
-// typePassers are the built-in functions whose result has their first argument's very type, or is an array of it.
-var typePassers = []string{"array_agg", "array_fill", "any_value", "lag", "lead", "first_value", "last_value", "nth_value", "unnest"}
+// typePassers are the built-in functions whose result has an argument's very type, or is an array of it.
+var typePassers = []string{
+	"array_agg", "array_fill", "any_value", "lag", "lead", "first_value", "last_value", "nth_value", "unnest", "array_append", "array_prepend",
+	"array_cat", "array_remove", "array_replace", "array_reverse", "array_sample", "array_shuffle", "array_sort", "trim_array", "array_larger", "array_smaller",
+}
+
+var polymorphic = regexp.MustCompile(`\bany(compatible)?(element|array|nonarray|enum|range|multirange)?\b`)
+
+// givesDomain reports whether any of the arguments has a domain that the server does not see.
+func (t *Translation) givesDomain(arguments ...*pg.Node) bool {
+	return slices.ContainsFunc(arguments, func(n *pg.Node) bool {
+		return n != nil && t.declaredType(cmp.Or(n.GetNamedArgExpr().GetArg(), n)) != ""
+	})
+}
+
+// checkDomains refuses to give such a value to a polymorphic function that may ask for its type.
+func (t *Translation) checkDomains(call *pg.FuncCall, candidates []*schema.Function) {
+	seen := map[*schema.Function]bool{}
+	var asks func(f *schema.Function) bool
+	asks = func(f *schema.Function) bool {
+		if seen[f] || !polymorphic.MatchString(f.Arguments) {
+			return false
+		}
+		seen[f] = true
+		body := strings.ToLower(f.Definition)
+		return strings.Contains(body, "pg_typeof") || slices.ContainsFunc(t.Catalog.Functions, func(inner *schema.Function) bool {
+			return strings.Contains(body, strings.ToLower(inner.Name.Name)) && asks(inner)
+		})
+	}
+	if t.Bound != nil && t.surveyed.readsDomain && slices.ContainsFunc(candidates, asks) && t.givesDomain(call.Args...) {
+		panic(errComputedDomain)
+	}
+}
 
 // commonDeclaredType keeps a domain only if every value has it, as PostgreSQL does.
 func (t *Translation) commonDeclaredType(values []*pg.Node) string {

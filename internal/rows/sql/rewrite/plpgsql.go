@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,6 +22,11 @@ type program struct {
 	t        *Translation
 	ownBlock bool // it is the client's own DO block
 	pieces   int  // that have variants, so far
+
+	body    string
+	commits bool // so far
+	late    bool // an EXECUTE follows that
+	varies  bool // one may have a new text each time that a loop comes to it
 }
 
 func (t *Translation) plpgsql(body string, ownBlock bool) string {
@@ -28,7 +34,35 @@ func (t *Translation) plpgsql(body string, ownBlock bool) string {
 	if t.objects.Variables == nil {
 		t.objects.Variables = alias.NewVariables()
 	}
-	return t.tiedToEra(func() string { return plpgsql.Translate(body, &program{t: t, ownBlock: ownBlock}) })
+	return t.tiedToEra(func() string {
+		p := &program{t: t, ownBlock: ownBlock, body: body}
+		translated := plpgsql.Translate(body, p)
+		if p.late || p.commits && p.varies && endsTransaction.MatchString(loops.FindString(body)) {
+			panic(errExecutesAfterCommit)
+		}
+		return translated
+	})
+}
+
+// A new text is translated by running the statement again, which cannot be done once it has committed.
+var errExecutesAfterCommit = sqlstate.Hinted(unsupported("EXECUTE or a schema change that may have a new text after COMMIT"),
+	"Commit from the client. Or put EXECUTE before the first COMMIT, and pass a loop's values with USING.")
+
+var (
+	loops    = regexp.MustCompile(`(?is)\b(?:for(?:each)?\s+\w+(?:\s*,\s*\w+)*\s+(?:in|slice)|loop)\b.*\bend\s+loop\b`)
+	assigned = regexp.MustCompile(`(?i)\b(?:for(?:each)?|into(?:\s+strict)?)\s+(\w+(?:\s*,\s*\w+)*)|(\w+)\s*:=|(?:;|\bloop|\bthen|\belse)\s*(\w+)\s*=`)
+	literals = regexp.MustCompile(`'[^']*'`)
+)
+
+// noteExecute takes the expression for a text that is translated as it runs.
+func (p *program) noteExecute(expression string) {
+	p.late = p.late || p.commits
+	used := words.FindAllString(strings.ToLower(literals.ReplaceAllString(expression, "")), -1)
+	for _, match := range assigned.FindAllStringSubmatch(literals.ReplaceAllString(loops.FindString(p.body), ""), -1) {
+		for _, variable := range words.FindAllString(strings.ToLower(strings.Join(match[1:], " ")), -1) {
+			p.varies = p.varies || slices.Contains(used, variable)
+		}
+	}
 }
 
 // sql starts on one piece of SQL.
@@ -161,6 +195,7 @@ func (p *program) Statement(text, into string) string {
 		p.noteFields(text)
 	}
 	if p.t.changesSchema(text, p.t.alters) {
+		p.noteExecute("")
 		return "EXECUTE " + p.t.lookup() + schema.Literal(text) + ")"
 	}
 	return p.piece(asStatement, func() string {
@@ -173,12 +208,14 @@ func (p *program) Statement(text, into string) string {
 }
 
 func (p *program) Executed(expression string) string {
+	p.noteExecute(expression)
 	return p.t.lookup() + "(" + expression + ")::pg_catalog.text)"
 }
 
 func (p *program) Refused(err error) string { return "PERFORM " + refusal(err) }
 
 func (p *program) Added(place plpgsql.Place) string {
+	p.commits = p.commits || place == plpgsql.BeforeCommit
 	return map[plpgsql.Place]string{
 		plpgsql.BeforeHandlers:   "WHEN SQLSTATE '" + codeOwnClass + "' THEN RAISE;",
 		plpgsql.InHandler:        "IF tine_run.note_all_read() THEN END IF;",

@@ -86,6 +86,7 @@ type space struct {
 	// keepsState is set once any function copied here may leave state in its session.
 	keepsState atomic.Bool
 	bakes      atomic.Bool // likewise, see Statement.Bakes
+	codeClock  atomic.Bool // and Statement.CodeClock
 	dropped    atomic.Bool
 	notes      sync.Map
 }
@@ -197,6 +198,7 @@ type Statement struct {
 
 	NeedsContext bool
 	RealClock    bool // it leaves a temporary table a default that BackdateSQL cannot reach
+	CodeClock    bool // it may run a function that has a literal such as 'now', which that cannot reach either
 	Scans        bool // it should be bound between two runs of ScansSQL
 	ScanMode     string
 	Short        bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like

@@ -56,6 +56,9 @@ func (t *Translation) with(w *pg.WithClause) (end func()) {
 	for _, n := range w.GetCtes() {
 		cte := n.GetCommonTableExpr()
 		if s := cte.Ctequery.GetSelectStmt(); s != nil {
+			if locking.In(cte.Ctequery) { // PostgreSQL folds no such query into the outer one, but it will see only a call
+				cte.Ctematerialized = pg.CTEMaterialize_CTEMaterializeAlways
+			}
 			t.selection(s, cte.Ctematerialized != pg.CTEMaterialize_CTEMaterializeAlways)
 		} else {
 			tag := t.result.Tag

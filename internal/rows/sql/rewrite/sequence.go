@@ -22,7 +22,7 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 	}
 	t.uses.token = true
 	switch relation, named := t.sequence(call.Args[0]); {
-	case !named:
+	case !named, function == "pg_get_sequence_data":
 		call.Args[0] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: call.Args[0], TypeName: &pg.TypeName{Names: nameNodes("regclass"), Typemod: -1}}}}
 		eachChild(call, t.walk)
 		chooser := t.sequenceChooser(function)
@@ -95,6 +95,9 @@ func (t *Translation) sequenceChooser(function string) schema.Name {
 		parameters, rest = "regclass, int8, bool = true", ", $2, $3"
 	}
 	return t.Require(function, func(self schema.Name, _ string) string {
+		if function == "pg_get_sequence_data" {
+			return t.sequenceReader(self)
+		}
 		var cases string
 		for _, s := range t.Catalog.Sequences {
 			cases += fmt.Sprintf("WHEN $1::oid = %d THEN RETURN %s;\n", s.OID, t.standIn(function, s, rest))
@@ -104,6 +107,21 @@ func (t *Translation) sequenceChooser(function string) schema.Name {
 			ELSE RETURN %s; END CASE; END`, cases, function, rest, refusal(sqlstate.Errorf(sqlstate.WrongObject, "the relation is not a sequence")))
 		return fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS int8 LANGUAGE plpgsql STRICT AS %s", self.SQL(), parameters, schema.Literal(body))
 	})
+}
+
+// sequenceReader defines the chooser for pg_get_sequence_data, which gives NULLs for what is no sequence.
+func (t *Translation) sequenceReader(self schema.Name) string {
+	var own []string
+	for _, s := range t.Catalog.Sequences {
+		own = append(own, fmt.Sprint(s.OID))
+	}
+	body := fmt.Sprintf(`BEGIN
+		IF $1::oid = ANY ('{%s}'::oid[]) THEN
+			SELECT s.last_value, s.is_called INTO last_value, is_called FROM tine_run.sequence_state($1::oid) s;
+		ELSIF EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = $1 AND relnamespace = pg_catalog.pg_my_temp_schema()) THEN
+			SELECT * INTO last_value, is_called FROM pg_catalog.pg_get_sequence_data($1);
+		END IF; END`, strings.Join(own, ","))
+	return fmt.Sprintf("CREATE FUNCTION %s(regclass, OUT last_value int8, OUT is_called bool) LANGUAGE plpgsql STRICT AS %s", self.SQL(), schema.Literal(body))
 }
 
 // sequence resolves the first argument of nextval and its kin, if it is spelled out.

@@ -157,7 +157,7 @@ func (t *Translation) finished(sql string) *Statement {
 		(alias.MayMake.MatchString(sql) || len(t.space.names.spelled) > 0)
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
-	result.Bakes = t.uses.code && t.space.bakes.Load()
+	result.Bakes, result.CodeClock = t.uses.code && t.space.bakes.Load(), t.uses.code && t.space.codeClock.Load()
 	result.settleWatch()
 	return &result
 }
@@ -190,7 +190,7 @@ func (s *Statement) settleWatch() {
 		return
 	}
 	s.Read.ID = sha256.Sum256([]byte(s.SQL))
-	if s.Short && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
+	if s.Short && !s.NeedsValues && !slices.ContainsFunc(s.Read.Sources, func(from answers.Source) bool { return from.Table.Private }) {
 		s.mainOnly = &mainOnly{text: s.original}
 	}
 }

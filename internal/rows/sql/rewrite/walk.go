@@ -101,6 +101,9 @@ func (t *Translation) node(n *pg.Node) bool {
 	case *pg.Node_AConst:
 		if t.Routine && clockLiteral.MatchString(v.AConst.GetSval().GetSval()) {
 			t.space.bakes.Store(true)
+			if t.readsClock(n) {
+				t.space.codeClock.Store(true)
+			}
 		}
 	case *pg.Node_ParamRef, *pg.Node_String_:
 	case *pg.Node_ResTarget:

@@ -27,10 +27,25 @@ func (p *planner) asOrdered(s *pg.SelectStmt, src *analysis.Source, limit *pg.No
 			return first(column, direction, syntax.Expression("1"), nil)
 		}
 	}
-	if limit == nil || s.WhereClause != nil || s.LimitOffset != nil || slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool { return p.Aggregates(n) || p.ReturnsSet(n) }) {
+	if limit == nil || s.WhereClause != nil || s.LimitOffset != nil || !p.rowByRow(s, src) {
 		return s
 	}
 	return first(syntax.Column(src.Alias, src.Table.Key[0]), pg.SortByDir_SORTBY_ASC, limit, nil)
+}
+
+// rowByRow reports whether a query makes one result of each row. An aggregate in a subquery is the outer query's if it has only that one's columns.
+func (p *planner) rowByRow(s *pg.SelectStmt, src *analysis.Source) bool {
+	mayBeOuter := func(n *pg.Node) bool {
+		known := p.Bound.Of(n)
+		return n.GetColumnRef() != nil && (known.Outer || known.From == "" || known.From == src.Alias)
+	}
+	aggregatesOuter := func(n *pg.Node) bool {
+		isCall := n.GetFuncCall() != nil || n.GetJsonArrayAgg() != nil || n.GetJsonObjectAgg() != nil
+		return isCall && p.Aggregates(n) && syntax.Contains(n, mayBeOuter)
+	}
+	return !slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool {
+		return p.Aggregates(n) || p.ReturnsSet(n) || syntax.Contains(n, aggregatesOuter)
+	})
 }
 
 // extreme returns the argument of a query's only aggregate, if that is PostgreSQL's min or max, and the order in which it comes first.
@@ -61,12 +76,12 @@ func (p *planner) order(s *pg.SelectStmt, src *analysis.Source) *views.Order {
 	sources := []*analysis.Source{src}
 	if len(s.SortClause) == 0 || s.LimitOption != pg.LimitOption_LIMIT_OPTION_COUNT || src.Table.Private ||
 		len(s.GroupClause)+len(s.DistinctClause) > 0 || s.HavingClause != nil ||
-		slices.ContainsFunc(s.TargetList, func(n *pg.Node) bool { return p.Aggregates(n) || p.ReturnsSet(n) }) {
+		!p.rowByRow(s, src) {
 		return nil
 	}
 	// The conditions are copied as they are, so they must need no translating.
 	if !p.Guards.Safe(s.WhereClause) || syntax.Contains(s.WhereClause, func(n *pg.Node) bool {
-		return n.GetSubLink() != nil || n.GetFuncCall() != nil || n.GetAIndirection() != nil ||
+		return n.GetSubLink() != nil || n.GetFuncCall() != nil || n.GetSqlvalueFunction() != nil || n.GetAIndirection() != nil ||
 			n.GetColumnRef() != nil && src.ColumnOf(n, sources) == nil || n.GetTypeCast() != nil && !p.HasType(syntax.Qualified(n.GetTypeCast().TypeName.Names).Name)
 	}) {
 		return nil

@@ -12,6 +12,19 @@ CREATE OR REPLACE FUNCTION tine_run."current_date"() RETURNS date LANGUAGE sql S
 CREATE OR REPLACE FUNCTION tine_run."current_time"() RETURNS timetz LANGUAGE sql STABLE PARALLEL SAFE RETURN tine_run.now();
 CREATE OR REPLACE FUNCTION tine_run."localtime"() RETURNS time LANGUAGE sql STABLE PARALLEL SAFE RETURN tine_run.now();
 
+-- Precedes each conversion of text to a time. PostgreSQL would read 'now' and its kin by its own transaction's clock.
+CREATE OR REPLACE FUNCTION tine_run.clock_moved(text) RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF $1 COLLATE "C" ~* '\mnow\M' OR $1 COLLATE "C" ~* '\m(today|tomorrow|yesterday)\M' AND tine_run."current_date"() <> current_date THEN
+        RAISE 'could not read the clock in this way, since the transaction has been moved to another connection' USING ERRCODE = 'serialization_failure';
+    END IF;
+    RETURN $1;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.timely(text) RETURNS text
+LANGUAGE sql STABLE PARALLEL SAFE RETURN CASE WHEN current_setting('tine.began', true) <> '' THEN tine_run.clock_moved($1) ELSE $1 END;
+
 CREATE OR REPLACE FUNCTION tine_run.age(timestamptz) RETURNS interval
 LANGUAGE sql STABLE PARALLEL SAFE RETURN age(tine_run."current_date"()::timestamptz, $1);
 CREATE OR REPLACE FUNCTION tine_run.age(timestamp) RETURNS interval

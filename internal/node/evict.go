@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/branch"
+	sqldoor "github.com/tinedb/tine/internal/door/sql"
+)
+
+// evictTimeout is how long a node has to say that a database is in use. One that is down must not stop every DROP DATABASE.
+const evictTimeout = 3 * time.Second
+
+type eviction struct {
+	Database branch.ID
+	Force    bool
+}
+
+const evictMethod rpc.Method[eviction, bool] = "sql.evict"
+
+// otherDoors implements sqldoor.Others.
+type otherDoors struct{ *node }
+
+func (n otherDoors) Evict(ctx context.Context, database branch.ID, force bool) bool {
+	asked, cancel := context.WithTimeout(ctx, evictTimeout)
+	defer cancel()
+	var found atomic.Bool
+	var asking sync.WaitGroup
+	for _, peer := range n.host.Nodes() {
+		if string(peer.Name) == n.config.Name {
+			continue
+		}
+		asking.Go(func() {
+			if has, err := evictMethod.Call(asked, n.host.Client(peer.Name), &eviction{database, force}); err == nil && *has {
+				found.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return found.Load() || ctx.Err() != nil
+}
+
+func (n otherDoors) answer(own *sqldoor.Door) {
+	evictMethod.Handle(n.peers, func(_ context.Context, e *eviction) (*bool, error) { return new(own.Evict(e.Database, e.Force)), nil })
+}

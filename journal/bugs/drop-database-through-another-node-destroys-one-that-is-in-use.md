@@ -1,0 +1,11 @@
+# `DROP DATABASE` through another node destroyed a database in use
+
+**How it showed.** It succeeded without `FORCE`, while a session had an open transaction there.
+
+**Cause.** The door knew only its own sessions.
+
+**Fix.** It asks the other nodes too, and `FORCE` ends their sessions. A node that does not answer in three seconds counts as having none.
+
+**Test.** `test/bugs/assorted/A-drop-database-through-another-node-destroys-one-that-is-in-use`
+
+**Cost.** A call to each node, and three seconds while one is frozen. The peers' protocol has a new method.

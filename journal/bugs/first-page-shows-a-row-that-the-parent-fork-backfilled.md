@@ -1,0 +1,11 @@
+# A first page showed a row that the parent fork had backfilled
+
+**How it showed.** After a dozen right answers, `ORDER BY priority DESC LIMIT n` began with main's old row and its NULL.
+
+**Cause.** The answer was bounded by its last row because the branch's column is NOT NULL, but the main-only form runs on main's rows, and a NULL leaves no mark.
+
+**Fix.** A query that is bounded so has no main-only form, unless the column is of the key.
+
+**Test.** `test/bugs/sql/B-first-page-shows-a-row-that-the-parent-fork-backfilled`
+
+**Cost.** Those queries take the general form when no answer is kept.

@@ -1,0 +1,11 @@
+# `FOR UPDATE` in a WITH query locked too few rows
+
+**How it showed.** Rows that the outer query left out were not locked.
+
+**Cause.** The lock becomes a STABLE call, so PostgreSQL folded the WITH query into the outer one.
+
+**Fix.** A WITH query that locks is marked MATERIALIZED.
+
+**Test.** `test/bugs/sql/B-for-update-in-a-with-query-locks-too-few-rows`
+
+**Cost.** Nothing.

@@ -1,0 +1,11 @@
+# `GROUP BY` of a key changed rollups, and sums over an inheritance tree
+
+**How it showed.** A total's row had its region, and a sum was split in two.
+
+**Cause.** Every column that the query named was added to the grouping, even from an aggregate or a grouping set.
+
+**Fix.** Neither kind is added. Over an inheritance tree, where a key can occur twice, a query that would need one added is refused.
+
+**Test.** `test/bugs/sql/B-group-by-a-key-changes-rollups-and-inherited-sums` and `B-grouping-by-a-key-gives-what-main-does`
+
+**Cost.** Nothing.

@@ -1,0 +1,11 @@
+# `'now'` was later than `now()` in a transaction that was begun again
+
+**How it showed.** After a first statement had waited two seconds for a row, `'now'` from stored text or a function was two seconds late.
+
+**Cause.** The door repeated a first statement by `ROLLBACK` and `BEGIN`, and PostgreSQL reads that word by its own clock.
+
+**Fix.** At READ COMMITTED a first write has a savepoint instead. Where a transaction is still begun again, a cast of such text fails with 40001, as does a statement that may run a function with such a literal.
+
+**Test.** `test/bugs/sql/B-now-as-text-is-later-than-now-in-a-transaction-that-was-begun-again`
+
+**Cost.** A savepoint for a transaction's first write.
