@@ -74,10 +74,10 @@ func (src source) widen(table *schema.Table) (wrapped bool) {
 		default: // a type with no equality goes by way of its text
 			for _, use := range columns[name] {
 				if !syntax.IsStar(use) {
-					src.replace(use, "$1::pg_catalog.text::"+stored)
+					src.replace(use, "pg_catalog.min($1::pg_catalog.text)::"+stored)
 				}
 			}
-			s.GroupClause = append(s.GroupClause, syntax.Expression("$1::pg_catalog.text", syntax.Column(src.alias, name)))
+			wrapped = true
 		}
 	}
 	for _, use := range rows {
@@ -87,7 +87,7 @@ func (src source) widen(table *schema.Table) (wrapped bool) {
 			src.replace(use, "(pg_catalog.array_agg($1))[1]")
 		}
 	}
-	return len(rows) > 0
+	return wrapped || len(rows) > 0
 }
 
 // replace puts a use inside an expression. A result keeps its name.
@@ -103,7 +103,8 @@ func (src source) replace(use *pg.Node, expression string) {
 // grouped returns the table's columns that are items of GROUP BY, and if asked those of its grouping sets.
 func (src source) grouped(items []*pg.Node, inSets bool) (names []string) {
 	for _, item := range items {
-		switch item = src.meaning(item); {
+		item = src.meaning(item)
+		switch {
 		case item.GetRowExpr() != nil:
 			names = append(names, src.grouped(item.GetRowExpr().Args, inSets)...)
 		case item.GetGroupingSet() != nil && inSets:
@@ -153,7 +154,10 @@ func (src source) ungrouped() (columns map[string][]*pg.Node, rows []*pg.Node) {
 	visit = func(part *pg.Node, nested bool) {
 		lists := map[*pg.Node]bool{} // the places in which a star is its columns, and not a row
 		syntax.Inspect(part, func(n *pg.Node) bool {
-			if call := n.GetFuncCall(); !nested && call != nil && call.Over == nil && src.Traits(syntax.Qualified(call.Funcname)).Aggregate && !call.AggWithinGroup {
+			if !nested && src.aggregates(n) {
+				if call := n.GetFuncCall(); call.GetAggWithinGroup() {
+					visit(pg.MakeListNode(call.Args), false)
+				}
 				return false
 			}
 			if link := n.GetSubLink(); link != nil && !nested { // whose aggregates are its own
@@ -190,6 +194,15 @@ func (src source) ungrouped() (columns map[string][]*pg.Node, rows []*pg.Node) {
 		}
 	}
 	return columns, rows
+}
+
+// aggregates reports whether n is an aggregate of the group's rows, and not a window function.
+func (src source) aggregates(n *pg.Node) bool {
+	if call := n.GetFuncCall(); call != nil {
+		return call.Over == nil && src.Traits(syntax.Qualified(call.Funcname)).Aggregate
+	}
+	constructor := cmp.Or(n.GetJsonArrayAgg().GetConstructor(), n.GetJsonObjectAgg().GetConstructor())
+	return constructor != nil && constructor.Over == nil
 }
 
 // namesResult reports whether a key of ORDER BY or DISTINCT ON is the name of a result, which it then means.
