@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -90,13 +91,14 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 		}
 	}
 	migration := ddl.Build(&schema.Catalog{}, catalog, nil)
-	write(slices.Concat(extensions, migration.Before)...)
+	lift, restore := unvalidatedChecks(catalog)
+	write(slices.Concat(extensions, migration.Before, lift)...)
 	for _, table := range catalog.Tables {
 		if err := exportRows(ctx, tx, lineage.Table{Table: table, Layers: layers}, table.SQL(), out); err != nil {
 			return err
 		}
 	}
-	write(migration.After...)
+	write(slices.Concat(restore, migration.After)...)
 	branches, snapshots := layers.Arrays()
 	for _, sequence := range catalog.Sequences {
 		var last int64
@@ -119,6 +121,22 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 		write("DO "+schema.Literal(render("fill view", map[string]string{"SQL": view.SQL(), "Literal": schema.Literal(view.SQL())})), "DROP TABLE pg_temp.tine_view_rows")
 	}
 	return nil
+}
+
+// unvalidatedChecks returns statements that take from domains the checks that older rows may break, and that put them back.
+func unvalidatedChecks(catalog *schema.Catalog) (lift, restore []string) {
+	for _, t := range catalog.Types {
+		if t.Domain == nil {
+			continue
+		}
+		for _, check := range t.Domain.Checks {
+			if strings.HasSuffix(check.Definition, " NOT VALID") {
+				alter, name := "ALTER DOMAIN "+t.SQL(), schema.Quote(check.Name)
+				lift, restore = append(lift, alter+" DROP CONSTRAINT IF EXISTS "+name), append(restore, alter+" ADD CONSTRAINT "+name+" "+check.Definition)
+			}
+		}
+	}
+	return lift, restore
 }
 
 // exportRows writes a COPY of a table's rows into target.
