@@ -49,6 +49,7 @@ func TestS3Driver(t *testing.T) {
 	require.NoError(t, err)
 	blobtest.Conform(t, driver)
 	testPlain(t, driver)
+	testOddKeys(t, driver)
 }
 
 // testPlain takes one real path through adoption, write-back and an outside change.

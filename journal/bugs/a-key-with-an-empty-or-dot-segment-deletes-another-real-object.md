@@ -4,8 +4,10 @@
 
 **Cause.** The driver sent any key to the server, and write-back took the object that answered for its own.
 
-**Fix.** A key with `//`, `/./`, `/../` or a backslash exists only if a listing shows that very key. One is written only after a probe under `.tine/` has shown that the server keeps that part. A key above or below another has a probe too. Otherwise the path is marked, with the reason.
+**Fix.** A key with `//`, `/./`, `/../` or a backslash is looked at, written or removed only after a probe under `.tine/` has shown that the server keeps that part. A key above or below another has a probe too. Otherwise the path is marked, with the reason.
 
-**Test.** `test/bugs/operating/A-a-key-with-an-empty-or-dot-segment-deletes-another-real-object`
+**Test.** `test/bugs/operating/A-a-key-with-an-empty-or-dot-segment-deletes-another-real-object`; `TestS3Driver`, on SeaweedFS
 
-**Cost.** A listing for each look at such a key, and one probe of each kind for each process.
+**Cost.** One probe of each kind for each process that meets such a key.
+
+**What failed.** I first took a listing with the key as its prefix for proof that it exists. SeaweedFS echoes the prefix that it has cleaned.

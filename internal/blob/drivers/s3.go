@@ -41,6 +41,8 @@ type S3Config struct {
 	AccessKey, Secret        string
 	// KMSContext is the encryption context of its objects that are under KMS keys. It is nil if nobody has said, and empty if they have none.
 	KMSContext map[string]string
+	// KeepsKeys says that the server is known to keep every key as it is, and so need not be probed.
+	KeepsKeys bool
 }
 
 // s3Bucket keeps each blob in an object of its own.
@@ -50,6 +52,7 @@ type s3Bucket struct {
 	maxWhole int64 // the largest object that Replace sends in one request
 
 	kmsContext map[string]string // as in S3Config
+	keepsKeys  bool
 
 	heedsPut, heedsDelete atomic.Bool // known to refuse a call whose condition fails
 
@@ -72,7 +75,7 @@ func OpenS3(ctx context.Context, c S3Config) (blob.Driver, error) {
 	}
 	settings.Region = cmp.Or(settings.Region, "us-east-1")
 	bucket := newS3Bucket(settings, c.Bucket)
-	bucket.kmsContext = c.KMSContext
+	bucket.kmsContext, bucket.keepsKeys = c.KMSContext, c.KeepsKeys
 	return bucket, nil
 }
 

@@ -6,9 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -29,15 +29,14 @@ func oddities(key string) (found []string) {
 	return found
 }
 
-// listed reports whether the bucket has an object under that very key.
-func (b *s3Bucket) listed(ctx context.Context, key string) (bool, error) {
-	for object, err := range b.objects(ctx, key, "") {
-		if refusesKey(err) {
-			return false, nil
+// cleaned returns a part of the key that the server would not keep, if there is one.
+func (b *s3Bucket) cleaned(ctx context.Context, key string) (string, error) {
+	for _, odd := range oddities(key) {
+		if kept, err := b.remember(odd, func() (bool, error) { return b.keeps(ctx, "a"+odd+"b") }); !kept {
+			return odd, err
 		}
-		return aws.ToString(object.Key) == key, err
 	}
-	return false, nil
+	return "", nil
 }
 
 func refusesKey(err error) bool {
@@ -47,14 +46,10 @@ func refusesKey(err error) bool {
 
 // requireKept returns an error unless the server would store an object under that very key.
 func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
-	for _, odd := range oddities(item.Path) {
-		kept, err := b.remember(odd, func() (bool, error) { return b.keeps(ctx, "a"+odd+"b") })
-		if err != nil {
-			return err
-		}
-		if !kept {
-			return branch.ErrUnsupported.Withf("the S3 server does not keep a key with %q as it is, and would write another object; give it another key", odd)
-		}
+	if odd, err := b.cleaned(ctx, item.Path); err != nil {
+		return err
+	} else if odd != "" {
+		return branch.ErrUnsupported.Withf("the S3 server does not keep a key with %q as it is, and would write another object; give it another key", odd)
 	}
 	if !item.Nested {
 		return nil
@@ -68,6 +63,9 @@ func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
 
 // remember runs a probe until it has once given an answer.
 func (b *s3Bucket) remember(name string, probe func() (bool, error)) (bool, error) {
+	if b.keepsKeys {
+		return true, nil
+	}
 	b.probing.Lock()
 	defer b.probing.Unlock()
 	answer, known := b.probed[name]
@@ -93,10 +91,12 @@ func (b *s3Bucket) keeps(ctx context.Context, names ...string) (kept bool, err e
 			return false, err
 		}
 	}
-	for _, name := range names {
-		if listed, err := b.listed(ctx, prefix+name); !listed {
+	var found []string
+	for object, err := range b.objects(ctx, prefix, "") { // under a longer prefix, a server may echo what it has cleaned
+		if err != nil {
 			return false, err
 		}
+		found = append(found, strings.TrimPrefix(*object.Key, prefix))
 	}
-	return true, nil
+	return slices.Equal(found, names), nil
 }

@@ -78,10 +78,8 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 		return blob.Item{}, err
 	}
 	missing := &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
-	if oddities(key) != nil {
-		if listed, err := b.listed(ctx, key); !listed {
-			return blob.Item{}, cmp.Or[error](err, missing)
-		}
+	if odd, err := b.cleaned(ctx, key); odd != "" {
+		return blob.Item{}, cmp.Or[error](err, missing)
 	}
 	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
 	if isCode(err, "NotFound", "NoSuchKey") {

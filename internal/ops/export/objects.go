@@ -18,6 +18,7 @@ import (
 func writeObjects(ctx context.Context, b client.Branch, to blob.Plain, asFiles bool, progress *Progress) error {
 	door, err := drivers.OpenS3(ctx, drivers.S3Config{
 		Bucket: b.Doors.Bucket, Endpoint: b.S3Endpoint(), Region: b.Doors.Region, AccessKey: b.Credentials.User, Secret: b.Credentials.Secret,
+		KeepsKeys: true,
 	})
 	if err != nil {
 		return err
