@@ -84,6 +84,9 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 		if subtle.ConstantTimeCompare([]byte(request.Secret), []byte(access.Secret)) != 1 {
 			return nil, branch.ErrDenied.Withf("wrong credentials; get the branch's own from `tine env`")
 		}
+		if request.Life != 0 && request.Life != d.index.Cluster() {
+			return nil, branch.ErrDiscarded.Withf("the cluster has been restored from a backup since this branch was opened; mount or open it again")
+		}
 		body := new(Body)
 		if err := codec.UnmarshalUntrusted(request.Body, body); err != nil {
 			return nil, branch.ErrInvalid.Withf("malformed %s request: %v", method, err)

@@ -79,6 +79,7 @@ func (h *Host) Open(ctx context.Context, session filewire.Session, owner Owner) 
 	if err != nil {
 		return nil, err
 	}
+	session.Life = opened.Base.Cluster
 	c := &Cache{Session: session, Branch: *opened, host: h, owner: owner, own: map[string]map[string]*filewire.File{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.dropListings()

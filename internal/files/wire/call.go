@@ -32,6 +32,7 @@ type Request[Body any] struct {
 	_      struct{} `cbor:",toarray"`
 	User   string
 	Secret string
+	Life   uint64 // as in Session
 	Body   Body
 }
 

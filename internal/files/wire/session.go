@@ -18,14 +18,16 @@ const patience = time.Minute
 type Session struct {
 	Cluster      *Cluster
 	User, Secret string
-	first        int // the door to try first
+	// Life is Base.Cluster for a client that caches. Once the cluster has been restored, its calls fail as for a discarded branch.
+	Life  uint64
+	first int // the door to try first
 }
 
 // Open returns a branch's session, which prefers the first of addrs.
 func Open(addrs []string, useTLS bool, user, secret string) Session {
 	cluster := Dial(addrs, useTLS)
 	first := slices.IndexFunc(cluster.doors, func(d *door) bool { return d.Addr() == addrs[0] })
-	return Session{cluster, user, secret, first}
+	return Session{Cluster: cluster, User: user, Secret: secret, first: first}
 }
 
 // Call runs method for the session's branch, moving on from doors that fail.
@@ -40,7 +42,7 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	if len(doors) == 0 {
 		return nil, false, branch.ErrInvalid.Withf("no file door is known; get the branch's settings from `tine env`")
 	}
-	request := &Request[Body]{User: s.User, Secret: s.Secret, Body: body}
+	request := &Request[Body]{User: s.User, Secret: s.Secret, Life: s.Life, Body: body}
 	var deadline time.Time
 	turn, untrusted := s.first, 0
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {

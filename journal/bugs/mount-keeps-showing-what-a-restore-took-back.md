@@ -1,0 +1,11 @@
+# A mount kept showing what a restore took back
+
+**How it showed.** Half a minute after the restore it still gave the later contents.
+
+**Cause.** The restored shard renewed its lease, and had no reason to tell it of a change.
+
+**Fix.** Every call of a client that caches names the cluster that it opened, whose number a restore changes. The door answers any other as for a discarded branch, so the mount gives `ESTALE`.
+
+**Test.** `test/bugs/operating/B-mount-keeps-showing-what-a-restore-took-back`
+
+**Cost.** Branches must be mounted again after a restore. A field in each request of the file door.
