@@ -61,6 +61,8 @@ type Request struct {
 	Settings map[string]string // others that affect the statement, such as TimeZone
 	// Temporary makes empty tables like the session's temporary relations that SQL may name.
 	Temporary []string
+	// Evaluate returns the text of an expression's value in the session's transaction, or nil for NULL. It may be nil.
+	Evaluate func(expression string) (*string, error)
 	// Committed returns the branch's schema without the changes of the session's open transaction. It may be nil.
 	Committed func() (*schema.Catalog, error)
 }
@@ -115,6 +117,9 @@ func (p *Planner) Plan(ctx context.Context, r Request) (*Change, error) {
 	e := &evolution{Request: r, statement: s, trial: t, change: change}
 	if e.changesNothing() {
 		return change, nil
+	}
+	if err := t.evaluateDefaults(r, s); err != nil {
+		return nil, err
 	}
 	return change, pgx.BeginTxFunc(ctx, p.Admin, Making, func(tx pgx.Tx) error {
 		e.tx = tx

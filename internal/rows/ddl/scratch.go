@@ -38,6 +38,7 @@ type loan struct {
 	*selection
 	around   *surroundings
 	solitary bool
+	marks    bool // it leaves something in the connection that no rollback undoes
 }
 
 // scratches hands out the one that has the most of what is wanted, or else the one most recently used, so that few are ever created.
@@ -191,7 +192,7 @@ func (p *Planner) lend(ctx context.Context, l loan, fn func(*holding) error) err
 		}
 		defer p.scratches.put(s, false)
 		if err == nil {
-			s.exposed = l.hasCode()
+			s.exposed = l.hasCode() || l.marks
 			err = use(ctx, s.holds, l, fn)
 		}
 		if err != nil || l.solitary || s.exposed || s.holds.tainted || len(s.holds.objects) > mostHeld || time.Since(s.holds.began) > longestHold {

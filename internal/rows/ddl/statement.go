@@ -33,6 +33,7 @@ type statement struct {
 	using                                     map[string]string // how it converts columns, by name
 	casts                                     map[string]bool   // where that is only a cast to the new type
 	redefaulted                               []string          // the columns whose default or identity it changes
+	addedDefaults                             map[string]string // of the columns that it adds, as written
 	fill                                      string            // the query whose rows go in the table that it creates
 	grant                                     *grant
 	refreshed                                 schema.Name // the materialized view that it refreshes, as written
@@ -94,7 +95,7 @@ func parse(sql string, path []string) (*statement, error) {
 	if err != nil || len(tree.Stmts) != 1 || !Handles(tree.Stmts[0].Stmt) {
 		return nil, refuse("this statement is not supported")
 	}
-	s := &statement{sql: sql, path: path, using: map[string]string{}, casts: map[string]bool{}}
+	s := &statement{sql: sql, path: path, using: map[string]string{}, casts: map[string]bool{}, addedDefaults: map[string]string{}}
 	s.labels = tree.Stmts[0].Stmt.GetRenameStmt() != nil || tree.Stmts[0].Stmt.GetCommentStmt() != nil
 	before := proto.Clone(tree)
 	if err := s.admit(tree.Stmts[0].Stmt); err != nil {
@@ -252,6 +253,13 @@ func (s *statement) admitAlterations(alter *pg.AlterTableStmt) (err error) {
 		}
 		if command.Subtype == pg.AlterTableType_AT_ColumnDefault || command.Subtype == pg.AlterTableType_AT_AddIdentity || command.Subtype == pg.AlterTableType_AT_DropIdentity {
 			s.redefaulted = append(s.redefaulted, command.Name)
+		}
+		for _, n := range command.Def.GetColumnDef().GetConstraints() {
+			if n.GetConstraint().GetContype() == pg.ConstrType_CONSTR_DEFAULT {
+				if s.addedDefaults[command.Def.GetColumnDef().Colname], err = deparseExpression(n.GetConstraint().RawExpr); err != nil {
+					return err
+				}
+			}
 		}
 		s.cascades = s.cascades || command.Behavior == pg.DropBehavior_DROP_CASCADE
 		s.restarts = s.restarts || restarts(command.Def.GetList().GetItems())

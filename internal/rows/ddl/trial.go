@@ -48,7 +48,7 @@ func (p *Planner) try(ctx context.Context, r Request, s *statement) (*trial, err
 	}
 	sel := relevant(around.loadable(r.Catalog), s)
 	var t *trial // of this branch's own attempt, if it makes one
-	l := loan{r.Branch, sel, around, s.solitary}
+	l := loan{r.Branch, sel, around, s.solitary, r.hasCustomSettings()}
 	o, err := p.recall(ctx, r, s, l, func() (o *outcome, err error) {
 		err = p.lend(ctx, l, func(h *holding) error {
 			o = &outcome{values: map[place]string{}, restarted: map[uint32]int64{}}

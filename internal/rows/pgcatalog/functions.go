@@ -9,6 +9,9 @@ import (
 // lookup is a function whose answers about the user's objects are facts.
 type lookup struct{ Name, Arguments, Passed, Result, Question string }
 
+// IsDeparsed reports whether the answer is SQL that PostgreSQL has printed, with none of the user's own text.
+func (l lookup) IsDeparsed() bool { return l.Result == "text" && l.Name != "pg_get_functiondef" }
+
 func plainLookup(name, result, question string) lookup {
 	return lookup{name, "oid", "$2", result, "'" + question + "'"}
 }

@@ -9,8 +9,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // replaced lists the functions of sql/functions.sql that are not lookups.
@@ -18,7 +20,7 @@ var replaced = strings.Fields(`pg_get_expr format_type current_schemas current_s
 	pg_get_serial_sequence to_regclass to_regtype to_regproc to_regprocedure to_regnamespace`)
 
 // takeRelations lists the functions whose first argument, a regclass, may be written as a string.
-var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size pg_relation_is_publishable`)
+var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size pg_relation_is_publishable pg_sequence_parameters`)
 
 // replacedRelations lists the functions of sql/functions.sql that take a relation in the same way.
 var replacedRelations = strings.Fields(`row_security_active pg_partition_tree pg_partition_root pg_partition_ancestors`)
@@ -71,8 +73,17 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 		return s.databaseSize(call.Args[0])
 	case name == "pg_describe_object", name == "pg_get_object_address", strings.HasPrefix(name, "pg_identify_object"), readsNames.MatchString(name):
 		return nil, &pgconn.PgError{Code: "0A000", Message: "function " + name + " is not supported in a branch"}
-	case privileges[name] == len(call.Args):
-		return function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1)), nil // the branch owns all that it sees
+	case privileges[name] > 0:
+		return s.privilege(name, call.Args)
+	case name == "satisfies_hash_partition" && !s.isHashParent(call.Args[0]):
+		relation, err := s.call("regclass", call.Args[0])
+		return function("pg_catalog", name, append([]*pg.Node{relation}, call.Args[1:]...)...), err
+	case strings.HasPrefix(name, "pg_input_") && len(call.Args) == 2:
+		kind, err := s.call("regtype", syntax.Clone(call.Args[1]))
+		if err != nil {
+			return nil, err
+		}
+		return function("pg_catalog", name, call.Args[0], ifFound(kind, call.Args[1])), nil
 	case slices.Contains(takeRelations, name):
 		relation, err := s.call("regclass", call.Args[0])
 		if s.store.Host() != branch.MainHost {
@@ -92,6 +103,48 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 	}
 	return nil, nil
 }
+
+// privilege answers only about a relation that the branch has. It owns all that it sees.
+func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
+	answer, ofRole := function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1)), len(args)-privileges[name]
+	switch ofRole {
+	case 0:
+	case 1:
+		answer = function("pg_catalog", name, args...)
+	default:
+		return nil, nil
+	}
+	object := args[ofRole]
+	bound := s.Bound.Of(object)
+	byName := bound.Untyped && object.GetAConst() != nil || bound.Type.Is("text", "varchar", "name")
+	if !asksOfRelation.MatchString(name) || ofRole == 0 && !byName { // the system's views ask by OID, of each row that they have found
+		return answer, nil
+	}
+	relation, err := s.call("regclass", syntax.Clone(object))
+	if err != nil {
+		return nil, err
+	}
+	return ifFound(relation, answer), nil
+}
+
+var asksOfRelation = regexp.MustCompile(`(table|column|sequence)_privilege$`)
+
+// ifFound gives a value if a lookup among the branch's objects succeeds.
+func ifFound(lookup, value *pg.Node) *pg.Node {
+	return syntax.Expression("CASE WHEN $1::pg_catalog.oid OPERATOR(pg_catalog.<>) 0::pg_catalog.oid THEN $2 END", lookup, value)
+}
+
+// isHashParent reports whether a node is the OID by which the constraint of one of the branch's partitions names its parent.
+func (s statement) isHashParent(node *pg.Node) bool {
+	oid, _ := syntax.StringConstant(node)
+	return slices.ContainsFunc(s.Catalog.Tables, func(t *schema.Table) bool {
+		return slices.ContainsFunc(t.Partitions, func(p schema.Partition) bool {
+			return slices.ContainsFunc(hashParent.FindAllStringSubmatch(p.Constraint, -1), func(call []string) bool { return call[1] == oid })
+		})
+	})
+}
+
+var hashParent = regexp.MustCompile(`satisfies_hash_partition\('(\d+)'::oid`)
 
 func (s statement) cast(cast *pg.TypeCast) (*pg.Node, error) {
 	switch name := builtin(cast.TypeName.Names); {

@@ -2,7 +2,10 @@ package views
 
 import (
 	"context"
+	"time"
 
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -38,8 +41,24 @@ func (b *Builder) SideIndex(t *schema.Table, index SideIndex) string {
 	return b.table(t).Need("side index", index)
 }
 
-// Fill makes a side index cover a cut, unless someone else is filling it.
-func (r *Runtime) Fill(ctx context.Context, name, cut string) error {
+// longestFill bounds the time for which a copy holds back the server's oldest transaction.
+const longestFill = 10 * time.Minute
+
+// Fill makes a side index cover a cut, unless someone else is filling it. It gives up once the branch that wants it is discarded.
+func (r *Runtime) Fill(ctx context.Context, user branch.ID, name, cut string) error {
+	ctx, cancel := context.WithTimeout(ctx, longestFill)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for gone := false; !gone; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(time.Second):
+				gone, _ = ask.One[bool](context.WithoutCancel(ctx), r.store.Pool(), `SELECT tine.fenced($1)`, user) // asked again in a second
+			}
+		}
+	}()
 	_, err := r.store.Pool().Exec(ctx, "CALL "+name+"_fill($1::text::pg_snapshot)", cut)
 	return err
 }

@@ -98,7 +98,7 @@ func (u unique) Hash() string {
 	}
 	values := []string{schema.Literal(u.Name) + "::text"}
 	for i, value := range u.values("tine_new") {
-		if strings.HasSuffix(u.Keys[i].Operator, ".=)") && u.Keys[i].As == "" && hashable(u.t.Column(u.Keys[i].Column)) {
+		if strings.HasSuffix(u.Keys[i].Operator, ".=)") && u.Keys[i].As == "" && hashableUnder(u.t.Column(u.Keys[i].Column), u.Keys[i].Operator) {
 			values = append(values, value)
 		}
 	}

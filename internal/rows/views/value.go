@@ -69,9 +69,18 @@ func (t table) same(a, b string) string {
 }
 
 // unhashable matches the types, PostgreSQL's and its extensions', that have a b-tree class but no hash class.
-var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg)\b`)
+var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg|ean13|is[bms]n(13)?|upc)\b`)
 
-func hashable(c *schema.Column) bool { return c == nil || !unhashable.MatchString(c.Stored) }
+// hashedByExtension matches the types with an equality of their own that are known to have an extended hash function.
+var hashedByExtension = regexp.MustCompile(`\.(citext|hstore)$`)
+
+func hashable(c *schema.Column) bool { return c == nil || hashableUnder(c, c.Equal) }
+
+// hashableUnder takes the column's equality, if that is known. A column that is left out of a hash only makes a lock wider.
+func hashableUnder(c *schema.Column, equal string) bool {
+	return c == nil || !unhashable.MatchString(c.Stored) &&
+		(equal == "" || strings.HasPrefix(equal, "OPERATOR(pg_catalog.") || hashedByExtension.MatchString(c.Stored))
+}
 
 // Hash stands for a row in locks. Without a key, equal rows share one.
 func (t table) Hash(row string) string {

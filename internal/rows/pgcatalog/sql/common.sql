@@ -23,6 +23,21 @@ BEGIN
     RETURN definition;
 END $$;
 
+-- A copy's definitions were printed under fixed settings. This prints their times and intervals as the session would.
+CREATE FUNCTION {{.Schema}}.restyled(definition text) RETURNS text LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    IF definition COLLATE "C" !~ '::(interval|date|timestamp)' THEN
+        RETURN definition;
+    END IF;
+    RETURN (SELECT pg_catalog.string_agg(CASE WHEN piece[3] IS NULL THEN piece[1] ELSE pg_catalog.quote_literal(CASE
+            WHEN piece[3] = 'interval' THEN piece[2]::pg_catalog.interval::text
+            WHEN piece[3] = 'date' THEN piece[2]::pg_catalog.date::text
+            WHEN piece[3] ~ 'without' THEN piece[2]::pg_catalog.timestamp::text
+            ELSE piece[2]::pg_catalog.timestamptz::text END) || '::' || piece[3] END, '' ORDER BY n)
+        FROM pg_catalog.regexp_matches(definition COLLATE "C",
+            $pieces$('([^'{]*)'::(interval|date|timestamp(?:\(\d\))? with(?:out)? time zone)(?![\w[])|'[^']*'|"[^"]*"|[^'"]+|.)$pieces$, 'g') WITH ORDINALITY pieces (piece, n));
+END $$;
+
 {{range .Tables}}
 CREATE VIEW {{$.Schema}}.{{.Name}} WITH (security_barrier) AS
 SELECT {{.Shown}} FROM pg_catalog.{{.Name}}

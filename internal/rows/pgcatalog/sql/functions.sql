@@ -11,7 +11,7 @@ END $$;
 
 {{range .Lookups}}
 CREATE FUNCTION {{$s}}.{{.Name}}(jsonb, {{.Arguments}}) RETURNS {{.Result}} LANGUAGE sql STABLE AS $$
-    SELECT coalesce({{$s}}.fact($1, $2, {{.Question}})::{{.Result}}, CASE WHEN {{$common}}.common($2) THEN
+    SELECT coalesce({{if .IsDeparsed}}{{$common}}.restyled{{end}}({{$s}}.fact($1, $2, {{.Question}}))::{{.Result}}, CASE WHEN {{$common}}.common($2) THEN
         {{if eq .Result "text"}}{{$common}}.untranslated{{end}}(pg_catalog.{{.Name}}({{.Passed}}))
         {{- if eq .Name "pg_column_is_updatable"}} ELSE $3 > 0 AND {{$s}}.fact($1, $2, 'updatable false') = '28'{{/* of a table */}}{{end}} END)
 $$;
@@ -19,7 +19,7 @@ $$;
 
 -- The copies hold expressions as text.
 CREATE FUNCTION {{$s}}.pg_get_expr(jsonb, text, oid, bool = false) RETURNS text LANGUAGE sql STABLE AS
-$$ SELECT coalesce(CASE WHEN $4 THEN {{$s}}.fact($1, $3, 'pretty ' || pg_catalog.md5($2)) END, $2) $$;
+$$ SELECT {{$common}}.restyled(coalesce(CASE WHEN $4 THEN {{$s}}.fact($1, $3, 'pretty ' || pg_catalog.md5($2)) END, $2)) $$;
 
 -- Only PostgreSQL knows how to spell a modifier.
 CREATE FUNCTION {{$s}}.format_type(jsonb, oid, int) RETURNS text LANGUAGE sql STABLE AS $$

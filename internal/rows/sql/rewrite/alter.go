@@ -2,11 +2,14 @@ package rewrite
 
 import (
 	"encoding/json"
+	"regexp"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/temporary"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -73,6 +76,14 @@ func (t *Translation) alter() {
 	for _, setting := range t.Ask(alterSettingsSQL) {
 		request.Settings[setting[0]] = setting[1]
 	}
+	for _, named := range customSetting.FindAllStringSubmatch(t.SQL, -1) {
+		for _, setting := range t.Ask(`SELECT value FROM tine_run.current_setting($1, true) value WHERE value IS NOT NULL`, named[1]) {
+			if control.IsCustom(named[1]) && !strings.HasPrefix(strings.ToLower(named[1]), "tine") {
+				request.Settings[named[1]] = setting[0]
+			}
+		}
+	}
+	request.Evaluate = t.evaluate
 	change := must(b.rewriter.store.Alter(t.Context, request))
 
 	steps := append([]step{}, t.settledSteps(statement)...)
@@ -87,6 +98,29 @@ func (t *Translation) alter() {
 	if counts {
 		t.result.Tag = "SELECT"
 	}
+}
+
+// customSetting matches where a default may read one of the application's settings.
+var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+)'`)
+
+// evaluate is ddl.Request.Evaluate.
+func (t *Translation) evaluate(expression string) (*string, error) {
+	now := *t.branch
+	query, err := now.rewrite(t.Context, "SELECT "+expression, Scope{SearchPath: now.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed)
+	if err != nil {
+		return nil, err
+	}
+	rows := t.Ask(`SELECT packed IS NULL, packed FROM (
+		SELECT CASE WHEN pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true) IS NOT NULL
+		THEN (SELECT tine_run.pack(value) FROM (`+query.SQL+`
+		) evaluated (value)) END AS packed OFFSET 0) bound`, now.Token)
+	switch {
+	case len(rows) == 0: // the session has the server's own error
+		return nil, unsupported("a default that fails for the rows that a table has")
+	case rows[0][0] == "t":
+		return nil, nil
+	}
+	return &rows[0][1], nil
 }
 
 // takeSteps returns the call that takes some steps and then those of a change, and whether its result is the tag's count.

@@ -86,6 +86,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 		if own := t.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
 			n.Names, t.ties.types = nameNodes(own.Home().Schema, own.Home().Name), true
 			refuseLost(t.Catalog.Whereabouts(schema.MovedType, own.Name))
+			t.admitType(own)
 			return
 		}
 	}
@@ -97,6 +98,9 @@ func (t *Translation) typeName(n *pg.TypeName) {
 		real = t.view(relation.View)
 	default:
 		t.pointAtMoved(schema.MovedType, &n.Names)
+		if qualified(n.Names) == name && !control.Reserved(name.Schema) && relation.View == nil && relation.Sequence == nil {
+			t.hideLaterType(n, name)
+		}
 		return
 	}
 	n.Names = nameNodes(real.Schema, real.Name)

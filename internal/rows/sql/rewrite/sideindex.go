@@ -16,6 +16,9 @@ import (
 // fillLifetime is how long a node takes a side index to cover a cut, or to be past filling, before it asks again.
 const fillLifetime = time.Minute
 
+// fillPatience is how long a statement waits for a side index, before it runs without.
+const fillPatience = 2 * time.Second
+
 type sideIndex struct {
 	name  string
 	table *schema.Table
@@ -41,18 +44,26 @@ func (t *Translation) onMain(table *schema.Table) *schema.Table {
 	return nil
 }
 
-// fill takes at most one of the node's connections at a time.
+// fill takes at most one of the node's connections at a time. The statement waits only a little for it.
 func (b *Branch) fill(ctx context.Context, indexes []sideIndex) {
-	r := b.rewriter
+	r, id := b.rewriter, b.view.Branch
 	for _, index := range indexes {
 		key := fillKey{index.name, b.lineage.Cut}
 		if _, done := r.fills.GetIfPresent(key); done || !r.isLarge(ctx, index.table) || !r.filling.TryLock() {
 			continue
 		}
-		if err := r.runtime.Fill(ctx, index.name, key.cut); err != nil {
-			slog.Info("a branch's index is left unbuilt", "table", index.table.Name.Name, "error", err)
+		ended := make(chan struct{})
+		go func() {
+			defer close(ended)
+			defer r.filling.Unlock()
+			if err := r.runtime.Fill(ctx, id, index.name, key.cut); err != nil {
+				slog.Info("a branch's index is left unbuilt", "table", index.table.Name.Name, "error", err)
+			}
+			r.fills.Set(key, true)
+		}()
+		select {
+		case <-ended:
+		case <-time.After(fillPatience):
 		}
-		r.fills.Set(key, true)
-		r.filling.Unlock()
 	}
 }

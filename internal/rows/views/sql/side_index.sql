@@ -8,10 +8,15 @@ CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_entries WHERE tine_run.sealed()
 GRANT SELECT ON {{.Self}}, {{.Self}}_covered TO {{.Role}};
 
 CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' SET jit = off AS $$
+DECLARE
+    plan jsonb;
+    wanted numeric; -- bytes, of the entries and their index, as the planner estimates them
 BEGIN
+    EXPLAIN (FORMAT JSON) SELECT r.{{$key.Field}} {{each $columns ", r.@field"}} FROM {{.Live}} r INTO plan;
+    wanted := 2 * (plan #>> '{0,Plan,Plan Rows}')::numeric * (32 + (plan #>> '{0,Plan,Plan Width}')::numeric);
     IF NOT pg_try_advisory_xact_lock(hashtext('tine side index'), '{{.Self}}'::regclass::int)
        OR EXISTS (SELECT FROM {{.Self}}_covered WHERE tine_run.covers(snapshot, cut))
-       OR (SELECT sum(pg_total_relation_size(oid)) FROM pg_class WHERE relname ^@ 'side_index' AND relkind = 'r' AND relpersistence = 'u') > {{.Arg.Room}} THEN
+       OR greatest(wanted - pg_total_relation_size('{{.Self}}_entries'), 0) + (SELECT sum(pg_total_relation_size(oid)) FROM pg_class WHERE relname ^@ 'side_index' AND relkind = 'r' AND relpersistence = 'u') > {{.Arg.Room}} THEN
         RETURN;
     END IF;
     DELETE FROM {{.Self}}_covered;

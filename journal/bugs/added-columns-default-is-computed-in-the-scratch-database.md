@@ -1,0 +1,13 @@
+# An added column's default was computed in the scratch database
+
+**Showed as:** earlier rows got the scratch database's role, name and clock. `current_setting('app.tenant')` failed although it was set.
+
+**Cause:** the trial's `attmissingval` was kept as the value.
+
+**Fix:** the trial now only says that the rows share one value. Unless the default is a constant, it is evaluated once through the rewriter, in the session's own transaction. The trial is given the custom settings that the statement names.
+
+**Left:** inside a `DO` block or function the value is computed before the block runs, so it misses a setting that the block itself makes.
+
+**Test:** the script of this name in `test/bugs/assorted`, and `test/sql/testdata/scripts/ddl_defaults.sql`.
+
+**Cost:** one more round trip for such a column.
