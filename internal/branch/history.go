@@ -34,6 +34,32 @@ type Written struct {
 	Ledgers map[uint32]int `cbor:"3,keyasint,omitempty"`
 	// Sequences has the last value, if any, of each of main's that it dropped, by serial.
 	Sequences map[uint32]*int64 `cbor:"4,keyasint,omitempty"`
+	// Rights lists the objects of main's that it dropped, or whose rights it changed. Releases before 0.5.0 lack HasRights, and noted none.
+	Rights    []Regrant `cbor:"5,keyasint,omitempty"`
+	HasRights bool      `cbor:"6,keyasint,omitempty"`
+}
+
+// Regrant is how a merge changed the rights to one object.
+type Regrant struct {
+	Holder Holder  `cbor:"1,keyasint"`
+	Before Rights  `cbor:"2,keyasint"`
+	After  *Rights `cbor:"3,keyasint,omitempty"` // nil if it dropped the object
+}
+
+// Holder identifies an object by its serial, or a partition or schema by its quoted name.
+type Holder struct {
+	Serial uint32 `cbor:"1,keyasint,omitempty"`
+	Name   string `cbor:"2,keyasint,omitempty"`
+}
+
+// Rights are what an object has that no description holds. Privileges are spelled as PostgreSQL's aclitem.
+type Rights struct {
+	Owner   string              `cbor:"1,keyasint"`
+	ACL     []string            `cbor:"2,keyasint,omitempty"`
+	Columns map[string][]string `cbor:"3,keyasint,omitempty"` // by a table's ColumnID, or else by "=" and the name
+	// The rest is kept only for a table that is dropped.
+	Publications map[string]string `cbor:"4,keyasint,omitempty"` // by name, the columns and rows that each takes
+	Trimmings    []string          `cbor:"5,keyasint,omitempty"` // of a partition
 }
 
 // After returns Before with the merge's writes added. No marker holds its snapshot.

@@ -29,7 +29,12 @@ type builder struct {
 // Build returns the Migration for a database whose objects already have the names that to gives them.
 // It empties the tables of from that are listed, and leaves what to lacks to Drops.
 func Build(from, to *schema.Catalog, emptied []*schema.Table) Migration {
-	return (&builder{from: from, to: to, was: bySerial(from), emptied: emptied}).build()
+	// A table that is about to be attached is still one in from, and so may be in to.
+	whole := *to
+	whole.Tables = slices.DeleteFunc(slices.Clone(to.Tables), func(t *schema.Table) bool {
+		return slices.ContainsFunc(to.Tables, func(other *schema.Table) bool { return other.Partition(t.Name) != nil })
+	})
+	return (&builder{from: from, to: &whole, was: bySerial(from), emptied: emptied}).build()
 }
 
 func (b *builder) build() Migration {

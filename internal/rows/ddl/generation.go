@@ -27,6 +27,8 @@ type Database interface {
 type Delta struct {
 	Changed schema.Catalog `json:"changed"` // with every schema, and the objects that are new or differ
 	Dropped []uint32       `json:"dropped"`
+	// Withdrawn are the parent's grants that it lacks.
+	Withdrawn []schema.Grant `json:"withdrawn,omitempty"`
 }
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
@@ -46,7 +48,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 	for _, o := range objectsOf(catalog) {
 		fresh[o], kept[o.Head().OID] = true, true
 	}
-	var delta Delta
+	delta := Delta{Withdrawn: grantsSince(catalog, parent)}
 	for _, o := range objectsOf(parent) {
 		delete(fresh, o)
 		if !kept[o.Head().OID] {
@@ -84,7 +86,7 @@ func (d *Delta) Apply(parent *schema.Catalog) *schema.Catalog {
 	c.Moved = parent.Moved
 	c.Tables, c.Views = patch(parent.Tables, c.Tables, d.Dropped), patch(parent.Views, c.Views, d.Dropped)
 	c.Functions, c.Sequences = patch(parent.Functions, c.Functions, d.Dropped), patch(parent.Sequences, c.Sequences, d.Dropped)
-	c.Types, c.Grants = patch(parent.Types, c.Types, d.Dropped), slices.Concat(parent.Grants, c.Grants)
+	c.Types, c.Grants = patch(parent.Types, c.Types, d.Dropped), slices.Concat(grantsSince(&schema.Catalog{Grants: d.Withdrawn}, parent), c.Grants)
 	return &c
 }
 

@@ -171,9 +171,10 @@ func SpellGrant(c *schema.Catalog, g schema.Grant) (statement string, oid uint32
 	return g.Before + " " + on + " " + g.After, oid
 }
 
-// grants appends the source's new ones to the target's. They conflict with nothing.
+// grants appends the source's new ones to the target's, and takes out those that the source no longer has: it has
+// reverted them, or it is main, and has carried them out. They conflict with nothing.
 func (m *Merge) grants(merged *schema.Catalog) {
-	merged.Grants = slices.Clone(m.Theirs.Grants)
+	merged.Grants = grantsSince(&schema.Catalog{Grants: grantsSince(m.Ours, m.Base)}, m.Theirs)
 	for _, g := range grantsSince(merged, &schema.Catalog{Grants: grantsSince(m.Base, m.Ours)}) {
 		if statement, _ := SpellGrant(merged, g); statement != "" {
 			merged.Grants = append(merged.Grants, g)

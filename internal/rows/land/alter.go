@@ -68,6 +68,9 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			st.whole[table.Serial()] = table.Family
 		}
 	}
+	if err := st.planRemakes(ctx, merged); err != nil {
+		return err
+	}
 	if !m.ToBranch {
 		if err := st.vetCode(ctx, merged); err != nil {
 			return err

@@ -22,6 +22,11 @@ func (st *staging) lockAltered(ctx context.Context, changes []branch.Change) err
 	for _, table := range st.altered(changes) {
 		statements = append(statements, "LOCK TABLE "+table.SQL())
 	}
+	for _, sequence := range st.found.Sequences { // so that nobody draws from one after its position has been noted
+		if sequence.OwnerTable != nil && schema.Counterpart(st.agreed.Sequences, sequence) != nil && schema.Counterpart(st.ours.Sequences, sequence) == nil {
+			statements = append(statements, "LOCK TABLE "+sequence.OwnerTable.SQL())
+		}
+	}
 	return st.exec(ctx, statements)
 }
 
@@ -76,10 +81,19 @@ func (st *staging) refuse(table, key, detail string) {
 	st.Conflicts = append(st.Conflicts, conflict)
 }
 
+// alterMain changes main's schema and rights around the landing of the rows.
 func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	st.checkChildren(m.Changes)
 	if len(st.Conflicts) > 0 {
 		return nil
+	}
+	inventory, err := st.takeInventory(ctx)
+	if err != nil {
+		return err
+	}
+	rights, err := st.readLosing(ctx, merged)
+	if err != nil {
+		return err
 	}
 	var altered, widened []uint32
 	for _, table := range st.altered(m.Changes) {
@@ -89,10 +103,62 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 		}
 	}
 	var owner string
-	err := st.conn.QueryRow(ctx, `SELECT tine.schema_owner($1) FROM set_config('tine.widened', coalesce($2::oid[], '{}')::text, true)`, altered, widened).Scan(&owner)
+	err = st.conn.QueryRow(ctx, `SELECT tine.schema_owner($1) FROM set_config('tine.widened', coalesce($2::oid[], '{}')::text, true)`, altered, widened).Scan(&owner)
 	if err != nil {
 		return err
 	}
+	granted := map[uint32]bool{}
+	for _, step := range []func() error{
+		func() error { return st.migrate(ctx, owner, m, merged, land) },
+		func() error { return st.restoreTrimmings(ctx, owner, rights) },
+		func() error { return st.checkInventory(ctx, inventory, st.listed(m)) },
+		func() error { return st.refresh(ctx, owner, m.Refreshed(merged)) },
+	} {
+		if err := st.report(branch.Schema, step()); err != nil {
+			return err
+		} else if len(st.Conflicts) > 0 {
+			st.Conflicts = append(st.Conflicts, st.reordering...)
+			return nil
+		}
+	}
+	st.bringsCode = false // a stand-in would hand a table back to its old owner
+	if err := st.restoreRights(ctx, rights, granted); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	if err := st.grant(ctx, owner, merged.Grants, granted); err != nil {
+		return err
+	}
+	return st.noteRights(ctx, rights, granted)
+}
+
+// listed returns the merge's diff as checkInventory takes it, with what it makes again.
+func (st *staging) listed(m *ddl.Merge) map[uint32][]branch.Change {
+	changes := map[uint32][]branch.Change{}
+	for _, c := range m.Changes {
+		if c.Table == "" {
+			changes[0] = append(changes[0], c)
+		}
+	}
+	for _, theirs := range st.found.Tables {
+		ours, own := schema.Counterpart(m.Ours.Tables, theirs), changes[theirs.OID]
+		for _, c := range m.Changes {
+			if ours != nil && c.Table == ours.Display() {
+				own = append(own, c)
+			}
+		}
+		if _, whole := st.whole[theirs.Serial()]; whole {
+			own = append(own, branch.Change{Op: branch.Modified, Key: refilled})
+		}
+		for _, id := range st.remade[theirs.Serial()] {
+			own = append(own, branch.Change{Op: branch.Modified, Key: "column " + theirs.ColumnByID(id).Name})
+		}
+		changes[theirs.OID] = own
+	}
+	return changes
+}
+
+// migrate takes main's definitions to those of merged.
+func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	if renames := ddl.RenameSchemas(st.found, merged); renames != nil {
 		if err := st.change(ctx, owner, renames); err != nil {
 			return err
@@ -100,6 +166,9 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 		merged = m.Run(st.theirs)
 	}
 	if err := st.detach(ctx, owner, m, merged); err != nil {
+		return err
+	}
+	if err := st.setOrigins(ctx, st.remade.Untied(st.theirs)); err != nil {
 		return err
 	}
 	drops, err := st.clear(ctx, owner, merged)
@@ -111,6 +180,7 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 		st.Conflicts = m.Conflicts
 		return nil
 	}
+	st.reorder(merged)
 	emptied := slices.DeleteFunc(slices.Clone(st.theirs.Tables), func(t *schema.Table) bool { return st.whole[t.Serial()] == 0 })
 	migration := ddl.Build(st.theirs, merged, emptied)
 	if err := st.change(ctx, owner, migration.Before); err != nil {
@@ -137,36 +207,15 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 	if _, err := st.dropDue(ctx, owner, drops, ddl.Last); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
-	if err := st.tie(ctx, merged, nil); err != nil {
-		return err
-	}
-	var refreshes []string
-	for _, view := range m.Refreshed(merged) {
-		refreshes = append(refreshes, "REFRESH MATERIALIZED VIEW "+view.SQL()+map[bool]string{true: " WITH NO DATA"}[view.Unfilled])
-	}
-	if err := st.change(ctx, owner, refreshes); err != nil {
-		return err
-	}
-	return st.grant(ctx, owner, merged.Grants)
+	return st.tie(ctx, merged, nil)
 }
 
-// grant repeats the source's grants and changes of owner. One on a relation runs as its owner, since another's would only draw a warning.
-func (st *staging) grant(ctx context.Context, owner string, grants []schema.Grant) error {
-	st.bringsCode = false // a stand-in would hand the table back to its old owner
-	for _, g := range grants {
-		statement, oid := ddl.SpellGrant(st.theirs, g)
-		if statement == "" || st.excluded[g.Serial] {
-			continue
-		}
-		grantor, err := ask.One[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
-		if err != nil {
-			return err
-		}
-		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
-			return err
-		}
+func (st *staging) refresh(ctx context.Context, owner string, views []*schema.View) error {
+	var refreshes []string
+	for _, view := range views {
+		refreshes = append(refreshes, "REFRESH MATERIALIZED VIEW "+view.SQL()+map[bool]string{true: " WITH NO DATA"}[view.Unfilled])
 	}
-	return st.closeCells(ctx)
+	return st.change(ctx, owner, refreshes)
 }
 
 // change runs DDL on main as an engineer would, so that the event triggers follow it.
@@ -192,7 +241,14 @@ func (st *staging) describeMain(ctx context.Context) (err error) {
 
 // tie records which of main's objects are those of merged.
 func (st *staging) tie(ctx context.Context, merged *schema.Catalog, families map[uint32]int64) error {
-	for oid, origin := range ddl.Origins(st.theirs, merged, families) {
+	return st.setOrigins(ctx, ddl.Origins(st.theirs, merged, families))
+}
+
+func (st *staging) setOrigins(ctx context.Context, origins map[uint32]*schema.Origin) error {
+	if len(origins) == 0 {
+		return nil
+	}
+	for oid, origin := range origins {
 		if _, err := st.conn.Exec(ctx, `SELECT tine.set_origin($1, $2)`, oid, origin); err != nil {
 			return err
 		}

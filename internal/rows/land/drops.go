@@ -41,7 +41,8 @@ func (st *staging) dropDue(ctx context.Context, owner string, drops []ddl.Drop, 
 				} else if refusal == nil {
 					continue
 				}
-				dependents[drop] = strings.ReplaceAll(refusal.Detail, "\n", "; ")
+				users := slices.DeleteFunc(strings.Split(refusal.Detail, "\n"), func(line string) bool { return strings.Contains(line, " tine_rows.") })
+				dependents[drop] = strings.Join(users, "; ")
 			}
 			waiting = append(waiting, drop)
 		}

@@ -19,6 +19,7 @@ import (
 func (st *staging) restoring(ctx context.Context) (*schema.Catalog, error) {
 	restored := *st.ours
 	restored.Tables = slices.Clone(restored.Tables)
+	st.keepLabels(&restored)
 	for i, before := range st.ours.Tables {
 		after := schema.Counterpart(st.agreed.Tables, before)
 		if after == nil && !st.target.IsMainNow() { // a branch keeps the versions of a table that it drops
@@ -37,10 +38,7 @@ func (st *staging) restoring(ctx context.Context) (*schema.Catalog, error) {
 		case table != nil:
 			restored.Tables[i] = table
 		default:
-			st.whole[before.Serial()] = before.Family
-			if schema.Counterpart(st.written, before) == nil {
-				st.written = append(st.written, before)
-			}
+			st.landWhole(before)
 		}
 	}
 	return &restored, nil
@@ -116,5 +114,5 @@ func (st *staging) restoreSequences(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return st.passReplaced(ctx)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -36,7 +37,7 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 		}
 	}
 	if st.target.IsMainNow() {
-		return nil
+		return st.passReplaced(ctx)
 	}
 	var taken []uint64
 	for _, cut := range st.plan.Layers {
@@ -44,6 +45,29 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 	}
 	_, err := st.conn.Exec(ctx, `SELECT tine.take_readings($1, $2, $3)`, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target)), taken)
 	return err
+}
+
+// passReplaced moves each sequence that the merge has made on main past the one that it takes over from, which others may have drawn from since.
+func (st *staging) passReplaced(ctx context.Context) error {
+	for _, old := range st.found.Sequences {
+		last := st.Written.Sequences[old.Serial()]
+		if last == nil {
+			continue
+		}
+		for _, made := range st.theirs.Sequences {
+			shape := made.Shape()
+			if schema.Counterpart(st.found.Sequences, made) != nil || !ddl.TakesOver(st.found, old, st.theirs, made) ||
+				*last < shape.Min || *last > shape.Max || shape.Increment > 0 != (old.Shape().Increment > 0) {
+				continue
+			}
+			_, err := st.conn.Exec(ctx, `SELECT setval($1::oid, $2::int8) FROM tine.sequence_state($1) WHERE sign($2::numeric - last_value) <> -sign($3::int8)`,
+				made.OID, *last, shape.Increment)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // OwnSequences returns the OIDs of the sequences that the plan's source, or any of its ancestors short of main, has made or set.

@@ -55,6 +55,8 @@ type staging struct {
 	vacated    map[uint32]vacancy // by serial
 	joinable   map[uint32]int     // by serial, the rows that could be joined under the target's old schema
 	unplaced   []branch.Piece     // the source's tables and columns that choices keep out
+	remade     ddl.Remade
+	reordering []branch.Conflict // for each table whose columns are made again to keep their order, in case that fails
 	landings   []*landing
 	fired      *landing // the latest whose triggers have fired
 	cells      []cell
@@ -67,7 +69,7 @@ func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging
 	st, err := ld.newStaging(ctx, plan)
 	if err != nil {
 		return branch.Staging{}, err
-	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
+	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
 		return branch.Staging{Omitted: st.omitted}, nil
 	}
 	carried, err := st.carried(ctx)
@@ -191,7 +193,7 @@ func (st *staging) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if st.altering() {
+	if st.altering() || st.regrants() != nil {
 		err = st.alter(ctx, func() error { return st.land(ctx) })
 	} else if err = st.checkLosses(ctx, st.found); err == nil {
 		err = st.land(ctx)
@@ -256,7 +258,7 @@ func (st *staging) pair(ctx context.Context) error {
 		case theirs != nil && ddl.Related(theirs, ours):
 			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), lineage.Table{Table: theirs, Layers: st.target})
 			l.whole, l.Began = whole, st.began
-			if whole && (!st.target.IsMainNow() || st.plan.Undo != nil) {
+			if whole && (!st.target.IsMainNow() || st.plan.Undo != nil || !ours.Private) {
 				l.copyWhole(st.plan)
 			}
 			if gone, ok := st.vacated[theirs.Serial()]; ok {

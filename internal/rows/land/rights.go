@@ -1,0 +1,156 @@
+package land
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// Descriptions hold no owners or privileges. A branch records its grants, which a merge into main repeats.
+// That merge notes the rights which it has changed, or dropped with their object, for its revert to put back.
+
+// A holder is one of main's objects, and its rights.
+type holder struct {
+	noun         string // as GRANT and ALTER call it
+	catalog, oid uint32
+	branch.Rights
+}
+
+type holders map[branch.Holder]*holder
+
+func (st *staging) readRights(ctx context.Context) (holders, error) {
+	all := holders{}
+	var id branch.Holder
+	var h holder
+	result, _ := st.conn.Query(ctx, script("rights"))
+	_, err := pgx.ForEachRow(result, []any{&id.Serial, &id.Name, &h.noun, &h.catalog, &h.oid, &h.Owner, &h.ACL, &h.Columns}, func() error {
+		all[id], h = new(h), holder{}
+		return nil
+	})
+	return all, err
+}
+
+// readLosing is readRights, with what else goes with the tables that merged lacks.
+func (st *staging) readLosing(ctx context.Context, merged *schema.Catalog) (holders, error) {
+	all, err := st.readRights(ctx)
+	var going []uint32
+	for _, table := range st.found.Tables {
+		if schema.Counterpart(merged.Tables, table) == nil {
+			for _, p := range table.Parts() {
+				going = append(going, p.OID)
+			}
+		}
+	}
+	if err != nil || going == nil {
+		return all, err
+	}
+	relations := map[uint32]*holder{}
+	for _, h := range all {
+		if h.noun == "TABLE" {
+			relations[h.oid] = h
+		}
+	}
+	var oid uint32
+	var more branch.Rights
+	result, _ := st.conn.Query(ctx, script("undescribed"), going)
+	_, err = pgx.ForEachRow(result, []any{&oid, &more.Publications, &more.Trimmings}, func() error {
+		if h := relations[oid]; h != nil {
+			h.Publications, h.Trimmings = more.Publications, more.Trimmings
+		}
+		more = branch.Rights{}
+		return nil
+	})
+	return all, err
+}
+
+// noteRights records how the merge has changed those that main had before it. Any difference that it did not make is an engineer's.
+func (st *staging) noteRights(ctx context.Context, before holders, granted map[uint32]bool) error {
+	after, err := st.readRights(ctx)
+	if err != nil {
+		return err
+	}
+	st.Written.HasRights = true
+	for _, id := range slices.SortedFunc(maps.Keys(before), compareHolders) {
+		was, now := before[id], after[id]
+		if now == nil {
+			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights})
+		} else if !reflect.DeepEqual(was.Rights, now.Rights) && (granted[now.oid] || was.oid != now.oid || lostColumn(was, now)) {
+			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights, After: &now.Rights})
+		}
+	}
+	return nil
+}
+
+func lostColumn(was, now *holder) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(was.Columns)), func(id string) bool { return now.Columns[id] == nil })
+}
+
+func compareHolders(a, b branch.Holder) int {
+	return cmp.Or(cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Name, b.Name))
+}
+
+// grant repeats the source's grants and changes of owner, and adds their objects to granted.
+// One on a relation runs as its owner, since another's would only draw a warning.
+func (st *staging) grant(ctx context.Context, owner string, grants []schema.Grant, granted map[uint32]bool) error {
+	grants, err := st.unreceived(ctx, grants)
+	if err != nil || len(grants) == 0 {
+		return err
+	}
+	before, err := st.readRights(ctx)
+	if err != nil {
+		return err
+	}
+	for _, g := range grants {
+		statement, oid := ddl.SpellGrant(st.theirs, g)
+		if statement == "" || st.excluded[g.Serial] {
+			continue
+		}
+		grantor, err := ask.One[string](ctx, st.conn, `SELECT coalesce((SELECT pg_get_userbyid(relowner) FROM pg_class WHERE oid = $1), $2)`, oid, owner)
+		if err != nil {
+			return err
+		}
+		if _, err := st.confine(ctx, grantor, kindDDL, statement); err != nil {
+			return err
+		}
+	}
+	after, err := st.readRights(ctx)
+	if err != nil {
+		return err
+	}
+	for id, now := range after {
+		if before[id] != nil && !reflect.DeepEqual(before[id].Rights, now.Rights) {
+			granted[now.oid] = true
+		}
+	}
+	return st.closeCells(ctx)
+}
+
+// unreceived leaves out the grants that main has had from any branch. Its own schema has no record of them.
+func (st *staging) unreceived(ctx context.Context, grants []schema.Grant) ([]schema.Grant, error) {
+	main := lineage.Of(st.plan.Source, st.plan.Layers[0]).Main()
+	for id, cut := range st.plan.Received {
+		if len(grants) == 0 || id == branch.Main || cut == nil {
+			continue
+		}
+		own := *cut
+		own.Rows.Marker = 0 // these layers lack its ancestors, so what they show must not be remembered as its schema
+		had, err := st.CatalogAt(ctx, lineage.Layers{{Branch: id, Cut: &own}, main})
+		if err != nil {
+			return nil, err
+		}
+		grants = slices.DeleteFunc(slices.Clone(grants), func(g schema.Grant) bool {
+			return slices.ContainsFunc(had.Grants, func(other schema.Grant) bool { return other.ID == g.ID })
+		})
+	}
+	return grants, nil
+}

@@ -1,0 +1,11 @@
+# A revert brought a column back in last place
+
+**How it showed.** `SELECT *` and an `INSERT` with no column list changed their meaning after the revert.
+
+**Cause.** PostgreSQL adds a column only at the end.
+
+**Fix.** The columns that followed it are cut loose from their identities, dropped and added again behind it, and the table lands whole (`land/remake.go`). Views, functions and constraints are pointed at the new columns. If the table has changed since, or something holds on to those columns, that is a conflict, and ours accepts last place.
+
+**Test.** `TestARevertAsksBeforeItMovesAColumn`. `TestMigrationsOfSeveralSteps` compares `pg_dump` and all rows after a merge, its revert, and the revert of that.
+
+**Cost.** Such a revert always fills the table again, where a column with one value used to come back by itself. That is still had by taking ours.

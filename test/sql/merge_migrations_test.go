@@ -1,0 +1,127 @@
+package sql
+
+import (
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/internal/branch"
+)
+
+const roles = `DO $$ DECLARE r text; BEGIN
+	FOREACH r IN ARRAY '{reader,"Odd=/\"Role",keeper}'::text[] LOOP IF to_regrole(quote_ident(r)) IS NULL THEN EXECUTE format('CREATE ROLE %I', r); END IF; END LOOP;
+END $$; GRANT USAGE ON SCHEMA public TO PUBLIC;`
+
+// incidental matches what differs between equal databases in a dump: its key, and Tine's triggers.
+var incidental = regexp.MustCompile(`(?m)^(\\(un)?restrict |--|.*tine_(history|truncate)|.*pg_attver).*\n`)
+
+// dumped returns a database's definitions, owners, privileges, rows and publications.
+func dumped(t *testing.T, url string) string {
+	dump := succeed(t, url, "pg_dump", "--schema-only", "--schema=public", "--schema=other")
+	s := connect(t, url)
+	defer s.close()
+	for _, query := range s.column(`SELECT format('SELECT concat(%L, string_agg(t::text, '' '' ORDER BY t::text)) FROM %s t', relname, oid::regclass)
+		FROM pg_class WHERE relkind IN ('r', 'm') AND relnamespace::regnamespace::text IN ('public', 'other') ORDER BY relname`) {
+		dump += s.column(query)[0] + "\n"
+	}
+	dump += s.column(`SELECT concat(string_agg(p::text, ' ')) FROM pg_publication_tables p`)[0]
+	return regexp.MustCompile(`\n+`).ReplaceAllString(incidental.ReplaceAllString(dump, ""), "\n")
+}
+
+// Main must end as a plain database does after the same statements, and after a revert as it began.
+func TestMigrationsOfSeveralSteps(t *testing.T) {
+	text, err := os.ReadFile("testdata/migrations.sql")
+	require.NoError(t, err)
+	cases := regexp.MustCompile(`(?s)== (.*?)\n(.*?)\n-- migration\n(.*?)\n(?:-- then\n(.*?)\n)?\n`).FindAllStringSubmatch(string(text)+"\n", -1)
+	require.NotEmpty(t, cases)
+	for _, c := range cases {
+		t.Run(c[1], func(t *testing.T) {
+			plain, main := prepare(t, roles+c[2]), shared.Plan.DatabaseURL()
+			for _, url := range []string{plain, main} {
+				defer connect(t, url).must(`DROP PUBLICATION IF EXISTS feed`)
+			}
+			before, fork := dumped(t, main), shared.Fork(t, "main")
+			change(t, fork, c[3])
+			connect(t, plain).must(c[3])
+			reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: fork.Name, KeepSeconds: new(60.0)})
+			require.NoError(t, err)
+			require.True(t, reply.Landed, "%s", reply.Conflicts)
+			after := dumped(t, plain)
+			require.Equal(t, after, dumped(t, main))
+			for _, want := range []string{before, after} {
+				reply, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: reply.ID, KeepSeconds: new(60.0)})
+				require.NoError(t, err)
+				require.True(t, reply.Landed, "%s", reply.Conflicts)
+				require.Equal(t, want, dumped(t, main))
+			}
+			if c[4] != "" {
+				require.Equal(t, connect(t, plain).column(c[4]), connect(t, main).column(c[4]))
+			}
+		})
+	}
+}
+
+func TestAMergeDropsNothingThatMainStillNeeds(t *testing.T) {
+	const code = `CREATE FUNCTION cheap(int) RETURNS bool IMMUTABLE LANGUAGE sql RETURN $1 < 99;`
+	playMergeCases(t, stock, []mergeCase{
+		{name: "a view", mainOnly: true, ours: `ALTER TABLE stock DROP price; ALTER TABLE stock ADD price text`, theirs: `CREATE VIEW v AS SELECT price FROM stock`,
+			conflict: "schema both_changed table stock", query: `TABLE v`, want: "(10) (20)"},
+		{name: "a check", mainOnly: true, setup: code, ours: `DROP FUNCTION cheap; ` + code, theirs: `ALTER TABLE stock ADD CHECK (cheap(price))`,
+			conflict: "schema both_changed function cheap(integer)"},
+		{name: "an index", mainOnly: true, ours: `ALTER TABLE stock DROP price`, theirs: `CREATE INDEX dear ON stock (price)`, conflict: "schema both_changed index dear"},
+		{name: "an index on a column that waits", mainOnly: true, setup: `CREATE VIEW v AS SELECT price FROM stock`,
+			ours: `CREATE OR REPLACE VIEW v AS SELECT shelf AS price FROM stock; ALTER TABLE stock DROP price`, theirs: `CREATE UNIQUE INDEX dear ON stock (shelf, price)`,
+			conflict: "schema both_changed table stock", query: `SELECT count(*) FROM pg_indexes WHERE indexname = 'dear'`, want: "(1)"},
+		{name: "a foreign key", mainOnly: true, ours: `DROP TABLE stock`, theirs: `CREATE TABLE bins (item int REFERENCES stock)`, conflict: "schema both_changed table stock"},
+		{name: "a column of the type", mainOnly: true, setup: `CREATE TYPE mood AS ENUM ('ok')`, ours: `DROP TYPE mood; CREATE TYPE mood AS ENUM ('sad')`,
+			theirs: `ALTER TABLE stock ADD m mood DEFAULT 'ok'`, conflict: "schema both_changed type mood", query: `SELECT m FROM stock`, want: "(ok) (ok)"},
+		{name: "a child's column", mainOnly: true, ours: `ALTER TABLE stock DROP price`, theirs: `CREATE TABLE more () INHERITS (stock)`, conflict: "schema both_changed table stock"},
+	})
+}
+
+func TestARevertAsksBeforeItMovesAColumn(t *testing.T) {
+	prepare(t, stock+`CREATE MATERIALIZED VIEW prices AS SELECT price FROM stock`)
+	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, fork, `ALTER TABLE stock DROP shelf`)
+	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: fork.Name, KeepSeconds: new(60.0)})
+	require.NoError(t, err)
+	reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})
+	require.NoError(t, err)
+	require.False(t, reply.Landed)
+	last := reply.Conflicts[len(reply.Conflicts)-1]
+	require.Contains(t, last.Detail, "last place")
+	reply, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID, Choices: []branch.Choice{{Conflict: last.ID, Take: branch.Ours}}})
+	require.NoError(t, err)
+	require.True(t, reply.Landed, "%s", reply.Conflicts)
+	requireRows(t, main, `TABLE stock`, "(1,10,7) (2,20,8)")
+	requireRows(t, main, `TABLE prices`, "(10) (20)")
+}
+
+func TestARevertLeavesLaterGrants(t *testing.T) {
+	const has = `SELECT has_table_privilege('reader', 'stock', p) FROM unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) p`
+	for name, through := range map[string]bool{"main": false, "branch": true} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, roles+stock+`GRANT INSERT ON stock TO reader`)
+			main := shared.Branch(t, "main")
+			target := main
+			if through {
+				target = shared.Fork(t, "main")
+			}
+			fork := shared.Fork(t, target.Name)
+			change(t, fork, `GRANT SELECT ON stock TO reader; REVOKE INSERT ON stock FROM reader`)
+			merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: fork.Name, KeepSeconds: new(60.0)})
+			require.NoError(t, err)
+			change(t, target, `GRANT UPDATE ON stock TO reader`)
+			reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})
+			require.NoError(t, err)
+			require.True(t, reply.Landed, "%s", reply.Conflicts)
+			if through {
+				lands(t, target)
+			}
+			require.Equal(t, []string{"f", "t", "t", "f"}, connect(t, main.DatabaseURL()).column(has))
+		})
+	}
+}

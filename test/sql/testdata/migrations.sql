@@ -1,0 +1,94 @@
+-- For TestMigrationsOfSeveralSteps. Each case has main's schema, a fork's migration, and perhaps a query to compare at the end.
+
+== a wider key
+CREATE TABLE ticket (id serial PRIMARY KEY, title text); INSERT INTO ticket (title) VALUES ('a'), ('b');
+CREATE TABLE reply (id int PRIMARY KEY, ticket int REFERENCES ticket); INSERT INTO reply VALUES (1, 2);
+CREATE VIEW titles AS SELECT title FROM ticket; GRANT SELECT (title) ON ticket TO reader; GRANT SELECT ON titles TO reader; GRANT USAGE ON ticket_id_seq TO reader
+-- migration
+ALTER TABLE ticket ADD wide bigint; UPDATE ticket SET wide = id; ALTER TABLE reply DROP CONSTRAINT reply_ticket_fkey;
+ALTER TABLE ticket DROP CONSTRAINT ticket_pkey, ADD PRIMARY KEY (wide); ALTER SEQUENCE ticket_id_seq OWNED BY ticket.wide;
+ALTER TABLE ticket ALTER wide SET DEFAULT nextval('ticket_id_seq'); ALTER TABLE ticket DROP id; ALTER TABLE ticket RENAME wide TO id;
+ALTER TABLE reply ADD FOREIGN KEY (ticket) REFERENCES ticket
+-- then
+INSERT INTO ticket (title) VALUES ('c') RETURNING id
+
+== copy and swap
+CREATE TABLE item (id serial PRIMARY KEY, n int CHECK (n > 0)); INSERT INTO item (n) VALUES (1), (2); GRANT SELECT ON item TO reader;
+CREATE VIEW counts AS SELECT n FROM item; CREATE MATERIALIZED VIEW kept AS TABLE counts; GRANT SELECT ON counts TO "Odd=/""Role" WITH GRANT OPTION;
+CREATE TABLE part (item int REFERENCES item); INSERT INTO part VALUES (1)
+-- migration
+CREATE TABLE fresh (id int NOT NULL DEFAULT nextval('item_id_seq'), n int, note text); INSERT INTO fresh TABLE item; ALTER SEQUENCE item_id_seq OWNED BY fresh.id;
+CREATE OR REPLACE VIEW counts AS SELECT n FROM fresh; DROP TABLE item CASCADE; ALTER TABLE fresh RENAME TO item; ALTER TABLE item ADD PRIMARY KEY (id);
+ALTER TABLE part ADD FOREIGN KEY (item) REFERENCES item
+-- then
+INSERT INTO item (n) VALUES (3) RETURNING id
+
+== expand and contract
+CREATE TABLE item (id int PRIMARY KEY, dollars int, name text NOT NULL DEFAULT '' UNIQUE); INSERT INTO item VALUES (1, 3, 'a'), (2, 4, 'b');
+CREATE VIEW price AS SELECT id, name, dollars * 100 AS cents FROM item; CREATE VIEW total AS SELECT sum(cents) FROM price;
+CREATE FUNCTION worth() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN (SELECT sum(dollars) FROM item); REVOKE EXECUTE ON FUNCTION worth FROM PUBLIC;
+GRANT SELECT ON price, total TO reader; GRANT UPDATE (dollars, name) ON item TO reader; ALTER TABLE item ALTER name SET STATISTICS 7
+-- migration
+ALTER TABLE item ADD cents int; UPDATE item SET cents = dollars * 100; CREATE OR REPLACE VIEW price AS SELECT id, name, cents FROM item;
+CREATE OR REPLACE FUNCTION worth() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN (SELECT sum(cents) FROM item); ALTER TABLE item DROP dollars
+
+== a replaced enum
+CREATE TYPE stage AS ENUM ('draft', 'review', 'live'); CREATE TABLE page (id int PRIMARY KEY, stage stage NOT NULL DEFAULT 'draft', n int);
+CREATE INDEX ON page (stage); INSERT INTO page VALUES (1, 'draft'), (2, 'live'); REVOKE USAGE ON TYPE stage FROM PUBLIC
+-- migration
+CREATE TYPE stage_new AS ENUM ('live', 'draft'); ALTER TABLE page ALTER stage DROP DEFAULT; ALTER TABLE page ALTER stage TYPE stage_new USING stage::text::stage_new;
+ALTER TYPE stage RENAME TO stage_old; ALTER TYPE stage_new RENAME TO stage; DROP TYPE stage_old; ALTER TABLE page ALTER stage SET DEFAULT 'draft'
+
+== functions made again
+CREATE FUNCTION code() RETURNS text LANGUAGE sql AS 'SELECT ''a'''; CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TABLE note (id int PRIMARY KEY, code text DEFAULT code()); CREATE TRIGGER stamp BEFORE UPDATE ON note FOR EACH ROW EXECUTE FUNCTION stamp();
+ALTER FUNCTION code OWNER TO keeper
+-- migration
+DROP FUNCTION code, stamp CASCADE; CREATE FUNCTION code() RETURNS text LANGUAGE sql AS 'SELECT ''b''';
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'; ALTER TABLE note ALTER code SET DEFAULT code();
+CREATE TRIGGER stamp BEFORE UPDATE ON note FOR EACH ROW EXECUTE FUNCTION stamp()
+
+== a view around a change of type
+CREATE TABLE item (id int PRIMARY KEY, n int); INSERT INTO item VALUES (1, 2); CREATE VIEW a AS SELECT n FROM item; CREATE VIEW b AS TABLE a; GRANT SELECT ON b TO reader
+-- migration
+DROP VIEW a CASCADE; ALTER TABLE item ALTER n TYPE bigint; CREATE VIEW a AS SELECT n FROM item; CREATE VIEW b AS TABLE a; GRANT SELECT ON a TO reader
+
+== a view's columns
+CREATE TABLE item (id int PRIMARY KEY, n int); CREATE VIEW a AS SELECT id FROM item; CREATE VIEW b AS TABLE a;
+GRANT SELECT ON a, b TO reader; GRANT UPDATE (id) ON a TO reader; ALTER VIEW a OWNER TO keeper; CREATE VIEW c AS TABLE item
+-- migration
+CREATE OR REPLACE VIEW a AS SELECT id, n FROM item; ALTER VIEW c RENAME id TO x; ALTER VIEW c RENAME n TO id
+
+== tables that refer to each other
+CREATE SCHEMA other; GRANT USAGE ON SCHEMA other TO reader; CREATE TABLE other.a (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, b int);
+CREATE TABLE b (id serial PRIMARY KEY, a int REFERENCES other.a); ALTER TABLE other.a ADD FOREIGN KEY (b) REFERENCES b; INSERT INTO other.a (b) VALUES (NULL);
+ALTER SCHEMA other OWNER TO keeper; ALTER TABLE other.a OWNER TO keeper;
+ALTER TABLE b ENABLE ROW LEVEL SECURITY, REPLICA IDENTITY FULL, OWNER TO keeper; CREATE POLICY own ON b TO reader USING (a = 1); CREATE STATISTICS pairs ON id, a FROM b;
+GRANT SELECT ON b TO reader WITH GRANT OPTION; SET ROLE reader; GRANT SELECT ON b TO "Odd=/""Role"; RESET ROLE; CREATE PUBLICATION feed FOR TABLE other.a (id) WHERE (id > 0)
+-- migration
+DROP TABLE other.a, b; DROP SCHEMA other
+
+== a dropped expression
+CREATE TABLE person (id int PRIMARY KEY, given text, name text GENERATED ALWAYS AS (given || '!') STORED, age int); INSERT INTO person (id, given, age) VALUES (1, 'Ada', 3)
+-- migration
+ALTER TABLE person ALTER name DROP EXPRESSION; ALTER TABLE person DROP given
+
+== an identity for a serial
+CREATE TABLE orders (id serial PRIMARY KEY, line int GENERATED BY DEFAULT AS IDENTITY); INSERT INTO orders DEFAULT VALUES
+-- migration
+ALTER TABLE orders ALTER id DROP DEFAULT; DROP SEQUENCE orders_id_seq; ALTER TABLE orders ALTER id ADD GENERATED BY DEFAULT AS IDENTITY (START 2);
+ALTER TABLE orders ALTER line DROP IDENTITY; ALTER TABLE orders ALTER line ADD GENERATED BY DEFAULT AS IDENTITY (START 50)
+-- then
+INSERT INTO orders DEFAULT VALUES RETURNING orders
+
+== grants alone
+CREATE TABLE item (id serial PRIMARY KEY, n int); GRANT SELECT, UPDATE (n) ON item TO reader; GRANT INSERT ON item TO keeper; CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1
+-- migration
+REVOKE ALL ON item FROM reader; GRANT INSERT (n) ON item TO reader; REVOKE EXECUTE ON FUNCTION f FROM PUBLIC; GRANT CREATE ON SCHEMA public TO keeper;
+ALTER TABLE item OWNER TO keeper
+
+== a dropped table with partitions
+CREATE TABLE days (day int PRIMARY KEY) PARTITION BY RANGE (day); CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (9); INSERT INTO days VALUES (1);
+GRANT SELECT ON early TO reader; ALTER TABLE early ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON early USING (day = 1)
+-- migration
+DROP TABLE days
