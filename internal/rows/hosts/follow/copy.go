@@ -7,8 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
@@ -25,7 +28,7 @@ func (t *turn) complete(ctx context.Context) error {
 	for _, table := range t.tables.all {
 		var err error
 		if table.copied == nil {
-			err = t.copy(ctx, table.ID)
+			err = t.copyOrRefuse(ctx, table.ID)
 		} else if !table.indexed {
 			_, err = t.host.Exec(ctx, `SELECT tine.build_indexes($1, $2)`, table.ID, largeTable)
 		}
@@ -42,8 +45,38 @@ func (t *turn) complete(ctx context.Context) error {
 	return t.commit(ctx)
 }
 
+// copyOrRefuse gives up a table whose values the host cannot read, so that it can follow the others.
+func (t *turn) copyOrRefuse(ctx context.Context, id int64) error {
+	var altered bool
+	err := t.copy(ctx, id, &altered)
+	unreadable, ok := errors.AsType[*unreadableError](err)
+	if !ok || altered { // the next pull may bring what they need, such as an enum's label
+		return err
+	}
+	slog.Warn("a row host refuses a table that it cannot copy", "host", t.id, "side tables", id, "error", unreadable)
+	if _, err := t.host.Exec(ctx, `ROLLBACK`); err != nil {
+		return err
+	}
+	_, err = t.host.Exec(ctx, `SELECT tine.refuse_copy($1, $2)`, id, unreadable.Message)
+	return errors.Join(err, errAgain)
+}
+
+// An unreadableError says that the text of one of main's values means nothing on the host, as a role's name may not.
+type unreadableError struct{ *pgconn.PgError }
+
+// asUnreadable marks such an error of a statement that gave the host rows.
+func asUnreadable(err error) error {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	// Undefined objects, functions, tables and schemas; invalid text; and a domain's NOT NULL.
+	if ok && slices.Contains([]string{"42704", "42883", "42725", "42P01", "3F000", "22P02", "23502"}, refusal.Code) {
+		return &unreadableError{refusal}
+	}
+	return err
+}
+
 // copy replaces a table's rows and history in one transaction, so that its readers notice nothing.
-func (t *turn) copy(ctx context.Context, id int64) error {
+// It sets altered if the rows are of a later schema than the host has.
+func (t *turn) copy(ctx context.Context, id int64, altered *bool) error {
 	var snapshot, floor *branch.Snapshot
 	var announced bool
 	if err := t.main.QueryRow(ctx, `SELECT tine.announce_writes($1)`, id).Scan(&announced); err != nil {
@@ -52,7 +85,9 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if _, err := t.main.Exec(ctx, beginSQL(id)+"; "+unplanned); err != nil {
 		return err
 	}
-	err := t.main.QueryRow(ctx, `SELECT pg_current_snapshot()::text, floor::text FROM tine.followers WHERE host = $1`, t.id).Scan(into(&snapshot), into(&floor))
+	err := t.main.QueryRow(ctx, `SELECT pg_current_snapshot()::text, floor::text,
+		EXISTS (SELECT FROM tine.changes WHERE NOT pg_visible_in_snapshot(xid, $2::text::pg_snapshot))
+		FROM tine.followers WHERE host = $1`, t.id, text(t.described)).Scan(into(&snapshot), into(&floor), altered)
 	if err != nil {
 		return err
 	}
@@ -86,10 +121,14 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 	if err != nil {
 		return err
 	}
-	if table.Materialized { // which cannot be locked before the snapshot is taken, so a refresh may have come between
-		if _, err := t.main.Exec(ctx, `SELECT tine.check_open(1)`); err != nil {
-			return err
-		}
+	// Attaching a partition waits for no reader, and a plan made since would have taken its rows. Nor can a
+	// materialized view be locked before the snapshot is taken, so a refresh may have come between.
+	var same bool
+	err = t.main.QueryRow(ctx, `SELECT leaves @> tine.leaves(relation) AND tine.sees_rewrites() FROM tine.tables WHERE id = $1`, id).Scan(&same)
+	if err != nil {
+		return err
+	} else if !same {
+		return errAgain
 	}
 	if err := confirm(ctx, t.main); err != nil {
 		return err
@@ -100,7 +139,7 @@ func (t *turn) copy(ctx context.Context, id int64) error {
 			return err
 		}
 	}
-	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; UPDATE tine.copies SET snapshot = '%s', announced = %t WHERE id = %d; COMMIT`,
+	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; SELECT tine.accept_copy(%[4]d); UPDATE tine.copies SET snapshot = '%[2]s', announced = %[3]t WHERE id = %[4]d; COMMIT`,
 		render("finish copy", &table), snapshot, announced, id))
 	return err
 }
@@ -140,5 +179,5 @@ func pour(ctx context.Context, main, host *pgx.Conn, from, to string) error {
 	}()
 	_, err := host.PgConn().CopyFrom(ctx, reader, "COPY "+to+" FROM STDIN")
 	reader.CloseWithError(err)
-	return errors.Join(<-read, err)
+	return errors.Join(<-read, asUnreadable(err))
 }

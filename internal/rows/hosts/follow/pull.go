@@ -60,7 +60,7 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 	}
 	if err := a.fetch(ctx, s.written); err != nil {
 		t.sequences = sequences{} // one may have gone
-		return err
+		return a.giveUp(ctx, err)
 	}
 	a.batch.Queue(`UPDATE tine.following SET pulled = $1::text::pg_snapshot, described = $1::pg_snapshot, problem = ''`, text(s.snapshot))
 
@@ -68,7 +68,7 @@ func (t *turn) pull(ctx context.Context, insist bool) error {
 	confirmation := make(chan error)
 	go func() { confirmation <- confirm(ctx, t.main) }()
 	if err := errors.Join(a.flush(ctx), <-confirmation); err != nil {
-		return err
+		return a.giveUp(ctx, err)
 	}
 	fault.Point("follow-applied")
 	if len(a.astray) > 0 {
@@ -208,12 +208,24 @@ func (t *turn) rejoin(ctx context.Context) error {
 // An applier carries rows from main's transaction to the host's.
 type applier struct {
 	*turn
-	batch  pgx.Batch // for the host
-	bytes  int
-	moved  []uint32 // sequences
-	lasts  []*int64
-	newest uint64  // of main's cuts
-	astray []int64 // tables found to differ from main's
+	batch     pgx.Batch // for the host
+	bytes     int
+	moved     []uint32 // sequences
+	lasts     []*int64
+	newest    uint64  // of main's cuts
+	astray    []int64 // tables found to differ from main's
+	unapplied []int64 // the table of each statement in batch that has yet to succeed
+}
+
+// giveUp returns err, unless the host could not read a table's rows. A copy of that table then succeeds, or is refused.
+func (a *applier) giveUp(ctx context.Context, err error) error {
+	if _, ok := errors.AsType[*unreadableError](asUnreadable(err)); !ok || len(a.unapplied) == 0 {
+		return err
+	}
+	if _, err := a.host.Exec(ctx, `ROLLBACK`); err != nil {
+		return err
+	}
+	return a.spoil(ctx, a.unapplied[:1])
 }
 
 func (a *applier) fetch(ctx context.Context, written []int64) error {
@@ -278,12 +290,14 @@ func (a *applier) queue(table *table, statement string, past, now pgtype.FlatArr
 	if len(past) >= worthPlanning {
 		a.batch.Queue(`DISCARD PLANS`) // the table may have outgrown them
 	}
+	args := []any{past}
 	if statement == "apply" {
-		a.batch.Queue(table.sql(statement), past, now)
-		return
+		args = append(args, now)
 	}
-	a.batch.Queue(table.sql(statement), past).Exec(func(done pgconn.CommandTag) error {
-		if done.RowsAffected() != int64(len(past)) { // a row is spelled otherwise now, as when its composite type has grown
+	a.unapplied = append(a.unapplied, table.ID)
+	a.batch.Queue(table.sql(statement), args...).Exec(func(done pgconn.CommandTag) error {
+		a.unapplied = a.unapplied[1:]
+		if statement != "apply" && done.RowsAffected() != int64(len(past)) { // a row is spelled otherwise now, as when its composite type has grown
 			a.astray = append(a.astray, table.ID)
 		}
 		return nil

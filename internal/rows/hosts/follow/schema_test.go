@@ -190,6 +190,39 @@ func TestAHostThatCannotFollowKeepsItsCuts(t *testing.T) {
 	require.Empty(t, status.Problem)
 }
 
+func TestAHostRefusesOnlyTheTableThatItCannotRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE job (id int PRIMARY KEY, target regclass, pad text);
+		INSERT INTO job SELECT n, 'pg_class', repeat('x', 500) FROM generate_series(1, 5000) n`)
+	w.check()
+	w.sql(`INSERT INTO item VALUES (1); UPDATE job SET target = 'item' WHERE id = 1`)
+	fork := w.fork()
+	require.Equal(t, []string{"1"}, w.session(w.host, fork).must(`TABLE item`))
+	_, err := w.onHost.Exec(t.Context(), `TABLE tine_rows.l2`)
+	require.ErrorContains(t, err, `cannot use table public.job: its row host could not copy it (relation "public.item" does not exist)`)
+
+	w.sql(`INSERT INTO item VALUES (2); DELETE FROM job WHERE id < 3`)
+	w.forks = nil
+	w.reach(w.fork().Cut.Rows)
+	w.prune(true)
+	require.Zero(t, ask[int](w, w.onMain, `SELECT count(*) FROM tine_rows.h2 WHERE c2 = 'public.item'::regclass`))
+	w.sql(`COMMENT ON TABLE job IS 'mended'`)
+	w.reach(w.fork().Cut.Rows)
+	w.check()
+}
+
+func TestAHostHasWhatCallsAFunctionThatReadsATable(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE code (id int PRIMARY KEY); INSERT INTO code VALUES (1);
+		CREATE FUNCTION known(n int) RETURNS bool STABLE RETURN n IN (TABLE code);
+		CREATE FUNCTION add_known(total int, n int) RETURNS int STRICT RETURN total + known(n)::int;
+		CREATE DOMAIN known_code AS int CHECK (known(VALUE));
+		CREATE AGGREGATE count_known(int) (sfunc = add_known, stype = int, initcond = 0)`)
+	w.check()
+	_, err := w.onHost.Exec(t.Context(), `SELECT public.count_known(1)`)
+	require.ErrorContains(t, err, "0A000")
+}
+
 func TestNoForkWaitsForALargeIndex(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, `CREATE TABLE big (id int PRIMARY KEY, n int, pad text); CREATE INDEX old ON big (pad);

@@ -54,16 +54,7 @@ func (s *stage) fill(ctx context.Context, beside func(context.Context) error) er
 	for first := int64(0); first < s.pages; first += step {
 		group.Go(func() error { return s.fillRange(filling, first, min(first+step, math.MaxUint32)) })
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	// Attaching a partition waits for no reader, and the later ranges would have taken rows of it.
-	var same bool
-	err := s.main.QueryRow(ctx, `SELECT leaves @> tine.leaves(relation) FROM tine.tables WHERE id = $1`, s.ID).Scan(&same)
-	if err == nil && !same {
-		return errAgain
-	}
-	return err
+	return group.Wait()
 }
 
 func (s *stage) fillRange(ctx context.Context, first, end int64) error {

@@ -54,12 +54,13 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 	if err := host.QueryRow(ctx, `SELECT revision::text FROM tine.following`).Scan(&set.revision); err != nil {
 		return nil, err
 	}
-	result, _ := host.Query(ctx, `SELECT layout - '{entry,indexes,versions}'::text[], snapshot::text, indexed, announced FROM tine.copies ORDER BY id`)
+	result, _ := host.Query(ctx, `SELECT layout - '{entry,indexes,versions}'::text[], snapshot::text, indexed, announced, refused IS NOT NULL FROM tine.copies ORDER BY id`)
 	all, err := pgx.CollectRows(result, func(row pgx.CollectableRow) (*table, error) {
 		t := new(table)
-		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced)
+		var refused bool
+		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced, &refused)
 		t.statements = map[string]string{}
-		if t.copied != nil {
+		if t.copied != nil && !refused {
 			set.copied[t.ID] = t
 		}
 		return t, err

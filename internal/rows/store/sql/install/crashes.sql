@@ -10,7 +10,7 @@ BEGIN
     RAISE 'this branch has lost the rows of table %: it is unlogged and a crash of the database emptied it, or Tine''s triggers on it were off', name
     USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again. A logged table keeps its rows through a crash.';
 END $$;
-GRANT EXECUTE ON FUNCTION tine_rows.lost TO PUBLIC;
+GRANT EXECUTE ON FUNCTION tine_rows.lost(text) TO PUBLIC;
 
 -- Main's DDL calls this too, since it can drop such a table or make it logged before any node has reconnected.
 CREATE OR REPLACE FUNCTION tine.note_losses() RETURNS void
@@ -21,13 +21,23 @@ LANGUAGE sql AS $$
     ON CONFLICT DO NOTHING
 $$;
 
-CREATE OR REPLACE FUNCTION tine.refuse_reads(id int8) RETURNS void
+-- The live rows of a table that a row host does not have.
+CREATE OR REPLACE FUNCTION tine_rows.lost(name text, reason text) RETURNS SETOF record
+LANGUAGE plpgsql STABLE ROWS 1 AS $$
+BEGIN
+    RAISE 'this branch cannot use table %: %', name, reason USING ERRCODE = 'feature_not_supported',
+        HINT = 'The host tries again when main changes the table''s definition, as COMMENT ON TABLE does.';
+END $$;
+GRANT EXECUTE ON FUNCTION tine_rows.lost(text, text) TO PUBLIC;
+
+DROP FUNCTION IF EXISTS tine.refuse_reads(int8);
+CREATE OR REPLACE FUNCTION tine.refuse_reads(id int8, reason text DEFAULT NULL) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
     live CONSTANT regclass := 'tine_rows.l' || id;
 BEGIN
-    EXECUTE format('CREATE OR REPLACE VIEW %s AS SELECT * FROM tine_rows.lost(%L) AS (%s)', live,
-        (SELECT name FROM tine.tables t WHERE t.id = refuse_reads.id),
+    EXECUTE format('CREATE OR REPLACE VIEW %s AS SELECT * FROM tine_rows.lost(%L%s) AS (%s)', live,
+        (SELECT name FROM tine.tables t WHERE t.id = refuse_reads.id), ', ' || quote_literal(reason),
         (SELECT string_agg(concat(attname, ' ', format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation), ', ' ORDER BY attnum)
          FROM pg_attribute WHERE attrelid = live AND attnum > 0));
 END $$;

@@ -15,6 +15,9 @@ BEGIN
         RAISE 'it has changed on main, and % still uses it', needed USING ERRCODE = 'dependent_objects_still_exist';
     END IF;
     DELETE FROM tine.furniture USING pg_event_trigger_dropped_objects() WHERE (kind, identity) = (object_type, object_identity);
+    -- A value that names an object holds its OID, which one that is made anew will not have.
+    UPDATE tine.copies SET snapshot = NULL WHERE layout @? '$.live[*].type ? (@ starts with "reg")'
+        AND EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type NOT IN ('index', 'domain constraint', 'cast'));
     UPDATE tine.copies SET indexed = false WHERE EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index');
 END $$;
 DROP EVENT TRIGGER IF EXISTS tine_after_removal;
@@ -27,6 +30,17 @@ DECLARE
 BEGIN
     FOREACH attribute IN ARRAY attributes[(SELECT relnatts + 1 FROM pg_class WHERE reltype = composite):] LOOP
         EXECUTE format('ALTER TYPE %s ADD ATTRIBUTE %s', composite, attribute);
+    END LOOP;
+END $$;
+
+-- Keeps one of an extension's functions from the public, as main does. Under another version it may have other arguments.
+CREATE OR REPLACE FUNCTION tine.withhold(signature text, schema regnamespace, name name) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    routine regprocedure;
+BEGIN
+    FOR routine IN SELECT oid FROM pg_proc WHERE (pronamespace, proname) = (schema, name) AND coalesce(oid = to_regprocedure(signature), true) LOOP
+        EXECUTE format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', routine);
     END LOOP;
 END $$;
 

@@ -35,6 +35,30 @@ LANGUAGE sql IMMUTABLE RETURN NOT EXISTS (
        OR w.type IS NULL AND (jsonb_array_length(n.missing) IS DISTINCT FROM 1 OR EXISTS (
             SELECT FROM jsonb_each(was -> 'files') WHERE now -> 'files' -> key <> value)));
 
+CREATE OR REPLACE FUNCTION tine.show_copy(layout jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT %2$s AS tine_xmin, ctid AS tine_ctid %3$s FROM tine_main.t%1$s', (layout ->> 'id')::int8,
+        CASE WHEN layout -> 'key' <> 'null' THEN 'tine_xmin' ELSE 'NULL::xid8' END,
+        (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
+END $$;
+
+-- Has every read of a table fail, until a change to it on main brings on another copy. It counts as copied meanwhile.
+CREATE OR REPLACE FUNCTION tine.refuse_copy(id int8, reason text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE tine.copies c SET snapshot = '1:1:', refused = 'its row host could not copy it (' || reason || ')' WHERE c.id = $1;
+    PERFORM tine.refuse_reads($1, refused), tine.build_indexes($1, NULL) FROM tine.copies c WHERE c.id = $1;
+END $$;
+
+-- Ends a refusal, in the transaction of a copy that succeeded. A snapshot from before would find the old rows behind the view.
+CREATE OR REPLACE FUNCTION tine.accept_copy(id int8) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM tine.show_copy(layout), tine.note_rewrite($1) FROM tine.copies c WHERE c.id = $1 AND refused IS NOT NULL AND layout -> 'lost' <> 'true';
+    UPDATE tine.copies c SET refused = NULL WHERE c.id = $1;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.reshape(layout jsonb, unrecorded bool) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 #variable_conflict use_variable
@@ -64,8 +88,7 @@ BEGIN
         EXECUTE format('LOCK tine_rows.l%s', id); -- the view before its table, as readers do
     END IF;
     IF tine.refit('tine_main.t' || id, was -> 'live', layout -> 'live') OR to_regclass('tine_rows.l' || id) IS NULL THEN
-        EXECUTE format('CREATE OR REPLACE VIEW tine_rows.l%1$s AS SELECT %2$s AS tine_xmin, ctid AS tine_ctid %3$s FROM tine_main.t%1$s', id,
-            CASE WHEN keyed THEN 'tine_xmin' ELSE 'NULL::xid8' END, (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
+        PERFORM tine.show_copy(layout);
     END IF;
     PERFORM tine.refit('tine_rows.h' || id, was -> 'history', layout -> 'history'), tine.refit('tine_rows.v' || id, was -> 'versions', layout -> 'versions');
 
@@ -73,10 +96,12 @@ BEGIN
     INSERT INTO tine.tables OVERRIDING SYSTEM VALUE SELECT * FROM jsonb_populate_record(NULL::tine.tables, layout -> 'entry' || '{"relation": null}');
     IF layout -> 'lost' = 'true' THEN
         PERFORM tine.refuse_reads(id);
+    ELSE
+        PERFORM tine.refuse_reads(id, c.refused) FROM tine.copies c WHERE c.id = id AND c.refused IS NOT NULL;
     END IF;
     INSERT INTO tine.copies AS c VALUES (id, layout) ON CONFLICT ON CONSTRAINT copies_pkey DO UPDATE SET
         layout = layout, indexed = c.indexed AND was -> 'indexes' = layout -> 'indexes',
-        snapshot = CASE WHEN NOT unrecorded AND tine.still_copied(was, layout) THEN c.snapshot END;
+        snapshot = CASE WHEN NOT unrecorded AND c.refused IS NULL AND tine.still_copied(was, layout) THEN c.snapshot END;
 END $$;
 
 -- It leaves out the user's indexes of a copy that is larger than large bytes.
@@ -91,7 +116,7 @@ BEGIN
     LOOP
         BEGIN
             EXECUTE definition;
-        EXCEPTION WHEN data_exception OR program_limit_exceeded OR invalid_object_definition THEN
+        EXCEPTION WHEN data_exception OR program_limit_exceeded OR invalid_object_definition OR undefined_object OR undefined_function THEN
             IF definition ^@ 'CREATE UNIQUE' THEN
                 RAISE;
             END IF; -- reads do without it

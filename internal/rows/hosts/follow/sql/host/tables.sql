@@ -20,7 +20,8 @@ CREATE TABLE tine.copies (
     layout   jsonb NOT NULL,                 -- see layouts.sql
     snapshot pg_snapshot,                    -- at which it was copied; NULL while it needs to be
     indexed  bool NOT NULL DEFAULT false,
-    announced bool NOT NULL DEFAULT false    -- tine.writes on main has every write since the copy
+    announced bool NOT NULL DEFAULT false,   -- tine.writes on main has every write since the copy
+    refused  text                            -- why it could not be copied, if so; it is then not pulled either
 );
 
 -- See furniture.sql.

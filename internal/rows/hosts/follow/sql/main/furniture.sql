@@ -6,6 +6,7 @@ WITH RECURSIVE users AS (
     SELECT oid FROM pg_namespace WHERE tine.is_users(nspname) OR nspname = 'pg_catalog' OR nspname ^@ 'tine_was_'
 ), reads_tables (oid) AS ( -- branches use copies of these functions
     SELECT objid FROM pg_depend WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_class'::regclass
+      AND refobjid NOT IN (SELECT oid FROM pg_class WHERE relkind = 'c') -- selecting an attribute holds the type's relation
     UNION
     SELECT objid FROM reads_tables JOIN pg_depend ON classid = 'pg_proc'::regclass AND refclassid = classid AND refobjid = oid
 ), objects (catalog, object, home, marks, definition, amendment) AS (
@@ -16,7 +17,7 @@ WITH RECURSIVE users AS (
             extname, CASE WHEN extnamespace = 11 THEN 'tine' ELSE extnamespace::regnamespace::text END, extnamespace::regnamespace),
         -- The host installs its default version, so it takes the functions that a version defines in SQL from main.
         (SELECT string_agg(nullif(concat_ws('; ', CASE WHEN lanname IN ('sql', 'plpgsql') THEN pg_get_functiondef(objid) END,
-            CASE WHEN NOT has_function_privilege('public', objid, 'EXECUTE') THEN format('REVOKE ALL ON ROUTINE %s FROM PUBLIC', objid::regprocedure) END), ''), '; ' ORDER BY objid)
+            CASE WHEN NOT has_function_privilege('public', objid, 'EXECUTE') THEN format('SELECT tine.withhold(%L, %L, %L)', objid::regprocedure, pronamespace::regnamespace, proname) END), ''), '; ' ORDER BY objid)
          FROM ONLY pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid) JOIN pg_language l ON l.oid = prolang
          WHERE refclassid = e.tableoid AND refobjid = e.oid)
     FROM pg_extension e
@@ -57,7 +58,28 @@ WITH RECURSIVE users AS (
     FROM pg_proc p WHERE oid >= 16384 AND prokind IN ('f', 'w') AND pronamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid)
       AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype) AND oid NOT IN (TABLE reads_tables)
     UNION ALL
+    -- One that reads a table, and that another object here cannot be made without, refuses to run.
+    SELECT tableoid, oid, pronamespace, ARRAY[prorettype::regtype::text], '', format('CREATE OR REPLACE FUNCTION %s.%I(%s) RETURNS %s LANGUAGE plpgsql STABLE %s AS %L',
+        pronamespace::regnamespace, proname, pg_get_function_identity_arguments(oid), pg_get_function_result(oid), CASE WHEN proisstrict THEN 'STRICT' END,
+        format('BEGIN RAISE feature_not_supported USING MESSAGE = %L; END',
+            format('on a row host, no domain, cast, operator or aggregate can call function %s, which reads a table', oid::regprocedure)))
+    FROM pg_proc p WHERE oid IN (TABLE reads_tables) AND prokind = 'f' AND NOT tine.in_extension(tableoid, oid) AND EXISTS (
+        SELECT FROM ONLY pg_depend WHERE (refclassid, refobjid) = (p.tableoid, p.oid) AND CASE classid
+            WHEN 'pg_constraint'::regclass THEN objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
+            WHEN 'pg_proc'::regclass THEN objid IN (SELECT aggfnoid::oid FROM pg_aggregate)
+            ELSE classid IN ('pg_cast'::regclass, 'pg_operator'::regclass) END)
+    UNION ALL
     SELECT catalog, object, home, CASE WHEN catalog = 'pg_type'::regclass THEN ARRAY[object::text] END, definition, NULL FROM tine.unversioned()
+    WHERE catalog NOT IN ('pg_ts_dict'::regclass, 'pg_ts_config'::regclass)
+    UNION ALL
+    -- Rows name these by OID, so they are amended in place.
+    SELECT catalog, object, home, ARRAY[tmplname::text], definition,
+        format('UPDATE pg_ts_dict SET dictinitoption = %L WHERE oid = %L::regdictionary', dictinitoption, object::regdictionary)
+    FROM tine.unversioned() JOIN pg_ts_dict d ON (d.tableoid, d.oid) = (catalog, object) JOIN pg_ts_template t ON t.oid = dicttemplate
+    UNION ALL
+    SELECT catalog, object, home, ARRAY[prsname::text], definition,
+        format('DELETE FROM pg_ts_config_map WHERE mapcfg = %L::regconfig', object::regconfig) || coalesce(substring(definition FROM '; ALTER TEXT SEARCH CONFIGURATION .*'), '')
+    FROM tine.unversioned() JOIN pg_ts_config c ON (c.tableoid, c.oid) = (catalog, object) JOIN pg_ts_parser p ON p.oid = cfgparser
     UNION ALL
     SELECT c.tableoid, c.oid, typnamespace, NULL, tine.define_cast(c), NULL FROM pg_cast c JOIN pg_type t ON t.oid IN (castsource, casttarget)
     WHERE typnamespace::regnamespace::text ^@ 'tine_was_'
