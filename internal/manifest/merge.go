@@ -61,6 +61,8 @@ type Merge struct {
 	Turn       bool           `cbor:"26,keyasint,omitempty"`
 	Brings     []branch.ID    `cbor:"27,keyasint,omitempty"` // those for which it gives receipts, as of its Turn
 	Renumbered branch.MergeID `cbor:"28,keyasint,omitempty"` // see number
+
+	ClosedAt branch.Version `cbor:"60,keyasint,omitempty"` // the version of its receipts, once it is committed
 }
 
 // Report is what a merge changes, or why it cannot.
@@ -228,7 +230,7 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	if d.Report.Written.Generation != "" {
 		s.borrow(w, plan)
 	}
-	m.Ended = max(d.Ended, m.Started)
+	m.Ended, m.ClosedAt = max(d.Ended, m.Started), d.ClosedAt
 	if d.Before != nil {
 		m.Undo = &branch.Undo{Before: d.Before, Rows: d.Report.Written}
 		s.addCut(w, d.Before)

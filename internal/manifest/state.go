@@ -108,7 +108,8 @@ type Command struct {
 
 	Marker *branch.RowCut `cbor:"41,keyasint,omitempty"` // which its server must have from now on
 
-	Skip *Skip `cbor:"60,keyasint,omitempty"`
+	Skip     *Skip          `cbor:"60,keyasint,omitempty"`
+	Withdraw branch.MergeID `cbor:"61,keyasint,omitempty"`
 
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
@@ -172,6 +173,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		return s.intend(w, c.Intend, c.Request)
 	case c.Decide != nil:
 		return s.decide(w, c.Decide)
+	case c.Withdraw != 0:
+		return s.withdraw(w, c.Withdraw)
 	case c.Finish != 0:
 		s.finish(w, c.Finish, c.Revealed)
 	case c.Hold != 0:

@@ -50,7 +50,7 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	}
 	if record.Attempt != name {
 		step("following an earlier attempt")
-		return m.follow(ctx, record)
+		return m.follow(ctx, r.ID, record)
 	}
 	fault.Point("merge.intended")
 
@@ -217,7 +217,7 @@ func chooseTarget(s *manifest.State, source *branch.View, r Request) (branch.ID,
 }
 
 // follow waits for an earlier attempt at the same request to end.
-func (m *Merger) follow(ctx context.Context, earlier *manifest.Merge) (*manifest.Merge, error) {
+func (m *Merger) follow(ctx context.Context, request *manifest.Request, earlier *manifest.Merge) (*manifest.Merge, error) {
 	err := m.Manifest.Await(ctx, func(s *manifest.State) bool {
 		_, running := s.Merge(earlier.ID)
 		return !running
@@ -227,8 +227,15 @@ func (m *Merger) follow(ctx context.Context, earlier *manifest.Merge) (*manifest
 		return nil, err
 	case earlier.Verdict == manifest.Undecided || earlier.Verdict == manifest.Aborted:
 		return nil, errInterrupted
+	case earlier.Verdict != manifest.Committed:
+		return earlier, nil
 	}
-	return earlier, nil
+	// It may have been withdrawn before it finished, and then the request has no outcome.
+	outcome, err := m.Manifest.Do(ctx, manifest.Command{Request: request})
+	if err == nil && (outcome.Merge == nil || outcome.Merge.ID != earlier.ID) {
+		return nil, errInterrupted
+	}
+	return outcome.Merge, err
 }
 
 func (m *Merger) awaitTurn(ctx context.Context, record *manifest.Merge, after *branch.MergeID) (plan *branch.Merge, err error) {

@@ -3,6 +3,7 @@ package merge
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
@@ -22,12 +23,23 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 	var plan *branch.Merge
 	var earlier []branch.MergeID
 	m.Manifest.Read(func(s *manifest.State) { plan, earlier = s.Plan(decision.ID), s.Earlier(outcome.Merge) })
+	if plan == nil && outcome.Merge.Verdict == manifest.Committed {
+		return nil, nil // the node that finished it may have withdrawn it
+	}
 	if plan == nil {
 		return outcome.Merge, nil
 	}
+	// Rows are shown first. Until the files follow, the target is closed, so a reader who has seen
+	// the new rows waits for them rather than seeing the old. Only the coordinator can know that there are none.
+	if outcome.Merge.Verdict == manifest.Committed && (decision.Verdict != manifest.Committed || decision.Report.Written.Xid != 0) {
+		if outcome.Merge, err = m.commitRows(ctx, plan, outcome.Merge); err != nil || outcome.Merge == nil {
+			return nil, err
+		}
+	}
 	var revealed branch.Version
 	if outcome.Merge.Verdict == manifest.Committed {
-		revealed, err = m.reveal(ctx, plan, earlier, decision.Verdict != manifest.Committed || decision.Report.Written.Xid != 0)
+		fault.Point("merge.rows-committed")
+		revealed, err = m.Index.Reveal(ctx, plan.Target, plan.ID, earlier...)
 	} else {
 		err = errors.Join(m.Index.Unstage(ctx, plan.Target, plan.ID, earlier...), m.Rows.Abort(ctx, plan.Target.Host, plan.ID))
 	}
@@ -40,15 +52,15 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 	return outcome.Merge, err
 }
 
-// reveal shows rows first. Until the files follow, the target is closed, so a
-// reader who has seen the new rows waits for them rather than seeing the old.
-// Only the coordinator can know that there are no rows.
-func (m *Merger) reveal(ctx context.Context, plan *branch.Merge, earlier []branch.MergeID, rows bool) (branch.Version, error) {
-	if rows {
-		if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil {
-			return 0, err
-		}
+// commitRows returns the merge's record, which has been withdrawn if someone rolled its transaction back.
+func (m *Merger) commitRows(ctx context.Context, plan *branch.Merge, record *manifest.Merge) (*manifest.Merge, error) {
+	if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil || record.Report.Written.Xid == 0 {
+		return record, err
 	}
-	fault.Point("merge.rows-committed")
-	return m.Index.Reveal(ctx, plan.Target, plan.ID, earlier...)
+	if lost, err := m.Rows.RolledBack(ctx, plan.Target.Host, record.Report.Written.Xid); !lost {
+		return record, err
+	}
+	slog.Warn("withdrawing a merge whose prepared transaction was rolled back outside Tine", "merge", plan.ID)
+	outcome, err := m.Manifest.Do(ctx, manifest.Command{Withdraw: plan.ID})
+	return outcome.Merge, err
 }

@@ -31,6 +31,8 @@ type Rows interface {
 	Gather(context.Context, branch.HostID, *branch.View, *branch.Cut) error
 	Stage(context.Context, *branch.Merge) (branch.Staging, error)
 	Commit(context.Context, branch.HostID, branch.MergeID) error
+	// RolledBack reports whether a transaction has ended without a commit.
+	RolledBack(ctx context.Context, host branch.HostID, xid uint64) (bool, error)
 	Abort(context.Context, branch.HostID, branch.MergeID) error
 	// Tend runs a duty for each server that may fall to this node.
 	Tend(context.Context, func(context.Context, branch.HostID))

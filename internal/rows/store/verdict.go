@@ -27,6 +27,12 @@ func (s *Store) Commit(ctx context.Context, id branch.MergeID) error {
 	return classify("committing a merge", s.resolve(ctx, "COMMIT", id))
 }
 
+// RolledBack reports whether a transaction has ended without a commit. Commit cannot tell that from a repeat of itself.
+func (s *Store) RolledBack(ctx context.Context, xid uint64) (bool, error) {
+	lost, err := ask.One[bool](ctx, s.decisions, `SELECT pg_xact_status($1::int8::text::xid8) IS NOT DISTINCT FROM 'aborted'`, xid)
+	return lost, classify("committing a merge", err)
+}
+
 // Abort undoes what Stage prepared, if anything, and returns once that is replicated.
 func (s *Store) Abort(ctx context.Context, id branch.MergeID) error {
 	return classify("undoing a merge", s.resolve(ctx, "ROLLBACK", id))

@@ -46,6 +46,15 @@ func (r *Router) Commit(ctx context.Context, host branch.HostID, id branch.Merge
 	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Commit(ctx, id) })
 }
 
+// RolledBack is rows.Store.RolledBack on the target's home.
+func (r *Router) RolledBack(ctx context.Context, host branch.HostID, xid uint64) (lost bool, err error) {
+	err = r.on(ctx, host, func(ctx context.Context, s *server) (err error) {
+		lost, err = s.RolledBack(ctx, xid)
+		return err
+	})
+	return lost, err
+}
+
 // Abort is rows.Store.Abort on the target's home.
 func (r *Router) Abort(ctx context.Context, host branch.HostID, id branch.MergeID) error {
 	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Abort(ctx, id) })
