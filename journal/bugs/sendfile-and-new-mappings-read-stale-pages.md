@@ -10,4 +10,4 @@
 
 **Cost.** Open files are read again after a recall, and polled while the branch is uncached.
 
-**What is left, or did not work.** Without a lease these calls can still be one look behind, and they do not see a file grow. Closing that would take a lease for each page fault, and a recall for each write to main.
+**What is left, or did not work.** Without a lease these calls can still be one look behind, and they do not see a file grow that the mount has open for writing. Closing that would take a lease for each page fault, and a recall for each write to main.

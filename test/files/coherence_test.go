@@ -1,6 +1,8 @@
 package files
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -83,6 +85,25 @@ func TestSecondMountIsNeverStale(t *testing.T) {
 	t.Run("paused", func(t *testing.T) { staleness(t, true) })
 	t.Run("running on an older kernel", func(t *testing.T) { staleness(t, false, oldKernel) })
 	t.Run("paused on an older kernel", func(t *testing.T) { staleness(t, true, oldKernel) })
+}
+
+// The kernel asks nothing before sendfile, not even whether the file has grown.
+func TestSendfileFollowsAnotherClientsWrites(t *testing.T) {
+	b := fork(t, "main")
+	require.NoError(t, filesOf(b).WriteFile(t.Context(), "f", nil, 0o644))
+	held, copied := open(t, mounted(t, b)+"/f", os.O_RDONLY), open(t, t.TempDir()+"/copy", os.O_CREATE|os.O_RDWR)
+	sent := func() string {
+		_, err := copied.Seek(0, 0)
+		require.NoError(t, errors.Join(err, copied.Truncate(0)))
+		_, err = syscall.Sendfile(int(copied.Fd()), int(held.Fd()), new(int64), 1<<20)
+		require.NoError(t, err)
+		return whole(copied)
+	}
+	for i, size := range []int{3, 3, 4097, 9000, 5} {
+		want := bytes.Repeat([]byte{byte('a' + i)}, size)
+		require.NoError(t, filesOf(b).WriteFile(t.Context(), "f", want, 0o644))
+		require.Eventually(t, func() bool { return sent() == digest(want, nil) }, patience, 10*time.Millisecond, "write %d", i)
+	}
 }
 
 func TestMountSeesClientsAndMerges(t *testing.T) {

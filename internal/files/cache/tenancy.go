@@ -105,7 +105,7 @@ func (h *Host) renewOnce(ctx context.Context, t *tenancy, after uint64) uint64 {
 		c := t.caches[recall.Branch]
 		h.mu.Unlock()
 		if c != nil {
-			c.recall(t.holder, recall.Lease)
+			c.guarded(func() { c.recall(t.holder, recall.Lease) })
 		}
 	}
 	current := t.term.Load()

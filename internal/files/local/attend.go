@@ -114,7 +114,7 @@ func (t *Tree) prepare(desk *filewire.Desk) (filewire.Answer, error) {
 	}
 	answer.Answered = desk.Asked
 	err := t.flush()
-	if err == nil && !wanted && !t.leaving {
+	if err == nil && !wanted && t.leaving == 0 {
 		answer.Rest = t.offerRest()
 	}
 	return answer, err

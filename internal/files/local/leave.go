@@ -14,8 +14,7 @@ import (
 // the branch has all that the mount ever accepted. If that is only for want of the cluster, the mount carries on.
 func (t *Tree) Leave() error {
 	t.awaitPaging()
-	released := t.leaving
-	t.leaving = true
+	t.leaving++
 	err := t.flush()
 	if err == nil && t.failure == nil {
 		t.unlocked(func() { err = t.disown() })
@@ -24,19 +23,23 @@ func (t *Tree) Leave() error {
 			return cmp.Or(err, t.dropped)
 		}
 	}
-	t.leaving = released
-	if errors.Is(t.failure, branch.ErrDiscarded) {
+	t.leaving--
+	if t.failure != nil && !errors.Is(t.failure, filewire.ErrDisowned) {
 		return t.failure
 	}
 	return cmp.Or(err, t.dropped)
 }
 
+// Dropped returns why a store to a mapping was refused, if one was. Its program may never have heard.
+func (t *Tree) Dropped() error { return t.dropped }
+
 // yield is for a user who is taking the branch. It stops all changes for good, so that the next flush is the last.
 func (t *Tree) yield() {
-	if t.leaving {
+	if t.yielded {
 		return
 	}
-	t.leaving = true
+	t.yielded = true
+	t.leaving++
 	t.changed.Broadcast()
 	time.AfterFunc(holdLimit, t.guard(func() { // in case that user has gone
 		t.Lock()

@@ -52,8 +52,9 @@ type Tree struct {
 	rewrites rewrites
 	rest     rest
 
-	leaving bool  // it takes no more changes, since the branch is about to be given up
-	dropped error // why a store to a mapping was refused, which its program may never hear
+	leaving int  // reasons to take no more changes, since the branch is about to be given up
+	yielded bool // one of them is for good
+	dropped error
 	failure error // once the branch is gone or another's, or the mount has ended
 }
 
@@ -161,7 +162,7 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 		switch {
 		case t.failure != nil:
 			return 0, t.failure
-		case t.leaving:
+		case t.leaving > 0:
 			return 0, filewire.ErrDisowned
 		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled

@@ -46,14 +46,6 @@ func Unmount(dir string) error {
 }
 
 func ask(dir, question string) error {
-	var paging error
-	if opened, err := os.Open(dir); err == nil { // if not, the mount has the better explanation
-		var statfs unix.Statfs_t
-		if unix.Fstatfs(int(opened.Fd()), &statfs) == nil && statfs.Type == unix.FUSE_SUPER_MAGIC {
-			paging = os.NewSyscallError("syncfs", unix.Syncfs(int(opened.Fd())))
-		}
-		_ = opened.Close()
-	}
 	answer := make([]byte, maxAnswer)
 	n, err := unix.Getxattr(dir, question, answer)
 	switch {
@@ -63,7 +55,7 @@ func ask(dir, question string) error {
 		code, message, _ := strings.Cut(string(answer[:n]), " ")
 		err = &branch.Error{Code: branch.Code(code), Message: message}
 	}
-	if err := cmp.Or(err, paging); err != nil {
+	if err != nil {
 		return fmt.Errorf("the changes in %s are not acknowledged: %w", dir, err)
 	}
 	return nil
@@ -108,12 +100,9 @@ func (m *fileSystem) acknowledge(question string) (err error) {
 }
 
 func (m *localFS) acknowledge(question string) error {
-	if m.tree.Gone() != nil { // so its caller could not have mappings written back
-		m.unlocked(m.WriteBack)
-	}
-	m.awaitPagedWrites()
+	m.unlocked(m.WriteBack)
 	if question == askLeave {
 		return m.tree.Leave()
 	}
-	return m.tree.Sync()
+	return cmp.Or(m.tree.Sync(), m.tree.Dropped())
 }

@@ -62,6 +62,10 @@ func isMountRoot(dir string) bool {
 	if unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat) != nil || stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT == 0 {
 		return false
 	}
+	return isFUSE(dir)
+}
+
+func isFUSE(dir string) bool {
 	var statfs unix.Statfs_t
 	err := unix.Statfs(dir, &statfs)
 	return errors.Is(err, unix.ENOTCONN) || err == nil && statfs.Type == unix.FUSE_SUPER_MAGIC
@@ -131,7 +135,7 @@ const (
 
 // kindAt returns the kind of the file system that holds dir.
 func kindAt(dir string) kind {
-	if isOrdinary(dir) { // which saves reading thousands of mounts
+	if !isFUSE(dir) { // which saves reading thousands of mounts
 		return otherKind
 	}
 	device := deviceAt(unix.AT_FDCWD, dir)
@@ -150,20 +154,14 @@ func kindAt(dir string) kind {
 	return otherKind
 }
 
-// isOrdinary reports whether dir is known not to be in a FUSE file system, none of which has a major number.
-func isOrdinary(dir string) bool {
-	device := deviceAt(unix.AT_FDCWD, dir)
-	return device == 0 || unix.Major(device) != 0
-}
-
 // checkPlace refuses a directory, which need not exist yet, in a default mount. The kernel detaches what is mounted there
 // whenever it must forget all of that mount's names, and the same path would then lead into the outer branch.
 func checkPlace(dir string) error {
-	above := filepath.Dir(dir)
-	for deviceAt(unix.AT_FDCWD, above) == 0 && above != "/" {
-		above = filepath.Dir(above)
+	there := dir
+	for deviceAt(unix.AT_FDCWD, there) == 0 && there != "/" {
+		there = filepath.Dir(there)
 	}
-	if kindAt(above) == defaultKind || !isMountRoot(dir) && kindAt(dir) == defaultKind {
+	if (there != dir || !isMountRoot(dir)) && kindAt(there) == defaultKind {
 		return fmt.Errorf("%s is inside another branch's mount, which could take its writes; mount it elsewhere, and make a symbolic link to it", dir)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -80,6 +81,7 @@ func (m *fileSystem) nextBatch() (batch []*change, ops []filewire.Op) {
 
 func (m *fileSystem) commitBatch() {
 	batch, ops := m.nextBatch()
+	fault.Point("mount.commit")
 	request := filewire.ApplyRequest{Ops: ops, Claims: slices.Collect(maps.Values(m.claims)), Absent: m.reservedPaths()}
 	reply, asked := &filewire.ApplyReply{}, m.cache.Tick()
 	var err error

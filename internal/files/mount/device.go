@@ -10,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/contain"
 )
 
@@ -172,7 +171,6 @@ func (d *device) handle(request, reply []byte) int {
 	if n := answerDirectly(d.fs, request, reply); n > 0 {
 		return n
 	}
-	fault.Point("mount.request")
 	n, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	if !status.Ok() { // its caller could not even be killed without a reply
 		return frame(at[fuse.InHeader](request), status, 0, reply)

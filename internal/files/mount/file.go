@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -145,6 +146,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	if off+int64(in.Size) > filewire.MaxSize {
 		return 0, m.status(filewire.ErrTooLarge)
 	}
+	fault.Point("mount.write")
 	m.makeRoom(n)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
 	var unfinished *writeCall

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/files/local"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -37,6 +38,7 @@ func (m *localFS) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.Rea
 
 func (m *localFS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	n, paged := m.tree.Node(in.NodeId), in.WriteFlags&fuse.WRITE_CACHE != 0
+	fault.Point("mount.write")
 	if paged {
 		m.pagedWrites++
 	}
@@ -66,7 +68,7 @@ func (m *localFS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status
 // Fsync acknowledges every change so far, to whichever file, since they are sent in order.
 func (m *localFS) Fsync(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return m.status(m.tree.Sync()) }
 
-// FsyncDir also ends Sync, whose syncfs may have returned before its writes had arrived.
+// FsyncDir may follow a syncfs, which may have returned before its writes had arrived.
 func (m *localFS) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status {
 	m.awaitPagedWrites()
 	return m.status(m.tree.Sync())

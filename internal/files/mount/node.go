@@ -90,6 +90,7 @@ func (m *fileSystem) update(n *node, file *filewire.File, asked filecache.Ticket
 		n.version++
 		if n.opens > 0 {
 			m.trackIn(trackSoon)
+			m.watchPages(n)
 		}
 	}
 	n.file, n.asked = file, asked

@@ -55,12 +55,34 @@ func (m *fileSystem) lookAtPages() {
 			delete(w.nodes, n)
 		}
 		if m.opened[n] && n.paged != n.version {
+			m.lengthen(n)
 			m.dropPages(n)
 		}
 	}
 	w.watching = len(w.nodes) > 0 && m.ctx.Err() == nil
 	if w.watching {
 		time.AfterFunc(max(lookEvery, rest*min(time.Since(began), trackEvery/rest)), func() { m.inBackground(m.lookAtPages) })
+	}
+}
+
+// lengthen tells the kernel that another client has made a file longer, in the only way that it need not ask for: by storing the last byte.
+func (m *fileSystem) lengthen(n *node) {
+	file, buf := n.file, make([]byte, noticeRoom+1)
+	if n.writers > 0 || n.removed || uint64(file.Size) <= n.told[0] { // a writer's own byte could be lost
+		return
+	}
+	if m.cache.ReadAt(m.ctx, file, buf[noticeRoom:], file.Size-1, m.Unlocked) != nil {
+		return
+	}
+	m.Unlocked(func() { m.device.awaitHolders(n.id) })
+	for n.busy {
+		m.wait()
+	}
+	if n.writers == 0 && n.file == file {
+		n.busy = true // so that no writer opens it
+		m.Unlocked(func() { _ = m.device.storeSlowly(n.id, file.Size-1, buf) })
+		n.busy = false
+		m.changed.Broadcast()
 	}
 }
 

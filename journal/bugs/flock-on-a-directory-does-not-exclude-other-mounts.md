@@ -1,0 +1,9 @@
+# `flock` on a directory does not exclude other mounts
+
+**Shows.** Two mounts of one branch can each hold an exclusive `flock` on the same directory.
+
+**Cause.** FUSE has no lock operation for directories. The kernel grants the lock itself, and the mount never hears of it.
+
+**Not fixed.** The mount can neither honour nor refuse a call that it does not see. `docs/files.md` says to lock a file.
+
+**Test.** `test/bugs/files/D-flock-on-a-directory-does-not-exclude-other-mounts`, which is marked as open.
