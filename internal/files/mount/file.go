@@ -119,9 +119,6 @@ func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.
 		if n.draft != nil {
 			n.draft.overlay(file, buf, off)
 		}
-		if !m.cache.Current(n.asked) {
-			m.watchPages(n)
-		}
 		return fuse.ReadResultData(buf), fuse.OK
 	}
 }

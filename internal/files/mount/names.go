@@ -145,6 +145,7 @@ func (m *fileSystem) created(n *node, name string, since branch.Version, in *fus
 	m.opened[n], n.since = true, since
 	if !m.cache.Current(n.asked) {
 		m.trackIn(trackSoon)
+		m.watchPages(n)
 	}
 	out.Fh, out.OpenFlags = m.newWriter(in.Flags)
 	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE

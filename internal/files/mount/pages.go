@@ -16,7 +16,7 @@ const (
 	pagesLimit = time.Second
 )
 
-// pageWatch is the open files of which the kernel may have pages that no lease covers.
+// pageWatch is the open files whose pages and size no lease covers.
 type pageWatch struct {
 	nodes    map[*node]bool
 	watching bool
@@ -55,8 +55,7 @@ func (m *fileSystem) lookAtPages() {
 			delete(w.nodes, n)
 		}
 		if m.opened[n] && n.paged != n.version {
-			m.lengthen(n)
-			m.dropPages(n)
+			m.renewPages(n)
 		}
 	}
 	w.watching = len(w.nodes) > 0 && m.ctx.Err() == nil
@@ -65,9 +64,17 @@ func (m *fileSystem) lookAtPages() {
 	}
 }
 
+func (m *fileSystem) renewPages(n *node) {
+	for version := uint64(0); version != n.version; {
+		version = n.version
+		m.lengthen(n)
+	}
+	m.dropPages(n)
+}
+
 // lengthen tells the kernel that another client has made a file longer, in the only way that it need not ask for: by storing the last byte.
 func (m *fileSystem) lengthen(n *node) {
-	file, buf := n.file, make([]byte, noticeRoom+1)
+	file, version, buf := n.file, n.version, make([]byte, noticeRoom+1)
 	if n.writers > 0 || n.removed || uint64(file.Size) <= n.told[0] { // a writer's own byte could be lost
 		return
 	}
@@ -78,7 +85,7 @@ func (m *fileSystem) lengthen(n *node) {
 	for n.busy {
 		m.wait()
 	}
-	if n.writers == 0 && n.file == file {
+	if n.writers == 0 && n.version == version {
 		n.busy = true // so that no writer opens it
 		m.Unlocked(func() { _ = m.device.storeSlowly(n.id, file.Size-1, buf) })
 		n.busy = false
@@ -96,7 +103,7 @@ func (m *fileSystem) dropPages(n *node) {
 	n.paged = max(n.paged, version)
 }
 
-// vacatePages drops those of every open file. Each is watched again once it is read.
+// vacatePages drops those of every open file.
 func (m *fileSystem) vacatePages() {
 	if len(m.opened) == 0 {
 		return
@@ -106,9 +113,6 @@ func (m *fileSystem) vacatePages() {
 		defer close(dropped)
 		for _, n := range m.openNodes() {
 			n.looked = time.Time{}
-			if n.writers == 0 { // or it may gain pages with no read
-				delete(m.pages.nodes, n)
-			}
 			m.dropPages(n)
 		}
 	})
