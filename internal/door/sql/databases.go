@@ -90,6 +90,14 @@ func (ds databases) Create(ctx context.Context, owner *branch.View, create *pg.C
 	return err
 }
 
+func (ds databases) Names(ctx context.Context, owner branch.ID) (names []string, _ error) {
+	views, err := ds.door.databasesOf(ctx, owner)
+	for _, view := range views {
+		names = append(names, view.Database.Name)
+	}
+	return names, err
+}
+
 func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error {
 	view, err := ds.door.findDatabase(ctx, owner, drop.Dbname)
 	switch {

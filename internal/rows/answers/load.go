@@ -26,6 +26,9 @@ var queries = template.Must(template.ParseFS(files, "sql/*.sql"))
 // maxLoaded is the number of written rows from which a table counts as wholly rewritten.
 const maxLoaded = 4096
 
+// maxMarked is the size of the longest value that is fetched to make a mark.
+const maxMarked = 2 << 10
+
 // poolSettings keep the side tables' statistics, which are never current, from choosing a plan.
 var poolSettings = map[string]string{
 	"enable_seqscan": "off", "enable_bitmapscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off", "max_parallel_workers_per_gather": "0",
@@ -57,7 +60,7 @@ var errUnsound = errors.New("the marks cannot be read")
 // load returns the marks that one of the queries finds, and the number of rows that left them.
 func (c *Cache) load(ctx context.Context, query string, table *Table, at epoch, args ...any) (found marks, rows int, _ error) {
 	sql := sqlfile.Render(queries, query, map[string]any{
-		"Source": views.Read{}.Source(), "Most": maxLoaded, "Private": table.Private, "KeyColumns": table.KeyColumns(), "Watched": table.Watched,
+		"Source": views.Read{}.Source(), "Most": maxLoaded, "Longest": maxMarked, "Private": table.Private, "KeyColumns": table.KeyColumns(), "Watched": table.Watched,
 		"Versions": table.Versions(), "Live": table.Live(), "History": table.History(),
 	})
 	var sound bool

@@ -31,23 +31,20 @@ func (s statement) databaseSize(database *pg.Node) (*pg.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return function("tine_run", "pg_database_size", database, syntax.Expression("ARRAY["+names+"]::pg_catalog.text[]")), nil
+	return function("tine_run", "pg_database_size", database, syntax.Expression(names)), nil
 }
 
-// databaseNames lists the branch's own databases, in SQL.
-//
-// A function's translation serves every branch, so inside one the only such database is the session's own.
+// databaseNames spells an array of the branch's own databases. A function's translation serves every branch, and so is told them as it runs.
 func (c *Catalogs) databaseNames(t *rewrite.Translation) (string, error) {
 	names := []string{schema.Literal(Maintenance), "tine_run.current_database()"}
 	t.NeedContext()
-	if t.Text() != "" {
-		views, err := c.created(t.Context, t.Branch().Owner())
-		if err != nil {
-			return "", err
-		}
-		for _, view := range views {
-			names = append(names, schema.Literal(view.Database.Name))
-		}
+	array := func() string { return "ARRAY[" + strings.Join(names, ", ") + "]::pg_catalog.text[]" }
+	if t.Text() == "" {
+		return "pg_catalog.array_cat(" + array() + ", " + t.Databases() + ")", nil
 	}
-	return strings.Join(names, ", "), nil
+	views, err := c.created(t.Context, t.Branch().Owner())
+	for _, view := range views {
+		names = append(names, schema.Literal(view.Database.Name))
+	}
+	return array(), err
 }

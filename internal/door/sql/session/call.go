@@ -40,6 +40,9 @@ type call struct {
 
 	locked map[pool.Lock]int // how often its attempt has taken each of the session's advisory locks, less how often it has released it
 
+	copied copied
+
+	starved   bool   // see maxRaces
 	opens     bool   // nothing precedes it in its transaction
 	indirect  bool   // its direct form has failed
 	spare     string // the use of a sequence that its direct form has made

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -17,6 +18,8 @@ const databaseTimeout = 10 * time.Second
 type Databases interface {
 	// Create asks usual whether an option has the value that the first database has.
 	Create(ctx context.Context, owner *branch.View, create *pg.CreatedbStmt, usual func(option, value string) bool) error
+	// Names lists those that the branch has created.
+	Names(ctx context.Context, owner branch.ID) ([]string, error)
 	// Drop is given the database that the session is in.
 	Drop(ctx context.Context, owner, current *branch.View, drop *pg.DropdbStmt) error
 }
@@ -57,6 +60,24 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 		return nil
 	}
 	return plan
+}
+
+// tellDatabases precedes each attempt at a call, and lets its code find the branch's databases.
+func (pl *planner) tellDatabases(c *call) {
+	p := pl.pipe
+	if !c.plan.ListsDatabases || c.values == nil || p.home.Databases == nil || p.status == aborted {
+		return
+	}
+	ctx, cancel := context.WithTimeout(p.home.ctx, databaseTimeout)
+	defer cancel()
+	names, err := p.home.Databases.Names(ctx, pl.owner.Branch)
+	if err != nil {
+		p.fail(err)
+		return
+	}
+	array, _ := pgtype.NewMap().Encode(pgtype.TextArrayOID, pgtype.TextFormatCode, names, nil)
+	p.backend.SoiledBy = p
+	p.query(rewrite.DatabasesSQL, string(array))
 }
 
 // readOnly also holds if the session has failed.

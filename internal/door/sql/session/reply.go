@@ -108,13 +108,12 @@ func (p *pipe) relayMessage(r *reply, kind byte, body []byte) bool {
 		if shown := p.cutRow(r.call, body); shown != nil {
 			p.client.Put(kind, shown)
 		}
-		if p.client.Unflushed() >= wire.BufferSize {
+		if p.client.Full() {
 			p.flush()
 		}
 		return false
 	case 'G':
-		p.client.Put(kind, body)
-		p.copyIn()
+		p.copyIn(r.call, body)
 		return false
 	case 't':
 		last = false
@@ -273,8 +272,9 @@ func (p *pipe) onError(r *reply, body []byte) {
 func (p *pipe) report() {
 	if p.failure != nil && !p.ended() {
 		if said := *p.failure; p.branch != nil {
-			p.branch.Stale(p.home.ctx, p.failure)        // so that the client's next attempt succeeds
-			if p.culprit != nil && p.culprit.committed { // but nothing may invite one, which would repeat what is committed
+			p.branch.Stale(p.home.ctx, p.failure) // so that the client's next attempt succeeds
+			// But nothing may invite one that would repeat what is committed, or fail in the same way.
+			if c := p.culprit; c != nil && (c.committed || c.statement.Kind == sqltext.Copy) {
 				*p.failure = said
 			}
 		}

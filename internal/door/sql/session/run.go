@@ -12,6 +12,12 @@ import (
 // maxStale bounds the attempts at a statement whose generated views keep vanishing.
 const maxStale = 3
 
+// After maxRaces lost, a write of many rows keeps the table's other writers out. Any row that changes faster than it runs would win for ever.
+const maxRaces = 3
+
+// maxHeld bounds the rows that are held back, and the data of a COPY that is kept, in case a statement loses a race.
+const maxHeld = 4 << 20
+
 // run queues a call. One that may have to be repeated, because it lost a race
 // for a row or was rewritten for an outdated schema, is also waited for.
 func (s *Session) run(c *call) {
@@ -53,6 +59,8 @@ func (s *Session) run(c *call) {
 			s.planner.statements[c.statement.alias] = c.statement // the failure may have made the session forget it
 		}
 		s.checkPatience(&tries)
+		c.starved = tries.races >= maxRaces && tries.since.Age() > time.Second && c.plan.Bulk != 0
+		c.indirect = c.indirect || c.starved
 		s.plan(c)
 	}
 	if !p.failed() {
@@ -85,17 +93,22 @@ func (s *Session) attempt(c *call) guard {
 	if !p.makeRoom(len(c.statement.Text) + len(c.values)) {
 		return guard{}
 	}
+	s.planner.tellDatabases(c)
 	t.bindAhead(c)
 	if p.failed() {
 		return guard{}
 	}
 	g := t.guard(c)
-	c.start = -1
+	c.start, c.copied.keeps = -1, g.kind != unguarded
 	if c.hearing != nil {
 		c.hearing.restart()
 	}
 	p.expect(reply{call: c, mark: true})
 	t.before(c)
+	if c.starved {
+		t.bindContext()
+		p.own(rewrite.HoldWritersSQL, strconv.FormatInt(c.plan.Bulk, 10))
+	}
 	if !c.resumes() {
 		s.queueBind(c)
 	}
@@ -112,7 +125,11 @@ func (s *Session) attempt(c *call) guard {
 	if c.last && !p.implicit {
 		t.queueSync()
 	}
+	if g.kind != unguarded && c.plan.Writes {
+		p.client.Patience = maxHeld
+	}
 	p.drain()
+	p.client.Patience = 0
 	return g
 }
 
@@ -147,6 +164,7 @@ func (s *Session) queueBind(c *call) {
 // tries is what is known of the failed attempts at one call.
 type tries struct {
 	stale   int
+	races   int
 	since   clock.Instant // the first failed
 	timeout time.Duration // the client's own statement_timeout, if asked
 	asked   bool
@@ -155,15 +173,18 @@ type tries struct {
 // mayRepeat reports whether the call has failed in a way that another attempt could mend, and if so takes back its output.
 func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	p := &s.pipe
-	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c || c.committed {
+	if p.failure == nil || p.ended() || p.culprit != nil && p.culprit != c || c.committed || c.copied.lost {
 		return false
 	}
+	lost := p.failure.Code == rewrite.CodeRetry
 	if p.failedDirectly(c) {
 		c.indirect = true
 	} else if p.branch.Stale(p.home.ctx, p.failure) {
 		tries.stale++
 	} else if p.failure.Code != rewrite.CodeRetry {
 		return false
+	} else if lost {
+		tries.races++
 	}
 	return tries.stale <= maxStale && p.client.Retract(c.start)
 }

@@ -299,7 +299,7 @@ func (t *transaction) guard(c *call) guard {
 	p := t.pipe
 	c.opens = p.betweenTransactions()
 	switch {
-	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy, !c.looks():
+	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy && !(c.simple && c.plan.Retryable && c.plan.Writes), !c.looks():
 		return guard{}
 	case c.opens:
 		return guard{kind: opens}

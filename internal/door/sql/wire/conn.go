@@ -40,7 +40,9 @@ type Conn struct {
 	read    int
 	out     []byte
 	flushed int64
-	resting [restingSize]byte
+	// Patience is how much more than a buffer may be queued before it is Full, so that Retract can take it back.
+	Patience int
+	resting  [restingSize]byte
 }
 
 // NewConn wraps conn.
@@ -157,18 +159,21 @@ func (c *Conn) Relay(dst *Conn, size int) error {
 		if err := c.fill(1); err != nil {
 			return err
 		}
-		if len(dst.out) >= BufferSize {
+		if dst.Full() {
 			if err := dst.Flush(); err != nil {
 				return err
 			}
 		}
-		n := min(left, c.Buffered(), BufferSize-len(dst.out))
+		n := min(left, c.Buffered(), BufferSize+dst.Patience-len(dst.out))
 		dst.Raw(c.in[c.read : c.read+n])
 		c.read += n
 		left -= n
 	}
 	return nil
 }
+
+// Full reports whether it is time to flush.
+func (c *Conn) Full() bool { return len(c.out) >= BufferSize+c.Patience }
 
 // Unflushed is the number of bytes that Flush would write.
 func (c *Conn) Unflushed() int { return len(c.out) }

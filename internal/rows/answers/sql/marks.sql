@@ -45,4 +45,7 @@ SELECT NOT tine.fenced($1) AND NOT tine.fenced($2), {{template "values" .}} FROM
 {{define "same"}}{{range $i, $c := .KeyColumns}}{{if $i}} AND {{end}}r.{{$c.Field}} {{$c.Equal}} k.{{$c.Field}}{{end}}{{end}}
 {{define "in versions"}}true{{range .Watched}}, {{.FromVersion "r"}} AS {{.Field}}{{end}}{{end}}
 {{define "in main"}}true{{range .Watched}}, {{.FromMain "r"}} AS {{.Field}}{{end}}{{end}}
-{{define "values"}}pg_postmaster_start_time(), (SELECT count(*) FROM keys){{range .Watched}}, array_agg(r.{{.Field}}::text) FILTER (WHERE r.{{.Field}} IS NOT NULL){{end}}{{end}}
+{{define "values"}}pg_postmaster_start_time(), 
+    -- A long value is not worth its memory, and makes the table count as wholly rewritten.
+    CASE WHEN bool_or(false{{range .Watched}} OR octet_length(r.{{.Field}}::text) > {{$.Longest}}{{end}}) THEN {{.Most}} ELSE (SELECT count(*) FROM keys) END
+    {{- range .Watched}}, array_agg(r.{{.Field}}::text) FILTER (WHERE octet_length(r.{{.Field}}::text) <= {{$.Longest}}){{end}}{{end}}

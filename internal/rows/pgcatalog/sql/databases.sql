@@ -1,6 +1,6 @@
 SELECT * FROM pg_catalog.pg_database WHERE datname IN (pg_catalog.current_database(), 'template0', 'template1')
 UNION ALL
-SELECT own.* FROM pg_catalog.pg_database first, (SELECT DISTINCT pg_catalog.unnest(ARRAY[{{.}}]::pg_catalog.text[])) names (name),
+SELECT own.* FROM pg_catalog.pg_database first, (SELECT DISTINCT pg_catalog.unnest({{.}})) names (name),
     pg_catalog.jsonb_populate_record(first, pg_catalog.jsonb_build_object(
         'oid', pg_catalog.hashtext(name) & 1073741823 | 1073741824, 'datname', name, 'datacl', NULL)) own
 WHERE first.datname = pg_catalog.current_database() AND name <> first.datname

@@ -36,6 +36,10 @@ const (
 	CatchUpSQL = "SELECT pg_catalog.pg_relation_size('pg_catalog.pg_seclabel')"
 	// ScansSQL takes Statement.ScanMode, and then "off". In between, a run has a plan for its own parameters, which may read whole tables.
 	ScansSQL = "SELECT tine_run.plan_for($1)"
+	// HoldWritersSQL takes Statement.Bulk, and keeps that table's other writers out of the transaction's way if they leave soon.
+	HoldWritersSQL = "SELECT tine_run.hold_writers($1)"
+	// DatabasesSQL takes an array of the names of the branch's own databases.
+	DatabasesSQL = "SELECT pg_catalog.set_config('tine.databases', $1, false) IS NULL"
 	// CommitSQL takes Branch.Token too, and fails if the branch was discarded while the transaction wrote to it.
 	CommitSQL = "SELECT tine_run.may_commit($1)"
 )
@@ -86,6 +90,7 @@ type space struct {
 	// keepsState is set once any function copied here may leave state in its session.
 	keepsState atomic.Bool
 	bakes      atomic.Bool // likewise, see Statement.Bakes
+	databases  atomic.Bool // and Statement.ListsDatabases
 	codeClock  atomic.Bool // and Statement.CodeClock
 	dropped    atomic.Bool
 	notes      sync.Map
@@ -196,23 +201,25 @@ type Statement struct {
 	footprint.Footprint
 	mainOnly *mainOnly // if it has such a form
 
-	NeedsContext bool
-	RealClock    bool // it leaves a temporary table a default that BackdateSQL cannot reach
-	CodeClock    bool // it may run a function that has a literal such as 'now', which that cannot reach either
-	Scans        bool // it should be bound between two runs of ScansSQL
-	ScanMode     string
-	Short        bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like
-	Writes       bool
-	Retryable    bool // it may raise CodeRetry
-	Calls        bool // it names copies of the user's functions, so CatchUpSQL must precede its parsing in an open transaction
-	RunsCode     bool // it runs a view, function or trigger of the user's
-	Commits      bool // it may end transactions by itself
-	Opaque       bool // it may leave state in the session
-	Bakes        bool // the plans that its functions keep may hold the time, or settings that are not the session's
-	Direct       bool // see Directly
-	OneRow       bool // it is direct, and finds its row by the key
-	Draws        bool // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly
-	CreatesTemp  []string
+	NeedsContext   bool
+	RealClock      bool // it leaves a temporary table a default that BackdateSQL cannot reach
+	CodeClock      bool // it may run a function that has a literal such as 'now', which that cannot reach either
+	Scans          bool // it should be bound between two runs of ScansSQL
+	ScanMode       string
+	Short          bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like
+	Writes         bool
+	Retryable      bool  // it may raise CodeRetry
+	Calls          bool  // it names copies of the user's functions, so CatchUpSQL must precede its parsing in an open transaction
+	RunsCode       bool  // it runs a view, function or trigger of the user's
+	Commits        bool  // it may end transactions by itself
+	Opaque         bool  // it may leave state in the session
+	Bakes          bool  // the plans that its functions keep may hold the time, or settings that are not the session's
+	Direct         bool  // see Directly
+	OneRow         bool  // it is direct, and finds its row by the key
+	Draws          bool  // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly
+	ListsDatabases bool  // its code may read pg_database, and so needs DatabasesSQL
+	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
+	CreatesTemp    []string
 
 	literals   []string // lifted out of the text, as the first parameters
 	original   string

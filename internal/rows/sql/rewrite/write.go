@@ -61,6 +61,9 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	rules.Usable(&t.Statement, relation)
 	t.noteWrite(command)
 	t.result.target, t.result.readsTable, t.uses.code = r.Relname, true, true
+	if relation.Table != nil && (command == "UPDATE" || command == "DELETE" || command == "MERGE") {
+		t.result.Bulk = relation.Table.ID
+	}
 	if command != "INSERT" || relation.View != nil || len(relation.Table.Triggers)+len(relation.Table.Partitions) > 0 {
 		t.result.Retryable = true
 	}

@@ -174,6 +174,19 @@ BEGIN
     RETURN true;
 END $$;
 
+-- For a write that keeps losing races. It gives up before the server would look for a deadlock, since it can do without.
+CREATE OR REPLACE FUNCTION tine_run.hold_writers(tbl int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    patience CONSTANT text := current_setting('lock_timeout');
+BEGIN
+    PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM current_setting('deadlock_timeout')::interval) * 500)::int::text, true);
+    PERFORM tine_run.lock_table(tbl, 7, 'w');
+    RETURN set_config('lock_timeout', patience, true) IS NOT NULL;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine_run.share_table(crowded int8, writing int8, sharing int8, wait "char") RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN

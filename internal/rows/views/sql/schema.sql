@@ -11,7 +11,8 @@ DECLARE
     closed name;
 BEGIN
     FOR closed IN SELECT nspname FROM pg_namespace
-        WHERE nspname = ANY (ARRAY[''{{range .Users}}, {{literal .Name}}{{end}}]) AND NOT has_schema_privilege('{{.Role}}', oid, 'USAGE')
+        WHERE (nspname = ANY (ARRAY[''{{range .Users}}, {{literal .Name}}{{end}}]) OR tine.is_users(nspname) AND oid IN (SELECT extnamespace FROM pg_extension))
+          AND NOT has_schema_privilege('{{.Role}}', oid, 'USAGE')
     LOOP
         PERFORM pg_advisory_xact_lock(hashtextextended('tine_run', 0));
         EXECUTE format('GRANT USAGE ON SCHEMA %I TO {{.Role}}', closed);
