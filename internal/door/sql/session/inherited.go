@@ -66,6 +66,17 @@ func (s *state) unset(names string) {
 
 var resets = regexp.MustCompile(`(?is)^\s*(?:RESET\s+(.+?)|SET\s+(?:SESSION\s+)?(.+?)\s*(?:=|\sTO\s|\s)\s*DEFAULT)[\s;]*$`)
 
+var mayReset = regexp.MustCompile(`(?i)\b(reset|null|default)\b`)
+
+// noteReset leaves to the next capture a reset inside a block, or by set_config.
+func (s *state) noteReset(st *statement) {
+	for _, name := range st.Settings {
+		if s.startup.values[name] != "" && st.Kind != sqltext.Set && !slices.Contains(s.reset, name) && mayReset.MatchString(st.Text) {
+			s.reset = append(s.reset, name)
+		}
+	}
+}
+
 // followReset gives the session its own defaults, after a statement that may have asked for them.
 func (s *state) followReset(text string) {
 	p := s.pipe

@@ -33,6 +33,7 @@ type state struct {
 	startup, settings *settings
 	login             *pool.Login // on main, of a backend that started when the session did
 	custom            []string    // custom settings that the client may have changed, and settings lacks
+	reset             []string    // those of its login that it may have reset, which blanks them, where followReset cannot tell
 	scope             rewrite.Scope
 	printing          answers.Style // see style
 	styled            *settings     // from which that was made
@@ -83,6 +84,7 @@ func (s *state) note(c *call) {
 	}
 	if st.Has(sqltext.SetsSession) {
 		s.followReset(st.Text)
+		s.noteReset(st)
 	}
 	if len(c.plan.CreatesTemp) > 0 {
 		s.touched, s.unsettled, s.scopeStale = true, true, true
@@ -314,6 +316,12 @@ func (s *state) capture() bool {
 	values := map[string]string{}
 	maps.Copy(values, s.startup.values)
 	maps.Copy(values, found.Settings)
+	for _, name := range s.reset {
+		if values[name] == "" {
+			values[name] = s.startup.values[name]
+		}
+	}
+	s.reset = nil
 	b.Settings, b.SoiledBy = encodeJSON(found.Settings), p
 	s.scope = rewrite.Scope{Temp: found.Temporary}
 	s.setSettings(newSettings(values))
