@@ -160,7 +160,7 @@ func (w *world) revert() {
 		case p.store == branch.Rows && before == "" && wrote.value == "": // it changed no row
 		case now != wrote && p.store == branch.Files && before != "" && before == wrote.value: // it changed only the file's times
 		case now == wrote, p.store == branch.Files && now.value != "" && now.value == wrote.value && !w.brought[now]:
-			restored[p] = &write{value: before, store: p.store}
+			restored[p] = &write{value: before, place: p}
 		case p.store == branch.Rows || now.value != before:
 			conflicts = append(conflicts, p)
 		}
@@ -180,7 +180,7 @@ func (w *world) revert() {
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next, was := &write{store: p.store}, m.contents()[p]
+	next, was := &write{place: p}, m.contents()[p]
 	if was != "" && w.rand.IntN(4) == 0 {
 		m.remove(p)
 	} else {

@@ -16,7 +16,7 @@ import (
 // are two columns of a row, and the first and last of three lines of a file or object.
 type write struct {
 	value string
-	store api.Store
+	place place
 	entry int // the row that it also added to a table without a key, if any
 }
 
@@ -142,7 +142,7 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 			return nil, false
 		}
 	}
-	return &write{value: valueFrom(joined...), store: p.store}, true
+	return &write{value: valueFrom(joined...), place: p}, true
 }
 
 // joinPart returns "" for a conflict. The same edit of a line on both sides is none, but of a column it is.
@@ -158,12 +158,29 @@ func joinPart(was []string, ours, theirs string, column bool) string {
 	return ""
 }
 
+// partlyLanded returns the places whose writes were built on one that is left out, and do not land as they are. A joined row stands for its table.
+func (m merging) partlyLanded(landing map[place]*write) map[place]bool {
+	partial := map[place]bool{}
+	for p, ours := range m.ours.current {
+		under := m.since.current[p]
+		switch {
+		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded, under == nil, m.theirs.seen[under], landing[p] == ours:
+		case p.store != branch.Rows:
+			partial[p] = under.value != "" && valueOf(m.theirs.current[p]) != ""
+		case landing[p] != nil:
+			partial[place{store: branch.Rows}] = true
+		}
+	}
+	return partial
+}
+
 // land carries the merge out.
 func (m merging) land(landing map[place]*write) {
+	partial := m.partlyLanded(landing)
 	m.ours.cut()
 	for w := range m.ours.seen {
 		if !m.since.seen[w] && !m.theirs.seen[w] {
-			m.theirs.seen[w], m.theirs.unseen[w] = true, m.ours.unseen[w] || w.store == m.excluded
+			m.theirs.seen[w], m.theirs.unseen[w] = true, m.ours.unseen[w] || w.place.store == m.excluded || partial[w.place] || partial[place{store: w.place.store}]
 		}
 	}
 	maps.Copy(m.theirs.current, landing)

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -31,4 +32,25 @@ func (s Space) shared(plan *branch.Merge, base index.Record) bool {
 // omittedNames returns the files and objects that a merge leaves out.
 func omittedNames(plan *branch.Merge) []branch.Exclusion {
 	return slices.DeleteFunc(slices.Clone(plan.Options.Exclude), func(x branch.Exclusion) bool { return x.Store != branch.Files && x.Store != branch.Objects })
+}
+
+// maxNames bounds the names in a gap. With more, it covers their whole store.
+const maxNames = 1000
+
+// partlyLanded names the keys that were built on a change which is left out, and whose versions do not land as they are.
+// The target has not seen those versions, although it may have taken some of their lines.
+func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, landing []index.Record) (names []branch.Exclusion) {
+	whole := map[string]bool{}
+	for _, record := range landing {
+		whole[record.Key] = record.Origin != index.Stamp{}
+	}
+	for _, key := range slices.Sorted(maps.Keys(omitted)) {
+		if !whole[key] && omitted[key] != nil && !omitted[key].Mode.IsDir() && txn.Get(s.id, key).Entry != nil {
+			names = append(names, branch.Exclusion{Store: s.store, Name: s.name(key)})
+		}
+	}
+	if len(names) > maxNames {
+		return []branch.Exclusion{{Store: s.store}}
+	}
+	return names
 }

@@ -48,7 +48,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
-		report = manifest.Report{Counts: map[branch.Store]int{}}
+		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan)}}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {
@@ -61,6 +61,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 				return err
 			}
 			report.Counts[space.store], made[i] = staging.Changes, staging.made
+			report.Omitted.Names = append(report.Omitted.Names, staging.Omitted.Names...)
 			report.Joined = append(report.Joined, staging.Joined...)
 			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
 		}
@@ -140,6 +141,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	if err := m.settle(ctx, txn, plan, space, news, &staging); err != nil {
 		return staging, err
 	}
+	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging.landing)
 	for _, conflict := range space.land(txn, staging.landing) {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)
