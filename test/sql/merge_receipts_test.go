@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -138,7 +139,8 @@ func (h *schemaHistory) merge(source, target *migrated) {
 		}
 	}
 	reply, err := shared.Client.Merge(h.t.Context(), request)
-	h.t.Logf("%s merges into %s, since %q, without %s: %s", source.Name, target.Name, request.Since, excluded, reply.Conflicts)
+	conflicts, _ := json.Marshal(reply.Conflicts)
+	h.t.Logf("%s merges into %s, since %q, without %s: %s", source.Name, target.Name, request.Since, excluded, conflicts)
 	require.NoError(h.t, err)
 	if !reply.Landed {
 		h.refused++
