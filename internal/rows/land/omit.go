@@ -105,6 +105,9 @@ func (st *staging) omit(ctx context.Context, offered *schema.Catalog) error {
 		}
 	}
 	st.written = slices.DeleteFunc(written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
+	if err := st.omitPositions(ctx); err != nil {
+		return err
+	}
 	switch {
 	case st.plan.Undo != nil && st.altering():
 		st.omitted.Pieces = ddl.Omissions(st.ours, st.agreed)
@@ -118,11 +121,33 @@ func (st *staging) omit(ctx context.Context, offered *schema.Catalog) error {
 	return nil
 }
 
+// omitPositions leaves out the setting of a table's sequence by an ancestor that is left out, unless rows may land that drew from it.
+func (st *staging) omitPositions(ctx context.Context) error {
+	if st.plan.Since == nil || len(st.set) == 0 {
+		return nil
+	}
+	rest := *st.plan
+	rest.Layers = slices.DeleteFunc(slices.Clone(rest.Layers), func(cut *branch.Cut) bool { return cut != st.plan.Layers[0] && rest.Received.Covers(cut) })
+	set, err := st.setSequences(ctx, lineage.FromCuts(rest.Layers))
+	if err != nil {
+		return err
+	}
+	written, err := st.Lander.written(ctx, &rest, st.ours)
+	for _, sequence := range st.ours.Sequences {
+		owns := func(t *schema.Table) bool { return t.Name == *sequence.OwnerTable }
+		if sequence.OwnerTable != nil && !slices.Contains(set, sequence.OID) && !slices.ContainsFunc(written, owns) {
+			st.set = slices.DeleteFunc(st.set, func(oid uint32) bool { return oid == sequence.OID })
+		}
+	}
+	return err
+}
+
 // omissions returns all that a merge which has been staged leaves out, with what its choices do.
 func (st *staging) omissions() branch.Omission {
 	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced)}
 	for _, table := range st.written {
-		if len(st.choices) > 0 && !slices.ContainsFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() }) {
+		i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() })
+		if i < 0 && len(st.choices) > 0 || i >= 0 && st.landings[i].joins.partial {
 			all.Tables = append(all.Tables, table.Serial())
 		}
 	}
