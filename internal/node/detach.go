@@ -123,20 +123,20 @@ func (n *node) checkMerged(ctx context.Context, names []string) error {
 		}
 	}
 	if len(unmerged) > 0 {
-		return branch.ErrInvalid.Withf("unmerged work would be lost in %s; merge or export it, or detach with --discard", strings.Join(unmerged, ", "))
+		return branch.ErrInvalid.Withf("unmerged work would be lost in %s; merge, export or discard it, or detach with --discard", strings.Join(unmerged, ", "))
 	}
 	return nil
 }
 
-// holdsMore reports whether a branch has another database, or anything to merge into main.
+// holdsMore reports whether a branch has another database, work that a merge left out, or anything to merge into main.
 func (n *node) holdsMore(ctx context.Context, name string) (bool, error) {
-	var databases int
+	var unmergeable bool
 	err := n.readManifest(ctx, func(s *manifest.State) error {
 		held, err := s.Named(name)
-		databases = len(s.Databases(held.ID))
+		unmergeable = len(s.Databases(held.ID)) > 0 || s.LeftOutOfMain(held.ID)
 		return err
 	})
-	if err != nil || databases > 0 {
+	if err != nil || unmergeable {
 		return err == nil, err
 	}
 	report, err := n.Merge(ctx, api.MergeRequest{Branch: name, Into: branch.MainName, DryRun: true})

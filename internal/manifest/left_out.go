@@ -1,0 +1,13 @@
+package manifest
+
+import "github.com/tinedb/tine/internal/branch"
+
+// LeftOutOfMain reports whether merges into main have left out something that a branch or its ancestors wrote. No later merge offers that.
+func (s *State) LeftOutOfMain(id branch.ID) bool {
+	for n := s.node(id); n != nil; n = n.parent {
+		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && len(list[len(list)-1].Gaps) > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,11 @@
+# Detach discarded what a merge had left out
+
+**How it showed.** A file that `--exclude` had kept from main went without `--discard`.
+
+**Cause.** No later merge offers it, so the dry run was empty.
+
+**Fix.** A branch stops a detach if main's receipt for it, or for an ancestor, has a gap.
+
+**Test.** `test/bugs/operating/A-detach-discards-what-a-merge-left-out`
+
+**Cost.** Receipts of earlier releases record no gaps, so what those left out still goes.
