@@ -7,6 +7,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -189,7 +190,7 @@ func (q *Queue) tryTrial(ctx context.Context, own *place, omitted []*place) (t t
 		}
 		merge := p.merge
 		merge.Into, merge.KeepSeconds = t.Name, new(0.0)
-		t.took, err = q.client.Merge(ctx, merge)
+		t.took, err = q.offer(ctx, merge)
 		if err != nil {
 			q.discard(ctx, t.Branch)
 			return t, p, err
@@ -203,6 +204,22 @@ func (q *Queue) tryTrial(ctx context.Context, own *place, omitted []*place) (t t
 		q.waiting = append(q.waiting, own)
 	}
 	return t, nil, nil
+}
+
+// offer merges into a trial. Only main can run a constraint trigger again, so that check is left to the landing.
+func (q *Queue) offer(ctx context.Context, merge api.MergeRequest) (api.MergeReply, error) {
+	took, err := q.client.Merge(ctx, merge)
+	var waived []api.Choice
+	for _, c := range took.Conflicts {
+		if c.Store == "rows" && c.Kind == "constraint" && strings.HasPrefix(c.Key, "trigger ") {
+			waived = append(waived, api.Choice{Conflict: c.ID, Take: "ours"})
+		}
+	}
+	if err != nil || waived == nil {
+		return took, err
+	}
+	merge.Choices = slices.Concat(merge.Choices, waived)
+	return q.client.Merge(ctx, merge)
 }
 
 // await reports whether every guess was right. It returns as soon as one is not.

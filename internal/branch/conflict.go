@@ -86,6 +86,8 @@ type Change struct {
 	Before json.RawMessage `json:"before"`
 	After  json.RawMessage `json:"after"`
 	Patch  string          `json:"patch,omitempty"` // of a file or object, if asked for
+	// Shortened is as in Conflict.
+	Shortened bool `json:"shortened,omitempty"`
 }
 
 // Staging is one store's answer to a merge: the number of keys that it will

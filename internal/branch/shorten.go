@@ -24,6 +24,14 @@ func (c *Conflict) Fit(room int) (left int) {
 	return room - c.size()
 }
 
+// Fit does the same for a change.
+func (c *Change) Fit(room int) (left int) {
+	fitted := Conflict{Key: c.Key, Base: c.Before, Ours: c.After, Shortened: c.Shortened}
+	left = fitted.Fit(room)
+	c.Key, c.Before, c.After, c.Shortened = fitted.Key, fitted.Base, fitted.Ours, fitted.Shortened
+	return left
+}
+
 func (c *Conflict) size() int {
 	return len(c.Key) + len(c.Detail) + len(c.Base) + len(c.Ours) + len(c.Theirs)
 }

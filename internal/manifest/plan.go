@@ -59,6 +59,7 @@ func (s *State) planMerge(plan *branch.Merge, m *Merge) {
 	plan.Left = latestIn(target, plan.Known)
 	if m.Diffing {
 		plan.Base, plan.Received = plan.Left, s.receipts.among(plan.Left.Cuts(), plan.Known)
+		s.findMainsNews(plan)
 		return
 	}
 	plan.Received = s.receipts.among(target.Cuts(), plan.Known)
@@ -72,6 +73,11 @@ func (s *State) planMerge(plan *branch.Merge, m *Merge) {
 		}
 	}
 	s.findBase(plan, latestIn(source, plan.Received))
+	s.findMainsNews(plan)
+}
+
+// findMainsNews sets MainHad and MainHas.
+func (s *State) findMainsNews(plan *branch.Merge) {
 	if main := plan.Known[branch.Main]; !plan.Received[branch.Main].Covers(main) {
 		plan.MainHad = s.receipts.knowledge([]*branch.Cut{plan.Received[branch.Main]})
 		plan.MainHas = s.receipts.knowledge([]*branch.Cut{main})

@@ -55,10 +55,13 @@ func refreshed(earlier, later *schema.View) bool {
 }
 
 // Refreshed returns the materialized views of merged that the source has filled or emptied, each after those that it reads.
-func (m *Merge) Refreshed(merged *schema.Catalog) (views []*schema.View) {
+// No description shows that of the ones in refilled.
+func (m *Merge) Refreshed(merged *schema.Catalog, refilled []*schema.View) (views []*schema.View) {
 	for _, o := range inOrder(appendAll(nil, merged.Views)) {
 		view := o.(*schema.View)
-		if view == schema.Counterpart(m.Ours.Views, view) && refreshed(cmp.Or(schema.Counterpart(m.Base.Views, view), &schema.View{}), view) {
+		ours := schema.Counterpart(refilled, view)
+		if ours != nil && slices.Equal(ours.Columns, view.Columns) ||
+			view == schema.Counterpart(m.Ours.Views, view) && refreshed(cmp.Or(schema.Counterpart(m.Base.Views, view), &schema.View{}), view) {
 			views = append(views, view)
 		}
 	}

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -56,6 +57,28 @@ func sameValues(at *schema.Table, a *schema.Column, bt *schema.Table, b *schema.
 		return false
 	}
 	return at.ID != bt.ID || a.Field == b.Field || Root(a).Field != Root(b).Field
+}
+
+// Recomputed reports whether two generations of a generated column have other expressions, beyond the names of columns.
+func Recomputed(at *schema.Table, a *schema.Column, bt *schema.Table, b *schema.Column) bool {
+	return a.Generated != "" && b.Generated != "" && withColumnIDs(at, a.Default) != withColumnIDs(bt, b.Default)
+}
+
+// withColumnIDs spells an expression over a table in a way that no rename of a column changes.
+func withColumnIDs(table *schema.Table, text string) string {
+	return anyName.ReplaceAllStringFunc(text, func(word string) string {
+		if c := table.Column(unquote(word)); c != nil {
+			return table.ColumnID(c)
+		}
+		return word
+	})
+}
+
+// Outdated reports whether a column has the copy that main kept of a type when it changed it, where catalog has a later one.
+func Outdated(catalog *schema.Catalog, c *schema.Column) bool {
+	held, _ := schema.SplitName(c.Type)
+	meant, _ := schema.SplitName(declared(c))
+	return strings.HasPrefix(held.Schema, "tine_was_") && slices.ContainsFunc(catalog.Types, func(t *schema.Type) bool { return t.Name == meant && t.Home() != held })
 }
 
 // Root returns the column from which c is computed, or c itself.

@@ -54,6 +54,11 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		if was := base.ColumnByID(c.ID); !m.ToBranch && was != nil && was.Converted == c.Converted {
 			merged.Columns[i].Converted = "" // main has those values already
 		}
+		// The same definition can hide another key, or another type of that name.
+		if own := ours.ColumnByID(c.ID); m.ToBranch && rebuilt && own != nil && defineColumn(own) == defineColumn(&c) {
+			merged.Columns[i] = *own
+			merged.Columns[i].ID = c.ID
+		}
 	}
 	m.requirements(&merged, base, ours, theirs, current)
 	merged.Key = nil
@@ -85,7 +90,47 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		}
 		return p.Display(), text
 	}), func(t *schema.Table) []schema.Partition { return t.Partitions })
+	if m.ToBranch {
+		m.routing(&merged, base, ours, theirs)
+	}
 	return &merged, true
+}
+
+// routing merges what decides each row's partition, which no piece's definition shows. Main works that out for itself.
+func (m *Merge) routing(merged, base, ours, theirs *schema.Table) {
+	weRekeyed, theyRekeyed := ours.PartitionBy != base.PartitionBy, theirs.PartitionBy != base.PartitionBy
+	if weRekeyed {
+		merged.PartitionBy = ours.PartitionBy
+	}
+	onlyAdded := !weRekeyed && !theyRekeyed && !slices.ContainsFunc(base.Partitions, func(p schema.Partition) bool {
+		return merged.Partition(p.Name) == nil || merged.Partition(p.Name).Bound != p.Bound
+	})
+	for i := range merged.Partitions {
+		p := &merged.Partitions[i]
+		was, our, their := base.Partition(p.Name), ours.Partition(p.Name), theirs.Partition(p.Name)
+		fits := true
+		switch {
+		case our == nil || their == nil:
+			fits = ours.PartitionBy == theirs.PartitionBy || our == nil && !weRekeyed || their == nil && !theyRekeyed
+		case was == nil || our.Constraint == their.Constraint:
+		case our.Constraint == was.Constraint:
+			p.Constraint = their.Constraint
+		case their.Constraint == was.Constraint:
+			p.Constraint = our.Constraint
+		default: // as when each side has narrowed a default partition
+			p.Constraint, fits = "("+our.Constraint+") AND ("+their.Constraint+")", onlyAdded
+		}
+		if !fits {
+			m.conflict(merged.Display(), "partition "+p.Display(), "both sides have changed which rows go in it; merge into main, or leave the table out",
+				base.PartitionBy, ours.PartitionBy, theirs.PartitionBy, false, false)
+		}
+		p.Columns = slices.DeleteFunc(slices.Clone(p.Columns), func(name string) bool { return merged.Column(name) == nil })
+		for j, c := range merged.Columns {
+			if !slices.Contains(p.Columns, c.Name) {
+				p.Columns = slices.Insert(p.Columns, min(j, len(p.Columns)), c.Name)
+			}
+		}
+	}
 }
 
 func byName[T any](table, noun string, describe func(*T) (name, definition string)) kind[*T] {

@@ -80,12 +80,7 @@ func firing(table *schema.Table, g schema.Trigger) string {
 		}
 		return match
 	})
-	return anyName.ReplaceAllStringFunc(text, func(word string) string {
-		if c := table.Column(unquote(word)); c != nil {
-			return table.ColumnID(c)
-		}
-		return word
-	})
+	return withColumnIDs(table, text)
 }
 
 func triggerFunction(c *schema.Catalog, g schema.Trigger) *schema.Function {

@@ -27,6 +27,29 @@ func Validations(catalog *schema.Catalog, before, after *schema.Table, rows func
 	return v.steps
 }
 
+// Remainders returns the queries that rows must pass once a table has lost some with no record of which: that
+// no child is left without its parent, and no row without its partition.
+func Remainders(catalog *schema.Catalog, table *schema.Table, rows func(schema.Name) string) []Step {
+	v := validator{catalog: catalog, rows: rows}
+	v.referrers(table)
+	if table.PartitionBy != "" {
+		v.expectNone(table.Name, "", failure("23514", "no partition of relation %q found for row", table.Name.Name),
+			"SELECT FROM %s %s WHERE NOT (%s)", v.rows(table.Name), schema.Quote(table.Name.Name), Routable(table))
+	}
+	return v.steps
+}
+
+// Routable returns SQL that is true of the rows for which a partitioned table has a leaf.
+func Routable(table *schema.Table) string {
+	leaves := []string{"false"}
+	for _, p := range table.Partitions {
+		if p.PartitionBy == "" {
+			leaves = append(leaves, "("+cmp.Or(p.Constraint, "true")+") IS TRUE")
+		}
+	}
+	return strings.Join(leaves, " OR ")
+}
+
 func (e *evolution) validate(before, after *schema.Table, everything bool) {
 	v := validator{catalog: e.after, rows: schema.Name.SQL}
 	v.table(before, after, func(c *schema.Column) string { return e.missing[c] }, everything)

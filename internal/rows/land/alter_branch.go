@@ -3,12 +3,10 @@ package land
 import (
 	"context"
 	"reflect"
-	"slices"
 
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -20,12 +18,16 @@ func (st *staging) mustEvaluate(ctx context.Context, table *schema.Table, expres
 	if pure, err := ddl.Pure(ctx, st.conn, st.theirs, expression); err != nil || pure {
 		return pure, err
 	}
-	write, err := st.targetWrite(ctx, table)
+	wrote, err := st.targetWrote(ctx, table)
 	altered := !reflect.DeepEqual(schema.Counterpart(st.found.Tables, table), schema.Counterpart(st.agreed.Tables, table))
-	if err == nil && (write != "" || altered) {
-		err = branch.ErrUnsupported.Withf("both branches have changed %s, and a constraint on it calls a function that a merge between branches cannot run; merge into main, or leave the table out", table.Display())
+	if err == nil && (wrote || altered) {
+		err = cannotEvaluate(table)
 	}
 	return false, err
+}
+
+func cannotEvaluate(table *schema.Table) error {
+	return branch.ErrUnsupported.Withf("the branches differ in %s, and a constraint on it calls a function that a merge between branches cannot run; merge into main, or leave the table out", table.Display())
 }
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
@@ -46,6 +48,9 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 		return err
 	}
 	st.theirs = merged
+	if err := st.checkMainsTriggers(ctx); err != nil {
+		return err
+	}
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
@@ -66,56 +71,6 @@ func (st *staging) checkDomains(ctx context.Context) (err error) {
 		}
 		if err != nil {
 			return err
-		}
-	}
-	return nil
-}
-
-// validateBranch holds the rows that the target wrote to the source's new constraints.
-func (st *staging) validateBranch(ctx context.Context) error {
-	var read []*schema.Table
-	rows := func(name schema.Name) string {
-		table := st.theirs.Table(name)
-		read = append(read, table)
-		query := "(" + render("plain rows", lineage.Table{Table: table, Layers: st.target}) + ")"
-		if partition := table.Partition(name); partition != nil && partition.Constraint != "" {
-			return "(SELECT * FROM " + query + " t WHERE " + partition.Constraint + ")"
-		}
-		return query
-	}
-	if _, err := st.conn.Exec(ctx, `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on`); err != nil {
-		return err
-	}
-	for _, table := range st.theirs.Tables {
-		was := schema.Counterpart(st.found.Tables, table)
-		if was == nil {
-			was = &schema.Table{}
-		}
-		read = nil
-		steps, needed := ddl.Validations(st.theirs, was, table, rows), false
-		for _, table := range slices.Compact(read) {
-			write, err := st.targetWrite(ctx, table)
-			needed = needed || write != ""
-			if err != nil {
-				return err
-			}
-		}
-		for i, step := range ddl.Validations(st.theirs, was, table, schema.Name.SQL) {
-			if !needed || step.Fail == nil {
-				continue
-			}
-			if needed, err := st.mustEvaluate(ctx, table, step.SQL); err != nil {
-				return err
-			} else if !needed {
-				continue
-			}
-			broken, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+ddl.Realize(st.theirs, steps[i].SQL)+")")
-			if broken {
-				err = step.Fail
-			}
-			if err != nil {
-				return st.report(branch.Schema, err)
-			}
 		}
 	}
 	return nil

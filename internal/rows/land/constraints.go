@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
@@ -114,6 +115,10 @@ func checkRules(l *landing) (rules []rule) {
 			condition.Landing = l
 			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, landing: l})
 		}
+	}
+	if !l.Theirs.Layers.IsMainNow() && l.Theirs.PartitionBy != "" && (l.Joining() || ddl.Routable(l.Theirs.Table) != ddl.Routable(l.Ours.Table)) {
+		routed := checkQuery{Landing: l, Scope: "true", Expression: ddl.Routable(l.Theirs.Table)}
+		rules = append(rules, rule{kind: branch.Constraint, detail: "the target has no partition for this row", query: render("check", routed), expression: routed.Expression, landing: l})
 	}
 	return rules
 }

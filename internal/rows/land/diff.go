@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -33,44 +34,79 @@ func (ld *Lander) diff(ctx context.Context, plan *branch.Merge, limit int, count
 		counts[branch.Schema] = len(altered)
 		defer func() { changes = slices.Concat(altered[:min(len(altered), limit)], changes) }()
 	}
-	tables := ours.Tables
+	var written []*schema.Table
 	if !plan.Comparing {
-		if tables, err = ld.written(ctx, plan, ours); err != nil {
+		if written, err = ld.written(ctx, plan, ours); err != nil {
 			return nil, err
 		}
 	}
-	for _, table := range tables {
+	list := listing{limit: limit, room: diffBytes}
+	for _, table := range ours.Tables {
 		earlier := schema.Counterpart(base.Tables, table)
 		var query string
-		if plan.Comparing {
+		switch {
+		case plan.Comparing || replaces(plan, table, earlier):
 			query = render("difference", compare(plan, table, earlier))
-		} else {
-			query = render("diff", newLanding(plan, table, earlier, lineage.Table{Table: table}))
+		case slices.Contains(written, table):
+			theirs := lineage.Table{Table: table}
+			if earlier != nil && earlier.ID == table.ID {
+				theirs.Layers = lineage.At(plan.Base) // whose entries main may have brought back
+			}
+			query = render("diff", newLanding(plan, table, earlier, theirs))
+		default:
+			continue
 		}
-		var (
-			key           string
-			before, after []byte
-			count         int
-		)
-		result, _ := ld.Pool.Query(ctx, query, max(limit-len(changes), 1))
-		_, err := pgx.ForEachRow(result, []any{&key, &before, &after, &count}, func() error {
-			change := branch.Change{Store: branch.Rows, Op: branch.Modified, Table: table.Display(), Key: key, Before: orNull(before), After: orNull(after)}
-			if before == nil {
-				change.Op = branch.Added
-			} else if after == nil {
-				change.Op = branch.Deleted
-			}
-			if len(changes) < limit {
-				changes = append(changes, change)
-			}
-			return nil
-		})
+		count, err := list.read(ctx, ld.Pool, table, query)
 		if err != nil {
 			return nil, err
 		}
 		counts[branch.Rows] += count
 	}
-	return changes, nil
+	return list.changes, nil
+}
+
+// replaces reports whether a branch has rewritten or copied a table since base, so that its versions
+// do not say which rows are gone. A TRUNCATE is among the changes to the schema.
+func replaces(plan *branch.Merge, table, base *schema.Table) bool {
+	return base != nil && table.Private && table.ID != base.ID && table.Emptied == base.Emptied && (!ddl.Related(table, base) || plan.MainHas != nil)
+}
+
+// A diff lists diffBytes of rows whole, shortens the next, and only counts those past maxDiffBytes.
+const (
+	diffBytes    = 16 << 20
+	maxDiffBytes = 48 << 20
+)
+
+type listing struct {
+	changes     []branch.Change
+	limit, room int
+}
+
+func (l *listing) full() bool { return len(l.changes) >= l.limit || diffBytes-l.room > maxDiffBytes }
+
+// read adds the changes that a query finds in a table, and returns how many there are in all.
+func (l *listing) read(ctx context.Context, pool *pgxpool.Pool, table *schema.Table, query string) (count int, err error) {
+	wanted := l.limit - len(l.changes)
+	if l.full() {
+		wanted = 1
+	}
+	change := branch.Change{Store: branch.Rows, Table: table.Display()}
+	var before, after []byte
+	result, _ := pool.Query(ctx, render("bounded changes", query), wanted, diffBytes)
+	_, err = pgx.ForEachRow(result, []any{&change.Key, &before, &after, &change.Shortened, &count}, func() error {
+		change.Op, change.Before, change.After = branch.Modified, orNull(before), orNull(after)
+		if before == nil {
+			change.Op = branch.Added
+		} else if after == nil {
+			change.Op = branch.Deleted
+		}
+		if !l.full() {
+			l.room = change.Fit(l.room)
+			l.changes = append(l.changes, change)
+		}
+		return nil
+	})
+	return count, err
 }
 
 // comparison is the argument of the template "difference".
@@ -83,7 +119,7 @@ func compare(plan *branch.Merge, ours, base *schema.Table) comparison {
 	side := func(table *schema.Table, own, other lineage.Layers) stretch {
 		return stretch{Rows: lineage.Table{Table: table, Layers: own}, Floor: other.Main(), Other: other}
 	}
-	source, other := lineage.FromCuts(plan.Layers), lineage.At(plan.Base)
+	source, other := lineage.Of(plan.Source, plan.Layers[0]), lineage.At(plan.Base)
 	c := comparison{Sides: []stretch{side(ours, source, other)}}
 	if base != nil {
 		c.Sides = append(c.Sides, side(base, other, source))

@@ -74,7 +74,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 	}
 	for _, column := range lineage.Columns(theirs.Table) {
 		l.source[column] = ours.ColumnByID(theirs.ColumnID(column))
-		if l.source[column] == nil {
+		if own := l.source[column]; own == nil || column.Equal == "" && hasMainsDefault(column) && ddl.Recomputed(ours, own, theirs.Table, column) {
 			l.Added = append(l.Added, column)
 		} else {
 			l.Shared = append(l.Shared, column)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
@@ -17,7 +16,7 @@ import (
 
 // Inherited is the target's table at the cut of main that the source knows.
 func (l *landing) Inherited() lineage.Table {
-	return lineage.Table{Table: l.Theirs.Table, Layers: lineage.Layers{l.Known.Of(branch.Main)}}
+	return lineage.Table{Table: l.Theirs.Table, Layers: lineage.Layers{l.Unknown().Floor}}
 }
 
 // Unmatched returns the columns whose values must be found in that way.

@@ -36,6 +36,9 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 		if table == nil || agreed == nil || ours == nil {
 			continue
 		}
+		if err := st.countLost(ctx, agreed, ours, theirs); err != nil {
+			return err
+		}
 		if err := st.checkSwap(ctx, agreed, ours, theirs); err != nil {
 			return err
 		}
@@ -44,6 +47,17 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 		}
 	}
 	return nil
+}
+
+// countLost counts the target's rows that go because a table lands whole without them. A TRUNCATE is counted as a change to the schema.
+func (st *staging) countLost(ctx context.Context, agreed, ours, theirs *schema.Table) error {
+	if _, whole := st.whole[theirs.Serial()]; !whole || ours.Emptied != agreed.Emptied && ours.Emptied != 0 {
+		return nil
+	}
+	sides := []lineage.Table{{Table: theirs, Layers: st.target}, {Table: ours, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}}
+	lost, err := ask.One[int](ctx, st.conn, render("rows lost", sides))
+	st.lost += lost
+	return err
 }
 
 func dropsPartition(from, to *schema.Table) bool {

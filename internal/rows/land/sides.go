@@ -150,9 +150,7 @@ func (st *staging) checkRewrites(ctx context.Context) error {
 		if _, whole := st.whole[earlier.Serial()]; !whole {
 			continue
 		}
-		l := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
-		l.Ours.Layers, l.Received, l.MainHas = lineage.At(*st.plan.Since), lineage.Known(st.plan.Had), nil
-		omits, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
+		omits, err := st.omitsRows(ctx, earlier)
 		theirs := schema.Counterpart(st.found.Tables, earlier)
 		if err != nil {
 			return err
@@ -161,6 +159,17 @@ func (st *staging) checkRewrites(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// omitsRows reports whether the plan's Since leaves out any write to a table.
+func (st *staging) omitsRows(ctx context.Context, table *schema.Table) (bool, error) {
+	if st.since == nil || schema.Counterpart(st.since.Tables, table) == nil {
+		return false, nil
+	}
+	earlier := schema.Counterpart(st.since.Tables, table)
+	l := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
+	l.Ours.Layers, l.Received, l.MainHas = lineage.At(*st.plan.Since), lineage.Known(st.plan.Had), nil
+	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
 }
 
 // carried returns the source's ancestors whose rows or schema changes the merge brings.

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -86,7 +87,7 @@ func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.
 			return err
 		}
 	}
-	stale = stale || st.plan.Options.Combine && st.target.IsMainNow() // it has seen no joined row
+	stale = stale || st.target.IsMainNow() && (st.plan.Options.Combine || st.sourceTookMerges()) // it has seen no row that a merge joined or brought
 	for ; !stale && len(reads) > 0; reads = reads[1:] {
 		wrote, err := st.targetWrote(ctx, reads[0])
 		if err != nil {
@@ -97,15 +98,28 @@ func (st *staging) sortConstraintTrigger(ctx context.Context, l *landing, g ddl.
 	if stale && st.target.IsMainNow() {
 		l.checked = append(l.checked, g)
 	} else if stale {
-		st.refuseTrigger(l, g.Name, "the target has changed this constraint trigger or rows that it reads, and only main can run it again; merge into main, or leave the table out")
+		conflict := triggerConflict(l, g.Name, "the target has changed this constraint trigger or rows that it reads, and only main can run it again; "+
+			"take ours to leave the check to the merge that brings these rows to main, or leave the table out")
+		if st.choices[conflict.ID] != branch.Ours {
+			st.Conflicts = append(st.Conflicts, conflict)
+		}
 	}
 	return nil
 }
 
+// sourceTookMerges reports whether the source knows more than its own lineage.
+func (st *staging) sourceTookMerges() bool {
+	return st.plan.Undo == nil && len(lineage.Known(st.plan.Known).Beyond(lineage.Of(st.plan.Source, st.plan.Layers[0]))) > 0
+}
+
 func (st *staging) refuseTrigger(l *landing, name, detail string) {
+	st.Conflicts = append(st.Conflicts, triggerConflict(l, name, detail))
+}
+
+func triggerConflict(l *landing, name, detail string) branch.Conflict {
 	conflict := bareConflict(branch.Rows, branch.Constraint, l.Theirs.Display(), "trigger "+name, detail)
 	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, detail)
-	st.Conflicts = append(st.Conflicts, conflict)
+	return conflict
 }
 
 // firingConflict says that the triggers which main would fire cannot run. Taking ours lands the rows without them.

@@ -46,6 +46,12 @@ class _Place:
     landed: "Future[int | None]" = field(default_factory=Future)  # the id of its merge
     guesses: dict["Future[int | None]", bool] = field(default_factory=dict)  # its trial's
 
+    def offer(self, trial: Branch) -> MergeResult:
+        """Merges into a trial. Only main can run a constraint trigger again, so that check is left to the landing."""
+        took = self.merge(trial.name, keep=0)
+        waived = [c.take("ours") for c in took.conflicts if (c.store, c.kind) == ("rows", "constraint") and c.key.startswith("trigger ")]
+        return self.merge(trial.name, keep=0, choices=waived) if waived else took
+
 
 @dataclass
 class _Trial:
@@ -146,10 +152,10 @@ class Queue:
             guesses = dict.fromkeys((place.landed for place in self._waiting), False)
             for place in self._waiting:
                 try:
-                    guesses[place.landed] = place not in omitted and place.merge(branch.name, keep=0).landed
+                    guesses[place.landed] = place not in omitted and place.offer(branch).landed
                 except TineError:
                     return place
-            took = own.merge(branch.name, keep=0)
+            took = own.offer(branch)
             if took.landed:
                 own.guesses = guesses
                 self._waiting.append(own)

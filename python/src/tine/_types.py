@@ -105,6 +105,7 @@ class Change:
     after: Json | None
     table: str | None = None
     patch: str = ""
+    shortened: bool = False  # as in a Conflict
 
 
 @dataclass(frozen=True)

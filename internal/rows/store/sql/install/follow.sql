@@ -61,6 +61,7 @@ BEGIN
         IF added IS NOT NULL THEN
             PERFORM tine.exclude_readers(t.id), tine.seize('tine_rows.h' || t.id);
             EXECUTE format('ALTER TABLE tine_rows.h%1$s %2$s; ALTER TABLE tine_rows.v%1$s %2$s', t.id, added);
+            PERFORM tine.copy_missing_values(t) WHERE t.key = '{}';
         END IF;
         PERFORM tine.create_live(t) WHERE added IS NOT NULL OR nameless;
         PERFORM tine.create_recorder(t);

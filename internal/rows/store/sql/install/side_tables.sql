@@ -181,3 +181,13 @@ BEGIN
     USING ERRCODE = 'dependent_objects_still_exist',
         HINT = 'Discard the forks that are older than this statement first. A merge into main counts as one until it can no longer be reverted: see tine log.';
 END $$;
+
+-- Gives a ledger's earlier entries the values that main's rows got when their columns were added, so that a later
+-- removal matches its addition. The catalog is written directly, since reading a value's text may run the user's code.
+CREATE OR REPLACE FUNCTION tine.copy_missing_values(t tine.tables) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE pg_attribute h SET atthasmissing = true, attmissingval = m.attmissingval FROM tine.columns(t.columns) c, pg_attribute m
+    WHERE (h.attrelid, h.attname) = (('tine_rows.h' || t.id)::regclass, c.field::name) AND NOT h.atthasmissing
+      AND (m.attrelid, m.attname) = (t.leaves[1], c.name::name) AND m.atthasmissing AND m.atttypid = h.atttypid;
+END $$;

@@ -1,0 +1,91 @@
+package land
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// A branch's REFRESH gives a materialized view new side tables, and so is a change to its schema. Main's leaves only history.
+
+// findRefilled notes the views whose rows the merge must bring or take back, although the schemas may not say so.
+func (st *staging) findRefilled(ctx context.Context) (err error) {
+	for _, view := range st.ours.Views {
+		agreed := schema.Counterpart(st.agreed.Views, view)
+		if view.Rows == nil || agreed == nil || agreed.Rows == nil || st.plan.Undo == nil && (st.target.IsMainNow() || st.plan.MainHas == nil) {
+			continue
+		}
+		var refilled bool
+		switch main := newLanding(st.plan, view.Rows, nil, lineage.Table{Table: view.Rows}).OnMain(); {
+		case st.plan.Undo != nil && st.target.IsMainNow():
+			refilled, err = ask.One[bool](ctx, st.Pool, "SELECT EXISTS (SELECT "+render("undone writes", newLanding(st.plan, agreed.Rows, nil, lineage.Table{Table: agreed.Rows}))+")")
+		case st.plan.Undo != nil || view.Rows.Private:
+			refilled = view.Rows.ID != agreed.Rows.ID
+		case main.HasMain():
+			refilled, err = ask.One[bool](ctx, st.Pool, "SELECT EXISTS ("+render("main's keys", main)+")")
+		}
+		if err != nil {
+			return err
+		} else if refilled {
+			st.refilled = append(st.refilled, view)
+		}
+	}
+	return nil
+}
+
+// fillViews gives the target the rows of each materialized view that the source has refreshed, and leaves it its own of the others.
+func (st *staging) fillViews(ctx context.Context, m *ddl.Merge, merged *schema.Catalog) error {
+	refreshed := m.Refreshed(merged, st.refilled)
+	for i, view := range merged.Views {
+		theirs, filled := schema.Counterpart(st.found.Views, view), *view
+		switch {
+		case slices.Contains(refreshed, view):
+			if ours := schema.Counterpart(st.refilled, view); ours != nil {
+				filled.Rows, filled.Unfilled = ours.Rows, false
+			}
+			if err := st.fillView(ctx, &filled, theirs); err != nil {
+				return err
+			}
+		case view.Kind == "m" && theirs != nil && theirs != view && slices.Equal(theirs.Columns, view.Columns) && rowsID(theirs) != rowsID(view):
+			filled.Rows, filled.Unfilled = theirs.Rows, theirs.Unfilled
+		default:
+			continue
+		}
+		if filled.Rows != nil {
+			rows := *filled.Rows
+			rows.Name, rows.OID, filled.Rows = view.Name, view.OID, &rows
+		}
+		merged.Views[i] = &filled
+	}
+	return nil
+}
+
+// fillView writes a view's rows to the target, in new side tables if they are main's. The target still has those that a revert brings back.
+func (st *staging) fillView(ctx context.Context, view, theirs *schema.View) (err error) {
+	source := view.Rows
+	if source == nil || st.plan.Undo != nil || source.Private && rowsID(theirs) == source.ID {
+		return nil
+	}
+	if !source.Private {
+		if view.Rows, err = st.makeCopy(ctx, source, source); err != nil {
+			return err
+		}
+		view.Rows.Family = source.ID
+	}
+	l := newLanding(st.plan, source, nil, lineage.Table{Table: view.Rows, Layers: st.target})
+	l.copyWhole(st.plan)
+	_, err = st.conn.Exec(ctx, render("write versions", l))
+	return err
+}
+
+// rowsID identifies the side tables of a view, which may be nil. It is zero if there are none.
+func rowsID(view *schema.View) int64 {
+	if view == nil || view.Rows == nil {
+		return 0
+	}
+	return view.Rows.ID
+}

@@ -1,0 +1,99 @@
+package land
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+// validateBranch holds the merged rows to the source's new constraints, and to those that a table
+// can break by landing whole or losing a partition. Main's own DDL does that for main.
+func (st *staging) validateBranch(ctx context.Context) error {
+	if _, err := st.conn.Exec(ctx, `SET LOCAL enable_seqscan = on; SET LOCAL enable_hashjoin = on`); err != nil {
+		return err
+	}
+	for _, table := range st.theirs.Tables {
+		if err := st.validateTable(ctx, table); err != nil {
+			return st.report(branch.Schema, err)
+		}
+	}
+	return nil
+}
+
+func (st *staging) validateTable(ctx context.Context, table *schema.Table) error {
+	was := schema.Counterpart(st.found.Tables, table)
+	_, whole := st.whole[table.Serial()]
+	if was == table && !whole {
+		return nil
+	}
+	validations := func(rows func(schema.Name) string) []ddl.Step {
+		if was == nil {
+			return ddl.Validations(st.theirs, &schema.Table{}, table, rows)
+		} else if whole || dropsPartition(was, table) {
+			return append(ddl.Validations(st.theirs, was, table, rows), ddl.Remainders(st.theirs, table, rows)...)
+		}
+		return ddl.Validations(st.theirs, was, table, rows)
+	}
+	read := map[*schema.Table]bool{}
+	queries := validations(func(name schema.Name) string {
+		read[st.theirs.Table(name)] = true
+		return st.mergedRows(name)
+	})
+	if needed, err := st.anyDiffers(ctx, read); err != nil || !needed {
+		return err
+	}
+	for i, step := range validations(schema.Name.SQL) {
+		if step.Fail == nil {
+			continue
+		}
+		if pure, err := ddl.Pure(ctx, st.conn, st.theirs, step.SQL); err != nil {
+			return err
+		} else if !pure {
+			if differs, err := st.anyDiffers(ctx, map[*schema.Table]bool{table: true}); err != nil {
+				return err
+			} else if differs || step.Fail.Code == sqlstate.ForeignKeyViolation { // the only kind that reads another table
+				return cannotEvaluate(table)
+			}
+			continue
+		}
+		if broken, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+ddl.Realize(st.theirs, queries[i].SQL)+")"); err != nil {
+			return err
+		} else if broken {
+			return step.Fail
+		}
+	}
+	return nil
+}
+
+// mergedRows is SQL for those of one of the target's tables or partitions.
+func (st *staging) mergedRows(name schema.Name) string {
+	table := st.theirs.Table(name)
+	query := "(" + render("plain rows", lineage.Table{Table: table, Layers: st.target}) + ")"
+	if partition := table.Partition(name); partition != nil && partition.Constraint != "" {
+		return "(SELECT * FROM " + query + " t WHERE " + partition.Constraint + ")"
+	}
+	return query
+}
+
+// anyDiffers reports whether one of the tables may hold other rows than the source's, which have passed the source's own constraints.
+func (st *staging) anyDiffers(ctx context.Context, tables map[*schema.Table]bool) (bool, error) {
+	for table := range tables {
+		skips := func(l *landing) bool { return l.Theirs.Table == table && len(l.Skipped) > 0 }
+		if st.excluded[table.Serial()] || len(st.plan.Declined.InTable(table.Serial())) > 0 || slices.ContainsFunc(st.landings, skips) {
+			return true, nil
+		}
+		if wrote, err := st.targetWrote(ctx, table); err != nil || wrote {
+			return wrote, err
+		}
+		if omits, err := st.omitsRows(ctx, table); err != nil || omits {
+			return omits, err
+		}
+	}
+	return false, nil
+}

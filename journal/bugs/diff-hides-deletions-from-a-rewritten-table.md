@@ -1,0 +1,11 @@
+# A diff hid the deletions from a rewritten table
+
+**Seen.** A fork deleted 99 of 100 rows and retyped a column. Its diff listed no deletion, and the dry run counted none, though the merge made them.
+
+**Cause.** A rewrite copies the surviving rows to new side tables. The diff and the count read only those.
+
+**Fix.** Such a table is compared with its base by value (`replaces` in `land/diff.go`). A merge's count includes the target's rows that a table which lands whole does not have (`countLost`). A large `TRUNCATE` is still listed as "all rows".
+
+**Test.** The script, and `TestADiffAndADryRunCountTheRowsThatARewriteLoses`.
+
+**Cost.** The diff and the merge each read both generations of the table once.

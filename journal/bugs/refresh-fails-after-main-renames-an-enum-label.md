@@ -1,0 +1,11 @@
+# A refresh failed once main had renamed an enum's label
+
+**Seen.** `invalid input value for enum tine_was_…`, for good.
+
+**Cause.** The merged catalog took main's type, while the columns kept the copy that main had set aside for earlier forks.
+
+**Fix.** `followMain` finds such columns. A domain's is given the new domain. Otherwise the table is copied from the source with the new type, and a table that only the target has is a conflict.
+
+**Test.** The script, and three cases of `TestARefreshLeavesAForkWhole`.
+
+**Cost.** The copy is a conflict if the fork has written to the table. Converting its values in place was not built: labels that trade names would be converted twice in the rows that come from main.
