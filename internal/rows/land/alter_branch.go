@@ -3,6 +3,8 @@ package land
 import (
 	"context"
 	"reflect"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -32,7 +34,7 @@ func cannotEvaluate(table *schema.Table) error {
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	if st.found.Generation != st.agreed.Generation { // the two sides' changes may not fit together
-		err := st.Inspect(ctx, merged, func(*pgx.Conn) error { return nil })
+		err := st.awake(ctx, func() error { return st.tryOut(ctx, merged) })
 		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}
@@ -55,6 +57,39 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 		return err
 	}
 	return st.validateBranch(ctx)
+}
+
+// tryOut makes an empty copy of what either side has changed, and of what that touches.
+func (st *staging) tryOut(ctx context.Context, merged *schema.Catalog) error {
+	nothing := func(*pgx.Conn) error { return nil }
+	names, narrow := ddl.Changed(st.agreed, merged, nil)
+	if !narrow {
+		return st.Inspect(ctx, merged, nothing)
+	}
+	part, err := st.Part(ctx, merged, names)
+	if err != nil {
+		return err
+	}
+	return part.Inspect(ctx, nothing)
+}
+
+// awake runs work that does not use the merge's connection, whose transaction the server would otherwise end as a silent node's.
+func (st *staging) awake(ctx context.Context, work func() error) error {
+	var pinging sync.WaitGroup
+	done := make(chan struct{})
+	defer pinging.Wait()
+	defer close(done)
+	pinging.Go(func() {
+		for alive := true; alive; {
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Second):
+				alive = st.conn.Ping(ctx) == nil // the next statement reports a failure
+			}
+		}
+	})
+	return work()
 }
 
 // checkDomains refuses a merge into a branch if one side has changed a domain, and the other has written to a table that uses it.

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -31,6 +32,8 @@ type Lander struct {
 	CatalogAt func(context.Context, lineage.Layers) (*schema.Catalog, error)
 	// Inspect lends an empty copy of a schema.
 	Inspect func(context.Context, *schema.Catalog, func(*pgx.Conn) error) error
+	// Part returns some objects of a schema, to inspect.
+	Part func(context.Context, *schema.Catalog, []schema.Name) (*ddl.Part, error)
 	// Durably lends one of Pool's connections, and fails unless what that commits or prepares is replicated.
 	Durably func(context.Context, func(*pgxpool.Conn) error) error
 	// TransactionName returns a merge's prepared transaction as a literal.
