@@ -39,7 +39,9 @@ func (st *staging) descends() bool {
 	return st.plan.Undo != nil || st.plan.Upward() && st.agreed.Generation != joinedGeneration && inherited != nil && inherited.Covers(st.agreedAt[0].Cut)
 }
 
-func (st *staging) altering() bool { return st.ours.Generation != st.agreed.Generation }
+func (st *staging) altering() bool {
+	return st.ours.Generation != st.agreed.Generation || st.refilled != nil
+}
 
 // alter changes the target's schema around the landing of the rows.
 func (st *staging) alter(ctx context.Context, land func() error) error {

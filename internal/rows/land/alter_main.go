@@ -112,7 +112,7 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 		func() error { return st.migrate(ctx, owner, m, merged, land) },
 		func() error { return st.restoreTrimmings(ctx, owner, rights) },
 		func() error { return st.checkInventory(ctx, inventory, st.listed(m)) },
-		func() error { return st.refresh(ctx, owner, m.Refreshed(merged)) },
+		func() error { return st.refresh(ctx, owner, m.Refreshed(merged, st.refilled)) },
 	} {
 		if err := st.report(branch.Schema, step()); err != nil {
 			return err

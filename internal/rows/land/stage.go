@@ -35,6 +35,7 @@ type staging struct {
 	agreedAt    lineage.Layers
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
 	written     []*schema.Table
+	refilled    []*schema.View  // see findRefilled
 	set         []uint32        // the sequences that the source has set, by OID
 	excluded    map[uint32]bool // tables, by serial
 	omitted     branch.Omission // by the plan, whatever the target holds
@@ -57,6 +58,7 @@ type staging struct {
 	unplaced   []branch.Piece     // the source's tables and columns that choices keep out
 	remade     ddl.Remade
 	reordering []branch.Conflict // for each table whose columns are made again to keep their order, in case that fails
+	lost       int               // rows that go with the tables which land whole
 	landings   []*landing
 	fired      *landing // the latest whose triggers have fired
 	cells      []cell
@@ -106,17 +108,21 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 	if err != nil {
 		return nil, err
 	}
-	return st, st.omit(ctx, offered)
+	if err := st.omit(ctx, offered); err != nil {
+		return nil, err
+	}
+	return st, st.findRefilled(ctx)
 }
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	st.conn, st.whole, st.cells, st.fired, st.Staging = conn, map[uint32]int64{}, nil, nil, branch.Staging{}
-	st.joinable = map[uint32]int{}
+	st.joinable, st.lost = map[uint32]int{}, 0
 	if err := st.begin(ctx); err != nil {
 		_, failed := conn.Exec(ctx, "ROLLBACK")
 		return errors.Join(err, failed)
 	}
 	err := st.run(ctx)
+	st.Changes += st.lost
 	if err == nil && len(st.Conflicts) == 0 {
 		// The locks that the transaction now holds keep the schema from changing under it.
 		if err = st.checkSchema(ctx); err == nil && st.plan.ID != 0 {
