@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 )
 
@@ -104,7 +105,7 @@ func (s *Store) Write(ctx context.Context, owner branch.ID, r io.Reader) ([]Exte
 		if release != nil {
 			puts.Go(func() error {
 				defer release()
-				return s.put(ctx, s.driver, id, stored)
+				return mishap.Contain(func() error { return s.put(ctx, s.driver, id, stored) })
 			})
 		} else if putErr := s.put(ctx, s.driver, id, stored); putErr != nil {
 			err = putErr

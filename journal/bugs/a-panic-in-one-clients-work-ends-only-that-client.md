@@ -4,8 +4,8 @@
 
 **Cause.** Only `net/http` recovered from a panic.
 
-**Fix.** Package `mishap` contains one in a SQL session, a shared commit, a `COPY`'s notices, the loaders of kept answers, every RPC handler, a cut, and a blob's reads ahead and joins. The session's backend is killed, and the client is told that the outcome is open. Raft's loops and messages still stop the node.
+**Fix.** Package `mishap` contains one in a SQL session, a shared commit, a `COPY`'s notices, the loaders of kept answers, every RPC handler, a cut, a mirror's copy, a discard, and a blob's parallel reads and writes. The session's backend is killed, and the client is told that the outcome is open. Raft's loops and messages still stop the node.
 
-**Test.** `test/bugs/sql/A-a-panic-in-one-clients-work-ends-only-that-client`
+**Test.** `test/bugs/sql/A-a-panic-in-one-clients-work-ends-only-that-client` and `TestAPanicFailsOnlyItsCall`
 
 **Cost.** Nothing. A lock that the failed code held without `defer` stays held.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/guards/B-seed-set-in-a-function-goes-to-a-sibling`
 
 **Cost.** Such a session holds a connection until it ends.
+
+**What failed.** The first stand-in was in SQL, and returned NULL where `setseed` returns a void. `TestScripts/volatile` showed it.

@@ -6,6 +6,6 @@
 
 **Fix.** A branch's code reports each name. On main the door reads the code, and a session that reaches a computed name keeps its backend. Empty values are kept, and `RESET` is followed by the login's value.
 
-**Test.** `test/bugs/sql/B-setting-with-a-computed-name-is-forgotten`
+**Test.** `test/bugs/sql/B-setting-with-a-computed-name-is-forgotten` and `B-sessions-that-take-turns-see-only-their-own-state`
 
 **Cost.** Such a session of main holds a connection until it ends.

@@ -44,6 +44,18 @@ func dial(t testing.TB, addr string, security rpc.Security) *rpc.Client {
 	return client
 }
 
+func TestAPanicFailsOnlyItsCall(t *testing.T) {
+	server, addr := serve(t, "127.0.0.1:0", rpc.Security{})
+	const broken rpc.Method[struct{}, struct{}] = "broken"
+	broken.Handle(server, func(context.Context, *struct{}) (*struct{}, error) { panic("a bug") })
+	client := dial(t, addr, rpc.Security{})
+	_, err := broken.Call(t.Context(), client, &struct{}{})
+	require.ErrorIs(t, err, branch.ErrInternal)
+	reply, err := echo.Call(t.Context(), client, new("alive"))
+	require.NoError(t, err)
+	require.Equal(t, "alive", *reply)
+}
+
 func TestCallsShareAConnection(t *testing.T) {
 	_, addr := serve(t, "127.0.0.1:0", rpc.Security{})
 	client := dial(t, addr, rpc.Security{})

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 )
@@ -35,7 +36,7 @@ func (k *marker) start(ctx context.Context, plan *branch.Merge) {
 	k.taking.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, undoTimeout)
 		defer cancel()
-		k.cut, k.err = k.Rows.Cut(ctx, plan.Target)
+		k.cut, k.err = mishap.Value(func() (branch.RowCut, error) { return k.Rows.Cut(ctx, plan.Target) })
 		k.taken = time.Now()
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/share"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
@@ -120,9 +121,9 @@ func inEveryStore(
 		byShard[view.Shard] = append(byShard[view.Shard], view.Branch)
 	}
 	var group errgroup.Group
-	group.Go(func() error { return inRows(ctx, home, slices.Clone(ids)) })
+	group.Go(func() error { return mishap.Contain(func() error { return inRows(ctx, home, slices.Clone(ids)) }) })
 	for shard, ids := range byShard {
-		group.Go(func() error { return inShard(ctx, shard, ids) })
+		group.Go(func() error { return mishap.Contain(func() error { return inShard(ctx, shard, ids) }) })
 	}
 	return ids, group.Wait()
 }

@@ -65,7 +65,7 @@ func (pl *planner) planDatabase(st *statement) *rewrite.Statement {
 // tellDatabases precedes each attempt at a call, and lets its code find the branch's databases.
 func (pl *planner) tellDatabases(c *call) {
 	p := pl.pipe
-	if !c.plan.ListsDatabases || c.values == nil || p.home.Databases == nil || p.status == aborted {
+	if !c.plan.ListsDatabases || c.plan.Direct || c.values == nil || p.home.Databases == nil || p.status == aborted {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.home.ctx, databaseTimeout)

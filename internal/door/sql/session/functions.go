@@ -18,6 +18,9 @@ import (
 // functionsLife is how long the door trusts its list of main's functions.
 const functionsLife = 10 * time.Second
 
+// readTimeout bounds each look at main's catalogs.
+const readTimeout = 5 * time.Second
+
 // functions lists the names that main's statements can call without leaving
 // state in the session, beyond what package sqltext sees.
 type functions struct {
@@ -50,7 +53,7 @@ func (f *functions) list(h *Home) (map[string]bool, *traces) {
 	if f.loaded != 0 && f.loaded.Age() < functionsLife {
 		return f.harmless, f.traces
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, time.Second)
+	ctx, cancel := context.WithTimeout(h.ctx, readTimeout)
 	defer cancel()
 	f.harmless, f.loaded = map[string]bool{}, clock.Now()
 	var name string
@@ -83,7 +86,7 @@ func (f *functions) expire() {
 // catchUp precedes each login to main, so that it finds all that has been committed there.
 // It returns a text that changes with the settings that the database and the role give.
 func (f *functions) catchUp(ctx context.Context, h *Home) string {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	var settings, stamp string
 	err := h.Store.Pool().QueryRow(ctx, mainStampsSQL).Scan(&settings, &stamp)

@@ -28,9 +28,16 @@ type traces struct {
 
 type namedCode struct{ Name, Text string }
 
-func readCode(ctx context.Context, db *pgxpool.Pool, sql string) ([]namedCode, error) {
-	rows, _ := db.Query(ctx, sql)
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[namedCode])
+// impatient keeps main's clients from waiting behind a migration that has locked what is to be printed.
+var impatient = pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL jit = off"}
+
+func readCode(ctx context.Context, db *pgxpool.Pool, sql string) (code []namedCode, _ error) {
+	err := pgx.BeginTxFunc(ctx, db, impatient, func(tx pgx.Tx) (err error) {
+		rows, _ := tx.Query(ctx, sql)
+		code, err = pgx.CollectRows(rows, pgx.RowToStructByPos[namedCode])
+		return err
+	})
+	return code, err
 }
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {

@@ -48,7 +48,10 @@ func (s *Statement) noteQuoted(code string, depth int, starts bool) {
 		case t.kind == literal: // " SET " that goes on from other text is an UPDATE's
 			s.noteQuoted(strings.ReplaceAll(t.text, "''", "'"), depth+1, executes && !previous.isSymbol('|') && strings.Contains(t.text, " "))
 		case first && (t.is("set") || t.is("reset")):
-			s.noteSet(rest.next(), &rest)
+			name := rest.next()
+			if name.kind != symbol || name.isSymbol('%') { // or else it is a variable
+				s.noteSet(name, &rest)
+			}
 		}
 	}
 }

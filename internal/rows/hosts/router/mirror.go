@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 )
@@ -57,7 +58,7 @@ func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut 
 
 // copy outlives its callers, so that a branch too large for their patience still arrives.
 func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut) {
-	err := r.on(r.ctx, view.Host, func(ctx context.Context, home *server) error {
+	send := func(ctx context.Context, home *server) error {
 		return to.while(ctx, func(ctx context.Context) error {
 			owners, err := r.owners(ctx, view)
 			if err != nil {
@@ -73,7 +74,8 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 				return to.borrow(ctx, owners)
 			})
 		})
-	})
+	}
+	err := mishap.Contain(func() error { return r.on(r.ctx, view.Host, send) })
 	if err == nil && r.severed(view.Host) {
 		err = branch.ErrDiscarded
 	}
