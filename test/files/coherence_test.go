@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/client"
@@ -85,6 +88,44 @@ func TestSecondMountIsNeverStale(t *testing.T) {
 	t.Run("paused", func(t *testing.T) { staleness(t, true) })
 	t.Run("running on an older kernel", func(t *testing.T) { staleness(t, false, oldKernel) })
 	t.Run("paused on an older kernel", func(t *testing.T) { staleness(t, true, oldKernel) })
+}
+
+// Threads keep renewing the kernel's entries while they are expired, some of them for files that are open, and some that the mount has renamed.
+func TestNamesAreFreshAfterARecall(t *testing.T) {
+	parent := fork(t, "main")
+	sh(t, owned(t, parent), `for i in 0 1 2; do mkdir -p r$i/dir/sub r$i/was; touch r$i/{file,held,old} r$i/dir/sub/f; done`)
+	for range 4 {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			b := fork(t, parent.Name)
+			dir, files := mounted(t, b), filesOf(b)
+			for round := range 3 {
+				at := fmt.Sprint("r", round, "/")
+				time.Sleep(500 * time.Millisecond) // for a lease
+				open(t, dir+"/"+at+"held", os.O_RDONLY)
+				require.NoError(t, errors.Join(os.Rename(dir+"/"+at+"old", dir+"/"+at+"new"), os.Rename(dir+"/"+at+"was", dir+"/"+at+"is")))
+				names := []string{"file", "held", "new", "is", "dir/sub/f", "dir"}
+				var done atomic.Bool
+				var looking sync.WaitGroup
+				for range 2 {
+					looking.Go(func() {
+						for i := 0; !done.Load(); i++ {
+							_, _ = os.Lstat(dir + "/" + at + names[i/2%len(names)] + []string{"", ".moved"}[i%2])
+						}
+					})
+				}
+				for i := range names { // the first meets the lease
+					name := at + names[(i+round+int(b.ID))%len(names)]
+					if files.Rename(t.Context(), name, name+".moved") == nil { // or its directory has gone
+						assert.Equal(t, "ENOENT", describe(os.Lstat(dir+"/"+name)), name)
+						assert.NotEqual(t, "ENOENT", describe(os.Lstat(dir+"/"+name+".moved")), name)
+					}
+				}
+				done.Store(true)
+				looking.Wait()
+			}
+		})
+	}
 }
 
 // The kernel asks nothing before sendfile, not even whether the file has grown.

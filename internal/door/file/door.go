@@ -85,7 +85,7 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 			return nil, branch.ErrDenied.Withf("wrong credentials; get the branch's own from `tine env`")
 		}
 		if request.Life != 0 && request.Life != d.index.Cluster() {
-			return nil, branch.ErrDiscarded.Withf("the cluster has been restored from a backup since this branch was opened; mount or open it again")
+			return nil, filewire.ErrDisowned.Withf("the cluster has been restored from a backup since this branch was opened; mount or open it again")
 		}
 		body := new(Body)
 		if err := codec.UnmarshalUntrusted(request.Body, body); err != nil {

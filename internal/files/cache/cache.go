@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -95,10 +95,11 @@ func (c *Cache) Start(ctx context.Context) {
 }
 
 func (c *Cache) guarded(work func()) {
-	if c.Broken != nil {
-		defer contain.Panic(c.Broken)
+	if c.Broken == nil {
+		work()
+	} else if mishap.Run(work) != nil {
+		c.Broken()
 	}
-	work()
 }
 
 // Close gives the lease back. No commit may be under way. It takes the owner's lock itself.
@@ -114,12 +115,12 @@ func (c *Cache) Close() {
 	}
 }
 
-// watch stops the caches from answering for a branch that has been discarded.
+// watch stops the caches from answering for a branch that has been discarded, or restored.
 func (c *Cache) watch() {
 	for c.ctx.Err() == nil {
 		_, err := filewire.Call(c.ctx, c.Session, filewire.WatchCall, filewire.None{})
 		switch {
-		case errors.Is(err, branch.ErrDiscarded):
+		case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, filewire.ErrDisowned):
 			c.locked(c.End)
 			return
 		case errors.Is(err, branch.ErrDenied):

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
-	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -81,9 +81,11 @@ func (t *Tree) list(n *Node) error {
 	l, err := t.cache.Untouched(d.path, t.pristine), error(nil)
 	if l == nil {
 		d.listing = true
+		defer func() {
+			d.listing = false
+			t.changed.Broadcast()
+		}()
 		t.unlocked(func() { l, err = t.cache.ListUntouched(t.ctx, d.path, t.owner, t.pristine) })
-		d.listing = false
-		t.changed.Broadcast()
 	}
 	if err == nil {
 		t.fill(n, l)
@@ -118,16 +120,17 @@ func (t *Tree) listBelow(top *Node, limit int) error {
 			t.unlocked(func() {
 				for _, n := range unlisted {
 					calls.Go(func() error {
-						defer contain.Panic(t.crash)
-						t.Lock()
-						defer t.Unlock()
-						return t.list(n)
+						return mishap.Contain(func() error {
+							t.Lock()
+							defer t.Unlock()
+							return t.list(n)
+						})
 					})
 				}
 				err = calls.Wait()
 			})
 		}
-		if err := cmp.Or(err, t.failure); err != nil {
+		if err != nil {
 			return err
 		}
 		var next []*Node

@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
-	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -102,7 +102,13 @@ func (t *Tree) Start(kernel Kernel) {
 }
 
 // guard is for work that runs in a goroutine of its own.
-func (t *Tree) guard(work func()) func() { return contain.Guard(t.crash, work) }
+func (t *Tree) guard(work func()) func() {
+	return func() {
+		if mishap.Run(work) != nil {
+			t.crash()
+		}
+	}
+}
 
 // crash ends a mount whose work has panicked. The branch stays owned. It takes the lock itself.
 func (t *Tree) crash() {

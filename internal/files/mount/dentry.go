@@ -43,6 +43,7 @@ func (m *fileSystem) nameTimeout(dir *node, name string, n *node, asked filecach
 	case !m.kernel.epochs:
 	case n != nil && n.lookups > 1 && n.inUse():
 		life = briefLife
+		m.noteName(dir, name, n) // in place of whatever had it before
 	default:
 		m.noteName(dir, name, n)
 		return forever

@@ -10,7 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/tinedb/tine/internal/files/contain"
+	"github.com/tinedb/tine/internal/base/mishap"
 )
 
 const (
@@ -61,11 +61,7 @@ var sharedOptions = fuse.MountOptions{
 func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*device, error) {
 	d := &device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
 	d.holders = holders{}
-	options.PanicHandler = func(cause any) fuse.Status {
-		contain.Report(cause)
-		d.crash()
-		return fuse.EIO
-	}
+	options.PanicHandler = func(cause any) fuse.Status { panic(cause) } // for guarded
 	d.protocol = fuse.NewProtocolServer(fs, &options)
 	var err error
 	if d.crew, err = crew(); err != nil {
@@ -89,6 +85,13 @@ func (d *device) close() {
 	d.end()
 }
 
+// guarded runs some of the mount's work.
+func (d *device) guarded(work func()) {
+	if mishap.Run(work) != nil {
+		d.crash()
+	}
+}
+
 // crash ends a mount whose work has panicked, and whose state cannot be trusted. Every call then fails.
 func (d *device) crash() {
 	d.crashed.Store(true)
@@ -104,7 +107,7 @@ func (d *device) work() (hurried bool) {
 		if request == nil {
 			return hurried
 		}
-		d.answer(request)
+		d.guarded(func() { d.answer(request) })
 	}
 }
 
@@ -134,7 +137,6 @@ func (d *device) next() (request []byte, hurried bool) {
 }
 
 func (d *device) answer(request []byte) {
-	defer contain.Panic(d.crash)
 	large := (*[maxTransfer + headroom]byte)(request[:cap(request)])
 	// A request may wait long, so it keeps the large buffer only if it needs it.
 	small := smallBuffers.Get().(*[smallSize]byte)

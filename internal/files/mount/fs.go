@@ -16,7 +16,6 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	filecache "github.com/tinedb/tine/internal/files/cache"
-	"github.com/tinedb/tine/internal/files/contain"
 	"github.com/tinedb/tine/internal/files/local"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
@@ -135,6 +134,7 @@ func (m *fileSystem) serve(context.Context) error {
 // settle ends all writing, so that none follows in the name of a lease that has been given up.
 func (m *fileSystem) settle() {
 	m.flushAll()
+	m.status(m.losses.unsynced)
 	for m.committing || len(m.queue) > 0 {
 		m.wait()
 	}
@@ -156,15 +156,15 @@ func (m *fileSystem) Unlocked(slow func()) {
 
 // inBackground runs work as if it were a request.
 func (m *fileSystem) inBackground(work func()) {
-	defer contain.Panic(m.device.crash)
-	m.Lock()
-	defer m.Unlock()
-	if m.device.crashed.Load() {
-		return
-	}
-	m.device.crew.join()
-	defer m.device.crew.leave(m.device)
-	work()
+	m.device.guarded(func() {
+		m.Lock()
+		defer m.Unlock()
+		if !m.device.crashed.Load() {
+			m.device.crew.join()
+			defer m.device.crew.leave(m.device)
+			work()
+		}
+	})
 }
 
 // wait returns after the next commit, or when the last late scout is back.

@@ -3,7 +3,6 @@ package mount
 import (
 	"time"
 
-	"github.com/tinedb/tine/internal/files/contain"
 	"github.com/tinedb/tine/internal/files/local"
 )
 
@@ -111,29 +110,31 @@ func (m *localFS) dispatch() {
 func (m *localFS) send(kind errandKind, path string, size int, done func()) bool {
 	g := &m.guide
 	sent := m.host.scouts.send(kind, g.at, path, size, func(found bool) {
-		defer contain.Panic(m.device.crash)
-		m.tree.Lock()
-		defer m.tree.Unlock()
-		g.errands--
-		if !found {
-			g.at = nil
-		}
-		done()
-		m.dispatch()
+		m.resume(func() {
+			g.errands--
+			if !found {
+				g.at = nil
+			}
+			done()
+		})
 	})
 	if sent {
 		g.errands++
 		return true
 	}
 	g.paused = true
-	time.AfterFunc(errandPause, func() {
-		defer contain.Panic(m.device.crash)
+	time.AfterFunc(errandPause, func() { m.resume(func() { g.paused = m.host.scouts.failed() }) })
+	return false
+}
+
+// resume takes note of some news, and starts more errands. It takes the lock itself.
+func (m *localFS) resume(note func()) {
+	m.device.guarded(func() {
 		m.tree.Lock()
 		defer m.tree.Unlock()
-		g.paused = m.host.scouts.failed()
+		note()
 		m.dispatch()
 	})
-	return false
 }
 
 // scoutSyncs reports whether a scout has called syncfs.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/tinedb/tine/internal/files/contain"
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
@@ -53,10 +52,11 @@ func (m *fileSystem) scout(dir *node, name string) {
 	e, back := &errand{awaited: name}, make(chan struct{})
 	dir.scouted, s.errands[dir] = true, e
 	done := func(found bool) {
-		defer contain.Panic(m.device.crash)
-		m.Lock()
-		defer m.Unlock()
-		m.welcome(dir, e, found)
+		m.device.guarded(func() {
+			m.Lock()
+			defer m.Unlock()
+			m.welcome(dir, e, found)
+		})
 		close(back)
 	}
 	at, path, size, listed := s.at, dir.path, (len(l.Entries)+2)*entryRoom, dir.listed

@@ -14,8 +14,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
-	"github.com/tinedb/tine/internal/files/contain"
 )
 
 const (
@@ -76,8 +76,7 @@ func (s *server) run(ctx context.Context) {
 			full := s.serving.Add(1) > s.capacity
 			mounts.Go(func() {
 				defer s.serving.Add(-1)
-				defer contain.Panic(func() {}) // its deferred calls have ended the mount
-				s.serveHanded(ctx, conn, full)
+				_ = mishap.Run(func() { s.serveHanded(ctx, conn, full) }) // its deferred calls have ended the mount
 			})
 			continue
 		}
@@ -129,7 +128,7 @@ func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool)
 	if m == nil {
 		return
 	}
-	defer context.AfterFunc(ctx, contain.Guard(func() {}, m.abandon))()
+	defer context.AfterFunc(ctx, func() { _ = mishap.Run(m.abandon) })()
 	if t.Temporary {
 		defer s.tenants.add(t)()
 	}

@@ -19,7 +19,7 @@ const (
 // AttendWait is the longest that AttendCall waits for news.
 const AttendWait = 3 * time.Second
 
-// ErrDisowned refuses a local mount whose branch has been taken from it.
+// ErrDisowned refuses a local mount whose branch has been taken from it, and any cache from before a restore.
 var ErrDisowned = &branch.Error{Code: "disowned", Message: "the branch was taken from this mount by 'tine release'; mount it again"}
 
 // Owner names one local mount. It is random, and zero for any other client.

@@ -14,11 +14,21 @@ import (
 // patience is how long a call goes on trying after its first failure.
 const patience = time.Minute
 
+// resendLimit is how old a commit may be when it is sent again. A shard remembers its ID for five minutes.
+var resendLimit = 3 * time.Minute
+
+var errUnknown = branch.ErrUnavailable.Withf("nodes failed during the change, and it may have been made; check before repeating it")
+
+// tooOld goes by either clock, since one stops while the machine is suspended and the other can be set back.
+func tooOld(began time.Time) bool {
+	return max(time.Since(began), time.Since(began.Round(0))) > resendLimit
+}
+
 // Session is one branch of a Cluster.
 type Session struct {
 	Cluster      *Cluster
 	User, Secret string
-	// Life is Base.Cluster for a client that caches. Once the cluster has been restored, its calls fail as for a discarded branch.
+	// Life is Base.Cluster for a client that caches. Once the cluster has been restored, its calls fail with ErrDisowned.
 	Life  uint64
 	first int // the door to try first
 }
@@ -44,8 +54,11 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 	}
 	request := &Request[Body]{User: s.User, Secret: s.Secret, Life: s.Life, Body: body}
 	var deadline time.Time
-	turn, untrusted := s.first, 0
+	turn, untrusted, began := s.first, 0, time.Now()
 	for pause := time.Millisecond; ; pause = min(2*pause, 250*time.Millisecond) {
+		if lost && string(method) == string(ApplyCall) && tooOld(began) {
+			return nil, lost, errUnknown
+		}
 		turn = s.pick(turn)
 		reply, err = attempt(ctx, s, turn, method, request)
 		if errors.Is(err, rpc.ErrUntrusted) {
@@ -90,6 +103,7 @@ func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, 
 			return nil, err
 		}
 	}
+	began := time.Now()
 	reply, lost, refusal := call(ctx, s, ApplyCall, request)
 	if refusal == nil || !lost || errors.Is(refusal, branch.ErrUnavailable) ||
 		errors.Is(refusal, branch.ErrReadOnly) || errors.Is(refusal, branch.ErrDenied) {
@@ -99,10 +113,10 @@ func (s Session) Apply(ctx context.Context, request ApplyRequest) (*ApplyReply, 
 	request.Ops, request.Claims, request.Absent = nil, nil, nil
 	reply, lost, err := call(ctx, s, ApplyCall, request)
 	switch {
-	case errors.Is(err, branch.ErrDiscarded):
+	case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, ErrDisowned):
 		return nil, err
-	case err != nil || reply.Repeated && lost:
-		return nil, branch.ErrUnavailable.Withf("nodes failed during the change, and it may have been made; check before repeating it")
+	case err != nil || reply.Repeated && lost || !reply.Repeated && tooOld(began):
+		return nil, errUnknown
 	case reply.Repeated:
 		return reply, nil
 	}

@@ -55,6 +55,24 @@ func TestASessionPrefersItsFirstDoorAndLeavesOneThatHangs(t *testing.T) {
 	}
 }
 
+func TestACommitIsNotSentAgainOnceItsIDMayBeForgotten(t *testing.T) {
+	defer func(limit time.Duration) { resendLimit = limit }(resendLimit)
+	resendLimit = 10 * time.Millisecond
+	var sent atomic.Int32
+	addrs := doors(t, 1, func(_ int, server *rpc.Server) {
+		ApplyCall.Handle(server, func(context.Context, *Request[ApplyRequest]) (*ApplyReply, error) {
+			if sent.Add(1) > 1 {
+				return &ApplyReply{}, nil
+			}
+			time.Sleep(20 * time.Millisecond)
+			return nil, branch.ErrUnavailable
+		})
+	})
+	_, err := Open(addrs, false, "", "").Apply(t.Context(), ApplyRequest{Ops: []Op{{Verb: Update}}})
+	require.ErrorIs(t, err, branch.ErrUnavailable)
+	require.EqualValues(t, 1, sent.Load())
+}
+
 func TestRefusalAfterALostAttemptUsesUpItsID(t *testing.T) {
 	for _, landed := range []bool{false, true} {
 		var mu sync.Mutex
