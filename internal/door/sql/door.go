@@ -26,6 +26,7 @@ import (
 	"github.com/tinedb/tine/internal/door/sql/session"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/answers"
+	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
 )
@@ -49,6 +50,8 @@ type Config struct {
 	// With Writers, which all of a cluster's doors must have or lack, it keeps up to AnswerBytes of branches' answers for each server.
 	Writers     answers.Writers
 	AnswerBytes int64
+	// Room is for translating long statements. It may be nil.
+	Room *rewrite.Room
 }
 
 // Limits bound what one branch can take of a node.

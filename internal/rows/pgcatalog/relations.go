@@ -40,6 +40,10 @@ func locks(t *rewrite.Translation, columns string) (string, error) {
 	if t.NamesRelation() || namesRelation.MatchString(t.Text()) {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "showing locks on relations is not supported in a branch")
 	}
+	if t.NamesLockKey() { // the server has other keys than the branch gave, and a resting session's are on no connection of its own
+		return "", sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "showing the keys of locks is not supported in a branch"),
+			"Use pg_try_advisory_lock to learn whether an advisory lock is held.")
+	}
 	return "SELECT " + columns + " FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation IS NULL OFFSET 0", nil
 }
 

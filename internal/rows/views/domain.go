@@ -39,7 +39,7 @@ func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 		}
 		var own []domainRule
 		for _, check := range domain.Domain.Checks {
-			holds := t.b.translator.Expression(check.Expression, func([]string) string { return value })
+			holds := t.b.translator.Expression(check.Expression, nil, func([]string) string { return value })
 			own = append(own, domainRule{outermost, check.Name, "(" + holds + ") IS FALSE"})
 		}
 		rules, notNull, name = append(own, rules...), notNull || domain.Domain.NotNull, ""

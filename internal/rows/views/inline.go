@@ -37,6 +37,7 @@ type Order struct {
 	Count            string         // of the rows wanted, as an int8
 	Column           *schema.Column // the first of By; never null
 	Descending       bool
+	Home             string           // the schema of the operators that order Column
 	Columns          []*schema.Column // all that Where and By name
 }
 

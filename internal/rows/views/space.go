@@ -61,8 +61,8 @@ func (r *Runtime) Admit(ctx context.Context, catalog *schema.Catalog) error {
 type Translator interface {
 	// Statement translates a query, whose $1 is a row of a table.
 	Statement(sql string, given *schema.Table) string
-	// Expression translates one of the schema's. column spells each reference to a column or a row, given its parts; a star is empty.
-	Expression(sql string, column func(reference []string) string) string
+	// Expression translates one of the schema's, which may be a table's. column spells each reference to a column or a row, given its parts; a star is empty.
+	Expression(sql string, of *schema.Table, column func(reference []string) string) string
 	// Call translates an expression that has no columns, under the session's search path.
 	Call(sql string) string
 	// Trigger reads the definition of one of a table's triggers.

@@ -76,7 +76,7 @@ func (b *Builder) Expression(t *schema.Table, sql, row string) string {
 }
 
 func (t table) Expression(sql, row string) string {
-	return t.b.translator.Expression(sql, func(reference []string) string {
+	return t.b.translator.Expression(sql, t.Table, func(reference []string) string {
 		if len(reference) > 1 {
 			return row
 		}

@@ -102,7 +102,7 @@ func (t table) updated(set []string) []string {
 
 // inputs returns the columns that an expression names.
 func (t table) inputs(sql string) (names []string) {
-	t.b.translator.Expression(sql, func(reference []string) string {
+	t.b.translator.Expression(sql, t.Table, func(reference []string) string {
 		names = append(names, reference[0])
 		return "NULL"
 	})
@@ -177,7 +177,7 @@ func (g trigger) when() string {
 	if g.Row && g.Tables != (Transitions{}) {
 		return refusal("trigger " + g.Name + ", a row trigger with transition tables,")
 	}
-	return g.t.b.translator.Expression(cmp.Or(g.When, "true"), func(reference []string) string {
+	return g.t.b.translator.Expression(cmp.Or(g.When, "true"), g.t.Table, func(reference []string) string {
 		row := "tine_" + reference[0]
 		switch {
 		case len(reference) == 1 || reference[1] == "":

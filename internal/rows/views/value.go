@@ -113,7 +113,7 @@ func inMain(c *schema.Column) string { return each([]*schema.Column{c}, "@main",
 
 // ofRecorded translates one of the table's expressions for a row r of the history.
 func (t table) ofRecorded(sql string) string {
-	return t.b.translator.Expression(sql, func(reference []string) string {
+	return t.b.translator.Expression(sql, t.Table, func(reference []string) string {
 		if reference[0] == "tableoid" {
 			return t.holderBy(t.ofRecorded, "oid", partitionOID)
 		}

@@ -26,6 +26,7 @@ type HomeConfig struct {
 	Discards    func() int64    // as Store.Discards of main's server
 	Writers     answers.Writers // if nil, no answer is kept
 	AnswerBytes int64
+	Room        *rewrite.Room
 	Databases   Databases // if nil, a branch has only its first
 }
 
@@ -64,7 +65,7 @@ func NewMainHome(ctx context.Context, config HomeConfig) *Home {
 // NewBranchHome returns the home of the other branches' sessions on a server.
 func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) *Home {
 	h := &Home{HomeConfig: config, ctx: ctx, commitLockSQL: "SELECT tine_run.lock_commit()"}
-	h.rewriter = rewrite.New(config.Store, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks})
+	h.rewriter = rewrite.New(config.Store, rewrite.Options{MaxBytes: config.Limits.Bytes, Hooks: hooks, Room: config.Room})
 	if config.Writers != nil {
 		h.answers = answers.New(ctx, config.Store, config.Writers, config.AnswerBytes)
 		h.descriptions = newDescriptions()

@@ -43,6 +43,8 @@ type Expression struct {
 	Outer    bool // it is surely a column of an enclosing query
 	// Field says what x.f is, on a column reference. For a chain of fields and subscripts there is one for each.
 	Field []Field
+	// Joined is set on a join, and has the types of each pair of columns that it compares by their name.
+	Joined [][2]*Type
 	// Table is set on a relation in FROM that is just a table's rows.
 	Table *schema.Table
 }

@@ -323,6 +323,7 @@ func (b *binder) join(j *pg.JoinExpr, e *Expression, in *level, earlier []*item)
 		l, _ := find(left.row.Fields, name)
 		r, _ := find(right.row.Fields, name)
 		b.operator(e, schema.Name{Name: "="}, make([]*pg.Node, 2), []Value{l, r})
+		e.Joined = append(e.Joined, [2]*Type{cmp.Or(l.Type, r.Type), cmp.Or(r.Type, l.Type)})
 		v := b.common(l, r)
 		if v.Type != l.Type || v.Type != r.Type || v.Type == nil {
 			b.mix(make([]*pg.Node, 2), []Value{l, r})

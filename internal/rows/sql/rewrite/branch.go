@@ -153,6 +153,11 @@ func (b *Branch) Rewrite(ctx context.Context, sql string, scope Scope) (*Stateme
 		b.args = b.lineage.Args(b.generation)
 		b.unsigned = true
 	}
+	release, err := b.rewriter.options.Room.reserve(ctx, sql)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	b.startStatement()
 	doubt := guessed
 	if b.altering || scope.Describing && !scope.Vouched {

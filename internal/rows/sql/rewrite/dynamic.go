@@ -59,6 +59,11 @@ func (b *Branch) learn(ctx context.Context, source string) bool {
 	if known.misses > maxMisses || len(known.encoded) > maxTranslationSize || json.Unmarshal([]byte(source), &wanted) != nil {
 		return false
 	}
+	release, err := b.rewriter.options.Room.reserve(ctx, wanted.Text)
+	if err != nil {
+		return false
+	}
+	defer release()
 	switch a := known.alterations; {
 	case a != nil && wanted.Piece > 0:
 		a.variants[wanted.Piece] = append(a.variants[wanted.Piece], variant{generation: wanted.Generation})

@@ -54,6 +54,7 @@ const cacheBytes = 32 << 20
 type Options struct {
 	MaxBytes int64
 	Hooks    Hooks
+	Room     *Room
 	// LargeTable is a number of rows, and FewChanges one of versions that a scan may keep in memory. See scan.go.
 	LargeTable, FewChanges int64
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/control"
+	"github.com/tinedb/tine/internal/rows/sql/identity"
 	"github.com/tinedb/tine/internal/rows/sql/plpgsql"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -99,12 +100,16 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	inner.objects.Variables = alias.NewVariables()
 	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
 	var results []*bind.Type
+	arguments, inputs := identity.Arguments{}, 0
 	for i, n := range s.Parameters {
 		parameter := n.GetFunctionParameter()
 		kind := t.nested(nil).Type(parameter.ArgType).Type
 		inner.objects.Variables.Declare(alias.ParameterName(i+1), kind)
 		if parameter.Name != "" {
 			inner.objects.Variables.Declare(parameter.Name, kind)
+		}
+		if parameter.Mode != pg.FunctionParameterMode_FUNC_PARAM_OUT && parameter.Mode != pg.FunctionParameterMode_FUNC_PARAM_TABLE {
+			arguments[parameter.Name], arguments[fmt.Sprint(inputs+1)], inputs = kind, kind, inputs+1
 		}
 		if slices.Contains(outputModes, parameter.Mode) {
 			results = append(results, kind)
@@ -120,6 +125,9 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		var texts []string
 		statements := sqlBody(s.SqlBody, body)
 		for i, statement := range statements {
+			if s.SqlBody != nil {
+				t.spellOperators(statement, arguments, path)
+			}
 			if i == len(statements)-1 && t.spells() {
 				inner.objects.CastResults(statement, results)
 			}
@@ -161,12 +169,17 @@ type translator struct{ t *Translation }
 func (x translator) Statement(sql string, given *schema.Table) string {
 	t := x.t.nested(nil)
 	t.Given = given
-	return t.statementText(sql)
+	statement := parse(sql)
+	identity.Spell(statement, t.Scope, nil) // it holds a table's expressions
+	t.inner(statement)
+	return deparse(statement)
 }
 
-func (x translator) Expression(sql string, column func(reference []string) string) string {
+func (x translator) Expression(sql string, of *schema.Table, column func(reference []string) string) string {
 	e := expression(sql)
-	x.t.nested(nil).stored(e)
+	t := x.t.nested(nil)
+	identity.SpellIn(e, of, t.Scope)
+	t.stored(e)
 	inspect(e, func(n *pg.Node) bool {
 		c := n.GetColumnRef()
 		if c != nil {

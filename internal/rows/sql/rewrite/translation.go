@@ -56,6 +56,7 @@ type survey struct {
 	severalWrites bool // it may write a table in more than one place
 	readsDomain   bool // it names a column whose domain is not stored
 	namesRelation bool // see NamesRelation
+	namesLockKey  bool // see NamesLockKey
 }
 
 // A clause is a part of a statement that has rules of its own.

@@ -29,11 +29,12 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	}
 	t.uses.code, t.result.Retryable = true, true // see checkLater
 	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
-		inner, query := t.nested(nil), definition(view)
+		query := definition(view)
+		inner := t.forView(query)
 		inner.prepare(query)
 		inner.survey(query)
 		inner.selection(query.GetSelectStmt(), true)
-		return createView(self, view, query, "SELECT", role)
+		return inner.underPath(createView(self, view, query, "SELECT", role))
 	})
 }
 
@@ -126,7 +127,7 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 	}
 	sum := sha256.Sum256(fmt.Append(nil, command, variant))
 	return t.Require(fmt.Sprintf("writer%d_%x", view.OID, sum[:6]), func(self schema.Name, role string) string {
-		inner := t.nested(nil)
+		inner := t.forView(selectNode(s))
 		inner.prepare(selectNode(s))
 		// A guard would make it a join, which cannot be written through.
 		variant.Set, variant.Barrier = set, variant.Barrier || !inner.Guards.Safe(s.WhereClause) || !inner.Guards.Safe(s.TargetList...)
@@ -137,6 +138,6 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 		s.FromClause = nil
 		inner.selection(s, false)
 		s.FromClause = from
-		return createView(self, view, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role) + ";" + t.builder.Defaults(view, self)
+		return inner.underPath(createView(self, view, selectNode(s), "SELECT, INSERT, UPDATE, DELETE", role)) + ";" + t.builder.Defaults(view, self)
 	})
 }

@@ -221,6 +221,7 @@ func (t *Translation) survey(statement *pg.Node) {
 // include prepares a view's query that is about to be put into the statement.
 func (t *Translation) include(query *pg.Node) *pg.Node {
 	inner := t.nested(nil)
+	t.spellOperators(query, nil, t.Path)
 	inner.Bind(query)
 	inner.admit()
 	t.Bound.Include(inner.Bound)
@@ -236,10 +237,16 @@ func (t *Translation) noteLocks(n *pg.Node) {
 	if n.GetString_().GetSval() == "relation" || n.GetAConst().GetSval().GetSval() == "relation" {
 		t.surveyed.namesRelation = true
 	}
+	if name := n.GetString_().GetSval(); name == "objid" || name == "classid" {
+		t.surveyed.namesLockKey = true
+	}
 }
 
 // NamesRelation reports whether the statement, view or piece of a routine has "relation" as a name or a string, as one does that asks pg_locks about tables.
 func (t *Translation) NamesRelation() bool { return t.surveyed.namesRelation }
+
+// NamesLockKey reports likewise whether it names a column in which pg_locks has the key of an advisory lock.
+func (t *Translation) NamesLockKey() bool { return t.surveyed.namesLockKey }
 
 // stored translates an expression of a definition, which has no subquery.
 func (t *Translation) stored(e *pg.Node) {

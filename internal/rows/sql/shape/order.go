@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -96,6 +97,11 @@ func (p *planner) order(s *pg.SelectStmt, src *analysis.Source) *views.Order {
 		}
 		if i == 0 {
 			order.Column, order.Descending = c, sort.SortbyDir == pg.SortByDir_SORTBY_DESC
+			kind := p.TypeOf(c.Stored).Type
+			if kind == nil { // such as a type of the user's in C, whose operators are not known
+				return nil
+			}
+			order.Home = cmp.Or(p.OperatorHome("<=", kind, kind), "pg_catalog")
 		}
 		by = append(by, strings.TrimPrefix(syntax.Deparse(syntax.SelectNode(&pg.SelectStmt{SortClause: []*pg.Node{n}})), "SELECT ORDER BY "))
 	}

@@ -17,7 +17,10 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION tine_run.setseed(seed float8) RETURNS void
-LANGUAGE sql STRICT RETURN pg_catalog.setseed(CASE WHEN tine_run.note_setting('seed', false) THEN seed END);
+LANGUAGE plpgsql STRICT AS $$
+BEGIN
+    PERFORM tine_run.note_setting('seed', false), pg_catalog.setseed(seed);
+END $$;
 
 -- The rules are those of package setting.
 CREATE OR REPLACE FUNCTION tine_run.set_config(name text, value text, is_local bool) RETURNS text
@@ -148,14 +151,43 @@ BEGIN
     RETURN ('x' || encode(sha256(tine_run.key() || int8send(tine_run.branch()) || int8send(space) || int8send(key)), 'hex'))::bit(64)::int8;
 END $$;
 
--- Main shares the server's lock table, so a session may take only so much of it. Counting is slow, and is
--- done now and then. space tells the two forms of key apart, and is negative if the lock is being taken.
+-- Main shares the server's lock table, so a session may take only so much of it, and all branches together three quarters. From
+-- a half on, a session may have only its own share. Counting is slow, and is done now and then, until it finds a limit passed.
+CREATE SEQUENCE IF NOT EXISTS tine_run.locks_crowded MINVALUE 0;
+
+CREATE OR REPLACE FUNCTION tine_run.count_locks() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    share int8;
+    room int8;
+    own int8;
+    total int8;
+    writable CONSTANT bool := current_setting('transaction_read_only') = 'off';
+    crowded CONSTANT bool := pg_sequence_last_value('tine_run.locks_crowded') IS NOT DISTINCT FROM 1;
+BEGIN
+    IF writable AND NOT crowded AND timestamp_hash(clock_timestamp()::timestamp) & 63 <> 0 THEN
+        RETURN;
+    END IF;
+    share := current_setting('max_locks_per_transaction');
+    room := share * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int);
+    SELECT count(*) FILTER (WHERE pid = pg_backend_pid()), count(*) INTO own, total FROM pg_locks WHERE locktype = 'advisory';
+    IF writable AND crowded <> (own > 3000 OR total > room / 2) THEN
+        PERFORM setval('tine_run.locks_crowded', (NOT crowded)::int);
+    END IF;
+    IF own > 3000 THEN
+        RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
+    ELSIF total > room / 2 AND own > share OR total > room * 3 / 4 THEN
+        RAISE 'branches hold too many advisory locks on this server' USING ERRCODE = 'configuration_limit_exceeded',
+            HINT = 'Release some, or raise max_locks_per_transaction.';
+    END IF;
+END $$;
+
+-- space tells the two forms of key apart, and is negative if the lock is being taken.
 CREATE OR REPLACE FUNCTION tine_run.advisory_key(key int8, space int8) RETURNS int8
 LANGUAGE plpgsql STRICT AS $$
 BEGIN
-    IF timestamp_hash(clock_timestamp()::timestamp) & 63 = 0 AND space < 0
-       AND (SELECT count(*) FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()) > 3000 THEN
-        RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
+    IF space < 0 THEN
+        PERFORM tine_run.count_locks();
     END IF;
     RETURN tine_run.scatter(key, abs(space));
 END $$;

@@ -1,0 +1,13 @@
+# A definition compared `citext` as `text` in a fork
+
+**Showed as:** a view with `JOIN … USING (email)` lost its rows in a new fork. `IS DISTINCT FROM`, `NULLIF` and `CASE` gave the opposite answer.
+
+**Cause:** those constructs have no place for an operator's schema, so a printed definition was bound again under another search path.
+
+**Fix:** package `identity` writes them out with the operator that comes with the operands' type. `JOIN USING` and a row `IN` a query cannot be written out, so a view's copy is made with that schema on the path. Elsewhere they are refused unless the path has it.
+
+**Left:** a `JOIN USING` that main bound while the extension was off its path is taken for the extension's.
+
+**Test:** the script of this name in `test/bugs/sql`, and `test/sql/testdata/scripts/extension_operators.sql`.
+
+**Cost:** an operand may be evaluated twice, so a volatile one is refused.

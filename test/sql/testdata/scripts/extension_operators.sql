@@ -1,0 +1,33 @@
+CREATE EXTENSION citext;
+CREATE SCHEMA tenant;
+CREATE DOMAIN tenant.handle AS citext CHECK (VALUE IS DISTINCT FROM 'nobody');
+CREATE TABLE tenant.account (id int PRIMARY KEY, name citext, alias tenant.handle, CHECK (name IS DISTINCT FROM alias));
+CREATE TABLE tenant.invite (name citext PRIMARY KEY, id int);
+INSERT INTO tenant.account VALUES (1, 'Al', 'x'), (2, NULL, 'y'), (3, 'bo', NULL);
+INSERT INTO tenant.invite VALUES ('al', 1), ('CY', 4);
+CREATE VIEW tenant.joined AS SELECT name, a.id FROM tenant.account a FULL JOIN tenant.invite USING (name);
+CREATE VIEW tenant.alike AS SELECT id FROM tenant.account NATURAL JOIN tenant.invite;
+CREATE VIEW tenant.invited AS SELECT id FROM tenant.account WHERE (name, id) IN (SELECT name, id FROM tenant.invite);
+CREATE VIEW tenant.compared AS SELECT id, nullif(nullif(name, 'AL'), 'BO') AS other, name IS NOT DISTINCT FROM NULL AS blank,
+    (id, name) >= (1, 'AM'::citext) AS later, (name, id) <= ('al'::citext, 1) AS earlier, name::text IS DISTINCT FROM 'AL' AS as_text FROM tenant.account;
+CREATE VIEW tenant.others AS SELECT id, name FROM tenant.account WHERE name IS DISTINCT FROM 'AL';
+CREATE FUNCTION tenant.differ(a citext, b citext) RETURNS bool LANGUAGE sql RETURN a IS DISTINCT FROM b;
+-- fork
+SET search_path = tenant;
+SELECT lower(name), id FROM joined ORDER BY 1;
+TABLE alike;
+TABLE invited;
+SELECT * FROM compared ORDER BY id;
+SELECT differ('a', 'A'), differ('a', NULL), differ(NULL, NULL);
+SELECT id FROM others ORDER BY id FOR UPDATE;
+INSERT INTO account VALUES (4, 'same', 'SAME');
+INSERT INTO account VALUES (4, 'x', 'NOBODY');
+DELETE FROM others;
+SELECT id FROM account;
+SELECT name FROM invite ORDER BY name DESC LIMIT 1;
+CREATE TABLE note (id int PRIMARY KEY, body public.citext);
+RESET search_path;
+CREATE VIEW tenant.notes AS SELECT id, body IS DISTINCT FROM 'HI' AS differs FROM tenant.note;
+INSERT INTO tenant.note VALUES (1, 'hi');
+ALTER TABLE tenant.note RENAME body TO words;
+TABLE tenant.notes;
