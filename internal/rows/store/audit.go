@@ -59,7 +59,7 @@ func (s *Store) Auditor() func(context.Context) error {
 
 // beginPass lists every described object.
 func (s *Store) beginPass(ctx context.Context) ([]described, error) {
-	if _, err := s.reclaim.Exec(ctx, `SELECT tine.conceal_grants(true)`); err != nil {
+	if _, err := s.reclaim.Exec(ctx, `SELECT tine.conceal_grants(true) WHERE tine.may_audit()`); err != nil {
 		return nil, err
 	}
 	return ask.All[described](ctx, s.reclaim, `SELECT jsonb_build_object('kind', kind, 'object', object) FROM tine.objects
@@ -68,7 +68,7 @@ func (s *Store) beginPass(ctx context.Context) ([]described, error) {
 
 // auditRound mends what is plainly out of step, and these objects if they are. One that fails or is locked stops no other.
 func (s *Store) auditRound(ctx context.Context, objects []described) (mended []string, failed error) {
-	if _, err := s.reclaim.Exec(ctx, `SELECT tine.follow_upgrade(), tine.conceal_usage(true)`); err != nil {
+	if _, err := s.reclaim.Exec(ctx, `SELECT tine.follow_upgrade(), tine.conceal_usage(true) WHERE tine.may_audit()`); err != nil {
 		return nil, classify("auditing main's schema", err)
 	}
 	suspects, failed := ask.All[described](ctx, s.reclaim, `SELECT to_jsonb(s) FROM tine.suspects() s ORDER BY object`)

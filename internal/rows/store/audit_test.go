@@ -161,3 +161,37 @@ func TestAnOldSnapshotAltersMainUnlessItMissedDDL(t *testing.T) {
 	_, err = old.Exec(t.Context(), `ALTER TABLE u RENAME pending TO done`)
 	require.ErrorContains(t, err, "40001")
 }
+
+func TestTheAuditLeavesAnUnfinishedDetachAlone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY)`)
+	w.unseen(`UPDATE tine.state SET ready = false; DROP TRIGGER tine_history ON t`)
+	require.Empty(t, w.audit())
+}
+
+func TestAnAttachedPartitionsFunctionsRunAsItsOwnerOnTheCallersPath(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE ROLE joiner; CREATE SCHEMA joiner AUTHORIZATION joiner`)
+	w.sql(`SET ROLE joiner;
+		CREATE FUNCTION me() RETURNS text IMMUTABLE RETURN concat(current_user, current_setting('tine.installing', true));
+		CREATE FUNCTION checked(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN ASSERT me() IN ('joiner', 'joineroff'), me(); RETURN n; END $$;
+		CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (id);
+		CREATE TABLE more (id int NOT NULL) PARTITION BY RANGE (id);
+		CREATE TABLE low PARTITION OF more FOR VALUES FROM (0) TO (10); CREATE TABLE high PARTITION OF more DEFAULT;
+		CREATE INDEX ON more (checked(id)); INSERT INTO more VALUES (1), (11)`)
+	before := w.fork(main)
+	w.sql(`ALTER TABLE t ATTACH PARTITION more DEFAULT; RESET ROLE`)
+	require.Empty(t, w.rows(before, "joiner.t"))
+	require.Equal(t, "(1) (11)", w.rows(w.fork(main), "joiner.t"))
+}
+
+func TestAnIndexIsBuiltWhileOtherDDLWaitsForItsTable(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int)`)
+	builder := w.begin(`LOCK t IN SHARE MODE`)
+	altered := w.background(`ALTER TABLE t ADD more int`)
+	_, err := builder.Exec(t.Context(), `CREATE INDEX ON t (n); COMMIT`)
+	require.NoError(t, err)
+	require.NoError(t, <-altered)
+	require.Len(t, w.query(`SELECT relname::text FROM pg_class WHERE relname ~ '^[hv]1_i'`), 2)
+}

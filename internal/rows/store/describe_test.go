@@ -33,7 +33,12 @@ func TestOnlyABrokenCheckOfARowTypeIsRefused(t *testing.T) {
 	require.Empty(t, w.table(w.fork(main), "t").Refused)
 	w.sql(`ALTER TABLE shape ADD c bool`)
 	require.Empty(t, w.table(w.fork(main), "t").Refused)
-	w.sql(`ALTER TABLE shape ALTER b TYPE varchar`)
+	_, err := w.conn.Exec(t.Context(), `ALTER TABLE shape ALTER b TYPE varchar`)
+	if err != nil && w.query(`SHOW server_version_num`)[0] < "18" {
+		require.ErrorContains(t, err, "constraint t_check on table t uses its row type", "an earlier PostgreSQL lets no check break")
+		return
+	}
+	require.NoError(t, err)
 	require.Contains(t, w.table(w.fork(main), "t").Refused, "check constraint")
 	w.sql(`ALTER TABLE shape ALTER b TYPE text`)
 	require.Empty(t, w.table(w.fork(main), "t").Refused)

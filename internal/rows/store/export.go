@@ -63,6 +63,11 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 		if table.Refused == "a foreign partition" { // see tine.has_foreign_rows
 			return branch.ErrUnsupported.Withf("table %s has a foreign partition, so no branch has its rows; detach that on main, and fork again", table.Display())
 		}
+		for _, partition := range table.Partitions {
+			if partition.Refused == "an unfinished DETACH PARTITION CONCURRENTLY" { // see tine.describe_detaching
+				return branch.ErrUnsupported.Withf("main was detaching partition %s when this branch was forked, so the branch lacks its rows; fork again once that has finished", partition.Display())
+			}
+		}
 	}
 	extensions, err := s.planner.Extensions(ctx)
 	if err != nil {

@@ -1,6 +1,16 @@
 -- Comparing what Tine says of main with the catalogs. Some DDL fires no event trigger, a superuser can turn
 -- them off, and an earlier release missed more. What was missed is adopted; a history with a gap is never read again.
 
+-- Whether Tine is wholly installed, and will be until this transaction ends. An attach or detach is out of step by design.
+CREATE OR REPLACE FUNCTION tine.may_audit() RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT pg_try_advisory_xact_lock_shared(tine.lock_key(-1)) THEN
+        RETURN false;
+    END IF;
+    RETURN (SELECT ready FROM tine.state);
+END $$;
+
 -- Whether every table that some side tables stand for still reports to them. It takes no lock.
 CREATE OR REPLACE FUNCTION tine.is_watched(t tine.tables) RETURNS bool
 LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_class WHERE oid = t.relation AND NOT relispartition)
@@ -64,7 +74,7 @@ DECLARE
     name text;
     t tine.tables;
 BEGIN
-    IF tine.is_in_step(kind, object) THEN
+    IF NOT tine.may_audit() OR tine.is_in_step(kind, object) THEN
         RETURN NULL;
     END IF;
     -- DDL may have been under way. This waits for it, and holds up no reader or writer.

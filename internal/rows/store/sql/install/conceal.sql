@@ -51,7 +51,8 @@ BEGIN
     IF current_setting('server_version_num')::int >= 170000 THEN
         DELETE FROM pg_shdepend WHERE (dbid, classid, objid, objsubid, deptype) = ((SELECT oid FROM pg_database WHERE datname = current_database()), catalog, object, 0, 'i');
         INSERT INTO pg_shdepend SELECT DISTINCT d.oid, catalog, object, 0, 'pg_authid'::regclass::oid, role, 'i'::"char"
-        FROM pg_database d, aclexplode(acl), unnest(ARRAY[grantor, grantee]) role WHERE datname = current_database() AND role >= 16384;
+        FROM pg_database d, aclexplode(acl), unnest(ARRAY[grantor, grantee]) role WHERE datname = current_database() AND role >= 16384
+          AND NOT starts_with(pg_get_userbyid(role), 'tine_branch');
     END IF;
 END $$;
 

@@ -1,14 +1,24 @@
--- Cuts and fences. Tine's advisory locks count down from -2^62: that key is the
--- gate on cuts, and each branch has the key that its id gives below it.
+-- Cuts and fences. Tine's advisory locks count down from -2^62: each cut shares
+-- that key, and each branch has the key that its id gives below it.
 
 CREATE OR REPLACE FUNCTION tine.lock_key(branch int8) RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN -4611686018427387904 - branch;
+
+-- Cuts lock it in one mode, and statements that keep nothing for cuts in another. Each mode excludes only the other.
+DO $$ BEGIN
+    IF to_regclass('tine.gate') IS NULL THEN
+        CREATE VIEW tine.gate AS SELECT;
+    END IF;
+END $$;
 
 -- lineage is the branch and its ancestors.
 CREATE OR REPLACE FUNCTION tine.cut(read bool, lineage int8[] DEFAULT NULL, OUT marker int8, OUT snapshot text)
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(tine.lock_key(0)) WHERE read;
+    IF read THEN
+        LOCK tine.gate IN SHARE MODE;
+        PERFORM pg_advisory_xact_lock_shared(tine.lock_key(0));
+    END IF;
     WITH marked AS (
         INSERT INTO tine.markers AS m (snapshot, read, branch) SELECT pg_current_snapshot(), cut.read, lineage[1] FROM tine.state WHERE ready
         RETURNING m.id, m.snapshot
@@ -44,7 +54,7 @@ CREATE OR REPLACE FUNCTION tine.must_preserve(name text) RETURNS bool
 LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT tine.any_cut() THEN
-        PERFORM pg_advisory_xact_lock(tine.lock_key(0));
+        LOCK tine.gate IN ROW EXCLUSIVE MODE;
         IF NOT tine.any_cut() THEN
             INSERT INTO tine.changes (side, unrecorded) SELECT id, true FROM tine.tables t WHERE t.name = must_preserve.name AND relation IS NOT NULL;
             RETURN false;

@@ -130,11 +130,30 @@ BEGIN
         FROM pg_constraint WHERE conrelid = relation AND contype = 'n' AND conkey = ARRAY[number]));
 END $$;
 
+-- Whether a stored expression builds a row whose type has since changed under it. PostgreSQL then fails to run it, though its text parses anew.
+CREATE OR REPLACE FUNCTION tine.builds_stale_row(expression pg_node_tree) RETURNS bool
+LANGUAGE sql STABLE AS $$
+    WITH tokens AS (
+        SELECT m[1] AS token, m[2] AS type, n, sum((m[1] ^@ '{')::int - (m[1] = '}')::int) OVER (ORDER BY n) AS depth
+        FROM regexp_matches(expression::text, '(\\.|\{\w+|\}|:(?:vartype|consttype|\w*resulttype|casetype|coalescetype|array_typeid|row_typeid) (\d+))', 'g') WITH ORDINALITY l (m, n)
+    ), built AS (
+        SELECT opening.n AS first, typed.n AS last, opening.depth, typed.type::oid FROM tokens opening, LATERAL (
+            SELECT * FROM tokens WHERE n > opening.n AND depth = opening.depth AND token ^@ ':row_typeid' ORDER BY n LIMIT 1) typed
+        WHERE opening.token = '{ROWEXPR'
+    )
+    SELECT EXISTS (
+        SELECT FROM built JOIN pg_type t ON t.oid = built.type JOIN pg_attribute ON attrelid = typrelid AND NOT attisdropped, tokens field
+        WHERE field.n BETWEEN first AND last AND field.depth = built.depth + 1 AND field.type::oid <> atttypid
+          AND attnum = (SELECT count(*) FROM tokens WHERE n > first AND n < field.n AND depth = field.depth AND token ^@ '{'))
+$$;
+
 -- Why a branch cannot use a table or partition, if it cannot.
 CREATE OR REPLACE FUNCTION tine.refused(relation oid) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    IF NOT (SELECT relrowsecurity OR relispartition OR relhassubclass FROM pg_class WHERE oid = relation) THEN
+    IF EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND CASE WHEN strpos(conbin::text, '{ROWEXPR') > 0 THEN tine.builds_stale_row(conbin) END) THEN
+        RETURN 'a check constraint that a change of a row type has broken';
+    ELSIF NOT (SELECT relrowsecurity OR relispartition OR relhassubclass FROM pg_class WHERE oid = relation) THEN
         RETURN NULL;
     END IF;
     RETURN (SELECT CASE
@@ -283,6 +302,42 @@ BEGIN
         FROM pg_policy WHERE polrelid = relation) trimmings (statement));
 END $$;
 
+-- The hash by which a table places a row, as a number from 0 to 2^64, in terms of built-in functions. It follows compute_partition_hash_value
+-- and hash_combine64. NULL if a key is hashed in a way that another server would not repeat, or the text would be too long.
+CREATE OR REPLACE FUNCTION tine.partition_hash(relation oid, OUT keys text, OUT hash text)
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    k record;
+BEGIN
+    hash := '0::int8';
+    FOR k IN SELECT coalesce(quote_ident(attname), pg_get_expr(partexprs, relation)) AS key,
+            opcdefault AND typtype <> 'p' AND partnatts <= 4 AND coalesce(attcollation = partcollation[n], partnatts = 1 AND partcollation[n] IN (0, 100)) AS plain
+        FROM pg_partitioned_table CROSS JOIN generate_series(0, partnatts - 1) n JOIN pg_opclass o ON o.oid = partclass[n] JOIN pg_type t ON t.oid = opcintype
+        LEFT JOIN pg_attribute ON attrelid = relation AND attnum = partattrs[n]
+        WHERE partrelid = relation ORDER BY n
+    LOOP
+        keys := concat_ws(', ', keys, k.key);
+        hash := CASE WHEN k.plain AND hash IS NOT NULL THEN format(
+            '(%1$s # CASE num_nulls(%2$s) WHEN 0 THEN (mod(hash_record_extended(ROW(%2$s), 8816678312871386365)::numeric + 5305509591434766563'
+            ' + (%1$s << 54) + ((%1$s >> 7) & 144115188075855871) + 46116860184273879040, 18446744073709551616) - 9223372036854775808)::int8 ELSE 0::int8 END)', hash, k.key) END;
+    END LOOP;
+    hash := 'mod(' || hash || '::numeric + 18446744073709551616, 18446744073709551616)';
+END $$;
+
+-- PostgreSQL's own text names a table that is partitioned by hash by its OID, which means nothing on a row host, or once main has dropped it.
+CREATE OR REPLACE FUNCTION tine.partition_constraint(partition oid) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    definition text := pg_get_partition_constraintdef(partition);
+    bound text[];
+BEGIN
+    FOR bound IN SELECT regexp_matches(definition, 'satisfies_hash_partition\(''(\d+)''::oid, (\d+), (\d+), ', 'g') LOOP
+        SELECT coalesce(replace(definition, format('satisfies_hash_partition(%L::oid, %s, %s, %s)', bound[1], bound[2], bound[3], keys),
+            '(mod(' || hash || ', ' || bound[2] || ') = ' || bound[3] || ')'), definition) INTO definition FROM tine.partition_hash(bound[1]::oid);
+    END LOOP;
+    RETURN definition;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.describe_partitions(relation oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
@@ -290,7 +345,7 @@ BEGIN
         SELECT jsonb_agg(tine.describe_parts(relid) || jsonb_build_object(
             'parent', tine.relation_name(parentrelid), 'bound', pg_get_expr(p.relpartbound, relid),
             'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
-            'constraint', pg_get_partition_constraintdef(relid))
+            'constraint', tine.partition_constraint(relid))
             || tine.given('comment', to_jsonb(obj_description(relid, 'pg_class'))) || tine.given('options', to_jsonb(p.reloptions))
             || tine.given('own', (
                 SELECT jsonb_agg(own || CASE WHEN whole.attnotnull THEN '{}' ELSE tine.describe_not_null(relid, a.attnum) END ORDER BY a.attnum)

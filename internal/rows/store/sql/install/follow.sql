@@ -174,6 +174,7 @@ DECLARE
     description jsonb;
     changed bool;
 BEGIN
+    PERFORM FROM pg_partition_tree(object) WHERE kind = 'table'; -- locks them, and first: whoever has one to itself will want the entry too
     -- Two CREATE INDEX statements on one table may run at once; each must see the other's.
     PERFORM FROM tine.tables WHERE kind IN ('table', 'view') AND relation = object FOR UPDATE;
     IF FOUND OR kind = 'table' THEN
@@ -258,6 +259,9 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.note_caller() RETURNS event_trigger
 LANGUAGE plpgsql AS $$
 BEGIN
+    IF pg_catalog.int4gt(pg_catalog.length(pg_catalog.current_setting('tine.installing', true)), 3) THEN
+        RETURN; -- the password: this is Tine's DDL, inside the caller's
+    END IF;
     PERFORM pg_catalog.set_config('tine.path', pg_catalog.current_schemas(true)::pg_catalog.text, true),
         pg_catalog.set_config('tine.conforming', pg_catalog.current_setting('standard_conforming_strings'), true);
 END $$;
@@ -409,7 +413,7 @@ LANGUAGE sql STABLE AS $$
     SELECT coalesce(CASE WHEN catalog = 'pg_class'::regclass THEN pg_partition_root(object)::oid END, object) FROM found
 $$;
 
--- Refreshes some objects, and returns those that have another name now, or have a part that does.
+-- Refreshes some objects, and returns those that have another name now, or have a part that does, or whose row type has changed under a constraint.
 DROP FUNCTION IF EXISTS tine.refresh_all;
 CREATE FUNCTION tine.refresh_all(objects oid[]) RETURNS oid[]
 LANGUAGE plpgsql AS $$
@@ -427,6 +431,8 @@ BEGIN
         PERFORM tine.refresh(o.kind, o.object);
         now := tine.current_description(o.kind, o.object);
         IF was <> now AND (o.kind = 'type' AND (now ->> 'kind' = 'c' OR NOT now -> 'labels' @> (was -> 'labels'))
+            OR jsonb_path_query_array(was, '$.columns[*].type') <> jsonb_path_query_array(now, '$.columns[*].type') AND EXISTS (
+                SELECT FROM pg_class c JOIN ONLY pg_depend ON (refclassid, refobjid, classid) = ('pg_type'::regclass, reltype, 'pg_constraint'::regclass) WHERE c.oid = o.object)
             OR EXISTS (SELECT FROM tine.names_in(was) w JOIN tine.names_in(now) n USING (part) WHERE w.name <> n.name)) THEN
             renamed := renamed || o.object;
         END IF;

@@ -44,6 +44,26 @@ LANGUAGE sql STABLE AS $$
     FROM source WHERE plain
 $$;
 
+-- Keeps other DDL from locking a table's versions, and returns true, unless some has done so and waits for this transaction.
+-- To wait for that would be a deadlock. It goes on to mirror the table's indexes itself.
+CREATE OR REPLACE FUNCTION tine.get_ahead(id int8) RETURNS bool
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+    versions CONSTANT regclass := 'tine_rows.v' || id;
+BEGIN
+    FOR attempt IN 1 .. 20 LOOP -- and then the index waits as its caller would
+        BEGIN
+            EXECUTE format('LOCK TABLE %s IN ACCESS SHARE MODE', versions);
+            EXIT;
+        EXCEPTION WHEN lock_not_available THEN
+            IF EXISTS (SELECT FROM pg_locks WHERE relation = versions AND mode = 'AccessExclusiveLock' AND pg_backend_pid() = ANY (pg_blocking_pids(pid))) THEN
+                RETURN false;
+            END IF;
+        END;
+    END LOOP;
+    RETURN true;
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.mirror_indexes(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -61,6 +81,7 @@ BEGIN
             EXECUTE format('DROP INDEX tine_rows.%I', mirror.name);
             CONTINUE;
         END IF;
+        CONTINUE WHEN NOT tine.get_ahead(t.id);
         BEGIN
             -- The record of an absent row holds NULLs, which main's index may never have met.
             IF mirror.keys ^@ '(' OR mirror.predicate <> '' THEN
