@@ -19,7 +19,7 @@ import (
 func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error {
 	for i, table := range merged.Tables {
 		ours, theirs := schema.Counterpart(st.ours.Tables, table), schema.Counterpart(st.found.Tables, table)
-		table, retyped := st.followMain(merged, table, ours)
+		table, retyped := st.followMain(merged, st.withMainsTraits(table, ours), ours)
 		merged.Tables[i] = table
 		if ours == nil || st.excluded[table.Serial()] {
 			continue
@@ -47,42 +47,6 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 	return nil
 }
 
-// followMain returns table with the sequences and types that its columns have in merged, which their definitions do not
-// show. It reports whether some column's stored values must change with that, and so be copied from ours.
-func (st *staging) followMain(merged *schema.Catalog, table, ours *schema.Table) (_ *schema.Table, retyped bool) {
-	followed := *table
-	followed.Columns = slices.Clone(table.Columns)
-	for _, c := range lineage.Columns(&followed) {
-		owned := func(s *schema.Sequence) bool {
-			return s.OwnerTable != nil && *s.OwnerTable == table.Name && s.OwnerColumn == c.Name
-		}
-		if c.Sequence != nil && !slices.ContainsFunc(merged.Sequences, func(s *schema.Sequence) bool { return s.Name == *c.Sequence && owned(s) }) {
-			if i := slices.IndexFunc(merged.Sequences, owned); i >= 0 {
-				c.Sequence = &merged.Sequences[i].Name
-			}
-		}
-		if !ddl.Outdated(merged, c) {
-			continue
-		}
-		var own *schema.Column
-		if ours != nil && !st.excluded[table.Serial()] {
-			own = ours.ColumnByID(table.ColumnID(c))
-		}
-		switch {
-		case c.Stored != c.Type: // a domain's values are stored as its base type
-			c.Type = ddl.Realize(merged, c.Declared)
-		case own != nil && !ddl.Outdated(merged, own):
-			c.Type, c.Stored, c.Declared, retyped = own.Type, own.Stored, own.Declared, true
-		default:
-			st.refuse(table.Display(), "column "+c.Name, "main has changed this column's type, and the source has no values of the new one for it; fork main afresh, and make the change there")
-		}
-	}
-	if slices.EqualFunc(followed.Columns, table.Columns, func(a, b schema.Column) bool { return a.Type == b.Type && a.Sequence == b.Sequence }) {
-		return table, false
-	}
-	return &followed, retyped
-}
-
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
 func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
 	if ours.Private && ours.ID == theirs.ID || !ddl.Related(ours, theirs) {
@@ -96,7 +60,7 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 	for i, c := range lineage.Columns(table) {
 		id, root := table.ColumnID(c), ddl.Root(c)
 		had := theirs.ColumnByID(id)
-		if had != nil && !root.Extra && ddl.Recomputed(table, c, theirs, had) {
+		if had != nil && !root.Extra && (ddl.Recomputed(table, c, theirs, had) || ddl.Root(had).Collation != root.Collation) {
 			return nil, nil
 		}
 		if root.Extra || had != nil && ddl.Root(had).Field == root.Field && ddl.Root(had).Stored == root.Stored && !ddl.Root(had).Extra {

@@ -147,7 +147,7 @@ func (st *staging) omissions() branch.Omission {
 	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced)}
 	for _, table := range st.written {
 		i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() })
-		if i < 0 && len(st.choices) > 0 || i >= 0 && st.landings[i].joins.partial {
+		if i < 0 && len(st.choices) > 0 || i >= 0 && (st.landings[i].joins.partial || st.landings[i].Declined) {
 			all.Tables = append(all.Tables, table.Serial())
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // A merge into main takes any trigger that its source has for one that has seen the source's rows.
 // So a branch that has written rows cannot take one of main's triggers unasked.
 
-// checkMainsTriggers reports the triggers that the merge brings from main, if the target has made writes that would fire them.
+// checkMainsTriggers reports the triggers and rules that the merge brings from main, if the target has made writes that would fire them.
 func (st *staging) checkMainsTriggers(ctx context.Context) error {
 	if st.plan.MainHas == nil {
 		return nil
@@ -26,6 +26,13 @@ func (st *staging) checkMainsTriggers(ctx context.Context) error {
 		was := schema.Counterpart(st.found.Tables, table)
 		if _, whole := st.whole[table.Serial()]; whole || was == nil {
 			continue
+		}
+		if table.HasRules && !was.HasRules {
+			if write, err := st.targetWrite(ctx, was); err != nil {
+				return err
+			} else if write != "" {
+				st.schemaConflict(was, "rules", "main has given this table rules, which would never see the rows that the target has written", write, branch.Ours)
+			}
 		}
 		inTarget, err := ddl.Triggers(st.theirs, table, st.found)
 		if err != nil {

@@ -1,0 +1,11 @@
+# A row with no key was reported gone, though the target had not changed it
+
+**Seen.** Once, by the checker of promises: "the target no longer has this row".
+
+**Cause.** Not found.
+
+**Tried.** `TestRandomLedgers` writes such a table in up to six branches, merges in every direction and discards, against a model that sums the writes received. 25 seeds of 60 steps showed no such conflict. It has no reverts, row hosts or faults, which that run had.
+Two false reports of that kind were mended, [after a new column](keyless-delete-cannot-land-after-main-adds-a-column.md) and [after a refresh](refresh-brings-keyless-rows-without-a-new-columns-default.md), but that run's table never changes its columns.
+One remains: in a trial, if main has both added a column whose default is gone and dropped another.
+
+**Cost.** The merge is refused, and nothing is lost.
