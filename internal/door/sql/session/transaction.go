@@ -298,8 +298,9 @@ const (
 func (t *transaction) guard(c *call) guard {
 	p := t.pipe
 	c.opens = p.betweenTransactions()
+	replayable := c.simple && c.plan.Retryable && c.plan.Writes // see copied
 	switch {
-	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy && !(c.simple && c.plan.Retryable && c.plan.Writes), !c.looks():
+	case p.branch == nil, p.status == aborted, c.statement.Kind == sqltext.Copy && !replayable, !c.looks():
 		return guard{}
 	case c.opens:
 		return guard{kind: opens}
