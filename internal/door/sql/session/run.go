@@ -2,6 +2,7 @@ package session
 
 import (
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tinedb/tine/internal/door/sql/clock"
@@ -211,11 +212,16 @@ func (s *Session) checkPatience(tries *tries) {
 	}
 }
 
+// statementTimeout takes no snapshot, since a transaction that has been begun again has yet to have its level set.
 func (s *Session) statementTimeout() time.Duration {
-	rows := s.pipe.query("SELECT setting FROM pg_catalog.pg_settings WHERE name = 'statement_timeout'")
+	rows := s.pipe.query("SHOW statement_timeout")
 	if rows == nil {
 		return 0
 	}
-	milliseconds, _ := strconv.Atoi(rows[0][0])
-	return time.Duration(milliseconds) * time.Millisecond
+	if days, inDays := strings.CutSuffix(rows[0][0], "d"); inDays {
+		count, _ := strconv.Atoi(days)
+		return time.Duration(count) * 24 * time.Hour
+	}
+	timeout, _ := time.ParseDuration(strings.TrimSuffix(rows[0][0], "in")) // of "min"
+	return timeout
 }
