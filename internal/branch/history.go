@@ -44,6 +44,7 @@ type Regrant struct {
 	Holder Holder  `cbor:"1,keyasint"`
 	Before Rights  `cbor:"2,keyasint"`
 	After  *Rights `cbor:"3,keyasint,omitempty"` // nil if it dropped the object
+	OID    uint32  `cbor:"4,keyasint,omitempty"` // if not, its OID then, by which a partition or schema is known through a rename
 }
 
 // Holder identifies an object by its serial, or a partition or schema by its quoted name.

@@ -10,4 +10,4 @@
 
 **Cost.** A savepoint for each drop, and up to three more readings of main's schema. A merge that relied on the cascade to remove a policy or a publication's column is now refused until that is changed on main.
 
-**What failed.** Dropping everything last was considered and not built: a view that goes must be gone before its column changes type, and a column before the rows land.
+**What failed.** Dropping everything last was considered and not built: a view that goes must be gone before its column changes type, and a column before the rows land. Waiting alone refused a migration that frees a column through a replaced view and then converts it, so such a view now selects nulls until it gets its new query.

@@ -125,3 +125,29 @@ func TestARevertLeavesLaterGrants(t *testing.T) {
 		})
 	}
 }
+
+// A fork takes a drop from its own fork, passes it on to main, and then reverts it.
+func TestWhatABranchBringsBackLandsWithItsValues(t *testing.T) {
+	for _, c := range []struct{ name, earlier, drop, later, query, want string }{
+		{name: "a table", drop: `DROP TABLE notes`, later: `INSERT INTO notes (body) VALUES ('c')`, query: `TABLE notes`, want: "(1,a) (2,b) (3,c)"},
+		{name: "a column", earlier: `ALTER TABLE notes ADD n int; UPDATE notes SET n = 7`, drop: `ALTER TABLE notes DROP n`, query: `TABLE notes`, want: "(1,a,7) (2,b,7)"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE notes (id serial PRIMARY KEY, body text); INSERT INTO notes (body) VALUES ('a'), ('b')`)
+			main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+			change(t, fork, c.earlier)
+			lands(t, fork)
+			child := shared.Fork(t, fork.Name)
+			change(t, child, c.drop)
+			dropped, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: child.Name, KeepSeconds: new(60.0)})
+			require.NoError(t, err)
+			lands(t, fork)
+			reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: dropped.ID})
+			require.NoError(t, err)
+			require.True(t, reply.Landed, "%s", reply.Conflicts)
+			lands(t, fork)
+			change(t, main, c.later)
+			requireRows(t, main, c.query, c.want)
+		})
+	}
+}

@@ -14,6 +14,9 @@ type Migration struct {
 	Before, After []string
 	// Guarded are tables that After locks against writers, although it does not alter them.
 	Guarded []schema.Name
+	// Replaced are the views that exist, and that Before gives another query.
+	Replaced []*schema.View
+	Retypes  bool // Before changes the type of a column
 }
 
 type builder struct {
@@ -171,7 +174,8 @@ func (b *builder) dropParts() (created []part) {
 			}); i >= 0 {
 				next = created[i]
 			}
-			if next.body != p.body || defineSwitches(next.key) != defineSwitches(p.key) || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
+			unproven := p.kind == kindConstraint && strings.HasSuffix(p.body, " NOT VALID") && slices.Contains(b.emptied, b.from.Table(p.on)) // old rows land again
+			if unproven || next.body != p.body || defineSwitches(next.key) != defineSwitches(p.key) || isKey && shaken[p.key.Parent] || p.kind == kindTrigger && b.disturbs(p.on) {
 				dropped = append(dropped, p)
 				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
 			} else {
@@ -223,6 +227,9 @@ func (b *builder) object(o object, created []part) []part {
 	case *schema.View:
 		if old, _ := was.(*schema.View); createView(o) != "" && (old == nil || o.Kind == "v" && createView(old) != createView(o)) {
 			b.before("%s", createView(o))
+			if old != nil {
+				b.Replaced = append(b.Replaced, old)
+			}
 		}
 		if was == nil {
 			b.viewDefaults(o)

@@ -145,6 +145,7 @@ func (b *builder) column(alter string, was, c *schema.Column, emptied bool) *sch
 			using = " USING NULL"
 		}
 		b.before("%s TYPE %s%s", alter, columnType(c), using)
+		b.Retypes = true
 	}
 	if was.NotNull && !c.NotNull {
 		b.before("%s DROP NOT NULL", alter)

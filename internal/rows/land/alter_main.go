@@ -183,6 +183,11 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 	st.reorder(merged)
 	emptied := slices.DeleteFunc(slices.Clone(st.theirs.Tables), func(t *schema.Table) bool { return st.whole[t.Serial()] == 0 })
 	migration := ddl.Build(st.theirs, merged, emptied)
+	if len(migration.Replaced) > 0 && (len(drops) > 0 || migration.Retypes) {
+		if drops, err = st.blank(ctx, owner, migration.Replaced, drops); err != nil {
+			return err
+		}
+	}
 	if err := st.change(ctx, owner, migration.Before); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
@@ -25,6 +26,24 @@ func (st *staging) clear(ctx context.Context, owner string, merged *schema.Catal
 		return nil, err
 	}
 	return ddl.Drops(st.theirs, merged), nil
+}
+
+// blank has views that are about to be replaced read nothing meanwhile, so that they hold on to nothing that is to be dropped or converted.
+// It returns the drops that still wait. Those of tables and columns all do, since Build counts on their indexes and constraints.
+func (st *staging) blank(ctx context.Context, owner string, views []*schema.View, drops []ddl.Drop) ([]ddl.Drop, error) {
+	var statements []string
+	for _, view := range views {
+		columns, err := ask.One[string](ctx, st.conn, script("blank_view"), view.OID)
+		if err != nil {
+			return nil, err
+		}
+		statements = append(statements, "CREATE OR REPLACE VIEW "+view.SQL()+" AS SELECT "+columns)
+	}
+	if err := st.change(ctx, owner, statements); err != nil {
+		return nil, err
+	}
+	waiting, err := st.dropDue(ctx, owner, slices.DeleteFunc(slices.Clone(drops), func(d ddl.Drop) bool { return d.Table != "" }), ddl.First)
+	return slices.DeleteFunc(drops, func(d ddl.Drop) bool { return d.Table == "" && !slices.Contains(waiting, d) }), err
 }
 
 // dropDue runs the drops that PostgreSQL allows by now, and returns the others. One that can wait no longer is a conflict.

@@ -28,11 +28,7 @@ func (st *staging) planRemakes(ctx context.Context, merged *schema.Catalog) erro
 	for _, serial := range ddl.Narrowed(st.found, merged) {
 		st.remade[serial] = []string{}
 	}
-	for _, table := range merged.Tables {
-		if !table.Private && schema.Counterpart(st.found.Tables, table) == nil { // main had dropped it, and a branch has brought it back
-			st.landWhole(schema.Counterpart(st.ours.Tables, table))
-		}
-	}
+	st.landReturned(merged)
 	for _, theirs := range st.found.Tables {
 		before, table := schema.Counterpart(st.ours.Tables, theirs), schema.Counterpart(merged.Tables, theirs)
 		if st.plan.Undo == nil || before == nil || table == nil {

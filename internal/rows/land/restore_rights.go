@@ -33,7 +33,7 @@ func (st *staging) restoreTrimmings(ctx context.Context, owner string, found hol
 		return err
 	}
 	for _, r := range st.regrants() {
-		if found[r.Holder] == nil && now[r.Holder] != nil {
+		if r.After == nil && found[r.Holder] == nil && now[r.Holder] != nil {
 			statements = append(statements, ddl.Restorable(r.Before.Trimmings)...)
 		}
 	}
@@ -60,7 +60,7 @@ func (st *staging) restoreRights(ctx context.Context, found holders, granted map
 	}
 	var goals []goal
 	for _, id := range slices.SortedFunc(maps.Keys(now), compareHolders) {
-		g, err := st.goalFor(ctx, id, found[id], now[id])
+		g, err := st.goalFor(ctx, id, found.find(id, now[id]), now[id])
 		if err != nil {
 			return err
 		} else if g != nil {
@@ -96,7 +96,7 @@ func (st *staging) restoreRights(ctx context.Context, found holders, granted map
 // goalFor returns nil if an object's rights are to stay as they are. found is nil if this merge has made it.
 func (st *staging) goalFor(ctx context.Context, id branch.Holder, found, now *holder) (*goal, error) {
 	regrants := st.regrants()
-	i := slices.IndexFunc(regrants, func(r branch.Regrant) bool { return r.Holder == id })
+	i := slices.IndexFunc(regrants, func(r branch.Regrant) bool { return r.Holder == id || r.Holder.Serial == 0 && r.OID == now.oid })
 	unnoted := found == nil && st.plan.Undo != nil && !st.plan.Undo.Rows.HasRights
 	if st.leftOut(id, now) || i < 0 && !unnoted && (found == nil || st.remade[id.Serial] == nil) {
 		return nil, nil

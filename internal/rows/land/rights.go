@@ -28,6 +28,19 @@ type holder struct {
 
 type holders map[branch.Holder]*holder
 
+// find returns an object that had this id in another reading. A rename or an attach changes that, but not its OID.
+func (all holders) find(id branch.Holder, other *holder) *holder {
+	if all[id] != nil && (id.Serial != 0 || all[id].oid == other.oid) {
+		return all[id]
+	}
+	for _, h := range all {
+		if h.catalog == other.catalog && h.oid == other.oid {
+			return h
+		}
+	}
+	return all[id]
+}
+
 func (st *staging) readRights(ctx context.Context) (holders, error) {
 	all := holders{}
 	var id branch.Holder
@@ -75,17 +88,20 @@ func (st *staging) readLosing(ctx context.Context, merged *schema.Catalog) (hold
 
 // noteRights records how the merge has changed those that main had before it. Any difference that it did not make is an engineer's.
 func (st *staging) noteRights(ctx context.Context, before holders, granted map[uint32]bool) error {
+	if st.plan.ID == 0 {
+		return nil
+	}
 	after, err := st.readRights(ctx)
 	if err != nil {
 		return err
 	}
 	st.Written.HasRights = true
 	for _, id := range slices.SortedFunc(maps.Keys(before), compareHolders) {
-		was, now := before[id], after[id]
+		was, now := before[id], after.find(id, before[id])
 		if now == nil {
 			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights})
 		} else if !reflect.DeepEqual(was.Rights, now.Rights) && (granted[now.oid] || was.oid != now.oid || lostColumn(was, now)) {
-			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights, After: &now.Rights})
+			st.Written.Rights = append(st.Written.Rights, branch.Regrant{Holder: id, Before: was.Rights, After: &now.Rights, OID: now.oid})
 		}
 	}
 	return nil

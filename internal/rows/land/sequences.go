@@ -37,6 +37,9 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 		}
 	}
 	if st.target.IsMainNow() {
+		if err := st.passKeys(ctx); err != nil {
+			return err
+		}
 		return st.passReplaced(ctx)
 	}
 	var taken []uint64
@@ -55,19 +58,27 @@ func (st *staging) passReplaced(ctx context.Context) error {
 			continue
 		}
 		for _, made := range st.theirs.Sequences {
-			shape := made.Shape()
 			if schema.Counterpart(st.found.Sequences, made) != nil || !ddl.TakesOver(st.found, old, st.theirs, made) ||
-				*last < shape.Min || *last > shape.Max || shape.Increment > 0 != (old.Shape().Increment > 0) {
+				made.Shape().Increment > 0 != (old.Shape().Increment > 0) {
 				continue
 			}
-			_, err := st.conn.Exec(ctx, `SELECT setval($1::oid, $2::int8) FROM tine.sequence_state($1) WHERE sign($2::numeric - last_value) <> -sign($3::int8)`,
-				made.OID, *last, shape.Increment)
-			if err != nil {
+			if err := st.movePast(ctx, made, *last); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// movePast has a sequence that the merge has made, and nobody else sees yet, go on from a value unless it is beyond that.
+func (st *staging) movePast(ctx context.Context, made *schema.Sequence, last int64) error {
+	shape := made.Shape()
+	if last < shape.Min || last > shape.Max {
+		return nil
+	}
+	_, err := st.conn.Exec(ctx, `SELECT setval($1::oid, $2::int8) FROM tine.sequence_state($1) WHERE sign($2::numeric - last_value) <> -sign($3::int8)`,
+		made.OID, last, shape.Increment)
+	return err
 }
 
 // OwnSequences returns the OIDs of the sequences that the plan's source, or any of its ancestors short of main, has made or set.

@@ -92,3 +92,56 @@ CREATE TABLE days (day int PRIMARY KEY) PARTITION BY RANGE (day); CREATE TABLE e
 GRANT SELECT ON early TO reader; ALTER TABLE early ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON early USING (day = 1)
 -- migration
 DROP TABLE days
+
+== a materialized view made again
+CREATE TABLE item (id int PRIMARY KEY, n int); INSERT INTO item VALUES (1, 2); CREATE MATERIALIZED VIEW sums AS SELECT sum(n) FROM item; CREATE UNIQUE INDEX one ON sums (sum);
+CREATE VIEW shown AS SELECT sum::int FROM sums; GRANT SELECT ON shown, sums TO reader
+-- migration
+ALTER MATERIALIZED VIEW sums RENAME TO old; CREATE MATERIALIZED VIEW sums AS SELECT sum(n + 1) FROM item; CREATE OR REPLACE VIEW shown AS SELECT sum::int FROM sums;
+DROP MATERIALIZED VIEW old; CREATE UNIQUE INDEX one ON sums (sum)
+
+== a renamed schema
+CREATE SCHEMA old; CREATE TABLE old.item (id serial PRIMARY KEY, n int DEFAULT 1 CHECK (n > 0), m int); CREATE VIEW old.v AS SELECT n FROM old.item; CREATE INDEX ON old.item (m);
+INSERT INTO old.item (m) VALUES (4); GRANT USAGE ON SCHEMA old TO reader; CREATE FUNCTION old.f() RETURNS int LANGUAGE sql RETURN 1
+-- migration
+ALTER SCHEMA old RENAME TO other; DROP VIEW other.v; DROP FUNCTION other.f; ALTER TABLE other.item DROP m, ALTER n DROP DEFAULT, DROP CONSTRAINT item_n_check;
+ALTER TABLE other.item RENAME TO thing; GRANT USAGE ON SCHEMA other TO keeper
+
+== a table without a key
+CREATE TABLE log (at int NOT NULL, old text, note text DEFAULT 'x'); INSERT INTO log VALUES (1, 'a', 'b'), (1, 'a', 'b'), (2, 'c', NULL); CREATE VIEW olds AS SELECT old FROM log;
+ALTER TABLE log REPLICA IDENTITY FULL; CREATE INDEX ON log (note)
+-- migration
+CREATE OR REPLACE VIEW olds AS SELECT note AS old FROM log; ALTER TABLE log DROP old
+
+== a replaced domain
+CREATE DOMAIN qty AS int CHECK (VALUE > 0); CREATE TABLE item (id int PRIMARY KEY, n qty); INSERT INTO item VALUES (1, 2);
+CREATE FUNCTION twice(qty) RETURNS int LANGUAGE sql RETURN $1 * 2; CREATE VIEW doubled AS SELECT twice(n) FROM item
+-- migration
+DROP VIEW doubled; DROP FUNCTION twice; CREATE DOMAIN fresh AS bigint; ALTER TABLE item ALTER n TYPE fresh; DROP DOMAIN qty; ALTER DOMAIN fresh RENAME TO qty;
+CREATE FUNCTION twice(qty) RETURNS bigint LANGUAGE sql RETURN $1 * 2; CREATE VIEW doubled AS SELECT twice(n) FROM item
+
+== the first column
+CREATE TABLE item (legacy text, id serial PRIMARY KEY, name text NOT NULL UNIQUE); INSERT INTO item (legacy, name) VALUES ('x', 'a'), ('y', 'b');
+CREATE TABLE part (id int PRIMARY KEY, item int REFERENCES item); INSERT INTO part VALUES (1, 2); CREATE VIEW names AS SELECT name FROM item;
+GRANT SELECT (name) ON item TO reader; ALTER TABLE item REPLICA IDENTITY USING INDEX item_name_key; COMMENT ON COLUMN item.name IS 'shown'
+-- migration
+ALTER TABLE item DROP legacy
+-- then
+INSERT INTO item (name) VALUES ('c') RETURNING id
+
+== a view that lets go of a type
+CREATE TABLE item (id int PRIMARY KEY, n int); INSERT INTO item VALUES (1, 2); CREATE VIEW inner_view AS SELECT n FROM item; CREATE VIEW shown AS SELECT n::text FROM inner_view;
+GRANT SELECT ON shown TO reader
+-- migration
+CREATE OR REPLACE VIEW shown AS SELECT NULL::text AS n; DROP VIEW inner_view; ALTER TABLE item ALTER n TYPE bigint; CREATE OR REPLACE VIEW shown AS SELECT n::text FROM item
+
+== a table that takes a view's place
+CREATE TABLE a (id int PRIMARY KEY); INSERT INTO a VALUES (1); CREATE VIEW b AS TABLE a; CREATE VIEW c AS TABLE b
+-- migration
+ALTER VIEW b RENAME TO gone; CREATE TABLE b AS TABLE a; CREATE OR REPLACE VIEW c AS TABLE b; DROP VIEW gone; DROP TABLE a
+
+== old rows that break a constraint
+CREATE TABLE item (id int PRIMARY KEY, n int, m int, parent int); INSERT INTO item VALUES (1, -1, 1, 7);
+ALTER TABLE item ADD CHECK (n > 0) NOT VALID, ADD FOREIGN KEY (parent) REFERENCES item NOT VALID
+-- migration
+ALTER TABLE item ALTER m TYPE text
