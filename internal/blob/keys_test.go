@@ -20,11 +20,11 @@ func testOddKeys(t *testing.T, driver blob.Driver) {
 	tag, err := put("real/y", false)
 	require.NoError(t, err)
 	want := []string{"real/y"}
-	for _, key := range []string{"real//y", "/real/y", "real/./y", "real/x/../y", `real\y`, "real/y/below"} {
+	for _, key := range []string{"real//y", "/real/y", "real/./y", "real/x/../y", `real\y`, "real/y/below", "real/y/"} {
 		_, err := plain.Stat(ctx, key)
 		require.ErrorIs(t, err, fs.ErrNotExist, key)
 		require.NoError(t, plain.Remove(ctx, key, tag), key)
-		if _, err := put(key, key == "real/y/below"); err == nil {
+		if _, err := put(key, strings.HasPrefix(key, "real/y/")); err == nil {
 			want = append(want, key)
 		} else {
 			require.ErrorIs(t, err, branch.ErrUnsupported, key)
