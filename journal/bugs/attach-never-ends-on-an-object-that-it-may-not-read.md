@@ -6,6 +6,6 @@
 
 **Fix.** A denied path, or one too large to index, ends the attach with its name. Run again, it goes on from there.
 
-**Test.** `test/bugs/operating/C-attach-never-ends-on-an-object-that-it-may-not-read`
+**Test.** `test/bugs/operating/C-attach-never-ends-on-an-object-that-it-may-not-read`; `TestFileTooLargeToIndexEndsTheAttach`
 
 **Cost.** The dry run still asks for no headers, so it does not find such an object.

@@ -6,6 +6,6 @@
 
 **Fix.** Before a path is written, every original that it points into is preserved, and the ledger notes that. The audit does the same for paths that earlier releases wrote. If the source is gone already, the path is marked, write-back leaves it, and a rescan adopts it again.
 
-**Test.** `test/bugs/operating/A-moving-a-copy-deletes-the-only-real-object`; `TestCopyOfAnEarlierReleaseIsSecuredOrKept`
+**Test.** `test/bugs/operating/A-moving-a-copy-deletes-the-only-real-object`; `TestCopyOfAnEarlierReleaseIsSecuredOrKept`, `TestCopyOfAnEarlierReleaseThatMovesBeforeTheAuditIsKept`
 
-**Cost.** A copied or renamed original is stored under `.tine/` for as long as the copy is. After an upgrade each written path is looked at once; until the audit reaches it, it has the old risk.
+**Cost.** A copied or renamed original is stored under `.tine/` for as long as the copy is. After an upgrade each written path is looked at once; until the audit reaches it, it is kept through a move only if the new path has its inode or ETag.

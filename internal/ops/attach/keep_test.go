@@ -52,10 +52,10 @@ func TestMovedContentsStayUntilTheirNewPathHasThem(t *testing.T) {
 	require.Empty(t, names)
 }
 
-func TestCopyOfAnEarlierReleaseIsSecuredOrKept(t *testing.T) {
-	t.Parallel()
-	s, ctx := attached(t, contents{"early": "1", "late": "2"}), t.Context()
-	for name, text := range s.real() { // each as such a release left it: written, and pointing into its source
+// copied gives each file a copy as releases before 0.5.0 left one: written, and pointing into its source.
+func copied(t *testing.T, originals contents) *site {
+	s, ctx := attached(t, originals), t.Context()
+	for name, text := range originals {
 		s.outside(name+" copy", text)
 		item, err := s.look(ctx, name+" copy")
 		require.NoError(t, err)
@@ -67,6 +67,31 @@ func TestCopyOfAnEarlierReleaseIsSecuredOrKept(t *testing.T) {
 			return nil
 		}))
 	}
+	return s
+}
+
+func TestCopyOfAnEarlierReleaseThatMovesBeforeTheAuditIsKept(t *testing.T) {
+	t.Parallel()
+	s := copied(t, contents{"a": "1"})
+	s.outside("a", "")
+	s.apply(rename("a copy", "a moved"))
+	s.diverged()
+	s.rescan(false)
+	s.agrees(contents{"a copy": "1"})
+}
+
+func TestFileTooLargeToIndexEndsTheAttach(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, contents{"a": "1", "image": "2"})
+	require.NoError(t, os.Truncate(filepath.Join(s.root, "image"), 4<<40))
+	err := s.adoptAll(t.Context())
+	require.True(t, isRefusal(err), err)
+	require.ErrorContains(t, err, `"image"`)
+}
+
+func TestCopyOfAnEarlierReleaseIsSecuredOrKept(t *testing.T) {
+	t.Parallel()
+	s := copied(t, contents{"early": "1", "late": "2"})
 	s.outside("early", "")
 	require.Equal(t, []string{"early", "early copy"}, s.diverged())
 	s.outside("late", "")

@@ -90,19 +90,19 @@ func (m *mirror) stillWaits(r index.Reader, record index.Record) bool {
 }
 
 // awaited returns a path that should have the contents that are at this one, and does not yet.
-func (m *mirror) awaited(r index.Reader, p *path) string {
+func (m *mirror) awaited(r index.Reader, p *path) *path {
 	kept := m.handles(p.wanted())
 	for _, handle := range m.handles(p.placed.Entry) {
 		if slices.Contains(kept, handle) {
-			return ""
+			return nil
 		}
 		for record := range r.Scan(m.space.Ledger(), handle, strings.TrimSuffix(handle, "\x00")+"\x01") {
 			if m.stillWaits(r, record) {
-				return record.Entry.Target
+				return m.load(r, record.Entry.Target)
 			}
 		}
 	}
-	return ""
+	return nil
 }
 
 // forgetWaiting removes the records of paths that wait no longer.

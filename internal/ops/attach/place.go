@@ -100,11 +100,11 @@ func (m *mirror) holds(ctx context.Context, item *blob.Item, entry *index.Entry)
 // clear returns what is at the path, if anything, once nothing would be lost with it.
 func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	defer fault.Point("attach.cleared")
-	if j.onlyCopy() {
+	if j.onlyCopy() || j.awaited != nil && unsecured(j.placed.Entry) && m.lost(ctx, j.awaited.wanted()) {
 		return blob.Item{}, errLost
 	}
-	if j.awaited != "" {
-		return blob.Item{}, fmt.Errorf("kept until its contents have been written to %q", j.awaited)
+	if j.awaited != nil {
+		return blob.Item{}, fmt.Errorf("kept until its contents have been written to %q", j.awaited.name)
 	}
 	item, err := m.look(ctx, j.name)
 	if err != nil || item == nil {

@@ -14,10 +14,10 @@ type job struct {
 	now     *index.Entry // the path's placed record, if moved
 	origin  index.Stamp
 	moved   bool
-	linkOf  *link  // another path of the same file, already written
-	awaited string // a path that has to get these contents before this one may lose them
-	nested  bool   // as in blob.Item
-	unsure  bool   // the path may have been changed, or yet be
+	linkOf  *link // another path of the same file, already written
+	awaited *path // a path that has to get these contents before this one may lose them
+	nested  bool  // as in blob.Item
+	unsure  bool  // the path may have been changed, or yet be
 	err     error
 }
 

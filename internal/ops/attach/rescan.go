@@ -3,7 +3,6 @@ package attach
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -166,14 +165,6 @@ func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
 	}
 	f.intact, err = r.sameContents(ctx, f.placed.Entry, f.item)
 	return err
-}
-
-// lost reports whether an entry, such as that of a renamed file, can never be read again.
-func (r *rescan) lost(ctx context.Context, entry *index.Entry) bool {
-	return entry != nil && slices.ContainsFunc(entry.Extents, func(e blob.Extent) bool {
-		e.Patch = ""
-		return e.Original != nil && errors.Is(r.blobs.Read(ctx, io.Discard, []blob.Extent{e}, 0, 1), blob.ErrChanged)
-	})
 }
 
 // commit returns the findings that it adopted. The paths on which write-back has

@@ -3,6 +3,8 @@ package attach
 import (
 	"context"
 	"errors"
+	"io"
+	"slices"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -59,6 +61,14 @@ func (m *mirror) secureLate(ctx context.Context, p *path) error {
 		return errLost
 	}
 	return err
+}
+
+// lost reports whether an entry, such as that of a renamed file, can never be read again.
+func (m *mirror) lost(ctx context.Context, entry *index.Entry) bool {
+	return entry != nil && slices.ContainsFunc(entry.Extents, func(e blob.Extent) bool {
+		e.Patch = ""
+		return e.Original != nil && errors.Is(m.blobs.Read(ctx, io.Discard, []blob.Extent{e}, 0, 1), blob.ErrChanged)
+	})
 }
 
 // onlyCopy reports whether the path has been found to hold contents that main can no longer read.
