@@ -6,7 +6,7 @@
 
 **Fix.** The first start after a restore moves the three counters to the milliseconds since 2026, and begins an epoch. Secrets of ids from then on also depend on the number that the restore gave the cluster, so they differ even if the clock is wrong.
 
-**Test.** `test/bugs/operating/A-credentials-from-after-a-backup-open-another-branch`
+**Test.** `test/bugs/operating/A-credentials-from-after-a-backup-open-another-branch`; `TestTwoRestoresOfOneBackupShareOnlyItsSecrets`
 
 **Cost.** Ids and generated names have eleven digits after a restore. The manifest has a new command, and keeps three numbers for each restore.
 
