@@ -9,7 +9,7 @@ import (
 // Released says what became of the local mount that owned a branch.
 type Released struct {
 	From   string `json:"from"`   // its machine and directory; empty if there was none
-	Synced bool   `json:"synced"` // it answered, and sent its changes first
+	Synced bool   `json:"synced"` // it stopped taking changes, and sent all that it had
 }
 
 // Release takes the branch back from its local mount, which then fails every call. Unless

@@ -30,8 +30,10 @@ type names struct {
 
 // expiry is the expiring of the names of one lease.
 type expiry struct {
-	by       time.Time
-	progress time.Time // guarded by the mount's lock
+	by time.Time
+	// Guarded by the mount's lock:
+	progress time.Time
+	dir      uint64 // that it has come to
 }
 
 // nameTimeout is for a name, or with no node its absence, as it was at that ticket.
@@ -116,6 +118,7 @@ func (m *fileSystem) expireIn(e *expiry, dir uint64, here map[string]uint64) {
 			keep[name] = true
 		}
 	}
+	e.dir = dir
 	m.Unlocked(func() {
 		for name := range here {
 			if m.kernel.expiry.Load() == e {
@@ -124,6 +127,16 @@ func (m *fileSystem) expireIn(e *expiry, dir uint64, here map[string]uint64) {
 		}
 	})
 	e.progress = time.Now()
+}
+
+// giveWay keeps a caller at a directory's guard for a moment while its names are expired. Otherwise each notice would wait for a lookup.
+func (m *fileSystem) giveWay(dir *node) {
+	for began := time.Now(); time.Since(began) < briefLife; {
+		if e := m.kernel.expiry.Load(); e == nil || e.dir != dir.id {
+			return
+		}
+		m.Unlocked(func() { time.Sleep(time.Millisecond) })
+	}
 }
 
 // expiring reports whether names are still being expired. It cuts that short if it takes too long.
