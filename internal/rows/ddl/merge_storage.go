@@ -122,11 +122,11 @@ func (m *Merge) checkStorage(merged *schema.Catalog) {
 	}
 	for _, table := range merged.Tables {
 		for _, c := range table.Columns {
-			names := mentions(declared(&c))
-			if !m.ToBranch || c.Declared == "" || c.Declared == c.Type || len(names) != 1 {
+			name, _ := schema.SplitName(declared(&c))
+			if !m.ToBranch || c.Declared == "" || c.Declared == c.Type {
 				continue
 			}
-			if slices.ContainsFunc(merged.Types, func(t *schema.Type) bool { return t.Name == names[0] && t.Real == nil && t.Origin != nil }) {
+			if slices.ContainsFunc(merged.Types, func(t *schema.Type) bool { return t.Name == name && t.Real == nil && t.Origin != nil }) {
 				m.conflict(table.Display(), "column "+c.Name, "it has the source's own copy of its type, and the target has main's"+advice, "", defineColumn(&c), "", false, false)
 			}
 		}

@@ -21,12 +21,12 @@ END $$;
 
 -- NO KEY UPDATE, if the table is not crowded and nobody holds the row.
 CREATE OR REPLACE FUNCTION tine_run.lock_directly(branch int8, tbl int8, hash int8) RETURNS bool
-LANGUAGE sql RETURN pg_try_advisory_xact_lock(tine_run.table_key(branch, tbl, 0) # hash) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
+LANGUAGE sql RETURN pg_try_advisory_xact_lock(tine_run.row_key(tine_run.table_key(branch, tbl, 0), hash)) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
 
 -- KEY SHARE, likewise.
 CREATE OR REPLACE FUNCTION tine_run.share_directly(branch int8, tbl int8, hash int8) RETURNS bool
 LANGUAGE sql RETURN pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 2))
-    AND pg_try_advisory_xact_lock_shared(tine_run.table_key(branch, tbl, 0) # hash) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
+    AND pg_try_advisory_xact_lock_shared(tine_run.row_key(tine_run.table_key(branch, tbl, 0), hash)) AND tine_run.vacant(tine_run.table_key(branch, tbl, 0), true);
 
 -- tine_run.nextval, for a statement that draws once. It has the branch's context only meanwhile, since other branches' writes
 -- may follow in its transaction. A failure would waste the value, so the door hands that to the next attempt as spare.

@@ -31,6 +31,10 @@ LANGUAGE sql STABLE RETURN format('%s:%s:%s:%s::', to_hex(key >> 48 & 65535), to
 CREATE OR REPLACE FUNCTION tine_run.table_key(branch int8, tbl int8, mode int) RETURNS int8
 LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN hashint8extended(tbl, branch) # (mode::int8 << 32);
 
+-- A row's key, from its table's key 0 and its hash. A branch chooses the row, and that hash can be run backwards. This one cannot.
+CREATE OR REPLACE FUNCTION tine_run.row_key(crowded int8, hash int8) RETURNS int8
+LANGUAGE sql STABLE PARALLEL SAFE RETURN ('x' || encode(sha256(int8send(crowded) || int8send(hash)), 'hex'))::bit(64)::int8;
+
 CREATE OR REPLACE FUNCTION tine_run.acquire(key int8, exclusive bool, wait "char") RETURNS bool
 LANGUAGE sql RETURN CASE
     WHEN exclusive AND pg_try_advisory_xact_lock(key) THEN true
@@ -72,15 +76,16 @@ DECLARE
     held text := tine_run.held();
     taken int := split_part(held, ',', 1);
     crowded int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
+    key int8 := tine_run.row_key(crowded, value);
 BEGIN
     -- Each transaction compiles the expressions that it reaches, so the usual case gets a short one.
     IF taken < 256 AND pg_try_advisory_lock(crowded) AND pg_advisory_unlock(crowded)
        AND pg_try_advisory_xact_lock_shared(crowded # (2::int8 + exclusive::int << 32))
-       AND (CASE WHEN exclusive THEN pg_try_advisory_xact_lock(crowded # value) ELSE pg_try_advisory_xact_lock_shared(crowded # value) END)
+       AND (CASE WHEN exclusive THEN pg_try_advisory_xact_lock(key) ELSE pg_try_advisory_xact_lock_shared(key) END)
        AND pg_try_advisory_lock(crowded) AND pg_advisory_unlock(crowded) THEN
         RETURN set_config('tine.locks', concat(taken + 1, ltrim(held, '0123456789')), true) IS NOT NULL;
     END IF;
-    RETURN strpos(held, concat(',', tbl, ',')) > 0 OR strpos(held, '*') > 0 OR tine_run.contend(crowded, crowded # value, exclusive, wait, held);
+    RETURN strpos(held, concat(',', tbl, ',')) > 0 OR strpos(held, '*') > 0 OR tine_run.contend(crowded, key, exclusive, wait, held);
 END $$;
 
 -- Takes ROW EXCLUSIVE. It holds nothing while it waits for a SHARE, whose holder may go on to write.

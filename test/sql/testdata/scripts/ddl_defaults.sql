@@ -35,3 +35,9 @@ SELECT has_table_privilege('plan', 'SELECT');
 SELECT has_table_privilege('nowhere', 'SELECT');
 DROP TABLE plan;
 SELECT NULL::plan;
+
+CREATE FUNCTION plant() RETURNS int LANGUAGE plpgsql AS $$ BEGIN CREATE TABLE public.planted (); RETURN 1; END $$;
+CREATE FUNCTION innocent() RETURNS int STABLE LANGUAGE sql AS 'SELECT public.plant()';
+-- @refused
+ALTER TABLE t ADD planted int DEFAULT innocent();
+SELECT to_regclass('planted');
