@@ -107,3 +107,21 @@ func (r *receipt) addGap(gap branch.Gap) {
 func sameCut(a, b *branch.Cut) bool {
 	return a == b || a != nil && b != nil && a.Rows.Marker == b.Rows.Marker
 }
+
+// undeclined returns what a plan's target counts as having received, without the writes that its Since declines for good.
+// It is nil if there are none: an ancestor that is left out whole gets no receipt.
+func undeclined(plan *branch.Merge) (had branch.Knowledge) {
+	for _, cut := range brought(plan) {
+		id := cut.Branch
+		if plan.Since == nil || plan.Received[id] == nil || plan.Had.Covers(plan.Received[id]) {
+			continue
+		} else if had == nil {
+			had = maps.Clone(plan.Received)
+		}
+		delete(had, id)
+		if plan.Had[id] != nil {
+			had.Learn(plan.Had[id])
+		}
+	}
+	return had
+}

@@ -95,11 +95,8 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
 	s.findGaps(plan, source.Cuts(), target.Cuts())
 	plan.Common = s.findCommon(plan, source, target, plan.Received)
-	declines := func(cut *branch.Cut) bool {
-		return plan.Received[cut.Branch] != nil && !plan.Had.Covers(plan.Received[cut.Branch])
-	}
-	if plan.Since != nil && slices.ContainsFunc(brought(plan), declines) {
-		plan.HadCommon = s.findCommon(plan, source, target, plan.Had)
+	if had := undeclined(plan); had != nil {
+		plan.HadCommon = s.findCommon(plan, source, target, had)
 	}
 	return plan
 }

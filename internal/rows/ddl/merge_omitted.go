@@ -15,9 +15,10 @@ import (
 
 // Doubts are the ways in which Base may not be what the source started from.
 type Doubts struct {
-	Unseen []branch.Piece // the changes in Base that the source has never had
-	Unsure bool           // it may have left out more than those
-	Unfit  bool           // Base may lack changes that both sides have had
+	Unseen   []branch.Piece // the changes in Base that the source has never had
+	Declined []branch.Piece // the source's that the target has left out, which Base may lack
+	Unsure   bool           // the source may have left out more than Unseen
+	Unfit    bool           // Base may lack changes that both sides have had
 
 	within string                                   // the id of the table whose pieces are being merged
 	survey func(piece branch.Piece, holdsRows bool) // see compare
@@ -60,7 +61,7 @@ func (k kind[T]) digest(item T) string {
 
 // trueBase returns what to merge one thing from: ours if the target's is to stay, and theirs if the source's is to land.
 func trueBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
-	if m.Unseen == nil && m.survey == nil && !m.Unsure && !m.Unfit {
+	if m.Unseen == nil && m.Declined == nil && m.survey == nil && !m.Unsure && !m.Unfit {
 		return s.base
 	}
 	var none T
@@ -77,6 +78,9 @@ func trueBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	} else if m.survey != nil {
 		m.survey(branch.Piece{Key: key, Offered: ours, Kept: base}, k.holdsRows)
 		return s.base
+	}
+	if slices.Contains(m.Declined, branch.Piece{Key: key, Offered: ours, Kept: base}) {
+		return s.ours
 	}
 	var doubt string
 	for _, piece := range m.Unseen {

@@ -160,6 +160,9 @@ func (st *staging) doubts() ddl.Doubts {
 	for _, gap := range st.plan.Unseen {
 		doubts.Unseen = append(doubts.Unseen, gap.Of.Pieces...)
 	}
+	for _, gap := range st.plan.Declined {
+		doubts.Declined = append(doubts.Declined, gap.Of.Pieces...)
+	}
 	return doubts
 }
 
@@ -174,12 +177,12 @@ func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error 
 			st.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
 		case whole && theirs != nil && unseen != nil && theirs.Private:
 			st.tableConflict(ours, "the target has rewritten this table, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)
-		case (unseen != nil || st.inexact) && schema.Counterpart(merged.Tables, ours) == nil && schema.Counterpart(st.agreed.Tables, ours) == nil && len(st.Conflicts) == 0:
+		case (unseen != nil || declined != nil) && schema.Counterpart(merged.Tables, ours) == nil && schema.Counterpart(st.agreed.Tables, ours) == nil && len(st.Conflicts) == 0:
 			wrote, err := st.sourceWrote(ctx, ours)
 			if err != nil {
 				return err
-			} else if wrote && len(st.choices) == 0 {
-				st.tableConflict(ours, "the target has dropped this table, so the rows written to it cannot land", "", branch.Theirs)
+			} else if wrote {
+				st.tableConflict(ours, "the target does not have this table, so the rows written to it cannot land", "", branch.Theirs)
 			}
 		}
 	}
