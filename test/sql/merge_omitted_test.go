@@ -29,11 +29,13 @@ func TestAChangeThatIsLeftOutStaysOnItsSide(t *testing.T) {
 		UNION ALL SELECT indexname::text, '' FROM pg_indexes WHERE tablename = 'stock' AND schemaname = 'public'
 		UNION ALL SELECT conname::text, '' FROM pg_constraint WHERE conrelid = to_regclass('stock') AND contype = 'c'`
 	for name, sql := range map[string]string{
-		"drop":   `DROP TABLE stock`,
-		"column": `ALTER TABLE stock ADD note text DEFAULT 'x', DROP shelf`,
-		"index":  `CREATE INDEX by_price ON stock (price); ALTER TABLE stock ADD CONSTRAINT positive CHECK (price > 0)`,
-		"rename": `ALTER TABLE stock RENAME price TO cost`,
-		"again":  `DROP TABLE stock; CREATE TABLE stock (id serial PRIMARY KEY)`,
+		"drop":       `DROP TABLE stock`,
+		"column":     `ALTER TABLE stock ADD note text DEFAULT 'x', DROP shelf`,
+		"serial":     `ALTER TABLE stock ADD n serial`,
+		"conversion": `ALTER TABLE stock ALTER price TYPE int USING price * 100`,
+		"index":      `CREATE INDEX by_price ON stock (price); ALTER TABLE stock ADD CONSTRAINT positive CHECK (price > 0)`,
+		"rename":     `ALTER TABLE stock RENAME price TO cost`,
+		"again":      `DROP TABLE stock; CREATE TABLE stock (id serial PRIMARY KEY)`,
 	} {
 		for _, side := range []string{"main", "fork"} {
 			t.Run(name+"/"+side, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -27,7 +28,34 @@ type Doubts struct {
 // Omissions lists the pieces in which offered differs from kept.
 func Omissions(kept, offered *schema.Catalog) (pieces []branch.Piece) {
 	compare(kept, offered, func(piece branch.Piece, _ bool) { pieces = append(pieces, piece) })
+	for _, table := range offered.Tables {
+		if was := schema.Counterpart(kept.Tables, table); was != nil && !Related(was, table) {
+			pieces = append(pieces, rewrite(was, table))
+		}
+	}
 	return pieces
+}
+
+// rewrite is the piece for a table's new rows, which no definition shows.
+func rewrite(kept, offered *schema.Table) branch.Piece {
+	identify := func(t *schema.Table) string { return shortHash(fmt.Sprint(t.Family, define(t))) }
+	return branch.Piece{Key: fmt.Sprint(kept.Serial(), " rows"), Offered: identify(offered), Kept: identify(kept)}
+}
+
+// Rebase returns base with the source's own table, wherever the two differ by nothing but a rewrite that has been left out.
+func (d Doubts) Rebase(base, ours *schema.Catalog) *schema.Catalog {
+	if d.Unseen == nil && d.Declined == nil {
+		return base
+	}
+	rebased := *base
+	rebased.Tables = slices.Clone(base.Tables)
+	for i, table := range base.Tables {
+		own := schema.Counterpart(ours.Tables, table)
+		if own != nil && !Related(own, table) && (slices.Contains(d.Unseen, rewrite(own, table)) || slices.Contains(d.Declined, rewrite(table, own))) {
+			rebased.Tables[i] = own
+		}
+	}
+	return &rebased
 }
 
 // Unplaced lists the tables and columns that ours has added to base, and that a choice has kept out of merged.
@@ -55,7 +83,11 @@ func (k kind[T]) digest(item T) string {
 	} else if k.divisible {
 		return "whole"
 	}
-	sum := sha256.Sum256([]byte(k.define(item)))
+	return shortHash(k.define(item))
+}
+
+func shortHash(text string) string {
+	sum := sha256.Sum256([]byte(text))
 	return hex.EncodeToString(sum[:8])
 }
 
