@@ -52,6 +52,7 @@ func TestForksOutliveMainsDDL(t *testing.T) {
 		w.sql(setup)
 		before := w.fork(main)
 		w.sql(ddl)
+		require.Empty(t, w.audit(), ddl)
 		w.reclaim()
 		require.Equal(t, "(1,1,2,a) (11,2,4,b)", w.rows(before, "s.t"), ddl)
 		require.Equal(t, "(21,3,6,c)", w.rows(before, "s.spare"), ddl)
@@ -137,6 +138,7 @@ func TestCopiesOfTypesGoWithTheLastForkThatNeedsThem(t *testing.T) {
 		`DROP TYPE pair CASCADE`,
 	} {
 		w.sql(ddl)
+		require.Empty(t, w.audit(), ddl)
 		w.reclaim()
 		require.Equal(t, before, w.rows(fork, "customers"), ddl)
 	}

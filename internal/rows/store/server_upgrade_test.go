@@ -68,6 +68,7 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	w.sql(`UPDATE events SET what = 'after'`) // before any node is back
 	w.Store = open(t, w.address)
 	require.NoError(t, w.Install(t.Context()))
+	require.Empty(t, w.audit())
 	require.Equal(t, "(1,1,before) (2,2,unmerged)", w.rows(fork, "events"))
 	require.Equal(t, before, dump())
 	w.sql(`DROP TYPE mood CASCADE`)
