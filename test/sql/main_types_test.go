@@ -156,13 +156,18 @@ func TestMergesAcrossChangesOfTypes(t *testing.T) {
 func TestMainUpdatesAndDropsExtensionsThatForksUse(t *testing.T) {
 	prepare(t, `CREATE EXTENSION citext; CREATE EXTENSION pg_trgm VERSION '1.3'; CREATE TABLE t (id int PRIMARY KEY, name citext); INSERT INTO t VALUES (1, 'Ada');
 		CREATE TABLE words (word text); INSERT INTO words VALUES ('a'); CREATE VIEW alike AS SELECT * FROM words WHERE word % 'a'`)
-	main, fork := connect(t, shared.Plan.DatabaseURL()), connect(t, shared.Fork(t, "main").DatabaseURL())
+	address := shared.Fork(t, "main").DatabaseURL()
+	main, fork, scrapper := connect(t, shared.Plan.DatabaseURL()), connect(t, address), connect(t, address)
 	fork.must(`INSERT INTO t VALUES (2, 'Bob'); TABLE alike`)
 	main.must(`ALTER EXTENSION pg_trgm UPDATE`)
 	require.Equal(t, []string{"a"}, fork.column(`TABLE alike`))
-	fork.must(`CREATE TEMP TABLE scrap (name citext)`)
+	fork.must(`CREATE TEMP TABLE kept AS SELECT 1`)
+	scrapper.must(`CREATE TEMP TABLE scrap (name citext)`)
 	main.must(`DROP VIEW alike; DROP EXTENSION pg_trgm; ALTER TABLE t ALTER name TYPE text; DROP EXTENSION citext`)
 	require.Equal(t, []string{"a"}, fork.column(`TABLE words`))
+	require.Equal(t, []string{"1"}, fork.column(`TABLE kept`))
+	_, err := scrapper.Exec(t.Context(), `TABLE words`).ReadAll()
+	require.ErrorContains(t, err, "57P01", "a session does not go on without its temporary table")
 	require.Contains(t, fork.outcome(`SELECT id FROM t WHERE name = 'ada'`), "0A000")
 	require.Equal(t, []string{"Ada"}, connect(t, shared.Fork(t, "main").DatabaseURL()).column(`SELECT name FROM t`))
 }
