@@ -1,7 +1,7 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
 PACKAGES ?= ./...
 
-.PHONY: build demo test test-go test-bugs chaos chaos-planted lint dist clean
+.PHONY: build demo test test-go test-bugs chaos chaos-planted promises lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -29,6 +29,10 @@ chaos:
 # Plants bugs one at a time, and fails unless the checker catches each.
 chaos-planted:
 	scripts/with chaos go test -count=1 -timeout 90m -v ./test/chaos -run Planted -planted
+
+# Checks test/promises/LIST.md from outside, as root. For other runs: make promises PROMISES='--seed 2 --minutes 12'
+promises: build
+	PATH="$(CURDIR)/bin:$$PATH" scripts/with test test/promises/run $(PROMISES)
 
 lint:
 	scripts/with lint scripts/lint

@@ -1,0 +1,362 @@
+"""The cluster and its faults. `run` calls main in new namespaces.
+
+Each machine is a network namespace on one bridge, with a folder in memory for its disk. Three have a node, a file server and
+an S3 server. Main's database has three more, and so has each row host. The clients are outside them all."""
+import glob
+import json
+import os
+import random
+import re
+import secrets
+import shutil
+import signal
+import ssl
+import subprocess
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+# A fault is KIND:VICTIM. The victim is a node, the primary of main or of a row host, one of their standbys, or every server.
+# Or it is two nodes, or both a node and a primary, which can still reach each other.
+KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'restart', 'empty-disk', 'old-disk', 'partition', 'adrift', 'deaf', 'mute', 'no-database', 'ambush']] + \
+        [f'{kind}:{victim}' for victim in ('main', 'host') for kind in ['kill', 'pause', 'partition', 'mute', 'empty-disk', 'old-disk']] + \
+        ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both']
+# One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
+WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'probes': 1, 'mount-probes': 1}
+CLIENTS = '10.77.0.254'
+SETTLE_SECONDS = 180
+
+
+def sh(*command, **options):
+    return subprocess.run(command, check=True, capture_output=True, text=True, **options).stdout
+
+
+class Server:
+    """One process. Like a service manager, it starts again one that ends by itself, and records that as a crash."""
+
+    def __init__(self, machine, name, *args):
+        self.machine, self.name, self.process = machine, f'{machine.name}-{name}', None
+        self.disk = f'{machine.rig.disks}/{self.name}'
+        self.args = [*args, '--dir', self.disk]
+        machine.servers.append(self)
+
+    def start(self):
+        if self.process:
+            return
+        rig = self.machine.rig
+        with open(f'{rig.results}/{self.name}.log', 'a') as log:
+            self.process = subprocess.Popen(['nsenter', f'--net=/run/netns/{self.machine.name}', 'tine', *self.args], stdout=log, stderr=log, env=rig.server_env)
+        threading.Thread(target=self.watch, args=[self.process], daemon=True).start()
+
+    def watch(self, process):
+        status = process.wait()
+        if self.process is process:
+            self.machine.rig.note(k='crash', on=self.name, why=f'it exited with status {status}')
+            time.sleep(1)
+            if self.process is process:
+                self.process = None
+                self.start()
+
+    def stop(self, how=signal.SIGKILL):
+        process, self.process = self.process, None
+        if process:
+            process.send_signal(how)
+            try:
+                process.wait(60)
+            except subprocess.TimeoutExpired:
+                self.machine.rig.note(k='unsettled', why=f'{self.name} outlived its signal by a minute')
+                process.kill()
+
+
+class Machine:
+    def __init__(self, rig, name):
+        self.rig, self.name, self.servers = rig, name, []
+        rig.machines.append(self)
+        self.address = f'10.77.0.{len(rig.machines)}'
+        sh('ip', 'netns', 'add', name)
+        sh('ip', 'link', 'add', 'name', 'to-' + name, 'master', 'lan', 'up', 'type', 'veth', 'peer', 'name', 'eth0', 'netns', name)
+        sh('ip', '-n', name, '-batch', '-', input=f'link set lo up\naddress add {self.address}/24 dev eth0\nlink set eth0 up\n')
+        self.nft('table ip cut { chain heard { type filter hook input priority 0; }; }')
+        # A packet is dropped where it arrives, since a sender can tell that its own was.
+
+    def nft(self, rules):
+        sh('nsenter', f'--net=/run/netns/{self.name}', 'nft', '-f', '-', input=rules + '\n')
+
+    def signal(self, how):
+        for _ in range(2):  # again, for children that were being born
+            for pid in sh('ip', 'netns', 'pids', self.name).split():
+                try:
+                    os.kill(int(pid), how)
+                except ProcessLookupError:
+                    pass
+
+    def start(self):
+        for server in self.servers:
+            server.start()
+
+    def kill(self):
+        processes = [server.process for server in self.servers if server.process]
+        for server in self.servers:
+            server.process = None
+        while sh('ip', 'netns', 'pids', self.name):
+            self.signal(signal.SIGKILL)
+        for process in processes:
+            process.wait()
+
+
+class Rig:
+    def __init__(self, options):
+        self.results, self.scratch = options.keep, options.inside
+        self.disks, self.epoch = self.scratch + '/memory', time.time()
+        self.random, self.secret, self.machines, self.severed = random.Random(options.seed), secrets.token_hex(16), [], set()
+        self.record, self.metrics, self.metered = open(self.results + '/cluster.jsonl', 'w', buffering=1), {}, {}  # noqa: SIM115
+        os.mkdir(self.disks)
+        for place in self.disks, '/dev/shm':
+            sh('mount', '-t', 'tmpfs', '-o', 'mode=1777', 'promises', place)
+        os.makedirs('/run/netns', exist_ok=True)
+        sh('mount', '-t', 'tmpfs', 'promises', '/run/netns')
+        sh('ip', '-batch', '-', input=f'link set lo up\nlink add name lan up type bridge\naddress add {CLIENTS}/24 dev lan\n')
+        sh('nft', '-f', '-', input='table ip cut { chain heard { type filter hook input priority 0; }; }\n')
+
+        trio = lambda name: [Machine(self, f'{name}{i}') for i in (1, 2, 3)]
+        self.nodes, self.databases = trio('node'), {name: trio(name) for name in ['main'] + [f'host{chr(97 + i)}' for i in range(options.hosts)]}
+        # The stand-ins' repair cannot be seen from outside, so only one machine ever loses their disks.
+        self.loses_blobs = self.random.choice(self.nodes)
+        for machines in self.databases.values():
+            for m in machines:
+                Server(m, 'postgres', 'standin', 'postgres', '--listen', m.address + ':5432', '--peers', self.at(machines, 5432),
+                       '--set', 'max_connections=500', '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB')
+        certificates = self.certify()
+        for m in self.nodes:
+            listeners = [f'--listen-{door}={m.address}:{7400 + i}' for i, door in enumerate(['peer', 'control', 'sql', 's3', 'file'])]
+            Server(m, 'tine', 'node', '--name', m.name, '--peers', ','.join(f'{n.name}={n.address}:7400' for n in self.nodes), *listeners, '--revert-window', '5s',
+                   '--tls-ca', certificates + '/ca.pem', '--tls-cert', certificates + '/node.pem', '--tls-key', certificates + '/node.key')
+            for kind, port in ('file', 7410), ('s3', 7411):
+                Server(m, kind, 'standin', kind, '--listen', f'{m.address}:{port}', '--peers', self.at(self.nodes, port))
+
+        plain = {k: v for k, v in os.environ.items() if k in ('PATH', 'TINE_POSTGRES_BIN', 'TINE_PLANTED_BUGS')}
+        plain |= {'TINE_TOKEN': self.secret, 'TMPDIR': self.disks, 'HOME': self.disks, 'XDG_CACHE_HOME': self.results, 'AWS_EC2_METADATA_DISABLED': 'true'}
+        self.server_env = plain | {'GOMAXPROCS': '4', 'TINE_POSTGRES_PASSWORD': self.secret, 'TINE_DATABASE': self.url('main'),
+                                   'TINE_FILES': f'standin+file://{self.secret}@{self.at(self.nodes, 7410)}', 'TINE_OBJECTS': f'standin+s3://{self.secret}@{self.at(self.nodes, 7411)}'}
+        self.client_env = plain | {'GOMAXPROCS': '4', 'TINE_URL': ','.join(f'https://{m.address}:7401' for m in self.nodes), 'SSL_CERT_FILE': certificates + '/ca.pem'}
+        self.tls = ssl.create_default_context(cafile=certificates + '/ca.pem')
+
+    def certify(self):
+        os.mkdir(place := self.disks + '/certificates')
+        new = ['openssl', 'req', '-x509', '-config', '/dev/null', '-newkey', 'ec', '-pkeyopt', 'ec_paramgen_curve:P-256', '-noenc', '-days', '2', '-addext', 'subjectKeyIdentifier=hash']
+        sh(*new, '-subj', '/CN=authority', '-keyout', 'ca.key', '-out', 'ca.pem', '-addext', 'basicConstraints=critical,CA:true', '-addext', 'keyUsage=critical,keyCertSign', cwd=place)
+        sh(*new, '-subj', '/CN=node', '-CA', 'ca.pem', '-CAkey', 'ca.key', '-keyout', 'node.key', '-out', 'node.pem', '-addext', 'authorityKeyIdentifier=keyid',
+           '-addext', 'extendedKeyUsage=serverAuth', '-addext', 'subjectAltName=' + ','.join('IP:' + m.address for m in self.nodes), cwd=place)
+        return place
+
+    def at(self, machines, port):
+        return ','.join(f'{m.address}:{port}' for m in machines)
+
+    def url(self, database):
+        return f'postgres://postgres:{self.secret}@{self.at(self.databases[database], 5432)}/app?sslmode=disable&connect_timeout=2'
+
+    def now(self):
+        return round(time.time() - self.epoch, 6)
+
+    def note(self, **event):
+        self.record.write(json.dumps({'s': self.now(), **event}) + '\n')
+
+    def tine(self, *args, **env):
+        return sh('tine', *args, env=self.client_env | env, timeout=30)
+
+    def psql(self, database, query):
+        return sh('psql', self.url(database), '-XAtqc', query, env=self.client_env, timeout=15).strip()
+
+    def primary(self, database):
+        """Returns the machine, once it has two synchronous standbys."""
+        said = sh('psql', self.url(database), '-XAtq', '-c', "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'", '-c', r'\echo :HOST', env=self.client_env, timeout=15).split()
+        if said[0] != '2':
+            raise RuntimeError(f'{database} has {said[0]} synchronous standbys')
+        return next(m for m in self.databases[database] if m.address == said[1])
+
+    def patiently(self, step):
+        deadline = time.time() + SETTLE_SECONDS
+        while True:
+            try:
+                return step()
+            except (RuntimeError, subprocess.SubprocessError) as failure:
+                if time.time() > deadline:
+                    raise TimeoutError(str(getattr(failure, 'stderr', None) or failure).replace(self.secret, 'SECRET'))
+                time.sleep(0.3)
+
+    def settled(self):
+        """Fails unless any one machine may be lost."""
+        self.primaries = {name: self.primary(name) for name in self.databases}
+        self.tine('cluster', 'wait')
+        for host in json.loads(self.tine('host', 'list', '--json'))['hosts'] or []:
+            if host['state'] != 'active' or host.get('problem'):
+                raise RuntimeError(f'a row host is not in service: {host}')
+
+    def meter(self):
+        """Adds up the nodes' counts of their shortcuts, which no client can see, across restarts."""
+        for m in self.nodes:
+            request = urllib.request.Request(f'https://{m.address}:7401/metrics', headers={'Authorization': 'Bearer ' + self.secret})
+            try:
+                text = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)).open(request, timeout=5).read().decode()
+            except OSError:
+                continue
+            for name, value in re.findall(r'^tine_(sql_recalled|sql_composed|sql_shared_writes|file_patches)_total (\S+)', text, re.MULTILINE):
+                self.metered[name, m.servers[0].process] = int(float(value))
+        self.metrics = {name: sum(v for (n, _), v in self.metered.items() if n == name) for name, _ in self.metered}
+
+    def sever(self, senders, hearers):
+        """Drops what any of the senders sends to any of the hearers. None stands for the clients."""
+        rule = 'add rule cut heard ip saddr { ' + ', '.join(m.address if m else CLIENTS for m in senders) + ' } drop'
+        for m in hearers:
+            self.severed.add(m)
+            m.nft(rule) if m else sh('nft', '-f', '-', input=rule + '\n')
+
+    def heal(self):
+        while self.severed:
+            m = self.severed.pop()
+            m.nft('flush chain cut heard') if m else sh('nft', 'flush chain cut heard')
+
+    def strike(self, fault):
+        kind, role = fault.split(':')
+        hold, node, whole = self.random.uniform(4, 14), self.random.choice(self.nodes), self.random.random() < 0.5
+        database = self.random.choice(list(self.databases)[1:] or ['main']) if role == 'host' else self.random.choice(list(self.databases)) if role in ('standby', 'both') else 'main'
+        standby = self.random.choice([m for m in self.databases[database] if m is not self.primaries[database]])
+        second = self.random.choice([m for m in self.nodes if m is not node])
+        m = node if role == 'node' else second if role == 'two' else standby if role == 'standby' else self.primaries[database]
+        victims = self.machines if role == 'all' else [m, node] if role in ('two', 'both') else [m]
+        others = [other for other in self.machines if other not in victims]
+        disks = [s.disk for s in (m.servers if role != 'node' or m is self.loses_blobs else m.servers[:1])]
+        event = {'k': 'fault', 'fault': fault, 'on': ' and '.join(v.name for v in victims) if others else 'all', 's': self.now()}
+
+        def isolate(peers):
+            self.sever(peers, victims)
+            self.sever(victims, peers)
+
+        def signal_all(how):
+            for victim in victims:
+                victim.signal(how)
+
+        if kind == 'ambush':  # waits until a merge has prepared its rows
+            try:
+                self.psql('main', "SET statement_timeout = '8s'; DO $$BEGIN LOOP EXIT WHEN EXISTS (SELECT FROM pg_prepared_xacts); PERFORM pg_sleep(0.0005); END LOOP; END$$")
+            except subprocess.SubprocessError:
+                pass
+            kind, whole, event['s'] = 'kill' if whole else 'pause', False, self.now()
+        if kind == 'old-disk':
+            m.signal(signal.SIGSTOP)
+            for disk in disks:
+                sh('cp', '-a', disk, disk + '.old')
+            m.signal(signal.SIGCONT)
+            time.sleep(hold)
+        match kind:
+            case 'kill' if role == 'node' and not whole:
+                m.servers[0].stop()
+            case 'kill':
+                signal_all(signal.SIGSTOP)
+                for victim in victims:
+                    victim.kill()
+            case 'empty-disk' | 'old-disk':
+                m.kill()
+                for disk in disks:
+                    shutil.rmtree(disk)
+                    if kind == 'old-disk':
+                        os.rename(disk + '.old', disk)
+            case 'vanish':  # a dead machine resets no connection
+                isolate(others + [None])
+                m.kill()
+            case 'restart':
+                m.servers[0].stop(signal.SIGTERM)
+                hold = 0
+            case 'pause' if role == 'node' and not whole:
+                m.servers[0].process.send_signal(signal.SIGSTOP)
+            case 'pause':
+                signal_all(signal.SIGSTOP)
+            case 'freeze':
+                m.signal(signal.SIGSTOP)
+                isolate(others + [None])
+            case 'partition':
+                isolate(others + [None])
+            case 'adrift':  # clients still reach it
+                isolate(others)
+            case 'deaf':
+                self.sever(others, [m])
+            case 'mute':
+                self.sever([m], others)
+            case 'no-database':
+                isolate([server for machines in self.databases.values() for server in machines])
+        time.sleep(hold)
+        self.heal()
+        signal_all(signal.SIGCONT)
+        for each in self.machines:
+            each.start()
+        event |= {'healed': self.now(), 'load': round(os.getloadavg()[0], 1)}
+        try:
+            self.patiently(self.settled)
+        finally:
+            self.note(**event, e=self.now())
+            print(f"{event['s']:6.0f} s  {fault} of {event['on']} for {event['healed'] - event['s']:.0f} s, settled {self.now() - event['healed']:.0f} s later", flush=True)
+
+    def recorder(self, options, work, name):
+        with open(f'{self.results}/{name}.log', 'w') as log:
+            return subprocess.Popen([self.scratch + '/record', '-work', work, '-seed', f'{options.seed} {name}', '-epoch', str(self.epoch), '-dir', self.disks,
+                                     '-out', f'{self.results}/{name}.jsonl'], env=self.client_env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log)
+
+    def finish(self, recorders, seconds):
+        deadline = time.time() + seconds
+        for name, recorder in recorders.items():
+            try:
+                if recorder.wait(max(deadline - time.time(), 0.1)):
+                    self.note(k='unsettled', why=f'the clients of {name} failed; see {name}.log')
+            except subprocess.TimeoutExpired:
+                self.note(k='unsettled', why=f'the clients of {name} did not finish within {seconds} s; see {name}.log')
+                recorder.send_signal(signal.SIGQUIT)
+
+    def search_logs(self):
+        for path in glob.glob(self.results + '/**/*.log', recursive=True):
+            text, name = Path(path).read_text(errors='replace'), os.path.relpath(path, self.results)
+            if self.secret in text:
+                self.note(k='secret', on=name)
+            if crash := re.search(r'^(panic: |fatal error: ).*|.*(PANIC: |terminated by signal (6|7|11)\b|panic serving).*', text, re.MULTILINE):
+                self.note(k='crash', on=name, why=crash[0])
+
+
+def main(options):
+    chosen = lambda name, wanted: wanted == 'all' or any(w in (name, *name.split(':')) for w in wanted.split(','))
+    kinds, work = [k for k in KINDS if chosen(k, options.faults)], [w for w in WORK if chosen(w, options.work) or w.endswith('probes')]
+    if not kinds and options.faults != 'none' or any(w not in [*WORK, 'all'] for w in options.work.split(',')):
+        raise SystemExit('no such fault or work; see --help')
+    rig = Rig(options)
+    rig.note(k='plan', work=work, seed=options.seed, cores=os.cpu_count(), version=rig.tine('--version').strip())
+    for machine in rig.machines:
+        machine.start()
+    rig.patiently(lambda: rig.tine('cluster', 'wait'))
+    for host in list(rig.databases)[1:]:
+        rig.patiently(lambda host=host: rig.tine('host', 'add', host, TINE_HOST_DATABASE=rig.url(host)))
+    rig.patiently(rig.settled)
+
+    # A recorder prints a line once it is at work, and stops when its input is closed.
+    recorders = {f'{w}{i or ""}': rig.recorder(options, w, f'{w}{i or ""}') for w in work for i in range(WORK[w])}
+    for recorder in recorders.values():
+        recorder.stdout.readline()
+    end, deck = time.time() + options.minutes * 60, []
+    print(f'{rig.now():6.0f} s  the clients are at work', flush=True)
+    time.sleep(5)
+    try:
+        while kinds and time.time() < end - 10:
+            deck = deck or rig.random.sample(kinds, len(kinds))
+            rig.meter()
+            rig.patiently(rig.settled)
+            rig.strike(deck.pop())
+            time.sleep(3)
+        time.sleep(max(end - time.time(), 0))
+    except TimeoutError as failure:
+        rig.note(k='unsettled', why=f'not repaired within {SETTLE_SECONDS} s: {failure}')
+    for recorder in recorders.values():
+        recorder.stdin.close()
+    rig.finish(recorders, 300)
+    rig.meter()
+    rig.note(k='shortcuts', got=rig.metrics)
+    rig.finish({'end': rig.recorder(options, 'end', 'end')}, 150)
+    rig.search_logs()
+    rig.note(k='finished')

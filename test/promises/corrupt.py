@@ -1,0 +1,111 @@
+"""Damages a record in many ways, to show that each check can fail."""
+import pickle
+import re
+
+
+def some(events, test):
+    found = [e for e in events if test(e)]
+    return found[len(found) // 2]
+
+
+def corruptions():
+    merged = lambda e: e['k'] == 'put' and 'token' in e and e['out'] == 'yes'
+    def lose_write(ev):
+        m = some(ev, lambda e: e['k'] == 'see' and e.get('last'))['marks'][0]
+        m['got'] = m['got'].partition(' ')[2]
+    def stale_read(ev):
+        p = some(ev, merged)
+        some(ev, lambda e: e['k'] == 'see' and e['on'] == 'main' and e['s'] > p['e'] and e.get('lanes', [{}])[0].get('lane') == p['lane'] and not e.get('last'))['lanes'][0]['got'] = {'file': [p['base']]}
+    def half_merge(ev):
+        p = some(ev, merged)
+        for at, how, t in (1, 'rows', p['token']), (3, 'object', p['base']):
+            ev.append({'k': 'see', 'line': how, 'on': 'main', 's': p['s'] + at * 1e-6, 'e': p['s'] + (at + 1) * 1e-6, 'lanes': [{'lane': p['lane'], 'got': {how: [t]}}]})
+    def torn_fork(ev):
+        for m in some(ev, lambda e: e['k'] == 'see' and 'host' in e and any(m['got'] for m in e['marks'] if m['stream'][0] == 'w'))['marks']:
+            m['got'] = m['got'] * (m['store'] != 'o' or m['stream'][0] != 'w')
+    def refused_shows(ev): some(ev, merged).update(out='no')
+    def both_land(ev): some(ev, lambda e: e['k'] == 'put' and any('item' in c['Table'] for c in e.get('conflicts') or [])).update(out='yes')
+    def false_conflict(ev): some(ev, lambda e: e['k'] == 'put' and e['out'] == 'no')['conflicts'].append({'Store': 'files', 'Table': '', 'Kind': 'both_changed', 'Key': 'x'})
+    def lost_cell(ev): some(ev, lambda e: e['k'] == 'cells' and e['got'])['got'].popitem()
+    def lost_money(ev): some(ev, lambda e: e['k'] == 'audit')['got']['total'] = 1
+    def sibling_shows(ev): some(ev, lambda e: e['k'] == 'see' and 'host' in e)['marks'][0]['got'] += ' 99999999'
+    def damaged_file(ev): some(ev, lambda e: e['k'] == 'see' and 'host' in e)['lanes'][0]['got']['file'].append('DAMAGED')
+    def own_write_missing(ev): some(ev, lambda e: e['k'] == 'own')['want'] = 'other'
+    def answers_after_discard(ev): some(ev, lambda e: e['k'] == 'own')['discarded'] = True
+    def live_branch_gone(ev): ev.append({'k': 'err', 'door': 's3', 'on': 'live', 'err': 'branch discarded'})
+    def repeat_differs(ev): some(ev, lambda e: 'again' in e)['again'] = 'other'
+    def key_twice(ev): some(ev, lambda e: e['k'] == 'keys')['got'] += next(e for e in ev if e['k'] == 'keys')['got']
+    def append_twice(ev): (got := some(ev, lambda e: e['k'] == 'appended')['got']).insert(0, got[0])
+    def unsound_answer(ev): ev.append({'k': 'err', 'door': 'sql', 'on': 'live', 'err': 'no such table (SQLSTATE 42P01)'})
+    def never_reclaimed(ev): some(ev, lambda e: e['k'] == 'left')['got']['discarded'] = 1
+    def never_recovers(ev): ev[:] = [e for e in ev if not (e['k'] == 'see' and e.get('last'))]
+    def lost_table(ev): next(m for m in some(ev, lambda e: e['k'] == 'see' and e.get('last'))['marks'] if m['store'] == 's' and m['got'])['got'] = ''
+    def unlogged_merge(ev): some(ev, lambda e: e['k'] == 'log')['got'].pop()
+    def torn_append(ev):
+        got = some(ev, lambda e: e['k'] == 'entries' and 'STRAY' not in e['got'] and all(a['ok'] for a in e['sent']))['got']
+        got[0] = 'TORN ' + got[0]
+    def guard_gives_way(ev): some(ev, lambda e: e['k'] == 'guard')['allowed'] = True
+    def crashes(ev): ev.append({'k': 'crash', 'why': 'panic'})
+    def logs_a_secret(ev): ev.append({'k': 'secret'})
+    def hangs(ev): ev.append({'k': 'op', 'door': 'stock sql', 's': 0, 'e': 61})
+    def rollouts_fail(ev): ev += [{'k': 'done', 'what': 'rollout', 'err': 'timeout'}] * 100
+    def slow_recovery(ev): ev += [{'k': 'fault', 'fault': 'kill:node', 'load': 0, 's': -9, 'e': -5}, {'k': 'op', 'door': 'probe s3', 's': -9, 'e': -5.9}]
+
+    def after(ev, test):
+        """A merge or revert of a web, and the reads of its target that came last before it and next after."""
+        found, last, pending = [], {}, {}
+        for e in ev:
+            if e['k'] == 'web read':
+                if e['on'] in last and (m := pending.pop((e['web'], e['on']), None)) and last[e['on']]['web'] == e['web'] and test(m, last[e['on']]['got'], e['got']):
+                    found.append((m, last[e['on']], e))
+                last[e['on']] = e
+            elif e['k'] in ('web merge', 'web revert'):
+                pending[e['web'], e['on']] = e
+            elif e['k'] == 'web set':
+                last.pop(e['on'], None)
+        return found[len(found) // 2]
+
+    def undone(kind):
+        def damage(ev):
+            _, before, read = after(ev, lambda m, a, b: m['k'] == kind and m['landed'] and a != b)
+            read['got'] = before['got']
+        return damage
+    def overwrites(kind):
+        return lambda ev: some(ev, lambda e: e['k'] == kind and not e.get('combine') and not e['dry'] and any(c['cell'][0] == 'r' for c in e['conflicts'])).update(landed=True, conflicts=[])
+    def refuses_unchanged(ev): some(ev, lambda e: e['k'] == 'web merge' and e['conflicts'])['conflicts'].append({'cell': 'o9', 'kind': 'both_changed', 'said': ''})
+    def stale_answer(ev): some(ev, lambda e: e['k'] == 'web ask' and e['got'] and e['form'] == 'key')['got'] = {}
+    def trigger_runs_twice(ev):
+        got = some(ev, lambda e: e['k'] == 'web read' and any(k[0] == 't' for k in e['got']))['got']
+        got.update({k: '2' for k in got if k[0] == 't'})
+    def logged_twice(ev): (got := some(ev, lambda e: e['k'] == 'web log' and e['got'])['got']).append(got[0])
+    def cut_skips_a_step(ev): some([c for e in ev if e['k'] == 'ladder' for c in e['cuts']], lambda c: len(c['got'].get('o', [])) > 1)['got']['o'].pop(0)
+    def synced_file_lost(ev): some(ev, lambda e: e['k'] == 'ladder' and e['ending'] == 'kill' and any(c['got'].get('f') for c in e['cuts']))['last']['got'].update(f=[], p=[], n=[-1], partial=[])
+
+    names = {lose_write: 'order', stale_read: 'order', half_merge: 'order', torn_fork: 'order', lost_table: 'order', refused_shows: 'isolation', sibling_shows: 'isolation',
+             damaged_file: 'whole', both_land: 'conflict', false_conflict: 'conflict', lost_cell: 'chain', lost_money: 'invariant', own_write_missing: 'read',
+             answers_after_discard: 'discard', live_branch_gone: 'discard', repeat_differs: 'once', key_twice: 'keys', append_twice: 'append', torn_append: 'append',
+             unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',
+             crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
+             stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local'}
+    return [(f.__name__, f, name) for f, name in names.items()] + [
+        ('merge_brings_nothing', undone('web merge'), 'state'), ('revert_undoes_nothing', undone('web revert'), 'state'),
+        ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict')]
+
+
+def main(record, judge):
+    before, missed = set(judge(record)[0]), 0
+    # A web is judged no further once it has gone wrong, so damage to it could not show.
+    wrong = {int(found[1]) for _, why in before if (found := re.search(r': web (\d+): ', why))}
+    frozen = pickle.dumps([e for e in record if e.get('web') not in wrong])
+    for name, damage, want in corruptions():
+        try:
+            damage(events := pickle.loads(frozen))
+        except (IndexError, StopIteration):
+            print(name, 'has NOTHING to damage in this record')
+            missed += 1
+            continue
+        caught = {promise for promise, _ in set(judge(events)[0]) - before}
+        print(name, 'is caught as', ', '.join(sorted(caught)) or 'NOTHING', flush=True)
+        missed += want not in caught
+    print(f'{missed} corruptions were missed.' if missed else 'Every corruption was caught.')
+    return missed > 0

@@ -1,0 +1,238 @@
+"""Judges the episodes of web.go and mounts.go."""
+import re
+from collections import defaultdict, namedtuple
+
+
+def gist(message):
+    return re.sub(r'p[0-9a-f]{5}[-/.]\S*|\b[0-9a-f]*\d[0-9a-f]*\b', '#', message)[:220].replace('\n', ' ')
+
+
+# A version of a cell. Its past is the ids of the versions that its writer had received. An empty value is an absence.
+Version = namedtuple('Version', 'id value past on_main')
+NEVER = Version(0, '', frozenset(), True)
+KEPT_SECONDS = 40
+
+
+class Branch:
+    def __init__(self, parent=None):
+        self.now = defaultdict(lambda: NEVER, parent.now if parent else {})
+        self.received = defaultdict(lambda: frozenset([0]), parent.received if parent else {})
+        self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
+        self.merges = []
+
+    def values(self):
+        return {k: v.value for k, v in self.now.items() if v.value}
+
+
+def joined(base, ours, theirs):
+    """What --combine makes of three values, or None."""
+    if not (base and ours and theirs):
+        return None
+    parts = list(zip(base.split('|'), ours.split('|'), theirs.split('|')))
+    return None if any(b != o != t != b for b, o, t in parts) else '|'.join(t if o == b else o for b, o, t in parts)
+
+
+def orphans(values):
+    return [k for k, v in values.items() if v and k.startswith('f/') and k.count('/') > 1 and not values.get(k.rpartition('/')[0])]
+
+
+class Web:
+    """Replays one web by the rules of docs/architecture.md, "Merge", and docs/merging.md."""
+
+    def __init__(self, broke, n):
+        self.broke, self.n, self.sound = broke, n, True
+        self.branches, self.versions, self.landed = defaultdict(Branch), [NEVER], {}
+        self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
+        self.vague = set()  # cells of which a version may have been written that changed no value
+
+    def fail(self, promise, e, why):
+        self.sound = False  # what follows would only repeat it
+        self.broke(promise, e, f"web {e['web']}: {why}")
+
+    def write(self, b, cell, value):
+        self.versions.append(version := Version(len(self.versions), value, b.received[cell], b is self.branches['main']))
+        if cell[0] == 't':
+            self.added[version.id] = int(value or 0) - self.count(b.received[cell])
+        b.now[cell], b.received[cell] = version, b.received[cell] | {version.id}
+
+    def count(self, ids):
+        """A row with no key has no identity, so each write adds or removes some equal rows, and a branch has the sum of those that it has received."""
+        return sum(self.added[i] for i in ids)
+
+    def fork(self, e, _):
+        self.branches[e['on']] = Branch(self.branches[e['from']])
+
+    def set(self, e, b):
+        for cell, value in e['cells'].items():
+            self.write(b, cell, value)
+            if e['unsure']:
+                b.late.add((cell, value))
+                self.vague.add(cell)
+
+    def truncate(self, e, b):
+        self.write(b, 'U', '')
+        self.n['webs: truncations of main'] += 1
+
+    def compare(self, e, b, want, what):
+        got = e['got']
+        if wrong := {k: (got.get(k, ''), want.get(k, '')) for k in {*got, *want} if got.get(k) != want.get(k) and (k, got.get(k, '')) not in b.late}:
+            self.fail('state', e, f'{what} (got, want): {dict(sorted(wrong.items())[:6])}')
+
+    def read(self, e, b):
+        self.n['webs: branches read whole'] += 1
+        self.compare(e, b, b.values(), 'read')
+
+    def ask(self, e, b):
+        self.n['webs: queries that a node may answer itself'] += 1
+        rows, n = {k: v for k, v in sorted(b.values().items()) if k[0] == 'r'}, e['n']
+        group = lambda k: int(rows[k].split('|')[0]) % 100 if k in rows else None
+        keys = {'key': [f'r{n}'], 'group': [k for k in rows if group(k) == n], 'page': [k for k in rows if int(k[1:]) >= n][:3],
+                'join': [f"r{group(f'r{n}')}"], 'peers': [k for k in rows if group(k) == group(f'r{n}')]}[e['form']]
+        if e['form'] == 'key' or all(b.now[k].value == v for k, v in b.late if k[0] == 'r'):
+            self.compare(e, b, {k: rows[k] for k in keys if k in rows}, f"{e['form']} {n} through {e['door']}")
+
+    def log(self, e, b):
+        if e['got'] != b.merges[::-1]:
+            self.fail('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
+
+    def merge(self, e, target):
+        source, plan, met = self.branches[e['from']], {}, {}
+        for cell, ours in list(source.now.items()):
+            theirs = target.now[cell]
+            if cell[0] == 'x' or ours.id in target.received[cell]:
+                continue
+            if theirs.id in source.received[cell]:
+                plan[cell] = ours
+                continue
+            if cell[0] == 't':
+                met[cell] = str(max(self.count(source.received[cell] | target.received[cell]), 0) or '')
+                continue
+            # Both changed it. That may always be refused, and may land only in a way that loses neither change.
+            common = [self.versions[i] for i in source.received[cell] & target.received[cell]]
+            bases = [v.value for v in common if not any(v.id in w.past for w in common)]
+            joins = {joined(base, ours.value, theirs.value) for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
+            met[cell] = theirs if ours.value in (theirs.value, *bases) else ours if theirs.value in bases else min(joins) if joins else None
+        truncated = source.received['U'] != target.received['U']
+        if self.land(e, target, plan, met, source.now, truncated):
+            for cell, ids in source.received.items():
+                if cell[0] != 'x':
+                    target.received[cell] |= ids
+            target.late |= {late for late in source.late if late[0][0] != 'x'}
+            self.apply(e, target, plan)
+            self.n['webs: merges that landed'] += 1
+
+    def revert(self, e, target):
+        began, took, changes = self.landed[e['merge']]
+        if 'cannot be reverted' in e.get('declined', '') and (e['e'] - began > KEPT_SECONDS - 1 or took > 1):
+            return  # it is no longer kept, or could not get its cut within a second
+        plan, met, ours = {}, {}, defaultdict(lambda: NEVER)
+        for cell, (before, after) in changes.items():
+            ours[cell] = before.value
+            if before.value == after.value:
+                self.vague.add(cell)
+            elif target.now[cell] == after:
+                plan[cell] = before.value
+            elif cell[0] == 't':
+                met[cell] = str(max(int(target.now[cell].value or 0) + int(before.value or 0) - int(after.value or 0), 0) or '')
+            else:
+                met[cell] = target.now[cell] if target.now[cell].value == before.value else before.value if target.now[cell].value == after.value else None
+        if self.land(e, target, plan, met, ours, 'U' in target.now):
+            self.apply(e, target, plan)
+            self.n['webs: reverts that landed'] += 1
+
+    def land(self, e, target, plan, met, ours, truncated):
+        """Judges a verdict. Returns whether the target changed, having added to the plan what became of each cell that both had changed."""
+        for cell, side in (e.get('choices') or {}).items():
+            met[cell] = ours[cell] if side == 'ours' else target.now[cell]
+        if 'declined' in e:
+            self.n['webs: declined: ' + gist(e['declined'])] += 1
+            if not re.search(r': 422 ', e['declined']):
+                self.fail('once', e, f"a sound call, or its repeat, was refused: {e['declined']}")
+            return False
+        value = lambda v: getattr(v, 'value', v)
+        if not e['landed']:
+            self.n['webs: refusals'] += 1
+            changed = {*met, *self.vague} - set(e.get('choices') or ())
+            # docs/merging.md lets a merge into a branch refuse a change to a table with no key that main took from it and has since undone.
+            changed |= {k for k, v in plan.items() if k[0] == 't' and e['on'] != 'main' and getattr(v, 'on_main', False) and not target.now[k].on_main}
+            ends = [target.values() | {k: value(v) for k, v in (plan | side).items()} for side in ({}, {k: ours[k] for k in met}, {k: v for k, v in met.items() if v is not None})]
+            for c in e['conflicts']:
+                cell = c['cell']
+                fair = cell in changed or cell[-1] == '*' and any(k[0] == cell[0] for k in changed) or cell[0] == 'u' and truncated
+                if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and any(map(orphans, ends))):
+                    self.broke('conflict', e, f"web {e['web']}: {e['k'][4:]} reports what the target had not changed: {c['kind']} {c['said']}")
+                    break
+            if not e['conflicts']:
+                self.broke('conflict', e, f"web {e['web']}: refused with no report")
+            return False
+        if lost := [cell for cell, end in met.items() if end is None]:
+            self.fail('conflict', e, f"{e['k'][4:]} landed, though both sides had changed (ours, theirs): { {k: (value(ours[k]), target.now[k].value) for k in lost[:6]} }")
+        self.n['webs: cells joined'] += sum(isinstance(end, str) and cell[0] != 't' for cell, end in met.items()) * (e['k'] == 'web merge')
+        self.n['webs: conflicts settled by choice'] += len(e.get('choices') or ())
+        plan.update(met)
+        return self.sound and not e['dry']
+
+    def apply(self, e, target, plan):
+        """A plan gives a version that arrives, or a value that the target writes as its own."""
+        before = {cell: target.now[cell] for cell in plan}
+        for cell, end in plan.items():
+            if isinstance(end, str):
+                self.write(target, cell, end)
+            else:
+                target.now[cell] = end
+        self.landed[e['id']] = e['s'], e['e'] - e['s'], {cell: (was, target.now[cell]) for cell, was in before.items() if was != target.now[cell]}
+        target.merges.append(e['id'])
+
+
+def judge_webs(events, broke, n):
+    webs = defaultdict(lambda: Web(broke, n))
+    for e in events:
+        if e['k'].startswith('web ') and (web := webs[e['web']]).sound:
+            getattr(web, e['k'][4:])(e, web.branches[e['on']])
+    n['webs'] = len(webs)
+
+
+def shown(steps, got, places, counts):
+    """Returns the first of the counts for which a branch shows that many steps in those places, and no other."""
+    have = {(p, i) for p in places if p != 'n' for i in got.get(p, [])}
+    for count in counts:
+        taken = [(s['place'], i) for i, s in enumerate(steps[:count]) if s['place'] in places]
+        names = [max([-1] + [i for p, i in taken if p == 'n'])]
+        unfinished = [[], [count] * (count < len(steps) and steps[count]['place'] == 'f')]
+        if have == {t for t in taken if t[0] != 'n'} and not got.get('damaged') and ('n' not in places or got.get('n') == names and got.get('partial', []) in unfinished):
+            return count
+
+
+def judge_ladders(of, broke, n):
+    tips = lambda got: {place: (len(steps), max(steps)) for place, steps in got.items() if steps}
+    for e in of['ladder']:
+        steps, given_up = e['steps'] or [], e.get('releasing', float('inf'))
+        n[f"ladders: {'local' if e['local'] else 'default'} mounts, ended by {e['ending']}"] += 1
+        done = lambda t, steps=steps: sum(s['e'] < t and 'err' not in s for s in steps)
+        sure = max([i + 1 for i, s in enumerate(steps) if (s.get('synced') or s.get('seen')) and 'err' not in s], default=0)
+        for i, s in enumerate(steps):
+            if s.get('seen') is False and s['e'] < (e['s'] if e['ending'] == 'kill' else given_up):
+                broke('instant', e, f'another mount did not see file {i}, which had been closed')
+            if 'err' in s and s['e'] < (e['s'] if e['ending'] == 'kill' else given_up):
+                broke('local', e, f"step {i} failed in a mount that nobody had stopped: {s['err']}")
+        if 'failed' in e:
+            broke('local', e, f"a mount that nobody had stopped could not send its changes: {e['failed']}")
+        for cut in e['cuts']:
+            n['ladders: forks and merges read whole'] += 1
+            least, most = done(cut['s']), sum(s['s'] < cut['e'] for s in steps)
+            if (count := shown(steps, cut['got'], set(cut['places']) | set('rofpn'), range(least, most + 1))) is None:
+                broke('instant', e, f"{cut['on']} should show the first {least} to {most} steps, and shows (how many, last): {tips(cut['got'])}")
+            elif any(other['s'] == cut['s'] and other['got'] != cut['got'] for other in e['cuts']):
+                broke('instant', e, f"{cut['on']} differs from another fork of the same call")
+            sure = max(sure, count or 0)
+        # Rows and objects are all there. Files are as the mount once had them, since its last acknowledgement.
+        got, every = e['last']['got'], range(done(float('inf')), len(steps) + 1)
+        least = every[0] if 'released' not in e else max(sure, done(given_up) * e['synced'])
+        if shown(steps, got, 'rxo', every) is None or shown(steps, got, 'fpn', range(least, len(steps) + 1)) is None:
+            broke('local' if e['local'] else 'instant', e, f"after {e['ending']}, {least} to {len(steps)} steps should be left, and these are (how many, last): {tips(got)}")
+    for e in of['ladder refusal']:
+        n['ladders: refused as owned'] += 1
+        if '"owned"' not in e['err']:
+            broke('once', e, f"a sound call, or its repeat, was refused: {e['err']}")
+    for e in of['ladder conflict']:
+        broke('conflict', e, f"refused though the target had not changed: {e['got'][:3]}")
