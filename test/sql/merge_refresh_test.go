@@ -131,3 +131,14 @@ func TestAQueueLeavesConstraintTriggersToMain(t *testing.T) {
 		require.Equal(t, winner.Name == first.Name, landing.Landed, "%v", landing.Conflicts)
 	}
 }
+
+func TestANewColumnLosesNoValueToRenamedLabels(t *testing.T) {
+	prepare(t, people)
+	relabeller, user := shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, relabeller, `ALTER TYPE role RENAME VALUE 'guest' TO 'visitor'`)
+	change(t, relabeller, `ALTER TYPE role ADD VALUE 'admin'`)
+	change(t, user, `CREATE TABLE own (kind role); INSERT INTO own VALUES ('guest')`)
+	require.NotEmpty(t, tryInto(t, relabeller, user).Conflicts)
+	require.NotEmpty(t, tryInto(t, user, relabeller).Conflicts)
+	requireRows(t, user, `TABLE own`, "(guest)")
+}

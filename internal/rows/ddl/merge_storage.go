@@ -120,6 +120,12 @@ func (m *Merge) checkStorage(merged *schema.Catalog) {
 	for _, label := range m.unfit {
 		m.conflict("", label, "the source has changed its own copy of this, and the target has another"+advice, "", "", "", false, false)
 	}
+	for _, enum := range merged.Types {
+		if m.ToBranch {
+			m.checkRelabelled(enum, m.Ours)
+			m.checkRelabelled(enum, m.Theirs)
+		}
+	}
 	for _, table := range merged.Tables {
 		for _, c := range table.Columns {
 			name, _ := schema.SplitName(declared(&c))
@@ -128,6 +134,25 @@ func (m *Merge) checkStorage(merged *schema.Catalog) {
 			}
 			if slices.ContainsFunc(merged.Types, func(t *schema.Type) bool { return t.Name == name && t.Real == nil && t.Origin != nil }) {
 				m.conflict(table.Display(), "column "+c.Name, "it has the source's own copy of its type, and the target has main's"+advice, "", defineColumn(&c), "", false, false)
+			}
+		}
+	}
+}
+
+// checkRelabelled reports the columns that one side has added with an enum's old labels, if the other has both renamed
+// and added some. Labels are matched by their places, so nothing then says what those values have become.
+func (m *Merge) checkRelabelled(enum *schema.Type, side *schema.Catalog) {
+	base, had := schema.Counterpart(m.Base.Types, enum), schema.Counterpart(side.Types, enum)
+	if base == nil || had == nil || enum.Real == nil || len(base.Labels) == len(enum.Labels) ||
+		!slices.ContainsFunc(had.Labels, func(label string) bool { return !slices.Contains(enum.Labels, label) }) {
+		return
+	}
+	for _, table := range side.Tables {
+		was := cmp.Or(schema.Counterpart(m.Base.Tables, table), &schema.Table{})
+		for _, c := range table.Columns {
+			if name, _ := schema.SplitName(declared(&c)); name == had.Name && was.ColumnByID(table.ColumnID(&c)) == nil {
+				m.conflict(table.Display(), "column "+c.Name, "the other side has both renamed and added labels of its type; make one side's changes on a fork of the other",
+					"", defineColumn(&c), define(enum), false, false)
 			}
 		}
 	}
