@@ -13,4 +13,5 @@
 **What is left, or did not work.** The epoch remains where there is no time or the notices are held up: a lease lost in a pause or a failure, a refused commit, a rename or a stalled commit during the recall, a scan's scout still out, or over 262,144 names.
 
 At first each notice waited for a lookup in its directory, and with four busy readers a recall of 20,000 names took 2 to 3 s. Readers now wait a moment at that directory's guard, and it took 0.12 to 0.2 s.
+The checker then found a deadlock: notices took turns in `os.File.Write`, and one waited for a rename whose GETATTR had to send another. They no longer take turns (`TestANoticeThatWaitsHoldsUpNoOther`).
 I feared that a kill during such a wait would leave the process for ever. In ten tries on Linux 7.3 it did not; no other kernel was tried.

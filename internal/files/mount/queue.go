@@ -71,10 +71,18 @@ func (q *queue) write(message []byte) error {
 	return err
 }
 
-// writeSlowly sends a notice that may wait in the kernel.
-func (q *queue) writeSlowly(message []byte) error {
-	_, err := q.file.Write(message)
-	return err
+// writeSlowly sends a notice that may wait in the kernel. It may be waiting for a request that sends another, so they must not take turns, as they would in file.Write.
+func (q *queue) writeSlowly(message []byte) (err error) {
+	raw, err := q.file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) {
+		for err = unix.EINTR; err == unix.EINTR; {
+			_, err = unix.Write(int(fd), message)
+		}
+	})
+	return errors.Join(closed, err)
 }
 
 // Sleeping and being woken take longer than answering a request. So while a program is
