@@ -68,6 +68,11 @@ func TestForksOutlivePgUpgrade(t *testing.T) {
 	w.sql(`UPDATE events SET what = 'after'`) // before any node is back
 	w.Store = open(t, w.address)
 	require.NoError(t, w.Install(t.Context()))
+	if settings[0] != settings[2] { // a newer version names NOT NULL constraints, and spells a view in another way
+		for _, mended := range w.audit() {
+			require.Regexp(t, `^(table|view) [^,]*$`, mended, "no history is distrusted")
+		}
+	}
 	require.Empty(t, w.audit())
 	require.Equal(t, "(1,1,before) (2,2,unmerged)", w.rows(fork, "events"))
 	require.Equal(t, before, dump())
