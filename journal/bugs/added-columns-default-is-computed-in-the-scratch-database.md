@@ -6,6 +6,8 @@
 
 **Fix:** the trial now only says that the rows share one value. Unless the default is a constant, it is evaluated once through the rewriter, in the session's own transaction. The trial is given the custom settings that the statement names.
 
+**Failed first:** inside a `DO` block the evaluation took up the block's own translation again, and never ended.
+
 **Left:** inside a `DO` block or function the value is computed before the block runs, so it misses a setting that the block itself makes.
 
 **Test:** the script of this name in `test/bugs/assorted`, and `test/sql/testdata/scripts/ddl_defaults.sql`.

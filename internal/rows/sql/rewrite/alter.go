@@ -106,6 +106,7 @@ var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+
 // evaluate is ddl.Request.Evaluate.
 func (t *Translation) evaluate(expression string) (*string, error) {
 	now := *t.branch
+	now.translations = translations{} // or a block that is being translated would be taken up again
 	query, err := now.rewrite(t.Context, "SELECT "+expression, Scope{SearchPath: now.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed)
 	if err != nil {
 		return nil, err
