@@ -129,11 +129,11 @@ CREATE OR REPLACE FUNCTION tine.oldest() RETURNS xid8
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     oldest xid8 := pg_snapshot_xmin(pg_current_snapshot());
-    side regclass;
+    side name; -- the regclass of a table that has just been dropped would print as a number
 BEGIN
-    FOR side IN SELECT oid FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND relname !~ '^[kf]' LOOP
-        oldest := least(oldest, tine.glance(format($sql$SELECT %1$s FROM %2$s WHERE %1$s <> '9223372036854775807' ORDER BY 1 LIMIT 1$sql$,
-            CASE WHEN side::text ^@ 'tine_rows.o' THEN 'tine_xid' ELSE 'tine_to' END, side))::xid8);
+    FOR side IN SELECT relname FROM pg_class WHERE relnamespace = 'tine_rows'::regnamespace AND relkind = 'r' AND relname !~ '^[kf]' LOOP
+        oldest := least(oldest, tine.glance(format($sql$SELECT %1$s FROM tine_rows.%2$I WHERE %1$s <> '9223372036854775807' ORDER BY 1 LIMIT 1$sql$,
+            CASE WHEN side::text ^@ 'o' THEN 'tine_xid' ELSE 'tine_to' END, side))::xid8);
     END LOOP;
     RETURN oldest;
 END $$;
