@@ -55,10 +55,10 @@ func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]string {
 			}
 		}
 	}
-	for _, table := range c.Tables {
+	followParts := func(holder *schema.Object, table *schema.Table) {
 		note := func(caller, expression string) {
 			if names := mentions(expression); names != nil {
-				follow(call{table: table.Serial(), caller: caller}, table.Display(), func(o *schema.Object) bool { return slices.Contains(names, o.Name) })
+				follow(call{table: holder.Serial(), caller: caller}, holder.Display(), func(o *schema.Object) bool { return slices.Contains(names, o.Name) })
 			}
 		}
 		for _, part := range table.Parts() {
@@ -69,6 +69,14 @@ func reachable(c, main *schema.Catalog, ambient []AmbientCall) map[call]string {
 					note("index "+index.Name, key.Expression)
 				}
 			}
+		}
+	}
+	for _, table := range c.Tables {
+		followParts(table.Head(), table)
+	}
+	for _, view := range c.Views {
+		if view.Layout != nil {
+			followParts(view.Head(), view.Layout)
 		}
 	}
 	for _, a := range ambient {

@@ -70,7 +70,9 @@ LANGUAGE sql STABLE AS $$
     JOIN tine.objects ON (kind, object, to_xid) = ('function', refobjid::int8, '9223372036854775807')
     WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384 AND deptype = 'n' AND (
         classid = ANY ('{pg_operator, pg_cast, pg_amproc, pg_event_trigger, pg_statistic_ext}'::regclass[])
-        OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0))
+        OR classid = 'pg_constraint'::regclass AND objid IN (SELECT oid FROM pg_constraint WHERE contypid <> 0)
+        OR classid = 'pg_type'::regclass AND objid IN (SELECT rngtypid FROM pg_range)
+        OR classid = 'pg_class'::regclass AND objid IN (SELECT indexrelid FROM pg_index WHERE NOT indisvalid)) -- which no description has
 $$;
 
 CREATE OR REPLACE FUNCTION tine.give(catalog regclass, object oid, owner name) RETURNS void
