@@ -15,6 +15,8 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import episodes
+import habits
+import parts
 
 NODE_SECONDS, DATABASE_SECONDS, HANG_SECONDS = 3, 15, 60
 DOORS = ['control', 'mount', 's3', 'sql']
@@ -47,7 +49,12 @@ def judge(events):
         bad.append((promise, f"{e.get('line')}, {e.get('on', 'main')} at {e.get('s', 0):.3f}: {why}"))
 
     episodes.judge_webs(events, broke, n)
+    episodes.judge_webs(events, broke, n, 'part', parts.Part)
     episodes.judge_ladders(of, broke, n)
+    habits.judge_settings(of, broke, n)
+    habits.judge_migrations(of, broke, n)
+    habits.judge_git(events, broke, n)
+    habits.judge_real(of, broke, n)
 
     # Main is linearizable if each write, merge, read and fork can be given one instant in its interval,
     # with every write before the reads that show it and after those that do not. A fork is one read of
@@ -232,7 +239,8 @@ def judge(events):
         broke('recovery', of['plan'][0], 'the last reads did not finish')
     elif left := {what: count for what, count in of['left'][0]['got'].items() if count}:
         broke('leak', of['left'][0], left)
-    for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries'}.items():
+    for work, evidence in {'base': 'put', 'webs': 'web merge', 'ladders': 'ladder', 'appends': 'entries',
+                           'parts': 'part merge', 'settings': 'setting', 'migrations': 'migrated', 'git': 'git read'}.items():
         if work in of['plan'][0]['work'] and not of[evidence]:
             broke('recovery', of['plan'][0], f'the clients of {work} got nothing done')
     return bad, n, of

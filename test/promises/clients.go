@@ -327,9 +327,11 @@ func (b *branch) discard() {
 	must(control("discard", M{"branches": []string{b.Name}, "request_id": nonce()}, nil, rand.IntN(4) == 0))
 }
 
-func (b *branch) connect(ctx Ctx, door int) (*pgx.Conn, error) {
+func (b *branch) connect(ctx Ctx, door int) (*pgx.Conn, error) { return pgx.Connect(ctx, b.url(door)) }
+
+func (b *branch) url(door int) string {
 	d := b.Doors
-	return pgx.Connect(ctx, sf("postgres://%s:%s@%s/%s?sslmode=verify-full", b.Credentials.User, b.Credentials.Secret, d.SQL[door%len(d.SQL)], d.Database))
+	return sf("postgres://%s:%s@%s/%s?sslmode=verify-full", b.Credentials.User, b.Credentials.Secret, d.SQL[door%len(d.SQL)], d.Database)
 }
 
 // database returns a client of another of the branch's databases.

@@ -23,9 +23,10 @@ KINDS = [f'{kind}:node' for kind in ['kill', 'vanish', 'pause', 'freeze', 'resta
         [f'{kind}:{victim}' for victim in ('main', 'host') for kind in ['kill', 'pause', 'partition', 'mute', 'empty-disk', 'old-disk']] + \
         ['ambush:main', 'kill:standby', 'kill:all', 'kill:two', 'pause:two', 'kill:both', 'pause:both', 'adrift:both']
 # One process of the recorder for each entry. A paused mount holds up any process that has one of its files open and starts a program.
-WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'probes': 1, 'mount-probes': 1}
+WORK = {'base': 1, 'webs': 1, 'ladders': 2, 'appends': 1, 'parts': 1, 'settings': 1, 'migrations': 1, 'git': 1, 'probes': 1, 'mount-probes': 1}
 CLIENTS = '10.77.0.254'
 SETTLE_SECONDS = 180
+STOCK_LIMITS = ['--set', 'max_connections=100', '--set', 'max_locks_per_transaction=64', '--set', 'max_prepared_transactions=10']
 
 
 def sh(*command, **options):
@@ -126,7 +127,7 @@ class Rig:
         for machines in self.databases.values():
             for m in machines:
                 Server(m, 'postgres', 'standin', 'postgres', '--listen', m.address + ':5432', '--peers', self.at(machines, 5432),
-                       '--set', 'max_connections=500', '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB')
+                       *(STOCK_LIMITS if options.stock_limits else ['--set', 'max_connections=500']), '--set', 'max_wal_size=256MB', '--set', 'shared_buffers=128MB')
         certificates = self.certify()
         for m in self.nodes:
             listeners = [f'--listen-{door}={m.address}:{7400 + i}' for i, door in enumerate(['peer', 'control', 'sql', 's3', 'file'])]
@@ -141,6 +142,22 @@ class Rig:
                                    'TINE_FILES': f'standin+file://{self.secret}@{self.at(self.nodes, 7410)}', 'TINE_OBJECTS': f'standin+s3://{self.secret}@{self.at(self.nodes, 7411)}'}
         self.client_env = plain | {'GOMAXPROCS': '4', 'TINE_URL': ','.join(f'https://{m.address}:7401' for m in self.nodes), 'SSL_CERT_FILE': certificates + '/ca.pem'}
         self.tls = ssl.create_default_context(cafile=certificates + '/ca.pem')
+
+    def use_real_stores(self, options):
+        """The bucket's server is with the clients, and no fault strikes it, since it does not sync its writes."""
+        directory, bucket, endpoint = self.disks + '/real', self.disks + '/weed', f'http://{CLIENTS}:8333'
+        os.mkdir(directory)
+        os.mkdir(bucket)
+        Path(directory, 'original').write_text('original')
+        user = {'name': 'real', 'actions': ['Admin', 'Read', 'Write', 'List'], 'credentials': [{'accessKey': 'real', 'secretKey': self.secret}]}
+        Path(bucket, 'users.json').write_text(json.dumps({'identities': [user]}))
+        with open(self.results + '/weed.txt', 'w') as log:
+            subprocess.Popen(['weed', '-logtostderr', 'server', f'-dir={bucket}', f'-ip={CLIENTS}', f'-ip.bind={CLIENTS}', '-master.telemetry=false', '-master.peers=none',
+                              '-master.volumeSizeLimitMB=1024', '-volume.max=32', '-volume.minFreeSpace=0', '-s3', f'-s3.config={bucket}/users.json', '-s3.port.iceberg=0',
+                              f'-filer.localSocket={bucket}/f', f'-s3.localSocket={bucket}/s'], stdout=log, stderr=log, env=self.client_env)
+        self.server_env |= {'TINE_FILES': directory, 'TINE_OBJECTS': f's3://real:{self.secret}@real?region=us-east-1&endpoint={endpoint}'}
+        self.client_env |= {'REAL_DIRECTORY': directory, 'REAL_ENDPOINT': endpoint}
+        self.finish({'bucket': self.recorder(options, 'bucket', 'bucket')}, SETTLE_SECONDS)
 
     def certify(self):
         os.mkdir(place := self.disks + '/certificates')
@@ -327,7 +344,9 @@ def main(options):
     if not kinds and options.faults != 'none' or any(w not in [*WORK, 'all'] for w in options.work.split(',')):
         raise SystemExit('no such fault or work; see --help')
     rig = Rig(options)
-    rig.note(k='plan', work=work, seed=options.seed, cores=os.cpu_count(), version=rig.tine('--version').strip())
+    rig.note(k='plan', work=work, seed=options.seed, real=options.real, stock_limits=options.stock_limits, cores=os.cpu_count(), version=rig.tine('--version').strip())
+    if options.real:
+        rig.use_real_stores(options)
     for machine in rig.machines:
         machine.start()
     rig.patiently(lambda: rig.tine('cluster', 'wait'))
@@ -357,6 +376,8 @@ def main(options):
     rig.finish(recorders, 300)
     rig.meter()
     rig.note(k='shortcuts', got=rig.metrics)
+    if options.real:
+        rig.finish({'real': rig.recorder(options, 'real', 'real')}, 240)
     rig.finish({'end': rig.recorder(options, 'end', 'end')}, 150)
     rig.search_logs()
     rig.note(k='finished')

@@ -81,7 +81,26 @@ def corruptions():
     def cut_skips_a_step(ev): some([c for e in ev if e['k'] == 'ladder' for c in e['cuts']], lambda c: len(c['got'].get('o', [])) > 1)['got']['o'].pop(0)
     def synced_file_lost(ev): some(ev, lambda e: e['k'] == 'ladder' and e['ending'] == 'kill' and any(c['got'].get('f') for c in e['cuts']))['last']['got'].update(f=[], p=[], n=[-1], partial=[])
 
-    names = {lose_write: 'order', stale_read: 'order', half_merge: 'order', torn_fork: 'order', lost_table: 'order', refused_shows: 'isolation', sibling_shows: 'isolation',
+    def left_out_lands(ev):
+        some(ev, lambda e: e['k'] == 'part merge' and e['landed'] and not e['dry'] and e.get('exclude'))  # or there is nothing to show
+        for e in ev:
+            if e['k'] == 'part merge' and e['landed'] and not e.get('since'):
+                e['exclude'] = ['r', 'f', 'o']
+    def left_out_is_overwritten(ev):
+        for e in ev:
+            if e['k'] == 'part merge' and e['conflicts'] and not e['dry']:
+                e.update(landed=True, conflicts=[])
+    def since_is_ignored(ev):
+        for e in ev:
+            e.pop('since', None)
+    def anothers_setting(ev): some(ev, lambda e: e['k'] == 'setting' and e['form'] == 'place')['has']['search_path'] += 'c'
+    def migration_loses_a_row(ev): some(ev, lambda e: e['k'] == 'migrated')['got'].pop()
+    def commit_lost(ev): some(ev, lambda e: e['k'] == 'git read')['commits'].pop()
+    def not_written_back(ev): ev.append({'k': 'real', 'store': 'files', 'want': {'/a': 'new'}, 'got': {'/a': 'old'}})
+
+    names = {left_out_lands: 'partial', left_out_is_overwritten: 'partial', since_is_ignored: 'partial', anothers_setting: 'settings',
+             migration_loses_a_row: 'migration', commit_lost: 'git', not_written_back: 'write-back',
+             lose_write: 'order', stale_read: 'order', half_merge: 'order', torn_fork: 'order', lost_table: 'order', refused_shows: 'isolation', sibling_shows: 'isolation',
              damaged_file: 'whole', both_land: 'conflict', false_conflict: 'conflict', lost_cell: 'chain', lost_money: 'invariant', own_write_missing: 'read',
              answers_after_discard: 'discard', live_branch_gone: 'discard', repeat_differs: 'once', key_twice: 'keys', append_twice: 'append', torn_append: 'append',
              unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',

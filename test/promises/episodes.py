@@ -18,7 +18,18 @@ class Branch:
         self.now = defaultdict(lambda: NEVER, parent.now if parent else {})
         self.received = defaultdict(lambda: frozenset([0]), parent.received if parent else {})
         self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
-        self.merges = []
+        self.merges, self.parent = [], parent
+        # Versions that it has received, and that a revert has left out. It may or may not have seen the doubted ones.
+        self.unseen, self.doubted = set(parent.unseen if parent else ()), set(parent.doubted if parent else ())
+        self.taken = {self}  # and the branches that have been merged into it, by any route
+        self.gaps = {}  # by merge, the versions that its revert would leave out, whether surely, and whether it would put them back instead
+
+    def sources(self, target):
+        """The branches whose writes a merge into the target may bring."""
+        return set() if self is target else self.taken | (self.parent.sources(target) if self.parent and not target.descends_from(self.parent) else set())
+
+    def descends_from(self, other):
+        return self is other or bool(self.parent) and self.parent.descends_from(other)
 
     def values(self):
         return {k: v.value for k, v in self.now.items() if v.value}
@@ -95,11 +106,21 @@ class Web:
         if e['got'] != b.merges[::-1]:
             self.fail('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
-    def merge(self, e, target):
+    def plan(self, e, target, cells):
+        """Returns the versions that arrive, and what may become of each cell that both sides have changed."""
         source, plan, met = self.branches[e['from']], {}, {}
-        for cell, ours in list(source.now.items()):
-            theirs = target.now[cell]
+        for cell in cells:
+            ours, theirs = source.now[cell], target.now[cell]
             if cell[0] == 'x' or ours.id in target.received[cell]:
+                continue
+            if cell[0] == 's' and theirs.id in source.unseen:
+                met[cell] = theirs  # a merge back keeps the schema
+                continue
+            if cell[0] != 's' and theirs.id in source.unseen | source.doubted:
+                # A revert has left the target's version out, so to overwrite it is a conflict.
+                sure = theirs.id in source.unseen and theirs.value != ours.value and cell not in self.vague
+                met[cell] = None if sure else ours
+                self.n['webs: cells that met a reverted version'] += 1
                 continue
             if theirs.id in source.received[cell]:
                 plan[cell] = ours
@@ -112,14 +133,29 @@ class Web:
             bases = [v.value for v in common if not any(v.id in w.past for w in common)]
             joins = {joined(base, ours.value, theirs.value) for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
             met[cell] = theirs if ours.value in (theirs.value, *bases) else ours if theirs.value in bases else min(joins) if joins else None
+        return plan, met
+
+    def merge(self, e, target):
+        source = self.branches[e['from']]
+        plan, met = self.plan(e, target, list(source.now))
         truncated = source.received['U'] != target.received['U']
         if self.land(e, target, plan, met, source.now, truncated):
+            self.pass_gaps(e, source, target)
             for cell, ids in source.received.items():
                 if cell[0] != 'x':
                     target.received[cell] |= ids
             target.late |= {late for late in source.late if late[0][0] != 'x'}
             self.apply(e, target, plan)
             self.n['webs: merges that landed'] += 1
+
+    def pass_gaps(self, e, source, target):
+        """By docs/merging.md, "Revert": a branch that reverts what it took from one that does not descend from it has left that out."""
+        new = {i for cell, ids in source.received.items() for i in ids - target.received[cell]}
+        target.unseen |= source.unseen & new
+        target.doubted |= source.doubted & new
+        if not all(b.descends_from(target) for b in source.sources(target)):
+            target.gaps[e['id']] = new - target.unseen, not source.descends_from(target), False
+        target.taken |= source.sources(target)
 
     def revert(self, e, target):
         began, took, changes = self.landed[e['merge']]
@@ -137,6 +173,11 @@ class Web:
             else:
                 met[cell] = target.now[cell] if target.now[cell].value == before.value else before.value if target.now[cell].value == after.value else None
         if self.land(e, target, plan, met, ours, 'U' in target.now):
+            if e['merge'] in target.gaps:
+                ids, sure, back = target.gaps[e['merge']]
+                gap = target.unseen if sure else target.doubted
+                gap.difference_update(ids) if back else gap.update(ids)
+                target.gaps[e['id']] = ids, sure, not back
             self.apply(e, target, plan)
             self.n['webs: reverts that landed'] += 1
 
@@ -160,13 +201,13 @@ class Web:
                 cell = c['cell']
                 fair = cell in changed or cell[-1] == '*' and any(k[0] == cell[0] for k in changed) or cell[0] == 'u' and truncated
                 if not fair and not (c['kind'] == 'tree_shape' and cell != '?' and any(map(orphans, ends))):
-                    self.broke('conflict', e, f"web {e['web']}: {e['k'][4:]} reports what the target had not changed: {c['kind']} {c['said']}")
+                    self.broke('conflict', e, f"web {e['web']}: {e['k'].split()[1]} reports what the target had not changed: {c['kind']} {c['said']}")
                     break
             if not e['conflicts']:
                 self.broke('conflict', e, f"web {e['web']}: refused with no report")
             return False
         if lost := [cell for cell, end in met.items() if end is None]:
-            self.fail('conflict', e, f"{e['k'][4:]} landed, though both sides had changed (ours, theirs): { {k: (value(ours[k]), target.now[k].value) for k in lost[:6]} }")
+            self.fail('conflict', e, f"{e['k'].split()[1]} landed, though both sides had changed (ours, theirs): { {k: (value(ours[k]), target.now[k].value) for k in lost[:6]} }")
         self.n['webs: cells joined'] += sum(isinstance(end, str) and cell[0] != 't' for cell, end in met.items()) * (e['k'] == 'web merge')
         self.n['webs: conflicts settled by choice'] += len(e.get('choices') or ())
         plan.update(met)
@@ -184,12 +225,12 @@ class Web:
         target.merges.append(e['id'])
 
 
-def judge_webs(events, broke, n):
-    webs = defaultdict(lambda: Web(broke, n))
+def judge_webs(events, broke, n, family='web', rules=Web):
+    webs = defaultdict(lambda: rules(broke, n))
     for e in events:
-        if e['k'].startswith('web ') and (web := webs[e['web']]).sound:
-            getattr(web, e['k'][4:])(e, web.branches[e['on']])
-    n['webs'] = len(webs)
+        if e['k'].startswith(family + ' ') and (web := webs[e['web']]).sound:
+            getattr(web, e['k'].split()[1])(e, web.branches[e['on']])
+    n[family + 's'] = len(webs)
 
 
 def shown(steps, got, places, counts):

@@ -130,6 +130,10 @@ func main() {
 	f, err := os.Create(*history)
 	must(err)
 	out = json.NewEncoder(f)
+	if *work == "bucket" {
+		makeBucket()
+		return
+	}
 
 	var reply struct{ Hosts []struct{ Name string } }
 	must(control("hosts", M{}, &reply, false))
@@ -141,7 +145,10 @@ func main() {
 		must(main.exec(in("CREATE SCHEMA IF NOT EXISTS %s; CREATE TABLE IF NOT EXISTS @once (id text PRIMARY KEY)", run)))
 		main.close()
 	}
-	map[string]func(){"base": base, "webs": webs, "ladders": ladders, "appends": appends, "probes": probes, "mount-probes": mountProbes, "end": end}[*work]()
+	map[string]func(){
+		"base": base, "webs": webs, "ladders": ladders, "appends": appends, "probes": probes, "mount-probes": mountProbes,
+		"parts": parts, "settings": settings, "migrations": migrations, "git": repositories, "real": writtenBack, "end": end,
+	}[*work]()
 	outMu.Lock()
 	must(out.Encode(M{"k": "end", "ops": ops, "s": now()}))
 }

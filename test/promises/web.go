@@ -42,6 +42,7 @@ CREATE TABLE @t (web bigint, v text); CREATE INDEX ON @t (web);
 CREATE FUNCTION @trail() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO @t VALUES (NEW.id / 100, NEW.a || NEW.b || NEW.c); RETURN NEW; END$$;
 CREATE TRIGGER trail AFTER INSERT OR UPDATE ON @g FOR EACH ROW EXECUTE FUNCTION @trail()`
 	rowsOfAWeb  = 8
+	flatFiles   = 6  // of a partial web, which has no directories
 	keepSeconds = 40 // for which a merge can be reverted
 	filler      = 99 // the cell of u that stands for 30,000 rows
 )
@@ -50,6 +51,7 @@ var webCount atomic.Int64
 
 type member struct {
 	*branch
+	parent          *member
 	snapshot, roams bool
 	state           map[string]string // as last read
 	doors           [3]*pgx.Conn
@@ -60,6 +62,7 @@ type webOf struct {
 	id      int64
 	kinds   string // of cells
 	hasMain bool
+	partial bool // some of its merges leave things out, and none is reverted
 	members []*member
 	unsure  map[string]bool // cells that a failed call may yet write, and that are therefore not written again
 	names   int
@@ -71,6 +74,9 @@ func (w *webOf) has(kind string) bool { return strings.Contains(w.kinds, kind) }
 
 func (w *webOf) emit(kind string, m *member, ev M) {
 	ev["k"], ev["web"], ev["on"] = "web "+kind, w.id, m.Name
+	if w.partial {
+		ev["k"] = "part " + kind
+	}
 	ev["e"] = now()
 	if ev["s"] == nil {
 		ev["s"] = ev["e"]
@@ -276,6 +282,8 @@ func (w *webOf) writeFile(m *member) {
 		key := sf("f/d%d/%s%d", rand.IntN(2), pick([]string{"", "a/", "a/b/"}), rand.IntN(2))
 		if choice > 7 && len(files) > 0 {
 			key = pick(files)
+		} else if w.partial {
+			key = sf("f/%d", rand.IntN(flatFiles))
 		}
 		value, _ := edited(m.state[key])
 		cells := map[string]string{key: value}
@@ -454,7 +462,7 @@ func (w *webOf) ask(m *member) {
 
 func (w *webOf) fork(parent *member) *member {
 	w.names++
-	m := &member{roams: rand.IntN(3) == 0, snapshot: len(w.members) > 2 && rand.IntN(6) == 0, state: maps.Clone(parent.state)}
+	m := &member{parent: parent, roams: rand.IntN(3) == 0, snapshot: len(w.members) > 2 && rand.IntN(6) == 0, state: maps.Clone(parent.state)}
 	m.branch, _, _ = forkAs(parent.Name, sf("%s-w%d-%d", run, w.id, w.names), m.snapshot)
 	w.members = append(w.members, m)
 	w.emit("fork", m, M{"from": parent.Name, "host": m.Host})
@@ -563,12 +571,16 @@ func (w *webOf) step(asks, merges int) {
 		w.read(m)
 	case m.snapshot:
 	// A branch that reverted what it took from main would undo the other clients' writes.
-	case rand.IntN(4) == 0 && len(m.merges) > 0 && (m.Name == "main" || !w.hasMain):
+	case rand.IntN(4) == 0 && len(m.merges) > 0 && !w.partial && (m.Name == "main" || !w.hasMain):
 		id := m.merges[max(len(m.merges)-1-rand.IntN(2), 0)]
 		w.land("revert", m, M{"merge": id}, M{"merge": id})
 	case other != m:
 		combine := rand.IntN(2) == 0
-		w.land("merge", m, M{"branch": other.Name, "into": m.Name, "combine": combine}, M{"from": other.Name, "combine": combine})
+		req, ev := M{"branch": other.Name, "into": m.Name, "combine": combine}, M{"from": other.Name, "combine": combine}
+		if w.partial {
+			w.leaveOut(other, req, ev)
+		}
+		w.land("merge", m, req, ev)
 	}
 	for range asks {
 		if rand.IntN(3) == 0 || !slices.Contains(w.members, m) {
@@ -580,7 +592,7 @@ func (w *webOf) step(asks, merges int) {
 
 // weave runs one web. Its first member is main, or a fork of main that is never merged back.
 func weave(mainMount, kinds string, hasMain bool, asks, merges int) {
-	w := &webOf{id: webCount.Add(1), kinds: kinds, hasMain: hasMain, unsure: map[string]bool{}}
+	w := &webOf{id: webCount.Add(1), kinds: kinds, hasMain: hasMain, partial: *work == "parts", unsure: map[string]bool{}}
 	defer func() {
 		for len(w.members) > 0 {
 			w.drop(w.members[0])
@@ -595,7 +607,7 @@ func weave(mainMount, kinds string, hasMain bool, asks, merges int) {
 	}
 	if w.has("f") {
 		must(root.file(w.dir(), func(p string) error { return os.MkdirAll(p, 0o755) }))
-		if value, _ := edited(""); rand.IntN(3) == 0 {
+		if value, _ := edited(""); !w.partial && rand.IntN(3) == 0 {
 			w.surely(root, map[string]string{"f/big": value}, func() error { return root.write(w.dir()+"big", w.big(value)) })
 		}
 	}

@@ -1,0 +1,107 @@
+"""Judges the webs of parts.go, by "Leaving things out" and "Leaving earlier changes out" in docs/merging.md.
+
+What is left out is not received. A cell of which nothing has been left out is judged as in any web. For the others the documents
+allow a conflict, so the judge holds a merge that lands to a few outcomes, and learns which it was from the next read."""
+from collections import defaultdict
+
+from episodes import Branch, Web, joined
+
+
+class Part(Web):
+    def __init__(self, broke, n):
+        super().__init__(broke, n)
+        self.inherited = defaultdict(dict)  # by branch and ancestor, as it was at the fork
+        self.author = {}  # by version
+        self.declined = defaultdict(set)  # by branch, versions that no merge may offer it again
+        self.excused = defaultdict(set)  # by branch, versions that a merge need not offer it
+        self.left = set()  # cells of which something has been left out
+        self.settled = set()  # cells that a choice, a join or equal changes have settled
+        self.open = {}  # by cell, the outcomes that the last merge was allowed, and what its source had received
+
+    def write(self, b, cell, value):
+        super().write(b, cell, value)
+        self.author[b.now[cell].id] = b
+
+    def fork(self, e, b):
+        super().fork(e, b)
+        self.inherited[e['on']] = self.inherited[e['from']] | {e['from']: Branch(self.branches[e['from']])}
+        self.excused[e['on']] = set(self.excused[e['from']])
+
+    def outcomes(self, e, cell, source, target, base):
+        """The versions or values that a cell may have once the merge has landed, where something of it is or was left out."""
+        ours, theirs = source.now[cell], target.now[cell]
+        common = [self.versions[i] for i in source.received[cell] & target.received[cell]]
+        bases = [v.value for v in common if not any(v.id in w.past for w in common)]
+        if cell in self.settled | self.vague:
+            earlier = [self.versions[i].value for i in source.received[cell] | target.received[cell]]
+            return [theirs, ours, *filter(None, (joined(value, ours.value, theirs.value) for value in earlier if e['combine']))]
+        if ours.id in target.received[cell] | self.declined[e['on']] or ours.value == theirs.value:
+            return [theirs]
+        excused = self.excused[e['on']]
+        stays = [theirs] * (ours.id in excused or ours.value in bases or bool(base) and ours.value == base.now[cell].value)
+        if base and (under := base.now[cell]).id not in target.received[cell] | excused and under.value not in (theirs.value, *bases):
+            return stays  # it was written on top of a change that is left out
+        if theirs.id in source.received[cell] or theirs.value in bases:
+            return stays + [ours]
+        return stays + list(filter(None, (joined(value, ours.value, theirs.value) for value in bases if e['combine'])))
+
+    def merge(self, e, target):
+        source, since, choices = self.branches[e['from']], e.get('since'), e.get('choices') or {}
+        base = since and (self.inherited[e['from']].get(since) or self.branches[since])
+        news = {cell: ids - target.received[cell] for cell, ids in source.received.items()}
+        excluded = {cell for cell in news if cell.startswith(tuple(e.get('exclude') or ()))}
+        earlier = {cell for cell in news if base and news[cell] & base.received[cell]}
+        left = self.left | earlier | {cell for cell in excluded if news[cell]}
+        out = excluded | {cell for cell in earlier if source.now[cell] == base.now[cell] and cell not in self.settled | self.vague}
+        plan, met = self.plan(e, target, [cell for cell in source.now if cell not in left | excluded])
+
+        # With main in the web, what was left out may be another client's.
+        doubtful = (left - out) | ({'?'} if any(v.on_main for v in self.versions[1:]) and (since or self.left or excluded) else set())
+        reported = [c for c in e['conflicts'] if c['cell'] not in doubtful]
+        if e['conflicts'] and not reported:
+            self.n['parts: refusals over what was left out'] += 1
+            return
+        plain = {cell: side for cell, side in choices.items() if cell not in left}
+        if not self.land(e | {'conflicts': reported, 'choices': plain}, target, plan, met, source.now, False):
+            return
+        for cell in left - out:
+            ends = [{'ours': source, 'theirs': target}[choices[cell]].now[cell]] if cell in choices else self.outcomes(e, cell, source, target, base)
+            if not ends:
+                return self.fail('partial', e, f'merge landed over a change that its source had not seen, or on one that it left out: {cell} '
+                                               f'(ours, theirs): {source.now[cell].value, target.now[cell].value}')
+            self.open[cell] = ends, source.now[cell], source.received[cell], cell in choices
+            self.n['parts: cells merged after something was left out'] += bool(news.get(cell)) and cell not in self.settled
+        had = {self.author.get(i) for ids in target.received.values() for i in ids}
+        for cell in out:
+            if cell in excluded and not (base and source.now[cell] == base.now[cell]):
+                self.declined[e['on']].add(source.now[cell].id)
+            # An ancestor that is left out whole can still be merged.
+            whole = {i for i in news[cell] if cell not in excluded and not e['of_snapshot'] and not self.versions[i].on_main and self.author[i] not in had}
+            self.excused[e['on']] |= news[cell] - whole
+            self.n['parts: cells left out'] += bool(news[cell])
+        self.excused[e['on']] |= self.excused[e['from']]
+        for cell in news.keys() - left:
+            target.received[cell] |= source.received[cell]
+        target.late |= source.late
+        self.settled |= {*met, *choices}
+        self.left = left
+        self.apply(e, target, plan)
+        self.n['parts: merges that landed' + ' with since' * bool(since) + ' with exclusions' * bool(e.get('exclude'))] += 1
+
+    def read(self, e, b):
+        for cell, (ends, ours, received, chosen) in self.open.items():
+            got = e['got'].get(cell, '')
+            end = next((end for end in ends if getattr(end, 'value', end) == got), ends[0])
+            if chosen or isinstance(end, str) or end.value == ours.value:
+                if isinstance(end, str) or end != ours and ours.id not in b.received[cell]:
+                    self.settled.add(cell)
+                b.received[cell] |= received
+            if isinstance(end, str):
+                self.write(b, cell, end)
+            else:
+                b.now[cell] = end
+        self.open = {}
+        super().read(e, b)
+
+    def fail(self, promise, e, why):
+        super().fail('partial' if promise == 'state' else promise, e, why)
