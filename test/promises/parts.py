@@ -11,6 +11,7 @@ class Part(Web):
     def __init__(self, broke, n):
         super().__init__(broke, n)
         self.inherited = defaultdict(dict)  # by branch and ancestor, as it was at the fork
+        self.merged_in = defaultdict(set)  # by branch, those whose writes it has been offered by a merge
         self.author = {}  # by version
         self.declined = defaultdict(set)  # by branch, versions that no merge may offer it again
         self.excused = defaultdict(set)  # by branch, versions that a merge need not offer it
@@ -25,6 +26,7 @@ class Part(Web):
     def fork(self, e, b):
         super().fork(e, b)
         self.inherited[e['on']] = self.inherited[e['from']] | {e['from']: Branch(self.branches[e['from']])}
+        self.merged_in[e['on']] = set(self.merged_in[e['from']])
         self.excused[e['on']] = set(self.excused[e['from']])
 
     def outcomes(self, e, cell, source, target, base):
@@ -71,7 +73,8 @@ class Part(Web):
                                                f'(ours, theirs): {source.now[cell].value, target.now[cell].value}')
             self.open[cell] = ends, source.now[cell], source.received[cell], cell in choices
             self.n['parts: cells merged after something was left out'] += bool(news.get(cell)) and cell not in self.settled
-        had = {self.author.get(i) for ids in target.received.values() for i in ids}
+        # These are not left out whole: the target has some of their writes, or now gets those that the source has taken since its fork.
+        had = {self.author.get(i) for ids in target.received.values() for i in ids} | {b for b in self.merged_in[e['from']] if source.descends_from(b)}
         for cell in out:
             if cell in excluded and not (base and source.now[cell] == base.now[cell]):
                 self.declined[e['on']].add(source.now[cell].id)
@@ -82,6 +85,7 @@ class Part(Web):
         self.excused[e['on']] |= self.excused[e['from']]
         for cell in news.keys() - left:
             target.received[cell] |= source.received[cell]
+        self.merged_in[e['on']] |= self.merged_in[e['from']] | {b for b in self.branches.values() if source.descends_from(b)}
         target.late |= source.late
         self.settled |= {*met, *choices}
         self.left = left
