@@ -239,9 +239,13 @@ func (st *staging) change(ctx context.Context, owner string, statements []string
 	return st.describeMain(ctx)
 }
 
+// describeMain reads what the merge has made of main. Its next steps would undo anyone else's change that showed there, so they are not taken.
 func (st *staging) describeMain(ctx context.Context) (err error) {
 	st.theirs, err = ask.One[*schema.Catalog](ctx, st.conn, `SELECT tine.catalog(tine.main_objects(tine.now()))`)
-	return err
+	if err != nil {
+		return err
+	}
+	return st.checkSchema(ctx)
 }
 
 // tie records which of main's objects are those of merged.

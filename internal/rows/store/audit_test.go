@@ -195,3 +195,17 @@ func TestAnIndexIsBuiltWhileOtherDDLWaitsForItsTable(t *testing.T) {
 	require.NoError(t, <-altered)
 	require.Len(t, w.query(`SELECT relname::text FROM pg_class WHERE relname ~ '^[hv]1_i'`), 2)
 }
+
+func TestAPartitionedTableKeepsItsHistoryOnceItLeavesAYoungerParent(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `
+		CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 1);
+		CREATE TABLE top (LIKE t INCLUDING ALL) PARTITION BY RANGE (id); ALTER TABLE top ATTACH PARTITION t DEFAULT`)
+	attached := w.fork(main)
+	w.sql(`ALTER TABLE top DETACH PARTITION t`)
+	detached := w.fork(main)
+	w.sql(`UPDATE t SET n = 2`)
+	require.Equal(t, "(1,1)", w.rows(attached, "top"))
+	require.Equal(t, "(1,1)", w.rows(detached, "t"))
+	require.Empty(t, w.audit())
+}

@@ -371,3 +371,13 @@ func TestARenameKeepsWhatOthersDoToAViewMeanwhile(t *testing.T) {
 		require.Equal(t, want, regexp.MustCompile(`'\w+'`).FindAllString(string(described), -1), change)
 	}
 }
+
+func TestMainsDDLWinsADeadlockWithAMergeThatHoldsItOff(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY)`)
+	merge := w.begin(`SET LOCAL lock_timeout = '3s'; SELECT pg_advisory_xact_lock(tine.schema_lock())`)
+	altered := w.background(`ALTER TABLE t ADD more int`)
+	_, err := merge.Exec(t.Context(), `LOCK t`)
+	require.Error(t, err)
+	require.NoError(t, <-altered)
+}

@@ -219,6 +219,10 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.schema_lock() RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine schema', 0);
 
+-- A merge that holds it may go on to wait for this transaction. That merge is to give way, which it does within three seconds.
+CREATE OR REPLACE FUNCTION tine.share_schema() RETURNS void
+LANGUAGE sql SET deadlock_timeout = '10s' RETURN pg_advisory_xact_lock_shared(tine.schema_lock());
+
 CREATE OR REPLACE FUNCTION tine.leave() RETURNS text
 LANGUAGE sql RETURN set_config('tine.installing', 'off', true) || set_config('session_replication_role', current_setting('tine.replication_role'), true);
 
@@ -423,9 +427,9 @@ DECLARE
     now jsonb;
     renamed oid[] := '{}';
 BEGIN
-    -- Partitioned tables first: a partition must leave its parent before it is adopted by itself.
+    -- Partitioned tables first, and of those the known ones: a partition must leave its parent before it is adopted by itself.
     FOR o IN SELECT kind, object FROM tine.present WHERE object = ANY (objects) AND tine.is_users(schema)
-        ORDER BY pg_partition_root(object) IS NULL, object
+        ORDER BY pg_partition_root(object) IS NULL, pg_partition_root(object) IS NOT NULL AND NOT EXISTS (SELECT FROM tine.tables WHERE relation = object), object
     LOOP
         was := tine.current_description(o.kind, o.object);
         PERFORM tine.refresh(o.kind, o.object);
@@ -461,7 +465,7 @@ BEGIN
     PERFORM tine.end_rehearsal() WHERE tine.rehearsing();
     PERFORM tine.after_refresh() WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
     IF tine.may_alter_shared(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
-        PERFORM pg_advisory_xact_lock_shared(tine.schema_lock()), tine.note_shared();
+        PERFORM tine.share_schema(), tine.note_shared();
     END IF;
     IF TG_TAG IN ('GRANT', 'REVOKE', 'REFRESH MATERIALIZED VIEW')
        OR TG_TAG <> 'ALTER TABLE' AND (SELECT bool_and(in_extension OR (schema_name IS NOT NULL AND NOT tine.is_users(schema_name))) FROM pg_event_trigger_ddl_commands()) THEN
@@ -472,7 +476,7 @@ BEGIN
     ELSIF NOT tine.enter() THEN
         RETURN;
     END IF;
-    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    PERFORM tine.share_schema();
     PERFORM tine.require_latest_schema();
     PERFORM tine.follow_upgrade();
     touched := ARRAY(SELECT tine.touched(TG_TAG));

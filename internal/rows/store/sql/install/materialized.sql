@@ -47,7 +47,7 @@ DECLARE
     refreshed CONSTANT oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands());
     entered CONSTANT bool := tine.enter();
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    PERFORM tine.share_schema();
     PERFORM tine.refuse_loss(name) FROM tine.tables WHERE relation = ANY (refreshed) AND id <> ALL (suspects);
     PERFORM tine.require_latest_schema() WHERE EXISTS (SELECT unnest(refreshed) EXCEPT SELECT relation FROM tine.tables);
     PERFORM tine.refresh('view', relation) FROM tine.tables WHERE relation = ANY (refreshed);

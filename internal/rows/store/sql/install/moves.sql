@@ -198,7 +198,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.begin_era(era int8, moves jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock()), tine.set_era(era), tine.put_object('move', era, jsonb_build_object('moves', moves));
+    PERFORM tine.share_schema(), tine.set_era(era), tine.put_object('move', era, jsonb_build_object('moves', moves));
 END $$;
 
 -- Frees main's objects of every hold, before a statement changes or drops them. changed is a result of tine.changed_objects.

@@ -207,7 +207,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
     was CONSTANT jsonb := tine.current_description('table', relation);
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(tine.schema_lock());
+    PERFORM tine.share_schema();
     PERFORM tine.put_object('table', relation::int8, jsonb_set(was, '{partitions}', jsonb_agg(
         p || CASE WHEN (p ->> 'oid')::oid = ANY (detached) THEN '{"refused": "an unfinished DETACH PARTITION CONCURRENTLY"}'::jsonb ELSE '{}' END ORDER BY n)))
     FROM jsonb_array_elements(was -> 'partitions') WITH ORDINALITY l (p, n);
