@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
@@ -16,6 +17,7 @@ type NodeInfo struct {
 	Addr     string
 	Info     []byte
 	Up       bool
+	Silence  time.Duration // since it was last heard
 	Draining bool
 	Fitness  Fitness
 	Groups   []GroupID // in which it votes
@@ -33,7 +35,10 @@ func (h *Host) Roster() []NodeInfo {
 	nodes := make([]NodeInfo, 0, len(reg.Nodes))
 	for _, name := range slices.Sorted(maps.Keys(reg.Nodes)) {
 		node := reg.Nodes[name]
-		nodes = append(nodes, NodeInfo{Name: name, Addr: node.Addr, Info: node.Info, Up: h.upAt(node), Draining: node.Draining, Fitness: h.peers.fitness(node.ID), id: node.ID})
+		nodes = append(nodes, NodeInfo{
+			Name: name, Addr: node.Addr, Info: node.Info, Up: h.upAt(node), Silence: time.Duration(h.peers.silence(node.ID)) * tickInterval,
+			Draining: node.Draining, Fitness: h.peers.fitness(node.ID), id: node.ID,
+		})
 	}
 	return nodes
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/index/shard"
@@ -202,7 +203,7 @@ func eachShard[T any](x *Index, fn func(branch.ShardID) (T, error)) ([]T, error)
 	var group errgroup.Group
 	for i := range results {
 		group.Go(func() (err error) {
-			results[i], err = fn(branch.ShardID(i))
+			results[i], err = mishap.Value(func() (T, error) { return fn(branch.ShardID(i)) })
 			return err
 		})
 	}

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/rpc"
@@ -11,8 +13,11 @@ import (
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
 )
 
-// evictTimeout is how long a node has to say that a database is in use. One that is down must not stop every DROP DATABASE.
+// evictTimeout is how long a node has to say that a database is in use.
 const evictTimeout = 3 * time.Second
+
+// A node that is down must not stop every DROP DATABASE. After sessionsOutlast of silence, the database has rolled back a frozen one's transactions.
+const sessionsOutlast = 15 * time.Second
 
 type eviction struct {
 	Database branch.ID
@@ -34,7 +39,9 @@ func (n otherDoors) Evict(ctx context.Context, database branch.ID, force bool) b
 			continue
 		}
 		asking.Go(func() {
-			if has, err := evictMethod.Call(asked, n.host.Client(peer.Name), &eviction{database, force}); err == nil && *has {
+			has, err := evictMethod.Call(asked, n.host.Client(peer.Name), &eviction{database, force})
+			mayHave := err != nil && !errors.Is(err, syscall.ECONNREFUSED) && peer.Silence < sessionsOutlast
+			if err == nil && *has || mayHave && !force {
 				found.Store(true)
 			}
 		})

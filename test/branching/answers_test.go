@@ -3,9 +3,7 @@ package branching_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"regexp"
 	"runtime"
 	"slices"
@@ -253,7 +251,7 @@ func (m *shopping) discard(at int) {
 }
 
 func TestKeptAnswersMatchPostgreSQL(t *testing.T) {
-	before, fetched := recalled(t), counted(t, "tine_sql_rows_fetches_total")
+	before, fetched := recalled(t), shared.Counted(t, "tine_sql_rows_fetches_total")
 	for seed, trade := range []trade{smallShop, smallShop, depot} {
 		m := &shopping{T: t, trade: trade, random: rand.New(rand.NewPCG(uint64(seed), 0)), schema: fmt.Sprint("shop", areas.Add(1))}
 		m.open(shared.Branch(t, branch.MainName))
@@ -267,29 +265,11 @@ func TestKeptAnswersMatchPostgreSQL(t *testing.T) {
 		}
 	}
 	require.Greater(t, recalled(t)-before, 500, "too few answers were kept for the test to mean anything")
-	require.Greater(t, counted(t, "tine_sql_rows_fetches_total")-fetched, 100, "too few were composed")
+	require.Greater(t, shared.Counted(t, "tine_sql_rows_fetches_total")-fetched, 100, "too few were composed")
 }
 
 // recalled counts the reads that the nodes have answered by themselves.
-func recalled(t *testing.T) int { return counted(t, "tine_sql_recalled_total") }
-
-func counted(t *testing.T, metric string) (total int) {
-	for _, node := range shared.Plan.Nodes {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+node.Control+"/metrics", nil)
-		require.NoError(t, err)
-		request.Header.Set("Authorization", "Bearer "+shared.Plan.Token)
-		reply, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		body, err := io.ReadAll(reply.Body)
-		require.NoError(t, err)
-		require.NoError(t, reply.Body.Close())
-		found := regexp.MustCompile(`(?m)^` + metric + ` (\d+)`).FindSubmatch(body)
-		require.NotNil(t, found)
-		count, _ := strconv.Atoi(string(found[1]))
-		total += count
-	}
-	return total
-}
+func recalled(t *testing.T) int { return shared.Counted(t, "tine_sql_recalled_total") }
 
 // warm reads a row until the door has kept the answer.
 func warm(t *testing.T, conn *pgx.Conn, sql, want string) {

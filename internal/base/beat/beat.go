@@ -10,6 +10,8 @@ import (
 	"maps"
 	"sync"
 	"time"
+
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // Period is the time between beats, and so the longest wait.
@@ -67,6 +69,9 @@ func (g *Gate) Hold(writer uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	wait := g.rule.wait(time.Since(epoch), writer)
+	if fault.Planted("every-shortcut") {
+		wait = Period
+	}
 	if wait == 0 || g.closed {
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/codec"
@@ -149,8 +150,18 @@ func (c *Client) connect() (*wire, error) {
 	}
 	kind := branch.ErrUnavailable
 	errors.As(err, &kind)
-	return nil, kind.Withf("cannot connect to %s: %v", c.addr, err)
+	return nil, dialError{kind.Withf("cannot connect to %s: %v", c.addr, err), errors.Is(err, syscall.ECONNREFUSED)}
 }
+
+// A dialError is also syscall.ECONNREFUSED if nothing listens at the address.
+type dialError struct {
+	error
+	refused bool
+}
+
+func (e dialError) Unwrap() error { return e.error }
+
+func (e dialError) Is(target error) bool { return e.refused && target == syscall.ECONNREFUSED }
 
 func (s *session) readReplies() error {
 	for {

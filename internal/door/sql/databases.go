@@ -123,7 +123,7 @@ func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop 
 
 // Others are the cluster's other doors.
 type Others interface {
-	// Evict calls Door.Evict on each that answers, and reports whether any has sessions in the database.
+	// Evict calls Door.Evict on each, and reports whether any may have sessions in the database.
 	Evict(ctx context.Context, database branch.ID, force bool) bool
 }
 

@@ -1,9 +1,11 @@
 package sqldoor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -301,6 +303,62 @@ func TestIdleWritersStarveNobody(t *testing.T) {
 	require.NoError(t, <-waiting)
 	requireCode(t, sqlstate.IdleTimeout, writers[0].PgConn().WaitForNotification(t.Context()))
 	exec(t, writers[1], "COMMIT")
+}
+
+func TestPinnedSessionsOfMainLeaveRoomForTheRest(t *testing.T) {
+	admin := connect(t, behind.URL())
+	exec(t, admin, `
+		CREATE FUNCTION put(key text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('app.' || key, 'x', false) $$;
+		CREATE FUNCTION touch(name text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE concat('UPDATE t', ' SET ', name, ' = NULL WHERE false');
+			EXECUTE format('SET ROLE %I', current_user);
+		END $$`)
+	defer exec(t, admin, "DROP FUNCTION put, touch")
+	for _, steps := range [][]string{
+		{"SELECT put('a')"}, {"BEGIN", "SELECT 1", "SELECT put('a')", "COMMIT"}, {"CREATE TEMP TABLE scratch ()"}, {"SELECT pg_advisory_lock_shared(77)"},
+	} {
+		t.Run(strings.Join(steps, "; "), func(t *testing.T) {
+			door := startDoor(t, Config{PoolSize: 1, Limits: Limits{Wait: 2 * time.Second}})
+			var refusal error
+			for refusal == nil {
+				conn := door.connect(t, branch.Main)
+				for _, step := range steps {
+					_, err := conn.Exec(t.Context(), step)
+					refusal = cmp.Or(refusal, err)
+				}
+			}
+			requireCode(t, sqlstate.TooManyConnections, refusal)
+			for range pool.Overflow { // and these keep nothing
+				exec(t, door.connect(t, branch.Main), "SELECT touch('note')")
+			}
+		})
+	}
+}
+
+func TestCodeThatNamesTheClockFailsNoTransactionTwice(t *testing.T) {
+	admin := connect(t, behind.URL())
+	door := startDoor(t, Config{PoolSize: 1})
+	attempt := func(conn *pgx.Conn) error {
+		exec(t, conn, "BEGIN; SELECT FROM t")
+		defer exec(t, conn, "ROLLBACK")
+		crowdOut(t, door)
+		_, err := conn.Exec(t.Context(), "SELECT dated()")
+		return err
+	}
+	const function = "CREATE OR REPLACE FUNCTION dated() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN %s; END $$"
+	defer exec(t, admin, "DROP FUNCTION dated")
+
+	exec(t, admin, fmt.Sprintf(function, "'now'::timestamptz"))
+	conn := door.connect(t, fork(t))
+	_ = attempt(conn)
+	require.NoError(t, attempt(conn))
+
+	exec(t, admin, fmt.Sprintf(function, "json_build_object('today', 1)"))
+	began := time.Now()
+	err := attempt(door.connect(t, fork(t)))
+	if quarter := 15 * time.Minute; began.Truncate(quarter).Equal(time.Now().Add(time.Minute).Truncate(quarter)) {
+		require.NoError(t, err, "the day cannot have changed")
+	}
 }
 
 // muffler passes connections on to the server until it is told to fall silent, and then closes none.

@@ -61,6 +61,7 @@ type Lease struct {
 	stalled bool
 	busy    bool
 	evicted bool
+	pinned  bool          // its holder has kept it between transactions
 	place   *list.Element // in Share.waiters
 	granted chan struct{}
 }
@@ -80,13 +81,15 @@ func (p *Pool) admits(s *Share, term Term) bool {
 		(term == Brief || p.admitsLasting(s))
 }
 
-func (p *Pool) admitsLasting(s *Share) bool {
+func (p *Pool) admitsLasting(s *Share) bool { return p.leavesReserve(s.lasting, p.lasting) }
+
+func (p *Pool) leavesReserve(own, all int) bool {
 	reserved := (p.size + 1) / 2
-	return s.lasting < 2*(Overflow*p.size-reserved-p.lasting)
+	return own < 2*(Overflow*p.size-reserved-all)
 }
 
 func (p *Pool) grant(l *Lease) {
-	l.since, l.index, l.stalled, l.evicted = clock.Now(), len(p.leases), false, false
+	l.since, l.index, l.stalled, l.evicted, l.pinned = clock.Now(), len(p.leases), false, false, false
 	p.leases = append(p.leases, l)
 	p.running++
 	l.Share.running++
@@ -122,6 +125,32 @@ func (p *Pool) Prolong(l *Lease, anyway bool) bool {
 	l.Term = Lasting
 	p.countLasting(l, 1)
 	return true
+}
+
+// Pin notes that a holder keeps its backend between transactions.
+func (p *Pool) Pin(l *Lease) {
+	if l.Term == Brief {
+		p.Prolong(l, true)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.pinned = true
+}
+
+// MayPin reports whether, in a pool of one share, that would leave the backends that are kept for brief leases.
+func (p *Pool) MayPin(l *Lease) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	pinned := 0
+	for _, other := range p.leases {
+		if other == l && l.pinned {
+			return true
+		}
+		if other.pinned {
+			pinned++
+		}
+	}
+	return p.leavesReserve(pinned, pinned)
 }
 
 func (l *Lease) setBusy(busy bool) {

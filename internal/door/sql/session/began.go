@@ -71,10 +71,12 @@ func (c *call) namesClock() bool {
 // keepTime precedes each call. Only PostgreSQL reads literals and parameters, so there nothing can stand in for the clock.
 func (t *transaction) keepTime(c *call) {
 	b, st := &t.began, c.statement
+	t.runsClock = t.runsClock || c.plan.CodeClock
 	if !b.moved || t.pipe.status != open {
 		return
 	}
-	if c.plan.RealClock || c.plan.CodeClock || c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
+	inCode := c.plan.CodeClock || c.plan.CodeDay && b.misread("today")
+	if c.plan.RealClock || inCode || c.values.Any(b.misread) || st.Has(sqltext.ReadsClock) && sqltext.AnyLiteral(st.Text, b.misread) {
 		t.pipe.fail(errClockMoved)
 	}
 	if t.wrote || st.Kind != sqltext.Set && !st.Kind.Controls() { // else SET TRANSACTION may yet come

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 )
 
@@ -90,6 +91,9 @@ func (d *road) gather(leader *rider) (*convoy, clock.Instant) {
 func (d *road) take(anyway bool) (lane clock.Instant, wait time.Duration) {
 	oldest := slices.Min(d.taken[:])
 	wait = laneLife - oldest.Age()
+	if fault.Planted("every-shortcut") && !anyway {
+		return 0, laneLife
+	}
 	if oldest != 0 && wait > 0 && !anyway {
 		return 0, wait
 	}

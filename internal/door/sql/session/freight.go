@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/beat"
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/metric"
 	"github.com/tinedb/tine/internal/door/sql/pool"
@@ -148,7 +149,7 @@ func (f *freight) dispatch() {
 func (s *Session) maySend(c *call) bool {
 	p, grounded := &s.pipe, s.tenant.groundedAt.Get()
 	return !p.failed() && c.plan.OneRow && p.backend == nil && s.state.portable() && !s.state.unsettled && !s.state.settings.hidesWarnings &&
-		(c.parse == nil || c.statement.alias == "") && !c.statement.Has(sqltext.ReadsClock) && (grounded == 0 || grounded.Age() > groundedFor)
+		(c.parse == nil || c.statement.alias == "") && !c.statement.Has(sqltext.ReadsClock) && (grounded == 0 || grounded.Age() > fault.Wait("grounded", groundedFor))
 }
 
 // send reports whether freight has dealt with a call. If it has not, the call must be run.

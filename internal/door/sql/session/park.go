@@ -43,7 +43,7 @@ func (t *transaction) parkable() bool {
 		return false
 	case p.status == idle:
 		return p.synced
-	case t.begun == "", len(t.portals) > 0, t.serial.lowered != "", s.settings.timesTransactions:
+	case t.begun == "", len(t.portals) > 0, t.serial.lowered != "", s.settings.timesTransactions, t.runsClock:
 		return false
 	case p.branch == nil && p.status == open:
 		return false
@@ -126,6 +126,8 @@ func (t *transaction) resume() {
 func (t *transaction) reserve(c *call) {
 	p := t.pipe
 	switch {
+	case p.branch == nil && p.status == open && c.values != nil && t.pins(c) && !p.home.pool.MayPin(&p.lease):
+		p.fail(pool.ErrBusy) // it cannot wait without its backend, and nothing would ever end those that have all the others
 	case p.lease.Term == pool.Lasting || !t.lasts(c):
 	case p.backend == nil:
 		p.lease.Term = pool.Lasting
@@ -142,9 +144,16 @@ func (t *transaction) lasts(c *call) bool {
 	switch {
 	case c.values == nil, st.Kind == sqltext.Commit, st.Kind == sqltext.Rollback:
 		return false
-	case len(c.plan.CreatesTemp) > 0, st.Kind == sqltext.Prepare, st.Has(sqltext.Pins):
+	case t.pins(c):
 		return true
 	default:
 		return p.status == open && !p.implicit && (p.branch == nil || !isLight(c) || !t.lightAfterReads())
 	}
+}
+
+// pins reports whether a call may keep the backend past the end of its transaction.
+func (t *transaction) pins(c *call) bool {
+	st := c.statement
+	return len(c.plan.CreatesTemp) > 0 || st.Kind == sqltext.Prepare || st.Has(sqltext.Pins) ||
+		t.pipe.branch == nil && (st.Has(sqltext.Holds) || t.state.reached(st)&sqltext.Pins != 0)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/door/sql/clock"
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
@@ -46,7 +47,7 @@ func (r *rider) bar() { r.tenant.barredAt.Start() }
 
 func (r *rider) barred() bool {
 	since := r.tenant.barredAt.Get()
-	return since != 0 && since.Age() < barredFor
+	return since != 0 && since.Age() < fault.Wait("barred", barredFor)
 }
 
 // isShort reports whether a call is a short read that is a whole transaction, and could run on any backend.

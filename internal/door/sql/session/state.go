@@ -98,15 +98,11 @@ func (s *state) note(c *call) {
 func (s *state) noteOnMain(st *statement) {
 	p := s.pipe
 	s.define(st.Settings...)
-	effect := st.Effect
-	if st.Kind != sqltext.Set && !st.Kind.Controls() {
-		_, traces := p.home.functions.list(p.home)
-		effect |= traces.reached(st.Text)
-		s.stuck = s.stuck || effect&sqltext.Pins != 0
-		if traces.any {
-			s.define(traces.custom...)
-			s.touched, s.unsettled = true, true
-		}
+	effect := st.Effect | s.reached(st)
+	s.stuck = s.stuck || effect&sqltext.Pins != 0
+	if traces := s.tracesFor(st); traces.any {
+		s.define(traces.custom...)
+		s.touched, s.unsettled = true, true
 	}
 	if effect&sqltext.Defines != 0 {
 		p.backend.KeptFor = p
@@ -116,6 +112,17 @@ func (s *state) noteOnMain(st *statement) {
 		s.defining = defined != 0 || len(st.Settings) > 0
 	}
 }
+
+// tracesFor returns what main's code may do, if a statement can run any.
+func (s *state) tracesFor(st *statement) *traces {
+	if st.Kind == sqltext.Set || st.Kind.Controls() {
+		return &traces{}
+	}
+	_, traces := s.pipe.home.functions.list(s.pipe.home)
+	return traces
+}
+
+func (s *state) reached(st *statement) sqltext.Effect { return s.tracesFor(st).reached(st.Text) }
 
 // noteInBranch leaves what code does to its notices: see hearSetting.
 func (s *state) noteInBranch(c *call) {
@@ -271,9 +278,9 @@ func (s *state) settle() {
 	}
 	switch {
 	case p.ended():
-	case s.pinned && p.lease.Term == pool.Brief:
-		p.home.pool.Prolong(&p.lease, true)
-	case !s.pinned && !p.locked:
+	case s.pinned:
+		p.home.pool.Pin(&p.lease)
+	case !p.locked:
 		p.release(fit)
 	}
 }

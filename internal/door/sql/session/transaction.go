@@ -28,6 +28,7 @@ type transaction struct {
 	looked    bool             // a statement has checked the branch's schema
 	portals   map[string]*call // those that the client may execute again
 	unnamed   *call            // that bound the unnamed portal
+	runsClock bool             // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
 }
 
 func (t *transaction) openImplicit() {

@@ -27,6 +27,8 @@ func Code(code string) (Effect, []string) {
 
 var mayLeaveState = regexp.MustCompile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?)\b`)
 
+var awaitsSet = regexp.MustCompile(`(?i)\b(update|alter)\b[^;]*$`)
+
 // maxQuoting bounds the depth of texts within texts that are read.
 const maxQuoting = 4
 
@@ -40,13 +42,16 @@ func (s *Statement) noteQuoted(code string, depth int, starts bool) {
 	executes := strings.Contains(strings.ToLower(code), "execute")
 	l := lexer{text: code}
 	var previous token
+	goesOn := false // an earlier literal of this statement has begun an UPDATE, to which a SET then belongs
 	for t := l.next(); t.kind != end; previous, t = t, l.next() {
+		goesOn = goesOn && !t.isSymbol(';')
 		first := previous.kind == end && starts || previous.isSymbol(';') || previous.is("begin") || previous.is("then") || previous.is("else") || previous.is("loop")
 		switch rest := l; {
 		case t.isSymbol('('):
 			s.noteCall(previous, l)
-		case t.kind == literal: // " SET " that goes on from other text is an UPDATE's
-			s.noteQuoted(strings.ReplaceAll(t.text, "''", "'"), depth+1, executes && !previous.isSymbol('|') && strings.Contains(t.text, " "))
+		case t.kind == literal:
+			s.noteQuoted(strings.ReplaceAll(t.text, "''", "'"), depth+1, executes && !goesOn && !previous.isSymbol('|') && strings.Contains(t.text, " "))
+			goesOn = goesOn || awaitsSet.MatchString(t.text)
 		case first && (t.is("set") || t.is("reset")):
 			name := rest.next()
 			if name.kind != symbol || name.isSymbol('%') { // or else it is a variable

@@ -50,6 +50,7 @@ const (
 	Anchors              // shows which transaction it is in, as now() does, or a time to compare that with
 	ListsChannels        // calls pg_listening_channels
 	Defines              // gives the transaction a setting whose name is computed, and which the session then has as empty text
+	Holds                // makes a temporary object or a held cursor, or takes a session's advisory lock
 )
 
 // Statement is one statement of a text.
@@ -118,10 +119,10 @@ func (s *Statement) scan(l *lexer) (stop int, empty bool) {
 		case t.is("temp"), t.is("temporary"), t.is("pg_temp"):
 			if previous.is("into") || previous.is("local") || previous.is("global") || previous.is("create") ||
 				previous.is("replace") || t.is("pg_temp") {
-				s.Effect |= SetsLocal | SetsSession
+				s.Effect |= SetsLocal | SetsSession | Holds
 			}
 		case t.is("hold") && previous.is("with"):
-			s.Effect |= SetsSession
+			s.Effect |= SetsSession | Holds
 		case t.is("chain") && previous.is("and"):
 			s.Effect |= Chains
 		case t.is("current_timestamp"), t.is("current_date"), t.is("current_time"), t.is("localtimestamp"), t.is("localtime"):
@@ -191,7 +192,7 @@ func (s *Statement) noteCall(function token, arguments lexer) {
 		s.Effect |= Pins
 	case function.is("pg_advisory_lock"), function.is("pg_advisory_lock_shared"),
 		function.is("pg_try_advisory_lock"), function.is("pg_try_advisory_lock_shared"):
-		s.Effect |= SetsSession
+		s.Effect |= SetsSession | Holds
 	}
 }
 
@@ -325,7 +326,7 @@ func (s *Statement) noteSet(t token, l *lexer) {
 	for t = l.next(); t.isSymbol('.'); t = l.next() {
 		name += "." + l.next().name()
 	}
-	if !isSpelledOut(name) || t.isSymbol('%') || t.isSymbol('&') {
+	if !isSpelledOut(name) || t.isSymbol('%') && name != "role" && name != "schema" || t.isSymbol('&') { // those two take a value next
 		name = ""
 	}
 	s.noteSetting(name, local)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/manifest"
 	rowstore "github.com/tinedb/tine/internal/rows/store"
@@ -33,7 +34,7 @@ func each[T any](ids []branch.HostID, ask func(branch.HostID) (T, error)) (answe
 	var asking sync.WaitGroup
 	for _, id := range ids {
 		asking.Go(func() {
-			answer, err := ask(id)
+			answer, err := mishap.Value(func() (T, error) { return ask(id) })
 			mu.Lock()
 			defer mu.Unlock()
 			answers[id], failures = answer, errors.Join(failures, err)

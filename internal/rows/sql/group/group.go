@@ -12,6 +12,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // A source is a table of FROM, in one level of a query.
@@ -71,10 +72,10 @@ func (src source) widen(table *schema.Table) (wrapped bool) {
 		case len(columns[name]) == 0 || slices.Contains(grouped, name):
 		case groupable(stored):
 			s.GroupClause = append(s.GroupClause, syntax.Column(src.alias, name))
-		default: // a type with no equality goes by way of its text
+		default:
 			for _, use := range columns[name] {
 				if !syntax.IsStar(use) {
-					src.replace(use, "pg_catalog.min($1::pg_catalog.text)::"+stored)
+					src.replace(use, anyOf(stored))
 				}
 			}
 			wrapped = true
@@ -84,7 +85,7 @@ func (src source) widen(table *schema.Table) (wrapped bool) {
 		if equatable {
 			s.GroupClause = append(s.GroupClause, syntax.Clone(use))
 		} else {
-			src.replace(use, "(pg_catalog.array_agg($1))[1]")
+			src.replace(use, first)
 		}
 	}
 	return wrapped || len(rows) > 0
@@ -92,6 +93,9 @@ func (src source) widen(table *schema.Table) (wrapped bool) {
 
 // replace puts a use inside an expression. A result keeps its name.
 func (src source) replace(use *pg.Node, expression string) {
+	if src.inSets(use) { // it would no longer be NULL in the other sets
+		panic(sqlstate.Hinted(syntax.Unsupported("repeating a grouping set's expression over a type with no equality"), "Group by the result's number."))
+	}
 	for _, n := range src.query.TargetList {
 		if result := n.GetResTarget(); result.Name == "" && !syntax.IsStar(result.Val) && syntax.Contains(n, func(part *pg.Node) bool { return part == use }) {
 			result.Name = syntax.ColumnName(result.Val)
@@ -169,12 +173,12 @@ func (src source) ungrouped() (columns map[string][]*pg.Node, rows []*pg.Node) {
 				lists[listed] = true
 			}
 			if n.GetColumnRef() == nil {
-				return true
+				return !src.hiddenIn(n.GetSelectStmt()) && (n.GetResTarget() == nil || !src.groupsBy(s.GroupClause, n.GetResTarget().Val))
 			}
 			used := syntax.Qualified(n.GetColumnRef().Fields)
 			from := src.Bound.Of(n).From
 			switch {
-			case nested && !src.Bound.Of(n).Outer && from != "" && from != src.alias:
+			case nested && from != "" && from != src.alias:
 			case used.Schema == "" && used.Name == src.alias && !src.isInput(src.alias), used.Schema == src.alias && used.Name == "" && !lists[n]:
 				rows = append(rows, n)
 			case cmp.Or(used.Schema, src.alias) != src.alias, nested && used == schema.Name{}:
@@ -196,6 +200,32 @@ func (src source) ungrouped() (columns map[string][]*pg.Node, rows []*pg.Node) {
 	return columns, rows
 }
 
+// hiddenIn reports whether a subquery, which may be nil, has an item of its own by the table's name.
+func (src source) hiddenIn(query *pg.SelectStmt) bool {
+	if query.GetLarg() != nil {
+		return src.hiddenIn(query.Larg) || src.hiddenIn(query.Rarg)
+	}
+	return slices.ContainsFunc(syntax.Leaves(query.GetFromClause()...), func(item *pg.Node) bool { return syntax.NameOf(item) == src.alias })
+}
+
+// groupsBy reports whether an item of GROUP BY stands for a computed result, by its number or its name.
+func (src source) groupsBy(items []*pg.Node, result *pg.Node) bool {
+	return result.GetColumnRef() == nil && slices.ContainsFunc(items, func(item *pg.Node) bool {
+		return src.meaning(item) == result || src.groupsBy(item.GetGroupingSet().GetContent(), result) || src.groupsBy(item.GetRowExpr().GetArgs(), result)
+	})
+}
+
+// inSets reports whether a grouping set may be computed from what a use refers to.
+func (src source) inSets(use *pg.Node) bool {
+	last := func(n *pg.Node) string { return syntax.Qualified(n.GetColumnRef().GetFields()).Name }
+	same := func(n *pg.Node) bool {
+		return n.GetColumnRef() != nil && cmp.Or(last(n), src.alias) == cmp.Or(last(use), src.alias)
+	}
+	return slices.ContainsFunc(src.query.GroupClause, func(item *pg.Node) bool {
+		return item.GetGroupingSet() != nil && syntax.Contains(item, func(n *pg.Node) bool { return syntax.Contains(src.meaning(n), same) })
+	})
+}
+
 // aggregates reports whether n is an aggregate of the group's rows, and not a window function.
 func (src source) aggregates(n *pg.Node) bool {
 	if call := n.GetFuncCall(); call != nil {
@@ -212,7 +242,20 @@ func (src source) namesResult(key *pg.Node) bool {
 		slices.ContainsFunc(src.query.TargetList, func(n *pg.Node) bool { return n.GetResTarget().Name == name.Name })
 }
 
-var withoutEquality = []string{"json", "xml", "point", "line", "lseg", "box", "path", "polygon", "circle", "jsonpath"}
+var (
+	geometric       = []string{"point", "line", "lseg", "box", "path", "polygon", "circle"}
+	withoutEquality = append([]string{"json", "xml", "jsonpath"}, geometric...)
+)
+
+const first = "(pg_catalog.array_agg($1))[1]"
+
+// anyOf returns an aggregate that gives one of its values, which have no equality. A shape's text may be rounded.
+func anyOf(stored string) string {
+	if slices.Contains(geometric, stored) {
+		return first
+	}
+	return "pg_catalog.min($1::pg_catalog.text)::" + stored
+}
 
 func groupable(stored string) bool {
 	return !slices.Contains(withoutEquality, strings.TrimRight(stored, "[]"))

@@ -58,7 +58,8 @@ func (in Input) Plan(s *pg.SelectStmt) *Locks {
 		for _, row := range in.lockedRows(s, item, locks) {
 			name := fmt.Sprint("tine_row", len(locks.Rows))
 			locks.Rows = append(locks.Rows, syntax.Target(name, row.value))
-			locks.claims = append(locks.claims, syntax.Expression(fmt.Sprintf("%s(tine_locked.%s, %d, '%s') IS NOT FALSE", in.Claim(row.table).SQL(), name, strength, wait)))
+			// A claim is NULL for a row that the transaction has changed since the query began, which PostgreSQL passes over.
+			locks.claims = append(locks.claims, syntax.Expression(fmt.Sprintf("%s(tine_locked.%s, %d, '%s') IS TRUE", in.Claim(row.table).SQL(), name, strength, wait)))
 		}
 	}
 	if len(locks.Rows) == 0 {

@@ -40,10 +40,16 @@ func (t *Translation) mayReplaceClock() bool {
 	return t.clause != tempDefinition
 }
 
-// readsClock reports whether a literal that matches clockLiteral may be read as a time, and not as text.
-func (t *Translation) readsClock(literal *pg.Node) bool {
-	words := strings.Fields(literal.GetAConst().GetSval().GetSval())
-	return len(words) <= 2 && (t.Bound == nil || !t.Bound.Of(literal).Wanted.Is("text", "varchar"))
+// noteClock takes a function's literal that matches clockLiteral, which may be read as a time.
+func (t *Translation) noteClock(literal *pg.Node) {
+	t.space.bakes.Store(true)
+	switch text := strings.ToLower(literal.GetAConst().GetSval().GetSval()); {
+	case len(strings.Fields(text)) > 2, t.Bound != nil && t.Bound.Of(literal).Wanted.Is("text", "varchar"):
+	case strings.Contains(text, "now"):
+		t.space.codeClock.Store(true)
+	default:
+		t.space.codeDay.Store(true)
+	}
 }
 
 // clockKeyword translates CURRENT_DATE and its kin.

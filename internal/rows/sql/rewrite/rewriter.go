@@ -93,6 +93,7 @@ type space struct {
 	bakes      atomic.Bool // likewise, see Statement.Bakes
 	databases  atomic.Bool // and Statement.ListsDatabases
 	codeClock  atomic.Bool // and Statement.CodeClock
+	codeDay    atomic.Bool // and Statement.CodeDay
 	dropped    atomic.Bool
 	notes      sync.Map
 }
@@ -204,7 +205,8 @@ type Statement struct {
 
 	NeedsContext   bool
 	RealClock      bool // it leaves a temporary table a default that BackdateSQL cannot reach
-	CodeClock      bool // it may run a function that has a literal such as 'now', which that cannot reach either
+	CodeClock      bool // it may run a function that has the literal 'now', which that cannot reach either
+	CodeDay        bool // or one such as 'today'
 	Scans          bool // it should be bound between two runs of ScansSQL
 	ScanMode       string
 	Short          bool // it only reads a few rows, calls nothing, and can share a transaction with other branches' like

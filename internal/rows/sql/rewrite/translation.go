@@ -159,6 +159,7 @@ func (t *Translation) finished(sql string) *Statement {
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
 	result.Bakes, result.CodeClock = t.uses.code && t.space.bakes.Load(), t.uses.code && t.space.codeClock.Load()
+	result.CodeDay = t.uses.code && t.space.codeDay.Load()
 	result.ListsDatabases = t.uses.code && t.space.databases.Load()
 	if write := t.plan.Write; write != nil && write.Read.Key != nil {
 		result.Bulk = 0

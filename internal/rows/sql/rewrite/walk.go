@@ -100,10 +100,7 @@ func (t *Translation) node(n *pg.Node) bool {
 	switch v := n.Node.(type) {
 	case *pg.Node_AConst:
 		if t.Routine && clockLiteral.MatchString(v.AConst.GetSval().GetSval()) {
-			t.space.bakes.Store(true)
-			if t.readsClock(n) {
-				t.space.codeClock.Store(true)
-			}
+			t.noteClock(n)
 		}
 	case *pg.Node_ParamRef, *pg.Node_String_:
 	case *pg.Node_ResTarget:

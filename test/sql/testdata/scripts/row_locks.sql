@@ -26,3 +26,24 @@ UPDATE jobs SET n = 9 WHERE id = 3;
 UPDATE jobs SET n = 9 WHERE id = 4 /* @b */;
 COMMIT;
 COMMIT /* @b */;
+
+-- A locking cursor passes over the rows that its own transaction has changed since it was declared.
+CREATE TABLE fetched (id int PRIMARY KEY, n int);
+INSERT INTO fetched SELECT generate_series(1, 5), 0;
+BEGIN;
+UPDATE fetched SET n = 1 WHERE id IN (3, 4);
+DECLARE locking CURSOR FOR SELECT * FROM fetched ORDER BY id FOR UPDATE;
+FETCH locking;
+UPDATE fetched SET n = 2 WHERE id IN (2, 4);
+DELETE FROM fetched WHERE id = 5;
+FETCH ALL locking;
+COMMIT;
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+UPDATE fetched SET n = 3 WHERE id = 1;
+DECLARE locking CURSOR FOR SELECT * FROM fetched ORDER BY id FOR SHARE;
+SAVEPOINT s;
+UPDATE fetched SET n = 3 WHERE id = 2;
+ROLLBACK TO s;
+UPDATE fetched SET n = 3 WHERE id = 3;
+FETCH ALL locking;
+COMMIT;

@@ -1,0 +1,9 @@
+# A callee's `EXECUTE` stops a procedure after a commit (open)
+
+**How it shows.** A procedure that commits in a loop, and calls a function or procedure that executes a new text each time, does the first step and fails with `0A000`. 0.4.0 does the same.
+
+**Cause.** A new text is translated by running the statement again, which cannot follow a commit. The refusal beforehand reads only the body that commits.
+
+**Not fixed.** Refusing each procedure that can reach any `EXECUTE`, as through an audit trigger, would refuse many that work. No change was tried.
+
+**Test.** `test/bugs/sql/D-a-callees-execute-stops-a-procedure-after-a-commit`
