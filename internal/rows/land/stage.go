@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -154,11 +155,20 @@ func (st *staging) prepare(ctx context.Context) error {
 	return err
 }
 
+// TagClass and a merge's Tag are the keys of an advisory lock by which other nodes can find its open transaction.
+const TagClass = 0x74696e6d
+
+// Tag is described at TagClass.
+func Tag(id branch.MergeID) int32 { return int32(id & math.MaxInt32) }
+
 // begin reads the target's schema. A merge that main's DDL keeps overtaking holds that DDL off first.
 func (st *staging) begin(ctx context.Context) error {
 	begin := "BEGIN"
 	if st.overtaken >= 2 && st.target.IsMainNow() {
 		begin += "; SELECT pg_advisory_xact_lock(tine.schema_lock())"
+	}
+	if st.plan.ID != 0 {
+		begin += fmt.Sprintf("; SELECT pg_advisory_xact_lock_shared(%d, %d)", TagClass, Tag(st.plan.ID))
 	}
 	results, err := st.conn.Conn().PgConn().Exec(ctx, begin+"; SELECT pg_current_xact_id(), pg_current_snapshot()").ReadAll()
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/land"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -34,7 +35,11 @@ func (s *Store) RolledBack(ctx context.Context, xid uint64) (bool, error) {
 }
 
 // Abort undoes what Stage prepared, if anything, and returns once that is replicated.
+// It also ends a transaction that is yet to be prepared, whose locks a paused coordinator would keep.
 func (s *Store) Abort(ctx context.Context, id branch.MergeID) error {
+	if _, err := s.decisions.Exec(ctx, script("end_staging"), land.TagClass, land.Tag(id)); err != nil {
+		return classify("undoing a merge", err)
+	}
 	return classify("undoing a merge", s.resolve(ctx, "ROLLBACK", id))
 }
 
