@@ -58,6 +58,9 @@ type greeting struct {
 // ErrRemoved is the Standing of a node that has been removed from its cluster.
 var ErrRemoved = &branch.Error{Code: "removed", Message: "this node was removed from the cluster; to add it again, start it with an empty directory"}
 
+// ErrStray is the Standing of a node that may found no cluster, and has heard from none.
+var ErrStray = &branch.Error{Code: "stray", Message: "waiting to hear from the cluster that has attached the stores"}
+
 // membership keeps the node out of Raft until the others have vouched for its
 // disk, and takes it out again if one of them later proves it wrong.
 func (h *Host) membership() {
@@ -178,6 +181,9 @@ func (h *Host) findCluster(asked []NodeName, answers map[NodeName]*greeting) err
 	names := slices.Sorted(maps.Keys(h.config.Peers))
 	if len(answers) < len(asked) || names[0] != me.Name {
 		return waitingFor("to found the cluster or to let this node in", asked, answers)
+	}
+	if h.stray {
+		return ErrStray
 	}
 	return h.found(h.newRegistry(founders))
 }

@@ -39,6 +39,9 @@ type Config struct {
 	// Restore, if set, is called at a start on an empty disk. A cluster that is
 	// then founded begins with that state.
 	Restore func() (Backup, error)
+	// Founded, if set, is called at a start on an empty disk with no other Peers and nothing to restore.
+	// If it knows of a cluster, the node founds none, and waits to be greeted.
+	Founded func() bool
 
 	CacheBytes int64         // for the state's blocks and write buffers; default 256 MiB
 	LogBytes   int64         // by which the logs grow between cuts; default 48 MiB
@@ -68,6 +71,7 @@ type Host struct {
 
 	identity    atomic.Pointer[identity]
 	nextID      nodeID // to rejoin under, once the disk is known to be outdated
+	stray       bool   // see Config.Founded
 	boot        uint64
 	startWrites uint64
 	witness     witness
@@ -190,7 +194,10 @@ func (h *Host) open() error {
 		}
 	}
 	if h.identity.Load().Founding == nil && len(h.acquaintances()) == 0 {
-		return h.findCluster(nil, nil)
+		h.stray = h.config.Restore == nil && h.config.Founded != nil && h.config.Founded()
+		if !h.stray {
+			return h.findCluster(nil, nil)
+		}
 	}
 	return nil
 }

@@ -72,12 +72,30 @@ func (n *node) restorer(ctx context.Context, specs []consensus.GroupSpec) func()
 	}
 }
 
-// answerPeers serves the operator's calls between nodes, and stops the node once it has been removed.
+// strayWait is how long a node whose database has a cluster waits to hear from that, whose nodes greet it every two seconds.
+const strayWait = 6 * time.Second
+
+// attached reports whether the database is known to have a cluster, as it has when the first node of one that has grown loses its disk.
+func (n *node) attached(ctx context.Context) bool {
+	database, err := rowstore.Open(ctx, rowstore.Config{URL: n.config.Database})
+	if err != nil {
+		return false
+	}
+	defer database.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return database.Attached(ctx)
+}
+
+// answerPeers serves the operator's calls between nodes, and stops the node once it has been removed, or has found no cluster.
 func (n *node) answerPeers(ctx context.Context) {
 	removeMethod.Handle(n.peers, func(ctx context.Context, r *api.NodeRequest) (*struct{}, error) { return nil, n.Remove(ctx, *r) })
 	activityMethod.Handle(n.peers, func(context.Context, *struct{}) (*api.NodeActivity, error) { return new(n.ownActivity()), nil })
 	go func() {
-		for !errors.Is(n.host.Standing(), consensus.ErrRemoved) {
+		for began := time.Now(); !errors.Is(n.host.Standing(), consensus.ErrRemoved); {
+			if errors.Is(n.host.Standing(), consensus.ErrStray) && time.Since(began) > strayWait {
+				n.fail(rowstore.ErrOtherOwner)
+			}
 			select {
 			case <-ctx.Done():
 				return

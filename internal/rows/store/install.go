@@ -121,7 +121,7 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 		} else if err == nil && found > format {
 			err = branch.ErrUnsupported.Withf("the database holds Tine's tables in format %d and this release reads format %d; run the release that wrote them", found, format)
 		} else if err == nil && !ours {
-			err = errOtherOwner
+			err = ErrOtherOwner
 		}
 		if err == nil {
 			err = s.checkNotAhead(ctx, conn)

@@ -14,12 +14,18 @@ import (
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
-// Another cluster would give its branches the same ids, and so read their rows.
-var errOtherOwner = branch.ErrInvalid.Withf("the database holds the branches of another Tine cluster, or of this one before it lost its state; " +
+// ErrOtherOwner refuses a second cluster, which would give its branches the same ids, and so read their rows.
+var ErrOtherOwner = branch.ErrInvalid.Withf("the database holds the branches of another Tine cluster, or of this one before it lost its state; " +
 	"restore that state, or give the branches up with 'tine abandon'")
 
 // owner names the cluster in the database, without giving its secret away.
 func (s *Store) owner() string { return fmt.Sprintf("%x", sha256.Sum256([]byte("owner "+s.secret))) }
+
+// Attached reports whether the database answers, and holds a cluster's branches. Install says what else may be wrong with it.
+func (s *Store) Attached(ctx context.Context) bool {
+	attached, _ := ask.One[bool](ctx, s.admin, `SELECT format BETWEEN 1 AND $1 AND home = tableoid::int8 FROM tine.state`, format)
+	return attached
+}
 
 // checkOwner refuses a database in which another cluster has installed Tine.
 func (s *Store) checkOwner(ctx context.Context, conn *pgx.Conn) error {
