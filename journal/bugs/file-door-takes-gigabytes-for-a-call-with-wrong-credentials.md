@@ -10,4 +10,4 @@
 
 **Cost.** One more copy of each call's body.
 
-**Not done, or wrong at first.** Lists within lists are not counted together, so a caller with a branch's credentials can still make a call grow many times over.
+**Tried afterwards.** Lists within lists got past it with a branch's credentials, and are [now counted together](nested-lists-take-gigabytes-on-the-file-door.md). The script's request lacked a field that had been added since, and has it now.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Not done, or wrong at first.** Tokens have no shares of their own, so one that really sends large bodies without pause can still crowd out the others.
+**Tried afterwards.** Tokens had no shares of their own, and [now have](one-scoped-token-crowds-out-the-others.md).

@@ -1,6 +1,8 @@
 package control_test
 
 import (
+	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -47,4 +49,44 @@ func TestAQueueOfMergesIsBoundedAndKeepsNoForkOut(t *testing.T) {
 	close(release)
 	queued.Wait()
 	require.Equal(t, http.StatusOK, post("/v1/merge").Code)
+}
+
+func TestOneScopedTokenCannotKeepOthersOut(t *testing.T) {
+	for _, size := range []int{2, 100 << 10} {
+		outcomes, release := make(chan int, 1), make(chan struct{})
+		admit := func(ctx context.Context, secret, _ string) (context.Context, bool, error) {
+			return ctx, secret != "admin", nil
+		}
+		door := control.Admit(16<<20, control.Scoped(admit, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if _, err := io.Copy(io.Discard, r.Body); err != nil {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			outcomes <- http.StatusOK
+			<-release
+		})))
+		var calls sync.WaitGroup
+		post := func(token string) int {
+			calls.Go(func() {
+				w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/fork", strings.NewReader(strings.Repeat(" ", size)))
+				r.Header.Set("Authorization", "Bearer "+token)
+				door.ServeHTTP(w, r)
+				if w.Code != http.StatusOK {
+					outcomes <- w.Code
+				}
+			})
+			return <-outcomes
+		}
+		for _, token := range []string{"greedy", "another", "admin"} {
+			admitted := 0
+			for post(token) == http.StatusOK {
+				admitted++
+			}
+			require.Positive(t, admitted, "calls of %d bytes by %s", size, token)
+		}
+		close(release)
+		calls.Wait()
+		require.Equal(t, http.StatusOK, post("greedy"))
+		calls.Wait()
+	}
 }

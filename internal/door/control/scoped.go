@@ -16,11 +16,13 @@ type admittedKey struct{}
 func Scoped(admit Admitter, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, issued, err := admit(r.Context(), bearer(r), strings.TrimPrefix(r.URL.Path, "/v1/"))
-		switch {
+		switch body, limited := r.Body.(*charged); {
 		case !issued:
 			next.ServeHTTP(w, r)
 		case err != nil:
 			fail(w, err)
+		case limited && !body.chargeTo(bearer(r)):
+			fail(w, errCrowded)
 		default:
 			next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, admittedKey{}, true)))
 		}

@@ -28,11 +28,12 @@ type Door struct {
 	index     *index.Index
 	sealer    *sealer
 	pacer     *pace.Pacer
+	decoder   decoder
 }
 
 // New returns a door. Every node of a cluster must have the same secret.
 func New(directory branch.Directory, files *tree.Tree, ix *index.Index, pacer *pace.Pacer, secret string) *Door {
-	return &Door{directory: directory, tree: files, index: ix, pacer: pacer, sealer: newSealer(secret)}
+	return &Door{directory: directory, tree: files, index: ix, pacer: pacer, sealer: newSealer(secret), decoder: decoder{held: map[branch.ID]int{}}}
 }
 
 // Register serves the door on s.
@@ -88,9 +89,11 @@ func handle[Body, Reply any](d *Door, s *rpc.Server, method rpc.Method[filewire.
 			return nil, filewire.ErrDisowned.Withf("the cluster has been restored from a backup since this branch was opened; mount or open it again")
 		}
 		body := new(Body)
-		if err := codec.UnmarshalUntrusted(request.Body, body); err != nil {
-			return nil, branch.ErrInvalid.Withf("malformed %s request: %v", method, err)
+		leave, err := d.decoder.decode(access.View.Branch, request.Body, body)
+		if err != nil {
+			return nil, err
 		}
+		defer leave()
 		return fn(ctx, access, body)
 	})
 }
