@@ -11,3 +11,5 @@
 **Cost.** Ids and generated names have eleven digits after a restore. The manifest has a new command, and keeps three numbers for each restore.
 
 **What failed.** Adding a fixed gap would give the same ids to two restores of one backup.
+
+**Tried afterwards.** A backup of 0.4.0, with a real tree, was restored by this release. Its forks, credentials and token worked, merges landed, and a later fork's credentials opened nothing.

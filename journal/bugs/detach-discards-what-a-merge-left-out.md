@@ -8,4 +8,4 @@
 
 **Test.** `test/bugs/operating/A-detach-discards-what-a-merge-left-out`
 
-**Cost.** Receipts of earlier releases record no gaps, so what those left out still goes.
+**Cost.** Receipts of earlier releases record no gaps, so any live branch that one of those merged into main stops a detach too.

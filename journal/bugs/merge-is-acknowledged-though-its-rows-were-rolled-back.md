@@ -11,3 +11,5 @@
 **Cost.** One query while the target is closed, and a new command of the manifest. Merges that 0.4.0 landed in part are not found.
 
 **What failed.** My first version passed the first script and not the second. A coordinator that was held up after the verdict reported that verdict, though another node had withdrawn the merge meanwhile. It now asks for the outcome of the request, and so does a repeated call.
+
+**Tried afterwards.** Rolled back after the verdict: a revert, a second merge of one fork with `--keep 0`, and on a row host a merge with a migration, its revert and a refresh. Each was withdrawn, and then landed whole.

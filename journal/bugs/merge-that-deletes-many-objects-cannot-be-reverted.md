@@ -11,3 +11,5 @@
 **Cost.** Index shards have format 3. A merge reads each key that it writes once more. One that replaces over 256 MiB of metadata is refused, where it used to land with no way back.
 
 **Not done, or wrong at first.** Refusing every merge whose revert was over one entry was considered, but removing a large directory is ordinary work. The first version measured after the transaction's reader had been closed; that was found by reading.
+
+**Tried afterwards.** A merge of 12,000 objects with 2 kB of metadata each, and its revert, with a node killed at four fault points and after five delays. All eighteen landed whole.

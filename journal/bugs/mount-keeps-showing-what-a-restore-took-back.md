@@ -9,3 +9,5 @@
 **Test.** `test/bugs/operating/B-mount-keeps-showing-what-a-restore-took-back`
 
 **Cost.** Branches must be mounted again after a restore. A field in each request of the file door.
+
+**Tried afterwards.** A local mount answered `ESTALE`, and `tine sync` and `tine unmount` reported what was lost. The restored branch is still owned by that mount, so the manual now says to run `tine release`.
