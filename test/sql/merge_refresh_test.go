@@ -51,6 +51,7 @@ func TestARefreshLeavesAForkWhole(t *testing.T) {
 		{name: "a child by INHERITS", setup: stock, mains: `CREATE TABLE spare () INHERITS (stock); INSERT INTO spare VALUES (3)`, query: `SELECT id FROM stock`, want: "(1) (2) (3)"},
 		{name: "row security", setup: stock, mains: `ALTER TABLE stock ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON stock USING (shelf = 7)`,
 			query: `SELECT rowsecurity, policyname FROM pg_tables JOIN pg_policies USING (tablename)`, want: "(t,own)"},
+		{name: "an unlogged table", setup: stock, mains: `ALTER TABLE stock SET UNLOGGED`, query: `SELECT relpersistence FROM pg_class WHERE relname = 'stock'`, want: "(u)"},
 		{name: "a ledger's earlier entries", setup: `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2), (3);`, ours: `INSERT INTO t VALUES (9)`,
 			mains: `INSERT INTO t VALUES (4); DELETE FROM t WHERE n = 1; ALTER TABLE t ADD unit text DEFAULT 'kg'; UPDATE t SET n = 5 WHERE n = 4`,
 			query: `TABLE t`, want: "(2,kg) (3,kg) (5,kg) (9,kg)"},

@@ -15,7 +15,7 @@ func (st *staging) withMainsTraits(table, ours *schema.Table) *schema.Table {
 	if st.plan.MainHas == nil || ours == nil || st.excluded[table.Serial()] {
 		return table
 	}
-	same := table.RowSecurity == ours.RowSecurity && table.HasRules == ours.HasRules && table.Inherited == ours.Inherited &&
+	same := table.RowSecurity == ours.RowSecurity && table.HasRules == ours.HasRules && table.Inherited == ours.Inherited && table.Unlogged == ours.Unlogged &&
 		slices.Equal(table.Inherits, ours.Inherits) && slices.Equal(table.Trimmings, ours.Trimmings)
 	agreed := schema.Counterpart(st.agreed.Tables, ours)
 	if same || agreed == nil {
@@ -25,6 +25,9 @@ func (st *staging) withMainsTraits(table, ours *schema.Table) *schema.Table {
 	followed.RowSecurity, followed.HasRules, followed.Inherited, followed.Inherits = ours.RowSecurity, ours.HasRules, ours.Inherited, ours.Inherits
 	if !slices.Equal(agreed.Trimmings, ours.Trimmings) { // a branch takes some away with a column
 		followed.Trimmings = ours.Trimmings
+	}
+	if agreed.Unlogged != ours.Unlogged {
+		followed.Unlogged = ours.Unlogged
 	}
 	return &followed
 }

@@ -106,22 +106,27 @@ func (ld *Lander) written(ctx context.Context, plan *branch.Merge, catalog *sche
 	return slices.DeleteFunc(slices.Clone(catalog.Tables), func(t *schema.Table) bool { return !slices.Contains(ids, t.ID) }), err
 }
 
-// checkSides reports the keys that only a merge with a base left out, or one that brings main's writes, can be refused for.
+// checkSides reports the keys that only a merge with something left out, or one that brings main's writes, can be refused for.
 func (st *staging) checkSides(ctx context.Context) error {
 	for _, l := range st.landings {
-		r := rule{kind: branch.BothChanged, landing: l}
-		switch {
-		case l.whole:
-			continue
-		case l.Cancels():
-			r.query, r.detail = render("unreturned", l), "main took this change from the target, and does not hold it now"
-		case st.findOmitted(l):
-			r.query, r.detail = l.unjoined(render("built on omitted", l)), branch.BuiltOnOmitted
-		default:
+		if l.whole {
 			continue
 		}
-		if _, err := st.enforce(ctx, r); err != nil {
-			return err
+		var rules []rule
+		if l.Cancels() {
+			rules = append(rules, rule{query: render("unreturned", l), detail: "main took this change from the target, and does not hold it now"})
+		}
+		if l.Gapped() && len(l.Theirs.Key) == 0 {
+			rules = append(rules, rule{query: render("undoes a gap", l), detail: "the source has reverted the merge that brought it the opposite change"})
+		}
+		if st.findOmitted(l) {
+			rules = append(rules, rule{query: l.unjoined(render("built on omitted", l)), detail: branch.BuiltOnOmitted})
+		}
+		for _, r := range rules {
+			r.kind, r.landing = branch.BothChanged, l
+			if _, err := st.enforce(ctx, r); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

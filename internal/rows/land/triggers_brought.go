@@ -18,7 +18,7 @@ func (st *staging) checkMainsTriggers(ctx context.Context) error {
 	if st.plan.MainHas == nil {
 		return nil
 	}
-	main, err := st.CatalogAt(ctx, lineage.Layers{{Branch: branch.Main, Cut: st.plan.Known[branch.Main]}})
+	main, err := st.mainAsKnown(ctx, st.plan.Known)
 	if err != nil {
 		return err
 	}

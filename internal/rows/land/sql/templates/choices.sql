@@ -37,11 +37,22 @@ SELECT EXISTS (SELECT FROM (
 ) sides GROUP BY key HAVING sum(weight) > 0 OR sum(weight) = 0 AND key = ANY ({{texts .Gone}}))
 {{end}}
 
-{{/* A branch's ledger has taken a second removal of a row. An addition of its own makes up for that, wherever the two travel. */}}
+{{/* A branch's ledger has taken a second removal of a row. An addition of its own makes up for that, wherever the two travel.
+     If the row is missing because its addition was left out, no other branch needs that: it takes the origin of a cancellation. */}}
 {{define "settle ledger"}}
-INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_extra {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
-SELECT {{.Left.Branch}}, {{extras .Theirs.Table "n"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
-    SELECT *, sum(tine_weight) OVER same AS tine_net, row_number() OVER same AS tine_copy FROM ({{template "rows" .Theirs}}) t
+WITH removed AS (
+    SELECT {{.KeyOf "t"}} FROM (
+        SELECT {{range $i, $c := .Shared}}{{if $i}}, {{end}}{{.FromVersion "v"}} AS {{.Field}}{{end}} FROM {{.Theirs.Versions}} v
+        WHERE {{.Theirs.Layers.Holds "v"}} AND v.tine_deleted
+          AND NOT {{.Known.Has "coalesce(v.tine_origin_branch, v.tine_branch)" "coalesce(v.tine_origin_from, v.tine_from)"}}
+        {{- if .Unknown.HasMain}}
+        UNION ALL SELECT {{range $i, $c := .Shared}}{{if $i}}, {{end}}{{.FromMain "h"}}{{end}} FROM {{.Theirs.History}} h
+        WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND NOT h.tine_absent
+        {{- end}}) t)
+INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_extra {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
+SELECT {{.Left.Branch}}, CASE WHEN tine_stays THEN 1 END, CASE WHEN tine_stays THEN '2'::xid8 END,
+    {{extras .Theirs.Table "n"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
+    SELECT *, {{.KeyOf "t"}} NOT IN (TABLE removed) AS tine_stays, sum(tine_weight) OVER same AS tine_net, row_number() OVER same AS tine_copy FROM ({{template "rows" .Theirs}}) t
     WHERE {{.KeyOf "t"}} = ANY ({{texts .Gone}}) WINDOW same AS (PARTITION BY {{digest (columns .Theirs.Table) "t"}})
 ) n WHERE tine_copy <= -tine_net
 {{end}}

@@ -73,6 +73,31 @@ SELECT min({{.KeyOf "o"}}), '', NULL::json FROM (SELECT *, CASE WHEN tine_delete
 GROUP BY {{digest .Shared "o"}} HAVING sum(weight) * sum(weight) FILTER (WHERE tine_origin_branch = 1 AND tine_origin_from = '2') > 0
 {{end}}
 
+{{/* Whether the stretch Main has a deletion, or a ledger's entry, of which the table Copy has no version. */}}
+{{define "hidden by a copy"}}
+{{- $main := .Main.Rows}}
+SELECT EXISTS (
+{{- if $main.Key}}
+    SELECT FROM ({{template "main's keys" .Main}}) o WHERE NOT EXISTS ({{template "row by key" $main.KeyedAs $main.Table}})
+    AND NOT EXISTS (SELECT FROM {{.Copy.Versions}} v WHERE {{same .Copy.Table "v" $main.Table "o"}} AND {{.Copy.Layers.Holds "v"}})
+{{- else}}
+    SELECT tine_to FROM {{$main.History}} WHERE {{.Main.Floor.Misses "tine_to"}} AND {{$main.Layers.Main.Sees "tine_to"}}
+    EXCEPT SELECT tine_origin_from FROM {{.Copy.Versions}} v WHERE tine_origin_branch = 1 AND {{.Copy.Layers.Holds "v"}}
+{{- end}})
+{{end}}
+
+{{/* The rows of a ledger at which ours undoes what a merge brought to the source, if that is among the source's gaps. */}}
+{{define "undoes a gap"}}
+SELECT key, '', NULL::json FROM (
+    SELECT {{.KeyOf "o"}} AS key, true AS ours, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "ours" .}}) o
+    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM (
+        SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v
+        WHERE {{.Source.Layers.Holds "v"}} AND (tine_branch, tine_from) IN (
+            SELECT tine_branch, tine_from FROM {{.Source.Versions}} v WHERE {{.Source.Layers.Holds "v"}}
+              AND {{.Known.Has "v.tine_origin_branch" "v.tine_origin_from"}} AND NOT {{.SawOrigin "v.tine_origin_branch" "v.tine_origin_from"}})) o
+) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
+{{end}}
+
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}
 {{define "undone writes"}}
 {{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
