@@ -69,8 +69,8 @@ examines everything once when it becomes the reclaimer.
 | 20,000 | 128,000 | 103 ms |
 | 200,000 | 335,000 | 120 ms |
 
-In a ledger, an addition and a removal cancel only if one round sees both. A hot row of a table without a key therefore leaves
-two entries a round for as long as an older fork lives.
+In a ledger, a round cancels the additions and removals that it sees. Those of different rounds cancel in a
+[sweep](bugs/history-of-a-keyless-hot-row-grows-for-as-long-as-a-fork-lives.md) of the whole ledger.
 
 Reclaim runs `VACUUM` itself once a third of a side table is dead, though [not too often](direct-writes.md#housekeeping). Autovacuum comes once a minute at best, which at the target rate is half a million
 dead rows.

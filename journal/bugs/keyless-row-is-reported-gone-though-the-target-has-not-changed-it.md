@@ -6,6 +6,6 @@
 
 **Tried.** `TestRandomLedgers` writes such a table in up to six branches, merges in every direction and discards, against a model that sums the writes received. 25 seeds of 60 steps showed no such conflict. It has no reverts, row hosts or faults, which that run had.
 Two false reports of that kind were mended, [after a new column](keyless-delete-cannot-land-after-main-adds-a-column.md) and [after a refresh](refresh-brings-keyless-rows-without-a-new-columns-default.md), but that run's table never changes its columns.
-One remains: in a trial, if main has both added a column whose default is gone and dropped another.
+[Others](keyless-delete-cannot-land-in-a-trial-on-a-row-host.md) also need a new column.
 
 **Cost.** The merge is refused, and nothing is lost.

@@ -8,4 +8,4 @@
 
 **Test.** The script, and `TestARevertsRefillKeepsMainsDeletions`.
 
-**Cost.** The revert reads the old history once. A table that 0.4.0 has already refilled is not mended: discard the forks that are older than that revert.
+**Cost.** The revert reads the old history once. The upgrade does the same for a table with a key that 0.4.0 refilled (`upgrade/5/refills.sql`, `TestTheUpgradeMendsAnEarlierRefill`), so a fork from before the upgrade that inserts one of those deleted keys has a conflict.

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,4 +61,27 @@ func TestRemovingARowThatWasLeftOutDoesNotBringItBack(t *testing.T) {
 	requireRows(t, main, `TABLE t`, "(1)")
 	change(t, fork, `INSERT INTO t VALUES (2)`)
 	requireRows(t, fork, `TABLE t`, "(1) (2)")
+}
+
+// Release 0.4.0 carried no history into a table that a revert refilled.
+func TestTheUpgradeMendsAnEarlierRefill(t *testing.T) {
+	prepare(t, `CREATE TABLE t (id int PRIMARY KEY, name varchar(10)); INSERT INTO t VALUES (1, 'a'), (2, 'b')`)
+	main, editor, reader := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, editor, `UPDATE t SET name = 'z' WHERE id = 1`)
+	change(t, main, `DELETE FROM t WHERE id = 1`)
+	migrator := shared.Fork(t, "main")
+	change(t, migrator, `ALTER TABLE t ALTER name TYPE varchar(20)`)
+	merged, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: migrator.Name, KeepSeconds: new(20.0)})
+	require.NoError(t, err)
+	_, err = shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merged.ID})
+	require.NoError(t, err)
+	direct := connect(t, shared.Plan.DatabaseURL())
+	direct.must(direct.column(`SELECT format('DELETE FROM tine_rows.h%s WHERE c1 = 1', id) FROM tine.tables WHERE relation = 't'::regclass`)[0])
+
+	step, err := os.ReadFile("../../internal/rows/store/sql/upgrade/5/refills.sql")
+	require.NoError(t, err)
+	direct.must(string(step))
+	require.NotEmpty(t, tryInto(t, editor, main).Conflicts)
+	landsIn(t, main, reader)
+	requireRows(t, reader, `TABLE t`, "(2,b)")
 }

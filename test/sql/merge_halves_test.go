@@ -99,6 +99,8 @@ func TestKeylessWritesMeetAColumnThatMainAdded(t *testing.T) {
 		{"a dropped default", writes, `ALTER TABLE t ADD n int NOT NULL DEFAULT 5; ALTER TABLE t ALTER n DROP DEFAULT`, `TABLE t`, "(2,z,5) (3,c,5)"},
 		{"a later default", writes, `ALTER TABLE t ADD n int; ALTER TABLE t ALTER n SET DEFAULT 5`, `TABLE t`, "(2,z,) (3,c,)"},
 		{"a time", writes, `ALTER TABLE t ADD at timestamptz DEFAULT now()`, `SELECT count(*), count(DISTINCT at) FROM t`, "(2,1)"},
+		{"another column dropped", `DELETE FROM t WHERE item = 1`, `ALTER TABLE t ADD n int DEFAULT 5; ALTER TABLE t ALTER n DROP DEFAULT, DROP name`, `TABLE t`, "(2,5) (3,5)"},
+		{"filled in before a drop", `DELETE FROM t WHERE item = 1`, `ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET n = 6; ALTER TABLE t DROP name`, "", ""},
 		{"a value for each row", `INSERT INTO t VALUES (9, 'x'); DELETE FROM t WHERE item IN (1, 9)`, `ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()`, `SELECT item FROM t`, "(2) (3)"},
 		{"a row that main has filled in", writes, `ALTER TABLE t ADD n int DEFAULT 5; UPDATE t SET n = 6 WHERE item = 1`, "", ""},
 	} {
@@ -144,4 +146,15 @@ func TestARevertsRefillKeepsMainsDeletions(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAKeylessRowThatWasMergedMeetsANewColumn(t *testing.T) {
+	prepare(t, `CREATE TABLE t (n int)`)
+	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, fork, `INSERT INTO t VALUES (1)`)
+	landsIn(t, fork, main)
+	change(t, main, `ALTER TABLE t ADD at timestamptz DEFAULT now()`)
+	change(t, fork, `UPDATE t SET n = 2`)
+	landsIn(t, fork, main)
+	requireRows(t, main, `SELECT n FROM t`, "(2)")
 }

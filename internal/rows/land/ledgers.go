@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
@@ -13,6 +14,14 @@ import (
 // A ledger finds the rows to remove by all their values, and the source has none for a column that main has added since.
 // The default need not be what main's rows got: it may be now(), or have been dropped. So that value is read from the
 // rows that the source inherited. The source's additions get it too, since any of them may be an update.
+
+// Removed is the argument of the template "removed values".
+func (l *landing) Removed(from lineage.Table) any {
+	return struct {
+		Landing *landing
+		From    lineage.Table
+	}{l, from}
+}
 
 // Inherited is the target's table at the cut of main that the source knows.
 func (l *landing) Inherited() lineage.Table {
@@ -27,8 +36,8 @@ func (l *landing) Unmatched() []*schema.Column {
 // matchRemovals finds those values. Where there is no single one, the removals do not match, and are conflicts.
 func (st *staging) matchRemovals(ctx context.Context) error {
 	for _, l := range st.landings {
-		columns, left := l.Unmatched(), schema.Counterpart(st.left.Tables, l.Theirs.Table)
-		if len(l.Theirs.Key) > 0 || len(columns) == 0 || l.whole || l.Theirs.Private || left == nil || left.ID != l.Theirs.ID {
+		columns := l.Unmatched()
+		if len(l.Theirs.Key) > 0 || len(columns) == 0 || l.whole || l.Theirs.Private {
 			continue
 		}
 		events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
@@ -37,7 +46,7 @@ func (st *staging) matchRemovals(ctx context.Context) error {
 		} else if events&ddl.Deletes == 0 {
 			continue
 		}
-		found, err := ask.All[[]*string](ctx, st.conn, render("unmatched values", l))
+		found, err := st.unmatchedValues(ctx, l)
 		if err != nil {
 			return err
 		} else if len(found) != 1 {
@@ -58,6 +67,20 @@ func (st *staging) matchRemovals(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// unmatchedValues returns up to two sets of them. The cut lacks the rows that the source has merged since, and all of
+// them once main has dropped a column. Those are matched only if they still hold what the columns were added with.
+func (st *staging) unmatchedValues(ctx context.Context, l *landing) ([][]*string, error) {
+	if left := schema.Counterpart(st.left.Tables, l.Theirs.Table); left != nil && left.ID == l.Theirs.ID {
+		if found, err := ask.All[[]*string](ctx, st.conn, render("inherited values", l)); err != nil || len(found) > 0 {
+			return found, err
+		}
+	}
+	if st.plan.Target.Host != branch.MainHost { // whose catalogs alone say what that is
+		return nil, nil
+	}
+	return ask.All[[]*string](ctx, st.conn, render("first values", l))
 }
 
 // fillsAlike reports whether the rows that one statement inserts all get the same default in one of the target's columns.

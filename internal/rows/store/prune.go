@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -94,6 +95,11 @@ func (s *Store) prune(ctx context.Context, keep *branch.Retention) error {
 	if err != nil {
 		return err
 	}
+	occupied := map[int64]ledger{}
+	for _, table := range tables {
+		occupied[table.ID] = s.ledgers[table.ID]
+	}
+	s.ledgers = occupied
 	var failure error // one table that cannot be pruned does not keep the others from it
 	for _, table := range tables {
 		if err := s.pruneTable(ctx, p, table); err != nil && failure == nil {
@@ -188,19 +194,10 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) er
 			batch.Queue(render("prune closed versions", &table), p.horizon.String(), p.cuts, run[0].low, run[len(run)-1].high)
 		}
 	}
-	for _, run := range batches(p.history) {
-		var lows, highs []int64
-		for _, s := range run {
-			lows, highs = append(lows, s.low), append(highs, s.high)
-		}
-		steps := []string{"prune history", "prune origins"}
-		if table.Private {
-			break
-		} else if len(table.Key) == 0 {
-			steps = []string{"prune ledger"}
-		}
-		for _, step := range steps {
-			batch.Queue(render(step, &table), lows, highs, p.epochs.starts, p.epochs.counts)
+	if len(table.Key) > 0 && !table.Private {
+		for _, run := range batches(p.history) {
+			batch.Queue(render("prune history", &table), p.over(run)...)
+			batch.Queue(render("prune origins", &table), p.over(run)...)
 		}
 	}
 	for _, query := range batch.QueuedQueries {
@@ -208,7 +205,44 @@ func (s *Store) pruneTable(ctx context.Context, p *pruning, table sideTables) er
 			return err
 		}
 	}
-	return nil
+	if len(table.Key) > 0 || table.Private {
+		return nil
+	}
+	return s.pruneLedger(ctx, p, table)
+}
+
+// over returns the arguments of a statement that examines some of main's history.
+func (p *pruning) over(run []span) []any {
+	var lows, highs []int64
+	for _, s := range run {
+		lows, highs = append(lows, s.low), append(highs, s.high)
+	}
+	return []any{lows, highs, p.epochs.starts, p.epochs.counts}
+}
+
+// ledger is what the rounds have left in the history of a table without a key.
+type ledger struct {
+	swept    int64 // the entries, when all were last examined
+	removals int64 // since then
+}
+
+// pruneLedger cancels a ledger's entries. A removal's addition may be an earlier round's, and no index finds
+// it. So the whole ledger is examined once the removals that were left come to a fair part of it.
+func (s *Store) pruneLedger(ctx context.Context, p *pruning, table sideTables) error {
+	left, query := s.ledgers[table.ID], render("prune ledger", &table)
+	defer func() { s.ledgers[table.ID] = left }()
+	for _, run := range batches(p.history) {
+		var removals int64
+		if err := s.reclaim.QueryRow(ctx, query, p.over(run)...).Scan(nil, &removals); err != nil {
+			return err
+		}
+		left.removals += removals
+	}
+	if left.removals*4 <= left.swept {
+		return nil
+	}
+	left = ledger{swept: left.removals * 8} // if it fails, the next round must not fail with it
+	return s.reclaim.QueryRow(ctx, query, p.over([]span{{p.epochs.firstMissed(), math.MaxInt64}})...).Scan(&left.swept, nil)
 }
 
 // whenFree runs the statements that a query lists, and leaves any that would wait for a lock to a later round.

@@ -69,6 +69,7 @@ type Store struct {
 	dropping sync.Mutex
 	pruning  sync.Mutex
 	pruned   *branch.Retention // of the last Prune that finished
+	ledgers  map[int64]ledger  // by table
 
 	stop       context.CancelFunc
 	closed     <-chan struct{}

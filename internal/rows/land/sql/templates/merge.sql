@@ -144,13 +144,24 @@ wanted AS (
 (SELECT copies FROM wanted) ? {{digest (columns .Theirs.Table) "t"}}
 {{- end}}
 
-{{/* Up to two of the sets of values that the removed rows had in the target's own columns, as the source's cut of main shows them. */}}
-{{define "unmatched values"}}
+{{/* Up to two of the sets of values that the removed rows had in the target's own columns, in one state of its table. */}}
+{{define "removed values"}}{{$from := .From}}{{with $l := .Landing}}
 WITH wanted AS (SELECT jsonb_object_agg({{digest .Shared "o"}}, true) AS rows FROM ({{template "ours" .}}) o WHERE tine_deleted)
 SELECT DISTINCT own FROM (
-    SELECT ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}{{$.Text . "t"}}{{end}}] AS own, {{digest .Shared "t"}} AS digest, tine_weight
-    FROM ({{template "rows" .Inherited}}) t) t
+    SELECT ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}{{$l.Text . "t"}}{{end}}] AS own, {{digest .Shared "t"}} AS digest, tine_weight
+    FROM ({{template "rows" $from}}) t) t
 WHERE (SELECT rows FROM wanted) ? digest GROUP BY own, digest HAVING sum(tine_weight) > 0 LIMIT 2
+{{end}}{{end}}
+
+{{define "inherited values"}}{{template "removed values" .Removed .Inherited}}{{end}}
+
+{{/* Those that they have now, if that is one set, and main's rows got it when the columns were added. */}}
+{{define "first values"}}
+SELECT own FROM (SELECT own, count(*) OVER () AS sets FROM ({{template "removed values" .Removed .Theirs}}) held) held
+WHERE sets = 1 AND own = ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}(
+    SELECT array_to_string(leaf.attmissingval, '') COLLATE "C" FROM tine.tables t, pg_attribute root, pg_attribute leaf
+    WHERE t.id = {{$.Theirs.ID}} AND root.attrelid = t.relation AND 'c' || root.attnum = '{{.Field}}'
+      AND (leaf.attrelid, leaf.attname) = (t.leaves[1], root.attname)){{end}}]
 {{end}}
 
 {{/* A number that changes with each of the target's writes, and not when reclaim thins out main's history. That keeps

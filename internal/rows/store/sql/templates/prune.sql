@@ -37,19 +37,19 @@ DELETE FROM {{.Origins}} WHERE ctid = ANY (ARRAY(
     WHERE {{template "epoch" "h.tine_to"}} > 0))
 {{end}}
 
-{{/* Within an epoch, an addition and a removal of the same row cancel. */}}
+{{/* Within an epoch, an addition and a removal of the same row cancel: the latest of each, since a revert needs its merge's.
+     It counts the entries that stay, and the removals among them. */}}
 {{define "prune ledger"}}
 WITH ended AS (
     SELECT h.* FROM {{template "spans"}}, LATERAL (
-        SELECT ctid AS tine_ctid, tine_absent, {{template "epoch" "tine_to"}} AS epoch, sha256(textsend(ROW({{.Fields}})::text)) AS digest
+        SELECT ctid AS tine_ctid, tine_absent, tine_to, {{template "epoch" "tine_to"}} AS epoch, sha256(textsend(ROW({{.Fields}})::text)) AS digest
         FROM {{.History}} WHERE tine_to >= low AND tine_to < high OFFSET 0) h
-)
-DELETE FROM {{.History}} WHERE ctid = ANY (ARRAY(
-    SELECT tine_ctid FROM (
-        SELECT tine_ctid, epoch, row_number() OVER (PARTITION BY epoch, digest, tine_absent) AS copy,
-            least(count(*) FILTER (WHERE tine_absent) OVER same, count(*) FILTER (WHERE NOT tine_absent) OVER same) AS pairs
-        FROM ended WINDOW same AS (PARTITION BY epoch, digest)
-    ) counted WHERE epoch = 0 OR copy <= pairs))
+), judged AS (
+    SELECT tine_ctid, tine_absent, epoch = 0 OR row_number() OVER (PARTITION BY epoch, digest, tine_absent ORDER BY tine_to DESC)
+        <= least(count(*) FILTER (WHERE tine_absent) OVER same, count(*) FILTER (WHERE NOT tine_absent) OVER same) AS goes
+    FROM ended WHERE epoch IS NOT NULL WINDOW same AS (PARTITION BY epoch, digest)
+), deleted AS (DELETE FROM {{.History}} WHERE ctid = ANY (ARRAY(SELECT tine_ctid FROM judged WHERE goes)))
+SELECT count(*), count(*) FILTER (WHERE NOT tine_absent) FROM judged WHERE NOT goes
 {{end}}
 
 {{/* A cut needs the last origin of a key that it sees, unless every cut sees that. */}}

@@ -1,0 +1,11 @@
+# A refresh did not show main's SET UNLOGGED
+
+**Seen.** After the refresh, the fork's `pg_class` still said that the table was logged.
+
+**Cause.** That is in no piece which a merge of schemas compares.
+
+**Fix.** `withMainsTraits` takes it along.
+
+**Test.** A case of `TestARefreshLeavesAForkWhole`.
+
+**Cost.** None.
