@@ -9,3 +9,5 @@
 **Test.** `test/bugs/main/A-a-constant-call-in-an-index-runs-as-a-superuser`
 
 **Cost.** It is open.
+
+**Tried afterwards.** A fork's `INSERT` and a merge of rows ran the function as `postgres` too, so mending the event triggers alone would close nothing. A session folds the call once, for whoever plans first, but any invalidation makes it fold again. Twelve ways for a fork to merge such a call were tried: only an index of a materialized view got it run as a superuser, and that is fixed.

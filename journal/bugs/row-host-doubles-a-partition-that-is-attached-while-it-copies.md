@@ -9,3 +9,5 @@
 **Test.** `test/bugs/main/B-row-host-doubles-a-partition-that-is-attached-while-it-copies`
 
 **Cost.** That one copy.
+
+**Tried afterwards.** A cluster that 0.4.0 made with a row host was upgraded: its forks read as before, and merged. `TestTheUpgradeToFormat5MendsWhatAHostCopiedWrongly` now covers the upgrade's step.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/main/B-truncate-trigger-that-deletes-rows-doubles-them-in-snapshots`
 
 **Cost.** If the same transaction has already truncated or altered the table, a trigger's write cannot be placed before or after, and is refused.
+
+**Tried afterwards.** 726 random transactions mixed deferred keys, partitions, rewrites, savepoints, and row and `TRUNCATE` triggers that write the same tables. All 318 forks taken between them kept their rows.

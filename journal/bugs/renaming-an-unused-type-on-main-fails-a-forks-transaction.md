@@ -1,0 +1,11 @@
+# Renaming an unused type on main fails a fork's transaction
+
+**How it showed.** Main renamed an enum that nothing used, and a fork's open `READ COMMITTED` transaction failed with `40001`.
+
+**Cause.** Any rename of a type ends the era, which hides every generated schema. A transaction that has deferred work in one cannot move on to the next.
+
+**Fix.** None yet, and none was tried. Any statement can name any type that its fork has, so whether a generation uses one cannot be told from its tables.
+
+**Test.** `test/bugs/main/D-renaming-an-unused-type-on-main-fails-a-forks-transaction`
+
+**Cost.** It is open.

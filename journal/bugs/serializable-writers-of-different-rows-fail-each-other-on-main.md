@@ -1,0 +1,11 @@
+# Serializable writers of different rows fail each other on main
+
+**How it showed.** Pairs of `SERIALIZABLE` transactions that wrote different rows of one table failed with `40001`, and did not on a plain database.
+
+**Cause.** Tine's trigger searches the history's index and inserts there. While that has few pages, the predicate locks on them join all writers.
+
+**Fix.** None yet, and none was tried. The search would need a snapshot that takes no predicate locks.
+
+**Test.** `test/bugs/main/D-serializable-writers-of-different-rows-fail-each-other-on-main`
+
+**Cost.** It is open.
