@@ -11,3 +11,5 @@
 **Cost.** A new refusal. A symbolic link to a mount elsewhere does the same job.
 
 **What is left, or did not work.** Tine cannot refuse what `mount --bind` puts there.
+
+**Tried afterwards.** A mount through a symbolic link into another mount was refused. A directory bound there is still detached after a pause: see [that bug](a-pause-of-the-mount-process-detaches-what-is-bound-inside.md).

@@ -15,3 +15,5 @@
 At first each notice waited for a lookup in its directory, and with four busy readers a recall of 20,000 names took 2 to 3 s. Readers now wait a moment at that directory's guard, and it took 0.12 to 0.2 s.
 The checker then found a deadlock: notices took turns in `os.File.Write`, and one waited for a rename whose GETATTR had to send another. They no longer take turns (`TestANoticeThatWaitsHoldsUpNoOther`).
 I feared that a kill during such a wait would leave the process for ever. In ten tries on Linux 7.3 it did not; no other kernel was tried.
+
+**Tried afterwards.** 830 random writes, renames, links and removals in two default mounts, or a local one and a default one, beside readers that kept files open, each compared in the other mount with a plain directory. None differed.

@@ -9,3 +9,5 @@
 **Test.** The script of this name, and `TestLocalMountRenamesDirectoriesOfUnsentFiles`, which is seeded and compares with a plain directory.
 
 **Cost.** One more call for each unsent file in a renamed directory.
+
+**Tried afterwards.** 830 random writes, renames, links and removals in two default mounts, or a local one and a default one, beside readers that kept files open, each compared in the other mount with a plain directory. None differed.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-merge-after-run-misses-stores-to-a-mapping`
 
 **Cost.** None.
+
+**Tried afterwards.** A program that exits with a mapping unsynced, in a local mount. The branch had its bytes.

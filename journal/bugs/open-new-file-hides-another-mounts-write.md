@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/B-open-new-file-hides-another-mounts-write`
 
 **Cost.** A call for each `fstat` of such a file while the branch is uncached.
+
+**Tried afterwards.** 830 random writes, renames, links and removals in two default mounts, or a local one and a default one, beside readers that kept files open, each compared in the other mount with a plain directory. None differed.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-release-says-all-was-sent-but-drops-closed-files`
 
 **Cost.** A flag in the desk's record, in a field that was zero.
+
+**Tried afterwards.** Two releases at once. The branch had all 3,000 closed files, though the writer may have finished first.

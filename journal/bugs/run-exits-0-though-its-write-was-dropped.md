@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-run-exits-0-though-its-write-was-dropped`
 
 **Cost.** They also fail if the program did see the error, which the mount cannot know.
+
+**Tried afterwards.** An append to a file that another mount had removed, and to one that it had replaced: `tine run` failed, and named the file. A new file whose directory another mount renamed kept its write.

@@ -11,3 +11,5 @@
 **Cost.** Open files are read again after a recall, and polled while the branch is uncached.
 
 **What is left, or did not work.** Without a lease these calls can still be one look behind, and they do not see a file grow that the mount has open for writing. My first version stopped looking at a file until it was read again, and so missed that an empty one had grown. Closing the rest would take a lease for each page fault, and a recall for each write to main.
+
+**Tried afterwards.** On a branch that is written without pause it [still lags](sendfile-lags-on-a-busy-branch.md).

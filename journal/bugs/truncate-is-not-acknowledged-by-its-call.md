@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/B-truncate-is-not-acknowledged-by-its-call`
 
 **Cost.** None.
+
+**Tried afterwards.** 830 random writes, renames, links and removals in two default mounts, or a local one and a default one, beside readers that kept files open, each compared in the other mount with a plain directory. None differed.

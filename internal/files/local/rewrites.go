@@ -29,14 +29,24 @@ type rewrites struct {
 
 type rewrite struct {
 	thread uint32
+	began  time.Time
 	waited time.Duration
+}
+
+// opening reports whether the call that made or emptied n may have yet to give its thread a descriptor, so that /proc shows none.
+func (w *rewrite) opening(n *Node) bool {
+	if n.File.Size > 0 || time.Since(w.began) > rewritePatience {
+		return false
+	}
+	_, err := os.Stat(fmt.Sprint("/proc/", w.thread))
+	return err == nil
 }
 
 func (r *rewrites) begin(n *Node, thread uint32) {
 	if r.open == nil || len(r.open) >= 2*maxWeight {
 		r.open = map[*Node]*rewrite{}
 	}
-	r.open[n] = &rewrite{thread: thread}
+	r.open[n] = &rewrite{thread: thread, began: time.Now()}
 }
 
 // rewriting reports whether any file is still worth waiting for, given how much longer the caller will wait before it asks again.
@@ -55,7 +65,7 @@ func (t *Tree) rewriting(step time.Duration) bool {
 	}
 	step += min(time.Since(began), longestLook)
 	for n, w := range asked {
-		closed := !unread[w.thread] && !slices.Contains(inodes[w.thread], n.File.Inode)
+		closed := !unread[w.thread] && !slices.Contains(inodes[w.thread], n.File.Inode) && !w.opening(n)
 		w.waited += step
 		if t.rewrites.open[n] == w && (closed || n.Links == 0 || w.waited > rewritePatience) {
 			delete(t.rewrites.open, n)
