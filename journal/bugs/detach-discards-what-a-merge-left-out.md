@@ -9,3 +9,5 @@
 **Test.** `test/bugs/operating/A-detach-discards-what-a-merge-left-out`
 
 **Cost.** Receipts of earlier releases record no gaps, so any live branch that one of those merged into main stops a detach too.
+
+**Tried afterwards.** A fork that 0.4.0 had merged with `--exclude` now stops a detach (`TestAMergeOfAnEarlierReleaseMayHaveLeftWorkOut`). A fork that was merged whole and refreshed, and its child, do not.

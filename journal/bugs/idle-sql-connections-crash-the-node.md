@@ -9,3 +9,5 @@
 **Test.** `test/bugs/scale/C-idle-sql-connections-crash-the-node`.
 
 **Cost.** A node takes that many fewer connections. A relay takes a full node for one that turns clients away, and moves its clients if another answers.
+
+**Tried afterwards.** With a limit of 1,000 files, each of one node's four client ports was filled twice over. It kept 500 connections, or 625 on the control port, had all its room back each time, and forks went on.

@@ -11,3 +11,5 @@
 **Cost.** Sixteen bytes in each batch of Raft messages.
 
 **Not done, or wrong at first.** Having the others refuse a count that has fallen does not work: messages overtake each other, and the restored node would soon count past the mark.
+
+**Tried afterwards.** Three nodes were paused for up to five seconds, and killed, in turn under merges. None took itself for one that had been put back.

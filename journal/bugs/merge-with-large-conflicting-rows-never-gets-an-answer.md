@@ -9,3 +9,5 @@
 **Test.** `test/bugs/core/C-merge-with-large-conflicting-rows-never-gets-an-answer`, and `TestAConflictIsShortenedOnlyIfItLacksRoom`.
 
 **Cost.** A report of 4 to 32 MiB used to be whole.
+
+**Tried afterwards.** Thirty conflicts of about two megabytes, with multi-byte and escaped text, gave a valid report of 5.6 MB. Choices by the ids of shortened conflicts landed.

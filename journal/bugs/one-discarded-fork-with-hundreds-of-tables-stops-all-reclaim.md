@@ -9,3 +9,5 @@
 **Test.** `test/bugs/scale/C-one-discarded-fork-with-hundreds-of-tables-stops-all-reclaim`.
 
 **Cost.** None.
+
+**Tried afterwards.** With 180 tables on main and 60 more in a fork, its discard and its parent's left a grandchild whole, and that merged. Their schemas were then reclaimed.

@@ -9,3 +9,5 @@
 **Test.** `TestMovedContentsStayUntilTheirNewPathHasThem`
 
 **Cost.** A rename needs room for both names for a moment. Where two paths swap, or the old one is in the way of the new, one file is still only under `.tine/` for a moment.
+
+**Tried afterwards.** Swaps and rotations of files, of directories, of a file with a directory and of hard links, and a revert, all reached the real tree. [The gap](files-that-swap-names-leave-one-at-no-real-path-for-a-moment.md) is real.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/core/A-upgrade-never-starts-while-a-merge-is-prepared`
 
 **Cost.** Nothing.
+
+**Tried afterwards.** 0.4.0 was killed with three merges prepared: one undecided and one committed on a row host, and one committed on main and then rolled back by hand. After the upgrade each was whole or absent, and could be repeated.

@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/maypok86/otter/v2"
 
+	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/land"
@@ -133,6 +134,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second
 	}
 	base.AfterConnect = s.prepareConnection
+	base.ShouldPing = func(_ context.Context, idle pgxpool.ShouldPingParams) bool { // a restart can take under a second
+		return idle.IdleDuration > time.Second || socket.HungUp(idle.Conn.PgConn().Conn())
+	}
 	for _, p := range []struct {
 		pool     **pgxpool.Pool
 		size     int32
