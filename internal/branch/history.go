@@ -28,7 +28,7 @@ type Undo struct {
 // Written identifies a merge's writes in the database.
 type Written struct {
 	Xid        uint64 `cbor:"1,keyasint,omitempty"` // zero if there are none
-	Generation string `cbor:"2,keyasint,omitempty"` // of the schema that it left, if it changed that
+	Generation string `cbor:"2,keyasint,omitempty"` // of the schema that it left, if it changed that. On main, since 0.5.0, of its own part.
 	// Ledgers counts its rows in each of main's tables without a key, by serial.
 	// Reclaim cancels one of those against a later removal, and leaves no other trace.
 	Ledgers map[uint32]int `cbor:"3,keyasint,omitempty"`

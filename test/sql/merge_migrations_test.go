@@ -151,3 +151,35 @@ func TestWhatABranchBringsBackLandsWithItsValues(t *testing.T) {
 		})
 	}
 }
+
+func TestAForkTakesAColumnBackInItsPlace(t *testing.T) {
+	prepare(t, `CREATE TABLE days (day int PRIMARY KEY, old text, note text) PARTITION BY RANGE (day);
+		CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (9); INSERT INTO days VALUES (1, 'a', 'x'), (2, 'b', 'y')`)
+	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, fork, `ALTER TABLE days DROP old`)
+	merge := landsWith(t, fork, main, api.MergeRequest{})
+	later := shared.Fork(t, "main")
+	reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merge})
+	require.NoError(t, err)
+	require.True(t, reply.Landed, "%s", reply.Conflicts)
+	landsIn(t, main, later)
+	change(t, later, `INSERT INTO days VALUES (3, 'c', 'z')`)
+	requireRows(t, later, `TABLE early`, "(1,a,x) (2,b,y) (3,c,z)")
+	lands(t, later)
+	requireRows(t, main, `TABLE days`, "(1,a,x) (2,b,y) (3,c,z)")
+}
+
+// The fork lists the index that it took last, and main first.
+func TestAForkThatTookAnIndexTakesARewrite(t *testing.T) {
+	prepare(t, stock)
+	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+	for _, sql := range []string{
+		`CREATE INDEX a ON stock (shelf); CREATE INDEX b ON stock (price)`,
+		`DROP INDEX a; CREATE INDEX a ON stock (shelf DESC)`,
+		`ALTER TABLE stock ALTER price TYPE int USING price * 100`,
+	} {
+		change(t, main, sql)
+		landsIn(t, main, fork)
+	}
+	requireRows(t, fork, `TABLE stock`, "(1,7,1000) (2,8,2000)")
+}

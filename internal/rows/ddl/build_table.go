@@ -18,6 +18,9 @@ func (b *builder) table(was, t *schema.Table, created []part) []part {
 			b.finishColumn(t, &schema.Column{NotNull: c.NeverNull()}, &t.Columns[i])
 		}
 	} else {
+		if emptied {
+			was = b.liftUnproven(was, t)
+		}
 		b.columns(was, t, emptied)
 	}
 	b.requirements(t.Name, t.Columns, func(c *schema.Column) *schema.Column { return cmp.Or(was, &schema.Table{}).ColumnByID(t.ColumnID(c)) })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -21,7 +22,13 @@ func columnIDs(t *schema.Table) (ids string) {
 
 // Altered reports whether two generations of a table differ in their definitions, or in which columns those are of.
 func Altered(earlier, later *schema.Table) bool {
-	return define(earlier) != define(later) || columnIDs(earlier) != columnIDs(later)
+	// A branch that has taken an index or a constraint lists it last, wherever main does.
+	statements := func(t *schema.Table) []string {
+		bare := *t
+		bare.Comment = ""
+		return slices.Sorted(strings.SplitSeq(define(&bare), ";\n"))
+	}
+	return earlier.Comment != later.Comment || !slices.Equal(statements(earlier), statements(later)) || columnIDs(earlier) != columnIDs(later)
 }
 
 // Displaced reports whether a table has been renamed in c, and its name given to something that shows other rows.

@@ -60,6 +60,9 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 			merged.Columns[i].ID = c.ID
 		}
 	}
+	if m.ToBranch && broughtBack(ours, current) {
+		merged.Columns = Reordered(ours, &merged).Columns
+	}
 	m.requirements(&merged, base, ours, theirs, current)
 	merged.Key = nil
 	for _, key := range stored.KeyColumns() {

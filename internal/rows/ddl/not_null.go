@@ -41,6 +41,20 @@ func addNotNull(table schema.Name, c *schema.Column) string {
 	return text
 }
 
+// liftUnproven drops each NOT NULL of a table that its old rows may break, until they have landed again. It returns the table as it then is.
+func (b *builder) liftUnproven(was, t *schema.Table) *schema.Table {
+	lifted := *was
+	lifted.Columns = slices.Clone(was.Columns)
+	for i := range lifted.Columns {
+		c := &lifted.Columns[i]
+		if next := t.ColumnByID(was.ColumnID(c)); c.NotNull && next != nil && next.NotNull && next.Required.Unproven {
+			b.before("ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL", t.SQL(), schema.Quote(c.Name))
+			c.NotNull, c.Required = false, schema.Requirement{}
+		}
+	}
+	return &lifted
+}
+
 // requirements renames, validates and comments on the NOT NULL constraints of a table. was holds each column as it is so far, or nil.
 func (b *builder) requirements(table schema.Name, columns []schema.Column, was func(*schema.Column) *schema.Column) {
 	var moves []move

@@ -47,6 +47,12 @@ func Misplaced(before, main, merged *schema.Table) (generated, following []strin
 	return generated, following
 }
 
+// broughtBack reports whether ours has a column that a branch's table lacks ahead of one that the branch has not added, as only a revert leaves it.
+func broughtBack(ours, t *schema.Table) bool {
+	_, following := Misplaced(ours, t, ours)
+	return slices.ContainsFunc(following, func(id string) bool { return !t.ColumnByID(id).Extra })
+}
+
 // Reordered returns a table whose columns are in the order that they had before. Any others follow.
 func Reordered(before, t *schema.Table) *schema.Table {
 	place := func(c schema.Column) int {

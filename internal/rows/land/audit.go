@@ -84,8 +84,9 @@ func (st *staging) checkInventory(ctx context.Context, before *inventory, change
 	if err != nil {
 		return err
 	}
-	// What the merge has not locked, someone else has changed.
-	locked, err := ask.All[uint32](ctx, st.conn, `SELECT DISTINCT coalesce(relation, objid) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype IN ('relation', 'object')`)
+	// What the merge has not locked as DDL does, someone else has changed.
+	locked, err := ask.All[uint32](ctx, st.conn, `SELECT DISTINCT coalesce(relation, objid) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype IN ('relation', 'object')
+		AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')`)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,18 @@ func (st *staging) regrants() []branch.Regrant {
 	return st.plan.Undo.Rows.Rights
 }
 
+// rightsUnknown reports whether this is the revert of a merge that may have changed rights on main, and noted none.
+func (st *staging) rightsUnknown() bool {
+	undo := st.plan.Undo
+	return undo != nil && st.target.IsMainNow() && undo.Rows.Generation != "" && !undo.Rows.HasRights
+}
+
+func (st *staging) checkRightsKnown() {
+	if st.rightsUnknown() {
+		st.choose("privileges", "the release that made this merge did not note its grants and changes of owner; take ours to revert the rest, and undo any of those on main yourself", false)
+	}
+}
+
 // restoreTrimmings brings back the policies, row security, rules and statistics of what has been made again.
 func (st *staging) restoreTrimmings(ctx context.Context, owner string, found holders) error {
 	if st.plan.Undo == nil {
@@ -98,7 +110,7 @@ func (st *staging) goalFor(ctx context.Context, id branch.Holder, found, now *ho
 	regrants := st.regrants()
 	i := slices.IndexFunc(regrants, func(r branch.Regrant) bool { return r.Holder == id || r.Holder.Serial == 0 && r.OID == now.oid })
 	unnoted := found == nil && st.plan.Undo != nil && !st.plan.Undo.Rows.HasRights
-	if st.leftOut(id, now) || i < 0 && !unnoted && (found == nil || st.remade[id.Serial] == nil) {
+	if st.leftOut(id, now) || i < 0 && !unnoted && (found == nil || !st.remakes(id, now)) {
 		return nil, nil
 	}
 	name, err := st.spellHolder(ctx, now)
@@ -127,10 +139,21 @@ func (st *staging) goalFor(ctx context.Context, id branch.Holder, found, now *ho
 	return g, st.settleGoal(ctx, g, now, label)
 }
 
+// remakes reports whether the merge makes an object again, or columns of it or of the table of which it is a partition.
+func (st *staging) remakes(id branch.Holder, h *holder) bool {
+	return st.remade[id.Serial] != nil || id.Serial == 0 && slices.ContainsFunc(st.theirs.Tables, func(t *schema.Table) bool {
+		return st.remade[t.Serial()] != nil && h.isPartOf(t)
+	})
+}
+
+func (h *holder) isPartOf(t *schema.Table) bool {
+	return slices.ContainsFunc(t.Parts(), func(p schema.Partition) bool { return p.OID == h.oid })
+}
+
 // leftOut reports whether an object is an excluded table, or belongs to one.
 func (st *staging) leftOut(id branch.Holder, h *holder) bool {
 	return len(st.excluded) > 0 && slices.ContainsFunc(st.theirs.Tables, func(t *schema.Table) bool {
-		return st.excluded[t.Serial()] && (slices.ContainsFunc(t.Parts(), func(p schema.Partition) bool { return p.OID == h.oid }) ||
+		return st.excluded[t.Serial()] && (h.isPartOf(t) ||
 			slices.ContainsFunc(st.theirs.Sequences, func(s *schema.Sequence) bool {
 				return s.Serial() == id.Serial && s.OwnerTable != nil && *s.OwnerTable == t.Name
 			}))

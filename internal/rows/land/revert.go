@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
@@ -15,10 +16,17 @@ import (
 // noteWritten records what a revert of the staged merge will need.
 func (st *staging) noteWritten(ctx context.Context) (err error) {
 	st.Written.Xid = st.xid
-	if st.altering() {
+	if st.altering() && st.target.IsMainNow() {
+		st.Written.Generation, err = describedBy(ctx, st.conn, st.xid)
+	} else if st.altering() {
 		st.Written.Generation, err = st.target.Generation(ctx, st.conn)
 	}
 	return err
+}
+
+// describedBy stands for what one transaction has made of main's schema. The rest may change before the merge takes its cut.
+func describedBy(ctx context.Context, db ask.Querier, xid uint64) (string, error) {
+	return ask.One[string](ctx, db, `SELECT tine.digest(ARRAY(SELECT id FROM tine.objects WHERE from_xid = $1::text::xid8 ORDER BY id))`, fmt.Sprint(xid))
 }
 
 // noteLedger counts rows that the merge has written to a table of main's, if that has no key.
@@ -33,11 +41,15 @@ func (st *staging) noteLedger(l *landing) {
 }
 
 // checkRevertible refuses to undo what a merge did to the schema, if that has been changed again.
-func (st *staging) checkRevertible() error {
-	if made := st.plan.Undo.Rows.Generation; made != "" && made != st.agreed.Generation {
-		return branch.ErrUnsupported.Withf("what this merge did to the schema has been changed again, so it can no longer be reverted")
+func (st *staging) checkRevertible(ctx context.Context) error {
+	made := st.plan.Undo.Rows
+	if made.Generation == "" || made.Generation == st.agreed.Generation {
+		return nil
 	}
-	return nil
+	if left, err := describedBy(ctx, st.Pool, made.Xid); err != nil || left == made.Generation {
+		return err
+	}
+	return branch.ErrUnsupported.Withf("what this merge did to the schema has been changed again, so it can no longer be reverted")
 }
 
 // checkLedgers reports main's tables without a key in which a later write has undone some of the merge's.

@@ -72,7 +72,7 @@ func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging
 	st, err := ld.newStaging(ctx, plan)
 	if err != nil {
 		return branch.Staging{}, err
-	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
+	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && !st.rightsUnknown() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
 		return branch.Staging{Omitted: st.omitted}, nil
 	}
 	carried, err := st.carried(ctx)
@@ -102,7 +102,7 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 		return nil, err
 	}
 	if plan.Undo != nil {
-		err = st.checkRevertible()
+		err = st.checkRevertible(ctx)
 	} else {
 		st.set, err = ld.setSequences(ctx, lineage.FromCuts(plan.Layers))
 	}
@@ -164,6 +164,10 @@ func Tag(id branch.MergeID) int32 { return int32(id & math.MaxInt32) }
 // begin reads the target's schema. A merge that main's DDL keeps overtaking holds that DDL off first.
 func (st *staging) begin(ctx context.Context) error {
 	begin := "BEGIN"
+	// Two that alter main would deadlock, since each locks its own tables and then lends all the others to its stand-in.
+	if st.plan.ID != 0 && st.target.IsMainNow() && st.altering() {
+		begin += "; SELECT pg_advisory_xact_lock(hashtextextended('tine alter', 0))"
+	}
 	if st.overtaken >= 2 && st.target.IsMainNow() {
 		begin += "; SELECT pg_advisory_xact_lock(tine.schema_lock())"
 	}
@@ -205,6 +209,7 @@ func (st *staging) run(ctx context.Context) error {
 		}
 	}
 	if st.plan.Undo != nil {
+		st.checkRightsKnown()
 		if err := st.checkLedgers(ctx); err != nil || len(st.Conflicts) > 0 {
 			return err
 		}

@@ -83,7 +83,7 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 		if err != nil {
 			return nil, err
 		}
-		return function("pg_catalog", name, call.Args[0], ifFound(kind, call.Args[1])), nil
+		return function("pg_catalog", name, call.Args[0], ifFound(kind, s.TypeInText(call.Args[1]))), nil
 	case slices.Contains(takeRelations, name):
 		relation, err := s.call("regclass", call.Args[0])
 		if s.store.Host() != branch.MainHost {

@@ -145,3 +145,9 @@ CREATE TABLE item (id int PRIMARY KEY, n int, m int, parent int); INSERT INTO it
 ALTER TABLE item ADD CHECK (n > 0) NOT VALID, ADD FOREIGN KEY (parent) REFERENCES item NOT VALID
 -- migration
 ALTER TABLE item ALTER m TYPE text
+
+== a partitioned table's middle column
+CREATE TABLE days (day int PRIMARY KEY, old text, note text) PARTITION BY RANGE (day); CREATE TABLE early PARTITION OF days FOR VALUES FROM (0) TO (9);
+INSERT INTO days VALUES (1, 'a', 'x'), (2, 'b', 'y'); GRANT SELECT (note) ON early TO reader; GRANT UPDATE (old) ON early TO keeper
+-- migration
+ALTER TABLE days DROP old

@@ -109,7 +109,7 @@ BEGIN
         ) made WHERE oid BETWEEN low AND high AND (oid > since OR oid < until)));
 END $$;
 
--- What a statement may change that no description shows: the extensions, the number of temporary objects and columns, and the number of
+-- What a statement may change that no description shows: the extensions, the number of temporary objects, their columns and the functions that end with them, and the number of
 -- ways of storing that are not the usual, and all names and comments, of which descriptions show only most. Those two take a search.
 CREATE OR REPLACE FUNCTION tine.undescribed(search bool) RETURNS jsonb
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off AS $$
@@ -118,7 +118,11 @@ BEGIN
         'NextOID', tine.next_oid()::int8,
         'Extensions', ARRAY(SELECT (extname, extnamespace::regnamespace) FROM pg_extension ORDER BY extname)::text,
         'Temporary', (SELECT count(*) FROM pg_depend LEFT JOIN pg_attribute ON attrelid = objid AND NOT attisdropped
-                      WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()),
+                      WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()) + (
+                      SELECT count(*) FROM pg_depend held JOIN pg_class c ON c.oid = held.objid JOIN pg_type t ON t.oid = reltype,
+                          LATERAL (VALUES (c.tableoid, c.oid), (t.tableoid, t.oid), (t.tableoid, typarray)) used (catalog, object), pg_depend d
+                      WHERE (held.refclassid, held.refobjid) = ('pg_namespace'::regclass, pg_my_temp_schema())
+                        AND (d.refclassid, d.refobjid, d.classid) = (catalog, object, 'pg_proc'::regclass)),
         'Storage', (SELECT count(*) FROM pg_class c WHERE search AND oid >= 16384 AND relkind IN ('r', 'p', 'm') AND (
             reltablespace <> 0 OR relam >= 16384 OR relispartition AND relpersistence = 'u' OR EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped

@@ -45,6 +45,24 @@ func (t *Translation) admitType(own *schema.Type) {
 	visit(parse(own.Definition))
 }
 
+var plainTypeName = regexp.MustCompile(`^(?:(?:"(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\.?){1,2}(?:\[\])*$`)
+
+// TypeInText translates a constant that is the name of a type. Anything else is left to the server.
+func (t *Translation) TypeInText(e *pg.Node) *pg.Node {
+	text, _ := stringConstant(e)
+	if !plainTypeName.MatchString(text) {
+		return e
+	}
+	named := expression("CAST(NULL AS " + text + ")").GetTypeCast().GetTypeName()
+	written := qualified(named.Names)
+	named.Location = e.GetAConst().GetLocation()
+	t.typeName(named)
+	if qualified(named.Names) == written {
+		return e
+	}
+	return pg.MakeAConstStrNode(qualified(named.Names).SQL()+strings.Repeat("[]", len(named.ArrayBounds)), -1)
+}
+
 var called = regexp.MustCompile(`("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)\s*\(`)
 
 // callsOnlyPlain reports whether each of the user's functions that an expression may come to call can run as it is.
