@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/A-a-panic-in-one-clients-work-ends-only-that-client` and `TestAPanicFailsOnlyItsCall`
 
 **Cost.** Nothing. A lock that the failed code held without `defer` stays held.
+
+**Tried afterwards.** The script fails on 0.4.0. A panic in the router's question to each server, or the index's to each shard, was not contained, and now is (`TestAPanicAboutOne…`). An export runs in the command's own process. The index's other goroutines were left as they are.

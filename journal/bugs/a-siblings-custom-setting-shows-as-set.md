@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/B-a-siblings-custom-setting-shows-as-set`
 
 **Cost.** A new session of main may need a new connection. One that defines a setting with a computed name shares its connection with nobody.
+
+**Tried afterwards.** Seeded statements from sessions of four styles, in `TestShortcutsChangeNoAnswer`, showed no difference in forks. For main, see `a-custom-settings-name-reaches-another-session-of-main.md`. The script also passes on a row host.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/assorted/A-drop-database-through-another-node-destroys-one-that-is-in-use`
 
 **Cost.** A call to each node, and three seconds while one is frozen. The peers' protocol has a new method.
+
+**Tried afterwards.** A stalled node broke it: see `drop-database-takes-a-silent-node-for-empty.md`. The script also passes on a row host.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/B-for-update-in-a-with-query-locks-too-few-rows`
 
 **Cost.** Nothing.
+
+**Tried afterwards.** Locking `WITH` queries that feed updates, deletes and upserts agreed with PostgreSQL. Cursors did not: see `locking-cursor-returns-a-row-that-it-has-changed.md`. The script also passes on a row host.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/B-group-by-a-key-changes-rollups-and-inherited-sums` and `B-grouping-by-a-key-gives-what-main-does`
 
 **Cost.** Nothing.
+
+**Tried afterwards.** Some fifty forms, against PostgreSQL and 0.4.0. See `grouping-by-a-key-mistakes-a-json-column.md` and `some-forms-of-grouping-by-a-key-fail.md`. The script also passes on a row host.

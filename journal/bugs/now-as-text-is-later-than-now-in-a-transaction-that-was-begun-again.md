@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/B-now-as-text-is-later-than-now-in-a-transaction-that-was-begun-again`
 
 **Cost.** A savepoint for a transaction's first write.
+
+**Tried afterwards.** The refusal hit ordinary code (`code-that-names-the-clock-fails-a-transaction-again-and-again.md`), and misses a conversion with no cast (`plpgsql-reads-a-later-now-from-text-with-no-cast.md`). The script also passes on a row host.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/B-procedure-with-execute-and-commit-stops-half-done`
 
 **Cost.** Such procedures do not run in a branch. A loop that executes one text and commits still does.
+
+**Tried afterwards.** Fourteen procedures and blocks. Batches with one text work. The refusal also hits a loop that assigns the same text each time, and an `EXECUTE` on a path that commits nothing, both of which 0.4.0 ran. Callees still stop half done (`a-callees-execute-stops-a-procedure-after-a-commit.md`). The script also passes on a row host.

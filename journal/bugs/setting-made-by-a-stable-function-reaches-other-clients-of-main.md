@@ -9,3 +9,5 @@
 **Test.** `test/bugs/sql/B-setting-made-by-a-stable-function-reaches-other-clients-of-main`
 
 **Cost.** A backend that changes hands is reset, which costs a round trip. Captures are more frequent.
+
+**Tried afterwards.** Twelve sessions in ten ways, counting connections against 0.4.0: see `pinned-sessions-use-up-mains-pool.md`. `set_config($1, $2, true)` on main keeps a connection from all other sessions, where 0.4.0 shared one; the session is not pinned.

@@ -27,7 +27,7 @@ func Code(code string) (Effect, []string) {
 
 var mayLeaveState = regexp.MustCompile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?)\b`)
 
-var awaitsSet = regexp.MustCompile(`(?i)\b(update|alter)\b[^;]*$`)
+var awaitsSet = regexp.MustCompile(`(?i)\b(update|alter)\s[^;]*$`)
 
 // maxQuoting bounds the depth of texts within texts that are read.
 const maxQuoting = 4
@@ -44,7 +44,7 @@ func (s *Statement) noteQuoted(code string, depth int, starts bool) {
 	var previous token
 	goesOn := false // an earlier literal of this statement has begun an UPDATE, to which a SET then belongs
 	for t := l.next(); t.kind != end; previous, t = t, l.next() {
-		goesOn = goesOn && !t.isSymbol(';')
+		goesOn = goesOn && !t.isSymbol(';') && !t.is("execute")
 		first := previous.kind == end && starts || previous.isSymbol(';') || previous.is("begin") || previous.is("then") || previous.is("else") || previous.is("loop")
 		switch rest := l; {
 		case t.isSymbol('('):

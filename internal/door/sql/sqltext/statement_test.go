@@ -42,3 +42,17 @@ func FuzzSplit(f *testing.F) {
 		}
 	})
 }
+
+func TestCodeTellsASettingFromAnUpdate(t *testing.T) {
+	for code, pins := range map[string]bool{
+		"EXECUTE concat('UPDATE ', tab, ' SET ', name, ' = 1')":                          false,
+		"EXECUTE format('UPDATE %I '\n'SET %I = 1', tab, name)":                          false,
+		"EXECUTE format('SET ROLE %I', name)":                                            false,
+		"EXECUTE format('UPDATE %I SET n = 1', tab); EXECUTE format('SET %s = 1', name)": true,
+		"IF TG_OP = 'UPDATE' THEN q := format('SET %s = 1', name); EXECUTE q; END IF":    true,
+		"IF kind = 'update all' THEN EXECUTE format('SET app.%I = 1', name); END IF":     true,
+	} {
+		effect, _ := Code(code)
+		require.Equal(t, pins, effect&Pins != 0, code)
+	}
+}
