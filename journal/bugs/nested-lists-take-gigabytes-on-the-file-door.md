@@ -1,6 +1,6 @@
 # Nested lists took a node past its memory on the file door
 
-**How it showed.** A call of 29 MB with a fork's credentials, of 200 changes with 130,000 writes each, was decoded whole.
+**How it showed.** A call of 29 MB with a fork's credentials, of 200 changes with 130,000 writes each, took a node with a budget of 512 MiB to 1,117.
 
 **Cause.** The limit was on each list by itself.
 
