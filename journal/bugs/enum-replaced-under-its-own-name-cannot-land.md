@@ -9,3 +9,5 @@
 **Test.** `test/bugs/migrations/D-enum-replaced-under-its-own-name-cannot-land`.
 
 **Cost.** None.
+
+**Tried afterwards.** Alembic's order of the statements, with an array column and a table without a key, landed and was reverted twice, and forks from each stage took main at each later one.

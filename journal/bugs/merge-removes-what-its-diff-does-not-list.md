@@ -9,3 +9,5 @@
 **Test.** `TestAMergeDropsNothingThatMainStillNeeds`, the case of an index on a column that waits.
 
 **Cost.** Two readings of the catalogs for each merge that alters main, under its locks.
+
+**Tried afterwards.** Some thirty migrations, with renames, conversions, partitions and views, were compared with plain PostgreSQL. The check refused none of them. It did refuse merges for what an engineer did to other tables meanwhile: see [that bug](last-check-blames-a-merge-for-an-engineers-truncate.md). A fork's `setval` backwards did not move main's sequence.

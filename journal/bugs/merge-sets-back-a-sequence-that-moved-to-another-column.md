@@ -9,3 +9,5 @@
 **Test.** `test/bugs/migrations/A-merge-sets-back-a-sequence-that-moved-to-another-column`.
 
 **Cost.** None.
+
+**Tried afterwards.** The migrations of Django's contrib apps and a nine-step one of ActiveRecord's went through a merge, its revert and the revert of that. Each time `pg_dump` of those tables, positions aside, matched plain PostgreSQL's. After wider serial and identity keys the next key matched too.

@@ -9,3 +9,5 @@
 **Test.** `TestARevertAsksBeforeItMovesAColumn`. `TestMigrationsOfSeveralSteps` compares `pg_dump` and all rows after a merge, its revert, and the revert of that.
 
 **Cost.** Such a revert always fills the table again, where a column with one value used to come back by itself. That is still had by taking ours.
+
+**Tried afterwards.** With later keys, identities, generated columns and partitions, main came back as it was but for partitions' column grants, and forks took the column in last place: see [that bug](column-that-comes-back-misplaces-forks-and-drops-grants.md). Earlier forks' updates of the refilled rows are conflicts.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/merges/A-revert-of-a-drop-loses-privileges-and-row-security`. `TestMigrationsOfSeveralSteps` compares `pg_dump` and all rows after a merge, its revert, and the revert of that.
 
 **Cost.** As for [a merge's grants](revert-leaves-a-merges-grants.md).
+
+**Tried afterwards.** An owner and a grantee were dropped before the revert. Each was a conflict, and ours restored the rest. A policy for a role that is gone is a conflict that no choice settles.
