@@ -9,4 +9,4 @@ And a merge that had been overtaken twice holds off all DDL, while it may wait f
 
 **Test.** `test/bugs/main/C-overtaken-merge-waits-to-drop-a-table-that-main-has-just-made`, and `TestMainsDDLWinsADeadlockWithAMergeThatHoldsItOff`.
 
-**Cost.** One more query for each step of a merge that alters main.
+**Cost.** One more query for each step of a merge that alters main. Beside three sessions of unceasing DDL, merges that bring code now wait for a pause: one ended in 40 s, where eight had in 45 s by failing that DDL.

@@ -10,4 +10,4 @@
 
 **Cost.** Each round scans the catalogs and describes up to 20 objects. A fork taken before the next round lacks the table.
 
-**Tried afterwards.** The audit ran in two tight loops beside three sessions of DDL, `CONCURRENTLY` statements and merges, and distrusted nothing; a few comparisons failed on objects that had just changed. After each step of 29 odd migrations it distrusted one table, rightly: see `detached-partitioned-table-loses-its-history.md`. It described objects again after `CLUSTER`, renaming a role or an index that a view names, dropping a table's last child, and `pg_upgrade` from 15. It cannot mend a table whose column had a temporary type that has gone.
+**Tried afterwards.** The audit ran in two tight loops beside three sessions of DDL, `CONCURRENTLY` statements and merges, and distrusted nothing; a few comparisons failed on objects that had just changed. After each step of 29 odd migrations it distrusted one table, rightly: see `detached-partitioned-table-loses-its-history.md`. It described objects again after `CLUSTER`, renaming a role or an index that a view names, dropping a table's last child, and `pg_upgrade` from 15. On PostgreSQL 15 it distrusted nothing during `pg_repack`, and logged nothing after a failover. It cannot mend a table whose column had a temporary type that has gone.
