@@ -13,3 +13,5 @@
 **Test:** the script of this name in `test/bugs/assorted`, and `test/sql/testdata/scripts/ddl_defaults.sql`.
 
 **Cost:** one more round trip for such a column.
+
+**Tried afterwards.** Defaults of twenty kinds, in blocks, messages of several statements and on a row host. The fix had broken two things, now mended and in `ddl_defaults.sql`. Outside a transaction block, two `now()` columns of one `ALTER TABLE` or one block differed: a statement's first default now fixes the clock for the rest. And a computed `regclass` or `regtype` was printed without its schema, after which the table could not be read: those keep the trial's value. One that names a table or type of the branch's own did that in 0.4.0 too, and is refused.

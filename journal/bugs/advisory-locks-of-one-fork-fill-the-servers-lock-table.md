@@ -9,3 +9,5 @@
 **Test:** the script of this name in `test/bugs/guards`.
 
 **Cost:** a read-only transaction cannot set that flag, so it counts on each call. The limit is for all branches together: one can still use up its siblings' part.
+
+**Tried afterwards.** A migration tool's try, unlock and unlock of a lock not held, both forms of key, and 2,500 locks in one transaction. None was refused.

@@ -9,3 +9,5 @@
 **Test:** the script of this name in `test/bugs/migrations`.
 
 **Cost:** tools that read those columns fail in a fork, where they were misled.
+
+**Tried afterwards.** A view of `objid` is refused too, which `corners.sql` had expected to be read, with no lock held. It now expects the refusal, and reads a view of `mode`. `SELECT *` still gives the server's keys.

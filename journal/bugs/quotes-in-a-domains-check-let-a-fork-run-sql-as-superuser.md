@@ -9,3 +9,5 @@
 **Test:** the script of this name in `test/bugs/guards`, and `TestNothingHidesAName`.
 
 **Cost:** a domain that uses one of the user's own operators or casts is refused in a branch, as one that calls their functions was.
+
+**Tried afterwards.** Domains over enums, `citext` and other domains, and composites, were made on a row host and merged. A user's cast still ran as the superuser in a merge: see `a-merge-runs-a-casts-function-as-the-superuser.md`.

@@ -79,8 +79,8 @@ func (h *holding) serves(l loan) bool {
 	return found == len(h.objects)
 }
 
-// findOperators lets a definition find the operators of extensions' types where it cannot name their schema, as in JOIN USING.
-const findOperators = `SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(DISTINCT extnamespace::regnamespace::text, ','), 'pg_temp'), true)
+// FindOperators lets a definition find the operators of extensions' types where it cannot name their schema, as in JOIN USING.
+const FindOperators = `SELECT set_config('search_path', concat_ws(',', 'pg_catalog', string_agg(DISTINCT extnamespace::regnamespace::text, ','), 'pg_temp'), true)
 	FROM pg_extension WHERE EXISTS (SELECT FROM pg_operator WHERE oprname = '=' AND oprnamespace = extnamespace)`
 
 // load makes what a selection has and the holding lacks.
@@ -113,7 +113,7 @@ func (h *holding) load(ctx context.Context, sel *selection) error {
 	}
 	h.settings, h.known = nil, nil
 	const reset = "RESET ALL; SET LOCAL check_function_bodies = off" // afterwards too, since a function that an index folds can change settings
-	_, err := h.conn.Exec(ctx, reset+";\n"+findOperators+";\n"+strings.Join(script, ";\n")+";\n"+reset)
+	_, err := h.conn.Exec(ctx, reset+";\n"+FindOperators+";\n"+strings.Join(script, ";\n")+";\n"+reset)
 	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && cause.Code[:2] == "42" {
 		refusal := refuse("this part of the schema cannot be changed")
 		refusal.Detail = "It depends on something that Tine does not version: " + cause.Message + "."

@@ -17,7 +17,7 @@ func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table,
 			return false, nil
 		}
 		if column.Generated != "" || slices.Contains(defaulted, &t.Columns[i]) {
-			expressions = append(expressions, column.Default)
+			expressions = append(expressions, schema.Quote(column.Name), column.Default) // its type may take a cast
 		}
 	}
 	for _, part := range t.Parts() {

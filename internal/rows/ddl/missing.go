@@ -3,6 +3,7 @@ package ddl
 import (
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,7 +16,13 @@ func (t *trial) evaluateDefaults(r Request, s *statement) error {
 	if r.Evaluate == nil {
 		return nil
 	}
-	for c := range t.missing {
+	for c, tried := range t.missing {
+		if namesObjects.MatchString(c.Stored) { // the session would leave out the schema, and Tine reads the value by the server's own catalogs
+			if slices.ContainsFunc(mentions(tried), func(name schema.Name) bool { return isBranchMade(r.Catalog, name) }) {
+				return refuse("a %s default that names a table or type of the branch's own is not supported; add the column without it", c.Stored)
+			}
+			continue
+		}
 		expression := c.Default
 		if slices.Contains(s.redefaulted, c.Name) {
 			expression = s.addedDefaults[c.Name]
@@ -33,6 +40,17 @@ func (t *trial) evaluateDefaults(r Request, s *statement) error {
 		}
 	}
 	return nil
+}
+
+// namesObjects matches the aliases of oid that name a schema's objects.
+var namesObjects = regexp.MustCompile(`^reg(class|type|proc|procedure)(\[\])?$`)
+
+// isBranchMade reports whether a table or type is not in its schema, because a branch has made it.
+func isBranchMade(c *schema.Catalog, name schema.Name) bool {
+	if table := c.Table(name); table != nil {
+		return table.Private
+	}
+	return slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Name == name && t.Real != nil })
 }
 
 // hasCustomSettings reports whether a trial needs an application's settings, whose names a connection never forgets.

@@ -254,7 +254,7 @@ func (st *staging) generate(ctx context.Context, l *landing) error {
 	if len(l.Generated()) == 0 {
 		return nil
 	}
-	findings, err := st.find(ctx, l.owner, ddl.Realize(st.theirs, render("generated values", l)))
+	findings, err := st.search(ctx, l.owner, true, ddl.Realize(st.theirs, render("generated values", l)))
 	for _, found := range findings {
 		taken := l.joins.rows[found.Key].taken
 		if err := json.Unmarshal(found.Holder, &taken); err != nil {

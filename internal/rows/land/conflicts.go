@@ -89,7 +89,7 @@ func (st *staging) enforce(ctx context.Context, r rule) (skipped bool, err error
 			return false, err
 		}
 	}
-	findings, err := st.find(ctx, owner, r.first(branch.MaxConflicts+len(st.choices)))
+	findings, err := st.search(ctx, owner, r.computes, r.first(branch.MaxConflicts+len(st.choices)))
 	for _, found := range findings {
 		l := r.landing
 		if found.Identity == "parent" {

@@ -19,6 +19,7 @@ type rule struct {
 	lock       string // runs first, if set
 	query      string
 	expression string   // the user's, if the query evaluates any
+	computes   bool     // it evaluates more of the user's text than the names of columns
 	landing    *landing // whose keys the query lists
 	parent     *landing // or, for a foreign key, those that it marks as a parent's
 }
@@ -113,12 +114,12 @@ func checkRules(l *landing) (rules []rule) {
 	for i, condition := range conditions {
 		if len(l.Added) > 0 || l.Joining() || !slices.Contains(enforced, condition) {
 			condition.Landing = l
-			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, landing: l})
+			rules = append(rules, rule{kind: branch.Constraint, detail: details[i], query: render("check", condition), expression: condition.Expression, computes: true, landing: l})
 		}
 	}
 	if !l.Theirs.Layers.IsMainNow() && l.Theirs.PartitionBy != "" && (l.Joining() || ddl.Routable(l.Theirs.Table) != ddl.Routable(l.Ours.Table)) {
 		routed := checkQuery{Landing: l, Scope: "true", Expression: ddl.Routable(l.Theirs.Table)}
-		rules = append(rules, rule{kind: branch.Constraint, detail: "the target has no partition for this row", query: render("check", routed), expression: routed.Expression, landing: l})
+		rules = append(rules, rule{kind: branch.Constraint, detail: "the target has no partition for this row", query: render("check", routed), expression: routed.Expression, computes: true, landing: l})
 	}
 	return rules
 }
@@ -130,14 +131,15 @@ func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 	})
 	detail := fmt.Sprintf("collides with another row in %q", index.Name)
 	expression := index.Predicate + sqlfile.Join(index.Keys, "", func(key schema.IndexKey) string { return " " + key.Expression })
+	computes := index.Predicate+part.Constraint != "" || slices.ContainsFunc(index.Keys, func(key schema.IndexKey) bool { return key.Column == "" })
 	switch {
 	case index.Excludes() || index.Peculiar():
 		if l.Theirs.Layers.IsMainNow() && !index.Deferrable {
 			return nil // main's own index checks it, and faster
 		}
-		return []rule{{kind: branch.Constraint, detail: detail, query: render("exclusion", query), expression: expression, landing: l}}
+		return []rule{{kind: branch.Constraint, detail: detail, query: render("exclusion", query), expression: expression, computes: true, landing: l}}
 	case index.Unique && !isKey:
-		return []rule{{kind: branch.Unique, detail: detail, query: render("unique", query), expression: expression, landing: l}}
+		return []rule{{kind: branch.Unique, detail: detail, query: render("unique", query), expression: expression, computes: computes, landing: l}}
 	}
 	return nil
 }
@@ -162,7 +164,8 @@ func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, k
 	query.Child.Referenced, query.Parent.Referenced = query.Parent.Columns, query.Parent.Columns
 	r := rule{
 		kind: branch.ForeignKey, query: render("foreign key", query), landing: query.Child.Landing, parent: query.Parent.Landing,
-		detail: fmt.Sprintf("would leave a row of %s without its row of %s (foreign key %q)", part.Display(), key.Parent.Display(), key.Name),
+		computes: query.Child.Scope+query.Parent.Scope != "",
+		detail:   fmt.Sprintf("would leave a row of %s without its row of %s (foreign key %q)", part.Display(), key.Parent.Display(), key.Name),
 	}
 	if st.target.IsMainNow() && query.Parent.Landing != nil {
 		r.lock = render("lock parents", query)

@@ -168,7 +168,12 @@ func (st *staging) checkColumn(ctx context.Context, agreed *schema.Table, was *s
 	if err != nil {
 		return err
 	} else if inert && c.Default != "" {
-		query.Blank = fmt.Sprintf("(%s)::%s", ddl.Realize(w.catalog, c.Default), c.Stored)
+		blank, err := st.evaluateDefault(ctx, w.catalog, c)
+		if err != nil {
+			return err
+		} else if blank != nil {
+			query.Blank = schema.Literal(*blank)
+		}
 	}
 	var rows int
 	var identity string

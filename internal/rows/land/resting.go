@@ -7,7 +7,6 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
-	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -44,7 +43,7 @@ func (st *staging) restingValue(ctx context.Context, l *landing, c *schema.Colum
 		return "", !c.NotNull, nil
 	case len(values) == 0 && constant:
 		values = make([]counted, 1)
-		err = st.conn.QueryRow(ctx, "SELECT ("+ddl.Realize(st.ours, c.Default)+")::"+c.Stored+"::text").Scan(&values[0].Value)
+		values[0].Value, err = st.evaluateDefault(ctx, st.ours, c)
 	case len(values) == 0 || values[0].Rows == 1 && !constant:
 		return "", false, nil
 	}

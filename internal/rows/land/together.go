@@ -24,7 +24,9 @@ func (st *staging) together(ctx context.Context, statements []string) (counts []
 
 // allHold reports whether no row breaks any of the rules. If it says no, they have to be enforced one by one.
 func (st *staging) allHold(ctx context.Context, rules []rule) (bool, error) {
-	needsMore := func(r rule) bool { return r.owner() != "" || r.expression != "" && !st.target.IsMainNow() }
+	needsMore := func(r rule) bool {
+		return r.owner() != "" || (r.expression != "" || r.computes) && !st.target.IsMainNow()
+	}
 	if len(rules) < 2 || len(st.choices) > 0 || slices.ContainsFunc(rules, needsMore) {
 		return false, nil
 	}

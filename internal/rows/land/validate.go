@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -62,9 +61,9 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 			}
 			continue
 		}
-		if broken, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+ddl.Realize(st.theirs, queries[i].SQL)+")"); err != nil {
+		if broken, err := st.evaluate(ctx, "SELECT '', '', NULL::json WHERE EXISTS ("+ddl.Realize(st.theirs, queries[i].SQL)+")"); err != nil {
 			return err
-		} else if broken {
+		} else if len(broken) > 0 {
 			return step.Fail
 		}
 	}

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"encoding/json"
 	"regexp"
 	"strings"
@@ -42,11 +43,11 @@ func (t *Translation) changeSchema(statement *pg.Node) {
 	if !ddl.Handles(statement) {
 		panic(unsupported("%s", commandOf(statement)))
 	}
-	t.alter()
+	t.alter(new(string))
 }
 
-// alter translates a schema change into one statement that takes all its steps.
-func (t *Translation) alter() {
+// alter translates a schema change into one statement that takes all its steps. See evaluate for began.
+func (t *Translation) alter(began *string) {
 	b := t.branch
 	t.ties.session, t.result = true, Statement{SQL: "DO 'BEGIN END'", NeedsContext: true, Writes: true, Retryable: true, modifies: "DDL"}
 	if t.session.Describing || b.view.ReadOnly {
@@ -83,7 +84,7 @@ func (t *Translation) alter() {
 			}
 		}
 	}
-	request.Evaluate = t.evaluate
+	request.Evaluate = func(expression string) (*string, error) { return t.evaluate(expression, began) }
 	change := must(b.rewriter.store.Alter(t.Context, request))
 
 	steps := append([]step{}, t.settledSteps(statement)...)
@@ -103,22 +104,24 @@ func (t *Translation) alter() {
 // customSetting matches where a default may read one of the application's settings.
 var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+)'`)
 
-// evaluate is ddl.Request.Evaluate.
-func (t *Translation) evaluate(expression string) (*string, error) {
+// evaluate is ddl.Request.Evaluate. Outside a transaction block each question has a clock of its own, so a statement's first sets began for the rest.
+func (t *Translation) evaluate(expression string, began *string) (*string, error) {
 	now := *t.branch
 	now.translations = translations{} // or a block that is being translated would be taken up again
 	query, err := now.rewrite(t.Context, "SELECT "+expression, Scope{SearchPath: now.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed)
 	if err != nil {
 		return nil, err
 	}
-	rows := t.Ask(`SELECT packed IS NULL, packed FROM (
-		SELECT CASE WHEN pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true) IS NOT NULL
+	rows := t.Ask(`SELECT packed IS NULL, packed, tine_run.pack(tine_run.now()) FROM (
+		SELECT CASE WHEN pg_catalog.num_nulls(pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true),
+			CASE WHEN $2 NOT IN ('', tine_run.pack(tine_run.now())) THEN pg_catalog.set_config('tine.began', $2, true) END) IS NOT NULL
 		THEN (SELECT tine_run.pack(value) FROM (`+query.SQL+`
-		) evaluated (value)) END AS packed OFFSET 0) bound`, now.Token)
-	switch {
-	case len(rows) == 0: // the session has the server's own error
+		) evaluated (value)) END AS packed OFFSET 0) bound`, now.Token, *began)
+	if len(rows) == 0 { // the session has the server's own error
 		return nil, unsupported("a default that fails for the rows that a table has")
-	case rows[0][0] == "t":
+	}
+	*began = cmp.Or(*began, rows[0][2])
+	if rows[0][0] == "t" {
 		return nil, nil
 	}
 	return &rows[0][1], nil

@@ -26,6 +26,7 @@ type alterations struct {
 	variants map[int][]variant // by the number of the piece
 	pending  []string          // the sources that have yet to be translated
 	temp     []string          // the relations that its EXECUTEs create
+	began    string            // the time that its new columns' defaults read
 }
 
 type variant struct{ generation, sql string }
@@ -107,9 +108,9 @@ func (t *Translation) changesSchema(text string, early bool) bool {
 }
 
 // alteration translates a change that a routine makes. The routine may expect it to fail.
-func (t *Translation) alteration(text string) string {
+func (t *Translation) alteration(text string, began *string) string {
 	t.SQL = text
-	err := attempt(t.alter)
+	err := attempt(func() { t.alter(began) })
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"0A", "22", "25", "2B", "3F", "42", "55"}, failure.Code[:2]) {
 		panic(sqlstate.Errorf(failure.Code, "%s", failure.Message))
 	}

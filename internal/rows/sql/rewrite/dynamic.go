@@ -133,7 +133,7 @@ func (t *Translation) executed(source string) (translated string) {
 		case t.branch.view.ReadOnly:
 			translated = "SELECT tine_run.begin_write()"
 		default:
-			translated = u.alteration(wanted.Text)
+			translated = u.alteration(wanted.Text, &known.began)
 		}
 	}))
 	if refused != nil {

@@ -13,6 +13,7 @@ CREATE SEQUENCE calls;
 CREATE FUNCTION counted(x int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('calls') > 0; END $$;
 CREATE VIEW locked AS SELECT c.relname, l.mode FROM pg_locks l JOIN pg_class c ON c.oid = l.relation;
 CREATE VIEW advised AS SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid();
+CREATE VIEW advisory AS SELECT mode FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid();
 CREATE FUNCTION locks() RETURNS int8 LANGUAGE sql AS $$ SELECT count(*) FROM pg_locks WHERE locktype = 'relation' $$;
 CREATE FUNCTION locks_by_block() RETURNS int8 LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(relation) FROM pg_locks); END $$;
 -- fork
@@ -20,7 +21,8 @@ TABLE locked /* @refused */;
 SELECT * FROM locked FOR UPDATE /* @refused */;
 SELECT locks() /* @refused */;
 SELECT locks_by_block() /* @refused */;
-TABLE advised;
+TABLE advised /* @refused */;
+TABLE advisory;
 DROP VIEW locked;
 MERGE INTO notes USING named() f ON id = f WHEN NOT MATCHED THEN INSERT VALUES (n, f::text);
 MERGE INTO notes USING tabled() f ON id = n WHEN NOT MATCHED THEN INSERT VALUES (f.n, f::text);

@@ -20,6 +20,16 @@ COMMIT;
 DO $$ BEGIN ALTER TABLE t ADD stamped timestamptz DEFAULT now(); END $$;
 SELECT stamped <= now() FROM t;
 ALTER TABLE t DROP stamped;
+ALTER TABLE t ADD made timestamptz DEFAULT now(), ADD changed timestamptz DEFAULT CURRENT_TIMESTAMP;
+DO $$ BEGIN ALTER TABLE t ADD opened timestamptz DEFAULT now(); ALTER TABLE t ADD seen timestamptz DEFAULT now(); END $$;
+SELECT made = changed, opened = seen, made < opened FROM t;
+ALTER TABLE t DROP made, DROP changed, DROP opened, DROP seen;
+ALTER TABLE t ADD origin regclass DEFAULT to_regclass('plan'), ADD kind regtype DEFAULT to_regtype('closed.mood');
+SELECT origin, kind FROM t;
+ALTER TABLE t DROP origin, DROP kind;
+CREATE TABLE own ();
+-- @refused
+ALTER TABLE t ADD origin regclass DEFAULT 'own';
 SET app.tenant = '7';
 SET default_text_search_config = simple;
 ALTER TABLE t ADD tenant int DEFAULT current_setting('app.tenant')::int, ADD words tsvector DEFAULT to_tsvector('the running');
