@@ -72,6 +72,7 @@ type Rewriter struct {
 	sizes      *otter.Cache[int64, int64]     // by the table's ID
 	fills      *otter.Cache[fillKey, bool]
 	filling    sync.Mutex
+	evictions  atomic.Int64 // of spaces
 
 	baseline atomic.Pointer[map[string]string] // see defaults.go
 }
@@ -95,6 +96,7 @@ type space struct {
 	codeClock  atomic.Bool // and Statement.CodeClock
 	codeDay    atomic.Bool // and Statement.CodeDay
 	dropped    atomic.Bool
+	evicted    atomic.Bool
 	notes      sync.Map
 }
 
@@ -115,10 +117,9 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 		options.MaxBytes = DefaultMaxBytes
 	}
 	options.LargeTable, options.FewChanges = cmp.Or(options.LargeTable, defaultLargeTable), cmp.Or(options.FewChanges, defaultFewChanges)
-	return &Rewriter{
+	r := &Rewriter{
 		sizes: newSizes(), fills: newFills(),
 		store: store, runtime: views.NewRuntime(store), options: options,
-		spaces: otter.Must(&otter.Options[spaceKey, *space]{MaximumSize: 256}),
 		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
 			MaximumWeight: cacheBytes / 4,
 			Weigher:       func(key shapeKey, _ []bool) uint32 { return uint32(len(key.text) + 256) },
@@ -129,6 +130,29 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 				return uint32(len(key.sql) + len(s.SQL) + len(s.direct.sql) + 256)
 			},
 		}),
+	}
+	r.spaces = otter.Must(&otter.Options[spaceKey, *space]{MaximumSize: 256, OnDeletion: r.sweep})
+	return r
+}
+
+// sweepEvery is how many spaces leave the cache between two sweeps.
+const sweepEvery = 32
+
+// sweep forgets the statements of spaces that have left the cache. Each keeps a whole schema in memory, and weighs only as much as its text.
+func (r *Rewriter) sweep(left otter.DeletionEvent[spaceKey, *space]) {
+	left.Value.evicted.Store(true)
+	if r.evictions.Add(1)%sweepEvery != 0 {
+		return
+	}
+	for key := range r.statements.Keys() {
+		if key.space.evicted.Load() {
+			r.statements.Invalidate(key)
+		}
+	}
+	for key := range r.shapes.Keys() {
+		if key.space.evicted.Load() {
+			r.shapes.Invalidate(key)
+		}
 	}
 }
 
