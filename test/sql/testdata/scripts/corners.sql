@@ -23,7 +23,7 @@ SELECT locks() /* @refused */;
 SELECT locks_by_block() /* @refused */;
 TABLE advised /* @refused */;
 TABLE advisory;
-DROP VIEW locked;
+DROP VIEW locked, advised;
 MERGE INTO notes USING named() f ON id = f WHEN NOT MATCHED THEN INSERT VALUES (n, f::text);
 MERGE INTO notes USING tabled() f ON id = n WHEN NOT MATCHED THEN INSERT VALUES (f.n, f::text);
 MERGE INTO notes USING tabled() n ON id = n WHEN MATCHED THEN UPDATE SET note = note || n::text;
