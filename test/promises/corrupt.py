@@ -82,7 +82,6 @@ def corruptions():
     def synced_file_lost(ev): some(ev, lambda e: e['k'] == 'ladder' and e['ending'] == 'kill' and any(c['got'].get('f') for c in e['cuts']))['last']['got'].update(f=[], p=[], n=[-1], partial=[])
 
     def left_out_lands(ev):
-        some(ev, lambda e: e['k'] == 'part merge' and e['landed'] and not e['dry'] and e.get('exclude'))  # or there is nothing to show
         for e in ev:
             if e['k'] == 'part merge' and e['landed'] and not e.get('since'):
                 e['exclude'] = ['r', 'f', 'o']

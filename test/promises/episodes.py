@@ -54,6 +54,7 @@ class Web:
         self.broke, self.n, self.sound = broke, n, True
         self.branches, self.versions, self.landed = defaultdict(Branch), [NEVER], {}
         self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
+        self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
         self.vague = set()  # cells of which a version may have been written that changed no value
 
     def fail(self, promise, e, why):
@@ -106,6 +107,12 @@ class Web:
         if e['got'] != b.merges[::-1]:
             self.fail('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
+    def bases(self, cell, source, target):
+        """What a merge's source showed when it had just the versions that both now have, since a choice may have kept an older one. Or else the latest of those."""
+        ids = source.received[cell] & target.received[cell]
+        common = [self.versions[i] for i in ids]
+        return self.offered[cell, ids] or {v.value for v in common if not any(v.id in w.past for w in common)}
+
     def plan(self, e, target, cells):
         """Returns the versions that arrive, and what may become of each cell that both sides have changed."""
         source, plan, met = self.branches[e['from']], {}, {}
@@ -129,8 +136,7 @@ class Web:
                 met[cell] = str(max(self.count(source.received[cell] | target.received[cell]), 0) or '')
                 continue
             # Both changed it. That may always be refused, and may land only in a way that loses neither change.
-            common = [self.versions[i] for i in source.received[cell] & target.received[cell]]
-            bases = [v.value for v in common if not any(v.id in w.past for w in common)]
+            bases = self.bases(cell, source, target)
             joins = {joined(base, ours.value, theirs.value) for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
             met[cell] = theirs if ours.value in (theirs.value, *bases) else ours if theirs.value in bases else min(joins) if joins else None
         return plan, met
@@ -144,6 +150,7 @@ class Web:
             for cell, ids in source.received.items():
                 if cell[0] != 'x':
                     target.received[cell] |= ids
+                    self.offered[cell, ids].add(source.now[cell].value)
             target.late |= {late for late in source.late if late[0][0] != 'x'}
             self.apply(e, target, plan)
             self.n['webs: merges that landed'] += 1

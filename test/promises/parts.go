@@ -4,8 +4,8 @@ package main
 
 import "slices"
 
-// leaveOut makes half of the merges partial.
-func (w *webOf) leaveOut(source *member, req, ev M) {
+// leaveOut makes many merges partial. A base from which the target descends would seldom leave anything out.
+func (w *webOf) leaveOut(source, target *member, req, ev M) {
 	switch rand.IntN(4) {
 	case 0:
 		var exclusions []M
@@ -20,9 +20,9 @@ func (w *webOf) leaveOut(source *member, req, ev M) {
 			exclusions, prefixes = append(exclusions, M{"store": e[0], "name": e[1]}), append(prefixes, e[2])
 		}
 		req["exclude"], ev["exclude"] = exclusions, prefixes
-	case 1:
+	case 1, 2:
 		bases := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool {
-			return m.Name == req["into"] || !source.descendsFrom(m) && (!m.snapshot || m.parent != source)
+			return m == target || target.descendsFrom(m) || !source.descendsFrom(m) && (!m.snapshot || m.parent != source)
 		})
 		if len(bases) > 0 {
 			base := pick(bases)

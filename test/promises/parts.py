@@ -32,8 +32,7 @@ class Part(Web):
     def outcomes(self, e, cell, source, target, base):
         """The versions or values that a cell may have once the merge has landed, where something of it is or was left out."""
         ours, theirs = source.now[cell], target.now[cell]
-        common = [self.versions[i] for i in source.received[cell] & target.received[cell]]
-        bases = [v.value for v in common if not any(v.id in w.past for w in common)]
+        bases = self.bases(cell, source, target)
         if cell in self.settled | self.vague:
             earlier = [self.versions[i].value for i in source.received[cell] | target.received[cell]]
             return [theirs, ours, *filter(None, (joined(value, ours.value, theirs.value) for value in earlier if e['combine']))]

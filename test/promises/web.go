@@ -578,7 +578,7 @@ func (w *webOf) step(asks, merges int) {
 		combine := rand.IntN(2) == 0
 		req, ev := M{"branch": other.Name, "into": m.Name, "combine": combine}, M{"from": other.Name, "combine": combine}
 		if w.partial {
-			w.leaveOut(other, req, ev)
+			w.leaveOut(other, m, req, ev)
 		}
 		w.land("merge", m, req, ev)
 	}
