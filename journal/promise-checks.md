@@ -1,0 +1,35 @@
+# Runs of the promise check
+
+Each is a run of [test/promises](../test/promises/README.md) on a 32-core machine that was busy with other work. The load is the one-minute average at the end of each fault.
+
+| Run | Commit | Seed | Minutes | Calls | Faults | Load | Verdict |
+|---|---|---|---|---|---|---|---|
+| 1, before the recorder had `parts`, `settings`, `migrations` and `git` | `8fb42ee` | 31 | 12 | 440,900 | 41, of all 33 kinds | 61 to 134 | **Broken**: 41 `conflict`, 1 `state`, 3 `time`. Judged again with the rule below: 5 `conflict`, 3 `time`. |
+| 2, those four alone, with `--real` | A little after `4b4a58f` | 5 | 1 | | None | About 250 at the end | **Broken**: 1 `partial` |
+| 3, all the work | `8b491d5` | 32 | 12 | 288,260 | 34, of all 33 kinds | 118 to 228 | **Broken**: 3 `conflict`, 1 `hang`, 3 `time` |
+
+## Breaches
+
+| Runs | Check | What happened | Cause, or case in test/bugs/merges |
+|---|---|---|---|
+| 1, 3 | `conflict` (P28) | A branch reverted a merge and was merged back. That undid the other side's changes to a table without a key, with no conflict. Five webs. | `A-undoing-a-refresh-then-merging-undoes-mains-keyless-rows` |
+| 2 | `partial` (P31, P37) | An ancestor that `--since` had left out was merged later, and landed without what it had taken from a third branch. | `B-since-declines-what-the-ancestor-took-from-a-third-branch` |
+| 1, 3 | `conflict` (P29) | A merge was refused over a table that "an earlier merge left out", though none had. Two webs. 0.4.0 passes the case. | `D-a-choice-counts-another-table-as-left-out` |
+| 3 | `hang` | One merge into main took 89 s, retries included, at a load of 145 to 180. | Not proved. Its source had just taken main twice, which took 5 s each time. Five faults struck meanwhile, some 20 s apart, and an aborted merge starts afresh. |
+| 1 | `time` (P49) | With one node cut off from the databases alone, SQL was shut for 5.3 s, at a load of 110. | A node takes about six seconds to stand aside, so the load is not the cause. |
+| 1 | `time` (P49) | 3.1 s after `adrift` at a load of 79, and after `partition` at 70 | Not traced |
+| 3 | `time` (P49) | 3.6 s after `mute` at a load of 203 and after `freeze` at 204; 3.2 s after `ambush` at 144 | Not traced |
+
+In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
+
+## Changes to the judge
+
+- **A revert leaves things out.** Since 0.5.0, a branch that reverts what it took from a branch that does not descend from it has not seen those writes. The replay demanded that a merge back land, which gave
+  most of run 1's breaches. It now demands a conflict at those keys, and that the schema be kept. That is what showed the bug in tables without a key.
+  It allows either outcome if the two values are equal, or if the reverted merge came from a descendant that carried others' writes.
+- **A choice moves the base.** The replay took the latest version that both sides have for the base, though a choice had kept an older one. So in run 3 it objected to a merge that lost nothing.
+  It now takes what the source showed when it was merged. This was changed while run 3 was under way, whose verdict is by the new rule.
+
+## That the new checks can fail
+
+On 0.4.0, with no faults, seed 6 and 90 s of work, `partial` failed in 4 of 17 webs and `settings` 992 times. `migration` and `git` held there, so only `--corrupt` shows that they, and `write-back`, can fail.
