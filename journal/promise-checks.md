@@ -4,7 +4,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 
 | Run | Commit | Seed | Minutes | Calls | Faults | Load | Verdict |
 |---|---|---|---|---|---|---|---|
-| 1, before the recorder had `parts`, `settings`, `migrations` and `git` | `8fb42ee` | 31 | 12 | 440,900 | 41, of all 33 kinds | 61 to 134 | **Broken**: 41 `conflict`, 1 `state`, 3 `time`. Judged again with the rule below: 5 `conflict`, 3 `time`. |
+| 1, before the recorder had `parts`, `settings`, `migrations` and `git` | `8fb42ee` | 31 | 12 | 440,900 | 40, of all 33 kinds | 61 to 134 | **Broken**: 41 `conflict`, 1 `state`, 3 `time`. Judged again with the rule below: 5 `conflict`, 3 `time`. |
 | 2, those four alone, with `--real` | A little after `4b4a58f` | 5 | 1 | | None | About 250 at the end | **Broken**: 1 `partial` |
 | 3, all the work | `8b491d5` | 32 | 12 | 288,260 | 34, of all 33 kinds | 118 to 228 | **Broken**: 3 `conflict`, 1 `hang`, 3 `time` |
 
@@ -33,3 +33,8 @@ In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` 
 ## That the new checks can fail
 
 On 0.4.0, with no faults, seed 6 and 90 s of work, `partial` failed in 4 of 17 webs and `settings` 992 times. `migration` and `git` held there, so only `--corrupt` shows that they, and `write-back`, can fail.
+On run 3's record, `--corrupt` caught all 46 corruptions.
+
+## The other checker
+
+`make chaos CHAOS='--directory --bucket --seed 33'` passed just after `b05c58d`, at a load of 100 to 250: five minutes, 207,904 operations, 37 faults, 412 merges landed, and none of 3,517 rollouts failed.
