@@ -9,3 +9,5 @@
 **Test.** The script, and `TestADiffAndADryRunCountTheRowsThatARewriteLoses`.
 
 **Cost.** The diff and the merge each read both generations of the table once.
+
+**Tried afterwards.** Diffs between siblings matched a model in random histories with rewrites, and so did one of a table that a refresh had copied, against the parent.

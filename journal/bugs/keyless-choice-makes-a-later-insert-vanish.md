@@ -11,3 +11,5 @@
 **Cost.** One more read of the table in a merge with such a choice. A ledger that 0.4.0 left below zero stays so: one more insert of that row evens it.
 
 **Wrong guess.** The test first expected that a refresh of the first fork would land after main had the row again. It is the documented conflict over a change that main took and no longer holds.
+
+**Tried afterwards.** Random histories with choices of ours and reverts held. After a refresh that left the table out, the addition [reached main](choice-over-a-row-that-was-left-out-brings-it-back.md), which is fixed.

@@ -11,3 +11,5 @@ Main's history and 0.4.0's versions have none, so there the halves must share a 
 **Test.** The script, and `TestAChoiceTakesNoHalfOfAnUpdate`.
 
 **Cost.** Such a merge takes one more round of choices. Pairing a ledger's entries by transaction was not built: a row that is updated twice has its halves in different ones.
+
+**Tried afterwards.** A key that is moved and then used again [still loses its row](choice-loses-a-moved-row-whose-old-key-was-reused.md).

@@ -10,3 +10,5 @@ Into a branch, `gen_random_uuid()` no longer gives different values to an additi
 **Test.** The script, and `TestKeylessWritesMeetAColumnThatMainAdded`.
 
 **Cost.** Such a merge reads the table once more. If the removed rows have several values in the column, they are still conflicts.
+
+**Tried afterwards.** Random histories with added and dropped columns, partitions and row hosts gave no wrong row from this, but [more false conflicts](keyless-delete-cannot-land-in-a-trial-on-a-row-host.md). Reverts after a new column held.

@@ -9,3 +9,5 @@ Two false reports of that kind were mended, [after a new column](keyless-delete-
 [Others](keyless-delete-cannot-land-in-a-trial-on-a-row-host.md) also need a new column.
 
 **Cost.** The merge is refused, and nothing is lost.
+
+**Tried afterwards.** About 100 random histories of 45 steps with reverts, on two row hosts and with no faults, did not show it.

@@ -10,3 +10,5 @@ Two relatives, found by reading, went with it: a merge that changed the schema u
 **Test.** The script, `TestMainsRefreshOfAViewTravelsAndIsReverted`, and two cases of `TestARefreshLeavesAForkWhole`.
 
 **Cost.** One query for each materialized view in a refresh or revert. PostgreSQL cannot write a view's rows, so one that was stale before the merge is current after the revert.
+
+**Tried afterwards.** It held for a view that the fork had made and merged, and that main then refreshed.

@@ -9,3 +9,5 @@
 **Test.** The script, and "a ledger's earlier entries" in `TestARefreshLeavesAForkWhole`.
 
 **Cost.** The copy is a conflict if the fork has written to the table.
+
+**Tried afterwards.** It held on a row host, with partitions, and across `VACUUM FULL`. A default that comes from a domain makes the refresh copy the table, which is a conflict if the fork has written to it.

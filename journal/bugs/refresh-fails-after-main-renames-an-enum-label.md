@@ -9,3 +9,5 @@
 **Test.** The script, and three cases of `TestARefreshLeavesAForkWhole`.
 
 **Cost.** The copy is a conflict if the fork has written to the table. Converting its values in place was not built: labels that trade names would be converted twice in the rows that come from main.
+
+**Tried afterwards.** It held for an enum in a key, under a domain and in a table without a key, and for a composite type's new or renamed attribute. An array of a domain [failed at first](first-write-after-a-refresh-meets-a-domains-old-check.md), which is fixed.

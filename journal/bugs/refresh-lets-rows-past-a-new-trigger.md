@@ -9,3 +9,5 @@
 **Test.** The script, three cases of `TestARefreshLeavesAForkWhole`, and `TestMainChecksWhatABranchTookUnchecked`.
 
 **Cost.** Such a refresh needs a choice, and a refreshed fork's merge writes its rows twice where there is a constraint trigger.
+
+**Tried afterwards.** A replaced function of a trigger for other writes is no conflict. A trigger [that a sibling brings](siblings-trigger-lets-earlier-rows-past-mains.md) still gets past.

@@ -9,3 +9,5 @@
 **Test.** The script, and `TestARevertsRefillKeepsMainsDeletions`.
 
 **Cost.** The revert reads the old history once. The upgrade does the same for a table with a key that 0.4.0 refilled (`upgrade/5/refills.sql`, `TestTheUpgradeMendsAnEarlierRefill`), so a fork from before the upgrade that inserts one of those deleted keys has a conflict.
+
+**Tried afterwards.** Random histories with changes of type, dropped columns, reverts and reverts of reverts held. A table that 0.4.0 had refilled was mended by the upgrade, with and without a row host.

@@ -25,7 +25,7 @@ func TestACopyBringsMainsWritesToASibling(t *testing.T) {
 
 			landsIn(t, late, early)
 			requireRows(t, early, `TABLE t`, "(2) (3) (4)")
-			require.NotEmpty(t, tryInto(t, late, writer).Conflicts, "a new copy would lose the target's row")
+			require.Equal(t, key != "", tryInto(t, late, writer).Landed, "a ledger must be copied again, which would lose the target's row")
 
 			landsIn(t, main, writer)
 			change(t, main, `DELETE FROM t WHERE id = 2`)
@@ -34,6 +34,17 @@ func TestACopyBringsMainsWritesToASibling(t *testing.T) {
 			requireRows(t, writer, `TABLE t`, "(3) (4) (9)")
 		})
 	}
+}
+
+func TestACopyKeepsMainsDeletionFromASibling(t *testing.T) {
+	prepare(t, stock)
+	main, early, late := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, main, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)`)
+	landsIn(t, main, early)
+	change(t, main, `DELETE FROM t`)
+	landsIn(t, main, late)
+	change(t, early, `UPDATE t SET n = 1`)
+	require.Len(t, tryInto(t, early, late).Conflicts, 1)
 }
 
 func TestUndoingARefreshSparesMainsKeylessRows(t *testing.T) {

@@ -29,6 +29,8 @@ func TestARefreshLeavesAForkWhole(t *testing.T) {
 		{name: "a renamed label in the fork's own table", setup: moods, ours: `CREATE TABLE own (m mood)`, mains: relabel, refusal: "column m"},
 		{name: "a changed domain", setup: `CREATE DOMAIN small AS int CONSTRAINT low CHECK (VALUE < 5); CREATE TABLE t (id int PRIMARY KEY, n small);`,
 			mains: `ALTER DOMAIN small DROP CONSTRAINT low`, then: `INSERT INTO t VALUES (1, 9)`, query: `TABLE t`, want: "(1,9)"},
+		{name: "an array of a changed domain", setup: `CREATE DOMAIN small AS int CONSTRAINT low CHECK (VALUE < 5); CREATE TABLE t (id int PRIMARY KEY, n small[]);`,
+			mains: `ALTER DOMAIN small DROP CONSTRAINT low`, then: `INSERT INTO t VALUES (1, '{9}')`, query: `TABLE t`, want: "(1,{9})"},
 		{name: "a renamed identity sequence", setup: counted, mains: `ALTER SEQUENCE t_id_seq RENAME TO tickets`, then: `INSERT INTO t (n) VALUES (2)`, query: `SELECT n FROM t`, want: "(1) (2)"},
 		{name: "a renamed input of a generated column", setup: doubled, ours: `INSERT INTO t VALUES (2, 2)`, mains: `ALTER TABLE t RENAME n TO once`, query: `TABLE t`, want: "(1,1,2) (2,2,4)"},
 		{name: "a renamed partition key", setup: days, ours: `INSERT INTO days VALUES (1)`, mains: `ALTER TABLE days RENAME day TO at`,

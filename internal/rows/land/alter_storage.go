@@ -85,7 +85,7 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 }
 
 // copyHidesMain reports whether ours is a copy that holds writes of main's which the target lacks, and has no versions
-// of them. A copy does not list the keys that were gone when it was made, nor date a ledger's rows.
+// of them. A copy does not date a ledger's rows, and one from before 0.5.0 does not list the keys that were gone.
 func (st *staging) copyHidesMain(ctx context.Context, ours *schema.Table) (bool, error) {
 	if agreed := schema.Counterpart(st.agreed.Tables, ours); !ours.Private || st.plan.MainHas == nil || agreed != nil && agreed.ID == ours.ID {
 		return false, nil

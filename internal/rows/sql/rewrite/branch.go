@@ -359,7 +359,7 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 		return false
 	case e.Code == codeOutdated && strings.HasPrefix(e.Where, "PL/pgSQL function tine_run.outdated("):
 		return e.Detail != b.generation && b.adopt(ctx, e.Detail) == nil
-	case !strings.HasPrefix(e.Code, "42") && e.Code != sqlstate.UndefinedSchema && !strings.HasPrefix(e.Code, "22") || b.space == nil:
+	case !failsEarly(e) || b.space == nil:
 		return false
 	}
 	// The statement may have failed in analysis, before it could check.
@@ -369,6 +369,11 @@ func (b *Branch) Stale(ctx context.Context, e *pgproto3.ErrorResponse) bool {
 		return true
 	}
 	return b.outlived(ctx, era, e) || err == nil && !b.altering && generation != b.generation && b.adopt(ctx, generation) == nil
+}
+
+// failsEarly reports whether an error can come of analysing a statement or reading its values, which a domain checks.
+func failsEarly(e *pgproto3.ErrorResponse) bool {
+	return strings.HasPrefix(e.Code, "42") || e.Code == sqlstate.UndefinedSchema || strings.HasPrefix(e.Code, "22") || e.DataTypeName != ""
 }
 
 // behindMainsDDL reports whether the victim of a deadlock was waiting to read a table. Only a transaction

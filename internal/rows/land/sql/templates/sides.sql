@@ -40,13 +40,13 @@ SELECT * FROM ((
 {{define "found values"}}{{range .Shared}}, {{$.Found .}} AS {{.Field}}{{end}}{{end}}
 
 {{/* Main's rows that the source shows and the target has not received, as in "versions". In a copy that is all
-     of them, and one that no history dates takes a stamp that every cut sees. */}}
+     of them and the deletions that history still has, and one that no history dates takes a stamp that every cut sees. */}}
 {{define "news of main"}}
 {{- $main := .OnMain}}
 {{- if .Ours.Key}}
 SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vouched THEN s.tine_origin_from ELSE coalesce(s.tine_from, '3') END,
     r.tine_weight IS NULL {{template "found values" .}}
-FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r{{else}}{{template "main's keys" $main}}{{end}}) o
+FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
 LEFT JOIN LATERAL (SELECT *, {{.Known.Has "s.tine_origin_branch" "s.tine_origin_from"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
 WHERE NOT {{.Received.Has "s.tine_origin_branch" "s.tine_origin_from"}}
