@@ -5,9 +5,9 @@ The other way round, the first fork's update brought the row back with no confli
 
 **Cause.** A refresh copies such a table as rows that every branch counts as received, with no record of the keys that were gone. The merge still gave a receipt for main's cut.
 
-**Fix.** A copy now has a version for each deletion in main's history. For a ledger, and for a copy that 0.4.0 made, `copyHidesMain` looks in main's history for such writes, between the cuts that the two sides know. If the copy has no version of one, the table is copied again.
+**Fix.** A copy now has a version for each deletion in main's history. For a ledger, and for a copy that 0.4.0 made, `copyHidesMain` looks in main's history for such writes, between the cuts that the two sides know. If the copy has no version of one, the table is copied again, or it is a conflict if the other side has dropped or rewritten it (`checkCopies`).
 
-**Test.** `TestACopyBringsMainsWritesToASibling` and `TestACopyKeepsMainsDeletionFromASibling`.
+**Test.** `TestACopyBringsMainsWritesToASibling`, `TestARewriteMeetsMainsWritesInACopy` and `TestACopyKeepsMainsDeletionFromASibling`.
 
 **Wrong guess.** Copying again was the whole fix at first. More random histories then found the other direction, which stays wrong for a copy that 0.4.0 made.
 

@@ -47,6 +47,18 @@ func TestACopyKeepsMainsDeletionFromASibling(t *testing.T) {
 	require.Len(t, tryInto(t, early, late).Conflicts, 1)
 }
 
+func TestARewriteMeetsMainsWritesInACopy(t *testing.T) {
+	prepare(t, stock)
+	main, early, late := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, main, `CREATE TABLE t (n int)`)
+	landsIn(t, main, early)
+	change(t, main, `INSERT INTO t VALUES (1)`)
+	landsIn(t, main, late)
+	change(t, early, `ALTER TABLE t ALTER n TYPE int USING n + 1`)
+	require.Len(t, tryInto(t, early, late).Conflicts, 1)
+	require.Len(t, tryInto(t, late, early).Conflicts, 1)
+}
+
 func TestUndoingARefreshSparesMainsKeylessRows(t *testing.T) {
 	prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2)`)
 	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")

@@ -44,7 +44,7 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 		}
 		merged.Tables[i] = fitted
 	}
-	return nil
+	return st.checkCopies(ctx, merged)
 }
 
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
@@ -52,10 +52,10 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 	if ours.Private && ours.ID == theirs.ID || !ddl.Related(ours, theirs) {
 		return table, nil
 	}
-	if hides, err := st.copyHidesMain(ctx, ours); err != nil || hides {
+	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})
+	if hides, err := st.copyHidesMain(ctx, l.Source, st.plan.Known, st.plan.Received); err != nil || hides {
 		return nil, err
 	}
-	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})
 	if len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, schema.Counterpart(st.agreed.Tables, ours)) {
 		return nil, nil
 	}
@@ -82,40 +82,6 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 		fitted = &copied
 	}
 	return fitted, nil
-}
-
-// copyHidesMain reports whether ours is a copy that holds writes of main's which the target lacks, and has no versions
-// of them. A copy does not date a ledger's rows, and one from before 0.5.0 does not list the keys that were gone.
-func (st *staging) copyHidesMain(ctx context.Context, ours *schema.Table) (bool, error) {
-	if agreed := schema.Counterpart(st.agreed.Tables, ours); !ours.Private || st.plan.MainHas == nil || agreed != nil && agreed.ID == ours.ID {
-		return false, nil
-	}
-	var onMain [2]*schema.Table
-	for i, side := range []branch.Knowledge{st.plan.Received, st.plan.Known} {
-		catalog, err := st.mainAsKnown(ctx, side)
-		if err != nil {
-			return false, err
-		}
-		onMain[i] = schema.Counterpart(catalog.Tables, ours)
-	}
-	had, has := onMain[0], onMain[1]
-	switch {
-	case has == nil || !ddl.Related(has, ours):
-		return false, nil
-	case len(has.Key) == 0 && begunAnew(has, had):
-		return true, nil
-	}
-	query := struct {
-		Copy lineage.Table
-		Main stretch
-	}{newLanding(st.plan, ours, nil, lineage.Table{Table: ours}).Source, newLanding(st.plan, has, nil, lineage.Table{Table: has}).OnMain()}
-	query.Main.Rows.Layers = lineage.Layers{lineage.Known(st.plan.Known).Of(branch.Main)}
-	return ask.One[bool](ctx, st.conn, render("hidden by a copy", query))
-}
-
-// mainAsKnown returns main's schema at the cut of it that one side knows.
-func (st *staging) mainAsKnown(ctx context.Context, known branch.Knowledge) (*schema.Catalog, error) {
-	return st.CatalogAt(ctx, lineage.Layers{{Branch: branch.Main, Cut: known[branch.Main]}})
 }
 
 // begunAnew reports whether main's ledger of a table lacks what has happened since agreed, which may be nil.
