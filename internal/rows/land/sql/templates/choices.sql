@@ -37,22 +37,28 @@ SELECT EXISTS (SELECT FROM (
 ) sides GROUP BY key HAVING sum(weight) > 0 OR sum(weight) = 0 AND key = ANY ({{texts .Gone}}))
 {{end}}
 
-{{/* A branch's ledger has taken a second removal of a row. An addition of its own makes up for that, wherever the two travel.
-     If the row is missing because its addition was left out, no other branch needs that: it takes the origin of a cancellation. */}}
+{{/* A branch's ledger has taken a second removal of a row, and an addition makes up for that. It travels as the target's own
+     if the first was a branch's. If that was main's, it takes the second's origin, or main could get it alone.
+     If there was none, the row's addition was left out, and no other branch needs it: it takes the origin of a cancellation. */}}
 {{define "settle ledger"}}
-WITH removed AS (
-    SELECT {{.KeyOf "t"}} FROM (
-        SELECT {{range $i, $c := .Shared}}{{if $i}}, {{end}}{{.FromVersion "v"}} AS {{.Field}}{{end}} FROM {{.Theirs.Versions}} v
-        WHERE {{.Theirs.Layers.Holds "v"}} AND v.tine_deleted
-          AND NOT {{.Known.Has "coalesce(v.tine_origin_branch, v.tine_branch)" "coalesce(v.tine_origin_from, v.tine_from)"}}
+{{- $branch := "coalesce(v.tine_origin_branch, v.tine_branch)"}}{{$from := "coalesce(v.tine_origin_from, v.tine_from)"}}
+WITH removed AS MATERIALIZED (
+    SELECT {{.KeyOf "t"}} AS key, tine_writer, tine_stamp, tine_second FROM (
+        SELECT {{$branch}} AS tine_writer, {{$from}} AS tine_stamp, v.tine_from = pg_current_xact_id() AS tine_second
+            {{- range .Shared}}, {{.FromVersion "v"}} AS {{.Field}}{{end}} FROM {{.Theirs.Versions}} v
+        WHERE {{.Theirs.Layers.Holds "v"}} AND v.tine_deleted AND (v.tine_from = pg_current_xact_id() OR NOT {{.Known.Has $branch $from}})
         {{- if .Unknown.HasMain}}
-        UNION ALL SELECT {{range $i, $c := .Shared}}{{if $i}}, {{end}}{{.FromMain "h"}}{{end}} FROM {{.Theirs.History}} h
+        UNION ALL SELECT 1, h.tine_to, false {{range .Shared}}, {{.FromMain "h"}}{{end}} FROM {{.Theirs.History}} h
         WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND NOT h.tine_absent
         {{- end}}) t)
 INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_extra {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
-SELECT {{.Left.Branch}}, CASE WHEN tine_stays THEN 1 END, CASE WHEN tine_stays THEN '2'::xid8 END,
-    {{extras .Theirs.Table "n"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
-    SELECT *, {{.KeyOf "t"}} NOT IN (TABLE removed) AS tine_stays, sum(tine_weight) OVER same AS tine_net, row_number() OVER same AS tine_copy FROM ({{template "rows" .Theirs}}) t
+SELECT {{.Left.Branch}}, origin.tine_writer, origin.tine_stamp, {{extras .Theirs.Table "n"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
+    SELECT *, {{.KeyOf "t"}} AS tine_key, sum(tine_weight) OVER same AS tine_net, row_number() OVER same AS tine_copy FROM ({{template "rows" .Theirs}}) t
     WHERE {{.KeyOf "t"}} = ANY ({{texts .Gone}}) WINDOW same AS (PARTITION BY {{digest (columns .Theirs.Table) "t"}})
-) n WHERE tine_copy <= -tine_net
+) n, LATERAL (
+    SELECT 1, NULL::int8, NULL::xid8 FROM removed WHERE key = n.tine_key AND NOT tine_second AND tine_writer <> 1
+    UNION ALL SELECT 2, tine_writer, tine_stamp FROM removed
+    WHERE key = n.tine_key AND tine_second AND EXISTS (SELECT FROM removed WHERE key = n.tine_key AND NOT tine_second)
+    UNION ALL SELECT 3, 1, '2' ORDER BY 1 LIMIT 1
+) origin (tine_rank, tine_writer, tine_stamp) WHERE tine_copy <= -tine_net
 {{end}}
