@@ -7,12 +7,13 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 1, before the recorder had `parts`, `settings`, `migrations` and `git` | `8fb42ee` | 31 | 12 | 440,900 | 40, of all 33 kinds | 61 to 134 | **Broken**: 41 `conflict`, 1 `state`, 3 `time`. Judged again with the rule below: 5 `conflict`, 3 `time`. |
 | 2, those four alone, with `--real` | A little after `4b4a58f` | 5 | 1 | | None | About 250 at the end | **Broken**: 1 `partial` |
 | 3, all the work | `8b491d5` | 32 | 12 | 288,260 | 34, of all 33 kinds | 118 to 228 | **Broken**: 3 `conflict`, 1 `hang`, 3 `time` |
+| 4, all the work, with `--stock-limits` | `8b491d5` | 7 | 0.5 | | None | About 100 at the start | **Broken**: 1 `conflict` |
 
 ## Breaches
 
 | Runs | Check | What happened | Cause, or case in test/bugs/merges |
 |---|---|---|---|
-| 1, 3 | `conflict` (P28) | A branch reverted a merge and was merged back. That undid the other side's changes to a table without a key, with no conflict. Five webs. | `A-undoing-a-refresh-then-merging-undoes-mains-keyless-rows` |
+| 1, 3, 4 | `conflict` (P28) | A branch reverted a merge and was merged back. That undid the other side's changes to a table without a key, with no conflict. Six webs, of which two were traced. | `A-undoing-a-refresh-then-merging-undoes-mains-keyless-rows` |
 | 2 | `partial` (P31, P37) | An ancestor that `--since` had left out was merged later, and landed without what it had taken from a third branch. | `B-since-declines-what-the-ancestor-took-from-a-third-branch` |
 | 1, 3 | `conflict` (P29) | A merge was refused over a table that "an earlier merge left out", though none had. Two webs. 0.4.0 passes the case. | `D-a-choice-counts-another-table-as-left-out` |
 | 3 | `hang` | One merge into main took 89 s, retries included, at a load of 145 to 180. | Not proved. Its source had just taken main twice, which took 5 s each time. Five faults struck meanwhile, some 20 s apart, and an aborted merge starts afresh. |
