@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-bad-certificate-makes-a-local-mount-drop-its-writes`
 
 **Cost.** None.
+
+**Tried afterwards.** A `tine unmount` of a local mount, and a write in a default mount, both begun while the certificate was bad. Both waited, succeeded and delivered their files.

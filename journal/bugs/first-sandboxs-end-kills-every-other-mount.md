@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-first-sandboxs-end-kills-every-other-mount`
 
 **Cost.** Sandboxes that are isolated in this way no longer share a cache. To share one, mount from outside and bind the directory in.
+
+**Tried afterwards.** Killing the first rollout with all its descendants, in one namespace, still ends the other's mount. See `killing-one-rollouts-descendants-kills-every-other-mount.md`.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-local-mount-wedged-by-a-rename-too-large-to-commit`
 
 **Cost.** None.
+
+**Tried afterwards.** Directories of 9,000 files with full extended attributes, and of many hard links with long paths, gave `EXDEV`, and later files arrived. A file with 256 links and 3,000 scattered writes arrived too, but with names of 100 bytes only about 360 of the writes had after 100 s: such a file outweighs a batch, so each write is a commit.

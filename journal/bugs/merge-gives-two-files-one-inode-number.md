@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What is left, or did not work.** Pairs that 0.4.0 has made stay until one is copied anew.
+
+**Tried afterwards.** Three rounds of renaming on main and merging again, then a rename and a hard link in the fork. Only the two links shared a number.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-rename-onto-a-freed-name-drops-writes-to-the-moved-file`
 
 **Cost.** A field in the protocol.
+
+**Tried afterwards.** Seven changes by another mount (rotating, linking, replacing, moving the directory), each followed by a rename, unlink or truncation of the name, with and without unsent writes: 56 cases. All left the same files as a plain directory. The 16 in which the other mount had removed the open file gave `ESTALE` at `fsync`.

@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-sqlite-across-mounts-is-damaged-when-a-process-dies`
 
 **Cost.** An unlock waits for the mount's other unclosed files.
+
+**Tried afterwards.** Writers in two mounts were killed 99 times with `synchronous=OFF`, in TRUNCATE, PERSIST, WAL and DELETE (mapped) modes. Each database ended intact, with no half transaction and no fewer commits than were acknowledged.

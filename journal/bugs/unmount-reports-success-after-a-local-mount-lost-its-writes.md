@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-unmount-reports-success-after-a-local-mount-lost-its-writes`
 
 **Cost.** None.
+
+**Tried afterwards.** With a file still open, and through a symbolic link, it delivered the writes. After a discard it exited 0. After the mount process was killed it exited 1, and unmounted.

@@ -9,3 +9,5 @@
 **Test.** `test/files/upload_test.go`
 
 **Cost.** One more call for an upload of 8 MiB or more.
+
+**Tried afterwards.** With the plain and the cached client, removing or replacing the file, moving its directory and breaking the source each failed the upload, and left other files alone. A new hard link did no harm. If another client truncates the same file meanwhile, the upload succeeds and leaves a hole, as on a disk.
