@@ -5,3 +5,5 @@
 - **Fix.** Unless the merged git directory is just the source's, no object is removed from it, and it is given those that the landing refs and index need. A revert never removes one.
 - **Test.** `test/bugs/merges/A-merge-removes-objects-that-the-target-names`
 - **Cost.** Such a merge lists the git directory outside `objects`, and reads both sides' refs. Pruned objects stay until the target runs `git gc`.
+
+**Tried afterwards.** SHA-256, a split index, `assume-unchanged` and a bare repository, after `git prune` and with `--since`. Refs landed without objects: see merge-of-an-unusual-repository-leaves-refs-without-objects.md.

@@ -17,18 +17,19 @@ import (
 // Where a git directory merges file by file, each side's refs may name objects that the other has
 // pruned, or never got. So the target loses none, and gains those that the source's refs need.
 
-// gitDir returns the git directory whose objects a path is among, if that outlives the merge. It may be bare, or a submodule's.
-func (j *joiner) gitDir(path string) string {
-	for at := 0; ; at++ {
-		i := strings.Index(path[at:]+"/", "/objects/")
-		if i < 0 {
-			return ""
+// gitDir returns the git directory, if it outlives the merge, in which a path is an object or may name one. It may be bare, or a submodule's.
+func (j *joiner) gitDir(path string) (dir string, object bool) {
+	names := strings.Split(path, "/")
+	for i := 1; i < len(names); i++ {
+		if !gitrepo.Managed(names[i]) && names[i] != "reftable" {
+			continue
 		}
-		at += i
-		if dir := path[:at]; j.merged(tree.Key(dir+"/HEAD")) != nil && isDir(j.merged(tree.Key(dir+"/refs"))) {
-			return dir
+		dir = strings.Join(names[:i], "/")
+		if j.merged(tree.Key(dir+"/HEAD")) != nil && isDir(j.merged(tree.Key(dir+"/refs"))) {
+			return dir, names[i] == "objects"
 		}
 	}
+	return "", false
 }
 
 // partial reports whether the target may lack some of the source's writes to a git directory after the merge.
@@ -45,7 +46,7 @@ func (r repository) apart() (apart bool) {
 	apart = r.partial()
 	tree.Walk(r.txn, r.dir, func(record index.Record) bool {
 		apart = apart || record.Stamp != (index.Stamp{}) && !r.space.saw(r.plan, record)
-		return !apart && record.Key != r.key("objects")
+		return !apart
 	})
 	return apart
 }
@@ -54,14 +55,14 @@ func (r repository) apart() (apart bool) {
 func (j *joiner) guardObjects(ctx context.Context) error {
 	objects := map[string][]string{}
 	for key := range j.landing {
-		if dir := j.gitDir(tree.Path(key)); dir != "" {
+		if dir, object := j.gitDir(tree.Path(key)); object {
 			objects[dir] = append(objects[dir], key)
-		} else if dir, inside := splitGit(tree.Path(key)); gitrepo.Managed(inside) && objects[dir] == nil && j.gitDir(dir+"/objects") != "" {
+		} else if dir != "" && objects[dir] == nil {
 			objects[dir] = []string{}
 		}
 	}
 	for key := range j.conflicts {
-		if j.plan.Undo != nil && j.gitDir(tree.Path(key)) != "" { // git has touched it since
+		if _, object := j.gitDir(tree.Path(key)); j.plan.Undo != nil && object { // git has touched it since
 			delete(j.conflicts, key)
 		}
 	}
@@ -96,12 +97,15 @@ func (r repository) guard(ctx context.Context) error {
 	return r.Index.ReadCut(ctx, r.plan.Source, r.plan.Layers[0], func(ours index.Reader) error {
 		source, target := tree.NewFS(ctx, ours, r.space.blobs, r.dir), tree.NewFS(ctx, r.txn, r.space.blobs, r.dir)
 		result, refusal := gitrepo.Supply(source, target, lands)
+		if refusal != nil {
+			result, refusal = gitrepo.SupplyAll(source, target, lands)
+		}
 		if source.Err() != nil || target.Err() != nil {
 			return errors.Join(source.Err(), target.Err())
 		} else if refusal == nil {
 			refusal = r.land(result, ours)
 		}
-		if refusal != nil && r.plan.Declined.Where(func(o branch.Omission) bool { return r.space.omits(o, r.key("objects")) }) != nil {
+		if refusal != nil {
 			r.refuse(refusal)
 		}
 		return nil

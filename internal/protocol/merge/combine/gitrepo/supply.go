@@ -33,3 +33,15 @@ func Supply(ours, theirs fs.FS, lands func(name string) bool) (_ Result, err err
 	m.Copy = slices.DeleteFunc(m.Copy, lands)
 	return m.Result, err
 }
+
+// SupplyAll is Supply for a repository that cannot be read: the target gets every file of objects that it lacks.
+func SupplyAll(ours, theirs fs.FS, lands func(name string) bool) (result Result, _ error) {
+	for _, pattern := range []string{"objects/[0-9a-f][0-9a-f]/[0-9a-f]*", "objects/pack/pack-*.pack", "objects/pack/pack-*.idx", "objects/pack/pack-*.promisor"} {
+		names, err := fs.Glob(ours, pattern)
+		if err != nil {
+			return Result{}, err
+		}
+		result.Copy = append(result.Copy, slices.DeleteFunc(names, func(name string) bool { return lands(name) || state{dir: theirs}.has(name) })...)
+	}
+	return result, nil
+}
