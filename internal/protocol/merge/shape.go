@@ -112,7 +112,7 @@ func (j *joiner) leaveOut(path string, m misfit) {
 // makeWay lands the source's entries around a misfit, as the target's own writes.
 func (j *joiner) makeWay(ctx context.Context, m misfit) error {
 	for _, key := range m.stranded {
-		j.landing[key] = index.Record{Key: key}
+		j.unlink(key)
 	}
 	return j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error {
 		for _, key := range slices.Concat(m.above, m.links) {
@@ -122,4 +122,21 @@ func (j *joiner) makeWay(ctx context.Context, m misfit) error {
 		}
 		return nil
 	})
+}
+
+// unlink removes one of the target's names. The file keeps those that the source has not changed.
+func (j *joiner) unlink(key string) {
+	entry := j.merged(key)
+	j.landing[key] = index.Record{Key: key}
+	for i := 0; entry != nil && i < len(entry.Links); i++ {
+		link := tree.Key(entry.Links[i])
+		if other := j.merged(link); other != nil && j.landing[link].Origin == (index.Stamp{}) {
+			rest := *other
+			rest.Links = slices.DeleteFunc(slices.Clone(other.Links), func(name string) bool { return name == tree.Path(key) })
+			if len(rest.Links) == 1 {
+				rest.Links = nil
+			}
+			j.landing[link] = index.Record{Key: link, Entry: &rest}
+		}
+	}
 }
