@@ -1,7 +1,7 @@
 package sql
 
 import (
-	"encoding/json"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -15,6 +15,7 @@ import (
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/test/cluster"
 )
 
 var (
@@ -22,94 +23,129 @@ var (
 	histories    = flag.Uint64("histories", 3, "the number of its seeds")
 )
 
-// migration makes or drops one table (t), column of the table wide (c) or function (f). No name is used twice.
-type migration struct {
+// step is one change of a history. It makes or drops a table (t), a column of the table wide (c) or a function (f),
+// or sets a value: a row of wide (r), or the body of a function (b). Only tables share names.
+type step struct {
 	name  string
-	drops bool
 	nth   int
+	drops int // the nth of what it drops
 }
 
-func (m migration) sql() string {
-	statements := map[byte][2]string{
-		't': {"CREATE TABLE %s (id int PRIMARY KEY)", "DROP TABLE %s"},
-		'c': {"ALTER TABLE wide ADD %s int", "ALTER TABLE wide DROP %s"},
-		'f': {"CREATE FUNCTION %s() RETURNS int LANGUAGE sql AS 'SELECT 1'", "DROP FUNCTION %s"},
-	}[m.name[0]]
-	if m.drops {
-		return fmt.Sprintf(statements[1], m.name)
+// historyValues has the names of the values, and the queries that read them.
+var historyValues = map[string]string{"r1": "SELECT v FROM wide WHERE id = 1", "b1": "SELECT b1()"}
+
+const historySetup = `CREATE TABLE wide (id int PRIMARY KEY, v int); INSERT INTO wide VALUES (1, 0);
+	CREATE FUNCTION b1() RETURNS int LANGUAGE sql AS 'SELECT 0'`
+
+func (m step) sql() string {
+	if m.drops != 0 {
+		return map[byte]string{'t': "DROP TABLE ", 'c': "ALTER TABLE wide DROP ", 'f': "DROP FUNCTION "}[m.name[0]] + m.name
 	}
-	return fmt.Sprintf(statements[0], m.name)
+	return strings.NewReplacer("$name", m.name, "$nth", fmt.Sprint(m.nth)).Replace(map[byte]string{
+		't': "CREATE TABLE draft (id int); ALTER TABLE draft RENAME TO $name; ALTER TABLE $name ADD made int; INSERT INTO $name VALUES (1, $nth)",
+		'c': "ALTER TABLE wide ADD draft int; ALTER TABLE wide RENAME draft TO $name",
+		'f': "CREATE FUNCTION $name() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+		'r': "UPDATE wide SET v = $nth",
+		'b': "CREATE OR REPLACE FUNCTION $name() RETURNS int LANGUAGE sql AS 'SELECT $nth'",
+	}[m.name[0]])
 }
 
-func (m migration) table() string {
-	return map[byte]string{'t': m.name, 'c': "wide"}[m.name[0]]
+func (m step) table() string {
+	return map[byte]string{'t': m.name, 'c': "wide", 'r': "wide"}[m.name[0]]
 }
 
-// migrations are those that a branch has received, and whether each of them landed there.
-type migrations map[migration]bool
+// steps are those that a branch has received, and whether each of them landed there.
+type steps map[step]bool
 
-func (all migrations) names() (names []string) {
+// things returns the steps that made what is still there, oldest first.
+func (all steps) things() (made []step) {
 	for m, landed := range all {
-		if landed && !m.drops {
-			names = append(names, m.name)
+		if landed && m.drops == 0 && historyValues[m.name] == "" {
+			made = append(made, m)
 		}
 	}
 	for m, landed := range all {
-		if landed && m.drops {
-			names = slices.DeleteFunc(names, func(name string) bool { return name == m.name })
-		}
+		made = slices.DeleteFunc(made, func(thing step) bool { return landed && thing.nth == m.drops })
 	}
-	slices.Sort(names)
-	return names
+	slices.SortFunc(made, func(a, b step) int { return a.nth - b.nth })
+	return made
 }
 
 type migrated struct {
 	client.Branch
-	has, inherited migrations
+	has, inherited steps
+	holds          map[string]step // the one that set each value
 	parent         *migrated
 }
 
 type schemaHistory struct {
-	t    *testing.T
-	rand *rand.Rand
-	live []*migrated // main first
-	made int
+	t       *testing.T
+	cluster *cluster.Cluster
+	rand    *rand.Rand
+	live    []*migrated // main first
+	made    int
 
 	landed, refused int
 }
 
-// Each change to a schema arrives once, by whatever route, and one that was left out or undone is not taken for its opposite.
+// Each change arrives once, by whatever route. One that was left out or undone is not taken for its opposite, and no value is overwritten unseen.
 func TestRandomSchemaHistories(t *testing.T) {
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			prepare(t, `CREATE TABLE wide (id int PRIMARY KEY)`)
-			h := &schemaHistory{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*migrated{{Branch: shared.Branch(t, "main"), has: migrations{}}}}
-			for range 70 {
-				b := h.live[h.rand.IntN(len(h.live))]
-				switch n := h.rand.IntN(10); {
-				case len(h.live) < 3 || n == 0 && len(h.live) < 6:
-					h.live = append(h.live, &migrated{shared.Fork(t, b.Name), maps.Clone(b.has), maps.Clone(b.has), b})
-					t.Logf("%s forks %s", b.Name, h.live[len(h.live)-1].Name)
-				case n == 0 && b.parent != nil:
-					t.Logf("%s is discarded", b.Name)
-					require.NoError(t, shared.Client.Discard(t.Context(), api.DiscardRequest{Branches: []string{b.Name}}))
-					h.live = slices.DeleteFunc(h.live, func(other *migrated) bool { return other == b })
-				case n < 5:
-					h.migrate(b)
-				default:
-					h.merge(b, h.live[h.rand.IntN(len(h.live))])
-				}
+			h := &schemaHistory{t: t, cluster: shared, rand: rand.New(rand.NewPCG(seed, 0))}
+			if seed%3 == 0 {
+				share(t)
+				h.cluster = cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 2, Flags: []string{"--postgres-set", "fsync=off"}})
+				change(t, h.cluster.Branch(t, "main"), historySetup)
+			} else {
+				prepare(t, historySetup)
 			}
-			require.Greater(t, h.landed, 4*h.refused, "too many merges needed a choice")
+			h.run()
 		})
 	}
 }
 
+func (h *schemaHistory) run() {
+	main := &migrated{Branch: h.cluster.Branch(h.t, "main"), has: steps{}, holds: map[string]step{}}
+	for name := range historyValues {
+		main.holds[name], main.has[step{name: name}] = step{name: name}, true
+	}
+	h.live = []*migrated{main}
+	for range 70 {
+		b := h.live[h.rand.IntN(len(h.live))]
+		switch n := h.rand.IntN(10); {
+		case len(h.live) < 3 || n == 0 && len(h.live) < 6:
+			h.live = append(h.live, &migrated{h.cluster.Fork(h.t, b.Name), maps.Clone(b.has), maps.Clone(b.has), maps.Clone(b.holds), b})
+			h.t.Logf("%s forks %s", b.Name, h.live[len(h.live)-1].Name)
+		case n == 0 && b.parent != nil:
+			h.t.Logf("%s is discarded", b.Name)
+			require.NoError(h.t, h.cluster.Client.Discard(h.t.Context(), api.DiscardRequest{Branches: []string{b.Name}}))
+			h.live = slices.DeleteFunc(h.live, func(other *migrated) bool { return other == b })
+		case n < 5:
+			h.migrate(b)
+		default:
+			h.merge(b, h.live[h.rand.IntN(len(h.live))])
+		}
+	}
+	require.Greater(h.t, h.landed, 4*h.refused, "too many merges met a conflict that the model lacks")
+}
+
+func named(things []step, name string) bool {
+	return slices.ContainsFunc(things, func(m step) bool { return m.name == name })
+}
+
 func (h *schemaHistory) migrate(b *migrated) {
 	h.made++
-	m, names := migration{name: fmt.Sprintf("%c%d", "tcf"[h.rand.IntN(3)], h.made), nth: h.made}, b.has.names()
-	if len(names) > 0 && h.rand.IntN(3) == 0 {
-		m.name, m.drops = names[h.rand.IntN(len(names))], true
+	m, things := step{name: fmt.Sprintf("%c%d", "tcf"[h.rand.IntN(3)], h.made), nth: h.made}, b.has.things()
+	switch n := h.rand.IntN(12); {
+	case n < 3 && len(things) > 0:
+		dropped := things[h.rand.IntN(len(things))]
+		m.name, m.drops = dropped.name, dropped.nth
+	case n >= 8:
+		m.name = []string{"r1", "b1"}[n%2]
+		b.holds[m.name] = m
+	case n >= 6 && !named(things, "t0"):
+		m.name = "t0"
 	}
 	h.t.Logf("%s: %s", b.Name, m.sql())
 	change(h.t, b.Branch, m.sql())
@@ -121,13 +157,13 @@ func (h *schemaHistory) merge(source, target *migrated) {
 		return
 	}
 	request, excluded := api.MergeRequest{Branch: source.Name, Into: target.Name, KeepSeconds: new(3600.0)}, "none"
-	var since migrations
-	switch tables := slices.DeleteFunc(source.has.names(), func(name string) bool { return name[0] != 't' }); h.rand.IntN(6) {
+	var since steps
+	switch tables := slices.DeleteFunc(source.has.things(), func(m step) bool { return m.name[0] != 't' }); h.rand.IntN(6) {
 	case 0:
-		excluded = append(tables, "wide")[h.rand.IntN(len(tables)+1)]
+		excluded = append(tables, step{name: "wide"})[h.rand.IntN(len(tables)+1)].name
 		request.Exclude = []api.Exclusion{{Store: branch.Rows, Name: excluded}}
 	case 1, 2:
-		if slices.Index(h.live, source.parent) > 0 && source.inherited != nil && isSubset(source.inherited.names(), source.has.names()) {
+		if slices.Index(h.live, source.parent) > 0 && source.inherited != nil && isSubset(source.inherited.things(), source.has.things()) {
 			request.Since, since = source.parent.Name, source.inherited
 		}
 	}
@@ -138,34 +174,87 @@ func (h *schemaHistory) merge(source, target *migrated) {
 			after[m] = landed && m.table() != excluded
 		}
 	}
-	reply, err := shared.Client.Merge(h.t.Context(), request)
-	conflicts, _ := json.Marshal(reply.Conflicts)
-	h.t.Logf("%s merges into %s, since %q, without %s: %s", source.Name, target.Name, request.Since, excluded, conflicts)
-	require.NoError(h.t, err)
-	if !reply.Landed {
-		h.refused++
+	for m := range after {
+		_, received := target.has[m]
+		if landed, had := after[step{name: m.name, nth: m.drops}]; m.drops != 0 && !received && had && !landed {
+			after[m] = false // a branch passes on no drop of what it has left out
+		}
+	}
+	// A value that is new to the target lands, unless the source has not seen what it would replace.
+	holds, contested := maps.Clone(target.holds), map[string]bool{}
+	for name, ours := range source.holds {
+		if _, received := target.has[ours]; !received && after[ours] {
+			holds[name], contested[name] = ours, !source.has[target.holds[name]]
+		}
+	}
+	twins := slices.DeleteFunc(after.things(), func(m step) bool { return m.name != "t0" })
+	contested["t0"] = len(twins) > 1
+
+	h.t.Logf("%s merges into %s, since %q, without %s", source.Name, target.Name, request.Since, excluded)
+	reply, err := h.cluster.Client.Merge(h.t.Context(), request)
+	for round := 0; err == nil && !reply.Landed; round++ {
 		h.check(target)
-		return
+		for _, conflict := range reply.Conflicts {
+			name, take := subject(conflict), []branch.Side{branch.Ours, branch.Theirs}[h.rand.IntN(2)]
+			h.t.Logf("and meets %s: %s %s: %s; its lot is %s", name, conflict.Table, conflict.Key, conflict.Detail, take)
+			switch {
+			case name == "" && round < 2 && strings.Contains(conflict.Detail, "no exact schema in common"):
+				thing := conflict.Key[strings.LastIndex(conflict.Key, " ")+1:]
+				thing = strings.TrimSuffix(thing, "()")
+				take = map[bool]branch.Side{true: branch.Theirs, false: branch.Ours}[named(after.things(), thing) == named(target.has.things(), thing)]
+			case round > 2 || name == "" || name == "t0" && len(twins) < 2:
+				h.refused++
+				return
+			case name == "t0":
+				take = branch.Theirs
+				for _, twin := range twins {
+					after[twin] = target.has[twin]
+				}
+			case take == branch.Ours:
+				holds[name] = source.holds[name]
+			default:
+				holds[name] = target.holds[name]
+			}
+			contested[name], request.Choices = false, append(request.Choices, api.Choice{Conflict: conflict.ID, Take: take})
+		}
+		reply, err = h.cluster.Client.Merge(h.t.Context(), request)
+	}
+	require.NoError(h.t, err)
+	for name, unasked := range contested {
+		require.False(h.t, unasked, "both sides changed %s, and there was no conflict", name)
 	}
 	h.landed++
-	before := target.has
-	target.has, target.inherited = after, nil
+	before, alike := target.has, maps.Equal(target.holds, holds) && request.Choices == nil
+	target.has, target.holds, target.inherited = after, holds, nil
 	h.check(target)
-	if h.rand.IntN(5) == 0 && isSubset(before.names(), after.names()) && (target == h.live[0] || source == h.live[0]) {
+	if h.rand.IntN(3) == 0 && alike && isSubset(before.things(), after.things()) && (target == h.live[0] || source == h.live[0]) {
 		h.revert(target, reply.ID, before)
 	}
 }
 
+// subject returns the name that a conflict is over, if the model has a choice for it.
+func subject(conflict api.Conflict) string {
+	switch {
+	case conflict.Store == branch.Rows && strings.HasSuffix(conflict.Table, "wide") && conflict.Kind == branch.BothChanged:
+		return "r1"
+	case strings.Contains(conflict.Key, "b1"):
+		return "b1"
+	case strings.Contains(conflict.Table+conflict.Key, "t0"):
+		return "t0"
+	}
+	return ""
+}
+
 // revert undoes a merge that has only made things. On main that is a change of its own, and in a branch it leaves main's out.
-func (h *schemaHistory) revert(b *migrated, id uint64, before migrations) {
+func (h *schemaHistory) revert(b *migrated, id uint64, before steps) {
 	h.t.Logf("and that is reverted")
-	reply, err := shared.Client.Revert(h.t.Context(), api.RevertRequest{Merge: id})
+	reply, err := h.cluster.Client.Revert(h.t.Context(), api.RevertRequest{Merge: id})
 	require.NoError(h.t, err)
 	require.True(h.t, reply.Landed, "%s", reply.Conflicts)
-	for _, name := range b.has.names() {
-		if b == h.live[0] && !slices.Contains(before.names(), name) {
+	for _, thing := range b.has.things() {
+		if b == h.live[0] && !slices.Contains(before.things(), thing) {
 			h.made++
-			b.has[migration{name, true, h.made}] = true
+			b.has[step{thing.name, h.made, thing.nth}] = true
 		}
 	}
 	for m := range b.has {
@@ -176,16 +265,23 @@ func (h *schemaHistory) revert(b *migrated, id uint64, before migrations) {
 	h.check(b)
 }
 
-func isSubset(some, all []string) bool {
-	return !slices.ContainsFunc(some, func(name string) bool { return !slices.Contains(all, name) })
+func isSubset(some, all []step) bool {
+	return !slices.ContainsFunc(some, func(m step) bool { return !slices.Contains(all, m) })
 }
 
 func (h *schemaHistory) check(b *migrated) {
 	session := connect(h.t, b.DatabaseURL())
 	defer session.close()
-	names := session.column(`SELECT relname::text FROM pg_class WHERE relname ~ '^t[0-9]+$' AND relnamespace = 'public'::regnamespace
+	var want []string
+	for _, thing := range b.has.things() {
+		want = append(want, thing.name)
+	}
+	require.ElementsMatch(h.t, want, session.column(`SELECT relname::text FROM pg_class WHERE relname ~ '^t[0-9]+$' AND relnamespace = 'public'::regnamespace
 		UNION ALL SELECT attname::text FROM pg_attribute WHERE attrelid = 'wide'::regclass AND attname ~ '^c[0-9]+$'
-		UNION ALL SELECT proname::text FROM pg_proc WHERE proname ~ '^f[0-9]+$' AND pronamespace = 'public'::regnamespace`)
-	slices.Sort(names)
-	require.Equal(h.t, strings.Join(b.has.names(), " "), strings.Join(names, " "), "in %s", b.Name)
+		UNION ALL SELECT proname::text FROM pg_proc WHERE proname ~ '^f[0-9]+$' AND pronamespace = 'public'::regnamespace`), "in %s", b.Name)
+	for _, m := range slices.AppendSeq(b.has.things(), maps.Values(b.holds)) {
+		if query := cmp.Or(historyValues[m.name], map[byte]string{'t': "SELECT made FROM " + m.name}[m.name[0]]); query != "" {
+			require.Equal(h.t, []string{fmt.Sprint(m.nth)}, session.column(query), "%s in %s", m.name, b.Name)
+		}
+	}
 }
