@@ -16,10 +16,37 @@ func (s *State) findGaps(plan *branch.Merge, source, target []*branch.Cut) {
 	for _, id := range slices.Sorted(maps.Keys(plan.Known)) {
 		if r := s.receipts.latest(source, id); r != nil {
 			plan.Unseen = append(plan.Unseen, r.Gaps...)
-			plan.Unsure = plan.Unsure || !r.Sure && (id == plan.Target.Branch || plan.Target.DescendsFrom(id))
 		}
 		if r := s.receipts.latest(target, id); r != nil {
 			plan.Declined = append(plan.Declined, r.Gaps...)
+		}
+	}
+	s.findDoubts(plan, source, target)
+}
+
+// findDoubts counts as a gap all that the source received before gaps were recorded, unless the target can have no more of it.
+func (s *State) findDoubts(plan *branch.Merge, source, target []*branch.Cut) {
+	own, targets := knowledgeOf(source), knowledgeOf(target[1:])
+	var inherited []*branch.Cut // by both
+	for _, cut := range source {
+		if cut.Branch == plan.Target.Branch || targets.Covers(cut) {
+			inherited = append(inherited, cut)
+		} else if targets[cut.Branch] != nil {
+			inherited = append(inherited, targets[cut.Branch])
+		}
+	}
+	certain := s.receipts.memory(inherited).or(func(id branch.ID) *branch.Cut { return own[id] })
+	var doubts branch.Gaps
+	for _, id := range slices.Sorted(maps.Keys(plan.Received)) {
+		if cut := s.receipts.latest(source, id).doubted(); cut != nil && !certain.covers(cut) {
+			doubts = append(doubts, branch.Gap{From: certain(id), To: cut, Of: branch.Omission{All: true}})
+			plan.Unsure = plan.Unsure || id == plan.Target.Branch || targets[id] != nil
+		}
+	}
+	for _, gap := range doubts {
+		// A third branch's cut that one side has handed to the other since is alike in both.
+		if plan.Unsure || !sameCut(gap.To, s.receipts.latest(target, gap.To.Branch).doubted()) {
+			plan.Unseen = append(plan.Unseen, gap)
 		}
 	}
 }
@@ -33,14 +60,17 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 	}
 	for _, cut := range brought(plan) {
 		from := had[cut.Branch]
-		r := receipt{Cut: cut, Took: &branch.Gap{From: from, To: cut}, Sure: true, Plain: report.Written.Generation == "" && omitted.Pieces == nil}
+		r := receipt{Cut: cut, Took: &branch.Gap{From: from, To: cut}, Plain: report.Written.Generation == "" && omitted.Pieces == nil}
 		if earlier := s.receipts.latest(target, cut.Branch); earlier != nil {
-			r.Gaps, r.Sure, r.Plain = slices.Clone(earlier.Gaps), earlier.Sure, r.Plain && earlier.Plain
+			r.Gaps, r.Doubted, r.Plain = slices.Clone(earlier.Gaps), earlier.doubted(), r.Plain && earlier.Plain
 		} else if from != nil {
 			r.Plain = false // nothing says what the branch did before the target was forked from it
 		}
 		if passed := s.receipts.latest(source, cut.Branch); passed != nil {
-			r.Sure, r.Plain = r.Sure && passed.Sure, passed.Plain
+			r.Plain = passed.Plain
+			if doubted := passed.doubted(); doubted != nil && (from == nil || !from.Covers(doubted)) {
+				r.Doubted = doubted
+			}
 			for _, gap := range passed.Gaps {
 				if from != nil && (gap.From == nil || from.Covers(gap.From)) {
 					gap.From = from
@@ -52,6 +82,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}})
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
+		r.Sure = r.Doubted == nil
 		given = append(given, r)
 	}
 	return given

@@ -83,6 +83,8 @@ type Decide struct {
 	Report   Report         `cbor:"4,keyasint"`
 	Before   *branch.Cut    `cbor:"5,keyasint,omitempty"` // see branch.Undo
 	Ended    int64          `cbor:"6,keyasint,omitempty"`
+	// Sure says that Report has all that is left out. The log may still hold decisions of earlier releases, which lack that.
+	Sure bool `cbor:"7,keyasint,omitempty"`
 }
 
 // NotKept is the error for a revert of a merge that keeps nothing for one.
@@ -224,6 +226,9 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	}
 	for _, r := range given(plan, d.Report) {
 		r.Target, r.At = m.Target, d.ClosedAt
+		if !d.Sure {
+			r.Sure, r.Doubted, r.Plain = false, nil, false
+		}
 		s.addReceipt(w, r)
 	}
 	m.Report.Omitted = branch.Omission{} // the receipts have it now

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -29,6 +30,16 @@ type receipt struct {
 	Undone bool        `cbor:"9,keyasint,omitempty"`
 	// Ends are the markers of the other cuts that it holds: reclaim would blur which writes lie between two that are not kept.
 	Ends []uint64 `cbor:"10,keyasint,omitempty"`
+	// Doubted is the last cut of the branch that came before format 5, if later ones have come since.
+	Doubted *branch.Cut `cbor:"11,keyasint,omitempty"`
+}
+
+// doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.
+func (r *receipt) doubted() *branch.Cut {
+	if r == nil || r.Sure {
+		return nil
+	}
+	return cmp.Or(r.Doubted, r.Cut)
 }
 
 // markers returns those of the cuts that r holds.
@@ -73,11 +84,13 @@ func (s *State) linkReceipt(r receipt) {
 
 func (s *State) addReceipt(w consensus.Writer, r receipt) {
 	r.Holds, r.Ends = s.cuts[r.Cut.Rows.Marker] != nil, nil
+	ends := []*branch.Cut{r.Doubted}
 	for _, gap := range r.Gaps {
-		for _, end := range []*branch.Cut{gap.From, gap.To} {
-			if end != nil && s.cuts[end.Rows.Marker] != nil {
-				r.Ends = append(r.Ends, end.Rows.Marker)
-			}
+		ends = append(ends, gap.From, gap.To)
+	}
+	for _, end := range ends {
+		if end != nil && s.cuts[end.Rows.Marker] != nil {
+			r.Ends = append(r.Ends, end.Rows.Marker)
 		}
 	}
 	s.linkReceipt(r)

@@ -145,7 +145,7 @@ func (s *script) run(line string) []string {
 		c.Intend = &Merge{Cut: s.cut(words[0]), Target: s.ids[words[1]], Attempt: fmt.Sprint(s.now), DryRun: option["dry"] != "", Overlaps: option["overlap"] != ""}
 	case "decide": // ID VERDICT
 		s.now++
-		c.Decide = &Decide{ID: branch.MergeID(number(words[0])), Verdict: Verdict(words[1]), ClosedAt: branch.Version(s.now)}
+		c.Decide = &Decide{ID: branch.MergeID(number(words[0])), Verdict: Verdict(words[1]), ClosedAt: branch.Version(s.now), Sure: true}
 	case "finish":
 		c.Finish = branch.MergeID(number(words[0]))
 	case "plan":

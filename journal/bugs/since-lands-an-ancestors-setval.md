@@ -4,4 +4,6 @@
 - **Cause.** The sequences to move were read from every layer of the source.
 - **Fix.** A table's sequence stays if only layers that are left out have set it, and the others have not written to that table.
 - **Test.** `TestSinceLeavesOutAnAncestorsSetval`
-- **Cost.** None. A sequence that no table owns still moves forward, since any row may have drawn from it.
+- **Cost.** None.
+
+**Tried afterwards.** A sequence that no table owns moved all the same. It now stays unless the cuts that land say that their branches drew from it; the same test has both cases.

@@ -5,3 +5,5 @@
 - **Fix.** The revert of a merge that brought the work of an ancestor or a cousin turns all that the merge took into a gap, so the undoing is a conflict there. Reverting the revert closes the gap. Main's reverts travel as before.
 - **Test.** `test/bugs/merges/A-undoing-a-refresh-then-merging-deletes-mains-work`
 - **Cost.** Each receipt records where its merge began. Until that gap's keys are settled, the fork's own edits of them conflict too.
+
+**Tried afterwards.** A revert made by 0.4.0, which still undid main's work: see what-an-earlier-release-left-out-counts-as-seen.md.

@@ -93,13 +93,14 @@ func TestSinceASnapshotDeclinesOnlyTheBranchsOwnChanges(t *testing.T) {
 }
 
 func TestSinceLeavesOutAnAncestorsSetval(t *testing.T) {
-	prepare(t, `CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE notes (n int)`)
+	prepare(t, `CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE notes (n int); CREATE SEQUENCE idle; CREATE SEQUENCE drawn`)
 	main, prepared := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, prepared, `SELECT setval('idle', 2000000000), setval('drawn', 2000000000)`)
 	change(t, prepared, `SELECT setval('orders_id_seq', 2000000000); INSERT INTO orders DEFAULT VALUES`)
 	winner := shared.Fork(t, prepared.Name)
-	change(t, winner, `INSERT INTO notes VALUES (1)`)
+	change(t, winner, `INSERT INTO notes VALUES (nextval('drawn'))`)
 	landsWith(t, winner, main, api.MergeRequest{Since: prepared.Name})
-	requireRows(t, main, `SELECT nextval('orders_id_seq') < 1000000`, "(t)")
+	requireRows(t, main, `SELECT nextval('orders_id_seq') < 1000000, nextval('idle') < 1000000, nextval('drawn') > n FROM notes`, "(t,t,t)")
 }
 
 func TestRevertingTheRevertOfARefreshSeesMainAgain(t *testing.T) {

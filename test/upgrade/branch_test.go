@@ -36,18 +36,35 @@ func change(t *testing.T, b client.Branch, n int) {
 	name := fmt.Sprint("note", n)
 	run(t, b, fmt.Sprintf(`UPDATE users SET mood = 'cross' WHERE id = %[1]d; DELETE FROM orders WHERE id = %[1]d;
 		INSERT INTO orders (user_id, total) VALUES (%[1]d, 100); INSERT INTO log VALUES ('%[2]s')`, n, name))
+	store(t, b, name, b.Name)
+}
+
+// price sets an item's in all three stores.
+func price(t *testing.T, b client.Branch, item, value string) {
+	_, err := cluster.SQL(t, b).Exec(t.Context(), `INSERT INTO prices VALUES ($1, $2) ON CONFLICT (item) DO UPDATE SET price = $2`, item, value)
+	require.NoError(t, err)
+	store(t, b, "price-"+item, value)
+}
+
+// store writes a file and an object.
+func store(t *testing.T, b client.Branch, name, value string) {
 	files := client.OpenFiles(b.Doors, b.Credentials)
-	require.NoError(t, files.WriteFile(t.Context(), name, []byte(b.Name), 0o644))
+	require.NoError(t, files.WriteFile(t.Context(), name, []byte(value), 0o644))
 	_, err := cluster.S3(b).PutObject(t.Context(), &s3.PutObjectInput{
-		Bucket: &b.Doors.Bucket, Key: &name, Body: strings.NewReader(b.Name), ContentType: aws.String("text/plain"), Metadata: map[string]string{"by": b.Name},
+		Bucket: &b.Doors.Bucket, Key: &name, Body: strings.NewReader(value), ContentType: aws.String("text/plain"), Metadata: map[string]string{"by": b.Name},
 	})
 	require.NoError(t, err)
 }
 
 func merge(t *testing.T, c *cluster.Cluster, from, into string) {
-	reply, err := c.Client.Merge(t.Context(), api.MergeRequest{Branch: from, Into: into})
+	land(t, c, api.MergeRequest{Branch: from, Into: into})
+}
+
+func land(t *testing.T, c *cluster.Cluster, request api.MergeRequest) uint64 {
+	reply, err := c.Client.Merge(t.Context(), request)
 	require.NoError(t, err)
-	require.True(t, reply.Landed, "%s: %+v", from, reply.Conflicts)
+	require.True(t, reply.Landed, "%s: %+v", request.Branch, reply.Conflicts)
+	return reply.ID
 }
 
 // show writes out all that a client can see of every branch.

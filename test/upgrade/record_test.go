@@ -71,6 +71,7 @@ func record(t *testing.T, archive, shown string) {
 	merge(t, c, "merged", "main")
 	change(t, main, 7)
 	require.NoError(t, c.Client.Discard(ctx, api.DiscardRequest{Branches: []string{"gone"}}))
+	leaveOut(t, c, func(name string) client.Branch { return fork(api.ForkRequest{Name: name}) })
 
 	require.NoError(t, os.WriteFile(shown, []byte(show(t, c)), 0o644))
 	for _, name := range c.Plan.Processes() {
@@ -83,6 +84,27 @@ func record(t *testing.T, archive, shown string) {
 		"--no-wildcards-match-slash", "--exclude=./*/log", "--exclude=pid", "--exclude=hold", "--exclude=node.toml", "--exclude=postmaster.opts",
 		"-C", string(c.Dir), ".").CombinedOutput()
 	require.NoError(t, err, "%s", out)
+}
+
+// leaveOut makes branches that have received prices and never seen them, and one whose own main has left out. See heedLeftOut.
+func leaveOut(t *testing.T, c *cluster.Cluster, fork func(name string) client.Branch) {
+	main := c.Branch(t, "main")
+	run(t, main, `CREATE TABLE prices (item text PRIMARY KEY, price text)`)
+	for _, item := range []string{"own", "merged", "declined", "calm"} {
+		price(t, main, item, "first")
+	}
+	stale, undone, winner, declined := fork("stale"), fork("undone"), fork("winner"), fork("declined")
+	price(t, main, "own", "main's")
+	price(t, winner, "merged", "winner's")
+	price(t, declined, "declined", "left out")
+	merge(t, c, winner.Name, main.Name)
+	without := []api.Exclusion{{Store: "rows", Name: "prices"}, {Store: "files", Name: "price-*"}, {Store: "objects", Name: "price-"}}
+	landed := land(t, c, api.MergeRequest{Branch: main.Name, Into: undone.Name, KeepSeconds: new(3600.0)})
+	reply, err := c.Client.Revert(t.Context(), api.RevertRequest{Merge: landed})
+	require.NoError(t, err)
+	require.True(t, reply.Landed)
+	land(t, c, api.MergeRequest{Branch: declined.Name, Exclude: without})
+	land(t, c, api.MergeRequest{Branch: main.Name, Into: stale.Name, Exclude: without})
 }
 
 func uploadInParts(t *testing.T, b client.Branch, key string) {

@@ -30,9 +30,47 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			require.NoError(t, err)
 			c := cluster.Start(t, cluster.Options{Archive: archive, Env: []string{"TINE_POSTGRES_BIN="}})
 			require.Equal(t, string(shown), show(t, c))
+			if filepath.Base(name) >= "0.4.0" {
+				heedLeftOut(t, c)
+			}
 			carryOn(t, c)
 		})
 	}
+}
+
+// heedLeftOut checks that no merge overwrites what one from before the upgrade left out, and that others go on as before.
+func heedLeftOut(t *testing.T, c *cluster.Cluster) {
+	main, stale := c.Branch(t, "main"), c.Branch(t, "stale")
+	contests := func(from, into string, items int) (choices []api.Choice) {
+		reply, err := c.Client.Merge(t.Context(), api.MergeRequest{Branch: from, Into: into, DryRun: true})
+		require.NoError(t, err)
+		stores := map[api.Store]int{}
+		for _, conflict := range reply.Conflicts {
+			if conflict.Table == "prices" || strings.HasPrefix(conflict.Key, "price-") {
+				stores[conflict.Store]++
+			}
+			choices = append(choices, api.Choice{Conflict: conflict.ID, Take: "ours"})
+		}
+		require.Equal(t, map[api.Store]int{"rows": items, "files": items, "objects": items}, stores, "%s into %s", from, into)
+		return choices
+	}
+	contests("undone", "main", 2)
+
+	fresh := c.Fork(t, "main")
+	price(t, main, "declined", "later")
+	price(t, main, "calm", "later")
+	contests("main", "declined", 1)
+	merge(t, c, "main", stale.Name)
+	for _, item := range []string{"own", "merged", "calm"} {
+		price(t, stale, item, "stale")
+	}
+	contests(stale.Name, fresh.Name, 2)
+	land(t, c, api.MergeRequest{Branch: stale.Name, Choices: contests(stale.Name, "main", 2)})
+
+	merge(t, c, "main", fresh.Name)
+	price(t, fresh, "merged", "fresh")
+	merge(t, c, fresh.Name, "main")
+	require.Equal(t, []string{"later", "stale", "fresh", "stale"}, texts(t, cluster.SQL(t, main), `SELECT price FROM prices ORDER BY item = 'declined' DESC, item`))
 }
 
 // carryOn writes, forks, merges and reclaims the old branches.

@@ -54,7 +54,7 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	}
 	fault.Point("merge.intended")
 
-	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused}
+	decision := manifest.Decide{ID: record.ID, Verdict: manifest.Refused, Sure: true}
 	before := &marker{Merger: m, wanted: r.Keep > 0}
 	step("waiting for its turn")
 	plan, failure := m.awaitTurn(ctx, record, r.After)

@@ -57,7 +57,10 @@ func (st *staging) exclude(ctx context.Context) error {
 			}
 		}
 	}
-	st.ours, st.omitted.Pieces = &ours, ddl.Omissions(&ours, offered)
+	unseen := st.doubts().Unseen
+	st.ours, st.omitted.Pieces = &ours, slices.DeleteFunc(ddl.Omissions(&ours, offered), func(p branch.Piece) bool {
+		return slices.Contains(unseen, branch.Piece{Key: p.Key, Offered: p.Kept, Kept: p.Offered}) // the source only lacks a change
+	})
 	return nil
 }
 
@@ -121,7 +124,7 @@ func (st *staging) omit(ctx context.Context, offered *schema.Catalog) error {
 	return nil
 }
 
-// omitPositions leaves out the setting of a table's sequence by an ancestor that is left out, unless rows may land that drew from it.
+// omitPositions leaves out the setting of a sequence by an ancestor that is left out, unless rows may land that drew from it.
 func (st *staging) omitPositions(ctx context.Context) error {
 	if st.plan.Since == nil || len(st.set) == 0 {
 		return nil
@@ -132,14 +135,33 @@ func (st *staging) omitPositions(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	undrawn, err := st.undrawn(ctx, rest.Layers)
+	if err != nil {
+		return err
+	}
 	written, err := st.Lander.written(ctx, &rest, st.ours)
 	for _, sequence := range st.ours.Sequences {
-		owns := func(t *schema.Table) bool { return t.Name == *sequence.OwnerTable }
-		if sequence.OwnerTable != nil && !slices.Contains(set, sequence.OID) && !slices.ContainsFunc(written, owns) {
+		used := !slices.Contains(undrawn, sequence.OID)
+		if sequence.OwnerTable != nil {
+			used = slices.ContainsFunc(written, func(t *schema.Table) bool { return t.Name == *sequence.OwnerTable })
+		}
+		if !used && !slices.Contains(set, sequence.OID) {
 			st.set = slices.DeleteFunc(st.set, func(oid uint32) bool { return oid == sequence.OID })
 		}
 	}
 	return err
+}
+
+// undrawn returns the sequences that the source has set, and of which each of some cuts says that its branch has not used them.
+func (st *staging) undrawn(ctx context.Context, cuts []*branch.Cut) ([]uint32, error) {
+	var markers []uint64
+	for _, cut := range cuts {
+		markers = append(markers, cut.Rows.Marker)
+	}
+	return ask.All[uint32](ctx, st.Pool, `
+		SELECT s FROM unnest($1::oid[]) s WHERE cardinality($2::int8[]) = (
+			SELECT count(*) FROM tine.draws WHERE marker = ANY ($2)
+			AND NOT readings ?| (ARRAY['0', s::text] || ARRAY(SELECT real::text FROM tine.positions WHERE sequence = s)))`, st.set, markers)
 }
 
 // omissions returns all that a merge which has been staged leaves out, with what its choices do.
@@ -147,7 +169,7 @@ func (st *staging) omissions() branch.Omission {
 	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced)}
 	for _, table := range st.written {
 		i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() })
-		if i < 0 && len(st.choices) > 0 || i >= 0 && (st.landings[i].joins.partial || st.landings[i].Declined) {
+		if i < 0 && len(st.choices) > 0 && !st.idle[table.Serial()] || i >= 0 && (st.landings[i].joins.partial || st.landings[i].Declined) {
 			all.Tables = append(all.Tables, table.Serial())
 		}
 	}

@@ -57,6 +57,7 @@ type staging struct {
 	vacated    map[uint32]vacancy // by serial
 	joinable   map[uint32]int     // by serial, the rows that could be joined under the target's old schema
 	unplaced   []branch.Piece     // the source's tables and columns that choices keep out
+	idle       map[uint32]bool    // by serial, the written tables that have no landing because they bring nothing
 	remade     ddl.Remade
 	reordering []branch.Conflict // for each table whose columns are made again to keep their order, in case that fails
 	lost       int               // rows that go with the tables which land whole
@@ -271,7 +272,7 @@ func (st *staging) report(store branch.Store, err error) error {
 
 // pair finds the target's table for each one that the source wrote.
 func (st *staging) pair(ctx context.Context) error {
-	st.landings = nil
+	st.landings, st.idle = nil, map[uint32]bool{}
 	for _, ours := range st.written {
 		theirs := schema.Counterpart(st.theirs.Tables, ours)
 		_, whole := st.whole[ours.Serial()]
@@ -294,6 +295,7 @@ func (st *staging) pair(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		st.idle[ours.Serial()] = !news && ddl.Related(schema.Counterpart(st.agreed.Tables, ours), ours)
 		detail, identity := "the target has dropped this table", ""
 		if theirs != nil {
 			detail, identity = "the target has changed this table's key or converted a column's values", fmt.Sprint(theirs.Family)
