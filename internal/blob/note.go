@@ -1,6 +1,11 @@
 package blob
 
-import "bytes"
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"time"
+)
 
 // A note is a blob that Tine keeps for itself, and to which no version points.
 
@@ -9,7 +14,19 @@ const FirstNote ID = formatVersion + "fffffffffff"
 
 // NewNote returns a note's ID and its stored form.
 func NewNote(contents []byte) (ID, []byte) {
-	id := newID(FirstNote, 0, int64(len(contents)))
+	return sealedAs(newID(FirstNote, 0, int64(len(contents))), contents)
+}
+
+// EndOfMarks sorts after every mark and before every other blob: a mark is dated in the first millisecond of time.
+const EndOfMarks ID = formatVersion + "00000000001"
+
+// NewMark returns the ID and the stored form of a blob that is known by its ID alone. A signer's marks have one Stamp.
+func NewMark(signer string, contents []byte) (ID, []byte) {
+	sum := sha256.Sum256([]byte("mark " + signer))
+	return sealedAs(FirstID(time.Time{})+ID(fmt.Sprintf("%x-0-%x", sum[:(randomEnd-timeEnd)/2], len(contents))), contents)
+}
+
+func sealedAs(id ID, contents []byte) (ID, []byte) {
 	stored, _ := readFrames(make([]byte, 0, id.StoredSize()), bytes.NewReader(contents))
 	seal(id, stored)
 	return id, stored

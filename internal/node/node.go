@@ -167,6 +167,7 @@ func (n *node) openStores(ctx context.Context) error {
 		return err
 	}
 	n.blobs = map[index.Space]*blob.Store{}
+	var standins []*standinSet
 	for space, url := range map[index.Space]string{index.Files: n.config.Files, index.Objects: n.config.Objects} {
 		driver, err := drivers.Open(ctx, url)
 		if err != nil {
@@ -175,6 +176,9 @@ func (n *node) openStores(ctx context.Context) error {
 		store := blob.NewStore(driver)
 		n.onStop(func() { _ = store.Close() })
 		n.blobs[space] = store
+		if set, ok := driver.(*drivers.Replicas); ok {
+			standins = append(standins, guardStandins(store, set))
+		}
 	}
 	n.sizeCaches(1)
 	n.tree, n.bucket = tree.New(n.index, n.blobs[index.Files]), bucket.New(n.index, n.blobs[index.Objects])
@@ -199,7 +203,10 @@ func (n *node) openStores(ctx context.Context) error {
 	if detached || err != nil {
 		return err
 	}
-	return n.install(ctx)
+	if err := n.install(ctx); err != nil {
+		return err
+	}
+	return n.claimStandins(ctx, standins, secret) // only now, since a cluster that the database refuses must leave no mark
 }
 
 func (n *node) startProtocols(ctx context.Context) {

@@ -251,9 +251,14 @@ func (r *Replicas) Mend(ctx context.Context, id blob.ID) error {
 	return err
 }
 
-// List merges the servers' lists. It can do without one, since every
-// acknowledged blob is on two.
+// List leaves out marks and notes.
 func (r *Replicas) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID, error] {
+	return r.merged(ctx, Stretch{From: max(from, blob.EndOfMarks), To: min(to, blob.FirstNote)})
+}
+
+// merged merges the servers' lists. It can do without one, since every
+// acknowledged blob is on two.
+func (r *Replicas) merged(ctx context.Context, stretch Stretch) iter.Seq2[blob.ID, error] {
 	return func(yield func(blob.ID, error) bool) {
 		var failures []error
 		heads := make([]blob.ID, len(r.members)) // "" once a list has ended
@@ -262,7 +267,7 @@ func (r *Replicas) List(ctx context.Context, from, to blob.ID) iter.Seq2[blob.ID
 			calls, cancel := context.WithCancel(ctx)
 			defer cancel()
 			late := time.AfterFunc(CallTimeout, cancel)
-			next, stop := iter.Pull2(list(calls, m, Stretch{From: from, To: min(to, blob.FirstNote)}))
+			next, stop := iter.Pull2(list(calls, m, stretch))
 			defer stop()
 			advance[i] = func() {
 				late.Reset(CallTimeout)

@@ -293,3 +293,34 @@ func BenchmarkLife(b *testing.B) {
 		}
 	}
 }
+
+func TestASetBelongsToOneCluster(t *testing.T) {
+	eachKind(t, 3, never, func(t *testing.T, s *set) {
+		var nodes errgroup.Group
+		for range 3 {
+			nodes.Go(func() error { return s.Claim(t.Context(), "first") })
+		}
+		require.NoError(t, nodes.Wait())
+		require.Empty(t, blobtest.List(t, s, "", blob.EndID), "reclaim would delete a mark that it saw")
+		s.stop[0]()
+		require.ErrorIs(t, s.Claim(t.Context(), "second"), drivers.ErrTaken)
+		require.NoError(t, s.Claim(t.Context(), "first"))
+	})
+}
+
+func TestOfClustersThatClaimASetAtOnceAtMostOneGetsIt(t *testing.T) {
+	eachKind(t, 3, never, func(t *testing.T, s *set) {
+		answers := make(chan error)
+		const clusters = 4
+		for i := range clusters {
+			go func() { answers <- s.Claim(t.Context(), fmt.Sprint(i)) }()
+		}
+		refused := 0
+		for range clusters {
+			if errors.Is(<-answers, drivers.ErrTaken) {
+				refused++
+			}
+		}
+		require.GreaterOrEqual(t, refused, clusters-1)
+	})
+}

@@ -83,7 +83,7 @@ func (r *Rig) awaitCopies(ctx context.Context, role string) error {
 	return await(ctx, func(ctx context.Context) error {
 		copies := map[blob.ID]int{}
 		for i := range servers {
-			for id, err := range set.Member(i).List(ctx, "", now) {
+			for id, err := range set.Member(i).List(ctx, blob.EndOfMarks, now) {
 				if err != nil {
 					return err
 				}
