@@ -11,3 +11,5 @@
 **Cost.** A cut that closely follows the making of an empty file, by a program that is still running, waits up to half a second.
 
 **Not done, or wrong at first.** The failure itself was not brought about again. A writer that gets no CPU for over half a second can still be cut with its file empty, as the manual says.
+
+**Tried afterwards.** Forty forks beside a loop that rewrote one file all had it whole. Beside a shell that kept making empty files, a fork took 0.58 s, against 0.07 s at rest.

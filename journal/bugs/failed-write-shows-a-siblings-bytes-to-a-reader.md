@@ -9,3 +9,5 @@
 **Test.** `test/bugs/files/A-failed-write-shows-a-siblings-bytes-to-a-reader`
 
 **Cost.** Clearing each buffer.
+
+**Tried afterwards.** About 9,500 direct reads, in both kinds of mount, of files that were being shortened and regrown while a sibling filled the buffers. None had a foreign byte. No commit was refused in this try.
