@@ -13,7 +13,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Start runs a program in a session of its own, with the listening socket as descriptor 3.
+// OrphanCommand is the argument that makes the tine program call Orphan with the rest.
+const OrphanCommand = "orphan"
+
+// Start runs a program in a session of its own, with the listening socket as descriptor 3. It does so through
+// a process that ends at once, since a harness may kill the caller with all its descendants.
 // It binds the socket first, so of several callers only one starts it; the rest get EADDRINUSE.
 func Start(addr *net.UnixAddr, env []string, program string, args ...string) error {
 	listener, err := net.ListenUnix(addr.Net, addr)
@@ -26,14 +30,19 @@ func Start(addr *net.UnixAddr, env []string, program string, args ...string) err
 		return err
 	}
 	defer socket.Close()
+	return command(socket, env, program, append([]string{OrphanCommand}, args...)).Run()
+}
+
+// Orphan starts this program again with the socket that Start passed, and does not wait for it.
+func Orphan(args []string) error {
+	return command(os.NewFile(3, "socket"), os.Environ(), os.Args[0], args).Start()
+}
+
+func command(socket *os.File, env []string, program string, args []string) *exec.Cmd {
 	cmd := exec.Command(program, args...)
 	cmd.Dir, cmd.Env, cmd.ExtraFiles = "/", env, []*os.File{socket}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	go func() { _ = cmd.Wait() }()
-	return nil
+	return cmd
 }
 
 // Sandbox describes the namespaces and control groups whose end would be this process's too, as far as /proc shows them.
