@@ -47,6 +47,61 @@ Only the first option of each was built. Four planted bugs were caught under the
 
 [bugs-found.md](bugs-found.md) explains these, and the failure below.
 
+## Runs for 0.4.0
+
+`chaos run` made these runs on one machine of 32 cores, which other work kept at a load of 10 to 340. They use PostgreSQL 18 and the stand-in stores unless they say otherwise.
+A *medley* is `--scenario medley --stock --schemas`: every kind of merge, kept answers, appends from two mounts, nested directories, schema changes and relayed clients.
+*Shortcuts* is `--scenario shortcuts`: local mounts, shared commits, composed answers and patched files. A host is a row host of three servers.
+
+| Run | Commit | Minutes | Operations | Merges landed | Faults | Verdict |
+|---|---|---|---|---|---|---|
+| Medley, two hosts, `--shared-mounts`, seed 71 | `ce1f119` | 3.5 | 148,016 | 278 | 18 | Passed |
+| Shortcuts, `--shared-mounts`, seed 72 | `ce1f119` | 3 | 458,714 | 388 | 22 | Passed |
+| `mixed --directory --bucket`, seed 66 | `2db1689` | 3 | 129,392 | 310 | 21 | **Failed**: seven blobs were left in the bucket. A second run left seven too, all 48-byte markers of the store, where one is needed. **Not fixed.** |
+| Medley, one host, PostgreSQL 15, seed 62 | `2db1689` | 4 | 157,889 | 359 | 23 | **Failed** once: a view was read after its branch's discard. Fixed in `ce1f119`. |
+| Shortcuts, `--shared-mounts`, PostgreSQL 15, seed 63 | `2db1689` | 4 | 242,074 | 246 | 25 | Passed |
+| `edits` and `discards`, seeds 64 and 65 | `2db1689` | 4 | 96,868 | 567 | 26 | Passed |
+| Medley, two hosts, `--turnover`, seed 56 | `c3ecb1c` | 5 | 113,212 | 227 | 23 | Passed |
+| Shortcuts, `--shared-mounts`, seed 58 | `c3ecb1c` | 5 | 146,400 | 146 | 28 | Passed |
+| `mixed --faults all`, one host, `--shared-mounts`, seed 59 | `c3ecb1c` | 7 | 193,746 | 401 | 42 | Passed |
+| `flood`, with a budget of 512 MiB, seed 60 | `c3ecb1c` | 2 | 27,245 | 52 | 8 | Passed, at 500 MiB |
+| `commits`, seed 61 | `c3ecb1c` | 2 | 69,344 | 0 | 8 | Passed |
+| Medley, two hosts, `--turnover`, seed 56 | `e119f39` | 5 | 213,954 | 454 | 27 | **Failed**: four records were left on the hosts. The one statement that could write them is fixed in `3dd303c`. |
+| `merges --schemas`, ten episodes, seed 57 | `e119f39` | 4 | 74,716 | 147 | 26 | **Failed** once: a fork showed a view's earlier text. Fixed in `53bb6aa`, with which that seed passed. |
+| Shortcuts, two hosts, seed 55 | `e119f39` | 5 | 308,985 | 290 | 31 | Passed |
+| `throng`, seed 54 | `e119f39` | 4 | 208,448 | 183 | 26 | Passed |
+| Medley, seed 51 | `51cfddf` | 6 | 209,658 | 627 | 35 | Passed |
+| `owned`, one host, seed 52 | `51cfddf` | 5 | 187,393 | 148 | 31 | Passed |
+
+The runs of `throng` and shortcuts took the shortcuts that they are for: by the nodes' counts, at least 10,357 writes shared a commit, 34,706 answers were composed and 3,812 patches were made. Only a few merges into main overtook another, nine in a run at most.
+Every [planted bug](../docs/checker.md#planted-bugs) was caught, at `c3ecb1c`, bar `reveal-refused`, which had lost its effect. It is caught since `2db1689`.
+
+A rollout fails if one operation takes a minute, retries included, and the target is under 0.1%. `merges --schemas` **misses** that: 10 of 1,632 failed, each on a merge, while merges with schema changes were
+being abandoned at every step. Side by side on that seed, this release failed 10 of 2,093 and 0.3.0 failed 13 of 2,742. In `owned`, seven failed through a mistake of the checker's, since mended. No other did.
+
+These are the longest waits in seconds, in the three medleys that passed. Each kind of fault came only a few times, the load lengthens them, and a wait counts for every fault that it overlaps.
+
+| Fault | Control calls | Files | Objects | Rows | Through the relay | Target |
+|---|---|---|---|---|---|---|
+| A node is killed, or loses its power or disk | 1.5 | 2.5 | 2.2 | 1.9 | 2.4 | 3 |
+| A node is paused, frozen or cut off | **16.2** | **5.7** | **3.1** | **11.9** | **12.0** | 3 |
+| A node loses only the database | 0.2 | 0.7 | 0.6 | **7.1** | **5.7** | 3 |
+| Main's primary is killed, frozen or cut off | | | | 8.8 | 8.9 | 15 |
+| A row host's primary, likewise | | | | 8.7 | 9.1 | 15 |
+| Two nodes at once | 7.6 | 7.9 | 7.5 | 9.0 | 8.2 | |
+| Every server loses power | 11.6 | 13.5 | 13.9 | 20.2 | 19.4 | |
+
+The wait of 16.2 s spanned three faults of nodes, and was not traced. The wait for rows matches the ten seconds after which the database frees a silent node's locks.
+
+### Not checked
+
+- Any change after `ce1f119`.
+- With this release's code: separate machines, clock jumps, any run over seven minutes, and the counts of 10,000 interrupted merges and 100,000 raced discards. Earlier runs cover those for 0.2.0, and six machines for 0.3.0.
+- Ever: TLS, scoped tokens, the merge queue, `--choose`, `--exclude` and `--greatest`, git repositories, merges that cross among three or more branches, tables without a key,
+  triggers, conflicts over constraints, changes of types, `TRUNCATE`, a branch's other databases, locks, renamed directories, files over 1 MiB, a local mount that is killed or released, `tine sync`,
+  the promotion of a standby that lacks a commit, and a machine whose monotonic clock stops.
+- A client that goes straight to a door with no timeout. It can hang on a dead machine.
+
 ## Runs for 0.3.0
 
 The runs use PostgreSQL 18 and the stand-in stores. A *medley* is `--scenario medley --stock --schemas`: every kind of merge, kept answers, appends from
