@@ -8,6 +8,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 2, those four alone, with `--real` | A little after `4b4a58f` | 5 | 1 | | None | About 250 at the end | **Broken**: 1 `partial` |
 | 3, all the work | `8b491d5` | 32 | 12 | 288,260 | 34, of all 33 kinds | 118 to 228 | **Broken**: 3 `conflict`, 1 `hang`, 3 `time` |
 | 4, all the work, with `--stock-limits` | `8b491d5` | 7 | 0.5 | | None | About 100 at the start | **Broken**: 1 `conflict` |
+| 4, all the work | `47fe975` | 41 | 12 | 710,628 | 39, of all 33 kinds | 22 to 55 | **Broken**: 1 `state`, 5 `conflict`, 2 `time`. See [Guarantees](../docs/guarantees.md#results). |
 
 ## Breaches
 
@@ -28,6 +29,7 @@ In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` 
 - **A revert leaves things out.** Since 0.5.0, a branch that reverts what it took from a branch that does not descend from it has not seen those writes. The replay demanded that a merge back land, which gave
   most of run 1's breaches. It now demands a conflict at those keys, and that the schema be kept. That is what showed the bug in tables without a key.
   It allows either outcome if the two values are equal, or if the reverted merge came from a descendant that carried others' writes.
+  A second reading found that it also allows either for a vague cell and for a cell of the schema. In those four cases it is less strict than the rule that it replaced, which is still to be mended.
 - **A choice moves the base.** The replay took the latest version that both sides have for the base, though a choice had kept an older one. So in run 3 it objected to a merge that lost nothing.
   It now takes what the source showed when it was merged. This was changed while run 3 was under way, whose verdict is by the new rule.
 

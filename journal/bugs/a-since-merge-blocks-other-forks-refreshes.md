@@ -1,0 +1,9 @@
+# One `--since` merge blocked other forks' refreshes
+
+**Showed.** The check of the promises, seed 41: after such a merge into main, unrelated forks were refused main's next rewrite of a table that they had copied. 0.4.0 does not do that.
+
+**Cause.** Any gap of the source's in all of a branch's writes counted as one in that table, also where the target had seen those writes no more than the source had.
+
+**Open.** No fix yet.
+
+**Test.** `test/bugs/merges/D-a-since-merge-blocks-other-forks-refreshes`, which is expected to fail.
