@@ -82,7 +82,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}})
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
-		r.Sure = r.Doubted == nil
+		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch)
 		given = append(given, r)
 	}
 	return given
@@ -99,7 +99,7 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 		if i < 0 {
 			continue
 		}
-		foreign = foreign || list[i].Undone || s.node(of) != nil && !s.node(of).descendsFrom(target)
+		foreign = foreign || list[i].Undone || !list[i].Descendant && !s.descends(of, target.ID)
 		r := list[len(list)-1]
 		r.Gaps, r.Took, r.Undone = slices.Clone(r.Gaps), list[i].Took, !list[i].Undone
 		if r.Took == nil { // an earlier release did not record where the merge began
@@ -118,6 +118,11 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 		return nil
 	}
 	return given
+}
+
+// descends reports whether a branch, which may be forgotten, is known to descend from another.
+func (s *State) descends(id, ancestor branch.ID) bool {
+	return ancestor == branch.Main && id != branch.Main || s.node(id) != nil && s.node(id).descendsFrom(s.node(ancestor))
 }
 
 // addGap adds one unless it is empty. One that continues another lengthens it, so repeating an exclusion costs nothing.

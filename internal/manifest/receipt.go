@@ -32,6 +32,8 @@ type receipt struct {
 	Ends []uint64 `cbor:"10,keyasint,omitempty"`
 	// Doubted is the last cut of the branch that came before format 5, if later ones have come since.
 	Doubted *branch.Cut `cbor:"11,keyasint,omitempty"`
+	// Descendant means that the branch descends from the target, which nothing else says once it is forgotten.
+	Descendant bool `cbor:"20,keyasint,omitempty"`
 }
 
 // doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.

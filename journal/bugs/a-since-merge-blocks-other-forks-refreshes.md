@@ -4,6 +4,10 @@
 
 **Cause.** Any gap of the source's in all of a branch's writes counted as one in that table, also where the target had seen those writes no more than the source had.
 
-**Open.** No fix yet.
+**Fix.** Only a gap counts that is in a branch of which the target has anything, and that the target does not share.
 
-**Test.** `test/bugs/merges/D-a-since-merge-blocks-other-forks-refreshes`, which is expected to fail.
+**Test.** `test/bugs/merges/D-a-since-merge-blocks-other-forks-refreshes`.
+
+**Cost.** None.
+
+**Not done, or wrong at first.** The fix has had no attempt to break it yet.

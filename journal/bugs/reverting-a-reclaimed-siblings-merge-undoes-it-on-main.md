@@ -4,6 +4,10 @@
 
 **Cause.** A revert leaves a gap unless its merge's source descends from the branch. A source that had been forgotten was taken for a descendant.
 
-**Open.** No fix yet.
+**Fix.** A receipt records whether its branch descends from the target. Where neither it nor the branch's record says so, a revert leaves a gap.
 
-**Test.** `test/bugs/merges/A-reverting-a-reclaimed-siblings-merge-undoes-it-on-main`, which is expected to fail.
+**Test.** `test/bugs/merges/A-reverting-a-reclaimed-siblings-merge-undoes-it-on-main`.
+
+**Cost.** One more optional field in a receipt.
+
+**Not done, or wrong at first.** The fix has had no attempt to break it yet.

@@ -3,6 +3,7 @@ package land
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -188,6 +189,21 @@ func (st *staging) doubts() ddl.Doubts {
 	return doubts
 }
 
+// unseenOfTargets returns the source's gaps in branches of which the target has anything. No other can be in the base.
+func (st *staging) unseenOfTargets() branch.Gaps {
+	return slices.DeleteFunc(slices.Clone(st.plan.Unseen), func(gap branch.Gap) bool {
+		id := gap.To.Branch
+		return id != st.plan.Target.Branch && !st.plan.Target.DescendsFrom(id) && st.plan.Received[id] == nil
+	})
+}
+
+// hasSeenMore reports whether the target may have seen writes to a table that the source has not.
+func (st *staging) hasSeenMore(serial uint32) bool {
+	return slices.ContainsFunc(st.unseenOfTargets().InTable(serial), func(gap branch.Gap) bool {
+		return !slices.ContainsFunc(st.plan.Declined, func(own branch.Gap) bool { return reflect.DeepEqual(own, gap) })
+	})
+}
+
 // checkGaps reports the tables that would bring along, or lose, what an earlier merge left out.
 func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error {
 	for _, ours := range st.ours.Tables {
@@ -197,7 +213,7 @@ func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error 
 		switch {
 		case whole && theirs != nil && ours.Private && declined != nil:
 			st.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
-		case whole && theirs != nil && unseen != nil && theirs.Private:
+		case whole && theirs != nil && theirs.Private && st.hasSeenMore(ours.Serial()):
 			st.tableConflict(ours, "the target has rewritten this table, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)
 		case (unseen != nil || declined != nil) && schema.Counterpart(merged.Tables, ours) == nil && schema.Counterpart(st.agreed.Tables, ours) == nil && len(st.Conflicts) == 0:
 			wrote, err := st.sourceWrote(ctx, ours)
