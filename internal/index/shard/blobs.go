@@ -68,6 +68,7 @@ func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
 	type ownership struct{ shared, open bool }
 	owners := map[branch.ID]ownership{}
 	uses := make([]Use, len(ids))
+	noneSpent := len(ids) > 1 && !s.hasUnder(spent.key()) // likewise
 	for i, id := range ids {
 		owner := id.Owner()
 		here, known := owners[owner]
@@ -78,7 +79,7 @@ func (s State) Probe(ids []blob.ID, since branch.Version) []Use {
 		switch {
 		case here.shared && s.has(refKey(id)):
 			uses[i] = Referenced
-		case here.open && !s.closed(id, firstOpen):
+		case here.open && (noneSpent && id >= firstOpen || !s.closed(id, firstOpen)):
 			uses[i] = Open
 		case meta.Acquitted > since || meta.Suspected > since && s.suspectedSince(id) > since:
 			uses[i] = Stirred
