@@ -8,7 +8,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 2, those four alone, with `--real` | A little after `4b4a58f` | 5 | 1 | | None | About 250 at the end | **Broken**: 1 `partial` |
 | 3, all the work | `8b491d5` | 32 | 12 | 288,260 | 34, of all 33 kinds | 118 to 228 | **Broken**: 3 `conflict`, 1 `hang`, 3 `time` |
 | 4, all the work, with `--stock-limits` | `8b491d5` | 7 | 0.5 | | None | About 100 at the start | **Broken**: 1 `conflict` |
-| 4, all the work | `47fe975` | 41 | 12 | 710,628 | 39, of all 33 kinds | 22 to 55 | **Broken**: 1 `state`, 5 `conflict`, 2 `time`. See [Guarantees](../docs/guarantees.md#results). |
+| 4, all the work | `47fe975` | 41 | 12 | 710,628 | 39, of all 33 kinds | 22 to 55 | **Broken**: 1 `state`, 5 `conflict`, 2 `time`. See [below](#run-4). |
+| 5, all the work | `1740bfa` | 42 | 12 | 440,701 | 38 | 65 to 143 | **Broken**: 3 `conflict`, 4 `time`, none of them traced. See [Guarantees](../docs/guarantees.md#results). |
 
 ## Breaches
 
@@ -41,3 +42,26 @@ On run 3's record, `--corrupt` caught all 46 corruptions.
 ## The other checker
 
 `make chaos CHAOS='--directory --bucket --seed 33'` passed just after `b05c58d`, at a load of 100 to 250: five minutes, 207,904 operations, 37 faults, 412 merges landed, and none of 3,517 rollouts failed.
+
+## Run 4
+
+`make promises PROMISES='--seed 41 --minutes 12'` ran on `47fe975`, on one machine of 32 cores at a load of 22 to 55, with PostgreSQL 18, two row hosts and the stand-in stores.
+It recorded 710,628 calls under 39 faults of 33 kinds. None of 862 rollouts failed, and nothing leaked. **Not every promise held:**
+
+| Breaches | What happened |
+|---|---|
+| 1 | A merge [overwrote what a revert had undone](bugs/reverting-a-reclaimed-siblings-merge-undoes-it-on-main.md), with no conflict. |
+| 1 | A merge [left out a column](bugs/a-column-that-a-revert-brought-back-never-merges.md). |
+| 4 | A merge had a [false conflict](bugs/a-since-merge-blocks-other-forks-refreshes.md). |
+| 2 | Clients waited for over 3 s after one node's fault. |
+
+These are the longest waits, in seconds.
+
+| Fault | Control calls | Files | Objects | Rows | Target |
+|---|---|---|---|---|---|
+| A node is killed or restarted, or loses its disk | 2.1 | 2.3 | 2.3 | 1.4 | 3 |
+| A node is paused, frozen or cut off | 2.2 | 2.4 | **3.1** | **3.2** | 3 |
+| A node loses only the database | 0.0 | 0.6 | 0.6 | **5.1** | 3 |
+| Main's primary is killed, paused or cut off | 8.0 | 0.0 | 2.0 | 8.0 | 15 |
+| A row host's primary, likewise | 0.6 | 0.0 | 0.0 | 8.1 | 15 |
+| Two nodes, or every server, at once | 15.5 | 15.4 | 15.3 | 15.6 | 60 |

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Not done, or wrong at first.** The fix has had no attempt to break it yet.
+**Tried afterwards.** In 20 histories no rewritten table was overwritten without a conflict. [A false conflict](a-reloaded-table-passed-through-a-sibling-conflicts-falsely.md) remains.

@@ -10,4 +10,4 @@
 
 **Cost.** One more optional field in a receipt.
 
-**Not done, or wrong at first.** The fix has had no attempt to break it yet.
+**Tried afterwards.** A sibling, a cousin and a sibling through a child held, alive and reclaimed, for rows, files and schema. A reclaimed child [did not](reverting-a-reclaimed-childs-merge-undoes-its-rows-on-main-but-not-its-schema.md).
