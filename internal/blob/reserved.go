@@ -15,6 +15,8 @@ const (
 	OwnerRecord Record = "owner"
 	// ClaimRecord is there while a restored cluster waits to see whether the owner is still running.
 	ClaimRecord Record = "claim"
+	// ThawRecord has the database's marker from the end of the last backup, which that backup's copy of the store lacks.
+	ThawRecord Record = "thawed"
 
 	// MaxRecord bounds what is read of one.
 	MaxRecord = 4096
@@ -55,7 +57,7 @@ var (
 func KindOf(name string) Kind {
 	id := ID(path.Base(name))
 	switch dir := path.Dir(name); {
-	case name == string(OwnerRecord):
+	case name == string(OwnerRecord), name == string(ThawRecord):
 		return Held
 	case name == string(ClaimRecord), name == "", scratchName.MatchString(name): // a bucket's console makes the empty one
 		return Scratch

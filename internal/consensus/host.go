@@ -228,10 +228,12 @@ func (h *Host) Life() uint64 { return uint64(h.identity.Load().ID) }
 // Cluster is the random number that the cluster got when it was founded or restored.
 func (h *Host) Cluster() uint64 { return h.identity.Load().cluster() }
 
-// Restored reports whether the cluster was founded from a backup.
-func (h *Host) Restored() bool {
-	first := h.identity.Load().Founding
-	return first != nil && first.Backup != ""
+// RestoredFrom returns the id of the backup that the cluster was founded from, if any.
+func (h *Host) RestoredFrom() string {
+	if first := h.identity.Load().Founding; first != nil {
+		return first.Backup
+	}
+	return ""
 }
 
 // Server returns the server on which the other nodes call this one.

@@ -46,7 +46,7 @@ func (n *node) horizon(ctx context.Context) (cut branch.RowCut, err error) {
 // skipForgottenIDs covers a restore, and directories that were put back by too little for the horizon to show it.
 // Then the database has a cut that the manifest lacks, as it also has if every node stopped during a fork.
 func (n *node) skipForgottenIDs(ctx context.Context) error {
-	if n.host.Restored() {
+	if n.host.RestoredFrom() != "" {
 		if err := n.manifest.SkipIDs(ctx, n.host.Cluster()); err != nil {
 			return err
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/objects/bucket"
 	"github.com/tinedb/tine/internal/ops/attach"
+	"github.com/tinedb/tine/internal/ops/backup"
 	"github.com/tinedb/tine/internal/protocol/fork"
 	"github.com/tinedb/tine/internal/protocol/merge"
 	"github.com/tinedb/tine/internal/protocol/reclaim"
@@ -47,12 +48,13 @@ type node struct {
 	manifest *manifest.Manifest
 	index    *index.Index
 
-	rows   *rowstore.Store // main's server
-	router *router.Router
-	blobs  map[index.Space]*blob.Store
-	tree   *tree.Tree
-	bucket *bucket.Bucket
-	plain  *attach.Stores
+	rows    *rowstore.Store // main's server
+	router  *router.Router
+	blobs   map[index.Space]*blob.Store
+	tree    *tree.Tree
+	bucket  *bucket.Bucket
+	plain   *attach.Stores
+	drivers backup.Stores
 
 	cutter    *fork.Cutter
 	merger    *merge.Merger
@@ -167,6 +169,7 @@ func (n *node) openStores(ctx context.Context) error {
 		return err
 	}
 	n.blobs = map[index.Space]*blob.Store{}
+	opened := map[index.Space]blob.Driver{}
 	var standins []*standinSet
 	for space, url := range map[index.Space]string{index.Files: n.config.Files, index.Objects: n.config.Objects} {
 		driver, err := drivers.Open(ctx, url)
@@ -175,12 +178,13 @@ func (n *node) openStores(ctx context.Context) error {
 		}
 		store := blob.NewStore(driver)
 		n.onStop(func() { _ = store.Close() })
-		n.blobs[space] = store
+		n.blobs[space], opened[space] = store, driver
 		if set, ok := driver.(*drivers.Replicas); ok {
 			standins = append(standins, guardStandins(store, set))
 		}
 	}
 	n.sizeCaches(1)
+	n.drivers = backup.Stores{branch.Files: opened[index.Files], branch.Objects: opened[index.Objects]}
 	n.tree, n.bucket = tree.New(n.index, n.blobs[index.Files]), bucket.New(n.index, n.blobs[index.Objects])
 
 	latest := func() (cut branch.RowCut) {

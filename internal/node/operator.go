@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
 	"github.com/tinedb/tine/internal/ops/backup"
@@ -50,7 +51,7 @@ func (n *node) Backup(ctx context.Context, r api.BackupRequest) (api.BackupReply
 			return api.BackupReply{}, err
 		}
 	}
-	return backup.Step(ctx, n.host, n.router, r)
+	return backup.Step(ctx, n.host, n.router, n.drivers, r)
 }
 
 // restorer returns what a new cluster starts from, or nil.
@@ -64,11 +65,18 @@ func (n *node) restorer(ctx context.Context, specs []consensus.GroupSpec) func()
 			return consensus.Backup{}, err
 		}
 		defer database.Close()
+		stores := backup.Stores{}
+		for name, location := range map[branch.Store]string{branch.Files: n.config.Files, branch.Objects: n.config.Objects} {
+			if stores[name], err = drivers.Open(ctx, location); err != nil {
+				return consensus.Backup{}, err
+			}
+			defer stores[name].Close()
+		}
 		var groups []consensus.GroupID
 		for _, spec := range specs {
 			groups = append(groups, spec.ID)
 		}
-		return backup.Open(ctx, n.config.Restore, groups, database)
+		return backup.Open(ctx, n.config.Restore, groups, database, stores)
 	}
 }
 

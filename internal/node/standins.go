@@ -41,6 +41,9 @@ func (n *node) claimStandins(ctx context.Context, sets []*standinSet, secret str
 		claims.Go(func() {
 			for {
 				err := set.Claim(ctx, secret)
+				if from := n.host.RestoredFrom(); err == nil && from != "" {
+					err = set.Outlive(ctx, from)
+				}
 				set.ours.Store(err == nil)
 				if errors.Is(err, drivers.ErrTaken) {
 					n.fail(err)

@@ -1,17 +1,24 @@
-# A rehearsed restore takes a stopped cluster's tree
+# A rehearsed restore took a stopped cluster's tree
 
 **How it showed.** A restore with a copy of the database, but the live tree, took that tree over. The live cluster could not use it again.
+On live stand-ins it started even while the live cluster ran.
 
-**Cause.** A tree that has been restored and one whose cluster is only stopped have the same owner record.
+**Found by.** A tester of the fix that gave each store an owner record.
 
-**Still open.** These fixes were weighed, and none was written.
+**Cause.** A tree that has been restored and one whose cluster is only stopped had the same owner record. Stand-ins' marks come from the cluster's secret, which a restore keeps.
 
-- Refuse a store that has a blob newer than the backup. That misses a cluster which has only renamed or deleted since, and rests on clocks. It also refuses a good copy, since an upload can store its blob during the freeze.
-- Let the old cluster take the store back. By then the restored one may have reclaimed its blobs.
-- Date the owner record. This is the one to try: after the thaw, and before `tine backup` reports success, write the thaw's marker into each store's owner record. A copy from the freeze has an earlier one.
-  `takeOver` then refuses a record at or past the backup's thaw. That number must reach every restored node through the manifest, and `owned` must leave it out of its comparison.
-  It also refuses someone who has lost the database and the nodes, and has only the live tree. So it needs a way to take that tree on purpose, which does not exist yet.
+**Fix.** After the thaw, and before `tine backup` reports success, each live store gets a sign that its copy lacks: `.tine/thawed` with the database's marker, or in stand-ins a mark named by the backup.
+A restore looks for it before it changes anything. A store that another restore or an upgrade has taken since the backup is refused by its owner record.
+Someone who has only the live tree removes the sign.
 
-Stand-ins have the same gap, even while the live cluster runs: their marks come from the cluster's secret, which a restore keeps.
+**Not done.**
 
-**Test.** `test/bugs/operating/A-a-rehearsed-restore-takes-a-stopped-clusters-tree`
+- Refusing a store that has a blob newer than the backup. That misses a cluster which has only renamed or deleted since, and rests on clocks.
+- Letting the old cluster take the store back. By then the restored one may have reclaimed its blobs.
+- Having a restored cluster write a fresh marker at each start. One that restarts during a later backup would spoil that backup's copy.
+- Refusing stand-ins that hold no blob. They have nothing to lose, and a cluster with only rows is restored on them. Two clusters that both go on using such a set still delete each other's blobs.
+  Real stores have no such gap.
+
+**Test.** `test/bugs/operating/A-a-rehearsed-restore-takes-a-stopped-clusters-tree`; `test/bugs/operating/A-a-rehearsed-restore-takes-the-live-stand-ins`; `TestBackupAndRestore`; `TestRestoredClusterTakesOnlyAStoreThatNobodyDefends`
+
+**Cost.** A backup fails if the tree or the bucket cannot be written. Stand-ins keep a mark for each backup. A restore that fails after taking a store needs a fresh copy of it.

@@ -55,6 +55,11 @@ func TestBackupAndRestore(t *testing.T) {
 	l.stop()
 	s.refuses("stop every node", "abandon", "--config", s.configFile(0), "--discard-branches")
 
+	for _, store := range []string{"files", "objects"} {
+		require.NoError(t, os.MkdirAll(s.path("live-"+store), 0o755))
+		require.NoError(t, os.Rename(s.path("stores", store, ".tine"), s.path("live-"+store, ".tine")))
+	}
+
 	// The database alone goes back in time: nothing may be read from it.
 	s.restoreStores("saved")
 	await(t, "status to say why", func() bool { return strings.Contains(s.tine("status"), "has been restored") })
@@ -73,6 +78,12 @@ func TestBackupAndRestore(t *testing.T) {
 	s.refuses("number of shards", append(restore, "--shards", "4", "--dir", t.TempDir())...)
 	s.restoreStores("early")
 	s.refuses("the database is older", restore...)
+	for _, store := range []string{"files", "objects"} {
+		s.restoreStores("saved")
+		require.NoError(t, os.RemoveAll(s.path("stores", store)))
+		require.NoError(t, os.Rename(s.path("live-"+store), s.path("stores", store)))
+		s.refuses("the store of "+store+" is newer than the backup", restore...)
+	}
 
 	s.restoreStores("saved")
 	s.startFounders("--restore", file)

@@ -32,9 +32,32 @@ func (r *Replicas) putUnopposed(ctx context.Context, mark blob.ID, stored []byte
 		if err != nil {
 			return err
 		}
-		if id.Stamp() != mark.Stamp() {
+		if id.Stamp() != mark.Stamp() && id.Size() != int64(len(outlived)) {
 			return ErrTaken
 		}
 	}
 	return r.Put(ctx, mark, stored)
+}
+
+// outlived is in the mark of a backup, which is told from a cluster's by its size.
+const outlived = "outlived"
+
+// Outlive records that the set has been in use since a backup.
+func (r *Replicas) Outlive(ctx context.Context, backup string) error {
+	mark, stored := blob.NewMark(backup, []byte(outlived))
+	return r.Put(ctx, mark, stored)
+}
+
+// Outlived reports whether the set has been in use since a backup, and holds any blob.
+func (r *Replicas) Outlived(ctx context.Context, backup string) (bool, error) {
+	mark, _ := blob.NewMark(backup, []byte(outlived))
+	if _, err := r.Get(ctx, mark, 0, mark.StoredSize()); errors.Is(err, blob.ErrMissing) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	for _, err := range r.List(ctx, blob.EndOfMarks, blob.FirstNote) {
+		return err == nil, err
+	}
+	return false, nil
 }

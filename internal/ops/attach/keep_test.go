@@ -131,6 +131,7 @@ func TestRestoredClusterTakesOnlyAStoreThatNobodyDefends(t *testing.T) {
 	<-stopped
 
 	require.NoError(t, restored.acquire(ctx, true))
+	require.ErrorIs(t, s.restored().acquire(ctx, true), errInherited)
 	require.ErrorContains(t, s.blobs.Delete(ctx, ids), "restored")
 	require.Error(t, s.purge(ctx))
 	require.FileExists(t, ids[0].PathIn(s.root))

@@ -161,7 +161,10 @@ func (m *mirror) acquire(ctx context.Context, attaching bool) error {
 		found, err = m.markOld(ctx, blob.ID(want.Store))
 	case found.Store != want.Store:
 		err = m.errAbsent()
-	case found.Cluster != m.index.Cluster():
+	case found.Cluster == m.index.Cluster():
+	case found.Cluster != want.Cluster:
+		err = errInherited
+	default:
 		found, err = m.takeOver(ctx, want.Store)
 	}
 	if err == nil && found != nil && (found.Cluster != m.index.Cluster() || want != nil && found.Store != want.Store) {
@@ -228,7 +231,10 @@ func (m *mirror) markOld(ctx context.Context, marker blob.ID) (*owner, error) {
 	return m.writeOwner(ctx, string(marker), false)
 }
 
-var errDefended = refusal{errors.New("the cluster that was backed up is still running on this store; stop it, or give the restored one a copy of the store")}
+var (
+	errDefended  = refusal{errors.New("the cluster that was backed up is still running on this store; stop it, or give the restored one a copy of the store")}
+	errInherited = refusal{errors.New("another restore, or an upgrade, has come between the backup and this store; use the copy that was made with the backup")}
+)
 
 // takeOver takes a store from the cluster that this one was restored from, unless that is running on it.
 func (m *mirror) takeOver(ctx context.Context, store string) (*owner, error) {

@@ -31,7 +31,7 @@ type cursor struct {
 }
 
 // Step takes one step of a backup. It keeps nothing, so any node can take the next.
-func Step(ctx context.Context, host *consensus.Host, servers *router.Router, r api.BackupRequest) (reply api.BackupReply, err error) {
+func Step(ctx context.Context, host *consensus.Host, servers *router.Router, stores Stores, r api.BackupRequest) (reply api.BackupReply, err error) {
 	if r.ID == "" {
 		return reply, branch.ErrInvalid.Withf("a backup needs an id")
 	}
@@ -54,6 +54,9 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, r a
 			err = host.StepFreeze(ctx, r.ID, consensus.Thaw)
 			reply.Data = frame{Thawed: new(markers[branch.MainHost]), Hosts: markers}.encode()
 			excuse(ctx, servers, 0)
+		}
+		if err == nil {
+			err = stores.outlive(ctx, r.ID, markers[branch.MainHost])
 		}
 	case api.BackupRead:
 		return read(ctx, host, groups, r)
@@ -94,8 +97,8 @@ func read(ctx context.Context, host *consensus.Host, groups []consensus.GroupID,
 }
 
 // Open checks a backup's file, that it has the given groups, and that the
-// database is the one that was backed up with it.
-func Open(ctx context.Context, path string, groups []consensus.GroupID, database *rowstore.Store) (backup consensus.Backup, err error) {
+// stores are those that were backed up with it.
+func Open(ctx context.Context, path string, groups []consensus.GroupID, database *rowstore.Store, stores Stores) (backup consensus.Backup, err error) {
 	var first head
 	var thawed branch.RowCut
 	var from, to map[branch.HostID]branch.RowCut
@@ -119,6 +122,9 @@ func Open(ctx context.Context, path string, groups []consensus.GroupID, database
 		return backup, branch.ErrInvalid.Withf("the database is older than %s; %s", path, remedy)
 	case passed:
 		return backup, branch.ErrInvalid.Withf("the database is newer than %s; %s", path, remedy)
+	}
+	if err := stores.checkCopies(ctx, first); err != nil {
+		return backup, err
 	}
 	if err := database.AcceptRecovery(ctx); err != nil {
 		return backup, err
