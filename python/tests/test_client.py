@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import http.server
+import multiprocessing
 import os
 import socket
 import subprocess
@@ -148,6 +149,16 @@ class ClientTest(unittest.TestCase):
         with tine.Client(f"http://127.0.0.1:{proxy.server_port}") as client, client.fork(count=2, labels=labels) as group:
             self.assertEqual(proxy.calls, 2)
             self.assertEqual(self.client.list(labels), [branch.info for branch in group])
+
+    def test_a_forked_process_can_use_asyncio(self):
+        def work():
+            asyncio.run(asyncio.wait_for(tine.AsyncClient().list(), 60))
+
+        work()
+        child = multiprocessing.get_context("fork").Process(target=work)
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
 
     def test_a_dead_node_is_passed_over(self):
         dead = self.enterContext(socket.socket())

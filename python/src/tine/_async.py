@@ -20,21 +20,27 @@ P = ParamSpec("P")
 T = TypeVar("T")
 Made = TypeVar("Made", "AsyncBranch", "AsyncGroup")
 
-# Threads start only as calls overlap; asyncio's own pool would hold a group's commands to a few at a time.
-_threads = ThreadPoolExecutor(max_workers=4096, thread_name_prefix="tine")
+
+@functools.cache
+def _threads() -> ThreadPoolExecutor:
+    """Threads start only as calls overlap; asyncio's own pool would hold a group's commands to a few at a time."""
+    return ThreadPoolExecutor(max_workers=4096, thread_name_prefix="tine")
+
+
+os.register_at_fork(after_in_child=_threads.cache_clear)  # a forked process has none of its parent's threads
 
 
 async def _call(function: Callable[P, T], *args: P.args, **kwargs: P.kwargs) -> T:
-    return await asyncio.wrap_future(_threads.submit(function, *args, **kwargs))
+    return await asyncio.wrap_future(_threads().submit(function, *args, **kwargs))
 
 
 async def _acquire(make: Callable[[], T], undo: Callable[[T], object]) -> T:
     """As `_call`, but what is made for a task that has been cancelled meanwhile is undone."""
-    future = _threads.submit(make)
+    future = _threads().submit(make)
     try:
         return await asyncio.wrap_future(future)
     except asyncio.CancelledError:
-        _threads.submit(lambda: undo(future.result()))
+        _threads().submit(lambda: undo(future.result()))
         raise
 
 

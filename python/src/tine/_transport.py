@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import os
 import queue
 import random
 import socket
@@ -32,6 +33,7 @@ class _Node:
             raise ValueError(f"{url!r} is not a node's URL; give http://HOST:PORT, or several separated by commas")
         self.tls = tls
         self.idle: deque[http.client.HTTPConnection] = deque()
+        self.process = os.getpid()
         self.shunned_until = 0.0
 
     def connect(self) -> http.client.HTTPConnection:
@@ -41,6 +43,9 @@ class _Node:
 
     def post(self, name: str, body: bytes, headers: dict[str, str], rivals: Sequence["_Node"]) -> tuple[int, bytes]:
         """Has no deadline, since a large merge may take minutes. It gives up when the node is unhealthy."""
+        if self.process != os.getpid():  # a forked process shares its parent's sockets, and would read others' replies
+            self.close()
+            self.process = os.getpid()
         try:
             connection = self.idle.pop()
         except IndexError:
