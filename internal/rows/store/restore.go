@@ -70,6 +70,11 @@ func (s *Store) ExpectsRestored(ctx context.Context) (bool, error) {
 	return ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.restored_hosts WHERE NOT checked)`)
 }
 
+// ExpectsRestoredHost reports whether that one has.
+func (s *Store) ExpectsRestoredHost(ctx context.Context, host branch.HostID) (bool, error) {
+	return ask.One[bool](ctx, s.admin, `SELECT EXISTS (SELECT FROM tine.restored_hosts WHERE host = $1 AND NOT checked)`, host)
+}
+
 // CheckRestored fails if host is not what ExpectRestored has asked for. Otherwise it calls restart, unless a node has.
 func (s *Store) CheckRestored(ctx context.Context, host *Store, restart func() error) error {
 	return classify("checking a restore", pgx.BeginFunc(ctx, s.admin, func(tx pgx.Tx) error {

@@ -74,10 +74,10 @@ func (r *Router) prepare(ctx context.Context, s *server, host manifest.Host) boo
 	if r.Team(host.ID) == nil || !steward && r.record(host.ID).State == manifest.Joining || r.manifest.Sync(ctx) != nil {
 		return false
 	}
-	if new(r.record(host.ID)).Departing() {
+	err := r.main.CheckRestored(ctx, s.Store, func() error { return follow.Restart(ctx, r.main.Store, s.Store) })
+	if err == nil && new(r.record(host.ID)).Departing() {
 		return true
 	}
-	err := r.main.CheckRestored(ctx, s.Store, func() error { return follow.Restart(ctx, r.main.Store, s.Store) })
 	if err == nil && steward {
 		err = follow.Enlist(ctx, r.main.Store, s.Store)
 	}

@@ -92,6 +92,12 @@ func (r *Router) nextStep(ctx context.Context, host manifest.Host) (manifest.Hos
 func (r *Router) uninstall(ctx context.Context, host manifest.Host) error {
 	ctx, cancel := context.WithTimeout(ctx, uninstallTimeout)
 	defer cancel()
+	if unproven, err := r.main.ExpectsRestoredHost(ctx, host.ID); err != nil {
+		return err
+	} else if unproven {
+		slog.Warn("a removed row host is left as it is, since it may serve the cluster that this one was restored from", "host", host.Name)
+		return nil
+	}
 	// An earlier try may have removed the host's cuts, so it need not have the latest.
 	store, err := rowstore.Open(ctx, rowstore.Config{URL: host.URL, Secret: r.main.Secret(), Host: host.ID})
 	if err != nil {
