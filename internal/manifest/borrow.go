@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -25,8 +26,38 @@ func (s *State) borrow(w consensus.Writer, plan *branch.Merge) {
 	if !plan.Upward() && plan.Undo == nil {
 		lenders = append(lenders, plan.Source.Branch)
 	}
-	target := s.node(plan.Target.Branch)
-	lenders = slices.DeleteFunc(lenders, func(id branch.ID) bool { return id == branch.Main || id == target.ID })
+	s.lend(w, s.node(plan.Target.Branch), lenders...)
+}
+
+// keepBases is for a merge that gives some receipts. Where a branch's changes to the schema have now gone by two routes,
+// only its own cut is a base for those who took them, so they all borrow it.
+func (s *State) keepBases(w consensus.Writer, plan *branch.Merge, given []receipt) {
+	own, borrowed := knowledgeOf(plan.Layers), s.borrowed(plan.Layers)
+	for _, r := range given {
+		switch id := r.Cut.Branch; {
+		case r.Plain || id == branch.Main || plan.Target.DescendsFrom(id):
+		case own[id] != nil && len(s.receipts.holders[id]) > 1:
+			for _, holder := range slices.Sorted(maps.Keys(s.receipts.holders[id])) {
+				if n := s.node(holder); !n.descendsFrom(s.node(id)) && !s.hasThroughMain(n, id) {
+					s.lend(w, n, id)
+				}
+			}
+		case slices.Contains(borrowed, id):
+			s.lend(w, s.node(plan.Target.Branch), id)
+		}
+	}
+}
+
+// hasThroughMain reports whether a branch's cut of main holds all that it has received of another.
+func (s *State) hasThroughMain(n *node, id branch.ID) bool {
+	has := s.receipts.memory(now(&n.view).Cuts())
+	return s.receipts.memory([]*branch.Cut{has(branch.Main)}).covers(has(id))
+}
+
+func (s *State) lend(w consensus.Writer, target *node, lenders ...branch.ID) {
+	lenders = slices.DeleteFunc(lenders, func(id branch.ID) bool {
+		return id == branch.Main || id == target.ID || slices.Contains(target.Borrows, id)
+	})
 	if target.ID == branch.Main || len(lenders) == 0 {
 		return
 	}

@@ -57,15 +57,15 @@ func (rs receipts) memory(layers []*branch.Cut) memory {
 // commonFinder describes the bases of one plan.
 type commonFinder struct {
 	*State
-	source   []*branch.Cut
-	branches []branch.ID // those that both sides may have, the likeliest bases first
-	likely   int         // how many of those there are
+	lineages [][]*branch.Cut // the source's, the target's, and those of the tips so far
+	branches []branch.ID     // those that both sides may have, the likeliest bases first
+	likely   int             // how many of those there are
 	steps    int
 }
 
 // findCommon returns the schema that a plan's source shares with a target that has received some knowledge.
 func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, received branch.Knowledge) *branch.Common {
-	f := &commonFinder{State: s, source: source.Cuts()}
+	f := &commonFinder{State: s, lineages: [][]*branch.Cut{source.Cuts(), target.Cuts()}}
 	for _, agreed := range plan.Agreed {
 		f.branches = append(f.branches, agreed.View.Branch)
 	}
@@ -78,7 +78,7 @@ func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, re
 		}
 		return lineage(id)
 	}
-	return f.common(s.receipts.memory(f.source).and(theirs))
+	return f.common(s.receipts.memory(source.Cuts()).and(theirs))
 }
 
 // tip is a cut that no other in a memory holds.
@@ -88,19 +88,27 @@ type tip struct {
 	holds   memory
 }
 
+// isPlain reports whether a cut's branch had itself changed no schema by then. Whoever has a later cut may not know that.
+func (f *commonFinder) isPlain(cut *branch.Cut) bool {
+	return slices.ContainsFunc(f.lineages, func(layers []*branch.Cut) bool {
+		r := f.receipts.latest(layers, cut.Branch)
+		return r != nil && r.Plain && r.Cut.Covers(cut)
+	})
+}
+
 func (f *commonFinder) tips(shared memory) (tips []tip) {
 	for i, id := range f.branches {
 		cut := shared(id)
 		if cut == nil || slices.ContainsFunc(tips, func(t tip) bool { return t.holds.covers(cut) }) {
 			continue
 		}
-		if r := f.receipts.latest(f.source, id); i >= f.likely && r != nil && r.Plain {
+		if i >= f.likely && f.isPlain(cut) {
 			continue
 		}
 		next := tip{cut: cut, holds: f.receipts.memory([]*branch.Cut{cut})}
 		if n := f.node(id); n != nil && f.cuts[cut.Rows.Marker] != nil {
 			next.instant = &branch.Instant{View: &n.view, Cut: cut}
-			next.holds = f.receipts.memory(next.instant.Cuts())
+			next.holds, f.lineages = f.receipts.memory(next.instant.Cuts()), append(f.lineages, next.instant.Cuts())
 			tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
 		}
 		tips = append(tips, next)

@@ -220,20 +220,24 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.Format = format
 	s.number(m)
 	plan := s.Plan(m.ID)
-	given := s.receiptsFor
+	receiptsFor := s.receiptsFor
 	if plan.Undo != nil {
-		given = s.receiptsForRevert
+		receiptsFor = s.receiptsForRevert
 	}
-	for _, r := range given(plan, d.Report) {
+	given := receiptsFor(plan, d.Report)
+	for _, r := range given {
 		r.Target, r.At = m.Target, d.ClosedAt
 		if !d.Sure {
 			r.Sure, r.Doubted, r.Plain = false, nil, false
 		}
-		s.addReceipt(w, r)
+		s.addReceipt(w, r, d.Before != nil)
 	}
 	m.Report.Omitted = branch.Omission{} // the receipts have it now
 	if d.Report.Written.Generation != "" {
 		s.borrow(w, plan)
+	}
+	if d.Sure && plan.Undo == nil {
+		s.keepBases(w, plan, given)
 	}
 	m.Ended, m.ClosedAt = max(d.Ended, m.Started), d.ClosedAt
 	if d.Before != nil {
