@@ -37,25 +37,29 @@ var starting = consensus.Fitness{Lacks: []string{lackDatabase, lackTree, lackBuc
 
 // watchFitness keeps the other nodes told of this one's fitness, until ctx ends.
 func (n *node) watchFitness(ctx context.Context) {
-	var treeLost, bucketLost atomic.Bool
+	var cutOff, treeLost, bucketLost atomic.Bool
 	var probes sync.WaitGroup
 	defer probes.Wait()
+	reachMethod.Handle(n.peers, func(ctx context.Context, _ *struct{}) (*bool, error) { return new(n.rows.Reaches(ctx)), nil })
+	probes.Go(func() { watchRoute(ctx, n.rows, n.anotherReaches, &cutOff) })
 	probes.Go(func() { watchStore(ctx, n.probeTree, &treeLost) })
 	probes.Go(func() { watchStore(ctx, n.blobs[index.Objects].Probe, &bucketLost) })
 
 	level := time.Now() // when this node was last no worse off than any other
 	for retry.Sleep(ctx, fitnessEvery) {
 		now := consensus.Fitness{Failing: n.manifest.Failing()}
-		for name, lost := range map[string]bool{lackDatabase: n.rows.Lost(), lackTree: treeLost.Load(), lackBucket: bucketLost.Load()} {
+		proven := cutOff.Load()
+		for name, lost := range map[string]bool{lackDatabase: proven || n.rows.Lost(), lackTree: treeLost.Load(), lackBucket: bucketLost.Load()} {
 			if lost {
 				now.Lacks = append(now.Lacks, name)
 			}
 		}
 		slices.Sort(now.Lacks)
-		if !n.outdone(now) {
+		outdone := n.outdone(now)
+		if !outdone {
 			level = time.Now()
 		}
-		now.Aside = time.Since(level) > worseFor
+		now.Aside = outdone && proven || time.Since(level) > worseFor
 		n.announce(now)
 		n.alone.Store(n.hearsNobody())
 	}

@@ -1,9 +1,16 @@
-# A node that loses the database holds up forks for five seconds
+# A node that loses the database held up forks for five seconds
 
 **Showed.** A fork took 4.7 s, where 3 s is promised.
 
-**Cause.** The waits before a node counts the database as lost, and then stands aside, add up to five seconds.
+**Found by.** The promise check.
 
-**Open.** No fix has been built. Shorter waits could put healthy nodes out of service under load. The fix to try is to ask another node after the first late check.
+**Cause.** The waits before a node counts the database as lost, and then stands aside, add up to five seconds. They are long because a timeout cannot tell a broken route from a slow database.
 
-**Test.** `test/bugs/core/D-a-node-that-loses-the-database-holds-up-forks-for-five-seconds`, which is expected to fail.
+**Fix.** Those waits stand, and there is a quicker way that needs evidence. Once its check is 0.75 s late, a node asks the others to connect. It stands aside if one does, it then fails to for a second
+plus three times what the other took, another connects again, and its own check is still unanswered. No lease or fence is involved. The fork took 2.2 s, at a load of 87.
+
+Shortening the old waits was not tried: they compare beacons, so a node that was slow to report an outage would have put the others out of service.
+
+**Test.** `TestOnlyANodeThatIsMuchWorseOffIsCutOff`, on a simulated clock, and `test/bugs/core/D-a-node-that-loses-the-database-holds-up-forks-for-five-seconds`.
+
+**Cost.** Four checks of the database a second, not two. While the database is silent, each node makes a few more attempts to connect.

@@ -1,9 +1,14 @@
-# A relayed client waits over three seconds for a paused node
+# A relayed client waited over three seconds for a paused node
 
 **Showed.** Twelve waits were 2.6 to 3.1 s, where 3 s is promised.
 
-**Cause.** The relay's grace of two seconds, its pause between probes and two head starts add up to that.
+**Found by.** The promise check.
 
-**Open.** No fix has been built. A grace of one second once cut off the clients of nodes that were only slow, so it needs a check under load.
+**Cause.** The relay's grace of two seconds, its pause between probes and two head starts add up to that. Reading showed a second way: a client that came before the verdict dialed the frozen door for a full three seconds.
 
-**Test.** `test/bugs/core/D-relayed-client-waits-over-three-seconds-for-a-paused-node`, which is expected to fail.
+**Fix.** The grace is 1.5 s and the pause 0.25 s. A door has 2.1 s for a probe, which is more than the other nodes give it, and longer when its rivals are slow too.
+A new client waits a second for one door, and then the next is dialed as well. Twelve waits were 2.1 to 2.3 s, at a load of 75 to 87.
+
+**Test.** `test/bugs/core/D-relayed-client-waits-over-three-seconds-for-a-paused-node` and `TestANewClientDoesNotWaitOutAFrozenDoor`.
+
+**Cost.** Twice as many probes. A node that stalls for 2.1 to 2.6 s while another answers now loses its relayed sessions. A limit of 1.6 s once did that to a healthy node at a load of 150.

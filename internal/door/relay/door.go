@@ -17,9 +17,12 @@ import (
 )
 
 const (
-	probeEvery = 500 * time.Millisecond
+	probeEvery = 250 * time.Millisecond
 	// grace is added to a door's head start over its rivals, since being cut off costs clients their transactions.
-	grace        = 2 * time.Second
+	// A door so has 2.1 s for a probe, and as much more as its rivals take for theirs.
+	grace = 1500 * time.Millisecond
+	// dialAlone is how long a new client waits for one door before the next is dialed too.
+	dialAlone    = time.Second
 	probeTimeout = 3 * time.Second
 	// hopelessAfter is how long a door may be silent before its clients are cut off even though no other answers.
 	hopelessAfter = 30 * time.Second

@@ -193,14 +193,48 @@ func (r *Relay) connect(doors []*door) (*door, net.Conn, error) {
 			heard = append(heard, d)
 		}
 	}
+	return r.dialInTurn(slices.Concat(heard, silent), doors)
+}
+
+// dialInTurn returns the first door to answer. It does not wait out one that is slow, since a new client has nothing to lose there.
+func (r *Relay) dialInTurn(order, doors []*door) (*door, net.Conn, error) {
+	type outcome struct {
+		door *door
+		conn net.Conn
+		err  error
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	outcomes := make(chan outcome)
 	var failures []error
-	for _, d := range slices.Concat(heard, silent) {
-		conn, err := d.dial(r.ctx)
-		d.note(r.ctx, conn, doors)
-		if err == nil {
-			return d, conn, nil
+	for next := 0; len(failures) < len(order); {
+		if next < len(order) {
+			go func(d *door) {
+				conn, err := d.dial(ctx)
+				if err != nil {
+					d.note(r.ctx, nil, doors)
+				}
+				select {
+				case outcomes <- outcome{d, conn, err}:
+				case <-ctx.Done():
+					if err == nil {
+						_ = conn.Close()
+					}
+				}
+			}(order[next])
+			next++
 		}
-		failures = append(failures, err)
+		select {
+		case o := <-outcomes:
+			if o.err == nil {
+				o.door.note(r.ctx, o.conn, doors)
+				return o.door, o.conn, nil
+			}
+			failures = append(failures, o.err)
+		case <-time.After(dialAlone):
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
 	}
 	return nil, nil, errors.Join(failures...)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	checkEvery   = 500 * time.Millisecond
+	checkEvery   = 250 * time.Millisecond
 	checkTimeout = 2 * time.Second
 	lostAfter    = time.Second // of failed checks
 )
@@ -39,7 +39,8 @@ type Follower struct {
 	dialing map[*attempt]struct{}
 	dialed  time.Time
 	lost    time.Time // since when no primary has answered; zero while one does
-	givenUp bool      // connections are refused until then
+	asked   time.Time // when the oldest unanswered check began; zero if the last was answered
+	givenUp bool      // connections are refused until one is
 }
 
 // attempt is a dial that has had no answer yet. Unless the URL has a connect_timeout, it could wait for minutes.
@@ -83,7 +84,7 @@ func (f *Follower) Run(ctx context.Context) {
 				probe = nil
 				f.settle("")
 			}
-		} else if probe == nil {
+		} else if f.ask(); probe == nil {
 			probe = f.find(check)
 			if probe != nil {
 				address := probe.Conn().RemoteAddr().String()
@@ -92,6 +93,7 @@ func (f *Follower) Run(ctx context.Context) {
 				}
 				last = address
 				f.settle(address)
+				f.hear()
 			} else {
 				f.miss()
 			}
@@ -100,6 +102,8 @@ func (f *Follower) Run(ctx context.Context) {
 			probe = nil
 			f.settle("")
 			f.miss()
+		} else {
+			f.hear()
 		}
 		cancel()
 		select {
@@ -110,6 +114,39 @@ func (f *Follower) Run(ctx context.Context) {
 	if probe != nil {
 		_ = probe.Close(ctx)
 	}
+}
+
+func (f *Follower) ask() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.asked.IsZero() {
+		f.asked = time.Now()
+	}
+}
+
+func (f *Follower) hear() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.asked, f.lost, f.givenUp = time.Time{}, time.Time{}, false
+}
+
+// Silence returns for how long the checks of the primary have gone unanswered.
+func (f *Follower) Silence() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.asked.IsZero() {
+		return 0
+	}
+	return time.Since(f.asked)
+}
+
+// Reaches reports whether a primary accepts a new connection before ctx ends.
+func (f *Follower) Reaches(ctx context.Context) bool {
+	conn := f.find(ctx)
+	if conn != nil {
+		_ = conn.Close(ctx)
+	}
+	return conn != nil
 }
 
 func (f *Follower) miss() {
@@ -132,7 +169,7 @@ func (f *Follower) Lost() bool {
 func (f *Follower) GiveUp() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.lost.IsZero() {
+	if f.asked.IsZero() || time.Since(f.asked) < lostAfter {
 		return
 	}
 	f.givenUp = true
@@ -177,9 +214,6 @@ func (f *Follower) settle(primary string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.primary = primary
-	if primary != "" {
-		f.lost, f.givenUp = time.Time{}, false
-	}
 	for c := range f.open {
 		if !f.allows(c.RemoteAddr().Network(), c.RemoteAddr().String()) {
 			_ = c.Conn.Close()

@@ -223,7 +223,13 @@ func (s *Store) Host() branch.HostID { return s.host }
 // Lost reports whether this node cannot reach the server.
 func (s *Store) Lost() bool { return s.follower.Lost() }
 
-// GiveUp fails the work that waits for a server that is Lost, and all further work until it answers.
+// Silence returns for how long the server has left this node's checks unanswered.
+func (s *Store) Silence() time.Duration { return s.follower.Silence() }
+
+// Reaches reports whether the server accepts a new connection before ctx ends.
+func (s *Store) Reaches(ctx context.Context) bool { return s.follower.Reaches(ctx) }
+
+// GiveUp fails the work that waits for a server that is silent, and all further work until it answers.
 func (s *Store) GiveUp() { s.follower.GiveUp() }
 
 // Closed returns a channel that is closed when the Store is.
