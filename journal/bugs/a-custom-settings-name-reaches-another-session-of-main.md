@@ -1,9 +1,19 @@
-# A custom setting's name reaches another session of main (open)
+# A custom setting's name reached another session of main
 
-**How it shows.** `current_setting(name, true)` is empty text, and not NULL, after another session's operator has set a computed name, or `ALTER DATABASE` has added one.
+**Showed.** `current_setting(name, true)` was empty text, and not NULL, after another session's operator had set a computed name, or `ALTER DATABASE` had added one.
 
-**Cause.** PostgreSQL can neither list nor forget custom settings. The door finds them by the names in a statement, which an operator's function lacks. A connection that logs in later has the database's new ones.
+**Found by.** The tester of SQL. Whoever fixed it found the same by a cast, a domain, `EXECUTE`, `query_to_xml` and a `DO` block. `set_config($1, $2, true)` was already safe.
 
-**Not fixed.** Only a connection for each session would be exact. No change was tried.
+**Cause.** PostgreSQL can neither list nor forget custom settings. The door found them by following names from a statement into main's code, and took for harmless whatever it could not follow.
+And a change of the database's settings closed every connection that lacked the new one.
 
-**Test.** `test/bugs/sql/B-a-custom-settings-name-reaches-another-session-of-main`
+**Fix.** What the door cannot follow now counts against sharing. Code that is reached without a name counts for every statement. A connection that has run DDL, a block, or code that executes a text serves nobody else.
+Older connections go on serving older sessions. One that must take a newer connection is ended, with `57P01`, by the first statement that might read the new setting.
+
+No way was found to log in without a setting that `ALTER DATABASE` gives: an option can change its value, but not remove it.
+
+**Still possible.** Code that a direct client has created in the last 10 s, and functions in C, are not seen.
+
+**Test.** `internal/door/sql/custom_test.go` and `test/bugs/sql/B-a-custom-settings-name-reaches-another-session-of-main`.
+
+**Cost.** More new connections on main, once more than `pool_size` clients run such statements. If an operator, cast or domain reaches code that sets a computed name for the session, every session of main holds a connection.

@@ -7,8 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -34,6 +36,17 @@ const signalTimeout = 10 * time.Second
 type Login struct {
 	Given  []string          // the names of those that the database and the role gave it
 	Values map[string]string // of all that a session can change
+}
+
+// Beyond yields the custom settings that this login gave, and another did not.
+func (l *Login) Beyond(other *Login) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, name := range l.Given {
+			if _, had := other.Values[name]; !had && strings.Contains(name, ".") && !slices.Contains(other.Given, name) && !yield(name) {
+				return
+			}
+		}
+	}
 }
 
 // Plans says what the plans that functions keep on a backend may have taken in.
@@ -64,6 +77,7 @@ type Backend struct {
 
 	keeper    *Keeper
 	era       int64  // see Pool.Renew
+	intake    int64  // see Pool.Outdate
 	started   string // with PID, names the process even across a failover
 	idleSince clock.Instant
 	reading   bool // its last work was a short read

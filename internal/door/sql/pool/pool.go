@@ -74,6 +74,7 @@ type Pool struct {
 	timer   *time.Timer
 	closed  bool
 	era     int64 // see Renew
+	intake  int64 // see Outdate
 }
 
 // New does no I/O.
@@ -147,7 +148,7 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 	var patience <-chan time.Time
 	for mayDial := false; ; {
 		p.mu.Lock()
-		b, era := p.takeIdle(l), p.era
+		b, era, intake := p.takeIdle(l), p.era, p.intake
 		p.mu.Unlock()
 		switch {
 		case b != nil:
@@ -155,7 +156,7 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 		case mayDial:
 			b, err := dial(ctx, p.login(), p.keeper)
 			if err == nil {
-				b.era = era
+				b.era, b.intake = era, intake
 			}
 			return b, err
 		case patience == nil:
@@ -202,18 +203,20 @@ const unfit = -1
 // fit ranks an idle backend by how little it must change to serve the lease.
 func (l *Lease) fit(b *Backend) int {
 	switch {
-	case b.KeptFor != nil && b.KeptFor != l.Holder, slices.ContainsFunc(b.Custom, l.lacks):
+	case b.KeptFor != nil && b.KeptFor != l.Holder, slices.ContainsFunc(b.Custom, l.lacks), b.intake < l.Intake:
 		return unfit
 	case b.SoiledBy == l.Holder:
-		return 4
-	case b.Settings != l.Settings:
+		return 5
+	case l.Login != nil && len(slices.Collect(b.Login.Beyond(l.Login))) > 0:
 		return 0
-	case b.SoiledBy != nil:
+	case b.Settings != l.Settings:
 		return 1
-	case b.reading == l.Reading: // so that a few backends do all the short reads
-		return 3
-	default:
+	case b.SoiledBy != nil:
 		return 2
+	case b.reading == l.Reading: // so that a few backends do all the short reads
+		return 4
+	default:
+		return 3
 	}
 }
 
@@ -231,6 +234,20 @@ func (p *Pool) Renew() {
 		b.close()
 	}
 	p.idle = nil
+}
+
+// Outdate begins a new intake of backends, since a login now gives other settings. The earlier ones go on serving earlier clients.
+func (p *Pool) Outdate() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.intake++
+}
+
+// Intake is that of the backends which log in from now on.
+func (p *Pool) Intake() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.intake
 }
 
 // Put ends a lease whose backend is fit for other clients.

@@ -47,6 +47,11 @@ func errOvergrown(limit int64) error {
 		"Keep less in temporary tables, or raise the node's limit.")
 }
 
+func errStrangeSetting(name string) error {
+	return sqlstate.Hinted(sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection: the database has been given the setting %q since this session began", name),
+		"Reconnect. A pooled connection cannot be made to lack it.")
+}
+
 func errStatementTime(limit time.Duration) *pgconn.PgError {
 	return sqlstate.Errorf(sqlstate.Canceled, "canceling statement: a branch's statements may run for at most %s", limit)
 }

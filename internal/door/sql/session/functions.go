@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -66,10 +67,10 @@ func (f *functions) list(h *Home) (map[string]bool, *traces) {
 	found, err := loadTraces(ctx, h.Store.Pool())
 	switch {
 	case err != nil && f.traces != nil:
-		found = &traces{true, f.traces.custom, f.traces.hidden}
+		found = &traces{true, f.traces.custom, f.traces.read, f.traces.hidden}
 	case err != nil:
 		found.any = true
-	case f.traces != nil && !slices.Equal(found.custom, f.traces.custom): // such code may have run unnoticed
+	case f.traces != nil && !(slices.Equal(found.custom, f.traces.custom) && maps.Equal(found.hidden, f.traces.hidden)): // such code may have run unnoticed
 		h.pool.Renew()
 	}
 	f.traces = found
@@ -96,7 +97,7 @@ func (f *functions) catchUp(ctx context.Context, h *Home) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if settings != f.settings {
-		h.pool.Renew()
+		h.pool.Outdate()
 	}
 	if stamp != f.stamp {
 		f.loaded = 0

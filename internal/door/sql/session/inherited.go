@@ -19,6 +19,11 @@ func (s *state) keepLogin(other *pool.Login) {
 	if s.login == nil || s.login == other {
 		return
 	}
+	for name := range other.Beyond(s.login) {
+		if _, set := s.settings.values[name]; !set && !slices.Contains(s.strange, name) {
+			s.strange = append(s.strange, name)
+		}
+	}
 	for _, name := range slices.Concat(s.login.Given, other.Given) {
 		if _, own := s.startup.values[name]; own || s.login.Values[name] == other.Values[name] {
 			continue
@@ -26,6 +31,23 @@ func (s *state) keepLogin(other *pool.Login) {
 		s.startup = s.startup.with(name, s.login.Values[name])
 		if _, set := s.settings.values[name]; !set {
 			s.setSettings(s.settings.with(name, s.login.Values[name]))
+		}
+	}
+}
+
+// checkStrange ends a session that might find a custom setting which it should lack. No backend can forget one.
+func (s *state) checkStrange(st *statement) {
+	if len(s.strange) == 0 {
+		return
+	}
+	if st.Kind == sqltext.Set {
+		s.strange = slices.DeleteFunc(s.strange, func(name string) bool { return slices.Contains(st.Settings, name) })
+	}
+	read := slices.Concat(sqltext.Reads(st.Text), s.tracesFor(st).read)
+	anyName := slices.Contains(read, "") || (st.Effect|s.reached(st))&sqltext.RunsText != 0
+	for _, name := range s.strange {
+		if anyName || slices.Contains(read, name) {
+			s.pipe.end(errStrangeSetting(name))
 		}
 	}
 }

@@ -190,6 +190,7 @@ func (s *Session) onFunctionCall(body []byte) {
 		s.pipe.fail(sqlstate.Errorf(sqlstate.Unsupported, "large objects and fast-path calls are not supported in a branch"))
 	} else if s.pipe.makeRoom(len(body)) {
 		s.transaction.begun = ""
+		s.pipe.backend.KeptFor = &s.pipe // it may be any function
 		s.pipe.backend.Put('F', body)
 		s.pipe.expect(reply{to: 'S'})
 	}

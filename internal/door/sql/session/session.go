@@ -70,6 +70,7 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 	var given string
 	if p.home.rewriter == nil {
 		given = p.home.functions.catchUp(ctx, p.home)
+		p.lease.Intake = p.home.pool.Intake()
 	} else {
 		p.branch, err = p.home.rewriter.Open(ctx, s.planner.database.View)
 		if err != nil {
@@ -88,6 +89,7 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 	s.transaction.serial.server = known.isolation
 	if p.branch == nil {
 		p.told, s.state.login = map[string]string{}, known.login
+		p.lease.Login = known.login
 	}
 	for name, value := range known.status {
 		p.tell(name, value)

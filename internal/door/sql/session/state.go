@@ -33,6 +33,7 @@ type state struct {
 	startup, settings *settings
 	login             *pool.Login // on main, of a backend that started when the session did
 	custom            []string    // custom settings that the client may have changed, and settings lacks
+	strange           []string    // on main, custom settings that its login lacked, and a later backend's had
 	reset             []string    // those of its login that it may have reset, which blanks them, where followReset cannot tell
 	scope             rewrite.Scope
 	printing          answers.Style // see style
@@ -104,12 +105,13 @@ func (s *state) noteOnMain(st *statement) {
 		s.define(traces.custom...)
 		s.touched, s.unsettled = true, true
 	}
-	if effect&sqltext.Defines != 0 {
+	// DDL, DO and the like run code that they need not name: event triggers, checks, other languages.
+	if effect&unnamedSettings != 0 || st.Kind == sqltext.Other && st.Has(sqltext.Writes) {
 		p.backend.KeptFor = p
 	}
 	if st.Kind == sqltext.Other && !s.defining {
 		defined, _ := sqltext.Code(st.Text)
-		s.defining = defined != 0 || len(st.Settings) > 0
+		s.defining = defined != 0 || len(sqltext.Reads(st.Text)) > 0 || len(st.Settings) > 0
 	}
 }
 
@@ -122,7 +124,10 @@ func (s *state) tracesFor(st *statement) *traces {
 	return traces
 }
 
-func (s *state) reached(st *statement) sqltext.Effect { return s.tracesFor(st).reached(st.Text) }
+func (s *state) reached(st *statement) sqltext.Effect {
+	t := s.tracesFor(st)
+	return t.hidden[anywhere] | t.reached(st.Text)
+}
 
 // noteInBranch leaves what code does to its notices: see hearSetting.
 func (s *state) noteInBranch(c *call) {

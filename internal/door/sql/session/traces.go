@@ -14,7 +14,13 @@ import (
 )
 
 // unreadable are the effects that no capture can find.
-const unreadable = sqltext.Pins | sqltext.Defines
+const unreadable = sqltext.Pins | unnamedSettings
+
+// unnamedSettings are those after which a backend may have custom settings whose names nobody knows.
+const unnamedSettings = sqltext.Defines | sqltext.RunsText
+
+// anywhere stands for the name of code that a statement can reach without naming anything, as by an operator or a cast.
+const anywhere = ""
 
 // written marks the name of a table whose code runs only when it is written.
 const written = ">"
@@ -23,6 +29,7 @@ const written = ">"
 type traces struct {
 	any    bool                      // so any statement may
 	custom []string                  // the custom settings that they name, sorted
+	read   []string                  // the settings that they read, as sqltext.Reads lists them
 	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
 }
 
@@ -31,9 +38,9 @@ type namedCode struct{ Name, Text string }
 // impatient keeps main's clients from waiting behind a migration that has locked what is to be printed.
 var impatient = pgx.TxOptions{BeginQuery: "BEGIN; SET LOCAL lock_timeout = '100ms'; SET LOCAL jit = off"}
 
-func readCode(ctx context.Context, db *pgxpool.Pool, sql string) (code []namedCode, _ error) {
+func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (code []namedCode, _ error) {
 	err := pgx.BeginTxFunc(ctx, db, impatient, func(tx pgx.Tx) (err error) {
-		rows, _ := tx.Query(ctx, sql)
+		rows, _ := tx.Query(ctx, sql, args...)
 		code, err = pgx.CollectRows(rows, pgx.RowToStructByPos[namedCode])
 		return err
 	})
@@ -41,11 +48,12 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string) (code []namedCo
 }
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
-	stateful, err := readCode(ctx, db, statefulCodeSQL)
+	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)
 	t := &traces{hidden: map[string]sqltext.Effect{}}
 	for _, code := range stateful {
 		effect, custom := sqltext.Code(code.Text)
-		t.any, t.custom = t.any || effect != 0, append(t.custom, custom...)
+		t.any, t.custom = t.any || effect&^sqltext.RunsText != 0, append(t.custom, custom...)
+		t.read = append(t.read, sqltext.Reads(code.Text)...)
 		t.add(code.Name, effect&unreadable)
 	}
 	slices.Sort(t.custom)

@@ -75,6 +75,7 @@ func (t *transaction) bindAhead(c *call) {
 // before queues what must precede a call's own messages.
 func (t *transaction) before(c *call) {
 	t.keepTime(c)
+	t.state.checkStrange(c.statement)
 	if c.execute {
 		t.beforeExecute(c)
 	}

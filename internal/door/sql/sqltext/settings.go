@@ -16,7 +16,7 @@ var customSetting = regexp.MustCompile(`(?i)` + CustomSettingPattern)
 var isSpelledOut = regexp.MustCompile(`^[\w$\x{80}-\x{10FFFF}]+(\.[\w$\x{80}-\x{10FFFF}]+)*$`).MatchString
 
 // leavesState are the effects that a session can notice after the statement.
-const leavesState = SetsLocal | SetsSession | Pins | Defines
+const leavesState = SetsLocal | SetsSession | Pins | Defines | RunsText
 
 // Code returns what a function's body or a definition may do to its session, and the custom settings that it names.
 func Code(code string) (Effect, []string) {
@@ -25,7 +25,26 @@ func Code(code string) (Effect, []string) {
 	return s.Effect & leavesState, s.Settings
 }
 
-var mayLeaveState = regexp.MustCompile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?)\b`)
+// TextRunners matches the functions of PostgreSQL and its extensions that run an argument as SQL.
+const TextRunners = `query_to_xml\w*|ts_stat|ts_rewrite|crosstab\d?|connectby|xpath_table`
+
+var isTextRunner = regexp.MustCompile(`(?i)^(` + TextRunners + `)$`).MatchString
+
+func runsText(function string) bool {
+	return len(function) > 6 && strings.ContainsRune("qtcxQTCX", rune(function[0])) && isTextRunner(function)
+}
+
+var mayLeaveState = regexp.MustCompile(`(?i)\b(set_config|setseed|(re)?set|pg_(try_)?advisory_lock(_shared)?|execute|` + TextRunners + `)\b`)
+
+var settingRead = regexp.MustCompile(`(?i)\bcurrent_setting\b(?:"?\s*\(\s*'+([\w.$]+)'+(?:::text)?\s*[,)])?|\bshow\s+[\w$"]+\s*\.`)
+
+// Reads lists the settings that a text may read, with "" for any whose name it does not spell out.
+func Reads(text string) (names []string) {
+	for _, match := range settingRead.FindAllStringSubmatch(text, -1) {
+		names = append(names, strings.ToLower(match[1]))
+	}
+	return names
+}
 
 var awaitsSet = regexp.MustCompile(`(?i)\b(update|alter)\s[^;]*$`)
 
@@ -49,6 +68,8 @@ func (s *Statement) noteQuoted(code string, depth int, starts bool) {
 		switch rest := l; {
 		case t.isSymbol('('):
 			s.noteCall(previous, l)
+		case t.is("execute"):
+			s.Effect |= RunsText
 		case t.kind == literal:
 			s.noteQuoted(strings.ReplaceAll(t.text, "''", "'"), depth+1, executes && !goesOn && !previous.isSymbol('|') && strings.Contains(t.text, " "))
 			goesOn = goesOn || awaitsSet.MatchString(t.text)

@@ -51,6 +51,7 @@ const (
 	ListsChannels        // calls pg_listening_channels
 	Defines              // gives the transaction a setting whose name is computed, and which the session then has as empty text
 	Holds                // makes a temporary object or a held cursor, or takes a session's advisory lock
+	RunsText             // runs SQL that is not in its text, and which may define any setting
 )
 
 // Statement is one statement of a text.
@@ -176,6 +177,8 @@ func (s *Statement) noteCall(function token, arguments lexer) {
 	switch {
 	case function.is("set_config"):
 		s.noteSetConfig(&arguments)
+	case function.kind == word && runsText(function.text):
+		s.Effect |= RunsText
 	case function.is("currval"), function.is("lastval"):
 		s.Effect |= ReadsDrawn
 	case function.is("nextval"), function.is("setval"):

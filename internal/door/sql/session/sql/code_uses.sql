@@ -10,11 +10,13 @@ WITH functions AS (
     UNION ALL SELECT t.tableoid, t.oid, '>' || relname FROM pg_trigger t JOIN relations r ON r.oid = tgrelid WHERE NOT tgisinternal
     UNION ALL SELECT d.tableoid, d.oid, '>' || relname FROM pg_attrdef d JOIN relations r ON r.oid = adrelid
     UNION ALL SELECT c.tableoid, c.oid, '>' || relname FROM pg_constraint c JOIN relations r ON r.oid = conrelid WHERE contype = 'c'
-    UNION ALL SELECT c.tableoid, c.oid, typname FROM pg_constraint c JOIN pg_type t ON t.oid = contypid
+    UNION ALL SELECT tableoid, oid, '' FROM pg_constraint WHERE contypid <> 0
 )
 SELECT proname, prosrc FROM functions
 UNION ALL SELECT name, quote_ident(proname) FROM parts JOIN pg_depend ON (classid, objid) = (class, object)
     JOIN functions f ON (refclassid, refobjid) = ('pg_proc'::regclass, f.oid)
+UNION SELECT '', quote_ident(proname) FROM pg_depend JOIN functions f ON (refclassid, refobjid) = ('pg_proc'::regclass, f.oid)
+    WHERE classid <> ALL ('{pg_proc,pg_rewrite,pg_policy,pg_trigger,pg_attrdef,pg_constraint,pg_event_trigger}'::regclass[])
 UNION ALL SELECT name, quote_ident(relname) FROM parts JOIN pg_depend ON (classid, objid) = (class, object)
     JOIN relations r ON (refclassid, refobjid) = ('pg_class'::regclass, r.oid) WHERE name <> relname
 UNION ALL SELECT '>' || parent.relname, 'UPDATE ' || quote_ident(child.relname)

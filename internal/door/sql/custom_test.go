@@ -1,0 +1,51 @@
+package sqldoor
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+)
+
+func TestNoWayToDefineASettingReachesAnotherSessionOfMain(t *testing.T) {
+	const put = "CREATE FUNCTION ways.put(key text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('by.' || key, 'x', true); RETURN 1; END $$;"
+	direct := connect(t, behind.URL())
+	for name, way := range map[string]struct {
+		setup, use string
+		args       []any
+	}{
+		"parameter": {"", "SELECT set_config($1, $2, true)", []any{"by.way", "x"}},
+		"operator":  {put + "CREATE OPERATOR ways.<== (FUNCTION = ways.put, RIGHTARG = text)", "SELECT OPERATOR(ways.<==) 'way'", nil},
+		"cast": {put + `CREATE TYPE ways.e AS ENUM ('way'); CREATE FUNCTION ways.f(ways.e) RETURNS int LANGUAGE sql AS $$ SELECT ways.put($1::text) $$;
+			CREATE CAST (ways.e AS int) WITH FUNCTION ways.f`, "SELECT 'way'::ways.e::int", nil},
+		"domain":  {put + "CREATE DOMAIN ways.d text CHECK (ways.put(VALUE) = 1); CREATE TYPE ways.c AS (d ways.d)", "SELECT '(way)'::ways.c", nil},
+		"execute": {"CREATE FUNCTION ways.run(text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE $1; END $$", "SELECT ways.run($1)", []any{"SET LOCAL by.way = 1"}},
+		"xml":     {"", "SELECT query_to_xml($1, true, true, '')", []any{"SELECT set_config('by.way', 'x', true)"}},
+		"block":   {"", "DO $$ BEGIN EXECUTE reverse('1 = yaw.yb LACOL TES'); END $$", nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			exec(t, direct, "CREATE SCHEMA ways;"+way.setup)
+			defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+			door := startDoor(t, Config{})
+			one, other := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, one, way.use, way.args...)
+			require.Nil(t, value[*string](t, other, "SELECT current_setting('by.way', true)"))
+		})
+	}
+}
+
+func TestASessionOfMainNeverFindsASettingThatCameAfterItsLogin(t *testing.T) {
+	const read = "SELECT current_setting('by.later', true)"
+	door, direct := startDoor(t, Config{}), connect(t, behind.URL())
+	old, holder := door.connect(t, branch.Main), door.connect(t, branch.Main)
+	exec(t, direct, "ALTER DATABASE app SET by.later = 1")
+	defer exec(t, direct, "ALTER DATABASE app RESET by.later")
+	require.Equal(t, "1", value[string](t, door.connect(t, branch.Main), read))
+	require.Nil(t, value[*string](t, old, read))
+
+	exec(t, holder, "BEGIN; SELECT") // on the only connection that lacks it
+	require.Equal(t, "4MB", value[string](t, old, "SELECT current_setting('work_mem')"))
+	refused(t, old, sqlstate.AdminShutdown, read)
+}
