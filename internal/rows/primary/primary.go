@@ -84,7 +84,8 @@ func (f *Follower) Run(ctx context.Context) {
 				probe = nil
 				f.settle("")
 			}
-		} else if f.ask(); probe == nil {
+		} else if probe == nil {
+			f.ask()
 			probe = f.find(check)
 			if probe != nil {
 				address := probe.Conn().RemoteAddr().String()
@@ -97,13 +98,11 @@ func (f *Follower) Run(ctx context.Context) {
 			} else {
 				f.miss()
 			}
-		} else if probe.Ping(check) != nil {
+		} else if !f.answers(check, probe) {
 			_ = probe.Close(check)
 			probe = nil
 			f.settle("")
 			f.miss()
-		} else {
-			f.hear()
 		}
 		cancel()
 		select {
@@ -114,6 +113,15 @@ func (f *Follower) Run(ctx context.Context) {
 	if probe != nil {
 		_ = probe.Close(ctx)
 	}
+}
+
+func (f *Follower) answers(ctx context.Context, probe *pgconn.PgConn) bool {
+	f.ask()
+	if probe.Ping(ctx) != nil {
+		return false
+	}
+	f.hear()
+	return true
 }
 
 func (f *Follower) ask() {
