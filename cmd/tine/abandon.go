@@ -19,6 +19,8 @@ func init() {
 	}
 	load := nodeFlags(cmd.Flags())
 	cmd.Flags().VisitAll(func(f *pflag.Flag) { f.Hidden = f.Name != "config" && f.Name != "database" })
+	// --discard-branches only confirms; there is nothing to measure. It is off because every branch is lost. Turn it on to start over. No journal
+	// entry covers it.
 	sure := cmd.Flags().Bool("discard-branches", false, "confirm that every branch is to be lost")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		switch config, err := load(); {

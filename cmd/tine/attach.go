@@ -26,6 +26,8 @@ func init() {
 		Args: arguments(0, 0),
 	}
 	load := nodeFlags(cmd.Flags())
+	// --dry-run checks and counts the stores, and writes nothing; there is no gain to measure. It is off because the command is meant to attach.
+	// Turn it on before a first attach. No journal entry covers it.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "check, show what would be added, and change nothing")
 	jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

@@ -69,7 +69,10 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.part, "part", "1/1", "this process is one of several that share the data, as `N/OF`")
 	flags.IntSliceVar(&f.config.Servers, "pid", nil, "count the CPU time of these local processes and their descendants (default the 'tine dev' in $TINE_DEV_DIR)")
 	atLeast(flags, &f.cores, "cores", 0, 0, "the cores of a cluster on other machines, all counted as busy throughout")
+	// --mount counts what mounts cost a rollout, and makes nothing faster. It is off so that the benchmark needs no FUSE. Turn it on for figures
+	// to set beside those of docs/performance.md. See journal/mount-cpu.md.
 	flags.BoolVar(&f.mount, "mount", false, "reach files through FUSE mounts, and not the Go client")
+	// As jsonFlag.
 	flags.Bool("json", false, "print JSON")
 }
 

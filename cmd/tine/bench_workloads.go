@@ -54,6 +54,8 @@ func benchForks(shared *benchFlags) *cobra.Command {
 		}),
 	}
 	paceFlags(cmd, &pace, bench.Pace{Count: 8192, Over: 5 * time.Second, Clients: 256})
+	// --ready times a fork up to its first reads and writes, and makes nothing faster. It is off so that the fork alone is timed. Turn it on to
+	// see how soon a rollout can work. See journal/readiness.md.
 	cmd.Flags().BoolVar(&ready, "ready", false, "fork a prepared branch, and read and write each store of each fork once")
 	return cmd
 }

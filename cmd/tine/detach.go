@@ -27,6 +27,8 @@ func init() {
 			})
 		}),
 	}
+	// --discard lets a detach go on past unmerged work; there is nothing to measure. It is off because that work is lost. Turn it on once no
+	// branch is wanted. See journal/write-back.md.
 	cmd.Flags().BoolVar(&request.Discard, "discard", false, "discard branches even if they hold unmerged work")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

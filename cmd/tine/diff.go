@@ -40,6 +40,8 @@ func init() {
 	}
 	branchFlag(cmd, &request.Against, "against", "the branch or snapshot to compare with (default the nearest live ancestor)")
 	atLeast(cmd.Flags(), &request.Limit, "limit", 1000, 1, "the most changes to list for each store")
+	// --patch shows the changed lines. It is off because it reads both sides' contents, whose cost was not measured. Turn it on to review a
+	// branch. No journal entry covers it.
 	cmd.Flags().StringVar(&patch, "patch", "", "add a unified diff of the listed text files and objects, or of one `store`")
 	cmd.Flags().Lookup("patch").NoOptDefVal = "all"
 	jsonFlag(cmd)

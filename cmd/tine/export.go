@@ -43,6 +43,8 @@ func init() {
 			}
 		}),
 	}
+	// --without-large-objects gains an export of a database that has some; there is nothing to measure. It is off because the exported rows then
+	// point at nothing. Turn it on if you copy them with pg_dump. See journal/bugs/export-silently-leaves-out-large-objects.md.
 	cmd.Flags().BoolVar(&request.WithoutLargeObjects, "without-large-objects", false, "go on although main has large objects, which no export holds")
 	cmd.Flags().StringVar(&request.Bucket, "objects", "", "put the objects, with their headers, in the empty bucket at this s3:// `URL`")
 	jsonFlag(cmd)

@@ -26,7 +26,11 @@ func init() {
 	}
 	var removal api.HostRequest
 	remove := hostCommand("remove", "Take a row host out of the cluster, and empty its database", &removal, (*client.Client).RemoveHost)
+	// --discard lets a removal go on past live branches; there is nothing to measure. It is off because their work is lost. Turn it on when none
+	// of them is wanted. See journal/row-hosts.md.
 	remove.Flags().BoolVar(&removal.Discard, "discard", false, "discard the live branches on it, and their descendants")
+	// --lost ends a removal that would wait for ever; there is nothing to measure. It is off because the host is given up, with whatever only it
+	// holds. Turn it on when it will not answer again. See journal/row-hosts.md.
 	remove.Flags().BoolVar(&removal.Lost, "lost", false, "do not wait for it, because it will not answer again")
 	host.AddCommand(
 		addHostCommand(), listHostsCommand(), remove,

@@ -27,6 +27,8 @@ type landingFlags struct {
 }
 
 func (f *landingFlags) declare(cmd *cobra.Command) {
+	// --dry-run shows the conflicts with nothing landed; its time was not measured. It is off because the command is meant to land. Turn it on to
+	// look first. See journal/branch-ddl.md.
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "report the outcome, and change nothing")
 	cmd.Flags().StringArrayVar(&f.exclude, "exclude", nil, "leave out rows:TABLE, files:PATH or objects:PREFIX, the last two of which may be globs; repeatable")
 	cmd.Flags().Var(&f.choose, "choose", "settle a reported conflict with ID=ours or ID=theirs; repeatable")
@@ -89,6 +91,9 @@ func init() {
 	}
 	branchFlag(cmd, &request.Into, "into", "the branch to merge into (default the nearest live ancestor)")
 	branchFlag(cmd, &request.Since, "since", "land only what changed after this ancestor or snapshot")
+	// --combine lands edits to different lines, columns and commits that would conflict. Its verdicts were git's in all of 1,000 random merges of
+	// distinct lines; the share of real conflicts that it settles was not measured. It is off because a join is a state that neither side has run.
+	// Turn it on when others edit the same files or rows, and check the result. See journal/combining.md.
 	cmd.Flags().BoolVar(&request.Combine, "combine", false, "join edits to different lines of a text file or columns of a row, and keep both sides' git commits")
 	cmd.Flags().StringArrayVar(&request.Greatest, "greatest", nil, "with --combine, keep the greater value where both sides changed this `[TABLE.]COLUMN`, such as updated_at; repeatable")
 	cmd.Flags().Uint64Var(&after, "after-merge", 0, "fail unless the target's latest merge has this `id`, or 0 for none")

@@ -50,7 +50,12 @@ func init() {
 			return report(cmd, mounted, quiet)
 		},
 	}
+	// --foreground gains a mount that a service manager can watch and stop. It is off so that mounts share one process and its cache; the
+	// difference was not measured. Turn it on under a service manager, or in a container with one mount. See journal/mount-cpu.md for the shared
+	// process.
 	cmd.Flags().BoolVar(&foreground, "foreground", false, "serve the mount from this process, until it is unmounted or interrupted")
+	// --allow-other lets other accounts use the mount; there is nothing to measure. It is off because they would act with the branch's
+	// credentials. Turn it on when the work runs as another user. No journal entry covers it.
 	cmd.Flags().BoolVar(&allowOther, "allow-other", false, "let other users in, as far as the files' modes do")
 	localFlag(cmd, &local)
 	jsonFlag(cmd)
@@ -84,6 +89,9 @@ func init() {
 }
 
 func localFlag(cmd *cobra.Command, local *bool) {
+	// --local gains speed: on 3,000 files, tar -x took 6 times a disk's time against 174, and rm -r 2.2 against 123. It is off because close no
+	// longer saves a file, and nobody else can write the branch's files. Turn it on for a branch that one sandbox works in. See
+	// journal/local-mounts.md.
 	cmd.Flags().BoolVar(local, "local", false, "own the branch's files, and acknowledge writes only at fsync, 'tine sync', the mount's end, or a fork, diff or merge")
 }
 

@@ -55,6 +55,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	flags.StringVar(&c.TLS.Cert, "tls-cert", "", "a PEM certificate `file`, for every listener")
 	flags.StringVar(&c.TLS.Key, "tls-key", "", "its key `file`")
 	flags.StringVar(&c.TLS.CA, "tls-ca", "", "the `file` of the authority that signed the other nodes' certificates (default the system's)")
+	// See node.Config.Insecure for what this gains, and why it is off.
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without TLS")
 	flags.StringVar(&c.Restore, "restore", "", "found the cluster from this `file` of 'tine backup', if the directory is empty")
 	flags.StringVar(&c.LogFormat, "log-format", "", "text or json (default text)")

@@ -17,6 +17,8 @@ import (
 	"github.com/tinedb/tine/api"
 )
 
+// jsonFlag adds --json, which gains output that programs can parse; there is nothing to measure. It is off because people read the default.
+// Turn it on in scripts. No journal entry covers it.
 func jsonFlag(cmd *cobra.Command) { cmd.Flags().Bool("json", false, "print JSON") }
 
 // report prints value if the command was given --json, and otherwise whatever text writes.

@@ -36,6 +36,8 @@ func init() {
 			})
 		}),
 	}
+	// --dry-run lists outside changes and adopts none; there is no gain to measure. It is off because the command is meant to adopt them. Turn it
+	// on when they may be mistakes. See journal/write-back.md.
 	cmd.Flags().BoolVar(&request.DryRun, "dry-run", false, "list the changes and adopt none")
 	jsonFlag(cmd)
 	root.AddCommand(cmd)

@@ -25,13 +25,15 @@ type Config struct {
 	Name      string            `toml:"name"`
 	Dir       string            `toml:"dir"`
 	Listen    Addresses         `toml:"listen"`
-	Advertise string            `toml:"advertise"`  // the host that others reach; default: each listener's own
-	Peers     map[string]string `toml:"peers"`      // the founding nodes' peer addresses, by name
-	Token     string            `toml:"token"`      // the admin token, which nodes also prove to each other
-	Insecure  bool              `toml:"insecure"`   // listen beyond loopback without TLS
-	Restore   string            `toml:"restore"`    // a backup to found the cluster from, if Dir is empty
-	LogFormat string            `toml:"log_format"` // text or json
-	LogLevel  string            `toml:"log_level"`
+	Advertise string            `toml:"advertise"` // the host that others reach; default: each listener's own
+	Peers     map[string]string `toml:"peers"`     // the founding nodes' peer addresses, by name
+	Token     string            `toml:"token"`     // the admin token, which nodes also prove to each other
+	// Insecure spares the certificates; what TLS costs was not measured. It is off because tokens and data would cross the network in the clear.
+	// Turn it on only on a network that no rollout or stranger can read. No journal entry covers it.
+	Insecure  bool   `toml:"insecure"`   // listen beyond loopback without TLS
+	Restore   string `toml:"restore"`    // a backup to found the cluster from, if Dir is empty
+	LogFormat string `toml:"log_format"` // text or json
+	LogLevel  string `toml:"log_level"`
 
 	Database string `toml:"database"` // a PostgreSQL URL
 	Files    string `toml:"files"`    // a drivers.Open URL

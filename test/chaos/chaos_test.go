@@ -13,6 +13,8 @@ import (
 	"github.com/tinedb/tine/test/cluster"
 )
 
+// -planted shows that the checker catches each planted bug. It is off because each takes a run of its own; their total time is not recorded.
+// Turn it on after changing the checker. See journal/bugs-found.md.
 var allPlanted = flag.Bool("planted", false, "try every planted bug, not only the first")
 
 const asProgram = "TINE_CHAOS_MAIN"

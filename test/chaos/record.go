@@ -35,6 +35,9 @@ type recording struct {
 func (r *recording) flags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&r.scenario, "scenario", "mixed", "mixed, merges, discards, commits, edits, answers, anywhere, combine, appends, owned, throng, pages, medley or shortcuts")
+	// These three widen a run: --stock found relayed clients that hung, --schemas wrong answers after DDL, and --shared-mounts covers the usual
+	// mount process. Their cost was not measured. They are off because --stock needs root, and a plain run is easier to trace. Turn them on after
+	// changing what they cover, and before a release. See journal/checker-runs.md.
 	flags.BoolVar(&r.Stock, "stock", false, "add clients that have only what tine env gives them, and no timeout; needs --tine and root")
 	flags.BoolVar(&r.SharedMounts, "shared-mounts", false, "have the shared mount process serve half the mounts, which otherwise have a process each")
 	flags.BoolVar(&r.Schemas, "schemas", false, "change the schema too, in branches and in main")

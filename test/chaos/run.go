@@ -109,9 +109,13 @@ func runCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&schedule.Gap, "gap", 2*time.Second, "the mean calm between faults")
 	cmd.Flags().DurationVar(&schedule.Longest, "longest-fault", 12*time.Second, "the longest that one lasts; the default outlasts every lease")
 	cmd.Flags().IntVar(&schedule.Rounds, "rounds", 0, "stop sooner, once each fault has been dealt this many times")
+	// --directory and --bucket also check write-back, and found a leak of markers; their cost was not measured. They are off because one real
+	// store does not survive the loss of a machine, as stand-ins do. Turn them on after changing write-back. See journal/checker-runs.md.
 	cmd.Flags().BoolVar(&machines.Directory, "directory", false, "keep files in a real directory, and check write-back to it")
 	cmd.Flags().BoolVar(&machines.Bucket, "bucket", false, "keep objects in SeaweedFS, and check write-back to it")
 	cmd.Flags().IntVar(&machines.RowHosts, "row-hosts", 0, "how many, of three servers each")
+	// --turnover has found bugs in adding and removing row hosts; its cost was not measured. It is off because it needs another server. Turn it on
+	// after changing row hosts. See journal/bugs-found.md.
 	cmd.Flags().BoolVar(&machines.Turnover, "turnover", false, "keep adding and removing one more row host")
 	cmd.Flags().Int64Var(&machines.Memory, "memory-bytes", 2<<30, "each node's budget")
 	cmd.Flags().StringVar(&machines.Planted, "plant", "", "`bugs` to plant, to see them caught")

@@ -90,6 +90,8 @@ func Main(m *testing.M, options Options, shared **Cluster) {
 }
 
 func start(options Options) (*Cluster, error) {
+	// TINE_TEST_ROW_HOSTS runs any test over row hosts. It is off because each cluster then needs more servers, whose cost was not measured. Turn
+	// it on after changing rows/hosts. See journal/row-hosts.md.
 	if hosts, err := strconv.Atoi(os.Getenv("TINE_TEST_ROW_HOSTS")); err == nil {
 		options.RowHosts = cmp.Or(options.RowHosts, hosts)
 	}

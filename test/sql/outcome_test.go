@@ -16,6 +16,8 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
+// -messages finds errors that are worded unlike PostgreSQL's; how many was not measured. It is off because only their codes must agree. Turn
+// it on when working on the wording. No journal entry covers it.
 var messages = flag.Bool("messages", false, "also compare the text of errors")
 
 // patience ends a statement that would wait for ever.

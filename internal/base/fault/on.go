@@ -14,6 +14,9 @@ import (
 )
 
 var (
+	// The build tag "faults", and with it these variables, lets a test stop a process at a chosen step or plant a bug: the checker caught
+	// skip-hold in 13 s with stalls, and missed it for 60 s without. They are off because they break the promises. Turn them on only in tests. See
+	// journal/bugs-found.md.
 	dir     = os.Getenv("TINE_FAULT_DIR")
 	planted = strings.Split(os.Getenv("TINE_PLANTED_BUGS"), ",")
 )

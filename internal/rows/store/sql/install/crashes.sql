@@ -49,6 +49,8 @@ CREATE OR REPLACE FUNCTION tine.has_standbys() RETURNS bool
 LANGUAGE sql STABLE RETURN current_setting('synchronous_standby_names') <> '';
 
 -- Whoever runs the servers can promise that only a standby with every commit is ever promoted.
+-- tine.failover = lossless spares each commit a second commit and a Raft write; the time saved was not measured. It is off because the
+-- promotion of a wrong standby then loses commits unnoticed. Turn it on only if your failover keeps that promise. See journal/lost-commits.md.
 CREATE OR REPLACE FUNCTION tine.failover_is_lossless() RETURNS bool
 LANGUAGE sql STABLE RETURN current_setting('tine.failover', true) IS NOT DISTINCT FROM 'lossless';
 
