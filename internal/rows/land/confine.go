@@ -42,14 +42,41 @@ func (st *staging) findOwners(ctx context.Context) error {
 			}
 		}
 	}
+	if inert {
+		return nil
+	}
+	return st.takeOwners(ctx)
+}
+
+func (st *staging) takeOwners(ctx context.Context) error {
 	for _, l := range st.landings {
-		if !inert {
-			if err := st.conn.QueryRow(ctx, `SELECT tine.schema_owner(ARRAY[$1::oid])`, l.Theirs.OID).Scan(&l.owner); err != nil {
-				return err
-			}
+		if err := st.conn.QueryRow(ctx, `SELECT tine.schema_owner(ARRAY[$1::oid])`, l.Theirs.OID).Scan(&l.owner); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// confirmInert holds main's tables to what findOwners judged, before Tine writes them with its own rights. They may have been
+// altered since, and no description has an index whose concurrent build is unfinished, though writers keep it up.
+func (st *staging) confirmInert(ctx context.Context) error {
+	if !st.target.IsMainNow() || len(st.landings) == 0 || st.landings[0].owner != "" {
+		return nil
+	}
+	var tables, names []string
+	for _, l := range st.landings {
+		tables, names = append(tables, render("real table", l)), append(names, l.Theirs.SQL())
+	}
+	if _, err := st.conn.Exec(ctx, "LOCK TABLE "+strings.Join(tables, ", ")+" IN ROW EXCLUSIVE MODE"); err != nil {
+		return err
+	}
+	if err := st.checkSchema(ctx); err != nil {
+		return err
+	}
+	if coded, err := ask.One[bool](ctx, st.conn, `SELECT tine.indexes_may_call_code($1)`, names); err != nil || !coded {
+		return err
+	}
+	return st.takeOwners(ctx)
 }
 
 // vetCode reports the source's code that no cell could hold, and notes whether it brings any other.

@@ -246,6 +246,9 @@ func (st *staging) land(ctx context.Context) error {
 	if len(st.Conflicts) > 0 {
 		return nil
 	}
+	if err := st.confirmInert(ctx); err != nil {
+		return err
+	}
 	if err := st.report(branch.Rows, st.apply(ctx)); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}

@@ -41,6 +41,7 @@ const (
 	UnknownParameter    = "42P02"
 	DuplicateDatabase   = "42P04"
 	DuplicateStatement  = "42P05"
+	DuplicateSchema     = "42P06"
 	InvalidReference    = "42P10"
 	InvalidDefinition   = "42P17"
 	OutOfMemory         = "53200"

@@ -14,6 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // format numbers the layout of Tine's tables. sql/upgrade has the steps to each from the one before.
@@ -25,7 +26,29 @@ const installLock = -1<<62 + 1
 // Check returns what must change before Tine can be installed, one sentence each.
 func (s *Store) Check(ctx context.Context) ([]string, error) {
 	problems, err := ask.All[string](ctx, s.admin, script("check"))
+	if err == nil && len(problems) == 0 {
+		problems, err = s.checkPlanned(ctx)
+	}
 	return problems, classify("checking the database", err)
+}
+
+// checkPlanned returns the expressions that keep Tine from being installed for the first time. See planned.sql.
+func (s *Store) checkPlanned(ctx context.Context) ([]string, error) {
+	tx, err := s.admin.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer tx.Rollback(ctx)
+	if installed, err := ask.One[bool](ctx, tx, `SELECT to_regclass('tine.state') IS NOT NULL`); err != nil || installed {
+		return nil, err
+	}
+	_, err = tx.Exec(ctx, `SET LOCAL session_replication_role = replica; CREATE SCHEMA tine;`+script("install/planned"))
+	if state := sqlstate.Of(err); state == sqlstate.UniqueViolation || state == sqlstate.DuplicateSchema {
+		return nil, nil // another node has checked, and has installed Tine
+	} else if err != nil {
+		return nil, err
+	}
+	return ask.All[string](ctx, tx, `SELECT tine.planned_faults()`, pgx.QueryExecModeExec)
 }
 
 // Additions returns what Install would add to the database, one sentence each.
@@ -47,10 +70,18 @@ func (s *Store) Install(ctx context.Context) error {
 	}
 	return classify("installing Tine in the database", s.exclusively(ctx, func(conn *pgx.Conn) error {
 		ready, err := s.installFunctions(ctx, conn)
-		if err != nil || ready {
+		if err == nil && !ready {
+			err = adoptObjects(ctx, conn)
+		}
+		if err != nil {
 			return err
 		}
-		return adoptObjects(ctx, conn)
+		// An earlier release took them, or they have changed hands with no event trigger.
+		faults, err := ask.All[string](ctx, conn, `SELECT tine.planned_faults()`)
+		for _, fault := range faults {
+			slog.Warn("main gives an ordinary role a superuser's rights", "fault", fault)
+		}
+		return err
 	}))
 }
 
@@ -98,7 +129,7 @@ func (s *Store) exclusively(ctx context.Context, fn func(*pgx.Conn) error) error
 func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready bool, err error) {
 	owner := s.owner()
 	var functions string
-	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "crashes", "audit", "followers", "defaults", "conceal"} {
+	for _, name := range []string{"signals", "cuts", "unseen", "describe", "side_tables", "side_indexes", "identities", "history", "kept_columns", "truncate", "branches", "cells", "sequences", "draws", "reclaim", "mirrors", "statements", "holds", "moves", "rehearse", "materialized", "shared", "follow", "planned", "vet", "crashes", "audit", "followers", "defaults", "conceal"} {
 		functions += script("install/" + name)
 	}
 	first := script("install/publications") + script("install/numbers")

@@ -17,6 +17,9 @@ SELECT statement FROM (
     UNION ALL
     SELECT 4, 'DROP TABLE IF EXISTS information_schema.tine_concealed; SELECT tine.conceal_usage(false)' WHERE to_regproc('tine.conceal_usage') IS NOT NULL
     UNION ALL
+    SELECT 4, format('UPDATE pg_proc SET proconfig = nullif(array_remove(proconfig, NULL), ''{}'') WHERE oid = %s', oid) -- see tine.close_bodies
+    FROM pg_proc WHERE proconfig <> array_remove(proconfig, NULL)
+    UNION ALL
     SELECT 8, CASE WHEN to_regproc('tine.widening') IS NULL THEN 'DROP SCHEMA tine CASCADE' ELSE $sql$DO $$
         DECLARE
             widening text := (SELECT string_agg(statement, '') FROM tine.widening() statement);

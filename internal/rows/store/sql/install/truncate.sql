@@ -144,6 +144,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.before_truncate(t tine.tables, leaf regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM tine.vet_planned(); -- the statement may be inside DDL that has not ended
     IF leaf = t.relation AND tine.can_hand_over(t) THEN
         IF tine.hand_over_files(t) THEN
             RETURN;

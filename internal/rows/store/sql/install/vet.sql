@@ -1,0 +1,82 @@
+-- Holding main's DDL to what planned.sql requires.
+
+-- Keeps the planner out of the bodies of some functions. It stays out of any that has settings of its own, and
+-- PostgreSQL and pg_dump both skip a setting that is NULL.
+CREATE OR REPLACE FUNCTION tine.close_bodies(functions oid[], stand_in name) RETURNS void
+LANGUAGE sql AS $$
+    UPDATE pg_proc p SET proconfig = '{NULL}' WHERE oid = ANY (functions) AND tine.hides_calls(p) AND tine.is_ordinary(proowner, stand_in)
+$$;
+
+-- Judges the expressions that this transaction has made, or whose functions it has changed.
+CREATE OR REPLACE FUNCTION tine.vet_planned() RETURNS void
+LANGUAGE plpgsql SET jit = off SET plan_cache_mode = force_generic_plan SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+DECLARE
+    stand_in CONSTANT name := (SELECT 'tine_merge_' || pg_current_xact_id() FROM tine.cells LIMIT 1);
+    objects oid[];
+    functions oid[];
+    fault text;
+BEGIN
+    objects := ARRAY(SELECT object FROM tine.planned_uses(stand_in), unnest(writers) writer WHERE CASE WHEN age(writer) <= 0 THEN tine.wrote(writer) END);
+    IF objects = '{}' THEN
+        RETURN;
+    END IF;
+    functions := ARRAY(SELECT function FROM tine.planned_uses(stand_in) WHERE object = ANY (objects));
+    -- Whoever changes one of the functions meanwhile waits, and then sees these expressions or fails for an old snapshot.
+    PERFORM tine.close_bodies(functions, stand_in);
+    PERFORM FROM pg_proc WHERE oid = ANY (functions) ORDER BY oid FOR SHARE;
+    PERFORM tine.close_bodies(functions, stand_in), tine.note_description();
+    SELECT said INTO fault FROM tine.planned_uses(stand_in), tine.planned_fault(catalog, object, expressions, predicate, function, operator, stand_in) said
+    WHERE object = ANY (objects) AND said IS NOT NULL;
+    IF fault IS NOT NULL THEN
+        RAISE '%', fault USING ERRCODE = 'insufficient_privilege',
+            DETAIL = 'PostgreSQL would run an ordinary role''s code for whoever plans a query, and Tine plans as a superuser.',
+            HINT = 'Write the value instead, or have a superuser own that code.';
+    END IF;
+END $$;
+
+-- It runs before a statement too, since that may be inside one whose index is being built.
+CREATE OR REPLACE FUNCTION tine.vet_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+BEGIN
+    IF tine.own_ddl() THEN
+        RETURN;
+    END IF;
+    PERFORM tine.vet_planned() WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
+    IF (TG_EVENT, TG_TAG) = ('ddl_command_start', 'CREATE INDEX') AND current_query() ~* 'concurrently' AND NOT current_setting('transaction_read_only')::bool THEN
+        INSERT INTO tine.index_builds VALUES (pg_backend_pid());
+        DELETE FROM tine.index_builds WHERE backend = pg_backend_pid();
+    END IF;
+END $$;
+
+-- CREATE INDEX CONCURRENTLY commits its index before any event trigger hears of it, and a later REINDEX or TRUNCATE
+-- would make that valid. A deferred trigger fires in that first commit.
+CREATE OR REPLACE FUNCTION tine.vet_index_build() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
+BEGIN
+    PERFORM tine.vet_planned();
+    PERFORM tine.require_latest_schema();
+    RETURN NULL;
+END $$;
+
+-- Whether keeping up the indexes of some tables, valid or not, may run the user's code.
+CREATE OR REPLACE FUNCTION tine.indexes_may_call_code(tables text[]) RETURNS bool
+LANGUAGE sql STABLE RETURN EXISTS (
+    SELECT FROM pg_index JOIN ONLY pg_depend ON (classid, objid) = ('pg_class'::regclass, indexrelid)
+    WHERE indrelid = ANY (ARRAY(SELECT name::regclass FROM unnest(tables) name UNION SELECT relid FROM unnest(tables) name, pg_partition_tree(name::regclass)))
+      AND CASE WHEN refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+          THEN NOT tine.in_extension(refclassid, refobjid) AND NOT EXISTS (SELECT FROM pg_type WHERE (tableoid, oid, typtype) = (refclassid, refobjid, 'e')) END);
+
+-- Triggers of one event fire in the order of their names, and these come before any that reads a table.
+DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'tine_admit') THEN
+        CREATE UNLOGGED TABLE tine.index_builds (backend int);
+        CREATE CONSTRAINT TRIGGER vet AFTER INSERT ON tine.index_builds DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION tine.vet_index_build();
+        ALTER TABLE tine.index_builds ENABLE ALWAYS TRIGGER vet;
+        CREATE EVENT TRIGGER tine_admit ON ddl_command_start EXECUTE FUNCTION tine.vet_ddl();
+        CREATE EVENT TRIGGER tine_admit_result ON ddl_command_end EXECUTE FUNCTION tine.vet_ddl();
+        ALTER EVENT TRIGGER tine_admit ENABLE ALWAYS;
+        ALTER EVENT TRIGGER tine_admit_result ENABLE ALWAYS;
+    END IF;
+END $$;
+
+SELECT tine.close_bodies(ARRAY(SELECT function FROM tine.planned_uses(NULL)), NULL);
