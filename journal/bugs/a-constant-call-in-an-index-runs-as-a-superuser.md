@@ -1,13 +1,21 @@
-# A constant call in an index runs as a superuser
+# A constant call in an index ran as a superuser
 
-**How it showed.** An immutable function in an index on `id + f(1)` reported `postgres` as its user when its owner truncated the table.
+**Showed.** An immutable function in an index on `id + f(1)` reported `postgres` as its user when its owner truncated the table. A fork's `INSERT` and a merge ran it so too.
 
-**Cause.** The planner folds the constants of a table's index expressions for whoever reads the table, and Tine reads as a superuser.
+**Found by.** Whoever fixed the rights of an attached partition.
 
-**Fix.** None yet. Refusing such an index is not enough, since an SQL function that is inlined can be replaced later. Every read of main's tables would have to be planned as their owner.
+**Cause.** The planner simplifies a table's index expressions, predicates, statistics and partition key, and a domain's checks, for whoever plans. That calls immutable functions whose arguments are constant,
+also inside the body of an SQL function, and Tine plans as a superuser.
 
-**Test.** `test/bugs/main/A-a-constant-call-in-an-index-runs-as-a-superuser`
+**Fix.** Where an ordinary role owns the function, main refuses with `42501` any such expression in which no argument surely varies, and `attach` lists those that exist. So too a temporary function, and an ordinary role's
+operator in a predicate, which the planner tries on common values. The judgement reads the stored tree, and is made again when the function changes. An SQL function in such an expression gets `proconfig = '{NULL}'`, which
+keeps the planner out of its body. A table's own checks are not restricted, since Tine turns `constraint_exclusion` off.
 
-**Cost.** It is open.
+**What failed.** Planning as each table's owner was given up: forks' writes, merges, reclaim and row hosts all read main's tables, with rights on side tables that no owner has. Refusing by the words in a function's body
+would refuse any helper that calls another, and names there resolve only when it is planned. Refusing at the end of the statement misses `CREATE INDEX CONCURRENTLY`, whose index is committed before, and which a `REINDEX` then
+makes valid. A deferred trigger now judges it in that first commit.
 
-**Tried afterwards.** A fork's `INSERT` and a merge of rows ran the function as `postgres` too, so mending the event triggers alone would close nothing. A session folds the call once, for whoever plans first, but any invalidation makes it fold again. Twelve ways for a fork to merge such a call were tried: only an index of a materialized view got it run as a superuser, and that is fixed.
+**Test.** `test/bugs/main/A-a-constant-call-in-an-index-runs-as-a-superuser`, and `internal/rows/store/vet_test.go`.
+
+**Cost.** Two more event triggers, and a look at `pg_proc` for each DDL statement and `TRUNCATE`. Such an SQL function is no longer inlined anywhere, unless its body is in the standard's form and calls only built-in functions.
+An expression that 0.4.0 took, or that `REASSIGN OWNED` has given away, is only named in the log when a node starts. A superuser's function is trusted, whatever it calls.

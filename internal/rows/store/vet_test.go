@@ -102,15 +102,15 @@ func TestAMergeKeepsUpAnUnfinishedIndexAsItsOwner(t *testing.T) {
 	w.merge(a, main)
 }
 
-func TestAMergeRunsNoCheckThatIsAddedWhileItWaits(t *testing.T) {
+func TestAMergeRunsNoCodeThatIsAddedWhileItWaits(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, ordinary("racer")+`CREATE SEQUENCE calls;
-		CREATE FUNCTION counted() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+		CREATE FUNCTION counted(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
 			PERFORM nextval('public.calls') FROM pg_roles WHERE rolname = current_user AND rolsuper; RETURN true; END $$; RESET ROLE`)
 	a := w.fork(main)
 	w.put(a, "item", "2, 2")
 	plan := w.plan(a, main)
-	w.sql(`BEGIN; SET LOCAL ROLE racer; ALTER TABLE item ADD CHECK (counted())`)
+	w.sql(`BEGIN; SET LOCAL ROLE racer; CREATE INDEX ON item (counted(id))`)
 	staged := make(chan error)
 	go func() {
 		_, err := w.Stage(t.Context(), plan)
