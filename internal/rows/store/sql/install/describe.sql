@@ -449,8 +449,9 @@ BEGIN
                     (SELECT string_agg(format('CONSTRAINT %I %s', conname, replace(pg_get_constraintdef(k.oid), ') NOT VALID', ')')), ' ' ORDER BY conname)
                      FROM pg_constraint k WHERE contypid = object AND contype = 'c'))
                 ELSE format('CREATE TYPE %s AS (%s)', object::regtype,
-                    (SELECT string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', ' ORDER BY attnum)
-                     FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped))
+                    (SELECT string_agg(concat_ws(' ', quote_ident(attname), format_type(atttypid, atttypmod),
+                        'COLLATE ' || nullif(attcollation, field.typcollation)::regcollation), ', ' ORDER BY attnum)
+                     FROM pg_attribute JOIN pg_type field ON field.oid = atttypid WHERE attrelid = pg_type.typrelid AND attnum > 0 AND NOT attisdropped))
                 END)
         FROM pg_type, LATERAL (SELECT array_agg(enumlabel::text ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = object) e (labels),
             LATERAL (SELECT min(conname::text) FROM pg_constraint WHERE contypid = object AND contype = 'n' AND conname <> typname || '_not_null') n (not_null_name)
