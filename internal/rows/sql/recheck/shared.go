@@ -1,6 +1,7 @@
 package recheck
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -66,6 +67,9 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 		return func() {}
 	}
 	holder := c.holderOfCheck(n)
+	if holder == nil {
+		return func() {}
+	}
 	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil
 	return func() {
 		// The ELSE is never reached. Without it the result would lose its domain, but with it nested checks double in size.
@@ -80,6 +84,9 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 // holderOfCheck returns the part of an expression that a CASE can hold. That is an argument if there is
 // a fit one, since a call may stand in FROM or return a set.
 func (c *Shared) holderOfCheck(n *pg.Node) *pg.Node {
+	if n.GetRowExpr() != nil {
+		return c.holderInRow(n)
+	}
 	operands := n.GetFuncCall().GetArgs()
 	if operation := n.GetAExpr(); operation != nil && c.setReturning(n) {
 		operands = []*pg.Node{operation.Lexpr, operation.Rexpr}
@@ -95,6 +102,21 @@ func (c *Shared) holderOfCheck(n *pg.Node) *pg.Node {
 		panic(syntax.Unsupported("this use, outside a SELECT, of an operator or extension's function that returns a set,"))
 	}
 	return n
+}
+
+// holderInRow picks a field, since PostgreSQL converts only a bare ROW. It returns nil for a row of untyped values, which run no cast.
+func (c *Shared) holderInRow(row *pg.Node) (holder *pg.Node) {
+	for _, field := range row.GetRowExpr().Args {
+		switch {
+		case syntax.IsStar(field), c.setReturning(field):
+			holder = row
+		case field.GetRowExpr() != nil:
+			holder = cmp.Or(c.holderInRow(field), holder)
+		case !c.Bound.Of(field).Untyped:
+			return field
+		}
+	}
+	return holder
 }
 
 func (c *Shared) setReturning(n *pg.Node) bool {

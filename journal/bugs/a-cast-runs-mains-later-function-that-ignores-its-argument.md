@@ -1,0 +1,10 @@
+# A cast runs main's later function, if that ignores its argument
+
+**How it showed.** Main replaced a cast's function by `SELECT 2`. An earlier fork's `INSERT … VALUES` stored 2, where its own function gives 1.
+
+**Found by.** Whoever fixed [rows in composite columns](any-cast-on-main-stops-forks-writing-a-row-to-a-composite-column.md), while testing that.
+
+**Cause.** Outside a query, the check that main has not changed the function is wrapped round the cast's argument. PostgreSQL inlines the function, and drops an argument that it does not use.
+The first guess was that another pass had overwritten the wrapper, but the server's log showed it in place.
+
+**Test.** `test/bugs/guards/B-a-cast-runs-mains-later-function-that-ignores-its-argument`
