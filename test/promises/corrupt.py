@@ -81,6 +81,20 @@ def corruptions():
     def cut_skips_a_step(ev): some([c for e in ev if e['k'] == 'ladder' for c in e['cuts']], lambda c: len(c['got'].get('o', [])) > 1)['got']['o'].pop(0)
     def synced_file_lost(ev): some(ev, lambda e: e['k'] == 'ladder' and e['ending'] == 'kill' and any(c['got'].get('f') for c in e['cuts']))['last']['got'].update(f=[], p=[], n=[-1], partial=[])
 
+    def undoes_what_it_reverted(kinds):
+        def damage(ev):
+            reverted = {(e['web'], e['on']) for e in ev if e['k'] == 'web revert' and e['landed']}
+            for e in ev:
+                if e['k'] == 'web merge' and (e['web'], e['from']) in reverted and e['conflicts'] and all(c['cell'][0] in kinds for c in e['conflicts']):
+                    e.update(landed=True, conflicts=[])
+        return damage
+    def diff_lacks_a_change(ev):
+        for e in ev:
+            if e['k'] == 'web diff' and e['got']:
+                e['got'].popitem()
+    def lands_out_of_turn(ev): some(ev, lambda e: e['k'] == 'web merge' and 'after' in e and e['landed'])['after'] += 1
+    def void_choice_lands(ev): some(ev, lambda e: 'voided' in e and not e.get('combine') and any(c['cell'] in e['voided'] for c in e['conflicts'])).update(landed=True, conflicts=[])
+
     def left_out_lands(ev):
         for e in ev:
             if e['k'] == 'part merge' and e['landed'] and not e.get('since'):
@@ -97,7 +111,8 @@ def corruptions():
     def commit_lost(ev): some(ev, lambda e: e['k'] == 'git read')['commits'].pop()
     def not_written_back(ev): ev.append({'k': 'real', 'store': 'files', 'want': {'/a': 'new'}, 'got': {'/a': 'old'}})
 
-    names = {left_out_lands: 'partial', left_out_is_overwritten: 'partial', since_is_ignored: 'partial', anothers_setting: 'settings',
+    names = {diff_lacks_a_change: 'diff', lands_out_of_turn: 'after', void_choice_lands: 'conflict',
+             left_out_lands: 'partial', left_out_is_overwritten: 'partial', since_is_ignored: 'partial', anothers_setting: 'settings',
              migration_loses_a_row: 'migration', commit_lost: 'git', not_written_back: 'write-back',
              lose_write: 'order', stale_read: 'order', half_merge: 'order', torn_fork: 'order', lost_table: 'order', refused_shows: 'isolation', sibling_shows: 'isolation',
              damaged_file: 'whole', both_land: 'conflict', false_conflict: 'conflict', lost_cell: 'chain', lost_money: 'invariant', own_write_missing: 'read',
@@ -107,7 +122,8 @@ def corruptions():
              stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local'}
     return [(f.__name__, f, name) for f, name in names.items()] + [
         ('merge_brings_nothing', undone('web merge'), 'state'), ('revert_undoes_nothing', undone('web revert'), 'state'),
-        ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict')]
+        ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict'),
+        ('merge_back_undoes_what_it_reverted', undoes_what_it_reverted('rgfo'), 'conflict')]
 
 
 def main(record, judge):

@@ -19,14 +19,10 @@ class Branch:
         self.received = defaultdict(lambda: frozenset([0]), parent.received if parent else {})
         self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
         self.merges, self.parent = [], parent
-        # Versions that it has received, and that a revert has left out. It may or may not have seen the doubted ones.
-        self.unseen, self.doubted = set(parent.unseen if parent else ()), set(parent.doubted if parent else ())
-        self.taken = {self}  # and the branches that have been merged into it, by any route
-        self.gaps = {}  # by merge, the versions that its revert would leave out, whether surely, and whether it would put them back instead
-
-    def sources(self, target):
-        """The branches whose writes a merge into the target may bring."""
-        return set() if self is target else self.taken | (self.parent.sources(target) if self.parent and not target.descends_from(self.parent) else set())
+        self.began = dict(self.now)
+        self.unseen = set(parent.unseen if parent else ())  # versions that it has received, and that a revert has left out
+        self.twins = set(parent.twins if parent else ())  # versions of vague cells that a merge offered it again, perhaps as a new write of the same value
+        self.gaps = {}  # by merge, the versions that its revert would leave out, and whether it would put them back instead
 
     def descends_from(self, other):
         return self is other or bool(self.parent) and self.parent.descends_from(other)
@@ -35,11 +31,13 @@ class Branch:
         return {k: v.value for k, v in self.now.items() if v.value}
 
 
-def joined(base, ours, theirs):
-    """What --combine makes of three values, or None."""
+def joined(base, ours, theirs, greatest=False):
+    """What --combine makes of three values, or None. With --greatest, the first part is the column that it names."""
     if not (base and ours and theirs):
         return None
     parts = list(zip(base.split('|'), ours.split('|'), theirs.split('|')))
+    if greatest and parts[0][0] not in parts[0][1:]:
+        parts[0] = (max(parts[0][1:], key=int),) * 3
     return None if any(b != o != t != b for b, o, t in parts) else '|'.join(t if o == b else o for b, o, t in parts)
 
 
@@ -54,6 +52,7 @@ class Web:
         self.broke, self.n, self.sound = broke, n, True
         self.branches, self.versions, self.landed = defaultdict(Branch), [NEVER], {}
         self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
+        self.author = {}  # by version
         self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
         self.vague = set()  # cells of which a version may have been written that changed no value
 
@@ -63,6 +62,7 @@ class Web:
 
     def write(self, b, cell, value):
         self.versions.append(version := Version(len(self.versions), value, b.received[cell], b is self.branches['main']))
+        self.author[version.id] = b
         if cell[0] == 't':
             self.added[version.id] = int(value or 0) - self.count(b.received[cell])
         b.now[cell], b.received[cell] = version, b.received[cell] | {version.id}
@@ -107,6 +107,25 @@ class Web:
         if e['got'] != b.merges[::-1]:
             self.fail('log', e, f"lists {e['got']}, and took {b.merges[::-1]}")
 
+    def diff(self, e, b):
+        """By docs/merging.md, "Diffs". Against its parent, a branch that has taken no merge may also list what it wrote and changed back."""
+        other = self.branches[e['against']]
+        own = b.descends_from(other)
+        if own and (other is not b.parent or b.merges):
+            return
+        self.n['webs: diffs against ' + ('the parent' if own else 'another branch')] += 1
+        before = b.began if own else other.now
+        for cell in {*before, *b.now, *e['got']} - self.vague:
+            was, now = before.get(cell, NEVER), b.now.get(cell, NEVER)
+            op = 'modified' if was.value and now.value else 'added' if now.value else 'deleted'
+            want = [[op, *((was.value, now.value) if cell[0] in 'rg' else ())]]
+            if cell[0] == 't':
+                more = int(now.value or 0) - int(was.value or 0)
+                want = [['added' if more > 0 else 'deleted']] * abs(more)
+            got = e['got'].get(cell, [])
+            if cell[0] not in 'sx' and got != (want if was.value != now.value else []) and not (own and was.value and was != now and got == want):
+                return self.broke('diff', e, f"web {e['web']}: against {e['against']}, {cell} went from {was.value!r} to {now.value!r}, and is listed as {got}")
+
     def bases(self, cell, source, target):
         """What a merge's source showed when it had just the versions that both now have, since a choice may have kept an older one. Or else the latest of those."""
         ids = source.received[cell] & target.received[cell]
@@ -120,15 +139,15 @@ class Web:
             ours, theirs = source.now[cell], target.now[cell]
             if cell[0] == 'x' or ours.id in target.received[cell]:
                 continue
-            if cell[0] == 's' and theirs.id in source.unseen:
-                met[cell] = theirs  # a merge back keeps the schema
-                continue
-            if cell[0] != 's' and theirs.id in source.unseen | source.doubted:
-                # A revert has left the target's version out, so to overwrite it is a conflict.
-                sure = theirs.id in source.unseen and theirs.value != ours.value and cell not in self.vague
-                met[cell] = None if sure else ours
+            if theirs.id in source.unseen:
+                # A revert has left the target's version out. A merge back keeps the schema, and has a conflict at each row, file and object,
+                # but for equal files and objects, and rows with no key whose changes cancel.
                 self.n['webs: cells that met a reverted version'] += 1
-                continue
+                if cell[0] == 's':
+                    continue
+                if ours.value != theirs.value or cell[0] not in 'fot':
+                    met[cell] = ours if theirs.id in source.twins else None
+                    continue
             if theirs.id in source.received[cell]:
                 plan[cell] = ours
                 continue
@@ -137,7 +156,10 @@ class Web:
                 continue
             # Both changed it. That may always be refused, and may land only in a way that loses neither change.
             bases = self.bases(cell, source, target)
-            joins = {joined(base, ours.value, theirs.value) for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
+            joins = {joined(base, ours.value, theirs.value, e.get('greatest') and cell[0] == 'r') for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
+            if cell[0] in 'fo' and ours.value == theirs.value not in ('', 'dir'):
+                met[cell] = ours  # the same contents are a later write too, which a revert must not overwrite
+                continue
             met[cell] = theirs if ours.value in (theirs.value, *bases) else ours if theirs.value in bases else min(joins) if joins else None
         return plan, met
 
@@ -159,10 +181,9 @@ class Web:
         """By docs/merging.md, "Revert": a branch that reverts what it took from one that does not descend from it has left that out."""
         new = {i for cell, ids in source.received.items() for i in ids - target.received[cell]}
         target.unseen |= source.unseen & new
-        target.doubted |= source.doubted & new
-        if not all(b.descends_from(target) for b in source.sources(target)):
-            target.gaps[e['id']] = new - target.unseen, not source.descends_from(target), False
-        target.taken |= source.sources(target)
+        target.twins |= source.twins | {source.now[cell].id for cell in self.vague & source.now.keys()} - new - source.unseen
+        verdict = {i for i in new if source.descends_from(target) and self.author[i].descends_from(target)}
+        target.gaps[e['id']] = new - target.unseen - verdict, False
 
     def revert(self, e, target):
         began, took, changes = self.landed[e['merge']]
@@ -178,13 +199,14 @@ class Web:
             elif cell[0] == 't':
                 met[cell] = str(max(int(target.now[cell].value or 0) + int(before.value or 0) - int(after.value or 0), 0) or '')
             else:
-                met[cell] = target.now[cell] if target.now[cell].value == before.value else before.value if target.now[cell].value == after.value else None
+                now = target.now[cell]
+                rewritten = now.value == after.value and (now.value in ('', 'dir') or self.author[now.id] is target)
+                met[cell] = now if now.value == before.value else before.value if rewritten else None
         if self.land(e, target, plan, met, ours, 'U' in target.now):
             if e['merge'] in target.gaps:
-                ids, sure, back = target.gaps[e['merge']]
-                gap = target.unseen if sure else target.doubted
-                gap.difference_update(ids) if back else gap.update(ids)
-                target.gaps[e['id']] = ids, sure, not back
+                ids, back = target.gaps[e['merge']]
+                target.unseen = target.unseen - ids if back else target.unseen | ids
+                target.gaps[e['id']] = ids, not back
             self.apply(e, target, plan)
             self.n['webs: reverts that landed'] += 1
 
@@ -192,6 +214,14 @@ class Web:
         """Judges a verdict. Returns whether the target changed, having added to the plan what became of each cell that both had changed."""
         for cell, side in (e.get('choices') or {}).items():
             met[cell] = ours[cell] if side == 'ours' else target.now[cell]
+        if 'after' in e:
+            self.n['webs: merges with --after-merge'] += 1
+            latest = ([0] + target.merges)[-1]
+            if (overtaken := '"overtaken"' in e.get('declined', '')) != (e['after'] != latest):
+                self.fail('after', e, f"a merge after {e['after']} was {'' if overtaken else 'not '}overtaken, and the target's latest is {latest}")
+            if overtaken:
+                return False
+        self.n['webs: choices that a write made void'] += 'voided' in e
         if 'declined' in e:
             self.n['webs: declined: ' + gist(e['declined'])] += 1
             if not re.search(r': 422 ', e['declined']):

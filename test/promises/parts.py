@@ -12,16 +12,11 @@ class Part(Web):
         super().__init__(broke, n)
         self.inherited = defaultdict(dict)  # by branch and ancestor, as it was at the fork
         self.merged_in = defaultdict(set)  # by branch, those whose writes it has been offered by a merge
-        self.author = {}  # by version
         self.declined = defaultdict(set)  # by branch, versions that no merge may offer it again
         self.excused = defaultdict(set)  # by branch, versions that a merge need not offer it
         self.left = set()  # cells of which something has been left out
         self.settled = set()  # cells that a choice, a join or equal changes have settled
         self.open = {}  # by cell, the outcomes that the last merge was allowed, and what its source had received
-
-    def write(self, b, cell, value):
-        super().write(b, cell, value)
-        self.author[b.now[cell].id] = b
 
     def fork(self, e, b):
         super().fork(e, b)

@@ -55,7 +55,8 @@ type member struct {
 	snapshot, roams bool
 	state           map[string]string // as last read
 	doors           [3]*pgx.Conn
-	merges          []uint64
+	merges          []uint64 // that can be reverted
+	latest          uint64   // in its log
 }
 
 type webOf struct {
@@ -181,8 +182,7 @@ func edited(old string) (string, int) {
 	return strings.Join(parts, "|"), i
 }
 
-func (w *webOf) writeRow(m *member, kind string) {
-	n := rand.IntN(rowsOfAWeb)
+func (w *webOf) writeRow(m *member, kind string, n int) {
 	key, id, table, b := sf("%s%d", kind, n), w.id*100+int64(n), in("@%s", kind), m.branch
 	if w.unsure[key] {
 		return
@@ -299,6 +299,16 @@ func (w *webOf) writeFile(m *member) {
 	}
 }
 
+func (w *webOf) writeObject(m *member, key string) {
+	if value, _ := edited(m.state[key]); w.unsure[key] {
+		return
+	} else if m.state[key] != "" && rand.IntN(5) == 0 {
+		w.set(m, map[string]string{key: ""}, func(bool) error { return m.remove(w.dir() + key) })
+	} else {
+		w.set(m, map[string]string{key: value}, func(bool) error { return m.put(w.dir()+key, text(value)) })
+	}
+}
+
 // writeSchema adds a column or a table under a name that is used once, or drops one.
 func (w *webOf) writeSchema(m *member) {
 	key, value := "s"+pick([]string{"c", "t"})+nonce(), nonce()
@@ -333,21 +343,14 @@ func (w *webOf) truncate(main *member) {
 func (w *webOf) write(m *member) {
 	switch kind := string(pick([]byte(w.kinds))); kind {
 	case "r", "g", "u", "x":
-		w.writeRow(m, kind)
+		w.writeRow(m, kind, rand.IntN(rowsOfAWeb))
 	case "t":
 		if rows := w.some(m, func(k, _ string) bool { return k[0] == 't' }); len(rows) > 0 {
 			key := pick(rows)
 			w.set(m, map[string]string{key: ""}, func(bool) error { return m.exec(in("DELETE FROM @t WHERE web = %d AND v = '%s'", w.id, key[1:])) })
 		}
 	case "o":
-		key := sf("o%d", rand.IntN(4))
-		if value, _ := edited(m.state[key]); w.unsure[key] {
-			return
-		} else if m.state[key] != "" && rand.IntN(5) == 0 {
-			w.set(m, map[string]string{key: ""}, func(bool) error { return m.remove(w.dir() + key) })
-		} else {
-			w.set(m, map[string]string{key: value}, func(bool) error { return m.put(w.dir()+key, text(value)) })
-		}
+		w.writeObject(m, sf("o%d", rand.IntN(4)))
 	case "f":
 		w.writeFile(m)
 	case "s":
@@ -543,11 +546,15 @@ func (w *webOf) land(call string, target *member, req, ev M) {
 		if reply.Landed && req["dry_run"] == false {
 			// A merge is reverted once. Its revert can be reverted in turn.
 			target.merges = append(slices.DeleteFunc(target.merges, func(id uint64) bool { return req["merge"] == id }), reply.ID)
+			target.latest = reply.ID
 		}
 		if len(choices) == 0 || len(choices) < len(conflicts) || req["choices"] != nil || rand.IntN(4) == 0 {
 			break
 		}
 		req["choices"], ev["choices"] = choices, chosen
+		if !w.partial && rand.IntN(4) == 0 {
+			w.void(target, chosen, ev)
+		}
 	}
 	w.read(target)
 }
@@ -569,6 +576,9 @@ func (w *webOf) step(asks, merges int) {
 		w.read(m)
 	case choice < 12:
 		w.read(m)
+		if other != m && !w.hasMain {
+			w.diff(m, other)
+		}
 	case m.snapshot:
 	// A branch that reverted what it took from main would undo the other clients' writes.
 	case rand.IntN(4) == 0 && len(m.merges) > 0 && !w.partial && (m.Name == "main" || !w.hasMain):
@@ -579,6 +589,8 @@ func (w *webOf) step(asks, merges int) {
 		req, ev := M{"branch": other.Name, "into": m.Name, "combine": combine}, M{"from": other.Name, "combine": combine}
 		if w.partial {
 			w.leaveOut(other, m, req, ev)
+		} else {
+			w.qualify(m, req, ev)
 		}
 		w.land("merge", m, req, ev)
 	}
@@ -655,7 +667,7 @@ func throng() {
 		m.sqlAt.Store(int64(door))
 		w.emit("fork", m, M{"from": "main", "host": m.Host})
 		for until := time.Now().Add(4 * time.Second); time.Now().Before(until); nap(150) {
-			w.writeRow(m, "r")
+			w.writeRow(m, "r", rand.IntN(rowsOfAWeb))
 			if rand.IntN(4) == 0 {
 				w.ask(m)
 			}
