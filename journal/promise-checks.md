@@ -10,6 +10,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 4, all the work, with `--stock-limits` | `8b491d5` | 7 | 0.5 | | None | About 100 at the start | **Broken**: 1 `conflict` |
 | 4, all the work | `47fe975` | 41 | 12 | 710,628 | 39, of all 33 kinds | 22 to 55 | **Broken**: 1 `state`, 5 `conflict`, 2 `time`. See [below](#run-4). |
 | 5, all the work | `1740bfa` | 42 | 12 | 440,701 | 38 | 65 to 143 | **Broken**: 3 `conflict`, 4 `time`, none of them traced. See [Guarantees](../docs/guarantees.md#results). |
+| 6, all the work | `ac3c835` | 51 | 12 | 736,787 | 38, of all 33 kinds | 40 to 116 | **Broken**: 1 `answer`, 2 `conflict`, 2 `partial`, 3 `time` |
+| 7, `webs` and `parts` | `ac3c835` | 53 | 3 | | None | About 80 at the end | **Broken**: 1 `conflict`, 1 `partial` |
 
 ## Breaches
 
@@ -22,6 +24,13 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 1 | `time` (P49) | With one node cut off from the databases alone, SQL was shut for 5.3 s, at a load of 110. | A node takes about six seconds to stand aside, so the load is not the cause. |
 | 1 | `time` (P49) | 3.1 s after `adrift` at a load of 79, and after `partition` at 70 | Not traced |
 | 3 | `time` (P49) | 3.6 s after `mute` at a load of 203 and after `freeze` at 204; 3.2 s after `ambush` at 144 | Not traced |
+| 6 | `answer` (P46) | Just after a row host's failover, a batch was told that a table did not exist. | The failover lost a generated view, and a statement inside a batch is not repeated. |
+| 6 | `conflict` (P29) | Main's reload of a table was refused twice on its way through a sibling. | Another fork's `--since` merge had left a gap that counts for every table. |
+| 6 | `partial` (P31) | A merge landed without an object that its source had taken from a third branch. | An earlier `--since` had declined it for good. |
+| 6 | `partial` (P37) | `--since` with `--combine` joined the later column of a row that was built on a change left out. | That is meant, and loses nothing, but [Merging](../docs/merging.md#leaving-earlier-changes-out) called it a conflict. |
+| 6 | `time` (P49) | 3.1 s after `freeze` and `vanish`, and 3.4 s after `mute`, at a load of 57 to 71 | Not traced beyond the known wait for a silent node |
+| 7 | `partial` (P28) | `--combine` joined a file from a base that the target had left out. A merge back then undoes the edit that was left out. | Only the source's gaps kept a base from being shared. |
+| 7 | `conflict` (P29) | A refresh was refused over an inherited row without a key, which another branch had removed on main. | A documented refusal, which the judge allows only if main itself removed the row |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
@@ -29,8 +38,17 @@ In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` 
 
 - **A revert leaves things out.** Since 0.5.0, a branch that reverts what it took from a branch that does not descend from it has not seen those writes. The replay demanded that a merge back land, which gave
   most of run 1's breaches. It now demands a conflict at those keys, and that the schema be kept. That is what showed the bug in tables without a key.
-  It allows either outcome if the two values are equal, or if the reverted merge came from a descendant that carried others' writes.
-  A second reading found that it also allows either for a vague cell and for a cell of the schema. In those four cases it is less strict than the rule that it replaced, which is still to be mended.
+  At first it allowed either outcome in four cases, and so was less strict than the rule that it replaced. Each now has one:
+
+  | The target's version was reverted in the source, and | The merge must |
+  |---|---|
+  | The two values are equal | Conflict at a row with a key. Land a file, an object or a row without a key. |
+  | The reverted merge came from a descendant that carried others' writes | Conflict at those others' writes, and land on the descendant's own. |
+  | A failed call or an idle revert may have written the cell again | Conflict. It may land only if a merge has offered the source that cell once more, since the record cannot tell whether that brought the second write. |
+  | The cell is a table or a column | Keep it, with no conflict. |
+- **Equal contents are a later write.** A merge that brings a file with the contents that the target has lands it all the same, so that a revert does not remove it. The replay kept the target's version,
+  and in run 6 objected when a revert was refused there. It now demands that refusal, for rows too, wherever the equal value came from another branch.
+- **More promises.** Webs now record diffs (P41), `--after-merge` (P37), `--greatest` (P34) and choices that a write has made void (P36). Run 6 was recorded without them, and run 7 with them.
 - **A choice moves the base.** The replay took the latest version that both sides have for the base, though a choice had kept an older one. So in run 3 it objected to a merge that lost nothing.
   It now takes what the source showed when it was merged. This was changed while run 3 was under way, whose verdict is by the new rule.
 

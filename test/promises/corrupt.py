@@ -93,7 +93,10 @@ def corruptions():
             if e['k'] == 'web diff' and e['got']:
                 e['got'].popitem()
     def lands_out_of_turn(ev): some(ev, lambda e: e['k'] == 'web merge' and 'after' in e and e['landed'])['after'] += 1
-    def void_choice_lands(ev): some(ev, lambda e: 'voided' in e and not e.get('combine') and any(c['cell'] in e['voided'] for c in e['conflicts'])).update(landed=True, conflicts=[])
+    def void_choice_lands(ev):
+        for e in ev:
+            if 'voided' in e and e['conflicts']:
+                e.update(landed=True, conflicts=[])
 
     def left_out_lands(ev):
         for e in ev:
