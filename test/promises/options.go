@@ -65,9 +65,11 @@ func (w *webOf) diff(m, against *member) {
 			cell = "t" + key.V
 		case 'r', 'g':
 			for _, r := range []*row{c.Before, c.After} {
-				if listed = append(listed, ""); r != nil {
-					listed[len(listed)-1] = strings.Join([]string{r.Grp.String(), r.A, r.B, r.C}, "|")
+				value := ""
+				if r != nil {
+					value = strings.Join([]string{r.Grp.String(), r.A, r.B, r.C}, "|")
 				}
+				listed = append(listed, value)
 			}
 		case '?':
 			if strings.HasPrefix(w.dir(), c.Key+"/") { // the web's directory, or one above it
