@@ -1,9 +1,16 @@
-# A choice of theirs loses a moved row whose old key was used again
+# A choice of theirs lost a moved row whose old key was used again
 
-**Seen.** A fork changes a row's key to one that main then takes, and inserts another row under the old key. With theirs, the new row replaces the first on main, and no further conflict says so.
+**Showed.** A fork changed a row's key to one that main then took, and inserted another row under the old key. With theirs, the new row replaced the first on main, and no further conflict said so.
 
-**Cause.** The mark of a change of key, `tine_moved`, is on the old key's deletion, and the insert replaces that version. What is left reads as an update of the old key.
+**Found by.** Whoever tried to break the fix for [half an update](keyless-choice-of-theirs-deletes-the-row.md).
 
-**Not fixed.** Every write would have to carry the mark over from the version that it replaces. That was not tried.
+**Cause.** The mark of a change of key, `tine_moved`, was on the old key's deletion, and the insert replaced that version. What was left read as an update of the old key.
 
-**Test.** `test/bugs/merges/B-choice-loses-a-moved-row-whose-old-key-was-reused`, which still fails. A revert brings the row back.
+**Fix.** Each version keeps the marks of the one that it replaces, in a branch's writes and in merges into it, and a child's version hides none of its parent's. The key that a row takes is marked too (`tine_arrived`),
+since a row that moves onto a deleted one's key also reads as an update. Main's history has no marks: there a key that one transaction vacates and fills is known by the row's other values.
+
+**Test.** The script, five cases of `TestAChoiceTakesNoHalfOfAnUpdate`, and `TestAChoiceTakesNoHalfOfMainsMoveFromAKeyThatItUsesAgain`.
+
+**Cost.** A write of a marked key takes the general form, since a direct write would drop the mark. A mark lasts for the branch's life, so a later merge of that key also makes main's writers of the table wait, and a choice may ask about it needlessly.
+
+**What failed.** The first try removed a template that `changesKeys` still named, and every merge into main hung.

@@ -50,10 +50,23 @@ func TestAChoiceTakesNoHalfOfAnUpdate(t *testing.T) {
 			theirs: `INSERT INTO t VALUES (5, 50)`, sides: "theirs theirs", want: "(1,10) (5,50)"},
 		{name: "a moved row is updated", setup: keyed, ours: `UPDATE t SET id = 5 WHERE id = 1`, theirs: `UPDATE t SET n = 11 WHERE id = 1`,
 			sides: "theirs theirs", want: "(1,11) (7,70)"},
+		{name: "the old key is used again", setup: keyed, ours: `UPDATE t SET id = 5, n = 0 WHERE id = 1; INSERT INTO t VALUES (1, 2)`, then: `UPDATE t SET n = 3 WHERE id = 1`,
+			theirs: `INSERT INTO t VALUES (5, 50)`, sides: "theirs theirs", want: "(1,10) (5,50) (7,70)"},
+		{name: "the old key is used again, and all are updated", setup: keyed, ours: `UPDATE t SET id = 5 WHERE id = 1; INSERT INTO t VALUES (1, 2)`, then: `UPDATE t SET n = 3`,
+			theirs: `INSERT INTO t VALUES (5, 50)`, sides: "theirs theirs", want: "(1,10) (5,50) (7,3)"},
+		{name: "the old key is used again, and deleted", setup: keyed, ours: `UPDATE t SET id = 5, n = 0 WHERE id = 1; INSERT INTO t VALUES (1, 2)`, then: `DELETE FROM t WHERE id = 1`,
+			theirs: `INSERT INTO t VALUES (5, 50)`, sides: "theirs theirs", want: "(1,10) (5,50) (7,70)"},
+		{name: "a moved row is updated, and its old key used again", setup: keyed, ours: `UPDATE t SET id = 5 WHERE id = 1`, then: `INSERT INTO t VALUES (1, 2)`,
+			theirs: `UPDATE t SET n = 11 WHERE id = 1`, sides: "theirs theirs", want: "(1,11) (7,70)"},
+		{name: "a moved row takes a deleted one's key", setup: keyed, ours: `DELETE FROM t WHERE id = 7`, then: `UPDATE t SET id = 7`,
+			theirs: `UPDATE t SET n = 11 WHERE id = 1`, sides: "theirs theirs", want: "(1,11) (7,70)"},
 		{name: "a deletion is no change of key", setup: keyed, ours: `DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (5, 0)`, theirs: `INSERT INTO t VALUES (5, 50)`,
 			sides: "theirs", want: "(5,50) (7,70)"},
 	} {
-		for _, name := range []string{"main", "branch", "by way of a third"} {
+		for _, name := range []string{"main", "branch", "by way of a third", "from a child"} {
+			if name == "from a child" && c.then == "" {
+				continue
+			}
 			t.Run(c.name+"/"+name, func(t *testing.T) {
 				prepare(t, c.setup)
 				target, source := shared.Branch(t, "main"), shared.Fork(t, "main")
@@ -61,6 +74,9 @@ func TestAChoiceTakesNoHalfOfAnUpdate(t *testing.T) {
 					target = shared.Fork(t, "main")
 				}
 				change(t, source, c.ours)
+				if name == "from a child" {
+					source = shared.Fork(t, source.Name)
+				}
 				change(t, source, c.then)
 				if name == "by way of a third" {
 					third := shared.Fork(t, "main")
@@ -74,6 +90,15 @@ func TestAChoiceTakesNoHalfOfAnUpdate(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAChoiceTakesNoHalfOfMainsMoveFromAKeyThatItUsesAgain(t *testing.T) {
+	prepare(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 10)`)
+	main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+	change(t, main, `UPDATE t SET id = 5; INSERT INTO t VALUES (1, 2)`)
+	change(t, fork, `INSERT INTO t VALUES (5, 50)`)
+	require.True(t, settle(t, main, fork, "theirs theirs").Landed)
+	requireRows(t, fork, `TABLE t`, "(1,10) (5,50)")
 }
 
 func TestARowThatTwoBranchesDeleteGoesOnce(t *testing.T) {

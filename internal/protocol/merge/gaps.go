@@ -15,18 +15,23 @@ func (s Space) omits(o branch.Omission, key string) bool {
 
 // saw reports whether the plan's source has seen a version, and not merely received it.
 func (s Space) saw(plan *branch.Merge, version index.Record) bool {
+	return s.seenBy(plan.Known, plan.Unseen, version)
+}
+
+// seenBy is the same for either side, which has some knowledge and gaps in it.
+func (s Space) seenBy(known branch.Knowledge, gaps branch.Gaps, version index.Record) bool {
 	stamp := version.Stamp
-	if has(plan.Known, index.Record{Stamp: version.Origin}) {
+	if has(known, index.Record{Stamp: version.Origin}) {
 		stamp = version.Origin
 	}
-	return has(plan.Known, version) && !slices.ContainsFunc(plan.Unseen, func(gap branch.Gap) bool {
+	return has(known, version) && !slices.ContainsFunc(gaps, func(gap branch.Gap) bool {
 		return gap.To.Branch == stamp.Branch && stamp.From <= gap.To.Index && (gap.From == nil || gap.From.Index < stamp.From) && s.omits(gap.Of, version.Key)
 	})
 }
 
 // shared reports whether a version at one of the plan's bases is one that both sides started from.
 func (s Space) shared(plan *branch.Merge, base index.Record) bool {
-	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || s.saw(plan, base) && has(plan.Received, base)
+	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || s.saw(plan, base) && s.seenBy(plan.Received, plan.Declined, base)
 }
 
 // omittedNames returns the files and objects that a merge leaves out.

@@ -58,7 +58,7 @@ func (st *staging) needsWholeTable(ctx context.Context, l *landing) (_ bool, err
 // changesKeys reports whether a row may land under another key than it has, and so as a delete and an insert.
 func (st *staging) changesKeys(ctx context.Context, l *landing) (bool, error) {
 	if l.Undo == nil {
-		return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("moved keys", l)+")")
+		return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("marked keys", l.Moved())+")")
 	}
 	events, err := ask.One[ddl.Events](ctx, st.conn, render("events", l))
 	return events&ddl.Inserts != 0 && events&ddl.Deletes != 0, err

@@ -26,6 +26,18 @@ func (q halvesQuery) Rest() []*schema.Column {
 	return slices.DeleteFunc(slices.Clone(q.All.Shared), func(c *schema.Column) bool { return c.Generated != "" || slices.Contains(q.All.Theirs.Key, c.Name) })
 }
 
+// markQuery is the argument of the templates that read the marks which a branch leaves on a change of key.
+type markQuery struct {
+	Landing *landing
+	Mark    string
+}
+
+// Moved asks for the keys that a row has left.
+func (l *landing) Moved() markQuery { return markQuery{l, "tine_moved"} }
+
+// Arrived asks for those that one has taken.
+func (l *landing) Arrived() markQuery { return markQuery{l, "tine_arrived"} }
+
 // checkResult reports the rows that would break a constraint, or that choices would tear from their other halves.
 func (st *staging) checkResult(ctx context.Context) error {
 	contested := len(st.Conflicts)

@@ -23,7 +23,7 @@ type landing struct {
 	Known, Received       lineage.Layers
 	MainHad, MainHas, Had lineage.Layers // as in branch.Merge
 	Omitted               stretch        // what the plan's Since leaves out
-	unseen                branch.Gaps    // the source's, in this table
+	unseen, declined      branch.Gaps    // the source's and the target's, in this table
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
@@ -65,6 +65,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		MainHad:  lineage.Known(plan.MainHad),
 		MainHas:  lineage.Known(plan.MainHas),
 		unseen:   plan.Unseen.InTable(ours.Serial()),
+		declined: plan.Declined.InTable(ours.Serial()),
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
@@ -165,6 +166,13 @@ func (l *landing) KeyOf(row string) string {
 // HasBase reports whether the rows that the source inherited can be found by key.
 func (l *landing) HasBase() bool {
 	return l.Base.Table != nil && len(l.Base.Key) > 0 && ddl.Related(l.Base.Table, l.Ours.Table) && len(l.Theirs.Key) > 0
+}
+
+// BothSides returns the landing, and a copy of it whose Saw and Seen speak of the target.
+func (l *landing) BothSides() []*landing {
+	target := *l
+	target.Known, target.unseen = l.Received, l.declined
+	return []*landing{l, &target}
 }
 
 // Writable returns the columns that an INSERT into main names.

@@ -282,7 +282,7 @@ func (l *landing) BaseStretches() (all []stretch) {
 
 // unsharedBases returns the keys that cannot be joined, since one side never had the row as the base has it.
 func (st *staging) unsharedBases(ctx context.Context, l *landing) (map[string]bool, error) {
-	if !l.Gapped() && (st.plan.Common == nil || st.plan.Common.At != nil) {
+	if !l.Gapped() && l.declined == nil && (st.plan.Common == nil || st.plan.Common.At != nil) {
 		return nil, nil
 	}
 	keys, err := ask.All[string](ctx, st.conn, render("unshared bases", l))

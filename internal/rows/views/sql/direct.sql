@@ -99,8 +99,11 @@ FROM ({{.Arg.Rows}}) {{.Arg.Row}} WHERE (SELECT {{template "direct gate" .}})
 OR tine_run.lost_race() OR false AND pg_catalog.num_nulls({{$c.Cut}}) = 0
 {{- end}}
 
+{{/* A direct write would lose a version's marks. It leaves such a one open, and so fails. */}}
+{{define "is unmarked"}}(tine_extra ?| {{template "marks"}}) IS NOT TRUE{{end}}
+
 {{define "closable"}}
-CREATE VIEW {{.Self}} AS SELECT ctid AS tine_place, tine_to FROM {{.Versions}} WHERE tine_run.sealed();
+CREATE VIEW {{.Self}} AS SELECT ctid AS tine_place, tine_to FROM {{.Versions}} WHERE tine_run.sealed() AND {{template "is unmarked"}};
 GRANT SELECT, UPDATE ON {{.Self}} TO {{.Role}}
 {{end}}
 
@@ -130,7 +133,7 @@ DECLARE
     tine_stack text;
 BEGIN
     GET DIAGNOSTICS tine_stack = PG_CONTEXT;
-    UPDATE {{.Versions}} SET tine_to = pg_current_xact_id() WHERE ctid = tine_place AND (tine_to = '{{open}}') IS TRUE AND tine_run.signed(tine_stack);
+    UPDATE {{.Versions}} SET tine_to = pg_current_xact_id() WHERE ctid = tine_place AND (tine_to = '{{open}}') IS TRUE AND {{template "is unmarked"}} AND tine_run.signed(tine_stack);
     RETURN FOUND;
 END $$
 {{end}}

@@ -1,7 +1,8 @@
 {{/* Writes one version, or one entry of a ledger. The caller holds the row's lock.
 It may give the tine_place of the row that it read: the race is then lost if the branch
 has made another version since, and the result is false if this transaction has.
-A deletion is marked as moved if the row lives on under another key, which a merge must know. */}}
+A merge must know of a change of key. So the key that a row leaves is marked tine_moved, the one that it takes
+tine_arrived, and each of the branch's versions keeps the marks of the one that it replaces. */}}
 {{define "store"}}
 CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL, tine_moved bool DEFAULT false) RETURNS bool {{template "definer"}}
 {{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}} AS $$
@@ -10,6 +11,7 @@ DECLARE
     tine_kept {{.Row}};
     tine_place tid;
     tine_more jsonb;
+    tine_was jsonb;
 BEGIN
 {{- if .HeldByExtensions}}
     IF tine_gone THEN
@@ -25,19 +27,24 @@ BEGIN
 {{- if .Extras}}
     tine_more := jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]);
 {{- end}}
+    IF tine_moved THEN
+        tine_more := coalesce(tine_more, '{}') || jsonb_build_object(CASE WHEN tine_gone THEN 'tine_moved' ELSE 'tine_arrived' END, NULL);
+    END IF;
     LOOP
+        IF tine_was ?| {{template "marks"}} THEN
+            tine_more := coalesce(tine_more, '{}') || (SELECT jsonb_object_agg(tine_mark, NULL::jsonb) FROM unnest({{template "marks"}}) tine_mark WHERE tine_was ? tine_mark);
+        END IF;
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
-        VALUES (tine_own, tine_gone, CASE WHEN tine_moved THEN coalesce(tine_more, '{}') || '{"tine_moved": null}' ELSE tine_more END
-            {{each .Fields ", tine_row.@name"}})
+        VALUES (tine_own, tine_gone, tine_more {{each .Fields ", tine_row.@name"}})
         {{if .Key}}ON CONFLICT (tine_branch, {{list .Keys "@field"}}, tine_to) DO NOTHING{{end}};
         IF FOUND THEN
             RETURN tine_run.charge(128 + pg_column_size(tine_row));
         END IF;
     {{- if .Key}}
         UPDATE {{.Versions}} r SET tine_to = pg_current_xact_id()
-        WHERE {{template "own version" .}} AND r.tine_from <> pg_current_xact_id() AND (r.ctid <> tine_seen) IS NOT TRUE;
+        WHERE {{template "own version" .}} AND r.tine_from <> pg_current_xact_id() AND (r.ctid <> tine_seen) IS NOT TRUE RETURNING r.tine_extra INTO tine_was;
         CONTINUE WHEN FOUND;
-        DELETE FROM {{.Versions}} r WHERE {{template "own version" .}} AND r.tine_from = pg_current_xact_id() RETURNING r.ctid INTO tine_place;
+        DELETE FROM {{.Versions}} r WHERE {{template "own version" .}} AND r.tine_from = pg_current_xact_id() RETURNING r.ctid, r.tine_extra INTO tine_place, tine_was;
         IF NOT FOUND THEN
             RETURN tine_run.lost_race();
         ELSIF tine_place <> tine_seen THEN
@@ -47,6 +54,8 @@ BEGIN
     END LOOP;
 END $$
 {{end}}
+
+{{define "marks"}}'{tine_moved,tine_arrived}'::text[]{{end}}
 
 {{define "own version" -}}
 r.tine_branch = tine_own AND {{all .Keys "r.@field @equal tine_row.@name"}} AND r.tine_to = '{{open}}'

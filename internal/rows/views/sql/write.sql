@@ -210,7 +210,7 @@ BEGIN
         tine_done := {{if .Key}}tine_run.lock_row({{.ID}}, {{.Hash "tine_old"}}, 4, 'w') AND {{end}}{{.Need "store"}}(tine_old, true{{if .Key}}, NULL, tine_has{{end}});
     END IF;
     IF tine_has THEN
-        tine_done := {{.Need "store"}}(tine_new, false);
+        tine_done := {{.Need "store"}}(tine_new, false{{if .Key}}, NULL, tine_had AND NOT ({{all .Keys "tine_new.@name @equal tine_old.@name"}}){{end}});
     END IF;
 {{template "check foreign keys" .}}
     RETURN true;

@@ -2,8 +2,7 @@
 
 {{/* The keys of ours whose version at a base is not one that both sides started from. */}}
 {{define "unshared bases"}}
-{{- range $i, $base := .BaseStretches}}{{if $i}} UNION {{end}}
+{{- range $j, $side := .BothSides}}{{range $i, $base := .BaseStretches}}{{if or $i $j}} UNION {{end}}
 SELECT {{$.KeyOf "o"}} FROM ({{template "ours" $}}) o, LATERAL ({{template "stamp" $base}}) s
-WHERE NOT {{$.Saw "s.tine_branch" "s.tine_from" "s.tine_origin_branch" "s.tine_origin_from"}}
-   OR NOT ({{$.Received.Has "s.tine_branch" "s.tine_from"}} OR {{$.Received.Has "s.tine_origin_branch" "s.tine_origin_from"}})
-{{- end}}{{end}}
+WHERE NOT {{$side.Saw "s.tine_branch" "s.tine_from" "s.tine_origin_branch" "s.tine_origin_from"}}
+{{- end}}{{end}}{{end}}
