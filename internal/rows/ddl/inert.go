@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -77,6 +79,23 @@ var (
 func Evaluates(c *schema.Catalog, statement string) bool {
 	return readsRows.MatchString(statement) || createsTable.MatchString(statement) &&
 		slices.ContainsFunc(c.Functions, func(f *schema.Function) bool { return slices.Contains(mentions(statement), f.Name) })
+}
+
+// ReadsConstants reports whether just parsing one of a Migration's statements may run the user's code: a domain's checks, on the parts of a constant.
+func ReadsConstants(ctx context.Context, db Database, c *schema.Catalog, statement string) (bool, error) {
+	all, _ := lex(statement)
+	var casts []string
+	for i := range all {
+		if !all.are(i, pg.Token_SCONST, pg.Token_TYPECAST, pg.Token_IDENT, dot, pg.Token_IDENT) {
+			continue
+		}
+		name := schema.Name{Schema: unquote(all[i+2].text), Name: unquote(all[i+4].text)}
+		if !slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind == "e" && t.Name == name }) {
+			casts = append(casts, "NULL::"+name.SQL())
+		}
+	}
+	pure, err := Pure(ctx, db, &schema.Catalog{}, strings.Join(casts, " "))
+	return !pure, err
 }
 
 // Named returns all that may be the name of a table in one of a Migration's statements.

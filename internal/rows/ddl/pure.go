@@ -51,8 +51,8 @@ const pureSQL = `
 		WHERE pg_cast.oid >= 16384 AND (castcontext <> 'e' OR strpos($5, '::' || format_type(casttarget, NULL)) > 0) AND ` + usersCode + `
 		UNION SELECT coalesce(r.reltype, d.objid), is_cast FROM coded JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid = type
 		LEFT JOIN pg_class r ON d.classid = r.tableoid AND d.objid = r.oid WHERE d.classid = 'pg_type'::regclass OR r.reltype <> 0)
-	SELECT NOT EXISTS (SELECT FROM pg_proc WHERE proname = ANY ($1) GROUP BY proname
-		HAVING NOT bool_or(provolatile = 'i') OR bool_or(provolatile = 'v' OR prosecdef))
+	SELECT NOT EXISTS (SELECT FROM pg_proc p WHERE proname = ANY ($1) GROUP BY proname
+		HAVING NOT bool_or(provolatile = 'i' AND NOT ` + usersCode + `) OR bool_or(provolatile = 'v' OR prosecdef))
 	AND NOT EXISTS (SELECT FROM pg_proc p WHERE (provolatile = 'v' OR ` + usersCode + `) AND oid IN (
 		SELECT oprcode FROM pg_operator JOIN pg_namespace n ON n.oid = oprnamespace WHERE $2::text[] IS NOT NULL AND nspname || '.' || oprname = ANY ($2)
 		UNION ALL SELECT castfunc FROM pg_cast JOIN pg_type t ON t.oid = casttarget WHERE typname = ANY ($3)))

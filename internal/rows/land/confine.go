@@ -121,7 +121,14 @@ var sideTable = regexp.MustCompile(`(?s)\bE'(?:[^'\\]|''|\\.)*'|'[^']*'|"[^"]*"|
 
 // confine runs a statement in owner's cell. A superuser has Tine's rights, so another role stands in wherever the source's code may run.
 func (st *staging) confine(ctx context.Context, owner, kind, statement string) ([]finding, error) {
-	if !st.bringsCode || kind == kindDDL && !ddl.Evaluates(st.ours, statement) {
+	runsCode := st.bringsCode && (kind != kindDDL || ddl.Evaluates(st.ours, statement))
+	if !runsCode && kind == kindDDL {
+		var err error
+		if runsCode, err = ddl.ReadsConstants(ctx, st.conn, st.ours, statement); err != nil {
+			return nil, err
+		}
+	}
+	if !runsCode {
 		return st.runAsOwner(ctx, owner, kind, statement)
 	}
 	var super bool

@@ -34,6 +34,9 @@ func TestAnIndexThatABranchAddsServesItsQueries(t *testing.T) {
 	}
 	require.Equal(t, "5999", s.must(`SELECT count(*) FROM t WHERE n > $1`, "2"), "too many to look up")
 
+	require.Equal(t, "f", w.main.must(`SELECT bool_or(rolsuper OR rolcanlogin) FROM pg_class c JOIN pg_roles r ON r.oid = relowner
+		WHERE relname ^@ 'side_index' AND relkind = 'i'`), "whose rights built them, and will analyze them")
+
 	// A crash empties it, and a row that the cut cannot see may keep it from being filled.
 	statement, err := s.branch.Rewrite(t.Context(), queries[3], s.scope)
 	require.NoError(t, err)

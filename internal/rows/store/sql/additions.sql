@@ -8,7 +8,7 @@ SELECT unnest(ARRAY[
     'Schemas named tine and tine_*, for Tine''s functions, side tables and generated views.',
     'Event triggers named tine_*, which follow schema changes.',
     'A table information_schema.tine_concealed, which keeps all of this out of dumps.',
-    'Login roles named tine_branch_*, with no rights on your tables, once a branch first runs SQL.',
+    'Roles named tine_branch_*, with no rights on your tables, once a branch first runs SQL.',
     'Up to 8 empty databases named tine_scratch_*, once a branch first changes its schema.'])
 WHERE to_regclass('tine.state') IS NULL
 UNION ALL

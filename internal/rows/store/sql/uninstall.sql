@@ -1,7 +1,7 @@
 -- Statements that remove Tine, each in a transaction of its own.
 WITH roles AS (
     SELECT DISTINCT r.oid, rolname FROM pg_roles r JOIN pg_shdepend ON refobjid = r.oid, pg_database d
-    WHERE starts_with(rolname, 'tine_branch')
+    WHERE starts_with(rolname, 'tine_branch') AND rolname !~ '_indexes$'
       AND (d.datname = current_database() OR starts_with(d.datname, format('tine_scratch_%s_', (SELECT oid FROM pg_database WHERE datname = current_database()))))
       AND d.oid IN (dbid, objid)
 )
@@ -39,6 +39,8 @@ SELECT statement FROM (
     UNION ALL
     SELECT 9, format('DROP DATABASE IF EXISTS %I (FORCE)', datname) FROM pg_database
     WHERE starts_with(datname, format('tine_scratch_%s_', (SELECT oid FROM pg_database WHERE datname = current_database())))
+    UNION ALL
+    SELECT 9, format('DROP OWNED BY %1$I; DROP ROLE %1$I', rolname || '_indexes') FROM roles WHERE to_regrole(rolname || '_indexes') IS NOT NULL
     UNION ALL
     SELECT 10, format('DROP OWNED BY %1$I; DROP ROLE %1$I', rolname) FROM roles
 ) steps (step, statement) ORDER BY step

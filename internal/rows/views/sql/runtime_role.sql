@@ -3,6 +3,9 @@ DO $$ BEGIN
     IF to_regrole('{{.Role}}') IS NULL THEN
         CREATE ROLE {{.Role}};
     END IF;
+    IF to_regrole('{{.Role}}_indexes') IS NULL THEN -- it owns side indexes, and nobody logs in as it
+        CREATE ROLE {{.Role}}_indexes IN ROLE {{.Role}};
+    END IF;
     EXECUTE format('GRANT CONNECT, TEMPORARY ON DATABASE %I TO {{.Role}}', current_database());
 END $$;
 ALTER ROLE {{.Role}} LOGIN PASSWORD '{{.Password}}';

@@ -1,6 +1,7 @@
 {{define "schema"}}
 CREATE SCHEMA {{.Name}};
 GRANT USAGE ON SCHEMA {{.Name}} TO {{.Role}};
+GRANT CREATE ON SCHEMA {{.Name}} TO {{.Role}}_indexes;
 {{template "usage" .}}
 {{end}}
 

@@ -1,11 +1,26 @@
 {{/* What stands in for an index that a branch has added to one of main's tables. See sideindex.go. */}}
 
-{{/* Self is a view of the entries, and of the snapshot of main that they cover. */}}
+{{/* Self is a view of the entries, and of the snapshot of main that they cover.
+     The index's expressions are a branch's text, so the entries belong to a role with little more than a branch's rights, which writes them. */}}
 {{define "side index"}}{{$columns := .Arg.Columns}}{{$key := index .Keys 0}}
 CREATE UNLOGGED TABLE {{.Self}}_entries AS SELECT {{$key.Field}} AS tine_key {{each $columns ", @field"}} FROM {{.Live}} WITH NO DATA;
 CREATE UNLOGGED TABLE {{.Self}}_covered (snapshot pg_snapshot NOT NULL);
 CREATE VIEW {{.Self}} AS SELECT * FROM {{.Self}}_entries WHERE tine_run.sealed();
 GRANT SELECT ON {{.Self}}, {{.Self}}_covered TO {{.Role}};
+CREATE VIEW {{.Self}}_source AS SELECT {{$key.Field}} AS tine_key {{each $columns ", @field"}} FROM {{.Live}};
+GRANT SELECT ON {{.Self}}_source TO {{.Role}}_indexes;
+GRANT INSERT ON {{.Self}}_covered TO {{.Role}}_indexes;
+ALTER TABLE {{.Self}}_entries OWNER TO {{.Role}}_indexes;
+
+CREATE PROCEDURE {{.Self}}_write() LANGUAGE plpgsql AS $$
+BEGIN
+    WITH noted AS (INSERT INTO {{.Self}}_covered VALUES (pg_current_snapshot()))
+    INSERT INTO {{.Self}}_entries SELECT * FROM {{.Self}}_source r WHERE NOT EXISTS (
+        SELECT FROM {{.Self}}_entries e WHERE e.tine_key {{$key.Equal}} r.tine_key AND record_image_eq(ROW({{list $columns "e.@field"}}), ROW({{list $columns "r.@field"}})));
+    IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = '{{.Self}}_entries'::regclass) THEN
+        CREATE INDEX ON {{.Self}}_entries {{.Arg.Using}};
+    END IF;
+END $$;
 
 CREATE PROCEDURE {{.Self}}_fill(cut pg_snapshot) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' SET jit = off AS $$
 DECLARE
@@ -20,12 +35,7 @@ BEGIN
         RETURN;
     END IF;
     DELETE FROM {{.Self}}_covered;
-    WITH noted AS (INSERT INTO {{.Self}}_covered VALUES (pg_current_snapshot()))
-    INSERT INTO {{.Self}}_entries SELECT r.{{$key.Field}} {{each $columns ", r.@field"}} FROM {{.Live}} r WHERE NOT EXISTS (
-        SELECT FROM {{.Self}}_entries e WHERE e.tine_key {{$key.Equal}} r.{{$key.Field}} AND record_image_eq(ROW({{list $columns "e.@field"}}), ROW({{list $columns "r.@field"}})));
-    IF NOT EXISTS (SELECT FROM pg_index WHERE indrelid = '{{.Self}}_entries'::regclass) THEN
-        CREATE INDEX ON {{.Self}}_entries {{.Arg.Using}};
-    END IF;
+    PERFORM tine.run_as('{{.Role}}_indexes', 'CALL {{.Self}}_write()');
 END $$
 {{end}}
 

@@ -133,3 +133,16 @@ BEGIN
     END LOOP;
     EXECUTE format('REASSIGN OWNED BY %I TO %I', stand_in, owner);
 END $$;
+
+-- Runs a statement that holds a branch's text with a role's rights alone, in the same way as a cell. None of the user's event triggers hears of it.
+CREATE OR REPLACE FUNCTION tine.run_as(role name, statement text) RETURNS void
+LANGUAGE plpgsql SET session_replication_role = replica AS $$
+BEGIN
+    EXECUTE format($sql$
+        CREATE FUNCTION tine_rows.%1$I(text) RETURNS bool LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS 'BEGIN EXECUTE $1; RETURN true; END';
+        ALTER FUNCTION tine_rows.%1$I OWNER TO %2$I;
+        CREATE MATERIALIZED VIEW tine_rows.%1$I AS SELECT tine_rows.%1$I(%3$L);
+        DROP MATERIALIZED VIEW tine_rows.%1$I;
+        DROP FUNCTION tine_rows.%1$I
+    $sql$, 'as_role' || pg_current_xact_id(), role, statement);
+END $$;

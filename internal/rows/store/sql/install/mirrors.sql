@@ -71,8 +71,8 @@ BEGIN
         RETURN (SELECT format('INSERT INTO tine.generations (generation, branch, parent, changes) VALUES (%L, %s, %L, %L)', generation, branch, parent, changes)
                 FROM tine.generations WHERE generation = name);
     WHEN 'annex' THEN
-        RETURN (SELECT format('INSERT INTO tine.annexes VALUES (%1$L, %2$s); CREATE SCHEMA %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC; %3$s',
-                    name, branch, tine.describe('type', objid) ->> 'definition')
+        RETURN (SELECT format('INSERT INTO tine.annexes VALUES (%1$L, %2$s); CREATE SCHEMA %1$I; GRANT USAGE ON SCHEMA %1$I TO PUBLIC; SELECT tine.create_type(%1$L, %3$L, %4$L)',
+                    name, branch, tine.describe('type', objid) ->> 'definition', (SELECT typname FROM pg_type WHERE oid = objid))
                 FROM tine.annexes a JOIN pg_depend ON refclassid = 'pg_namespace'::regclass AND refobjid = name::regnamespace AND classid = 'pg_type'::regclass
                 WHERE a.name = name);
     WHEN 'table' THEN
@@ -87,6 +87,25 @@ BEGIN
             (SELECT string_agg(pg_get_indexdef(indexrelid), '; ') FROM pg_index WHERE indrelid = side))
         FROM tine.tables t JOIN tine.shared_tables USING (id) WHERE id = name::int8);
     END CASE;
+END $$;
+
+-- Makes a branch's type in its annex. Reading a definition's constants can run the user's code, and this server may have no branch role
+-- yet. So it is made by a role that lasts for this call, and may only use the schemas that the text names.
+CREATE OR REPLACE FUNCTION tine.create_type(annex name, definition text, type name) RETURNS void
+LANGUAGE plpgsql SET session_replication_role = replica SET client_min_messages = warning AS $$
+DECLARE
+    maker CONSTANT name := 'tine_maker_' || pg_current_xact_id();
+    closed name;
+BEGIN
+    EXECUTE format('CREATE ROLE %1$I; GRANT CREATE ON SCHEMA %2$I TO %1$I', maker, annex);
+    FOR closed IN SELECT nspname FROM pg_namespace
+        WHERE tine.is_users(nspname) AND strpos(definition, quote_ident(nspname) || '.') > 0 AND NOT has_schema_privilege(maker, oid, 'USAGE')
+    LOOP
+        PERFORM pg_advisory_xact_lock(hashtextextended('tine_run', 0)); -- as whoever grants the branch role their use
+        EXECUTE format('GRANT USAGE ON SCHEMA %I TO %I', closed, maker);
+    END LOOP;
+    PERFORM tine.run_as(maker, definition);
+    EXECUTE format('ALTER TYPE %1$I.%2$I OWNER TO CURRENT_USER; DROP OWNED BY %3$I; DROP ROLE %3$I', annex, type, maker);
 END $$;
 
 -- Makes a belonging, unless it is here already. A merge hands belongings on to an ancestor, whose id is less.
