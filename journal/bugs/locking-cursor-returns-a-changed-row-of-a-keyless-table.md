@@ -1,9 +1,15 @@
-# A locking cursor returns a changed row of a keyless table (open)
+# A locking cursor returned a changed row of a keyless table
 
-**How it shows.** A cursor `FOR UPDATE` of a table with no key returns a row that its transaction has since changed. So does the loop of a `DO` block that is a transaction by itself, for up to a batch of rows of any table.
+**Showed.** A cursor `FOR UPDATE` of a table with no key returned a row that its transaction had since changed. So did the loop of a `DO` block that is a transaction by itself, for up to a batch of rows of any table.
 
-**Cause.** A keyless row's claim looks only for other transactions' removals. The loop was not traced: it seems that PL/pgSQL fetches ahead, as PostgreSQL's does inside a transaction block.
+**Found by.** The tester of SQL.
 
-**Not fixed.** The claim is shared with every write of such a table. No change was tried.
+**Cause.** A keyless row's claim looks only for other transactions' removals. And PL/pgSQL fetches ahead unless its block could commit, which it cannot once the door has put a statement before it.
 
-**Test.** `test/bugs/sql/B-locking-cursor-returns-a-changed-row-of-a-keyless-table`
+**Fix.** A query's lock of a keyless row also asks whether any copy of it is left, as a write does. Writes' claims are unchanged. A block or procedure with a locking clause before a `LOOP` runs as those that commit do.
+
+**Still differs.** Equal rows cannot be told apart. If the transaction changes only some copies of one, the cursor returns them all. That is right when it changed those that it had fetched.
+
+**Test.** The end of `test/sql/testdata/scripts/row_locks.sql`, and `test/bugs/sql/B-locking-cursor-returns-a-changed-row-of-a-keyless-table`.
+
+**Cost.** Two lookups for each locked row of a keyless table, and two round trips for such a block.

@@ -1,9 +1,18 @@
-# PL/pgSQL reads a later `'now'` from text with no cast (open)
+# PL/pgSQL read a later `'now'` from text with no cast
 
-**How it shows.** In a transaction that the door has begun again, `SELECT due INTO at`, from the text `'now'` into a time, gives a time after `now()`.
+**Showed.** In a transaction that the door had begun again, `SELECT due INTO at`, from the text `'now'` into a time, gave a time after `now()`.
+
+**Found by.** The tester of SQL.
 
 **Cause.** PL/pgSQL converts the value itself, by the server's clock, and the rewriter sees no cast to guard.
 
-**Not fixed.** Each assignment, `INTO`, `RETURN` and loop would need its types known. No change was tried.
+**Fix.** In such a transaction it fails with `40001`, as a cast does. An expression that is assigned to a time, or returned as one, is checked beforehand. Any other target that may hold a time is checked afterwards,
+for the very microsecond at which the door began again, which no other way can give.
 
-**Test.** `test/bugs/sql/B-plpgsql-reads-a-later-now-from-text-with-no-cast`
+Marking every function that might convert was rejected: `EXECUTE … INTO` a time is common, and such a refusal has hit ordinary code before.
+
+**Still possible.** A target that rounds, such as `timestamp(0)`, and is filled by `INTO` or a loop, or is a field. So is a cursor's argument.
+
+**Test.** `TestPLpgSQLConvertsNoLaterNow`, and `test/bugs/sql/B-plpgsql-reads-a-later-now-from-text-with-no-cast`.
+
+**Cost.** One look at a setting after each such assignment. If the day has changed since the client's `BEGIN`, any such assignment of a date fails in a transaction that was begun again.

@@ -50,6 +50,8 @@ type Config struct {
 	// With Writers, which all of a cluster's doors must have or lack, it keeps up to AnswerBytes of branches' answers for each server.
 	Writers     answers.Writers
 	AnswerBytes int64
+	// KeptBytes, if set, bounds the prepared statements and portals of the branches on each server.
+	KeptBytes int64
 	// Room is for translating long statements. It may be nil.
 	Room *rewrite.Room
 }

@@ -35,6 +35,14 @@ func (b *Builder) Probed(t *schema.Table) schema.Name { return b.table(t).requir
 // as tine_run.lock_row takes them. The row needs only its key.
 func (b *Builder) Claim(t *schema.Table) schema.Name { return b.table(t).require("claim", nil) }
 
+// Lock is Claim for a query, which may be a cursor's and so must pass over what its transaction has changed since.
+func (b *Builder) Lock(t *schema.Table) schema.Name {
+	if len(t.Key) > 0 {
+		return b.Claim(t)
+	}
+	return b.table(t).require("lock copy", nil)
+}
+
 // Echo names a view that takes rows of a table and keeps none. It may have a last column, xmax.
 func (b *Builder) Echo(t *schema.Table, xmax bool) schema.Name {
 	if xmax {

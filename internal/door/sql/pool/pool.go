@@ -57,6 +57,8 @@ type Holder interface {
 type Pool struct {
 	// Baseline, if set before the first lease, gives settings for each new backend.
 	Baseline func() map[string]string
+	// Clips, likewise, is wire.Conn.Clips for each.
+	Clips bool
 
 	config   *pgconn.Config
 	keeper   *Keeper
@@ -156,7 +158,7 @@ func (p *Pool) findOrDial(ctx context.Context, l *Lease) (*Backend, error) {
 		case mayDial:
 			b, err := dial(ctx, p.login(), p.keeper)
 			if err == nil {
-				b.era, b.intake = era, intake
+				b.era, b.intake, b.Clips = era, intake, p.Clips
 			}
 			return b, err
 		case patience == nil:

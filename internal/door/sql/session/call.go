@@ -13,6 +13,7 @@ type statement struct {
 	sqltext.Statement
 	types  string // the parameters' type OIDs, as they are on the wire
 	alias  string // the client's name for it
+	unused int    // the bytes around Text, in the string that it is part of
 	recent rewrite.Recent
 	parsed bool           // the client has been told so
 	origin *pool.Prepared // what the client was told that it takes and returns
@@ -43,6 +44,7 @@ type call struct {
 	copied copied
 
 	starved   bool   // see maxRaces
+	hopeless  bool   // see maxStale
 	opens     bool   // nothing precedes it in its transaction
 	indirect  bool   // its direct form has failed
 	spare     string // the use of a sequence that its direct form has made

@@ -31,6 +31,8 @@ var (
 	errNewerSyntax  = sqlstate.Errorf(sqlstate.Unsupported, "a branch reads PostgreSQL 17's grammar, nested at most 3,000 deep, and this statement is beyond it")
 	errUnreplicated = sqlstate.Hinted(sqlstate.Errorf(sqlstate.OutcomeUnknown, "the commit was interrupted before a standby confirmed it"),
 		"It may or may not last. Reconnect and check before repeating it.")
+	errViewsGone = sqlstate.Hinted(sqlstate.Errorf("40001", "could not run the statement, since the branch's generated views are being made again"),
+		"Repeat the transaction.")
 	errResultChanged = &pgconn.PgError{
 		Code: sqlstate.Unsupported, Message: "cached plan must not change result type",
 		Routine: "RevalidateCachedQuery", // drivers look for this, and prepare again

@@ -26,6 +26,7 @@ type HomeConfig struct {
 	Discards    func() int64    // as Store.Discards of main's server
 	Writers     answers.Writers // if nil, no answer is kept
 	AnswerBytes int64
+	KeptBytes   int64 // for branches' prepared statements and portals; zero for no limit
 	Room        *rewrite.Room
 	Databases   Databases // if nil, a branch has only its first
 }
@@ -44,6 +45,7 @@ type Home struct {
 	greetings greetings
 	functions functions
 	sightings sightings
+	kept      tally
 
 	descriptions *otter.Cache[pool.Key, *pool.Prepared] // nil if answers is
 
@@ -74,7 +76,7 @@ func NewBranchHome(ctx context.Context, config HomeConfig, hooks rewrite.Hooks) 
 	login.RuntimeParams["temp_file_limit"] = strconv.FormatInt(min(config.Limits.Bytes>>10, math.MaxInt32), 10)
 	h.pool = pool.New(login, config.Keeper, config.PoolSize, config.Limits.Wait)
 	h.freight = newFreight(h)
-	h.pool.Baseline = h.rewriter.Baseline
+	h.pool.Baseline, h.pool.Clips = h.rewriter.Baseline, true
 	return h
 }
 
@@ -93,6 +95,7 @@ type Tenant struct {
 	Home   *Home
 
 	share      pool.Share
+	allowance  allowance
 	riding     atomic.Bool // in a convoy
 	barredAt   clock.Mark  // from convoys
 	groundedAt clock.Mark  // from freight
@@ -104,6 +107,8 @@ func NewTenant(access branch.Access, home *Home) *Tenant {
 	t.share.MaxBusy = home.Limits.Running
 	if home.rewriter == nil {
 		t.share.MaxBusy = math.MaxInt
+	} else {
+		t.allowance.all, t.allowance.limit = &home.kept, home.KeptBytes
 	}
 	return t
 }

@@ -14,7 +14,7 @@ import (
 // that it can use a prepared plan and see the effects of the one before.
 func (s *Session) onQuery(fields *wire.Fields) {
 	text := string(fields.String())
-	delete(s.planner.statements, "")
+	s.planner.statements.drop("")
 	var buffer [1]sqltext.Statement
 	list := sqltext.Split(buffer[:0], text, s.pipe.backslashes)
 	if !fields.Done() {
@@ -42,7 +42,7 @@ func (s *Session) onParse(fields *wire.Fields) {
 	if name != "" {
 		text = unique.Make(text).Value() // thousands of clients prepare the same few
 	} else {
-		delete(s.planner.statements, "")
+		s.planner.statements.drop("")
 	}
 	var buffer [1]sqltext.Statement
 	switch list := sqltext.Split(buffer[:0], text, s.pipe.backslashes); {
@@ -50,19 +50,23 @@ func (s *Session) onParse(fields *wire.Fields) {
 		s.pipe.fail(errMalformed)
 	case len(list) > 1:
 		s.pipe.fail(sqlstate.Errorf(sqlstate.Syntax, "cannot insert multiple commands into a prepared statement"))
-	case s.planner.statements[name] != nil:
+	case s.planner.statements.get(name) != nil:
 		s.pipe.fail(sqlstate.Errorf(sqlstate.DuplicateStatement, "prepared statement %q already exists", name))
 	case len(list) == 1:
 		st.Statement = list[0]
+	}
+	st.unused = len(text) - len(st.Text)
+	if !s.tenant.allowance.admits(st.charge()) {
+		s.pipe.fail(errKeepsTooMuch)
 	}
 	if s.pipe.failed() {
 		return
 	}
 
-	s.planner.statements[name] = st
+	s.planner.remember(st)
 	undo := func() {
-		if s.planner.statements[name] == st {
-			delete(s.planner.statements, name)
+		if s.planner.statements.get(name) == st {
+			s.planner.statements.drop(name)
 		}
 	}
 	if body, ok := s.upcoming('B'); ok && bindsStatement(body, name) {
@@ -119,7 +123,7 @@ func (s *Session) onBind(fields *wire.Fields, parse func()) {
 }
 
 func (s *Session) lookUp(name []byte) *statement {
-	st := s.planner.statements[string(name)]
+	st := s.planner.statements.get(string(name))
 	if st == nil && len(name) == 0 {
 		s.pipe.fail(sqlstate.Errorf(sqlstate.UnknownStatement, "unnamed prepared statement does not exist"))
 	} else if st == nil {
@@ -149,7 +153,7 @@ func (s *Session) onDescribe(fields *wire.Fields) {
 
 func (s *Session) onExecute(fields *wire.Fields) {
 	portal, limit := string(fields.String()), fields.Int32()
-	switch bound := s.transaction.portals[portal]; {
+	switch bound := s.transaction.portals.get(portal); {
 	case !fields.Done():
 		s.pipe.fail(errMalformed)
 	case bound != nil:
@@ -168,17 +172,17 @@ func (s *Session) onClose(fields *wire.Fields) {
 	case !fields.Done() || kind != 'S' && kind != 'P':
 		s.pipe.fail(errMalformed)
 	case kind == 'P' && s.pipe.backend != nil:
-		delete(s.transaction.portals, name)
+		s.transaction.portals.drop(name)
 		s.pipe.backend.Begin('C').Byte('P').String(name).End()
 		s.pipe.expect(reply{to: 'C'})
 	case kind == 'P':
 		s.pipe.expect(reply{instead: '3'})
 	default:
-		st := s.planner.statements[name]
-		delete(s.planner.statements, name)
+		st := s.planner.statements.get(name)
+		s.planner.statements.drop(name)
 		s.pipe.expect(reply{instead: '3', undo: func() {
 			if st != nil {
-				s.planner.statements[name] = st
+				s.planner.remember(st)
 			}
 		}})
 	}

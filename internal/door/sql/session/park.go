@@ -43,7 +43,7 @@ func (t *transaction) parkable() bool {
 		return false
 	case p.status == idle:
 		return p.synced
-	case t.begun == "", len(t.portals) > 0, t.serial.lowered != "", s.settings.timesTransactions, t.runsClock:
+	case t.begun == "", len(t.portals.entries) > 0, t.serial.lowered != "", s.settings.timesTransactions, t.runsClock:
 		return false
 	case p.branch == nil && p.status == open:
 		return false

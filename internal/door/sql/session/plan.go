@@ -2,7 +2,6 @@ package session
 
 import (
 	"errors"
-	"maps"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -23,12 +22,14 @@ type planner struct {
 	owner    *branch.View  // the branch that logged in
 	database branch.Access // its own, or one that it has created
 
-	statements  map[string]*statement
-	sqlPrepared map[string]*sqlPrepared
+	statements  kept[statement]
+	sqlPrepared kept[sqlPrepared]
 }
 
 // sqlPrepared is a PREPARE in a branch, as the client and the backend each saw it.
 type sqlPrepared struct{ text, rewritten string }
+
+func (pl *planner) remember(st *statement) { pl.statements.put(st.alias, st, st.charge()) }
 
 // plan leaves the call with no plan only if the session has failed.
 func (pl *planner) plan(c *call) {
@@ -74,7 +75,7 @@ func (pl *planner) choose(st *statement) *rewrite.Statement {
 	case p.status == aborted && !st.Kind.Controls() && st.Text != "" && (p.branch != nil || st.Kind == sqltext.Listen):
 		pl.checkSyntax(st.Text)
 		return &rewrite.Statement{SQL: "SELECT"} // which the server refuses in its place
-	case st.Kind == sqltext.Deallocate && pl.statements[st.Name] != nil && st.Name != "":
+	case st.Kind == sqltext.Deallocate && pl.statements.get(st.Name) != nil && st.Name != "":
 		return &rewrite.Statement{Tag: "DEALLOCATE"}
 	// These two would drop the statements that other clients share.
 	case st.Kind == sqltext.Deallocate && st.Name == "" && pl.state.portable():
@@ -93,7 +94,7 @@ func (pl *planner) choose(st *statement) *rewrite.Statement {
 	case st.Kind == sqltext.Notify:
 		channel := pgx.Identifier{rewrite.Channel(p.database, st.Name)}.Sanitize()
 		return &rewrite.Statement{SQL: st.Text[:st.NameSpan[0]] + " " + channel + st.Text[st.NameSpan[1]:], Writes: true}
-	case st.Kind == sqltext.Execute && pl.sqlPrepared[st.Name] != nil:
+	case st.Kind == sqltext.Execute && pl.sqlPrepared.get(st.Name) != nil:
 		return pl.planExecute(st)
 	default:
 		return pl.rewrite(st.Text)
@@ -126,7 +127,7 @@ func (pl *planner) rewrite(sql string) *rewrite.Statement {
 // planExecute treats EXECUTE as it would the statement that was prepared, and
 // prepares that again if the branch's schema has changed since.
 func (pl *planner) planExecute(st *statement) *rewrite.Statement {
-	p, known := pl.pipe, pl.sqlPrepared[st.Name]
+	p, known := pl.pipe, pl.sqlPrepared.get(st.Name)
 	inner := pl.rewrite(known.text)
 	execute := pl.rewrite(st.Text)
 	if p.failed() {
@@ -154,16 +155,14 @@ func (pl *planner) after(c *call) {
 	switch {
 	case !p.drain(), st.Kind == sqltext.Prepare && p.branch == nil:
 	case st.Kind == sqltext.Prepare:
-		if pl.sqlPrepared == nil {
-			pl.sqlPrepared = map[string]*sqlPrepared{}
-		}
-		pl.sqlPrepared[st.Name] = &sqlPrepared{st.Text, c.plan.SQL}
+		text := strings.Clone(st.Text) // without the rest of its query
+		pl.sqlPrepared.put(strings.Clone(st.Name), &sqlPrepared{text, c.plan.SQL}, charge{text, len(st.Name)})
 	case st.Name != "":
-		delete(pl.statements, st.Name)
-		delete(pl.sqlPrepared, st.Name)
+		pl.statements.drop(st.Name)
+		pl.sqlPrepared.drop(st.Name)
 	default:
-		maps.DeleteFunc(pl.statements, func(name string, _ *statement) bool { return name != "" })
-		pl.sqlPrepared = nil
+		pl.statements.dropNamed()
+		pl.sqlPrepared.clear()
 		if onServer {
 			p.backend.ForgetAll()
 		}

@@ -215,6 +215,9 @@ func (p *pipe) onNotice(c *call, body []byte) {
 	default:
 		p.translate(c, &notice)
 		p.client.Send((*pgproto3.NoticeResponse)(&notice))
+		if p.client.Unflushed() > maxHeld {
+			p.flush()
+		}
 	}
 }
 
@@ -272,7 +275,11 @@ func (p *pipe) onError(r *reply, body []byte) {
 func (p *pipe) report() {
 	if p.failure != nil && !p.ended() {
 		if said := *p.failure; p.branch != nil {
+			missed := p.branch.Misses(said.Code, said.Message) && (p.culprit == nil || !p.culprit.hopeless)
 			p.branch.Stale(p.home.ctx, p.failure) // so that the client's next attempt succeeds
+			if missed {
+				p.failure = response("ERROR", errViewsGone)
+			}
 			// But nothing may invite one that would repeat what is committed, or fail in the same way.
 			if c := p.culprit; c != nil && (c.committed || c.statement.Kind == sqltext.Copy) {
 				*p.failure = said

@@ -26,6 +26,13 @@ func (s *Session) run(c *call) {
 	if c.statement.Kind == sqltext.Copy {
 		c.last = c.last && c.simple // the backend would ignore a Sync sent ahead of the data
 	}
+	if !s.hasRoom(c) {
+		p.fail(errKeepsTooMuch)
+		if c.parse != nil {
+			c.parse()
+		}
+		return
+	}
 	if s.state.listens.mirror(c) {
 		s.state.touched = true
 	}
@@ -57,7 +64,7 @@ func (s *Session) run(c *call) {
 		}
 		s.transaction.rewind(g, c)
 		if c.parse != nil {
-			s.planner.statements[c.statement.alias] = c.statement // the failure may have made the session forget it
+			s.planner.remember(c.statement) // the failure may have made the session forget it
 		}
 		s.checkPatience(&tries)
 		c.starved = tries.races >= maxRaces && tries.since.Age() > time.Second && c.plan.Bulk != 0
@@ -71,6 +78,12 @@ func (s *Session) run(c *call) {
 	if c.parse != nil && p.failed() && !c.statement.parsed {
 		c.parse()
 	}
+}
+
+// hasRoom reports whether the branch may keep what a call leaves in the node, besides its statement.
+func (s *Session) hasRoom(c *call) bool {
+	room, st := &s.tenant.allowance, c.statement
+	return (!c.keepsPortal() || room.admits(c.portalCharge())) && (st.Kind != sqltext.Prepare || room.admits(charge{st.Text, len(st.Name)}))
 }
 
 func (s *Session) plan(c *call) {
@@ -187,7 +200,8 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	} else if lost {
 		tries.races++
 	}
-	return tries.stale <= maxStale && p.client.Retract(c.start)
+	c.hopeless = tries.stale > maxStale
+	return !c.hopeless && p.client.Retract(c.start)
 }
 
 // checkPatience holds all the attempts together to what would stop one: the server sees each as a new statement.

@@ -47,8 +47,9 @@ func New(conn *wire.Conn, tenant *Tenant, database branch.Access, id uint32) *Se
 	s.transaction.pipe, s.transaction.state = p, &s.state
 	s.planner = planner{
 		pipe: p, state: &s.state, serial: &s.transaction.serial,
-		owner: tenant.Access.View, database: database, statements: map[string]*statement{},
+		owner: tenant.Access.View, database: database,
 	}
+	s.planner.statements.allowance, s.planner.sqlPrepared.allowance, s.transaction.portals.allowance = &tenant.allowance, &tenant.allowance, &tenant.allowance
 	return s
 }
 
@@ -122,6 +123,9 @@ func (s *Session) Abandon() {
 // Close rolls back what the client has left open, and releases its locks.
 func (s *Session) Close() {
 	p := &s.pipe
+	defer s.planner.statements.clear()
+	defer s.planner.sqlPrepared.clear()
+	defer s.transaction.portals.clear()
 	defer s.state.locks.account.Close()
 	if p.known != nil {
 		defer p.known.Close()

@@ -20,15 +20,15 @@ type transaction struct {
 	began  began
 
 	wrote     bool
-	direct    bool             // its one statement has taken the commit lock
-	announced bool             // see announce
-	bound     string           // the branch's token, once the backend has it
-	opening   string           // the BEGIN, until another statement follows it
-	begun     string           // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
-	looked    bool             // a statement has checked the branch's schema
-	portals   map[string]*call // those that the client may execute again
-	unnamed   *call            // that bound the unnamed portal
-	runsClock bool             // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
+	direct    bool       // its one statement has taken the commit lock
+	announced bool       // see announce
+	bound     string     // the branch's token, once the backend has it
+	opening   string     // the BEGIN, until another statement follows it
+	begun     string     // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
+	looked    bool       // a statement has checked the branch's schema
+	portals   kept[call] // those that the client may execute again
+	unnamed   *call      // that bound the unnamed portal
+	runsClock bool       // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
 }
 
 func (t *transaction) openImplicit() {
@@ -207,14 +207,11 @@ func (t *transaction) notePortal(c *call) {
 	if c.portal == "" {
 		t.unnamed = c
 	}
-	if c.execute && c.limit == 0 {
-		delete(t.portals, c.portal)
-		return
+	if c.keepsPortal() {
+		t.portals.put(c.portal, c, c.portalCharge())
+	} else {
+		t.portals.drop(c.portal)
 	}
-	if t.portals == nil {
-		t.portals = map[string]*call{}
-	}
-	t.portals[c.portal] = c
 }
 
 // queueSync ends the batch, and with it any implicit transaction.
@@ -268,7 +265,8 @@ func (t *transaction) sync() {
 // settle runs between transactions.
 func (t *transaction) settle(committed bool) {
 	t.retire(true)
-	t.wrote, t.bound, t.opening, t.begun, t.looked, t.portals = false, "", "", "", false, nil
+	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
+	t.portals.clear()
 	t.unnamed, t.began = nil, began{}
 	t.pipe.openSince.Clear()
 	t.serial.forget()

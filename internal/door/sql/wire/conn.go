@@ -42,7 +42,9 @@ type Conn struct {
 	flushed int64
 	// Patience is how much more than a buffer may be queued before it is Full, so that Retract can take it back.
 	Patience int
-	resting  [restingSize]byte
+	// Clips makes Next cut short the fields of errors and notices: see MaxField.
+	Clips   bool
+	resting [restingSize]byte
 }
 
 // NewConn wraps conn.
@@ -136,6 +138,10 @@ func (c *Conn) Next(limit int) (kind byte, body []byte, err error) {
 	}
 	if size > limit {
 		return 0, nil, ErrLength
+	}
+	if c.Clips && size > MaxField && (kind == 'E' || kind == 'N') {
+		body, err = c.nextClipped(size)
+		return kind, body, err
 	}
 	body, err = c.take(HeaderSize, size)
 	return kind, body, err

@@ -20,6 +20,8 @@ type Translator interface {
 	Assigns(target []string) error
 	// BeforeAssigning returns any statements that must come before one that assigns it.
 	BeforeAssigning(target []string) string
+	// AfterAssigning returns any that must follow.
+	AfterAssigning(target []string) string
 	// PreferVariables says that they come before columns of the same name.
 	PreferVariables()
 	// Type translates the name of a type.
@@ -88,6 +90,7 @@ type program struct {
 	tokens    []token
 	prints    bool     // the statement turns its expressions into text
 	texts     []string // the variables of type text
+	checks    string   // that are due once the statement has assigned its targets
 	begun     bool
 	declaring bool
 	handles   bool // WHEN may start an exception handler

@@ -40,6 +40,7 @@ func (p *program) targets(start int) {
 			p.write(p.Refused(err) + ";")
 		} else {
 			p.write(p.BeforeAssigning(p.name(start, end)))
+			p.checks += p.AfterAssigning(p.name(start, end))
 		}
 		start, more = end+1, p.peek(end) == ","
 	}
@@ -84,6 +85,13 @@ func (p *program) statement() {
 	default:
 		p.assigned()
 		p.command(first)
+		if first == "for" || first == "foreach" { // its checks follow LOOP
+			return
+		}
+	}
+	if p.checks != "" {
+		p.write(p.checks)
+		p.checks = ""
 	}
 }
 
@@ -257,6 +265,7 @@ func (p *program) forLoop() {
 	switch {
 	case p.peek(p.find("..", "loop")) == ".." && !p.at("execute"):
 		p.Declare(counter, "int", nil)
+		p.checks = ""
 		for more := true; more; more = p.keepIf("..", "by") {
 			p.expression("..", "by", "loop")
 		}

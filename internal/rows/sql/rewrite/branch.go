@@ -335,13 +335,18 @@ var missingGenerated = regexp.MustCompile(`function ` + views.Prefix + `[0-9a-f]
 
 // dropped reports whether an error says that generated objects are missing, and if so forgets them.
 func (b *Branch) dropped(code, message string) bool {
-	missing := code == sqlstate.UndefinedTable || code == sqlstate.UndefinedSchema || code == sqlstate.UndefinedObject ||
-		code == sqlstate.UndefinedFunction && missingGenerated.MatchString(message)
-	missing = missing && b.space.Names(message)
+	missing := b.Misses(code, message)
 	if missing {
 		b.rewriter.forget(b.space, b.searchPath)
 	}
 	return missing
+}
+
+// Misses reports whether an error is about a generated object that is gone, and so says nothing of the client's statement.
+func (b *Branch) Misses(code, message string) bool {
+	missing := code == sqlstate.UndefinedTable || code == sqlstate.UndefinedSchema || code == sqlstate.UndefinedObject ||
+		code == sqlstate.UndefinedFunction && missingGenerated.MatchString(message)
+	return missing && b.space != nil && b.space.Names(message)
 }
 
 // Stale reports whether a statement failed because it was rewritten for another

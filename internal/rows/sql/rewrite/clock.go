@@ -11,6 +11,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -50,6 +51,25 @@ func (t *Translation) noteClock(literal *pg.Node) {
 	default:
 		t.space.codeDay.Store(true)
 	}
+}
+
+func mayHoldTime(kind *bind.Type) bool {
+	if kind.Element != nil {
+		return mayHoldTime(kind.Element)
+	}
+	return kind.Category == "D" || kind.Kind == "c" || kind.Kind == "r" || kind.Kind == "m"
+}
+
+// mayBeText leaves out a literal, which noteClock sees.
+func (t *Translation) mayBeText(value *pg.Node) bool {
+	if t.Bound == nil || value.GetAConst() != nil || syntax.IsStar(value) {
+		return false
+	}
+	kind := t.Bound.Of(value).Type
+	if kind != nil && kind.Element != nil {
+		kind = kind.Element
+	}
+	return kind == nil || kind.Category == "S"
 }
 
 // clockKeyword translates CURRENT_DATE and its kin.

@@ -23,13 +23,21 @@ type names struct {
 	*bind.Names
 	lifting      *lift.Schema
 	spelled      alias.Columns
-	commits      bool // some procedure may end its transaction
+	commits      bool // some procedure runsAlone
 	asksForQuery bool // some definition calls current_query
 }
 
 var words = regexp.MustCompile(`\w+`)
 
 var endsTransaction = regexp.MustCompile(`(?i)\b(commit|rollback)\b`)
+
+// lockingLoop matches code that may loop over rows that it locks. Only in a block that could commit does PL/pgSQL fetch them one by one.
+var lockingLoop = regexp.MustCompile(`(?is)\bfor\s+(update|share|(no\s+)?key)\b.*\bloop\b`)
+
+// runsAlone reports whether a block or procedure must have nothing before it in its transaction, if the client put nothing there.
+func runsAlone(code string) bool {
+	return endsTransaction.MatchString(code) || lockingLoop.MatchString(code)
+}
 
 func indexNames(catalog *schema.Catalog, server *bind.Server) *names {
 	n := &names{Names: bind.Index(catalog, server), lifting: lift.SchemaOf(catalog), spelled: alias.ColumnsOf(catalog)}
@@ -39,7 +47,7 @@ func indexNames(catalog *schema.Catalog, server *bind.Server) *names {
 		}
 	}
 	for _, f := range catalog.Functions {
-		n.commits = n.commits || f.Kind == "p" && endsTransaction.MatchString(f.Definition)
+		n.commits = n.commits || f.Kind == "p" && runsAlone(f.Definition)
 		n.asksForQuery = n.asksForQuery || namesQuery.MatchString(f.Definition)
 	}
 	for _, view := range catalog.Views {

@@ -110,6 +110,14 @@ func (p *program) BeforeAssigning(target []string) string {
 	return p.t.objects.BeforeAssigning(target)
 }
 
+// AfterAssigning finds a 'now' that PL/pgSQL has converted by itself. A record takes its fields as they come.
+func (p *program) AfterAssigning(target []string) string {
+	if kind := p.t.objects.Variables.Named(target); kind != nil && !mayHoldTime(kind) {
+		return ""
+	}
+	return "IF tine_run.is_timely(" + deparseExpression(syntax.Column(target...)) + ") THEN END IF; "
+}
+
 func (p *program) PreferVariables() { p.t.objects.Variables.First = true }
 
 func (p *program) Type(text string) string {
@@ -133,17 +141,18 @@ func (p *program) RowType(parts []string) string {
 	return qualified(name.Names).SQL()
 }
 
-func (p *program) Expression(text string, prints bool) string { return p.value(text, prints, "") }
+func (p *program) Expression(text string, prints bool) string { return p.value(text, prints, nil) }
 
 func (p *program) Assigned(text string, prints bool, target []string) string {
 	if target == nil {
-		return p.value(text, prints || p.t.objects.Variables.Result.Is(alias.TextTypes...), alias.Of(p.t.objects.Variables.Result))
+		return p.value(text, prints || p.t.objects.Variables.Result.Is(alias.TextTypes...), p.t.objects.Variables.Result)
 	}
-	return p.value(text, prints, alias.Of(p.t.objects.Variables.Named(target)))
+	return p.value(text, prints, p.t.objects.Variables.Named(target))
 }
 
-// value translates an expression that the routine may convert to a regclass or the like.
-func (p *program) value(text string, prints bool, kind string) string {
+// value translates an expression that the routine may convert to a type, which is nil if it is not known.
+func (p *program) value(text string, prints bool, to *bind.Type) string {
+	kind := alias.Of(to)
 	return p.piece(asExpression, func() string {
 		statement := parse("SELECT " + text)
 		before, s, t := deparse(statement), statement.GetSelectStmt(), p.sql()
@@ -158,7 +167,12 @@ func (p *program) value(text string, prints bool, kind string) string {
 		}
 		t.prepare(statement)
 		t.survey(statement)
+		guarded := to != nil && to.Fields == nil && mayHoldTime(to) && len(s.TargetList) == 1 && t.mayBeText(s.TargetList[0].GetResTarget().Val)
 		t.selection(s, false)
+		if guarded {
+			result := s.TargetList[0].GetResTarget()
+			result.Val = expression("tine_run.timely_value($1)", result.Val)
+		}
 		t.checkLater(statement)
 		switch after := deparse(statement); {
 		case after == before:

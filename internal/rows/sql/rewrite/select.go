@@ -25,7 +25,7 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	}
 	t.separateNamesakes(s.FromClause)
 	group.ByKey(&t.Statement, s)
-	locks := locking.Input{Statement: &t.Statement, Claim: t.builder.Claim, Include: t.include}.Plan(s)
+	locks := locking.Input{Statement: &t.Statement, Claim: t.builder.Lock, Include: t.include}.Plan(s)
 	if locks != nil {
 		t.noteWrite("SELECT " + locks.Command)
 		t.result.Retryable = true

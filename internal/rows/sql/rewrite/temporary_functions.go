@@ -64,7 +64,7 @@ func (t *Translation) tempFunctions(name string) (found []*schema.Function) {
 		_, encoded, _ := strings.Cut(row[0], holderMark)
 		if f := temporary.Describe(string(must(hex.DecodeString(encoded)))); f.Name.Name == name {
 			f.Schema = fmt.Sprintf("pg_temp %x", sum)
-			t.result.Commits = t.result.Commits || f.Kind == "p" && endsTransaction.MatchString(f.Definition)
+			t.result.Commits = t.result.Commits || f.Kind == "p" && runsAlone(f.Definition)
 			found = append(found, f)
 		}
 	}

@@ -51,7 +51,7 @@ func (t *Translation) utility(n *pg.Node) bool {
 		v.CallStmt.Funccall, t.result.Commits = call.GetFuncCall(), t.result.Commits || t.space.names.commits
 	case *pg.Node_DoStmt:
 		t.do(v.DoStmt)
-		t.result.Commits = t.space.names.commits || endsTransaction.MatchString(t.SQL)
+		t.result.Commits = t.space.names.commits || runsAlone(t.SQL)
 	case *pg.Node_NotifyStmt:
 		t.perform(n, "NOTIFY", fmt.Sprintf("tine_run.pg_notify(%s, %s)", schema.Literal(v.NotifyStmt.Conditionname), schema.Literal(v.NotifyStmt.Payload)))
 	case *pg.Node_TruncateStmt:

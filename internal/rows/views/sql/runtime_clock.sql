@@ -25,6 +25,31 @@ END $$;
 CREATE OR REPLACE FUNCTION tine_run.timely(text) RETURNS text
 LANGUAGE sql STABLE PARALLEL SAFE RETURN CASE WHEN current_setting('tine.began', true) <> '' THEN tine_run.clock_moved($1) ELSE $1 END;
 
+-- The same, for a value of any type that PL/pgSQL is about to convert.
+CREATE OR REPLACE FUNCTION tine_run.timely_value(anyelement) RETURNS anyelement
+LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+    IF pg_catalog.current_setting('tine.began', true) OPERATOR(pg_catalog.<>) '' THEN
+        PERFORM tine_run.clock_moved(pg_catalog.concat($1));
+    END IF;
+    RETURN $1;
+END $$;
+
+-- Follows an assignment whose source cannot be seen. Only such a word could have given the time, to the microsecond, at which the door began again.
+CREATE OR REPLACE FUNCTION tine_run.check_assigned(value text) RETURNS bool
+LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF strpos(value COLLATE "C", localtime::text) > 0 OR tine_run."current_date"() <> current_date AND value COLLATE "C" ~ '\d{4}' THEN
+        PERFORM tine_run.clock_moved('now');
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine_run.is_timely(anyelement) RETURNS bool
+LANGUAGE sql STABLE PARALLEL SAFE AS $$
+    SELECT CASE WHEN pg_catalog.current_setting('tine.began', true) OPERATOR(pg_catalog.<>) '' THEN tine_run.check_assigned(pg_catalog.concat($1)) END
+$$;
+
 CREATE OR REPLACE FUNCTION tine_run.age(timestamptz) RETURNS interval
 LANGUAGE sql STABLE PARALLEL SAFE RETURN age(tine_run."current_date"()::timestamptz, $1);
 CREATE OR REPLACE FUNCTION tine_run.age(timestamp) RETURNS interval

@@ -145,14 +145,18 @@ LANGUAGE sql SET lock_timeout = 0 RETURN (
     FROM generate_series(1, times));
 
 -- The server's key for one of a branch's. It depends on the cluster's secret, so no branch can aim at another's lock, main's or Tine's.
+-- Its top 16 bits are the same for all of the branch's, so that they can be counted.
 CREATE OR REPLACE FUNCTION tine_run.scatter(key int8, space int8) RETURNS int8
 LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    seed CONSTANT bytea := tine_run.key() || int8send(tine_run.branch());
 BEGIN
-    RETURN ('x' || encode(sha256(tine_run.key() || int8send(tine_run.branch()) || int8send(space) || int8send(key)), 'hex'))::bit(64)::int8;
+    RETURN ('x' || encode(substr(sha256(seed), 1, 2) || sha256(seed || int8send(space) || int8send(key)), 'hex'))::bit(64)::int8;
 END $$;
 
 -- Main shares the server's lock table, so a session may take only so much of it, and all branches together three quarters. From
--- a half on, a session may have only its own share. Counting is slow, and is done now and then, until it finds a limit passed.
+-- a half on, a branch may have only one session's share, which leaves a quarter to the others.
+-- Counting is slow, and is done now and then, until it finds a limit passed.
 CREATE SEQUENCE IF NOT EXISTS tine_run.locks_crowded MINVALUE 0;
 
 CREATE OR REPLACE FUNCTION tine_run.count_locks() RETURNS void
@@ -161,7 +165,9 @@ DECLARE
     share int8;
     room int8;
     own int8;
+    of_branch int8;
     total int8;
+    mark int8;
     writable CONSTANT bool := current_setting('transaction_read_only') = 'off';
     crowded CONSTANT bool := pg_sequence_last_value('tine_run.locks_crowded') IS NOT DISTINCT FROM 1;
 BEGIN
@@ -170,13 +176,16 @@ BEGIN
     END IF;
     share := current_setting('max_locks_per_transaction');
     room := share * (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int);
-    SELECT count(*) FILTER (WHERE pid = pg_backend_pid()), count(*) INTO own, total FROM pg_locks WHERE locktype = 'advisory';
+    mark := tine_run.scatter(0, 0);
+    SELECT count(*) FILTER (WHERE pid = pg_backend_pid()),
+        count(*) FILTER (WHERE pid = pg_backend_pid() OR objsubid = 1 AND classid::int8 >> 16 IN (mark >> 48 & 65535, tine_run.shadow(mark) >> 48 & 65535)), count(*)
+    INTO own, of_branch, total FROM pg_locks WHERE locktype = 'advisory';
     IF writable AND crowded <> (own > 3000 OR total > room / 2) THEN
         PERFORM setval('tine_run.locks_crowded', (NOT crowded)::int);
     END IF;
     IF own > 3000 THEN
         RAISE 'a session of a branch may hold at most 3000 advisory locks' USING ERRCODE = 'configuration_limit_exceeded';
-    ELSIF total > room / 2 AND own > share OR total > room * 3 / 4 THEN
+    ELSIF total > room / 2 AND of_branch > share OR total > room * 3 / 4 THEN
         RAISE 'branches hold too many advisory locks on this server' USING ERRCODE = 'configuration_limit_exceeded',
             HINT = 'Release some, or raise max_locks_per_transaction.';
     END IF;

@@ -47,3 +47,17 @@ ROLLBACK TO s;
 UPDATE fetched SET n = 3 WHERE id = 3;
 FETCH ALL locking;
 COMMIT;
+
+-- So does one of a table without a key, and a loop in a block or procedure that is a transaction by itself.
+CREATE TABLE copies (n int);
+INSERT INTO copies VALUES (1), (1), (2), (2), (3), (4), (5);
+BEGIN;
+DELETE FROM copies WHERE n = 5;
+DECLARE locking CURSOR FOR SELECT n FROM copies ORDER BY n FOR UPDATE;
+DELETE FROM copies WHERE n = 2;
+UPDATE copies SET n = n WHERE n = 3;
+FETCH ALL locking;
+COMMIT;
+CREATE PROCEDURE take_first() LANGUAGE plpgsql AS $$ DECLARE i int; BEGIN FOR i IN SELECT id FROM fetched ORDER BY id FOR UPDATE LOOP INSERT INTO copies VALUES (-i); UPDATE fetched SET n = 9; END LOOP; END $$;
+CALL take_first();
+SELECT n FROM copies ORDER BY n;
