@@ -44,11 +44,16 @@ func (b Branch) Via(n int) Branch {
 	return b
 }
 
+// connectTimeout is in seconds. It is longer than a login waits for a busy node's pool.
+const connectTimeout = "&connect_timeout=35"
+
 // DatabaseURL returns the branch's PostgreSQL URL. It names one node, as some drivers require.
-func (b Branch) DatabaseURL() string { return b.databaseURL(first(b.Doors.SQL)) }
+func (b Branch) DatabaseURL() string { return b.databaseURL(first(b.Doors.SQL)) + connectTimeout }
 
 // FailoverDatabaseURL names every node, for drivers that try them in turn, as libpq and pgx do.
-func (b Branch) FailoverDatabaseURL() string { return b.databaseURL(strings.Join(b.Doors.SQL, ",")) }
+func (b Branch) FailoverDatabaseURL() string {
+	return b.databaseURL(strings.Join(b.Doors.SQL, ",")) + connectTimeout
+}
 
 func (b Branch) databaseURL(host string) string {
 	u := url.URL{
@@ -97,7 +102,7 @@ func (b Branch) stockEnv() []string {
 		"PGPASSWORD=" + b.Credentials.Secret,
 		"PGDATABASE=" + b.Doors.Database,
 		"PGSSLMODE=" + b.sslMode(),
-		"DATABASE_URL=" + b.DatabaseURL(),
+		"DATABASE_URL=" + b.databaseURL(first(b.Doors.SQL)), // for any driver, so with no option that some refuse
 		"AWS_ENDPOINT_URL=" + b.S3Endpoint(),
 		"AWS_ENDPOINT_URL_S3=" + b.S3Endpoint(),     // outranks the line above, if the caller had it set
 		"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=false", // or a config file could turn both off

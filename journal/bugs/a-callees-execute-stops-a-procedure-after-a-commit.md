@@ -4,6 +4,7 @@
 
 **Cause.** A new text is translated by running the statement again, which cannot follow a commit. The refusal beforehand reads only the body that commits.
 
-**Not fixed.** Refusing each procedure that can reach any `EXECUTE`, as through an audit trigger, would refuse many that work. No change was tried.
+**Not fixed.** Refusing each procedure that can reach any `EXECUTE`, as through an audit trigger, would refuse many that work. So would refusing only those that call such a function by name, whose text is often the same each time.
+A real fix has the door translate a text while the statement waits, and needs a second way into the backend that a branch cannot forge. No change was tried.
 
 **Test.** `test/bugs/sql/D-a-callees-execute-stops-a-procedure-after-a-commit`

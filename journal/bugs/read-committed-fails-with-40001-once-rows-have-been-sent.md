@@ -6,6 +6,8 @@
 
 **Fix.** The door holds back 4 MiB of such a statement's rows. **Cursors, and larger results, still fail.**
 
+Declaring the cursor again at its first `FETCH` was considered, and not built. It would show rows that were written after `DECLARE` had returned, which is a wrong answer in place of an error.
+
 **Test.** `test/bugs/sql/D-for-update-of-many-rows-meets-a-writer`. `D-read-committed-fails-with-40001-once-rows-have-been-sent` is still open, for its cursor.
 
 **Cost.** That memory, and a later first row.

@@ -1,9 +1,15 @@
-# Some forms of grouping by a key fail (open)
+# Some forms of grouping by a key failed
 
-**How it shows.** An error, as in 0.4.0, for a `json` column under a `*` of several tables or in `ROW(t.*)`, a composite column with no equality, and a key that is grouped by a number after a `*`, only in grouping sets, or through a join's alias.
+**Showed.** An error, as in 0.4.0, for a `json` column under a `*` of several tables or in `ROW(t.*)`, a composite column with no equality, and a key that is grouped by a number after a `*`, only in grouping sets, or through a join's alias.
 
-**Cause.** A view has no key, so the rewriter adds the columns to the grouping. It does not recognize these forms.
+**Found by.** The tester of SQL.
 
-**Not fixed.** No change was tried. Name the columns, and group by them.
+**Cause.** A view has no key, so the rewriter adds the columns to the grouping. It did not recognize these forms.
 
-**Test.** `test/bugs/sql/D-some-forms-of-grouping-by-a-key-fail`
+**Fix.** Stars are spelled out where they are in the way. A composite's fields are looked at, a key that is in every grouping set counts, and a hidden table goes by its join's alias.
+
+**Still fails.** A bare `*` over a join with `USING` or an alias, if it has a `json` column or the key's number follows it. So does a number after the `*` of a subquery or view.
+
+**Test.** `test/sql/testdata/scripts/grouping.sql` and `test/bugs/sql/D-some-forms-of-grouping-by-a-key-fail`.
+
+**Cost.** None.

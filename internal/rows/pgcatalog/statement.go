@@ -20,7 +20,7 @@ var replaced = strings.Fields(`pg_get_expr format_type current_schemas current_s
 	pg_get_serial_sequence to_regclass to_regtype to_regproc to_regprocedure to_regnamespace`)
 
 // takeRelations lists the functions whose first argument, a regclass, may be written as a string.
-var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size pg_relation_is_publishable pg_sequence_parameters`)
+var takeRelations = strings.Fields(`pg_relation_size pg_table_size pg_indexes_size pg_total_relation_size pg_relation_is_publishable`)
 
 // replacedRelations lists the functions of sql/functions.sql that take a relation in the same way.
 var replacedRelations = strings.Fields(`row_security_active pg_partition_tree pg_partition_root pg_partition_ancestors`)

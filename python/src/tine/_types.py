@@ -57,9 +57,10 @@ class Access:
 
     @property
     def database_url(self) -> str:
-        """For psycopg, SQLAlchemy or any other PostgreSQL client."""
+        """For psycopg, SQLAlchemy or any other PostgreSQL client. Connecting fails if the node is silent for 35 s."""
         user = quote(self.sql_user or self.user, safe="")
-        return f"postgresql://{user}:{self.secret}@{self.sql[0]}/{quote(self.database, safe='')}?{self._ssl}"
+        database = quote(self.database, safe="")
+        return f"postgresql://{user}:{self.secret}@{self.sql[0]}/{database}?{self._ssl}&connect_timeout=35"
 
     @property
     def s3_options(self) -> dict[str, str]:

@@ -77,6 +77,7 @@ func startupSettings(parameters map[string]string, branch *rewrite.Branch) (*set
 			values[strings.ToLower(name)] = value
 		}
 	}
+	delete(values, "connect_timeout") // it is in the clients' URLs, and some drivers pass on what they do not know
 	if _, asked := values["replication"]; asked {
 		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "replication connections are not supported"), "Connect to PostgreSQL itself.")
 	}

@@ -5,12 +5,12 @@ package group
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -21,12 +21,17 @@ type source struct {
 	query *pg.SelectStmt
 	alias string
 	names []string // of its columns
+
+	joined bool // the alias is that of a join which hides the table, and has other columns too
 }
 
 // ByKey takes one level of a query, before it is translated.
 func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 	if len(s.GroupClause) == 0 {
 		return
+	}
+	if slices.ContainsFunc(s.GroupClause, hasNumber) {
+		spellOut(in, s, func(*pg.Node) bool { return true })
 	}
 	for _, item := range syntax.Leaves(s.FromClause...) {
 		if item.GetRangeVar() == nil {
@@ -38,6 +43,9 @@ func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 		}
 		src := source{Statement: in, query: s, alias: syntax.NameOf(item)}
 		src.names, _ = in.ItemColumns(item)
+		if join := hidingJoin(s, item); join != nil && len(join.Colnames) == 0 {
+			src.alias, src.joined = join.Aliasname, true
+		}
 		if !src.keyed(table) {
 			continue
 		}
@@ -46,6 +54,73 @@ func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 		if table.Inherited && item.GetRangeVar().Inh && (wrapped || len(s.GroupClause) > before) { // where a key can occur twice
 			panic(syntax.Unsupported("naming a column of an inheritance tree that is grouped only by its key"))
 		}
+	}
+}
+
+// hasNumber reports whether an item of GROUP BY names a result by its place.
+func hasNumber(item *pg.Node) bool {
+	return item.GetAConst() != nil || slices.ContainsFunc(slices.Concat(item.GetGroupingSet().GetContent(), item.GetRowExpr().GetArgs()), hasNumber)
+}
+
+// hidingJoin returns the outermost alias of a join that has the item, or nil.
+func hidingJoin(s *pg.SelectStmt, item *pg.Node) (alias *pg.Alias) {
+	size := 0
+	for _, n := range syntax.Joins(s.FromClause...) {
+		if leaves := syntax.Leaves(n); n.GetJoinExpr().Alias != nil && slices.Contains(leaves, item) && len(leaves) > size {
+			alias, size = n.GetJoinExpr().Alias, len(leaves)
+		}
+	}
+	return alias
+}
+
+// spellOut puts the columns of some items of FROM in place of the stars among the results, where that surely means the same.
+func spellOut(in *analysis.Statement, s *pg.SelectStmt, wanted func(item *pg.Node) bool) {
+	items := syntax.Leaves(s.FromClause...)
+	plain := len(items) > 0 && !slices.ContainsFunc(items, func(item *pg.Node) bool { return syntax.NameOf(item) == "" }) &&
+		!slices.ContainsFunc(syntax.Joins(s.FromClause...), func(n *pg.Node) bool {
+			join := n.GetJoinExpr()
+			return join.IsNatural || len(join.UsingClause) > 0 || join.Alias != nil
+		})
+	for i, item := range items {
+		plain = plain && !slices.ContainsFunc(items[:i], func(other *pg.Node) bool { return syntax.NameOf(other) == syntax.NameOf(item) })
+	}
+	var results []*pg.Node
+	for _, n := range s.TargetList {
+		if value := n.GetResTarget().Val; !plain || !syntax.IsStar(value) || len(value.GetColumnRef().GetFields()) != 1 {
+			results = append(results, n)
+			continue
+		}
+		for _, item := range items {
+			results = append(results, syntax.Target("", syntax.Expression(schema.Quote(syntax.NameOf(item))+".*")))
+		}
+	}
+	for _, item := range items {
+		names, known := in.ItemColumns(item)
+		isTable := item.GetRangeVar() != nil && in.Resolve(item.GetRangeVar()).Table != nil
+		if known && isTable && wanted(item) && hidingJoin(s, item) == nil {
+			results = analysis.ExpandStars(results, syntax.NameOf(item), names, false)
+		}
+	}
+	s.TargetList = results
+}
+
+// spellOutRows does the same for the table's star in ROW(t.*).
+func (src source) spellOutRows() {
+	s := src.query
+	for _, part := range slices.Concat(s.TargetList, s.SortClause, []*pg.Node{s.HavingClause}) {
+		syntax.Inspect(part, func(n *pg.Node) bool {
+			if row := n.GetRowExpr(); row != nil {
+				var results []*pg.Node
+				for _, arg := range row.Args {
+					results = append(results, syntax.Target("", arg))
+				}
+				row.Args = nil
+				for _, result := range analysis.ExpandStars(results, src.alias, src.names, false) {
+					row.Args = append(row.Args, result.GetResTarget().Val)
+				}
+			}
+			return n.GetSubLink() == nil
+		})
 	}
 }
 
@@ -61,21 +136,25 @@ func (src source) keyed(table *schema.Table) bool {
 // widen makes each use of the table's row valid, and reports whether it has put any in an aggregate.
 func (src source) widen(table *schema.Table) (wrapped bool) {
 	s := src.query
-	equatable := !slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return !groupable(c.Stored) })
-	if !equatable {
-		s.TargetList = analysis.ExpandStars(s.TargetList, src.alias, src.names, len(syntax.Leaves(s.FromClause...)) == 1)
+	equatable := !slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return !src.groupable(c.Stored) })
+	if !equatable && !src.joined {
+		spellOut(src.Statement, s, func(item *pg.Node) bool { return syntax.NameOf(item) == src.alias })
+		src.spellOutRows()
 	}
 	grouped := src.grouped(s.GroupClause, true) // a column of a grouping set is NULL in the other sets
 	columns, rows := src.ungrouped()
+	if src.joined {
+		rows = nil
+	}
 	for i, name := range src.names {
 		switch stored := table.Columns[i].Stored; {
 		case len(columns[name]) == 0 || slices.Contains(grouped, name):
-		case groupable(stored):
+		case src.groupable(stored):
 			s.GroupClause = append(s.GroupClause, syntax.Column(src.alias, name))
 		default:
 			for _, use := range columns[name] {
 				if !syntax.IsStar(use) {
-					src.replace(use, anyOf(stored))
+					src.replace(use, src.anyOf(stored))
 				}
 			}
 			wrapped = true
@@ -104,7 +183,7 @@ func (src source) replace(use *pg.Node, expression string) {
 	use.Node = syntax.Expression(expression, &pg.Node{Node: use.Node}).Node
 }
 
-// grouped returns the table's columns that are items of GROUP BY, and if asked those of its grouping sets.
+// grouped returns the table's columns that are items of GROUP BY, or of every one of its grouping sets, or if asked of any.
 func (src source) grouped(items []*pg.Node, inSets bool) (names []string) {
 	for _, item := range items {
 		item = src.meaning(item)
@@ -113,6 +192,11 @@ func (src source) grouped(items []*pg.Node, inSets bool) (names []string) {
 			names = append(names, src.grouped(item.GetRowExpr().Args, inSets)...)
 		case item.GetGroupingSet() != nil && inSets:
 			names = append(names, src.grouped(item.GetGroupingSet().Content, inSets)...)
+		case item.GetGroupingSet().GetKind() == pg.GroupingSetKind_GROUPING_SET_SETS:
+			sets := item.GetGroupingSet().Content
+			names = append(names, slices.DeleteFunc(src.grouped(sets[:1], false), func(name string) bool {
+				return slices.ContainsFunc(sets, func(set *pg.Node) bool { return !slices.Contains(src.grouped([]*pg.Node{set}, false), name) })
+			})...)
 		default:
 			if name := syntax.Qualified(item.GetColumnRef().GetFields()); name.Name != "" && cmp.Or(name.Schema, src.alias) == src.alias {
 				names = append(names, name.Name)
@@ -250,13 +334,20 @@ var (
 const first = "(pg_catalog.array_agg($1))[1]"
 
 // anyOf returns an aggregate that gives one of its values, which have no equality. A shape's text may be rounded.
-func anyOf(stored string) string {
-	if slices.Contains(geometric, stored) {
+func (src source) anyOf(stored string) string {
+	if kind := src.typeOf(stored); slices.Contains(geometric, stored) || kind != nil && kind.Fields != nil {
 		return first
 	}
 	return "pg_catalog.min($1::pg_catalog.text)::" + stored
 }
 
-func groupable(stored string) bool {
-	return !slices.Contains(withoutEquality, strings.TrimRight(stored, "[]"))
+func (src source) typeOf(stored string) *bind.Type {
+	return src.Scope.Type(syntax.Expression("CAST(NULL AS " + stored + ")").GetTypeCast().GetTypeName()).Type
+}
+
+func (src source) groupable(stored string) bool { return !lacksEquality(src.typeOf(stored)) }
+
+func lacksEquality(kind *bind.Type) bool {
+	return kind != nil && (kind.Is(withoutEquality...) || lacksEquality(kind.Element) ||
+		slices.ContainsFunc(kind.Fields, func(field bind.Column) bool { return lacksEquality(field.Type) }))
 }

@@ -3,6 +3,7 @@ package rewrite
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -22,7 +23,7 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 	}
 	t.uses.token = true
 	switch relation, named := t.sequence(call.Args[0]); {
-	case !named, function == "pg_get_sequence_data":
+	case !named, function == "pg_get_sequence_data", function == "pg_sequence_parameters":
 		call.Args[0] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: call.Args[0], TypeName: &pg.TypeName{Names: nameNodes("regclass"), Typemod: -1}}}}
 		eachChild(call, t.walk)
 		chooser := t.sequenceChooser(function)
@@ -95,8 +96,11 @@ func (t *Translation) sequenceChooser(function string) schema.Name {
 		parameters, rest = "regclass, int8, bool = true", ", $2, $3"
 	}
 	return t.Require(function, func(self schema.Name, _ string) string {
-		if function == "pg_get_sequence_data" {
+		switch function {
+		case "pg_get_sequence_data":
 			return t.sequenceReader(self)
+		case "pg_sequence_parameters":
+			return t.sequenceDescriber(self)
 		}
 		var cases string
 		for _, s := range t.Catalog.Sequences {
@@ -122,6 +126,28 @@ func (t *Translation) sequenceReader(self schema.Name) string {
 			SELECT * INTO last_value, is_called FROM pg_catalog.pg_get_sequence_data($1);
 		END IF; END`, strings.Join(own, ","))
 	return fmt.Sprintf("CREATE FUNCTION %s(regclass, OUT last_value int8, OUT is_called bool) LANGUAGE plpgsql STRICT AS %s", self.SQL(), schema.Literal(body))
+}
+
+var cacheOption = regexp.MustCompile(`CACHE (\d+)`)
+
+// sequenceDescriber defines the chooser for pg_sequence_parameters.
+func (t *Translation) sequenceDescriber(self schema.Name) string {
+	const results = "start_value, minimum_value, maximum_value, increment, cycle_option, cache_size, data_type"
+	var cases string
+	for _, s := range t.Catalog.Sequences {
+		shape, cache := s.Shape(), "1"
+		if match := cacheOption.FindStringSubmatch(s.Options); match != nil {
+			cache = match[1]
+		}
+		cases += fmt.Sprintf("WHEN $1::oid = %d THEN SELECT %d, %d, %d, %d, %t, %s, %s::pg_catalog.regtype INTO %s;\n",
+			s.OID, shape.Start, shape.Min, shape.Max, shape.Increment, shape.Cycle, cache, schema.Literal(s.Type), results)
+	}
+	body := fmt.Sprintf(`BEGIN CASE %s
+		WHEN EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = $1 AND relnamespace = pg_catalog.pg_my_temp_schema()) THEN
+			SELECT * INTO %s FROM pg_catalog.pg_sequence_parameters($1);
+		ELSE PERFORM %s; END CASE; END`, cases, results, refusal(sqlstate.Errorf(sqlstate.WrongObject, "the relation is not a sequence")))
+	return fmt.Sprintf(`CREATE FUNCTION %s(regclass, OUT start_value int8, OUT minimum_value int8, OUT maximum_value int8, OUT increment int8,
+		OUT cycle_option bool, OUT cache_size int8, OUT data_type oid) LANGUAGE plpgsql STABLE STRICT AS %s`, self.SQL(), schema.Literal(body))
 }
 
 // sequence resolves the first argument of nextval and its kin, if it is spelled out.

@@ -107,7 +107,7 @@ func WithOf(statement *pg.Node) **pg.WithClause {
 }
 
 // SequenceFunctions take a sequence first.
-var SequenceFunctions = []string{"nextval", "currval", "setval", "pg_sequence_last_value", "pg_get_sequence_data"}
+var SequenceFunctions = []string{"nextval", "currval", "setval", "pg_sequence_last_value", "pg_get_sequence_data", "pg_sequence_parameters"}
 
 // Replace puts a query in place of a relation, under the same name.
 func Replace(n *pg.Node, query *pg.Node) {

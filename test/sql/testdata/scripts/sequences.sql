@@ -43,3 +43,11 @@ SELECT nextval(name) FROM lower('serials') name;
 SELECT setval(oid::regclass, 105) FROM pg_class WHERE relname = 'tickets';
 SELECT sequencename, last_value, increment_by FROM pg_sequences;
 SELECT setval(pg_get_serial_sequence(name, 'id'), NULL) FROM lower('serials') name;
+
+-- A sequence's parameters are the branch's own.
+CREATE SEQUENCE described AS int INCREMENT -2 MINVALUE -50 MAXVALUE 7 START 5 CACHE 3 CYCLE;
+CREATE TEMP SEQUENCE described_briefly START 9;
+SELECT * FROM pg_sequence_parameters('described'::regclass);
+ALTER SEQUENCE described AS bigint NO CYCLE;
+SELECT relname, (pg_sequence_parameters(oid)).* FROM pg_class WHERE relkind = 'S' AND relnamespace = 'public'::regnamespace ORDER BY 1;
+SELECT pg_sequence_parameters('described_briefly'::regclass), pg_sequence_parameters(NULL);
