@@ -28,6 +28,7 @@ type Config struct {
 	Shards     int           // besides main's; the same on every node, for ever
 	CacheBytes int64         // for cached views; 256 MiB
 	WriteLimit int64         // bytes that one branch other than main may write; 100 GiB
+	NameBytes  int64         // of memory for the names that a branch and its ancestors other than main have changed; 512 MiB
 	LeaseTerm  time.Duration // the same on every node; 8 s
 	UploadLife time.Duration // how long an upload can wait to be committed; 1 h
 }
@@ -59,6 +60,7 @@ type Index struct {
 func New(config Config) *Index {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
 	config.WriteLimit = cmp.Or(config.WriteLimit, 100<<30)
+	config.NameBytes = cmp.Or(config.NameBytes, 512<<20)
 	config.LeaseTerm = cmp.Or(config.LeaseTerm, 8*time.Second)
 	config.UploadLife = cmp.Or(config.UploadLife, fault.Wait("UPLOAD", time.Hour))
 	x := &Index{config: config, cache: newCache(), probes: make([]share.Round, 1+config.Shards)}

@@ -24,6 +24,7 @@ type layer struct {
 	files   *Record        // the newest version in Files, in the nearest branch that has any
 	head    branch.Version // the tree has the branch's versions through this one
 	bytes   int64          // of memory, beyond the parent's
+	names   int64          // bytes of the tree's records of files and objects, its ancestors' included
 	shared  int64          // bytes of the nodes that it may yet copy
 	checked time.Time      // when head was last known to be the branch's
 }
@@ -59,8 +60,15 @@ func (l *layer) set(key string, record *Record) {
 	}
 	copied := min(pathBytes, l.shared)
 	l.bytes, l.shared = l.bytes+copied+record.bytes(), l.shared-copied
-	if old, _ := l.tree.Set(key, record); old != nil && old.Stamp.Branch == l.id.branch {
+	old, _ := l.tree.Set(key, record)
+	if old != nil && old.Stamp.Branch == l.id.branch {
 		l.bytes -= old.bytes()
+	}
+	if Space(key[0]) == Files || Space(key[0]) == Objects {
+		l.names += record.bytes()
+		if old != nil {
+			l.names -= old.bytes()
+		}
 	}
 }
 
@@ -175,7 +183,7 @@ func blankOver(parent *layer, cut branch.Version, id layerID) *layer {
 	if parent == nil {
 		l.tree = *btree.NewMap[string, *Record](treeDegree)
 	} else {
-		l.files = parent.files
+		l.files, l.names = parent.files, parent.names
 		l.main, l.tree, l.shared = parent.main, parent.tree, slotBytes*int64(parent.tree.Len())
 	}
 	return l

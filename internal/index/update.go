@@ -93,7 +93,10 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 	}
 	base, t, start := r.layer, &transaction{reader: r}, time.Now()
 	err = r.run(func(Reader) error {
-		if err := u.fn(t); err != nil || c.Merge == 0 {
+		if err := u.fn(t); err != nil {
+			return err
+		}
+		if err := x.fitsMemory(base, t.layer); err != nil || c.Merge == 0 {
 			return err
 		}
 		return t.FitsMerge()
@@ -130,6 +133,15 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 	}
 	u.next = latest
 	return true, nil
+}
+
+// fitsMemory refuses to take a branch's names past the limit, since any node that serves the branch holds them all. Main's are on disk.
+func (x *Index) fitsMemory(before, after *layer) error {
+	if after.id.branch == branch.Main || after.names <= max(before.names, x.config.NameBytes) {
+		return nil
+	}
+	return branch.ErrLimit.Withf("the names of the files and objects that the branch and its ancestors have changed would take over %d MiB of a node's memory; "+
+		"remove some, raise memory_bytes, or merge the branch and fork main again", x.config.NameBytes>>20)
 }
 
 // getReady calls ready, and reports whether the run before it is still worth committing.

@@ -24,6 +24,12 @@ func heapLimit(budget int64) int64 {
 	return max(budget/2, budget*3/4-fixed)
 }
 
+// nameLimit is for one lineage's names, which no cache can evict. A small budget is mostly taken by what every node needs.
+func nameLimit(budget int64) int64 {
+	const needed = 256 << 20
+	return max(budget/16, (budget-needed)/4)
+}
+
 // sizeCaches gives the caches a part, up to 1, of their shares of the budget.
 func (n *node) sizeCaches(part float64) {
 	budget := int64(part * float64(n.config.MemoryBytes))

@@ -138,7 +138,7 @@ func (n *node) joinCluster(ctx context.Context) (err error) {
 	security := rpc.Security{Token: n.config.Token, TLS: n.tls}
 	n.peers, n.manifest = rpc.NewServer(security), manifest.New()
 	n.peers.MaxBytes = n.config.MemoryBytes / 16
-	n.index = index.New(index.Config{Shards: n.config.Shards})
+	n.index = index.New(index.Config{Shards: n.config.Shards, NameBytes: nameLimit(n.config.MemoryBytes)})
 	founders := map[consensus.NodeName]string{}
 	for name, address := range n.config.Peers {
 		founders[consensus.NodeName(name)] = address

@@ -1,9 +1,13 @@
-# Many names in one fork take a node past its memory
+# Many names in one fork took a node past its memory
 
 **Showed as:** 145,000 empty objects with long keys took a node to 603 MiB, of a budget of 512.
 
-**Cause:** the index's cache never evicts the last lineage, and a branch's only limit is on the bytes that it writes.
+**Cause:** the index's cache never evicts the last lineage, and a branch's only limit was on the bytes that it writes.
 
-**Open.** It needs a limit on a lineage's names, drawn from the budget. No fix was tried.
+**Fix:** a write or merge is refused if it takes a lineage's names past a limit that is drawn from the budget: 448 MiB by default, or about 900,000 names. Whatever does not add to them goes on, so a branch that is already past it can be read, edited, emptied and merged.
 
-**Test:** the script of this name in `test/bugs/guards`.
+**Test:** the script of this name in `test/bugs/guards`, and `TestALineagesNamesAreLimited`.
+
+**Cost:** the limit. Removing one of main's files takes room too.
+
+**What did not work:** a plain quarter of the budget, with which that node peaked at 537 MiB. It now peaks at 482 to 488. Writes that race can each pass the limit by their own size, and several full lineages that are in use at once are not counted together.
