@@ -162,6 +162,16 @@ func walkDir(ctx context.Context, at *os.File, prefix, after string, yield func(
 // ReadOriginal checks the tag after it has read, since a write in place moves
 // a file's time before it changes its bytes.
 func (d *dir) ReadOriginal(_ context.Context, original Original, off, n int64) ([]byte, error) {
+	contents := make([]byte, n)
+	var readErr error
+	if err := d.withOriginal(original, func(file *os.File) { _, readErr = file.ReadAt(contents, off) }); err != nil {
+		return nil, err
+	}
+	return contents, readErr
+}
+
+// withOriginal returns ErrChanged unless use has seen the original.
+func (d *dir) withOriginal(original Original, use func(*os.File)) error {
 	var file *os.File
 	parent, name, err := d.openParent(original.Path)
 	if err == nil {
@@ -169,21 +179,20 @@ func (d *dir) ReadOriginal(_ context.Context, original Original, off, n int64) (
 		parent.Close()
 	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, Changed(original.Path)
+		return Changed(original.Path)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
-	contents := make([]byte, n)
-	_, readErr := file.ReadAt(contents, off)
+	use(file)
 	var stat unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
-		return nil, err
+		return err
 	}
 	if fileTag(&stat) != original.Tag {
-		return nil, Changed(original.Path)
+		return Changed(original.Path)
 	}
-	return contents, readErr
+	return nil
 }
 
 // tagAt returns the tag of a directory's entry, or "" if there is none.

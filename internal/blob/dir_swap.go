@@ -77,7 +77,11 @@ func fingerprint(path string) string {
 	fmt.Fprintf(sum, "%o %d %d %q %q", stat.Mode, stat.Uid, stat.Gid, target, meta)
 	if stat.Mode&unix.S_IFMT == unix.S_IFREG {
 		if file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
-			_, _ = io.Copy(sum, file)
+			if stat.Size > Huge {
+				_ = SumSparse(sum, holeyFile{file}, stat.Size)
+			} else { // as in the notes of earlier releases
+				_, _ = io.Copy(sum, file)
+			}
 			file.Close()
 		}
 	}

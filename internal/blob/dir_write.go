@@ -1,7 +1,6 @@
 package blob
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -156,24 +155,6 @@ func build(path string, item Item, contents io.ReaderAt) error {
 	}
 	// A change of owner clears privileges, and one of mode may bar the way to attributes.
 	return errors.Join(err, dropInheritedACL(path), setAttributes(path, item), setMode(file, item), file.Sync(), file.Close())
-}
-
-// writeSparse leaves a hole for each stretch of zeros.
-func writeSparse(file *os.File, contents io.ReaderAt, size int64) error {
-	source, block := NewSection(contents, 0, size), make([]byte, min(size, frameSize))
-	for off := int64(0); off < size; off += frameSize {
-		block = block[:min(size-off, frameSize)]
-		if _, err := io.ReadFull(source, block); err != nil {
-			return err
-		}
-		if bytes.Equal(block, zeros[:len(block)]) {
-			continue
-		}
-		if _, err := file.WriteAt(block, off); err != nil {
-			return err
-		}
-	}
-	return file.Truncate(size)
 }
 
 // setMode fails if the kernel drops a setgid bit, as it does for a process that is not in the group.

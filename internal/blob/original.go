@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -106,23 +105,6 @@ func (s *Store) fetchPreserved(ctx context.Context, e Extent) (piece, error) {
 	return s.fetchBlob(ctx, e.Blob, e.Offset%MaxSize, e.Length)
 }
 
-// ReaderAt returns the contents that extents make up, for Plain.Replace. Each
-// call of its ReadAt is a read of the store, so use large buffers.
-func (s *Store) ReaderAt(ctx context.Context, extents []Extent) io.ReaderAt {
-	return readerAt(func(p []byte, off int64) (int, error) {
-		into := bytes.NewBuffer(p[:0])
-		err := s.Read(ctx, into, extents, off, int64(len(p)))
-		if err == nil && into.Len() < len(p) {
-			err = io.EOF
-		}
-		return into.Len(), err
-	})
-}
-
-type readerAt func(p []byte, off int64) (int, error)
-
-func (f readerAt) ReadAt(p []byte, off int64) (int, error) { return f(p, off) }
-
 // Equal reports whether two lists of extents make up the same bytes. It reads
 // only the stretches in which they point to different places.
 func (s *Store) Equal(ctx context.Context, a, b []Extent) (bool, error) {
@@ -132,6 +114,10 @@ func (s *Store) Equal(ctx context.Context, a, b []Extent) (bool, error) {
 	}
 	var left, right bytes.Buffer
 	for off := int64(0); off < size; {
+		if next := min(extentReader{s, ctx, a}.nextData(off), extentReader{s, ctx, b}.nextData(off)); next > off {
+			off = next
+			continue
+		}
 		x, y := Slice(a, off, size)[0], Slice(b, off, size)[0]
 		n := min(x.Length, y.Length)
 		if x.Blob != y.Blob || x.Patch != y.Patch || x.Offset != y.Offset {

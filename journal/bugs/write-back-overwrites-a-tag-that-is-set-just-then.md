@@ -2,12 +2,19 @@
 
 **How it showed.** With write-back held between its check of an object and its put, a tag that was set outside Tine was lost.
 
-**Cause.** A put can be conditional only on the ETag, which tags and headers do not move.
+**Cause.** Nothing that replaces or removes an object can depend on its tags. By S3's reference:
 
-**Still open.** No fix is possible on a bucket without versions. Whatever Tine reads last, a tag can be set between that read and the put. No condition on the put sees the tag, and the put destroys it, so every answer that Tine gets
-is the same as if it had not been set. Another look before the put only narrows the gap. A copy aside, as a tree has, is a read like any other, since it leaves the object in place.
+| Means | Why not |
+|---|---|
+| `If-Match` on a put, a copy, the end of a multipart upload, or a delete | It takes only the ETag, which follows the contents. |
+| The conditions on time and size, and `RenameObject` | They are for directory buckets, which have no tags. A copy's conditions on its source take the ETag or the time, and tagging moves neither. |
+| A policy with `s3:ExistingObjectTag` | The user guide excludes it for puts and deletes ("Tagging and access control policies"). |
+| Object Lock | It does not keep tags from being set. |
 
-On a bucket with versions, write-back could read the replaced version's tags after its put, and carry them over or list the path as diverged. That is left to try. It needs the right to read old versions,
-and would not pass the script, whose server has none. No code was written.
+**Still open, and no fix is possible without versions.** Take any run in which Tine replaces the object, and add a tagging call just before the request that does so. No condition sees the tags, so the request succeeds, and it destroys them. So every answer that Tine gets is as before, and it cannot act otherwise. The only safe course is never to replace an object.
+
+With versions nothing is destroyed: the tags stay on the replaced version. Tine could find them there afterwards, but could do no better with them. Copying them to the new version would mark contents that their author never saw, as with `scan=clean`. Deleting its own version would destroy tags set on that one meanwhile. Neither was built.
+
+**Narrowed.** The gap included the copying of the original, which can take minutes. Write-back now looks again after that (`TestWriteBackLeavesAnObjectThatIsRelabeledWhileItIsPreserved`), at the cost of one more `HEAD`. It still includes the upload.
 
 **Test.** `test/bugs/operating/A-write-back-overwrites-a-tag-that-is-set-just-then`

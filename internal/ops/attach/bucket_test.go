@@ -32,6 +32,7 @@ type fakeBucket struct {
 	sync.Mutex
 	objects   map[string]fakeObject
 	throttles func() bool
+	onPut     func(key string)
 	options   string // of its URL
 }
 
@@ -69,6 +70,9 @@ func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		maps.DeleteFunc(r.Header, func(name string, _ []string) bool { return !strings.HasPrefix(name, "X-Amz-") })
 		b.objects[key] = fakeObject{string(body), r.Header}
 		w.Header().Set("ETag", b.objects[key].etag())
+		if b.onPut != nil {
+			b.onPut(key)
+		}
 	case !exists:
 		refuse(http.StatusNotFound, "NoSuchKey")
 	case r.Method == http.MethodDelete:
@@ -149,6 +153,35 @@ func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
 		for name := range protected {
 			require.Equal(t, want[name], outer.objects[key].header[name], "%s of %s", name, key)
 		}
+	}
+}
+
+func TestWriteBackLeavesAnObjectThatIsRelabeledWhileItIsPreserved(t *testing.T) {
+	outer := &fakeBucket{objects: map[string]fakeObject{"replaced": {"old", http.Header{}}, "removed": {"older", http.Header{}}}}
+	m, ctx := attachedBucket(t, outer), t.Context()
+	objects, copies := bucket.New(m.index, m.blobs), map[string]string{}
+	for _, key := range []string{"replaced", "removed"} {
+		original, err := objects.Get(ctx, mainView, key)
+		require.NoError(t, err)
+		copies[drivers.KeyPrefix+string(original.Entry.Extents[0].Blob)] = key
+	}
+	entry, err := objects.Store(ctx, mainView, strings.NewReader("new"))
+	require.NoError(t, err)
+	require.NoError(t, objects.Put(ctx, mainView, "replaced", entry, nil))
+	require.NoError(t, m.update(ctx, func(txn index.Txn) error { txn.Put(index.Objects, "removed", nil); return nil }))
+	outer.Lock()
+	outer.onPut = func(key string) {
+		if original, ok := outer.objects[copies[key]]; ok {
+			original.header.Set("X-Amz-Meta-Scan", "clean")
+		}
+	}
+	outer.Unlock()
+	require.NoError(t, m.follow(ctx))
+
+	outer.Lock()
+	defer outer.Unlock()
+	for _, key := range copies {
+		require.Equal(t, "clean", outer.objects[key].header.Get("X-Amz-Meta-Scan"), key)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"sync"
@@ -36,10 +37,23 @@ func newDigests() digests { return otter.Must(&otter.Options[string, string]{Max
 
 // digestOfEntry returns that of a file's contents or a link's target, and "" for anything else.
 func (m *mirror) digestOfEntry(ctx context.Context, entry *index.Entry) (string, error) {
+	return m.sum(ctx, entry, blob.Size(entry.Extents) > blob.Huge)
+}
+
+// sparseMark begins a digest that skips holes. Releases before 0.5.0 made the plain kind of huge files too.
+const sparseMark = "s"
+
+func (m *mirror) sum(ctx context.Context, entry *index.Entry, sparse bool) (string, error) {
 	if !m.plain.Mounted() || entry.Mode.IsDir() {
 		return "", nil
 	}
 	sum := sha256.New()
+	if sparse {
+		if err := blob.SumSparse(sum, m.blobs.ReaderAt(ctx, entry.Extents), blob.Size(entry.Extents)); err != nil {
+			return "", err
+		}
+		return sparseMark + string(sum.Sum(nil)), nil
+	}
 	sum.Write([]byte(entry.Target))
 	if err := m.blobs.Read(ctx, sum, entry.Extents, 0, blob.Size(entry.Extents)); err != nil {
 		return "", err
@@ -49,14 +63,18 @@ func (m *mirror) digestOfEntry(ctx context.Context, entry *index.Entry) (string,
 
 // digest returns that of a real file, or "" if it is changing or this node may not read it.
 func (m *mirror) digest(ctx context.Context, item *blob.Item) (string, error) {
+	return m.digestAs(ctx, item, item.Size > blob.Huge)
+}
+
+func (m *mirror) digestAs(ctx context.Context, item *blob.Item, sparse bool) (string, error) {
 	if !m.plain.Mounted() || item.Mode.IsDir() {
 		return "", nil
 	}
 	load := func(ctx context.Context, _ string) (string, error) {
-		return m.digestOfEntry(ctx, &index.Entry{Target: item.Target, Extents: blob.Adopt(*item)})
+		return m.sum(ctx, &index.Entry{Target: item.Target, Extents: blob.Adopt(*item)}, sparse)
 	}
 	// Others may be waiting for it, and a large file must get done even if each of its readers gives up.
-	digest, err := m.digests.Get(context.WithoutCancel(ctx), item.Tag, otter.LoaderFunc[string, string](load))
+	digest, err := m.digests.Get(context.WithoutCancel(ctx), fmt.Sprint(item.Tag, " ", sparse), otter.LoaderFunc[string, string](load))
 	if errors.Is(err, blob.ErrChanged) || errors.Is(err, fs.ErrPermission) {
 		return "", nil
 	}
@@ -102,7 +120,7 @@ func (m *mirror) sameContents(ctx context.Context, record *index.Entry, item *bl
 	case record.Target == "": // then only a tag from before 0.3.0, which had no ctime, can match
 		return record.ETag == blob.Identity(item.Tag), nil
 	}
-	digest, err := m.digest(ctx, item)
+	digest, err := m.digestAs(ctx, item, len(record.Target) == len(sparseMark)+sha256.Size)
 	return digest == record.Target, err
 }
 

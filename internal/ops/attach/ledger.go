@@ -62,7 +62,7 @@ const (
 	mark kind = "m"
 	// linked is by identity, not by path. Of a real file with several names, it has one in Target, and the device in Inode.
 	linked kind = "l"
-	// waiting has, by a handle on some contents and then by path, a write to a free path that has failed. See order.go.
+	// waiting has, by a handle on some contents and then by path, a write that has failed. See order.go.
 	waiting kind = "w"
 	// state has the keys with which the first listing and the digests keep their places, and the store's owner.
 	state kind = "s"

@@ -72,13 +72,14 @@ func (m *mirror) handles(entry *index.Entry) (keys []string) {
 	return slices.Compact(keys)
 }
 
-// noteWaiting records a write to a free path that has failed. Those wait for no other path, so no two can wait for each other.
+// noteWaiting records a write that has failed. One to a free path waits for no other path, and any other holds
+// back only removals, for which nothing waits. So no two can wait for each other.
 func (m *mirror) noteWaiting(txn index.Txn, j *job) {
-	if j.err == nil || errors.Is(j.err, errUnchanged) || j.intent.Entry == nil || j.placed.Entry != nil || j.intent.Entry.Size <= 0 {
+	if j.err == nil || errors.Is(j.err, errUnchanged) || j.intent.Entry == nil || j.intent.Entry.Size <= 0 {
 		return
 	}
 	for _, handle := range m.handles(j.intent.Entry) {
-		if txn.Get(m.space.Ledger(), handle+j.name).Entry == nil {
+		if !slices.Contains(m.handles(j.placed.Entry), handle) && txn.Get(m.space.Ledger(), handle+j.name).Entry == nil {
 			txn.Put(m.space.Ledger(), handle+j.name, &index.Entry{Target: j.name})
 		}
 	}
@@ -86,7 +87,8 @@ func (m *mirror) noteWaiting(txn index.Txn, j *job) {
 
 func (m *mirror) stillWaits(r index.Reader, record index.Record) bool {
 	p := m.load(r, record.Entry.Target)
-	return p.placed.Entry == nil && slices.Contains(m.handles(p.wanted()), strings.TrimSuffix(record.Key, p.name))
+	handle := strings.TrimSuffix(record.Key, p.name)
+	return !p.written() && slices.Contains(m.handles(p.wanted()), handle) && !slices.Contains(m.handles(p.placed.Entry), handle)
 }
 
 // awaited returns a path that should have the contents that are at this one, and does not yet.
@@ -97,8 +99,8 @@ func (m *mirror) awaited(r index.Reader, p *path) *path {
 			return nil
 		}
 		for record := range r.Scan(m.space.Ledger(), handle, strings.TrimSuffix(handle, "\x00")+"\x01") {
-			if m.stillWaits(r, record) {
-				return m.load(r, record.Entry.Target)
+			if waiter := m.load(r, record.Entry.Target); m.stillWaits(r, record) && (waiter.placed.Entry == nil || p.wanted() == nil) {
+				return waiter
 			}
 		}
 	}

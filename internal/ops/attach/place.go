@@ -34,7 +34,7 @@ func (m *mirror) examine(ctx context.Context, j *job) error {
 		return err
 	}
 	if now := m.sighting(item); now.ETag != old.ETag || now.Modified != old.Modified || now.Changed != old.Changed || unsecured(old) {
-		now.Extents, now.Inode, now.Target, now.Vouched = old.Extents, old.Inode, old.Target, true
+		now.Extents, now.Inode, now.Target, now.Vouched, now.Relabeled = old.Extents, old.Inode, old.Target, true, old.Relabeled
 		if now.Target == "" {
 			if now.Target, err = m.digest(ctx, item); err != nil {
 				return err
@@ -128,7 +128,19 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 		err = m.blobs.Preserve(ctx, old.Extents, item.Meta)
 		fault.Point("attach.preserved")
 	}
+	if err == nil && m.space == index.Objects {
+		err = m.sameTags(ctx, item)
+	}
 	return *item, err
+}
+
+// sameTags looks at an object again. Preserving it can take minutes, and no condition of S3's covers tags or headers.
+func (m *mirror) sameTags(ctx context.Context, item *blob.Item) error {
+	now, err := m.look(ctx, item.Path)
+	if err == nil && now != nil && now.Tag == item.Tag && !sameAttributes(m.sighting(item), m.sighting(now)) {
+		return errRelabeled
+	}
+	return err
 }
 
 // edits reports whether the job writes a later version of the file that is at the path.
@@ -137,7 +149,10 @@ func (m *mirror) edits(j *job) bool {
 }
 
 // keepsAttributes reports whether the job leaves the path the attributes that it has, whoever set them.
-func (m *mirror) keepsAttributes(j *job) bool { return m.edits(j) && !j.intent.Entry.Relabeled }
+// It does not if they are from a later version of main's, which a revert has taken back.
+func (m *mirror) keepsAttributes(j *job) bool {
+	return m.edits(j) && !j.intent.Entry.Relabeled && !j.placed.Entry.Relabeled
+}
 
 func (m *mirror) remove(ctx context.Context, j *job) error {
 	old, err := m.clear(ctx, j)
@@ -193,7 +208,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	if old.Tag != "" && m.keepsAttributes(j) && !sameAttributes(j.placed.Entry, m.sighting(&old)) {
 		record.Changed = j.placed.Entry.Changed // main still lacks them
 	}
-	record.Inode, record.Target, record.Vouched = entry.Inode, digest, true
+	record.Inode, record.Target, record.Vouched, record.Relabeled = entry.Inode, digest, true, entry.Relabeled
 	j.place(record, j.intent.Origin)
 	return nil
 }
