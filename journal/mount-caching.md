@@ -30,7 +30,7 @@ mount blocks at the first guard on the path.
 Epochs need Linux 6.16, so the second column is also what older kernels get, and there a recall waits the
 second out. The first run in a fork is one `LOOKUP` for each file either way, and remains the worst gap.
 
-Two ways of invalidating names one by one were worked through and not built:
+Two ways of invalidating names one by one were worked through, and built only [later](bugs/a-pause-of-the-mount-process-detaches-what-is-bound-inside.md):
 
 - **At a recall, notify every name.** The cost grows with the tree, and the notice needs the directory's
   lock, which a `mkdir` holds while it waits for the other mount's recall.

@@ -10,6 +10,6 @@
 
 **Cost.** Others who close or sync that file in the same mount wait for the stalled call, as on a disk.
 
-**What is left, or did not work.** A thread that `/proc` does not show still gets only 250 ms.
+**What is left, or did not work.** A thread that `/proc` does not show [still gets only 250 ms](an-append-from-another-pid-namespace-tears-when-it-stalls.md).
 
 **Tried afterwards.** Four writers in two mounts appended lines of 3 MB by `write` and `writev`, while being stopped for 400 ms at random. None of 48 tore.

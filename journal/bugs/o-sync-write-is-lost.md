@@ -12,4 +12,4 @@
 
 **What is left, or did not work.** Committing each piece of every synchronous write would have let other mounts tear a large append. That remains for `RWF_DSYNC`, since the kernel does not mark the last piece.
 
-**Tried afterwards.** An append of 3 MB with `O_DSYNC` survived a kill of the mount process. With `RWF_DSYNC` a large append now [tears](a-synchronous-append-of-megabytes-tears.md).
+**Tried afterwards.** An append of 3 MB with `O_DSYNC` survived a kill of the mount process. With `RWF_DSYNC` a large append then [tore](a-synchronous-append-of-megabytes-tears.md).

@@ -94,6 +94,7 @@ func (m *fileSystem) acknowledge(question string) (err error) {
 		return err
 	}
 	if m.temporary && m.kernel.epochs { // this process may end with its caller, and the branch's writers would wait for the lease
+		m.kernel.leaving = true
 		m.Unlocked(m.cache.GiveBack)
 	}
 	return m.losses.first

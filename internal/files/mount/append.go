@@ -58,27 +58,37 @@ func currentWrite(thread uint32) writeCall {
 }
 
 // numbered reports whether the end of the call will show in /proc.
-func (c writeCall) numbered() bool {
+func (c writeCall) numbered() bool { return c.number != unnumbered && !c.ringed() }
+
+// ringed reports whether the thread works for io_uring.
+func (c writeCall) ringed() bool {
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", c.thread))
-	return c.number != unnumbered && !bytes.HasPrefix(name, []byte("iou-"))
+	return bytes.HasPrefix(name, []byte("iou-"))
 }
 
 // stalled reports whether the thread, which has sent nothing for so long, is asleep in a write.
 func (c writeCall) stalled(quiet time.Duration) bool {
-	if call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", c.thread)); err == nil {
+	ringed := c.ringed()
+	if call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", c.thread)); err == nil && !ringed {
 		digits, _, _ := bytes.Cut(call, []byte(" "))
 		number, err := strconv.Atoi(string(digits))
 		return err == nil && slices.Contains([]int{unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_PWRITEV2}, number)
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.thread))
-	return quiet < sleepWait && bytes.Contains(status, []byte("\nState:\tD"))
+	return quiet < sleepWait && (bytes.Contains(status, []byte("\nState:\tD")) || ringed && bytes.Contains(status, []byte("\nState:\tR")))
 }
 
-// mayHaveSequel reports whether the kernel can have cut a write where this piece ends. A descriptor that
-// got O_APPEND from fcntl uses the page cache, which cuts wherever the caller's memory has to be paged in.
+// mayHaveSequel reports whether the kernel can have cut a write where this piece ends.
+// The page cache cuts wherever the caller's memory has to be paged in.
 func mayHaveSequel(in *fuse.WriteIn) bool {
 	cached := in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
 	return cached || in.Size >= minCutPiece
+}
+
+// looksCut reports whether a piece ends where the kernel commonly cuts.
+func looksCut(in *fuse.WriteIn) bool {
+	cached := in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+	return in.Size == maxPiece || cached && (in.Offset+uint64(in.Size))%uint64(os.Getpagesize()) == 0
 }
 
 // beginAppend notes the end of the draft's last call, unless this piece continues it.
@@ -107,7 +117,7 @@ func (d *draft) quiet() time.Duration { return time.Since(time.Unix(0, d.changed
 
 // awaitSequel returns once n's draft can be committed. It takes no new write from then on.
 func (m *fileSystem) awaitSequel(n *node) {
-	var looked, idle time.Duration // in all, and since the last sign of the call
+	var looked, idle time.Duration // in all but stalls, and since the last sign of the call
 	for d, pause := n.draft, time.Duration(0); d != nil && n.draft == d; pause = lookPause {
 		d.due = true
 		if !d.held() {
@@ -119,9 +129,12 @@ func (m *fileSystem) awaitSequel(n *node) {
 			time.Sleep(pause)
 			ended = currentWrite(call.thread) != *call
 			numbered = ended || call.numbered()
-			stalled = !ended && numbered && call.stalled(quiet)
+			stalled = !ended && call.stalled(quiet)
 		})
-		looked, idle = looked+pause, idle+pause
+		idle += pause
+		if !stalled || d.changed != changed {
+			looked += pause
+		}
 		if stalled || d.changed != changed {
 			idle = 0
 		}
@@ -129,7 +142,9 @@ func (m *fileSystem) awaitSequel(n *node) {
 		if !numbered {
 			wait = blindWait
 		}
-		givenUp := d.quiet() > wait && idle > wait/5 || !numbered && looked > sequelWait
+		// Calls that have no numbers may follow each other without end, and look like one.
+		endless := !numbered && (looked > sequelWait && !d.cut || looked > 2*sequelWait)
+		givenUp := d.quiet() > wait && idle > wait/5 || endless
 		if ended && d.unfinished == call || givenUp {
 			d.unfinished = nil
 		}

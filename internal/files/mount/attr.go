@@ -75,7 +75,7 @@ func (h *Host) describe(file *filewire.File, stored int64, links uint32, out *fu
 
 func (m *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := m.nodes[in.NodeId]
-	m.giveWay(n)
+	m.passGuard(n)
 	for {
 		if err := m.refresh(n); err != nil {
 			return m.status(err)

@@ -28,6 +28,7 @@ type draft struct {
 	failure  error // why it was not committed
 
 	unfinished *writeCall // that made its last append, if there may be a sequel
+	cut        bool       // and that is likely
 	due        bool       // somebody is waiting to commit it
 }
 

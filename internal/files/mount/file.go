@@ -23,13 +23,15 @@ func (m *fileSystem) newHandle(kind uint64) uint64 {
 	return m.lastID<<2 | kind
 }
 
-// newWriter keeps two kinds of write out of the page cache. It would cut an append into
-// more pieces. And it would ask about capabilities before each write that replaces a
-// file, for the sake of pages that it drops as soon as it sees the new time.
-// But only through the page cache does the kernel say when a synchronous write has ended.
-func (m *fileSystem) newWriter(openFlags uint32) (handle uint64, flags uint32) {
-	replaces := openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_TRUNC
-	if (openFlags&syscall.O_APPEND != 0 || replaces) && openFlags&syscall.O_DSYNC == 0 {
+// newWriter keeps two kinds of write out of the page cache. It would ask about capabilities before each write that replaces
+// a file, for the sake of pages that it drops as soon as it sees the new time. And it would cut an append into more pieces,
+// which matters if /proc does not tell the last. But only through the page cache does the kernel say when a synchronous write has ended.
+func (m *fileSystem) newWriter(openFlags, thread uint32) (handle uint64, flags uint32) {
+	bypass := openFlags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_WRONLY|syscall.O_TRUNC
+	if openFlags&syscall.O_APPEND != 0 {
+		bypass = currentWrite(thread).number == unnumbered
+	}
+	if bypass && openFlags&syscall.O_DSYNC == 0 {
 		return m.newHandle(writeHandle | uncachedHandle), fuse.FOPEN_DIRECT_IO
 	}
 	return m.newHandle(writeHandle), 0
@@ -54,7 +56,7 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 		if err := m.writable(); err != nil {
 			return err
 		}
-		out.Fh, out.OpenFlags = m.newWriter(in.Flags)
+		out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
 		n.writers++
 	}
 	n.opens++
@@ -163,7 +165,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		d.unprivilege(n.file)
 	}
-	d.unfinished = unfinished
+	d.unfinished, d.cut = unfinished, looksCut(in)
 	for _, part := range data {
 		d.write(off, part, appending)
 		off += int64(len(part))

@@ -85,7 +85,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
 		unborn: map[*node]bool{}, opened: map[*node]bool{}, edited: map[*node]bool{},
 		streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{},
-		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}},
+		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}, stale: map[uint64][]*staleNames{}},
 	}
 	m.scan.at, m.scan.errands = r, map[*node]*errand{}
 	m.pages.nodes = map[*node]bool{}
@@ -94,7 +94,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 	if m.cache, err = h.caches.Open(ctx, r.session(), m); err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
-	if m.device, err = newDevice(fd, m, m, m.beforeReply, sharedOptions); err != nil {
+	if m.device, err = newDevice(fd, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
 		return nil, err
 	}
 	m.cache.Broken, m.cache.Scratch = m.device.crash, r.Scratch
@@ -115,6 +115,7 @@ func (m *fileSystem) serve(context.Context) error {
 	m.inBackground(m.settle)
 	m.cancel()
 	m.Lock()
+	m.kernel.leaving = true
 	for n := range m.edited { // there are none unless it has crashed
 		m.charge(n.draft, -n.draft.charged)
 	}
@@ -142,6 +143,7 @@ func (m *fileSystem) settle() {
 
 func (m *fileSystem) abandon() {
 	m.Lock()
+	m.kernel.leaving = true
 	m.cache.End()
 	m.Unlock()
 	m.awaitEmptyKernel()

@@ -19,6 +19,8 @@ type Host struct {
 
 // NewHost returns a Host with empty caches. It starts this program again with ScoutCommand.
 func NewHost() *Host {
+	// TINE_MOUNT_NO_EPOCHS gains only a test of what kernels before 6.16 get. It is off because a warm git status then takes 14 times a disk's
+	// time, against 0.9 to 1.2. Turn it on to test that path on a new kernel. See journal/mount-caching.md.
 	h := &Host{noEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", caches: filecache.NewHost(cacheBytes())}
 	if os.Geteuid() != 0 {
 		h.owner = fuse.CurrentOwner()

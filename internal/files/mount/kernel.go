@@ -3,7 +3,6 @@ package mount
 import (
 	"errors"
 	"maps"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,19 +25,21 @@ const (
 // attributes of directories, which the kernel checks before it looks inside one,
 // and of open files, which it checks before a read. Names and scanned files'
 // attributes are kept for ever, but can be reached only past a guard, and no
-// guard is renewed after a lease has ended until the kernel has forgotten every name.
+// guard is renewed after a lease has ended until the kernel has forgotten the names behind it.
 type kernelCache struct {
 	epochs     bool                // it can forget every name at once
 	guards     map[*node]time.Time // and when they expire
 	namesUntil time.Time           // when the last of those that are not kept for ever expires
 	names      names
-	expiry     atomic.Pointer[expiry] // while one is under way
-	unopened   int                    // files described since one was last opened
+	stale      map[uint64][]*staleNames // by directory
+	progress   time.Time                // when some last expired, or became stale
+	leaving    bool                     // the mount's work is done, so an epoch does no harm
+	unopened   int                      // files described since one was last opened
 }
 
 func (m *fileSystem) attrTimeout(n *node) time.Duration {
 	switch {
-	case !m.cache.Current(n.asked) || m.scan.tainted:
+	case !m.cache.Current(n.asked) || m.scan.tainted || m.kernel.stale[n.id] != nil:
 		return 0
 	case n.opens == 0 && !n.file.Mode.IsDir():
 		// A file that is about to be opened would have to be described again.

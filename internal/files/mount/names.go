@@ -147,7 +147,7 @@ func (m *fileSystem) created(n *node, name string, since branch.Version, in *fus
 		m.trackIn(trackSoon)
 		m.watchPages(n)
 	}
-	out.Fh, out.OpenFlags = m.newWriter(in.Flags)
+	out.Fh, out.OpenFlags = m.newWriter(in.Flags, in.Pid)
 	out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	m.introduce(&in.InHeader, name, n, n.asked, &out.EntryOut)
 }

@@ -197,7 +197,8 @@ func runErrands(conn int) error {
 			readFiles(dir, names, entries[:min(word(2), maxTransfer)])
 			back()
 		case syncErrand:
-			if unix.Syncfs(dir) != nil {
+			// Syncfs only queues the writes. Requests begin in order, so the answer to another shows that they have arrived.
+			if unix.Syncfs(dir) != nil || unix.Fstatfs(dir, new(unix.Statfs_t)) != nil {
 				found = 0
 			}
 			back()
