@@ -19,6 +19,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/standin/postgres"
 	"github.com/tinedb/tine/internal/standin/postgres/postgrestest"
@@ -200,6 +201,41 @@ func TestFailoverKeepsEveryAcknowledgedCommit(t *testing.T) {
 	})
 	_, err = conn.Exec(ctx, "COMMIT PREPARED 'x'")
 	require.NoError(t, err)
+}
+
+// A primary whose disk is full dies as it begins a segment of its log, so the standbys have part of a record. The one that
+// is not promoted asks for the rest, from a place that the new primary's log has not reached.
+func TestFailoverAfterATornRecord(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTrio(t), t.Context()
+	primary, conn := c.await(2)
+	_, writer := c.await(2)
+	_, err := conn.Exec(ctx, "CREATE TABLE t AS SELECT 7 AS n")
+	require.NoError(t, err)
+	var next string
+	require.NoError(t, conn.QueryRow(ctx, "SELECT pg_walfile_name(pg_current_wal_lsn() + (1 << 24))").Scan(&next))
+	// A lease keeps the primary from opening that segment, while it sends all before it.
+	segment, err := os.OpenFile(filepath.Join(c.configs[primary].Dir, "data", "pg_wal", next), os.O_CREATE|os.O_RDONLY, 0o600)
+	require.NoError(t, err)
+	defer segment.Close()
+	require.NoError(t, segment.Chmod(0o666))
+	_, err = unix.FcntlInt(segment.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	require.NoError(t, err)
+	go func() { _, _ = writer.Exec(ctx, "SELECT pg_logical_emit_message(true, 'torn', repeat('x', 40 << 20))") }()
+	for range 100 {
+		var torn bool
+		require.NoError(t, conn.QueryRow(ctx, "SELECT bool_and((flush_lsn - '0/0') % (1 << 24) = 0) FROM pg_stat_replication").Scan(&torn))
+		if torn {
+			break
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	c.stops[primary]()
+
+	_, conn = c.await(1)
+	var n int
+	require.NoError(t, conn.QueryRow(ctx, "SELECT n FROM t").Scan(&n))
+	require.Equal(t, 7, n)
 }
 
 func TestInterruptedCommitIsNotReadBeforeAStandbyConfirmsIt(t *testing.T) {

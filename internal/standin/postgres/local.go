@@ -211,6 +211,15 @@ func (l *local) logEnd(ctx context.Context, own dataCopy) (uint64, error) {
 	}
 }
 
+// asksAhead reports whether the server is waiting for the primary's log to reach the place from which it wants to read. It has part of a
+// record that the primary has cut off. Older servers fail at once, and so soon run out of sessions.
+func (l *local) asksAhead(ctx context.Context) (ahead bool, err error) {
+	asking, cancel := context.WithTimeout(context.WithoutCancel(ctx), 4*deposeAfter)
+	defer cancel()
+	err = l.conn.QueryRow(asking, "SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'WalReceiverUpstreamCatchup')").Scan(&ahead)
+	return ahead, err
+}
+
 // rebuild copies the primary through the relay. The old data stays until that has worked.
 func (l *local) rebuild(ctx context.Context, own dataCopy) error {
 	if err := errors.Join(os.RemoveAll(l.path("new")), os.RemoveAll(l.path("old"))); err != nil {

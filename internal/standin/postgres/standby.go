@@ -53,6 +53,9 @@ func (k *keeper) stream(ctx context.Context, now *record) error {
 		if err != nil {
 			return err
 		}
+		if ahead, err := k.local.asksAhead(ctx); ahead || err != nil {
+			return err
+		}
 		if end != last {
 			last = end
 			sessions.Store(0)
