@@ -19,6 +19,8 @@ type Omission struct {
 	Tables []uint32    `cbor:"2,keyasint,omitempty"` // the rows of these, by serial
 	Names  []Exclusion `cbor:"3,keyasint,omitempty"` // files and objects
 	Pieces []Piece     `cbor:"4,keyasint,omitempty"`
+	// Filled is only in a merge's report. These pieces, which earlier merges left out, are no gaps of the target's after it.
+	Filled []Piece `cbor:"15,keyasint,omitempty"`
 }
 
 // Piece is a change to one part of a schema that was left out. A digest is empty where there is no such part.
@@ -47,6 +49,14 @@ func (g Gaps) Where(left func(Omission) bool) (gaps Gaps) {
 	return gaps
 }
 
+// Pieces returns those of them all.
+func (g Gaps) Pieces() (pieces []Piece) {
+	for _, gap := range g {
+		pieces = append(pieces, gap.Of.Pieces...)
+	}
+	return pieces
+}
+
 // InTable returns those that left out a table's rows.
 func (g Gaps) InTable(serial uint32) Gaps {
 	return g.Where(func(o Omission) bool { return o.HasTable(serial) })
@@ -57,6 +67,24 @@ func (g Gaps) InTable(serial uint32) Gaps {
 type Common struct {
 	At                 *Instant
 	Base, Ours, Theirs *Common
+	Only               []Piece // if set, it is Theirs with just these changes of Ours, and has no Base
+}
+
+// Unshared are pieces that the source has left out, and that the target may never have been offered.
+type Unshared struct {
+	Pieces []Piece
+	// Before is what the two sides share from before the cuts that brought them. It is nil if the target has nothing of those cuts.
+	Before  *Common
+	Blurred bool // Before has some of those cuts all the same
+}
+
+// Bases returns the instants whose schemas a merge reads to find its base.
+func (m *Merge) Bases() []Instant {
+	all := append(m.Common.Instants(), m.HadCommon.Instants()...)
+	for _, unshared := range m.Unshared {
+		all = append(all, unshared.Before.Instants()...)
+	}
+	return all
 }
 
 // Instants returns those that it is made of.

@@ -54,6 +54,7 @@ type Merge struct {
 
 	// Unseen are the source's gaps, and Declined the target's. Where Known has a version's origin, that says whether it is in one.
 	Unseen, Declined Gaps
+	Unshared         []Unshared // of Unseen
 	// Unsure says that the source has a receipt from before gaps were recorded.
 	Unsure bool
 

@@ -60,11 +60,12 @@ type commonFinder struct {
 	lineages [][]*branch.Cut // the source's, the target's, and those of the tips so far
 	branches []branch.ID     // those that both sides may have, the likeliest bases first
 	likely   int             // how many of those there are
+	leftOut  []branch.Piece  // by either side
 	steps    int
 }
 
-// findCommon returns the schema that a plan's source shares with a target that has received some knowledge.
-func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, received branch.Knowledge) *branch.Common {
+// findCommon returns the schema that a plan's source shares with a target that has received some knowledge, and the pieces that this may lack.
+func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, received branch.Knowledge) (*branch.Common, []branch.Unshared) {
 	f := &commonFinder{State: s, lineages: [][]*branch.Cut{source.Cuts(), target.Cuts()}}
 	for _, agreed := range plan.Agreed {
 		f.branches = append(f.branches, agreed.View.Branch)
@@ -78,7 +79,14 @@ func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, re
 		}
 		return lineage(id)
 	}
-	return f.common(s.receipts.memory(source.Cuts()).and(theirs))
+	for _, id := range f.branches {
+		for _, layers := range f.lineages {
+			f.leftOut = append(f.leftOut, s.receipts.latest(layers, id).pieces()...)
+		}
+	}
+	shared := s.receipts.memory(source.Cuts()).and(theirs)
+	common := f.common(shared)
+	return common, f.findUnshared(plan.Unseen, shared)
 }
 
 // tip is a cut that no other in a memory holds.
@@ -86,6 +94,14 @@ type tip struct {
 	cut     *branch.Cut
 	instant *branch.Instant // nil if it can no longer be read
 	holds   memory
+}
+
+// instant returns that of a cut, or nil if it can no longer be read.
+func (s *State) instant(cut *branch.Cut) *branch.Instant {
+	if n := s.node(cut.Branch); n != nil && s.cuts[cut.Rows.Marker] != nil {
+		return &branch.Instant{View: &n.view, Cut: cut}
+	}
+	return nil
 }
 
 // isPlain reports whether a cut's branch had itself changed no schema by then. Whoever has a later cut may not know that.
@@ -105,9 +121,8 @@ func (f *commonFinder) tips(shared memory) (tips []tip) {
 		if i >= f.likely && f.isPlain(cut) {
 			continue
 		}
-		next := tip{cut: cut, holds: f.receipts.memory([]*branch.Cut{cut})}
-		if n := f.node(id); n != nil && f.cuts[cut.Rows.Marker] != nil {
-			next.instant = &branch.Instant{View: &n.view, Cut: cut}
+		next := tip{cut: cut, instant: f.instant(cut), holds: f.receipts.memory([]*branch.Cut{cut})}
+		if next.instant != nil {
 			next.holds, f.lineages = f.receipts.memory(next.instant.Cuts()), append(f.lineages, next.instant.Cuts())
 			tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
 		}
@@ -141,10 +156,11 @@ func (f *commonFinder) within(t tip, shared memory) *branch.Common {
 	if t.instant == nil {
 		return whole
 	}
+	whole = f.withLeftOut(whole, t.instant)
 	for view, cut := range t.instant.View.Ancestors() {
 		if !view.ReadOnly && !shared.covers(cut) {
 			omitted := &branch.Instant{View: view, Cut: cut}
-			return &branch.Common{Base: &branch.Common{At: omitted}, Ours: f.common(shared.and(f.receipts.memory(omitted.Cuts()))), Theirs: whole}
+			return &branch.Common{Base: f.withLeftOut(&branch.Common{At: omitted}, omitted), Ours: f.common(shared.and(f.receipts.memory(omitted.Cuts()))), Theirs: whole}
 		}
 	}
 	return whole

@@ -96,21 +96,25 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 	for _, of := range slices.Sorted(maps.Keys(s.receipts.of[target.ID])) {
 		list := s.receipts.of[target.ID][of]
 		i := slices.IndexFunc(list, func(r receipt) bool { return r.At == plan.Undo.Before.Index })
-		if i < 0 {
+		if i < 0 || list[i].Restated {
 			continue
 		}
 		foreign = foreign || list[i].Undone || !list[i].Descendant && !s.descends(of, target.ID)
 		r := list[len(list)-1]
-		r.Gaps, r.Took, r.Undone = slices.Clone(r.Gaps), list[i].Took, !list[i].Undone
+		r.Gaps, r.Took, r.Undone, r.Restated = slices.Clone(r.Gaps), list[i].Took, !list[i].Undone, false
 		if r.Took == nil { // an earlier release did not record where the merge began
 			r.Took = &branch.Gap{From: knowledgeOf(now(plan.Target).Cuts()[1:])[of], To: list[i].Cut}
 		}
 		if r.Undone {
-			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: branch.Omission{All: true, Pieces: report.Omitted.Pieces}})
+			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces)}})
 		} else if report.Omitted.Tables == nil && report.Omitted.Names == nil {
-			r.Gaps = slices.DeleteFunc(r.Gaps, func(g branch.Gap) bool {
-				return g.Of.All && sameCut(g.From, r.Took.From) && sameCut(g.To, r.Took.To)
-			})
+			// The revert's own gap comes last. Any like it came with the merge.
+			for j, g := range slices.Backward(r.Gaps) {
+				if g.Of.All && sameCut(g.From, r.Took.From) && sameCut(g.To, r.Took.To) {
+					r.Gaps = slices.Delete(r.Gaps, j, j+1)
+					break
+				}
+			}
 		}
 		given = append(given, r)
 	}

@@ -225,7 +225,7 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 		receiptsFor = s.receiptsForRevert
 	}
 	given := receiptsFor(plan, d.Report)
-	for _, r := range given {
+	for _, r := range s.fill(plan, given, d.Report.Omitted.Filled) {
 		r.Target, r.At = m.Target, d.ClosedAt
 		if !d.Sure {
 			r.Sure, r.Doubted, r.Plain = false, nil, false

@@ -94,9 +94,9 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	}
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
 	s.findGaps(plan, source.Cuts(), target.Cuts())
-	plan.Common = s.findCommon(plan, source, target, plan.Received)
+	plan.Common, plan.Unshared = s.findCommon(plan, source, target, plan.Received)
 	if had := undeclined(plan); had != nil {
-		plan.HadCommon = s.findCommon(plan, source, target, had)
+		plan.HadCommon, _ = s.findCommon(plan, source, target, had)
 	}
 	return plan
 }

@@ -34,6 +34,8 @@ type receipt struct {
 	Doubted *branch.Cut `cbor:"11,keyasint,omitempty"`
 	// Descendant means that the branch descends from the target, which nothing else says once it is forgotten.
 	Descendant bool `cbor:"20,keyasint,omitempty"`
+	// Restated means that the merge took nothing of the branch, and only filled some of Gaps.
+	Restated bool `cbor:"25,keyasint,omitempty"`
 }
 
 // doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.

@@ -1,8 +1,15 @@
-# A drop does not pass through a branch that left the column out
+# A drop did not pass through a branch that left the column out
 
-This is open.
+**Showed.** Main left out a branch's new column, and later took that branch's drop of it. A third branch that had the column took main, kept the column, and was never offered the drop.
 
-- **Seen.** `TestRandomSchemaHistories` found it. Main left out a branch's new column, and later took that branch's drop of it. A third branch that had the column took main, kept the column, and is never offered the drop.
-- **Cause.** Main's gap still says that it lacks the column because it left it out, while its receipt says that it has had the drop.
-- **Test.** `test/bugs/merges/B-a-drop-does-not-pass-through-a-branch-that-left-the-column-out`. The model of the random test predicts today's outcome.
-- **What was considered.** Taking the piece out of the gap misses the copies that other receipts have. A second piece that cancels it would also cancel a later exclusion, if the drop were reverted, and so lose a column. As it is, nothing is lost.
+**Found by.** `TestRandomSchemaHistories`.
+
+**Cause.** Main's gap still said that it lacked the column because it had left it out, while its receipt said that it had had the drop.
+
+**Fix.** A merge that brings the drop of something which the target has left out takes that piece out of all the target's receipts. A revert of the merge puts it back. A merge with `--since`, or without an exact base, takes none out.
+
+**Test.** `test/bugs/merges/B-a-drop-does-not-pass-through-a-branch-that-left-the-column-out` and `TestADropPassesThroughABranchThatLeftTheThingOut`. The model of the random test no longer excuses this.
+
+**Cost.** Two optional fields, in a merge's report and in a receipt. A merge that meets such a gap reads the target's schema once more.
+
+**What was considered.** A second piece that cancels the first would also cancel a later exclusion, and so lose a column.

@@ -1,8 +1,13 @@
-# A drop is missed after both sides settled one name
+# A drop was missed after both sides settled one name
 
-This is open.
+**Showed.** Two branches each kept a third's table when main brought another of that name. One dropped it, and the other took that merge and kept the table. Every other change between the two was a conflict.
 
-- **Seen.** `TestRandomSchemaHistories` found it at seed 4. Two branches each kept a third's table when main brought another of that name. One dropped it, and the other took that merge and kept the table.
-- **Cause.** The base is joined from main's schema and the third's, and holds only one table of the name. A drop of the other shows as no change. Nothing is lost.
-- **Test.** `test/bugs/merges/B-a-drop-is-missed-after-both-sides-settled-one-name`
-- **What was considered.** A base with both tables would be right, but much of the merge looks tables up by name.
+**Found by.** `TestRandomSchemaHistories`, at seeds 4 and 25.
+
+**Cause.** The base is joined from main's schema and the third's. It held only one table of the name, so a drop of the other showed as no change. And one conflict in that join put the whole base in doubt.
+
+**Fix.** A joined base holds both things of one name, since a merge matches them by identity. Where its parts have changed one thing in two ways, only that thing is in doubt.
+
+**Test.** `test/bugs/merges/B-a-drop-is-missed-after-both-sides-settled-one-name`, `TestADropLandsAfterBothSidesSettledOneName`, and those two seeds.
+
+**Cost.** None.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tried afterwards.** In 20 histories no rewritten table was overwritten without a conflict. [A false conflict](a-reloaded-table-passed-through-a-sibling-conflicts-falsely.md) remains.
+**Tried afterwards.** In 20 histories no rewritten table was overwritten without a conflict. They did show [a false conflict](a-reloaded-table-passed-through-a-sibling-conflicts-falsely.md).

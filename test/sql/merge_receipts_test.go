@@ -90,7 +90,11 @@ type schemaHistory struct {
 
 // Each change arrives once, by whatever route. One that was left out or undone is not taken for its opposite, and no value is overwritten unseen.
 func TestRandomSchemaHistories(t *testing.T) {
-	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+	var seeds []uint64
+	for n := range *histories {
+		seeds = append(seeds, *firstHistory+n)
+	}
+	for _, seed := range append(seeds, 4, 25) { // in those two, both sides settle one name, and one then drops its table
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			h := &schemaHistory{t: t, cluster: shared, rand: rand.New(rand.NewPCG(seed, 0))}
 			if seed%3 == 0 {
@@ -172,12 +176,6 @@ func (h *schemaHistory) merge(source, target *migrated) {
 		_, received := after[m]
 		if _, left := since[m]; !received && !left {
 			after[m] = landed && m.table() != excluded
-		}
-	}
-	for m := range after {
-		_, received := target.has[m]
-		if landed, had := after[step{name: m.name, nth: m.drops}]; m.drops != 0 && !received && had && !landed {
-			after[m] = false // a branch passes on no drop of what it has left out
 		}
 	}
 	// A value that is new to the target lands, unless the source has not seen what it would replace.

@@ -116,7 +116,7 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 			err = nil
 		}
 	}
-	report.Omitted.Tables, report.Omitted.Pieces = staging.Omitted.Tables, staging.Omitted.Pieces
+	report.Omitted.Tables, report.Omitted.Pieces, report.Omitted.Filled = staging.Omitted.Tables, staging.Omitted.Pieces, staging.Omitted.Filled
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

@@ -18,6 +18,9 @@ type Merge struct {
 	Choices            map[string]branch.Side
 	// ToBranch says that the target stores rows as the result describes, where main is altered to match it.
 	ToBranch bool
+	// Joining says that the result is only the base of another merge. It keeps both things of one name, and one side's
+	// version of what both have changed, whose key it adds to Contested.
+	Joining bool
 	Doubts
 
 	Changes   []branch.Change
@@ -152,7 +155,7 @@ func mergeList[T comparable](m *Merge, k kind[T], base, ours, theirs, current []
 		if item == none {
 			continue
 		}
-		if other := labels[k.label(item)]; other != nil {
+		if other := labels[k.label(item)]; other != nil && !m.Joining {
 			if s.theirs != none && k.label(s.theirs) == k.label(item) {
 				s, other = other, s
 			}
@@ -167,6 +170,9 @@ func mergeList[T comparable](m *Merge, k kind[T], base, ours, theirs, current []
 func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	var none T
 	label := k.label(cmp.Or(s.ours, s.theirs, s.base, s.current))
+	if k.divisible {
+		m.within = k.id(cmp.Or(s.ours, s.theirs, s.base, s.current))
+	}
 	s.base = trueBase(m, k, s)
 	weChanged, theyChanged := !k.same(s.base, s.ours), !k.same(s.base, s.theirs)
 	weChanged = weChanged || s.base != none && s.ours != none && k.rebuilt != nil && k.rebuilt(s.base, s.ours)
@@ -189,6 +195,11 @@ func mergeOne[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 		return s.current
 	case theyChanged && s.ours == none && s.theirs == none:
 		return none
+	case theyChanged && m.Joining && (!k.divisible || !present || k.text(s.ours) == k.text(s.theirs)):
+		if k.text(s.ours) != k.text(s.theirs) {
+			m.Contested = append(m.Contested, keyOf(m, k, s))
+		}
+		return cmp.Or(s.current, s.ours)
 	case theyChanged:
 		canTakeOurs := !k.holdsRows || s.ours == none || s.theirs != none && !k.divisible
 		if m.conflict(k.table, label, "", k.text(s.base), k.text(s.ours), k.text(s.theirs), true, canTakeOurs) != branch.Ours {

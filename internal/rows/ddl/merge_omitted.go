@@ -6,6 +6,8 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -20,7 +22,10 @@ type Doubts struct {
 	Declined []branch.Piece // the source's that the target has left out, which Base may lack
 	Unsure   bool           // the source may have left out more than Unseen
 	Unfit    bool           // Base may lack changes that both sides have had
+	// Contested are the keys of the only pieces in which it may.
+	Contested []string
 
+	only   []branch.Piece                           // see Graft
 	within string                                   // the id of the table whose pieces are being merged
 	survey func(piece branch.Piece, holdsRows bool) // see compare
 }
@@ -69,6 +74,27 @@ func Unplaced(base, ours, merged *schema.Catalog) (pieces []branch.Piece) {
 	return pieces
 }
 
+// Graft returns a base with some changes that it has left out, as far as donor shows them.
+func Graft(base, donor *schema.Catalog, pieces []branch.Piece) (_ *schema.Catalog, changed bool) {
+	m := Merge{Base: base, Ours: donor, Theirs: base, ToBranch: true, Joining: true, Doubts: Doubts{only: pieces}}
+	m.Restate()
+	return m.Run(base), len(m.Changes) > 0
+}
+
+// Lacks reports whether a key is that of an object that is not in a catalog, or of a column that is not in its table there.
+func Lacks(c *schema.Catalog, key string) bool {
+	owner, part, divided := strings.Cut(key, " ")
+	serial, err := strconv.ParseUint(owner, 10, 32)
+	if err != nil || slices.ContainsFunc(c.Schemas, func(n *schema.Namespace) bool { return n.Name == key }) {
+		return false
+	}
+	o := bySerial(c)[uint32(serial)]
+	if table, ok := o.(*schema.Table); ok && divided {
+		return !strings.Contains(part, " ") && table.ColumnByID(part) == nil
+	}
+	return o == nil && !divided
+}
+
 func compare(kept, offered *schema.Catalog, differs func(piece branch.Piece, holdsRows bool)) {
 	m := Merge{Base: kept, Ours: offered, Theirs: kept, Doubts: Doubts{survey: differs}}
 	m.Restate()
@@ -91,20 +117,37 @@ func shortHash(text string) string {
 	return hex.EncodeToString(sum[:8])
 }
 
+// keyOf returns the key of a piece.
+func keyOf[T comparable](m *Merge, k kind[T], s *sides[T]) string {
+	key := k.id(cmp.Or(s.ours, s.theirs, s.base, s.current))
+	if k.table != "" {
+		key = m.within + " " + key
+	}
+	return key
+}
+
+// graftBase is trueBase for a merge that lands only some pieces.
+func graftBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
+	var none T
+	whole := branch.Piece{Key: keyOf(m, k, s), Offered: k.digest(s.ours), Kept: k.digest(s.base)}
+	divides := k.divisible && s.base != none && s.ours != none && !k.rebuilt(s.base, s.ours)
+	if slices.ContainsFunc(m.only, func(p branch.Piece) bool { return p == whole || divides && strings.HasPrefix(p.Key, whole.Key+" ") }) {
+		return s.base
+	}
+	return s.ours
+}
+
 // trueBase returns what to merge one thing from: ours if the target's is to stay, and theirs if the source's is to land.
 func trueBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
-	if m.Unseen == nil && m.Declined == nil && m.survey == nil && !m.Unsure && !m.Unfit {
+	if m.only != nil {
+		return graftBase(m, k, s)
+	}
+	if m.Unseen == nil && m.Declined == nil && m.survey == nil && !m.Unsure && !m.Unfit && (m.Contested == nil || m.Joining) {
 		return s.base
 	}
 	var none T
 	item := cmp.Or(s.ours, s.theirs, s.base, s.current)
-	if k.divisible {
-		m.within = k.id(item)
-	}
-	key, base, ours := k.id(item), k.digest(s.base), k.digest(s.ours)
-	if k.table != "" {
-		key = m.within + " " + key
-	}
+	key, base, ours := keyOf(m, k, s), k.digest(s.base), k.digest(s.ours)
 	if base == ours {
 		return s.base
 	} else if m.survey != nil {
@@ -124,11 +167,11 @@ func trueBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 			doubt = "an earlier merge into the source left a change to this out"
 		}
 	}
-	switch theirs := k.digest(s.theirs); {
-	case m.Unfit && k.text(s.theirs) == k.text(s.ours):
+	switch theirs, unfit := k.digest(s.theirs), m.Unfit || slices.Contains(m.Contested, key); {
+	case unfit && k.text(s.theirs) == k.text(s.ours):
 		return s.ours
 	case theirs != base || doubt != "":
-	case m.Unfit:
+	case unfit:
 		doubt = "the two sides have no exact schema in common, so the target may have had this change and undone it"
 	case m.Unsure && s.ours == none:
 		doubt = "the source took the target's changes under an earlier release, and may have left this out rather than dropped it"

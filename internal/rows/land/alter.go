@@ -26,12 +26,15 @@ func (st *staging) readCatalogs(ctx context.Context) (err error) {
 	if plan.Since != nil {
 		st.since = read(lineage.At(*plan.Since))
 	}
-	st.agreed, st.agreedAt, st.inexact = agreed.Catalog, agreed.at, agreed.inexact
+	st.agreed, st.agreedAt = agreed.Catalog, agreed.at
 	if st.agreed == nil {
 		st.agreed, st.agreedAt = st.base, lineage.At(plan.Base)
 	}
 	if err == nil {
-		st.agreed = st.doubts().Rebase(st.agreed, st.ours)
+		err = st.findDoubts(ctx, agreed)
+	}
+	if err == nil {
+		st.agreed = st.doubts.Rebase(st.agreed, st.ours)
 	}
 	return err
 }
@@ -48,7 +51,7 @@ func (st *staging) altering() bool {
 
 // alter changes the target's schema around the landing of the rows.
 func (st *staging) alter(ctx context.Context, land func() error) error {
-	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.doubts()}
+	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.doubts}
 	if st.plan.Undo != nil {
 		var err error
 		if m.Ours, err = st.restoring(ctx); err != nil {

@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -17,6 +18,7 @@ type common struct {
 	*schema.Catalog                // nil if nothing is known of it
 	at              lineage.Layers // the instant whose rows come nearest to it
 	inexact         bool           // it may lack changes
+	contested       []string       // the keys of pieces in which it may
 }
 
 func (c common) is(other common) bool {
@@ -28,6 +30,8 @@ func (ld *Lander) readCommon(ctx context.Context, described *branch.Common) (c c
 		c.at = lineage.At(*described.At)
 		c.Catalog, err = ld.CatalogAt(ctx, c.at)
 		return c, err
+	} else if described.Only != nil {
+		return ld.readGraft(ctx, described)
 	} else if described.Base == nil {
 		return common{inexact: true}, nil
 	}
@@ -40,9 +44,25 @@ func (ld *Lander) readCommon(ctx context.Context, described *branch.Common) (c c
 	return joinCommon(sides[0], sides[1], sides[2]), nil
 }
 
+func (ld *Lander) readGraft(ctx context.Context, described *branch.Common) (common, error) {
+	c, err := ld.readCommon(ctx, described.Theirs)
+	if err != nil {
+		return c, err
+	}
+	donor, err := ld.readCommon(ctx, described.Ours)
+	if err != nil {
+		return c, err
+	}
+	if grafted, changed := ddl.Graft(c.Catalog, donor.Catalog, described.Only); changed {
+		c.Catalog, grafted.Generation = grafted, joinedGeneration
+	}
+	return c, nil
+}
+
 // joinCommon returns theirs with the changes from base to ours.
 func joinCommon(base, ours, theirs common) common {
 	c, inexact := theirs, ours.inexact || theirs.inexact
+	contested := slices.Concat(base.contested, ours.contested, theirs.contested)
 	switch {
 	case theirs.Catalog == nil:
 		c = ours
@@ -55,11 +75,12 @@ func joinCommon(base, ours, theirs common) common {
 	case ours.is(base):
 		inexact = inexact || base.inexact
 	default:
-		m := &ddl.Merge{Base: base.Catalog, Ours: ours.Catalog, Theirs: theirs.Catalog, ToBranch: true}
+		m := &ddl.Merge{Base: base.Catalog, Ours: ours.Catalog, Theirs: theirs.Catalog, ToBranch: true, Joining: true}
 		m.Restate()
 		c.Catalog = m.Run(theirs.Catalog)
 		c.Generation, inexact = joinedGeneration, inexact || base.inexact || len(m.Conflicts) > 0
+		contested = append(contested, m.Contested...)
 	}
-	c.inexact = inexact
+	c.inexact, c.contested = inexact, contested
 	return c
 }

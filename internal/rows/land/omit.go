@@ -58,7 +58,7 @@ func (st *staging) exclude(ctx context.Context) error {
 			}
 		}
 	}
-	unseen := st.doubts().Unseen
+	unseen := st.doubts.Unseen
 	st.ours, st.omitted.Pieces = &ours, slices.DeleteFunc(ddl.Omissions(&ours, offered), func(p branch.Piece) bool {
 		return slices.Contains(unseen, branch.Piece{Key: p.Key, Offered: p.Kept, Kept: p.Offered}) // the source only lacks a change
 	})
@@ -110,6 +110,9 @@ func (st *staging) omit(ctx context.Context, offered *schema.Catalog) error {
 	}
 	st.written = slices.DeleteFunc(written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
 	if err := st.omitPositions(ctx); err != nil {
+		return err
+	}
+	if err := st.findFilled(ctx, offered); err != nil {
 		return err
 	}
 	switch {
@@ -167,7 +170,7 @@ func (st *staging) undrawn(ctx context.Context, cuts []*branch.Cut) ([]uint32, e
 
 // omissions returns all that a merge which has been staged leaves out, with what its choices do.
 func (st *staging) omissions() branch.Omission {
-	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced)}
+	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced), Filled: st.omitted.Filled}
 	for _, table := range st.written {
 		i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() })
 		if i < 0 && len(st.choices) > 0 && !st.idle[table.Serial()] || i >= 0 && (st.landings[i].joins.partial || st.landings[i].Declined) {
@@ -175,18 +178,6 @@ func (st *staging) omissions() branch.Omission {
 		}
 	}
 	return all
-}
-
-// doubts returns how the agreed schema may differ from what the source started from.
-func (st *staging) doubts() ddl.Doubts {
-	doubts := ddl.Doubts{Unsure: st.plan.Unsure, Unfit: st.inexact}
-	for _, gap := range st.plan.Unseen {
-		doubts.Unseen = append(doubts.Unseen, gap.Of.Pieces...)
-	}
-	for _, gap := range st.plan.Declined {
-		doubts.Declined = append(doubts.Declined, gap.Of.Pieces...)
-	}
-	return doubts
 }
 
 // unseenOfTargets returns the source's gaps in branches of which the target has anything. No other can be in the base.
@@ -204,6 +195,14 @@ func (st *staging) hasSeenMore(serial uint32) bool {
 	})
 }
 
+// sourceSaw reports whether the source may have seen writes that lie in a gap of the target's.
+func (st *staging) sourceSaw(gap branch.Gap) bool {
+	if gap.From != nil && gap.From.Covers(st.plan.Known[gap.To.Branch]) {
+		return false
+	}
+	return !gap.Of.All || !slices.ContainsFunc(st.plan.Unseen, func(own branch.Gap) bool { return reflect.DeepEqual(own, gap) })
+}
+
 // checkGaps reports the tables that would bring along, or lose, what an earlier merge left out.
 func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error {
 	for _, ours := range st.ours.Tables {
@@ -211,7 +210,7 @@ func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error 
 		unseen, declined := st.plan.Unseen.InTable(ours.Serial()), st.plan.Declined.InTable(ours.Serial())
 		theirs := schema.Counterpart(st.found.Tables, ours)
 		switch {
-		case whole && theirs != nil && ours.Private && declined != nil:
+		case whole && theirs != nil && ours.Private && slices.ContainsFunc(declined, st.sourceSaw):
 			st.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
 		case whole && theirs != nil && theirs.Private && st.hasSeenMore(ours.Serial()):
 			st.tableConflict(ours, "the target has rewritten this table, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)

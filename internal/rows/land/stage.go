@@ -32,7 +32,7 @@ type staging struct {
 	target      lineage.Layers
 	base, ours  *schema.Catalog
 	agreed      *schema.Catalog // the latest that both sides have
-	inexact     bool            // both sides may also have had schema changes that agreed lacks
+	doubts      ddl.Doubts      // about agreed
 	agreedAt    lineage.Layers
 	left, since *schema.Catalog // at the plan's Left, and its Since if it has one
 	written     []*schema.Table

@@ -27,7 +27,7 @@ func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging,
 		return branch.Staging{}, err
 	}
 	home, err := r.gather(ctx, plan.Target.Host, plan.Source, plan.Layers[0])
-	for _, at := range append(plan.Common.Instants(), plan.HadCommon.Instants()...) {
+	for _, at := range plan.Bases() {
 		if err == nil && at.View.Branch != branch.Main { // a third branch, whose schema both sides have
 			err = r.bring(ctx, home, at.View, at.Cut)
 		}

@@ -1,0 +1,106 @@
+package land
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/schema"
+)
+
+// The pieces in a side's gaps say which of its differences from the base are no changes of its own. One that is heeded
+// where it does not apply hides a real change, so this file finds which apply, and which no longer will.
+
+// findDoubts works out how the agreed schema may differ from what the source started from.
+func (st *staging) findDoubts(ctx context.Context, agreed common) error {
+	plan := st.plan
+	st.doubts = ddl.Doubts{Declined: plan.Declined.Pieces(), Unsure: plan.Unsure, Unfit: agreed.inexact, Contested: agreed.contested}
+	shared := plan.Unseen
+	for _, unshared := range plan.Unshared {
+		shared = shared.Where(func(o branch.Omission) bool { return !slices.Equal(o.Pieces, unshared.Pieces) })
+		if err := st.weigh(ctx, unshared); err != nil {
+			return err
+		}
+	}
+	st.doubts.Unseen = append(st.doubts.Unseen, shared.Pieces()...)
+	return nil
+}
+
+// weigh heeds those of some pieces that the base has. A base that lacks a column may have its drop, or may never have had the
+// column. It is the second if the two sides did not share the column before the drop was offered.
+func (st *staging) weigh(ctx context.Context, unshared branch.Unshared) (err error) {
+	var before common
+	var now, then []branch.Piece
+	if unshared.Before != nil {
+		if before, err = st.readCommon(ctx, unshared.Before); err != nil {
+			return err
+		}
+		now = ddl.Omissions(st.ours, st.agreed)
+		then = now
+		if before.Catalog != nil {
+			then = ddl.Omissions(st.ours, before.Catalog)
+		}
+	}
+	for _, p := range unshared.Pieces {
+		switch {
+		case p.Kept == "", unshared.Before != nil && (!offers(now, p) || !offers(then, p)):
+			st.doubts.Unseen = append(st.doubts.Unseen, p)
+		case unshared.Blurred || before.inexact || slices.Contains(before.contested, p.Key):
+			st.doubts.Contested = append(st.doubts.Contested, p.Key)
+		}
+	}
+	return nil
+}
+
+// offers reports whether some differences include one that leads to what a piece does, or that adds the same thing.
+func offers(differences []branch.Piece, p branch.Piece) bool {
+	return slices.ContainsFunc(differences, func(d branch.Piece) bool {
+		return d.Key == p.Key && (d.Offered == p.Offered || d.Kept == "" && p.Kept == "")
+	})
+}
+
+// findFilled sets the pieces that are to be in no gap of the target's after the merge: the source's, where the target
+// has had the change, and its own, where it has left out something of which it now receives the drop.
+func (st *staging) findFilled(ctx context.Context, offered *schema.Catalog) error {
+	d := st.doubts
+	if len(d.Unseen)+len(d.Declined) == 0 {
+		return nil
+	}
+	target, err := st.CatalogAt(ctx, st.target)
+	if err != nil {
+		return err
+	}
+	exact := !d.Unfit && st.plan.Since == nil
+	inBase, inTarget := ddl.Omissions(offered, st.agreed), ddl.Omissions(offered, target)
+	among := func(pieces []branch.Piece, p branch.Piece) bool {
+		return slices.ContainsFunc(pieces, func(other branch.Piece) bool { return other.Key == p.Key })
+	}
+	fill := func(p branch.Piece) {
+		if !slices.Contains(st.omitted.Filled, p) && !slices.Contains(d.Contested, p.Key) {
+			st.omitted.Filled = append(st.omitted.Filled, p)
+		}
+	}
+	for _, p := range d.Unseen {
+		if !among(d.Declined, p) && (exact && offers(inBase, p) || p.Offered != "" && offers(inTarget, p)) {
+			fill(p)
+		}
+	}
+	for _, p := range d.Declined {
+		if p.Kept == "" && exact && !d.Unsure && !among(st.plan.Unseen.Pieces(), p) && st.sourceDropped(p, offered, inBase) {
+			fill(p)
+		}
+	}
+	return nil
+}
+
+// sourceDropped reports whether the source has had something that the target left out, and lacks it. It has had it if the
+// base has it, or if it has received every cut that may have made it.
+func (st *staging) sourceDropped(p branch.Piece, offered *schema.Catalog, inBase []branch.Piece) bool {
+	if slices.Contains(inBase, p) {
+		return true
+	}
+	return ddl.Lacks(offered, p.Key) && (offers(inBase, p) || !slices.ContainsFunc(st.plan.Declined, func(gap branch.Gap) bool {
+		return slices.Contains(gap.Of.Pieces, p) && !st.plan.Known.Covers(gap.To)
+	}))
+}
