@@ -72,6 +72,9 @@ func record(t *testing.T, archive, shown string) {
 	change(t, main, 7)
 	require.NoError(t, c.Client.Discard(ctx, api.DiscardRequest{Branches: []string{"gone"}}))
 	leaveOut(t, c, func(name string) client.Branch { return fork(api.ForkRequest{Name: name}) })
+	granter := fork(api.ForkRequest{Name: "granter"}) // see revertOldMigration
+	run(t, granter, `CREATE TABLE coupons (code text PRIMARY KEY); INSERT INTO coupons VALUES ('free'); GRANT SELECT ON log TO PUBLIC`)
+	land(t, c, api.MergeRequest{Branch: granter.Name, Labels: map[string]string{"kind": "migration"}, KeepSeconds: new(3600.0)})
 
 	require.NoError(t, os.WriteFile(shown, []byte(show(t, c)), 0o644))
 	for _, name := range c.Plan.Processes() {

@@ -33,6 +33,9 @@ func TestEarlierReleasesOpenWhole(t *testing.T) {
 			if filepath.Base(name) >= "0.4.0" {
 				heedLeftOut(t, c)
 			}
+			if filepath.Base(name) == "0.4.0" {
+				revertOldMigration(t, c)
+			}
 			carryOn(t, c)
 		})
 	}
@@ -71,6 +74,28 @@ func heedLeftOut(t *testing.T, c *cluster.Cluster) {
 	price(t, fresh, "merged", "fresh")
 	merge(t, c, fresh.Name, "main")
 	require.Equal(t, []string{"later", "stale", "fresh", "stale"}, texts(t, cluster.SQL(t, main), `SELECT price FROM prices ORDER BY item = 'declined' DESC, item`))
+}
+
+// revertOldMigration checks that only a choice reverts a change to the schema whose grants were not noted, and that those then stay.
+func revertOldMigration(t *testing.T, c *cluster.Cluster) {
+	log, err := c.Client.Log(t.Context(), api.LogRequest{Labels: map[string]string{"kind": "migration"}})
+	require.NoError(t, err)
+	require.Len(t, log.Merges, 1)
+	main, request := cluster.SQL(t, c.Branch(t, "main")), api.RevertRequest{Merge: log.Merges[0].ID}
+	const state = `SELECT concat(to_regclass('coupons') IS NOT NULL, has_table_privilege('public', 'log', 'SELECT'))`
+
+	reply, err := c.Client.Revert(t.Context(), request)
+	require.NoError(t, err)
+	require.False(t, reply.Landed)
+	require.Len(t, reply.Conflicts, 1)
+	require.Contains(t, reply.Conflicts[0].Detail, "did not note its grants")
+	require.Equal(t, []string{"tt"}, texts(t, main, state))
+
+	request.Choices = []api.Choice{{Conflict: reply.Conflicts[0].ID, Take: "ours"}}
+	reply, err = c.Client.Revert(t.Context(), request)
+	require.NoError(t, err)
+	require.True(t, reply.Landed, "%+v", reply.Conflicts)
+	require.Equal(t, []string{"ft"}, texts(t, main, state))
 }
 
 // carryOn writes, forks, merges and reclaims the old branches.
