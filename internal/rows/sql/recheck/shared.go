@@ -70,6 +70,11 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 	if holder == nil {
 		return func() {}
 	}
+	for _, f := range c.Bound.Of(n).Casts {
+		if f.Users {
+			checks = append(checks, fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(f.Name.Schema), schema.Literal(f.Name.Name)))
+		}
+	}
 	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil
 	return func() {
 		// The ELSE is never reached. Without it the result would lose its domain, but with it nested checks double in size.

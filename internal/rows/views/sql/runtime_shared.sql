@@ -41,6 +41,14 @@ BEGIN
     RETURN tine_run.sees_definitions();
 END $$;
 
+-- The same for a function, but made while planning. The planner may inline the function, and drop an argument that holds the other check.
+-- A change to the function discards the plan.
+CREATE OR REPLACE FUNCTION tine_run.planned_unchanged(schema text, name text) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN tine_run.unchanged('function', schema, name);
+END $$;
+
 -- Fails if main has changed one of tine.shared_now's, or with no name any of that kind. A new cast or operator
 -- counts too, since it can take the place of another. A cut from before format 3 has no such objects, and passes.
 CREATE OR REPLACE FUNCTION tine_run.unaltered(kind text, name text) RETURNS bool
