@@ -66,7 +66,12 @@ func Objects(b *bucket.Bucket) Space {
 		mergeable: func(string) bool { return true }, name: func(key string) string { return key },
 		under: strings.HasPrefix, describe: describeObject, same: b.Same, blobs: b.Blobs(), joinEntry: bucket.Join,
 		land: func(txn index.Txn, records []index.Record) []branch.Conflict {
+			now := time.Now().UnixNano()
 			for _, record := range records {
+				if record.Entry != nil { // the target's readers ask whether it has changed since they last saw it
+					record.Entry = new(*record.Entry)
+					record.Entry.Modified = now
+				}
 				txn.Land(index.Objects, record.Key, record.Entry, record.Origin)
 			}
 			return nil

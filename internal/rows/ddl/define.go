@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -288,7 +289,9 @@ func define(o object) string {
 	case *schema.Type:
 		text = o.Definition
 	}
-	for _, p := range partsOf(o) {
+	parts := partsOf(o) // in the order in which they were made, which means nothing
+	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.on.SQL(), b.on.SQL()), cmp.Compare(a.name, b.name)) })
+	for _, p := range parts {
 		text += ";\n" + p.define()
 	}
 	return text + clause("\n-- ", o.Head().Comment)

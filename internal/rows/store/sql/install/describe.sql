@@ -384,7 +384,10 @@ BEGIN
                 'collation', nullif(attcollation, 0)::regcollation,
                 'equal', tine.operator(tine.equality(key_classes[array_position(key_columns, attnum)])),
                 'comment', col_description(relation, attnum),
-                'sequence', tine.relation_name(pg_get_serial_sequence(relation::regclass::text, attname)::regclass)
+                'sequence', tine.relation_name(coalesce( -- an identity may still own the sequence from when it was a serial
+                    CASE WHEN attidentity <> '' THEN (SELECT objid FROM pg_depend WHERE (refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, relation, attnum)
+                        AND classid = 'pg_class'::regclass AND deptype = 'i' AND objid IN (SELECT seqrelid FROM pg_sequence)) END,
+                    pg_get_serial_sequence(relation::regclass::text, attname)::regclass::oid)::regclass)
             ) || rules || tine.describe_not_null(relation, attnum) ORDER BY attnum), '[]')
             FROM tine.column_rules(relation) rules JOIN pg_attribute ON attname = (rules ->> 'name')::name
             WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped),
