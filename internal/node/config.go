@@ -94,7 +94,7 @@ func (c Config) complete() (Config, error) {
 	c.Bucket, c.Region = cmp.Or(c.Bucket, DefaultBucket), cmp.Or(c.Region, DefaultRegion)
 	c.Shards, c.PoolSize = cmp.Or(c.Shards, DefaultShards), cmp.Or(c.PoolSize, DefaultPoolSize)
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes)
-	return c, c.checkExposure()
+	return c, cmp.Or(c.checkExposure(), c.checkApart())
 }
 
 func (c Config) logger() (*slog.Logger, error) {

@@ -26,12 +26,10 @@ const (
 //
 // Errors never repeat location, which may hold a secret.
 func Open(ctx context.Context, location string) (blob.Driver, error) {
-	scheme, rest, isURL := strings.Cut(location, "://")
+	scheme, rest, _ := strings.Cut(location, "://")
 	switch {
-	case !isURL && location != "":
-		return blob.OpenDir(location)
-	case scheme == "file" && strings.HasPrefix(rest, "/"):
-		return blob.OpenDir(rest)
+	case Directory(location) != "":
+		return blob.OpenDir(Directory(location))
 	case scheme == "s3":
 		config, err := parseS3(location)
 		if err != nil {
@@ -51,6 +49,16 @@ func Open(ctx context.Context, location string) (blob.Driver, error) {
 		return set, nil
 	}
 	return nil, branch.ErrInvalid.Withf("a store is a directory, or a URL that starts with file:///, s3://, standin+file:// or standin+s3://")
+}
+
+// Directory returns the path that a location names, or "" if it is not a directory.
+func Directory(location string) string {
+	if strings.HasPrefix(location, "file:///") {
+		return strings.TrimPrefix(location, "file://")
+	} else if strings.Contains(location, "://") {
+		return ""
+	}
+	return location
 }
 
 // StandinURL is the location of a set of stand-ins of one kind, "file" or "s3".
