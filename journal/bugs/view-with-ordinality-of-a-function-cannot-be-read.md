@@ -1,9 +1,15 @@
-# A view WITH ORDINALITY of a function cannot be read
+# A view WITH ORDINALITY of a function could not be read, or read the wrong column
 
-**How it shows.** A view numbers the rows of a function that returns a table's, and the table then gains a column. In a fork the view fails: `"ordinality" is ambiguous`.
+**Showed.** A view numbered the rows of a function that returns a table's, and the table then gained a column. In a fork the view failed: `"ordinality" is ambiguous`. If it had its own name for the number, the fork silently read the new column in its place.
 
-**Cause.** Forks run the text that `pg_get_viewdef` gives. That lists only the old columns' aliases, so `ordinality` falls on the new column.
+**Found by.** Earlier testing of migrations; the wrong answer by whoever fixed it.
 
-**Not fixed.** Describing the view again would not help: PostgreSQL prints the same text afterwards. Make the view again on main.
+**Cause.** Forks run the text that `pg_get_viewdef` gives. That lists only the old columns' aliases, so the last falls on the new column. Describing the view again would not help: PostgreSQL prints the same text afterwards.
 
-**Test.** `test/bugs/migrations/D-view-with-ordinality-of-a-function-cannot-be-read`, which fails.
+**Fix.** When a view's query is bound, aliases are put in for the new columns, ahead of the last (`bind.padAliases`).
+
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** Such a view is bound once more.
+
+**Not covered.** `ROWS FROM` with several functions, where nothing says which has grown. A fork's refresh of a materialized view, and the scratch copy for its DDL, still use the printed text, as `pg_dump` does.

@@ -170,6 +170,7 @@ type binder struct {
 	parameters map[int32]*parameter
 	declared   []Value // by PREPARE
 	reach      int     // the outermost level that the current query has named
+	printed    bool    // the query is a view's, whose aliases it may pad
 }
 
 // at returns the entry of a node.

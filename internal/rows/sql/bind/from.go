@@ -254,6 +254,9 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 	}
 	if f.Ordinality {
 		columns = append(columns, Column{"ordinality", b.core("int8")})
+		if b.printed && known && len(f.Functions) == 1 {
+			padAliases(f.Alias, len(columns))
+		}
 	}
 	if f.Ordinality || len(f.Functions) > 1 {
 		it.row.Type, it.scalar = nil, false

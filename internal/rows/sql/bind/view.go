@@ -2,6 +2,9 @@ package bind
 
 import (
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -26,6 +29,28 @@ func Definition(view *schema.View) (query *pg.Node) {
 			"It has a CYCLE clause with its own mark values, or syntax that is new in PostgreSQL 18."))
 	}
 	return syntax.Must(query, err)
+}
+
+// ViewQuery is Definition, for a query that is to be run.
+func (n *Names) ViewQuery(view *schema.View) *pg.Node {
+	query := Definition(view)
+	if strings.Contains(view.Definition, " WITH ORDINALITY ") {
+		n.bindPrinted(view, query)
+	}
+	return query
+}
+
+func (n *Names) bindPrinted(view *schema.View, query *pg.Node) []Column {
+	n.CheckView(view)
+	return (&binder{Scope: Scope{Names: n}, result: newResult(Scope{}), printed: true}).query(query, nil)
+}
+
+// padAliases keeps the last alias of a function WITH ORDINALITY on its last column. PostgreSQL prints one for each column
+// that the function had when the view was made, and its row type may have gained more.
+func padAliases(alias *pg.Alias, columns int) {
+	for last := len(alias.GetColnames()) - 1; last >= 0 && last < columns-1; last++ {
+		alias.Colnames = slices.Insert(alias.Colnames, last, pg.MakeStrNode(fmt.Sprint("tine_later_", last)))
+	}
 }
 
 // CheckView refuses a view that is defined by itself, or is too large. Once it has passed, following its definition ends.
@@ -62,8 +87,7 @@ func (n *Names) viewColumns(view *schema.View) []Column {
 	}
 	var results []Column
 	if view.Kind == "v" {
-		n.CheckView(view)
-		results = (&binder{Scope: Scope{Names: n}, result: newResult(Scope{})}).query(Definition(view), nil)
+		results = n.bindPrinted(view, Definition(view))
 	}
 	columns := make([]Column, len(view.Columns))
 	for i, name := range view.Columns {

@@ -122,7 +122,7 @@ func (in Input) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *Locks) (rows 
 	in.HideExtras(syntax.SelectNode(s), func(other *pg.Node) bool { return other == item })
 	if relation.View != nil {
 		names, _ := in.ItemColumns(item)
-		syntax.Replace(item, in.Include(bind.Definition(relation.View)))
+		syntax.Replace(item, in.Include(in.ViewQuery(relation.View)))
 		item.GetRangeSubselect().Alias.Colnames = syntax.NameNodes(names...)
 	}
 	inner := item.GetRangeSubselect().Subquery.GetSelectStmt()

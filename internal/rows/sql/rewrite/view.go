@@ -29,7 +29,7 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	}
 	t.uses.code, t.result.Retryable = true, true // see checkLater
 	return t.Require(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
-		query := definition(view)
+		query := t.ViewQuery(view)
 		inner := t.forView(query)
 		inner.prepare(query)
 		inner.survey(query)
