@@ -1,9 +1,15 @@
-# Main's generated column beside a whole-row trigger stops a fork's DDL
+# Main's generated column beside a whole-row trigger stopped a fork's DDL
 
-**How it shows.** Main makes a `BEFORE` trigger with `NEW.*` in its `WHEN`, and then adds a generated column. A fork cannot alter that table (`0A000`).
+**Showed.** Main made a `BEFORE` trigger with `NEW.*` in its `WHEN`, and then added a generated column. A fork could not alter that table (`0A000`).
 
-**Cause.** PostgreSQL allows the two only if the trigger comes first, and the scratch copy makes all columns first.
+**Found by.** Earlier testing of merges, whose notes name no role.
 
-**Not fixed.** Nothing was tried. The copy would have to make the trigger between two columns. Name the columns in the `WHEN`.
+**Cause.** PostgreSQL allows the two only if the trigger comes first, and the scratch copy made all columns first.
 
-**Test.** `test/bugs/migrations/D-mains-generated-column-beside-a-whole-row-trigger-stops-a-forks-ddl`, which fails.
+**Fix.** The copy is made with the columns before the first generated one, then the trigger, then the rest (`ddl/whole_row.go`). A fork is refused only the statement that makes the pair.
+
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None.
+
+**Not covered.** A partitioned table, whose partitions would have to come before the column too, and a trigger function that names the table with its schema.

@@ -1,9 +1,13 @@
-# A merge of swapped index names forgets CLUSTER ON
+# A merge of swapped index names forgot CLUSTER ON
 
-**How it shows.** A fork swaps the names of two indexes. Main gets both, but its table is no longer marked for `CLUSTER` on either.
+**Showed.** A fork swapped the names of two indexes. Main got both, but its table was no longer marked for `CLUSTER` on either.
 
-**Cause.** By reading: indexes are matched by name, so both seem redefined and are made again.
+**Found by.** Earlier testing of merges, whose notes name no role.
 
-**Not fixed.** Nothing was tried. Mark it again on main.
+**Cause.** An index counted as renamed only if its old name was gone and its new one unused. So both seemed redefined, and were made again.
 
-**Test.** `test/bugs/migrations/D-merge-of-swapped-index-names-forgets-cluster-on`, which fails.
+**Fix.** A name that has another definition now counts as free, and such renames go by way of a spare name (`dropParts`). Comments are compared with those of the part that stays, whatever it was called.
+
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None.

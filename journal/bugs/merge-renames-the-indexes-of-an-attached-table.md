@@ -1,9 +1,13 @@
-# A merge renames the indexes of an attached table
+# A merge renamed the indexes of an attached table
 
-**How it shows.** A fork attaches a table whose indexes match its parent's. On main they then have the names that PostgreSQL would choose, and not their own.
+**Showed.** A fork attached a table whose indexes match its parent's. On main they then had the names that PostgreSQL would choose, and not their own.
 
-**Cause.** By reading: the merge drops the table's indexes before it attaches it, and a partition's description has no names for those that it inherits.
+**Found by.** Earlier testing of merges, whose notes name no role.
 
-**Not fixed.** Nothing was tried. Attach on main, or rename them afterwards.
+**Cause.** The merge dropped the table's indexes before it attached it, and a partition's description has no names for those that it inherits.
 
-**Test.** `test/bugs/migrations/D-merge-renames-the-indexes-of-an-attached-table`, which fails.
+**Fix.** An index that matches one of the new parents' stays, unless something else takes its name, and PostgreSQL attaches it.
+
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None.

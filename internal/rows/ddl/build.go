@@ -24,9 +24,10 @@ type builder struct {
 	from, to *schema.Catalog
 	was      map[uint32]object
 	emptied  []*schema.Table
-	faithful bool     // columns keep their numbers and indexes their order; no rows will come
-	alone    bool     // to has one object, which needs no order
-	props    []string // indexes that stand in for a key's own
+	faithful bool            // columns keep their numbers and indexes their order; no rows will come
+	alone    bool            // to has one object, which needs no order
+	props    []string        // indexes that stand in for a key's own
+	kept     map[string]part // the parts of from that stay, by their ids in to
 }
 
 // Build returns the Migration for a database whose objects already have the names that to gives them.
@@ -49,7 +50,6 @@ func (b *builder) build() Migration {
 		b.commentSchema(namespace)
 	}
 	created := b.dropParts()
-	fresh := slices.Clone(created)
 	for _, table := range emptied {
 		b.before("TRUNCATE %s%s", map[bool]string{true: "ONLY "}[table.PartitionBy == ""], table.SQL())
 	}
@@ -81,7 +81,7 @@ func (b *builder) build() Migration {
 			b.After = append(b.After, keySwitches(p.on, p.key)...)
 		}
 	}
-	b.commentParts(fresh)
+	b.commentParts()
 	b.finish()
 	for _, o := range objectsOf(to) {
 		for _, statement := range trimmingsOf(o) {
@@ -123,6 +123,9 @@ func inOrder(all []object) (ordered []object) {
 		switch o := o.(type) {
 		case *schema.Table:
 			needs = mentions(createTable(o))
+			for _, trigger := range wholeRowTriggers(o) {
+				needs = append(needs, mentions(trigger.create)...)
+			}
 		case *schema.View:
 			needs = mentions(o.Definition)
 		case *schema.Function, *schema.Type:
@@ -160,9 +163,14 @@ func (b *builder) dropParts() (created []part) {
 	for _, p := range created {
 		named[p.id()] = p
 	}
-	stays := map[string]bool{}
-	taken := func(p part) bool { return slices.ContainsFunc(old, func(o part) bool { return o.id() == p.id() }) }
-	var renames []string
+	b.kept = map[string]part{}
+	stays := func(p part) bool { return b.kept[p.id()].name != "" }
+	// The name of an index that is defined otherwise now may have passed to another.
+	passed := func(was, now part) bool { return was.index != nil && was.body != now.body }
+	taken := func(p part) bool {
+		return slices.ContainsFunc(old, func(o part) bool { return o.id() == p.id() && !passed(o, p) })
+	}
+	var asides, renames []string
 	for _, isKey := range []bool{false, true} {
 		for _, p := range old {
 			if (p.key != nil) != isKey {
@@ -170,7 +178,7 @@ func (b *builder) dropParts() (created []part) {
 			}
 			next, found := named[p.id()]
 			if i := slices.IndexFunc(created, func(c part) bool {
-				return !found && c.on == p.on && c.kind == p.kind && c.body == p.body && !stays[c.id()] && !taken(c)
+				return (!found || passed(p, next)) && c.on == p.on && c.kind == p.kind && c.body == p.body && !stays(c) && !taken(c)
 			}); i >= 0 {
 				next = created[i]
 			}
@@ -179,8 +187,13 @@ func (b *builder) dropParts() (created []part) {
 				dropped = append(dropped, p)
 				shaken[p.on] = shaken[p.on] || p.index != nil && p.index.Unique
 			} else {
-				stays[next.id()] = true
-				if next.name != p.name {
+				b.kept[next.id()] = p
+				renamed := next.name != p.name
+				if renamed && found {
+					aside := fmt.Sprint("tine_swapped_", len(asides))
+					asides, p.name = append(asides, p.rename(aside)), aside
+				}
+				if renamed {
 					renames = append(renames, p.rename(next.name))
 				}
 			}
@@ -190,8 +203,8 @@ func (b *builder) dropParts() (created []part) {
 		b.propKey(p)
 		b.before("%s", p.drop())
 	}
-	b.Before = append(b.Before, renames...)
-	return slices.DeleteFunc(created, func(p part) bool { return stays[p.id()] })
+	b.Before = slices.Concat(b.Before, asides, renames)
+	return slices.DeleteFunc(created, stays)
 }
 
 // propKey keeps the key of a table that keeps its rows, while the index behind it gives way to another.

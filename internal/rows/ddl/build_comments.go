@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -25,15 +24,10 @@ func (b *builder) commentColumns(was object, view *schema.View) {
 }
 
 // commentParts gives every part its comments. Those that are created have none so far.
-func (b *builder) commentParts(created []part) {
+func (b *builder) commentParts() {
 	for _, o := range objectsOf(b.to) {
-		old := partsOf(b.was[o.Head().Serial()])
 		for _, p := range partsOf(o) {
-			var was [2]string
-			i := slices.IndexFunc(old, func(other part) bool { return other.id() == p.id() })
-			if i >= 0 && !slices.ContainsFunc(created, func(c part) bool { return c.id() == p.id() }) {
-				was = old[i].comments
-			}
+			was := b.kept[p.id()].comments
 			for j, target := range p.commentTargets() {
 				b.comment(target, was[j], p.comments[j])
 			}

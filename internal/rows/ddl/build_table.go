@@ -13,7 +13,7 @@ import (
 func (b *builder) table(was, t *schema.Table, created []part) []part {
 	emptied := slices.Contains(b.emptied, was)
 	if was == nil {
-		b.create(t)
+		created = b.create(t, created)
 		for i, c := range t.Columns {
 			b.finishColumn(t, &schema.Column{NotNull: c.NeverNull()}, &t.Columns[i])
 		}
@@ -77,7 +77,7 @@ func (b *builder) options(table schema.Name, was, now []string) {
 	}
 }
 
-func (b *builder) create(t *schema.Table) {
+func (b *builder) create(t *schema.Table, created []part) []part {
 	padded := *t
 	var drops []string
 	for _, number := range t.Dropped {
@@ -86,10 +86,11 @@ func (b *builder) create(t *schema.Table) {
 			padded.Columns, drops = slices.Insert(slices.Clone(padded.Columns), number-1, gap), append(drops, "DROP "+gap.Name)
 		}
 	}
-	b.before("%s", createTable(&padded))
+	created = b.createInOrder(&padded, created)
 	if drops != nil {
 		b.before("ALTER TABLE %s %s", t.SQL(), strings.Join(drops, ", "))
 	}
+	return created
 }
 
 // isKey reports whether an index keeps these columns of a table unique.

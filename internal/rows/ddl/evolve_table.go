@@ -26,7 +26,7 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if err := e.identifyPartitions(ctx, next, original); err != nil {
 		return err
 	}
-	if err := cmp.Or(e.checkRowTypes(before, after), checkWholeRows(after), e.anchorHashes(ctx, next, after)); err != nil {
+	if err := cmp.Or(e.checkRowTypes(before, after), checkWholeRows(before, after), e.anchorHashes(ctx, next, after)); err != nil {
 		return err
 	}
 	if original == nil {

@@ -79,8 +79,15 @@ func (b *builder) partition(t *schema.Table, p *schema.Partition, created []part
 		return // it comes with its parent
 	}
 	b.before("TRUNCATE %s", p.SQL())
+	// An index that matches one of its new parents' stays, under its own name, for PostgreSQL to attach.
+	unmatched := slices.DeleteFunc(partsOf(t), func(above part) bool { return above.index == nil || !isAbove(t, above.on, p) })
 	for _, own := range slices.Backward(partsOf(kept)) {
-		b.before("%s", own.drop())
+		i := slices.IndexFunc(unmatched, func(above part) bool { return above.kind == own.kind && above.body == own.body })
+		if i >= 0 && own.on == p.Name && !b.takes(schema.Name{Schema: p.Schema, Name: own.name}) {
+			unmatched = slices.Delete(unmatched, i, i+1)
+		} else {
+			b.before("%s", own.drop())
+		}
 	}
 	for i, c := range t.Columns {
 		had := kept.Column(c.Name)
@@ -97,6 +104,11 @@ func (b *builder) partition(t *schema.Table, p *schema.Partition, created []part
 		}
 	}
 	b.before("ALTER TABLE %s ATTACH PARTITION %s %s", p.Parent.SQL(), p.SQL(), p.Bound)
+}
+
+// takes reports whether the new schema has a use for a name.
+func (b *builder) takes(name schema.Name) bool {
+	return slices.ContainsFunc(objectsOf(b.to), func(o object) bool { return slices.Contains(linksOf(o).takes, name) })
 }
 
 // isAbove reports whether a table, or one of its partitions, holds the rows of p among others.
