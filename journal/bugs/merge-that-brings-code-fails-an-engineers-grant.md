@@ -1,9 +1,16 @@
-# A merge that brings code fails an engineer's GRANT
+# A merge that brought code failed an engineer's GRANT
 
-**How it shows.** A `GRANT` on main, on a table that the merge does not touch, waits for the merge and then fails: "tuple concurrently updated". So it does in 0.4.0. A merge can fail the same way.
+**Showed.** A `GRANT` on main, on a table that the merge did not touch, waited for the merge and then failed: "tuple concurrently updated". So it does in 0.4.0. A merge could fail the same way.
 
-**Cause.** If a superuser owns the tables, `tine.hand_over` grants the merge's stand-in every table. PostgreSQL fails the second of two changes to one table's privileges.
+**Found by.** Earlier testing of merges, whose notes name no role.
 
-**Not fixed.** Nothing was tried. The stand-in would need its rights from a role and not from grants. Run the statement again.
+**Cause.** If a superuser owns the tables, `tine.hand_over` grants the merge's stand-in every table. PostgreSQL fails the second of two changes to a row of `pg_class`, and a `GRANT` takes no lock that would make it wait.
 
-**Test.** `test/bugs/migrations/C-merge-that-brings-code-fails-an-engineers-grant`, which fails.
+**Fix.** The merge takes an advisory lock, which `GRANT`, `REVOKE` and `CREATE TRIGGER` share before they start. It also locks each table as a reader does, which holds off `ALTER TABLE`, `DROP` and `TRUNCATE`.
+Rights from `pg_read_all_data` would need no grants, but reach Tine's own tables.
+
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** Such a merge waits for any open transaction on main that has run one of those statements.
+
+**Not covered.** Other statements that change that row under a weak lock, such as `ALTER TABLE … SET (fillfactor)` and `ALTER VIEW`.

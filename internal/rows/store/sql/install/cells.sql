@@ -85,6 +85,15 @@ BEGIN
     END IF;
 END $$;
 
+-- PostgreSQL fails the second of two changes to a relation's row in pg_class, and a GRANT takes no lock that would make it wait.
+-- A merge holds this one while its stand-in has grants, and the statements that no table's lock holds off share it.
+CREATE OR REPLACE FUNCTION tine.grants_lock() RETURNS int8
+LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine grants', 0);
+
+-- As with tine.share_schema, it is the merge that gives way.
+CREATE OR REPLACE FUNCTION tine.share_grants() RETURNS void
+LANGUAGE sql SET deadlock_timeout = '10s' RETURN pg_advisory_xact_lock_shared(tine.grants_lock());
+
 -- Readies a role to stand in for a superuser. It may use all the user's tables, and for now it owns the named
 -- ones, and the functions that would run as a superuser. Returns the statements that take those back.
 CREATE OR REPLACE FUNCTION tine.hand_over(stand_in name, tables text[]) RETURNS text
@@ -93,13 +102,18 @@ DECLARE
     o record;
     undo text := '';
 BEGIN
-    FOR o IN SELECT 'SCHEMA' AS kind, oid::regnamespace::text AS name FROM pg_namespace
+    PERFORM pg_advisory_xact_lock(tine.grants_lock());
+    FOR o IN SELECT 'SCHEMA' AS kind, oid::regnamespace::text AS name, false AS lockable FROM pg_namespace
         WHERE tine.is_users(nspname) AND NOT has_schema_privilege(stand_in, oid, 'CREATE')
         UNION ALL
-        SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, c.oid::regclass::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        SELECT CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, c.oid::regclass::text, relkind IN ('r', 'p')
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         WHERE tine.is_users(nspname) AND relkind IN ('r', 'p', 'v', 'm', 'S') AND NOT tine.in_extension('pg_class', c.oid)
           AND NOT EXISTS (SELECT FROM aclexplode(relacl) WHERE grantee = to_regrole(stand_in))
     LOOP
+        IF o.lockable THEN
+            EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', o.name);
+        END IF;
         EXECUTE format('GRANT ALL ON %s %s TO %I', o.kind, o.name, stand_in);
     END LOOP;
     FOR o IN SELECT * FROM (

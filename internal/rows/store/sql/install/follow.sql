@@ -287,6 +287,9 @@ BEGIN
         PERFORM tine.loosen();
         RETURN;
     END IF;
+    IF TG_TAG IN ('GRANT', 'REVOKE', 'CREATE TRIGGER') AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
+        PERFORM tine.share_grants();
+    END IF;
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
     PERFORM tine.before_refresh(path, backslashes) WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
     IF TG_TAG ~ '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)' AND tine.enter()
