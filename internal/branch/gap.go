@@ -11,6 +11,8 @@ type Gap struct {
 	From *Cut     `cbor:"1,keyasint,omitempty"` // the writes are after this, if it is set
 	To   *Cut     `cbor:"2,keyasint"`           // and in this
 	Of   Omission `cbor:"3,keyasint"`
+	// Owed means that nobody declined them. They are an ancestor's, which a merge left for later, and had to cover to record what followed.
+	Owed bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Omission says what a merge left out.

@@ -62,6 +62,8 @@ type Merge struct {
 	// has. Ours is a conflict if the version of its key at Since is left out, since it was built on that.
 	Since *Instant
 	Had   Knowledge
+	// Owed are the branches of which the source has writes that cannot land, because an earlier Since passed over them.
+	Owed []ID
 	// HadCommon is what Common would be without Since, if the merge declines some of a branch's writes for good.
 	HadCommon *Common
 	// If the merge brings main's writes, these are what main had received before and after them. Otherwise they are nil.

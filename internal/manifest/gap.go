@@ -79,13 +79,13 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			}
 		}
 		if declined := plan.Received[cut.Branch]; declined != nil {
-			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}})
+			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}, Owed: leavesAncestor(plan)})
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
 		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch)
 		given = append(given, r)
 	}
-	return given
+	return s.waive(plan, given)
 }
 
 // receiptsForRevert returns new receipts for what a revert's merge took from the target's ancestors or cousins,

@@ -94,6 +94,7 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	}
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
 	s.findGaps(plan, source.Cuts(), target.Cuts())
+	plan.Owed = s.owed(plan)
 	plan.Common, plan.Unshared = s.findCommon(plan, source, target, plan.Received)
 	if had := undeclined(plan); had != nil {
 		plan.HadCommon, _ = s.findCommon(plan, source, target, had)

@@ -1,11 +1,15 @@
 package merge
 
 import (
+	"cmp"
+	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/manifest"
 )
 
 // omits reports whether a key was left out.
@@ -58,4 +62,19 @@ func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, land
 		return []branch.Exclusion{{Store: s.store}}
 	}
 	return names
+}
+
+// owedConflicts reports the branches of a plan's Owed, unless it takes theirs for them.
+func (m *Merger) owedConflicts(plan *branch.Merge) (conflicts []branch.Conflict) {
+	const detail = "a merge with since took this branch's later changes without its earlier ones, which the source has, and which can no longer land; " +
+		"take theirs to land the rest without them, and make them again in the target"
+	null := json.RawMessage("null")
+	for _, id := range plan.Owed {
+		conflict := branch.Conflict{ID: branch.ConflictID(branch.Rows, "", "branch", fmt.Sprint(id)), Store: branch.Rows, Kind: branch.BothChanged, Detail: detail, Base: null, Ours: null, Theirs: null}
+		m.Manifest.Read(func(s *manifest.State) { conflict.Key = "branch " + cmp.Or(s.Branch(id).Name, fmt.Sprint(id)) })
+		if !slices.Contains(plan.Options.Choices, branch.Choice{Conflict: conflict.ID, Take: branch.Theirs}) {
+			conflicts = append(conflicts, conflict)
+		}
+	}
+	return conflicts
 }

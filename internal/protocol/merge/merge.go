@@ -92,6 +92,9 @@ func (m *Merger) Merge(ctx context.Context, r Request) (*manifest.Merge, error) 
 // The rows are prepared once the files and objects have been judged, and before those are staged. A shard
 // stages one merge at a time, so that comes last, and what takes long holds up no other merge.
 func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) (manifest.Report, error) {
+	if conflicts := m.owedConflicts(plan); len(conflicts) > 0 {
+		return manifest.Report{Conflicts: conflicts}, nil
+	}
 	var staging branch.Staging
 	var rowsTried bool
 	report, carried, err := m.stageIndex(ctx, plan, func() (err error) {
