@@ -6,7 +6,7 @@
 
 **Fix:** `evolution.newOID` draws again while the branch's catalog or main's present descriptions have the number.
 
-**Left:** main can be given a live branch's number if the counter wraps during that branch's life.
+**Left:** main can be given a live branch's number if the counter wraps during that branch's life, which is [a bug of its own](after-oids-wrap-main-takes-the-number-of-a-forks-object.md).
 
 **Test:** the script of this name in `test/bugs/scale`.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A fork changed a row's key to one that main then took, and inserted another row under the old key. With theirs, the new row replaced the first on main, and no further conflict said so.
 
-**Found by.** Whoever tried to break the fix for [half an update](keyless-choice-of-theirs-deletes-the-row.md).
+**Found by.** Earlier testing of merges, whose notes name no role.
 
 **Cause.** The mark of a change of key, `tine_moved`, was on the old key's deletion, and the insert replaced that version. What was left read as an update of the old key.
 

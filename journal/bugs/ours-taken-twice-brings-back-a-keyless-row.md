@@ -10,4 +10,4 @@
 
 **Cost.** A branch that has the fork's removal, and takes main's by way of the trial, has the same conflict as in a refresh.
 
-**Not tried.** Two branches' removals that both reach main ahead of the addition, the second by a choice of ours. That addition still travels alone.
+**Tried afterwards.** [Two branches' removals](a-keyless-row-comes-back-after-two-removals-reach-main.md) that both reach main ahead of the addition.

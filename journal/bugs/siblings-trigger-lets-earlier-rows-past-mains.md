@@ -1,10 +1,18 @@
-# A trigger that a sibling brings lets a fork's earlier rows past main's
+# A trigger that a sibling brought let a fork's earlier rows past main's
 
-**Seen.** A fork writes a row, and then takes a sibling's new trigger. The sibling lands, and then the fork does, with no conflict. The trigger never saw the row.
+**Showed.** A fork wrote a row, and then took a sibling's new trigger. The sibling landed, and then the fork did, with no conflict. The trigger never saw the row.
 
-**Cause.** Main counts an ordinary trigger as having run if the source has it. The check on [bringing a trigger](refresh-lets-rows-past-a-new-trigger.md) covers only those that main has already.
+**Found by.** Earlier testing of merges, whose notes name no role.
 
-**Not fixed.** Two ways were weighed, and neither built. A conflict for every trigger that a merge brings would turn away each winner of the merge queue that adds one behind a winner with rows.
-A conflict on main would hit rows written after the trigger came too, since reclaim keeps no record of when a branch got it.
+**Cause.** An ordinary trigger counted as having run if the source has it.
 
-**Test.** `test/bugs/merges/B-siblings-trigger-lets-earlier-rows-past-mains`, which still fails. Main ends as it would have if the fork had landed first. Constraint triggers do run again.
+**Fix.** The merge that brings such a trigger records a *lapse* in the branch's schema: the trigger, and the last transaction of each branch whose rows it missed. Lapses pass on with the schema.
+A target that has the trigger already, and has not received those transactions, takes it for one that has not run (`land/triggers_brought.go`).
+
+**What was given up.** A conflict for every trigger that a merge brings would turn away the merge queue's winners. A conflict for every trigger that came by a merge would hit rows written after it.
+
+**Test.** The script, and `TestASiblingsTriggerMissesOnlyTheRowsBeforeIt`.
+
+**Cost.** A branch's stored schema has one more list. A merge that brings a trigger reads the target's writes to that table.
+
+**Not covered.** Rows that the trigger's own maker had before it made the trigger leave no lapse, even if `--since` lands the trigger ahead of them.

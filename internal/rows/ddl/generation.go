@@ -58,7 +58,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 	delta.Changed = schema.Catalog{
 		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
-		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog),
+		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses,
 	}
 	var current, room bool
 	err := db.QueryRow(ctx, `SELECT * FROM tine.register($1, $2, $3, $4, $5, $6)`, catalog.Generation, owner, parent.Generation, delta, parent.Era, MaxGenerations).Scan(&current, &room)

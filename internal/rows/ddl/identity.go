@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"reflect"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -39,4 +40,25 @@ func numbersOf(c *schema.Catalog) map[uint32]bool {
 		}
 	}
 	return numbers
+}
+
+// Clashes names each two objects, one of ours and one of theirs, that have one OID and are not in base.
+// With mayBeOne, base may lack what both have had, so two of a kind are taken for one that has been renamed.
+func Clashes(base, ours, theirs *schema.Catalog, mayBeOne bool) (pairs [][2]string) {
+	known, others := bySerial(base), map[uint32]object{}
+	for _, t := range objectsOf(theirs) {
+		if known[t.Head().Serial()] == nil {
+			others[t.Head().OID] = t
+		}
+	}
+	for _, o := range objectsOf(ours) {
+		t := others[o.Head().OID]
+		if t == nil || known[o.Head().Serial()] != nil {
+			continue
+		}
+		if reflect.TypeOf(o) != reflect.TypeOf(t) || !mayBeOne && signature(o) != signature(t) {
+			pairs = append(pairs, [2]string{signature(o), signature(t)})
+		}
+	}
+	return pairs
 }

@@ -35,12 +35,25 @@ func Inert(ctx context.Context, db Database, c *schema.Catalog, t *schema.Table,
 		}
 	}
 	text := strings.Join(expressions, " ")
+	if impliesEquality.MatchString(text) && slices.ContainsFunc(t.Columns, func(column schema.Column) bool { return isUndescribed(c, column.Type) }) {
+		return false, nil
+	}
 	for _, name := range mentions(text) {
 		if !slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Kind == "e" && t.Name == name }) {
 			return false, nil
 		}
 	}
 	return Pure(ctx, db, c, text)
+}
+
+// impliesEquality matches what may call an operator that it does not name.
+var impliesEquality = regexp.MustCompile(`DISTINCT FROM|NULLIF\(|CASE |ROW\(`)
+
+// isUndescribed reports whether a type is neither PostgreSQL's own nor in the catalog, as an extension's is.
+func isUndescribed(c *schema.Catalog, typeName string) bool {
+	return slices.ContainsFunc(mentions(typeName), func(name schema.Name) bool {
+		return !slices.ContainsFunc(c.Types, func(t *schema.Type) bool { return t.Home() == name })
+	})
 }
 
 // mayHoldDomain reports whether a type may be a domain, or have one inside.

@@ -51,6 +51,10 @@ func (st *staging) altering() bool {
 
 // alter changes the target's schema around the landing of the rows.
 func (st *staging) alter(ctx context.Context, land func() error) error {
+	st.checkNumbers()
+	if len(st.Conflicts) > 0 {
+		return nil
+	}
 	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.doubts}
 	if st.plan.Undo != nil {
 		var err error

@@ -42,6 +42,9 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if err := st.fillViews(ctx, m, merged); err != nil {
 		return err
 	}
+	if err := st.checkBroughtTriggers(ctx, merged); err != nil {
+		return err
+	}
 	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged); err != nil {
 		return err
 	}
@@ -50,9 +53,6 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 		return err
 	}
 	st.theirs = merged
-	if err := st.checkMainsTriggers(ctx); err != nil {
-		return err
-	}
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}

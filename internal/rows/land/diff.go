@@ -15,9 +15,12 @@ import (
 
 // Diff lists at most limit each of the rows and parts of the schema that the
 // plan's source changed since the plan's base, and counts them all.
-func (ld *Lander) Diff(ctx context.Context, plan *branch.Merge, limit int) ([]branch.Change, map[branch.Store]int, error) {
-	counts := map[branch.Store]int{branch.Rows: 0}
-	changes, err := ld.diff(ctx, plan, limit, counts)
+func (ld *Lander) Diff(ctx context.Context, plan *branch.Merge, limit int) (changes []branch.Change, counts map[branch.Store]int, err error) {
+	err = ld.inOneEra(ctx, plan, func(func() error) (_ bool, err error) {
+		counts = map[branch.Store]int{branch.Rows: 0}
+		changes, err = ld.diff(ctx, plan, limit, counts)
+		return true, err
+	})
 	return changes, counts, err
 }
 

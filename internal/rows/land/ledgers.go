@@ -2,6 +2,7 @@ package land
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -77,8 +78,8 @@ func (st *staging) unmatchedValues(ctx context.Context, l *landing) ([][]*string
 			return found, err
 		}
 	}
-	if st.plan.Target.Host != branch.MainHost { // whose catalogs alone say what that is
-		return nil, nil
+	if st.plan.Target.Host != branch.MainHost {
+		return ask.All[[]*string](ctx, st.conn, render("first values on a host", l))
 	}
 	return ask.All[[]*string](ctx, st.conn, render("first values", l))
 }
@@ -89,4 +90,36 @@ func (st *staging) fillsAlike(ctx context.Context, c *schema.Column) (bool, erro
 		return c.Identity == "", nil
 	}
 	return st.inertDefault(ctx, st.theirs, c)
+}
+
+// Relays reports whether the source is a branch that brings main's writes to a ledger.
+func (l *landing) Relays() bool {
+	return len(l.MainHas) > 0 && len(l.Ours.Key) == 0 && len(l.Source.Layers.Branches()) > 0
+}
+
+// HasEntry is SQL for whether some knowledge holds a ledger's entry v, or both of the removals that it makes up for. See "settle ledger".
+func (*landing) HasEntry(known lineage.Layers) string {
+	settled := func(i int) string {
+		return known.Has(fmt.Sprintf("(v.tine_extra #>> '{tine_settles,%d}')::int8", i), fmt.Sprintf("(v.tine_extra #>> '{tine_settles,%d}')::xid8", i+1))
+	}
+	return fmt.Sprintf("(%s OR %s AND %s)", known.Has("coalesce(v.tine_origin_branch, v.tine_branch)", "coalesce(v.tine_origin_from, v.tine_from)"), settled(0), settled(2))
+}
+
+// SettlingExtras is SQL for the tine_extra of an entry that has the values of row, and makes up for some removals unless they are NULL.
+func (l *landing) SettlingExtras(row, removals string) string {
+	return fmt.Sprintf("(SELECT coalesce(coalesce(tine_own, '{}') || nullif(jsonb_strip_nulls(jsonb_build_object('tine_settles', %s)), '{}'), tine_own) FROM (SELECT %s::jsonb) own (tine_own))",
+		removals, lineage.Extras(l.Theirs.Table, row))
+}
+
+// LandingExtras is that of the source's entry o.
+func (l *landing) LandingExtras() string { return l.SettlingExtras("o", render("settled removals", l)) }
+
+// outlastsCancellations reports whether the source's writes to a table that the target has dropped are more than main's copies of the target's own.
+func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table) (bool, error) {
+	had := schema.Counterpart(st.agreed.Tables, ours)
+	l := newLanding(st.plan, ours, nil, lineage.Table{Table: had, Layers: st.target})
+	if !l.Cancels() || !ddl.Related(had, ours) || ddl.Altered(had, ours) {
+		return true, nil
+	}
+	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
 }

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
@@ -41,6 +43,7 @@ type staging struct {
 	excluded    map[uint32]bool // tables, by serial
 	omitted     branch.Omission // by the plan, whatever the target holds
 	choices     map[string]branch.Side
+	checkEra    func() error // see inOneEra
 
 	// What earlier tries have learned.
 	replace   map[uint32]bool // main's tables, by OID, whose rows cannot be updated in place
@@ -69,13 +72,22 @@ type staging struct {
 }
 
 // Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
-func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
+func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (staging branch.Staging, err error) {
+	err = ld.inOneEra(ctx, plan, func(checkEra func() error) (doubtful bool, err error) {
+		staging, err = ld.stage(ctx, plan, checkEra)
+		return len(staging.Conflicts) > 0, err
+	})
+	return staging, err
+}
+
+func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func() error) (branch.Staging, error) {
 	st, err := ld.newStaging(ctx, plan)
 	if err != nil {
 		return branch.Staging{}, err
 	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && !st.rightsUnknown() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
 		return branch.Staging{Omitted: st.omitted}, nil
 	}
+	st.checkEra = checkEra
 	carried, err := st.carried(ctx)
 	if err != nil {
 		return branch.Staging{}, err
@@ -123,11 +135,12 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 		_, failed := conn.Exec(ctx, "ROLLBACK")
 		return errors.Join(err, failed)
 	}
+	fault.Point("merge.schemas-read")
 	err := st.run(ctx)
 	st.Changes += st.lost
 	if err == nil && len(st.Conflicts) == 0 {
 		// The locks that the transaction now holds keep the schema from changing under it.
-		if err = st.checkSchema(ctx); err == nil && st.plan.ID != 0 {
+		if err = cmp.Or(st.checkEra(), st.checkSchema(ctx)); err == nil && st.plan.ID != 0 {
 			return st.prepare(ctx)
 		}
 	}
@@ -295,6 +308,9 @@ func (st *staging) pair(ctx context.Context) error {
 			continue // it is yet to be made, or a choice has left it out
 		}
 		news, err := st.sourceWrote(ctx, ours)
+		if err == nil && news && theirs == nil {
+			news, err = st.outlastsCancellations(ctx, ours)
+		}
 		if err != nil {
 			return err
 		}

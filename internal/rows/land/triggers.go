@@ -29,6 +29,9 @@ import (
 func (st *staging) sortTriggers(ctx context.Context) error {
 	for _, l := range st.landings {
 		triggers, err := ddl.Triggers(st.theirs, l.Theirs.Table, st.agreed, st.ours)
+		if err == nil {
+			err = st.heedLapses(l.Theirs.Table, triggers)
+		}
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,9 @@ package land
 
 import (
 	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
@@ -11,42 +14,48 @@ import (
 )
 
 // A merge into main takes any trigger that its source has for one that has seen the source's rows.
-// So a branch that has written rows cannot take one of main's triggers unasked.
+// So a branch that has written rows cannot take one of main's triggers unasked. Another branch's may never
+// reach main, or come with those rows. So the branch takes it, and its schema records a lapse.
 
-// checkMainsTriggers reports the triggers and rules that the merge brings from main, if the target has made writes that would fire them.
-func (st *staging) checkMainsTriggers(ctx context.Context) error {
-	if st.plan.MainHas == nil {
+// checkBroughtTriggers finds the triggers and rules that the merge brings, and that the target's writes would have fired.
+// It reports main's, and gives merged a lapse for each of the others.
+func (st *staging) checkBroughtTriggers(ctx context.Context, merged *schema.Catalog) (err error) {
+	merged.Lapses = slices.Clone(st.found.Lapses)
+	addLapses(merged, st.ours.Lapses)
+	if st.plan.Undo != nil {
 		return nil
 	}
-	main, err := st.mainAsKnown(ctx, st.plan.Known)
-	if err != nil {
-		return err
+	main := &schema.Catalog{}
+	if st.plan.MainHas != nil {
+		if main, err = st.mainAsKnown(ctx, st.plan.Known); err != nil {
+			return err
+		}
 	}
-	for _, table := range st.theirs.Tables {
+	for _, table := range merged.Tables {
 		was := schema.Counterpart(st.found.Tables, table)
 		if _, whole := st.whole[table.Serial()]; whole || was == nil {
 			continue
 		}
-		if table.HasRules && !was.HasRules {
+		if st.plan.MainHas != nil && table.HasRules && !was.HasRules {
 			if write, err := st.targetWrite(ctx, was); err != nil {
 				return err
 			} else if write != "" {
 				st.schemaConflict(was, "rules", "main has given this table rules, which would never see the rows that the target has written", write, branch.Ours)
 			}
 		}
-		inTarget, err := ddl.Triggers(st.theirs, table, st.found)
+		inTarget, err := ddl.Triggers(merged, table, st.found)
 		if err != nil {
 			return err
 		}
-		onMain, err := ddl.Triggers(st.theirs, table, main)
+		onMain, err := ddl.Triggers(merged, table, main)
 		if err != nil {
 			return err
 		}
 		for i, g := range inTarget {
-			if g.Ran || !onMain[i].Ran {
+			if g.Ran {
 				continue
 			}
-			if err := st.checkMainsTrigger(ctx, was, g); err != nil {
+			if err := st.checkBroughtTrigger(ctx, merged, was, g, onMain[i].Ran); err != nil {
 				return err
 			}
 		}
@@ -54,7 +63,7 @@ func (st *staging) checkMainsTriggers(ctx context.Context) error {
 	return nil
 }
 
-func (st *staging) checkMainsTrigger(ctx context.Context, theirs *schema.Table, g ddl.Trigger) error {
+func (st *staging) checkBroughtTrigger(ctx context.Context, merged *schema.Catalog, theirs *schema.Table, g ddl.Trigger, mains bool) error {
 	write, err := st.targetWrite(ctx, theirs)
 	if err != nil || write == "" {
 		return err
@@ -65,8 +74,45 @@ func (st *staging) checkMainsTrigger(ctx context.Context, theirs *schema.Table, 
 		back.Ours.Layers, back.Received, back.MainHas, back.uncast = st.target, back.Known, nil, true
 		events, err = ask.One[ddl.Events](ctx, st.conn, render("events", back))
 	}
-	if err == nil && g.Events&events != 0 {
+	if err != nil || g.Events&events == 0 {
+		return err
+	} else if mains {
 		st.schemaConflict(theirs, "trigger "+g.Name, "main has added or changed this trigger, which would never see the rows that the target has written", g.Definition+write, branch.Ours)
+		return nil
+	}
+	unseen := newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs})
+	unseen.Ours.Layers, unseen.Received, unseen.MainHas = st.target.Branches(), unseen.Known, nil
+	lapse := schema.Lapse{Table: theirs.Serial(), Trigger: g.Name, Function: g.Function}
+	result, _ := st.conn.Query(ctx, render("last writes", unseen))
+	_, err = pgx.ForEachRow(result, []any{&lapse.Writer, &lapse.Xid}, func() error {
+		addLapses(merged, []schema.Lapse{lapse})
+		return nil
+	})
+	return err
+}
+
+func addLapses(c *schema.Catalog, lapses []schema.Lapse) {
+	for _, lapse := range lapses {
+		if !slices.Contains(c.Lapses, lapse) {
+			c.Lapses = append(c.Lapses, lapse)
+		}
+	}
+}
+
+// heedLapses takes back that some of a table's triggers ran in the source, if the target had them already and has yet to receive rows that they missed.
+func (st *staging) heedLapses(table *schema.Table, triggers []ddl.Trigger) error {
+	if len(st.ours.Lapses) == 0 || st.plan.Undo != nil {
+		return nil
+	}
+	inTarget, err := ddl.Triggers(st.theirs, table, st.found)
+	for i, g := range inTarget {
+		missed := func(lapse schema.Lapse) bool {
+			received := st.plan.Received[branch.ID(lapse.Writer)]
+			return lapse.Table == table.Serial() && (lapse.Trigger == g.Name || lapse.Function == g.Function) && (received == nil || !received.Rows.Snapshot.Sees(lapse.Xid))
+		}
+		if g.Ran && slices.ContainsFunc(st.ours.Lapses, missed) {
+			triggers[i].Ran = false
+		}
 	}
 	return err
 }

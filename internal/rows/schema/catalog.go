@@ -60,6 +60,7 @@ type Catalog struct {
 	Sequences  []*Sequence
 	Types      []*Type
 	Grants     []Grant // that branches have made, oldest first
+	Lapses     []Lapse `json:",omitempty"`
 	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
 	Defaults []map[string]string `json:",omitempty"`
 
@@ -74,6 +75,15 @@ type Catalog struct {
 type Series struct {
 	Owner       uint64
 	From, First string
+}
+
+// A Lapse says that a merge has brought a branch a trigger, which has not seen rows that the branch had by then.
+type Lapse struct {
+	Table    uint32 // its serial
+	Trigger  string
+	Function Name
+	// Writer is a branch that first wrote some of those rows, and Xid the last transaction in which it did.
+	Writer, Xid uint64
 }
 
 // Grant is a change of rights or of owner. A branch has a single role, so it takes effect only on main.

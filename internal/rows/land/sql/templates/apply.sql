@@ -112,7 +112,7 @@ written AS (
     INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_deleted, tine_extra
         {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
     SELECT {{.Left.Branch}}, tine_origin_branch, tine_origin_from, tine_deleted,
-        {{if .Theirs.Key}}{{template "marked extras" .}}{{else}}{{extras .Theirs.Table "o"}}{{end}}
+        {{if .Theirs.Key}}{{template "marked extras" .}}{{else}}{{.LandingExtras}}{{end}}
         {{- range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}}
     FROM n o {{if .Theirs.Key}}WHERE (SELECT count(*) FROM closed) >= 0{{end}}
 )

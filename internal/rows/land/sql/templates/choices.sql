@@ -56,7 +56,7 @@ SELECT EXISTS (SELECT FROM (
 {{end}}
 
 {{/* A branch's ledger has taken a second removal of a row, and an addition makes up for that. It travels as the target's own
-     if the first was a branch's. If that was main's, it takes the second's origin, or main could get it alone.
+     if the first was a branch's, and names both removals: whoever has received those does not need it. If that was main's, it takes the second's origin, or main could get it alone.
      If there was none, the row's addition was left out, and no other branch needs it: it takes the origin of a cancellation. */}}
 {{define "settle ledger"}}
 {{- $branch := "coalesce(v.tine_origin_branch, v.tine_branch)"}}{{$from := "coalesce(v.tine_origin_from, v.tine_from)"}}
@@ -70,13 +70,24 @@ WITH removed AS MATERIALIZED (
         WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND NOT h.tine_absent
         {{- end}}) t)
 INSERT INTO {{.Theirs.Versions}} (tine_branch, tine_origin_branch, tine_origin_from, tine_extra {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}})
-SELECT {{.Left.Branch}}, origin.tine_writer, origin.tine_stamp, {{extras .Theirs.Table "n"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
+SELECT {{.Left.Branch}}, origin.tine_writer, origin.tine_stamp, {{.SettlingExtras "n" "origin.tine_settles"}} {{range .Theirs.Columns}}{{if not .Extra}}, {{.Field}}{{end}}{{end}} FROM (
     SELECT *, {{.KeyOf "t"}} AS tine_key, sum(tine_weight) OVER same AS tine_net, row_number() OVER same AS tine_copy FROM ({{template "rows" .Theirs}}) t
     WHERE {{.KeyOf "t"}} = ANY ({{texts .Gone}}) WINDOW same AS (PARTITION BY {{digest (columns .Theirs.Table) "t"}})
 ) n, LATERAL (
-    SELECT 1, NULL::int8, NULL::xid8 FROM removed WHERE key = n.tine_key AND NOT tine_second AND tine_writer <> 1
-    UNION ALL SELECT 2, tine_writer, tine_stamp FROM removed
+    SELECT 1, NULL::int8, NULL::xid8, (
+        SELECT jsonb_build_array(earlier.tine_writer, earlier.tine_stamp::text, tine_writer, tine_stamp::text) FROM removed WHERE key = n.tine_key AND tine_second LIMIT 1)
+    FROM removed earlier WHERE key = n.tine_key AND NOT tine_second AND tine_writer <> 1
+    UNION ALL SELECT 2, tine_writer, tine_stamp, NULL FROM removed
     WHERE key = n.tine_key AND tine_second AND EXISTS (SELECT FROM removed WHERE key = n.tine_key AND NOT tine_second)
-    UNION ALL SELECT 3, 1, '2' ORDER BY 1 LIMIT 1
-) origin (tine_rank, tine_writer, tine_stamp) WHERE tine_copy <= -tine_net
+    UNION ALL SELECT 3, 1, '2', NULL ORDER BY 1 LIMIT 1
+) origin (tine_rank, tine_writer, tine_stamp, tine_settles) WHERE tine_copy <= -tine_net
 {{end}}
+
+{{/* The removals that the source's entry o names, if it is such an addition. */}}
+{{define "settled removals"}}(
+    SELECT jsonb_object_agg(concat_ws(' ', tine_writer, tine_stamp, {{digest .Shared "e"}}), tine_settles) FROM (
+        SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_writer, coalesce(v.tine_origin_from, v.tine_from) AS tine_stamp,
+            v.tine_extra -> 'tine_settles' AS tine_settles {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
+        FROM {{.Ours.Versions}} v WHERE {{.Ours.Layers.Holds "v"}} AND v.tine_extra ? 'tine_settles') e
+) -> CASE WHEN NOT o.tine_deleted THEN concat_ws(' ', o.tine_origin_branch, o.tine_origin_from, {{digest .Shared "o"}}) END
+{{- end}}

@@ -9,6 +9,9 @@ GRANT USAGE, CREATE ON SCHEMA {{.Schema}} TO {{quote .Owner}};
 CREATE FUNCTION {{.Schema}}.run() RETURNS TABLE (key text, identity text, holder json)
 LANGUAGE plpgsql SET search_path = pg_catalog, public, pg_temp SET row_security = off AS $$
 BEGIN
+    -- As PostgreSQL prints them, IS DISTINCT FROM and its like have no place for their operator's schema.
+    PERFORM set_config('search_path', concat_ws(',', 'pg_catalog', 'public', string_agg(DISTINCT extnamespace::regnamespace::text, ','), 'pg_temp'), true)
+    FROM pg_extension WHERE EXISTS (SELECT FROM pg_operator WHERE oprname = '=' AND oprnamespace = extnamespace);
     IF current_setting('tine.statement_kind') = 'query' THEN
         RETURN QUERY EXECUTE current_setting('tine.statement');
         RETURN;

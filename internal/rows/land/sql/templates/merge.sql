@@ -12,6 +12,7 @@ SELECT * FROM (
     {{template "unreceived versions" .}}
     {{- if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
     {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
+    {{- if .Relays}} UNION ALL {{template "uncancelled" .}}{{end}}
 {{- end}}
 ) o {{if .Declined}}WHERE false{{else if .Skipped}}WHERE {{.KeyOf "o"}} <> ALL ({{texts .Skipped}}){{end}}
 {{end}}
@@ -21,7 +22,7 @@ SELECT * FROM (
     FROM {{.Ours.Versions}} v
     WHERE {{.Unreceived.Holds "v"}} {{template "is unshadowed" .Ours}}
       AND NOT {{.Received.Has "v.tine_branch" "v.tine_from"}} AND NOT {{.Received.Has "v.tine_origin_branch" "v.tine_origin_from"}}
-      {{- if not .Ours.Key}} AND NOT {{.MainHas.Has "coalesce(v.tine_origin_branch, v.tine_branch)" "coalesce(v.tine_origin_from, v.tine_from)"}}{{end}}
+      {{- if not .Ours.Key}} AND NOT {{.HasEntry .Received}} AND NOT {{.HasEntry .MainHas}}{{end}}
       {{- with .Vacated}} AND NOT {{.}}{{end}}
 {{- end}}
 
@@ -156,9 +157,18 @@ WHERE (SELECT rows FROM wanted) ? digest GROUP BY own, digest HAVING sum(tine_we
 {{define "inherited values"}}{{template "removed values" .Removed .Inherited}}{{end}}
 
 {{/* Those that they have now, if that is one set, and main's rows got it when the columns were added. */}}
+{{define "only values"}}
+SELECT own FROM (SELECT own, count(*) OVER () AS sets FROM ({{template "removed values" .Removed .Theirs}}) held) held WHERE sets = 1
+{{- end}}
+
+{{define "first values on a host"}}
+{{- template "only values" .}} AND own = ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}(
+    SELECT (field -> 'missing' ->> 0) COLLATE "C" FROM tine.copies, jsonb_array_elements(layout -> 'live') field
+    WHERE id = {{$.Theirs.ID}} AND field ->> 'name' = '{{.Field}}'){{end}}]
+{{end}}
+
 {{define "first values"}}
-SELECT own FROM (SELECT own, count(*) OVER () AS sets FROM ({{template "removed values" .Removed .Theirs}}) held) held
-WHERE sets = 1 AND own = ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}(
+{{- template "only values" .}} AND own = ARRAY[{{range $i, $c := .Unmatched}}{{if $i}}, {{end}}(
     SELECT array_to_string(leaf.attmissingval, '') COLLATE "C" FROM tine.tables t, pg_attribute root, pg_attribute leaf
     WHERE t.id = {{$.Theirs.ID}} AND root.attrelid = t.relation AND 'c' || root.attnum = '{{.Field}}'
       AND (leaf.attrelid, leaf.attname) = (t.leaves[1], root.attname)){{end}}]

@@ -62,9 +62,24 @@ SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
 {{/* Main's ledger has no origins, so it brings back what it took from the target. These entries cancel the
      target's first copies. Their origin is one that every branch has received, so they travel no further. */}}
 {{define "cancellations"}}
-{{- $branch := "coalesce(v.tine_origin_branch, v.tine_branch)"}}{{$from := "coalesce(v.tine_origin_from, v.tine_from)"}}
 SELECT 1, '2'::xid8, NOT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}}{{end}} FROM {{.Theirs.Versions}} v
-WHERE {{.Theirs.Layers.Holds "v"}} AND {{.MainHas.Has $branch $from}} AND NOT {{.MainHad.Has $branch $from}}
+WHERE {{.Theirs.Layers.Holds "v"}} AND {{.HasEntry .MainHas}} AND NOT {{.HasEntry .MainHad}}
+{{end}}
+
+{{/* The source's entries that main has received, and that do not arrive as main's after all. The source has no
+     cancellation of them, because the merge that brought it main's writes left them out. */}}
+{{define "uncancelled"}}
+SELECT tine_origin_branch, tine_origin_from, tine_deleted {{range .Shared}}, {{.Field}}{{end}} FROM (
+    SELECT *, sum(CASE WHEN tine_cancels THEN -1 ELSE 1 END) OVER same AS tine_left,
+        row_number() OVER (same ORDER BY tine_cancels, tine_origin_from, tine_origin_branch) AS tine_copy
+    FROM (
+        SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch, coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from,
+            v.tine_deleted, tine_cancels {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
+        FROM {{.Source.Versions}} v, LATERAL (SELECT (v.tine_origin_branch = 1 AND v.tine_origin_from = '2') IS TRUE) kind (tine_cancels)
+        WHERE {{.Source.Layers.Holds "v"}}
+          AND CASE WHEN tine_cancels THEN NOT {{.MainHad.Has "v.tine_branch" "v.tine_from"}} ELSE {{.HasEntry .MainHas}} AND NOT {{.HasEntry .MainHad}} END
+    ) o WINDOW same AS (PARTITION BY {{digest .Shared "o"}}, tine_deleted <> tine_cancels)
+) o WHERE tine_copy <= tine_left
 {{end}}
 
 {{/* The rows whose cancellation nothing makes up for: main either left them out, or has removed them since. */}}
@@ -86,15 +101,16 @@ SELECT EXISTS (
 {{- end}})
 {{end}}
 
-{{/* The rows of a ledger at which ours undoes what a merge brought to the source, if that is among the source's gaps. */}}
+{{/* The rows of a ledger at which ours undoes what a merge brought to the source, if that is among the source's gaps.
+     That merge's cancellations count with it. Its other entries do not: they may be the very undoing, passed on with it. */}}
 {{define "undoes a gap"}}
+{{- $gapped := printf "%s AND NOT %s" (.Known.Has "v.tine_origin_branch" "v.tine_origin_from") (.SawOrigin "v.tine_origin_branch" "v.tine_origin_from")}}
 SELECT key, '', NULL::json FROM (
     SELECT {{.KeyOf "o"}} AS key, true AS ours, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "ours" .}}) o
     UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM (
         SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v
-        WHERE {{.Source.Layers.Holds "v"}} AND (tine_branch, tine_from) IN (
-            SELECT tine_branch, tine_from FROM {{.Source.Versions}} v WHERE {{.Source.Layers.Holds "v"}}
-              AND {{.Known.Has "v.tine_origin_branch" "v.tine_origin_from"}} AND NOT {{.SawOrigin "v.tine_origin_branch" "v.tine_origin_from"}})) o
+        WHERE {{.Source.Layers.Holds "v"}} AND ({{$gapped}} OR v.tine_origin_branch = 1 AND v.tine_origin_from = '2' AND (tine_branch, tine_from) IN (
+            SELECT tine_branch, tine_from FROM {{.Source.Versions}} v WHERE {{.Source.Layers.Holds "v"}} AND {{$gapped}}))) o
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
 {{end}}
 
@@ -126,6 +142,12 @@ WHERE NOT {{.Had.Has "s.tine_branch" "s.tine_from"}} AND NOT {{.Had.Has "s.tine_
 
 {{/* The branches that wrote ours. */}}
 {{define "writers"}}SELECT DISTINCT v.tine_branch {{template "unreceived versions" .}}{{end}}
+
+{{/* Those that first wrote it, but for main, and the last transaction in which each did. */}}
+{{define "last writes"}}
+SELECT coalesce(v.tine_origin_branch, v.tine_branch), max(coalesce(v.tine_origin_from, v.tine_from)::text::int8)
+{{template "unreceived versions" .}} AND v.tine_origin_branch IS DISTINCT FROM 1 GROUP BY 1
+{{end}}
 
 {{/* Up to two of the values that a column has in the source's rows which do not land, and how many have each. The argument is a fillQuery.
      In a ledger those include the rows that are removed, and an entry that lacks its row's value shows as a second one. */}}
