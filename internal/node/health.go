@@ -35,6 +35,8 @@ func (n *node) serveControl() (stop func()) {
 		watched := r.URL.Path == "/metrics" && n.open.Load() // a node that stands aside is worth watching
 		if err := n.obstacle(); err != nil && !watched {
 			control.Unavailable(w, err)
+		} else if n.adrift.Load() && controlOp(r) != "" {
+			control.Unavailable(w, errAdrift)
 		} else {
 			serving.ServeHTTP(w, r)
 		}
@@ -56,6 +58,9 @@ func controlOp(r *http.Request) string {
 }
 
 var errClosed = errors.New("the node is stopping, or waiting for the manifest or a store; its log says which")
+
+// What such a node proposes may be lost on the way, and would be waited for even once the node was back.
+var errAdrift = errors.New("no quorum has answered this node lately; check that most nodes are up")
 
 // obstacle says why the node takes no calls, if it takes none.
 func (n *node) obstacle() error {

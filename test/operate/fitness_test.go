@@ -127,6 +127,10 @@ func TestANodeWithoutAQuorumTurnsClientsAway(t *testing.T) {
 	require.True(t, greets())
 	signalOthers(syscall.SIGSTOP)
 	await(t, "the door to close", func() bool { return !greets() })
+	await(t, "control calls to be refused", func() bool {
+		_, why := get(t, s.url(0)+"/v1/fork", "")
+		return strings.Contains(why, "no quorum has answered")
+	})
 	signalOthers(syscall.SIGCONT)
 	await(t, "the door to open", greets)
 }

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
@@ -18,6 +19,8 @@ import (
 
 const (
 	probeEvery = 250 * time.Millisecond
+	// askAgainAfter lets a node that has only just woken hear the others, and stop turning clients away.
+	askAgainAfter = 200 * time.Millisecond
 	// grace is added to a door's head start over its rivals, since being cut off costs clients their transactions.
 	// A door so has 2.1 s for a probe, and as much more as its rivals take for theirs.
 	grace = 1500 * time.Millisecond
@@ -121,23 +124,42 @@ func (d *door) judge(ctx context.Context) error {
 	rand.Shuffle(len(rivals), reflect.Swapper(rivals))
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	refused := make(chan struct{})
 	_, err := retry.Judge(ctx, 0, 1+len(rivals), func(ctx context.Context, i int) error {
 		if i == 0 {
-			if d.probe(ctx) {
-				return nil
-			}
-			close(refused)
-			return d.awaitAnswer(ctx)
+			return d.answer(ctx, rivals)
 		}
-		select {
-		case <-time.After(grace):
-		case <-refused: // which a door that is only slow does not do
-		case <-ctx.Done():
-		}
+		retry.Sleep(ctx, grace)
 		return rivals[i-1].awaitAnswer(ctx)
 	})
 	return err
+}
+
+// answer waits until the door answers. One that hangs up, which a door that is only slow does not do,
+// has no grace: it is outrun once a rival has answered and it has hung up again.
+func (d *door) answer(ctx context.Context, rivals []*door) error {
+	if d.probe(ctx) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var rivalled atomic.Bool
+	for _, rival := range rivals[:min(len(rivals), 2)] {
+		go func() {
+			if rival.awaitAnswer(ctx) == nil {
+				rivalled.Store(true)
+			}
+		}()
+	}
+	for retry.Sleep(ctx, askAgainAfter) {
+		outrun := rivalled.Load()
+		if d.probe(ctx) {
+			return nil
+		}
+		if outrun && ctx.Err() == nil {
+			return retry.ErrOutrun
+		}
+	}
+	return ctx.Err()
 }
 
 func (d *door) awaitAnswer(ctx context.Context) error {

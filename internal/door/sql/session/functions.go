@@ -70,7 +70,7 @@ func (f *functions) list(h *Home) (map[string]bool, *traces) {
 		found = &traces{true, f.traces.custom, f.traces.read, f.traces.hidden}
 	case err != nil:
 		found.any = true
-	case f.traces != nil && !(slices.Equal(found.custom, f.traces.custom) && maps.Equal(found.hidden, f.traces.hidden)): // such code may have run unnoticed
+	case f.traces != nil && (!slices.Equal(found.custom, f.traces.custom) || !maps.Equal(found.hidden, f.traces.hidden)): // such code may have run unnoticed
 		h.pool.Renew()
 	}
 	f.traces = found
