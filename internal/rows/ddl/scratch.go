@@ -255,6 +255,6 @@ func (p *Planner) open(ctx context.Context, s *scratch, around *surroundings, wa
 	} else if err != nil {
 		return false, err
 	}
-	err = s.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tine.turn WHERE extensions = $1)`, p.furniture(around.extensions)).Scan(&ready)
+	err = s.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tine.turn WHERE extensions = $1)`, p.furniture(s.conn.Conn(), around.extensions)).Scan(&ready)
 	return ready, err
 }

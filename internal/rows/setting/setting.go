@@ -46,9 +46,10 @@ func parse(list string) map[string]Rule {
 	return rules
 }
 
-// unkept are set by the door or the client for each connection, or for each transaction, or name a place on one server.
+// unkept are set by the door or the client for each connection, or for each transaction, or name a place on one server,
+// or are unknown to the versions that pg_upgrade may take a cut to.
 var unkept = strings.Fields(`application_name client_encoding standard_conforming_strings synchronous_commit plan_cache_mode enable_seqscan
-	transaction_deferrable transaction_isolation transaction_read_only default_tablespace`)
+	transaction_deferrable transaction_isolation transaction_read_only default_tablespace force_parallel_mode`)
 
 // Inherited lists the built-in settings that a branch has as main had them at its cut.
 func Inherited() (names []string) {

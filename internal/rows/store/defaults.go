@@ -105,6 +105,7 @@ func (s *Store) Defaults(ctx context.Context, view *branch.View) (map[string]str
 		err = json.Unmarshal([]byte(encoded), &elsewhere)
 	}
 	delete(defaults, elsewhereKey)
+	delete(defaults, "force_parallel_mode") // which 0.4.0 kept, and PostgreSQL 16 renamed
 	for name, value := range elsewhere {
 		if _, kept := defaults[name]; kept && value != nil {
 			defaults[name] = *value

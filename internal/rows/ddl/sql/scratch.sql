@@ -19,6 +19,10 @@ BEGIN
     LOOP
         EXECUTE format('REVOKE ALL ON FUNCTION %s FROM PUBLIC', routine);
     END LOOP;
+    -- pg_upgrade would repeat those by signatures that a later version lacks. It passes over what was so from the start.
+    INSERT INTO pg_init_privs SELECT oid, tableoid, 0, 'i', proacl FROM pg_proc p
+    WHERE pronamespace = 'pg_catalog'::regnamespace AND oid < 16384 AND proacl IS NOT NULL
+      AND NOT EXISTS (SELECT FROM pg_init_privs WHERE (objoid, classoid) = (p.oid, p.tableoid));
 END $$;
 
 -- A function that a statement evaluates may make nothing: the trial would take that for the statement's own work, which Tine has vetted.
