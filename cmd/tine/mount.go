@@ -85,6 +85,11 @@ func init() {
 		Hidden: true,
 		Args:   cobra.NoArgs,
 		RunE:   func(*cobra.Command, []string) error { return mount.Scout() },
+	}, &cobra.Command{
+		Use:    mount.HeirCommand,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return mount.Inherit() },
 	})
 }
 

@@ -4,6 +4,6 @@
 
 **Cause.** FUSE has no lock operation for directories. The kernel grants the lock itself, and the mount never hears of it.
 
-**Not fixed.** The mount can neither honour nor refuse a call that it does not see. `docs/files.md` says to lock a file.
+**No fix is possible.** The lock is taken in the kernel's generic code, whatever the mount answers when the directory is opened. The mount can neither honour nor refuse a call that it does not see. `docs/files.md` says to lock a file.
 
 **Test.** `test/bugs/files/D-flock-on-a-directory-does-not-exclude-other-mounts`, which is marked as open.

@@ -10,4 +10,4 @@
 
 **Cost.** A map update for most requests.
 
-**What is left, or did not work.** A request that arrives while the notice is in the kernel, and is unanswered at the kill, can still do it.
+**What is left, or did not work.** A request that arrives while the notice is in the kernel, and is unanswered at the kill, [could still do it](a-mount-process-killed-while-it-drops-pages-never-dies.md).

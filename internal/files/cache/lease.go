@@ -21,6 +21,8 @@ type lease struct {
 	sole      bool
 	granted   time.Time
 	recalled  uint64 // no lease up to this one may be used
+	vacating  uint64 // the latest that the owner has been told to vacate
+	vacated   uint64 // and that it has
 	rest      time.Duration
 	restUntil time.Time
 	acquiring bool
@@ -35,11 +37,23 @@ func (c *Cache) Leased() bool {
 		}
 		c.DropLease()
 	}
-	if l := &c.lease; !l.acquiring && !l.ended && time.Now().After(l.restUntil) {
+	if !c.Resting() {
+		c.Insist()
+	}
+	return false
+}
+
+// Resting reports whether the client would rather go without a lease.
+func (c *Cache) Resting() bool { return !time.Now().After(c.lease.restUntil) }
+
+// Insist sees about a lease even during a rest. It reports whether there can be one.
+func (c *Cache) Insist() bool {
+	l := &c.lease
+	if !l.acquiring && !l.ended {
 		l.acquiring = true
 		go c.guarded(func() { c.acquire(c.ctx) })
 	}
-	return false
+	return !l.ended
 }
 
 // Current reports whether the answer to a question asked at that ticket still stands.
@@ -126,12 +140,19 @@ func (c *Cache) recall(holder, id uint64) {
 		l.id, l.rest = 0, min(max(2*l.rest, shortestRest), longestRest)
 		l.restUntil = time.Now().Add(l.rest)
 	}
-	go c.vacate(holder, id)
+	switch { // a recall is repeated until it is answered
+	case id > l.vacating:
+		l.vacating = id
+		go c.vacate(holder, id)
+	case id <= l.vacated:
+		go c.release(holder, id)
+	}
 }
 
 func (c *Cache) vacate(holder, id uint64) {
 	c.guarded(func() {
 		c.owner.Vacate()
+		c.locked(func() { c.lease.vacated = max(c.lease.vacated, id) })
 		c.release(holder, id)
 	})
 }

@@ -80,7 +80,6 @@ func (m *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 		if err := m.refresh(n); err != nil {
 			return m.status(err)
 		}
-		n.looked = time.Now()
 		m.tell(n, &out.Attr)
 		out.SetTimeout(m.attrTimeout(n))
 		if !m.scan.tainted || !n.file.Mode.IsDir() {

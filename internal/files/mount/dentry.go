@@ -29,7 +29,7 @@ type names struct {
 func (m *fileSystem) nameTimeout(dir *node, name string, n *node, asked filecache.Ticket) time.Duration {
 	life := nameLife
 	switch {
-	case !m.cache.Current(asked):
+	case !m.cache.Current(asked) || m.cache.Resting(): // a lease for pages is soon recalled
 		return 0
 	case !m.kernel.epochs:
 	case n != nil && n.lookups > 1 && n.inUse():

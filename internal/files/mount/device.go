@@ -58,9 +58,9 @@ var sharedOptions = fuse.MountOptions{
 	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 }
 
-func newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*device, error) {
+func (h *Host) newDevice(fd int, fs fuse.RawFileSystem, lock sync.Locker, beforeReply func(), options fuse.MountOptions) (*device, error) {
 	d := &device{fs: fs, lock: lock, beforeReply: beforeReply, closed: make(chan struct{})}
-	d.holders = holders{}
+	d.holders, d.heir = holders{}, &h.heir
 	options.PanicHandler = func(cause any) fuse.Status { panic(cause) } // for guarded
 	d.protocol = fuse.NewProtocolServer(fs, &options)
 	var err error

@@ -74,7 +74,10 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 			}
 		}
 	}
-	if out.Fh&1 == readHandle && !n.used && err == nil {
+	if out.Fh&1 == readHandle && !m.calm() && m.kernel.mapsDirect {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if out.Fh&1 == readHandle && !n.used && m.calm() && err == nil {
 		err = m.preload(n)
 	}
 	if err != nil {
@@ -86,7 +89,7 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 	if !m.cache.Current(n.asked) {
 		m.watchPages(n)
 	}
-	if n.paged == n.version {
+	if n.paged == n.version && (m.cache.Leased() || m.cache.Branch.ReadOnly) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	} else if n.opens == 1 {
 		n.paged = n.version
@@ -96,6 +99,9 @@ func (m *fileSystem) open(n *node, in *fuse.OpenIn, out *fuse.OpenOut) (err erro
 
 func (m *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n, off := m.nodes[in.NodeId], int64(in.Offset)
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // for the page cache
+		m.coverPages(n)
+	}
 	if err := m.readyToRead(n); err != nil {
 		return nil, m.status(err)
 	}

@@ -88,13 +88,13 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}, stale: map[uint64][]*staleNames{}},
 	}
 	m.scan.at, m.scan.errands = r, map[*node]*errand{}
-	m.pages.nodes = map[*node]bool{}
+	m.pages.nodes, m.pages.vacating = map[*node]bool{}, map[*node]int{}
 	m.changed = sync.NewCond(m)
 	var err error
 	if m.cache, err = h.caches.Open(ctx, r.session(), m); err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
-	if m.device, err = newDevice(fd, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
+	if m.device, err = h.newDevice(fd, m, m, m.cache.CheckTerm, sharedOptions); err != nil {
 		return nil, err
 	}
 	m.cache.Broken, m.cache.Scratch = m.device.crash, r.Scratch
@@ -106,8 +106,10 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 func (m *fileSystem) serve(context.Context) error {
 	defer m.device.close()
 	if init, _ := m.device.next(); init != nil { // which mounting has queued, and before which the kernel takes no notice
+		offered := at[fuse.InitIn](init).Flags64()
 		m.device.answer(init)
 		m.Lock()
+		m.kernel.mapsDirect = offered&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 		m.kernel.epochs = !m.host.noEpochs && m.device.forgetNames() == nil
 		m.Unlock()
 	}

@@ -14,10 +14,11 @@ type Host struct {
 	noEpochs bool        // for tests of what must be done before Linux 6.16
 	owner    *fuse.Owner // of every file, unless the process is root's
 	scouts   scouts
+	heir     heir
 	caches   *filecache.Host
 }
 
-// NewHost returns a Host with empty caches. It starts this program again with ScoutCommand.
+// NewHost returns a Host with empty caches. It starts this program again with ScoutCommand and HeirCommand.
 func NewHost() *Host {
 	// TINE_MOUNT_NO_EPOCHS gains only a test of what kernels before 6.16 get. It is off because a warm git status then takes 14 times a disk's
 	// time, against 0.9 to 1.2. Turn it on to test that path on a new kernel. See journal/mount-caching.md.

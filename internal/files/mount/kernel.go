@@ -28,6 +28,7 @@ const (
 // guard is renewed after a lease has ended until the kernel has forgotten the names behind it.
 type kernelCache struct {
 	epochs     bool                // it can forget every name at once
+	mapsDirect bool                // it can map a file that is opened to bypass the page cache
 	guards     map[*node]time.Time // and when they expire
 	namesUntil time.Time           // when the last of those that are not kept for ever expires
 	names      names

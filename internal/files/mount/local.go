@@ -49,7 +49,7 @@ func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
 	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}}
-	if m.device, err = newDevice(fd, m, tree, func() {}, localOptions); err != nil {
+	if m.device, err = h.newDevice(fd, m, tree, func() {}, localOptions); err != nil {
 		return nil, errors.Join(err, tree.Close(ctx))
 	}
 	tree.Start(m)

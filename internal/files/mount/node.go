@@ -3,7 +3,6 @@ package mount
 import (
 	"os"
 	"slices"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -42,8 +41,8 @@ type node struct {
 	version, paged uint64
 	told           [3]uint64
 	unguarded      bool
-	used           bool      // it has been opened
-	looked         time.Time // when it was last brought up to date for a read
+	used           bool // it has been opened
+	refilled       bool // since its pages were last dropped for a recall
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
 }

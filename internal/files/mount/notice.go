@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tinedb/tine/internal/base/fault"
 )
 
 // noticeRoom is what a notice with three words takes before its data.
@@ -50,6 +52,7 @@ func (d *device) forgetAttributes(id uint64) error {
 // forgetPages is forgetAttributes for contents too. It waits for their reads and writes, without the lock.
 func (d *device) forgetPages(id uint64) error {
 	d.awaitHolders(id)
+	fault.Point("mount.notice")
 	return d.forgetListing(id)
 }
 
@@ -75,8 +78,8 @@ func (d *device) forgetName(dir uint64, name string, keep bool) error {
 
 // holders counts, by node, the requests whose callers have its pages, or the directory, locked.
 //
-// A notice that waits for such a lock cannot be interrupted. If this process were killed meanwhile nobody would answer the
-// request, so the process could never end, nor its mounts fail. Therefore a notice first waits here, for as long as those requests are stalled.
+// A notice that waits for such a lock cannot be interrupted. If this process were killed meanwhile, only its heir
+// could let it end, and that may be killed with it. Therefore a notice first waits here, for as long as those requests are stalled.
 type holders map[uint64]holding
 
 type holding struct{ begun, ended int }

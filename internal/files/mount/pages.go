@@ -7,27 +7,58 @@ import (
 )
 
 // The kernel checks a file's attributes before read(2), but not before sendfile, splice or a fault in a mapping.
-// So a recall drops open files' pages. Without a lease nobody says when they change, and the mount keeps looking.
+// So it is given pages only under a lease, and a recall drops those of open files. On a busy branch that makes each write wait for
+// a recall, so there files are opened to be read without pages. Nobody says when a file has grown, so without a lease the mount keeps looking.
 
 const (
-	// lookEvery is how often it does, and how long a look will do for reads.
+	// lookEvery is how often it does.
 	lookEvery = 50 * time.Millisecond
-	// pagesLimit is how long a recall waits for pages that are being read from a slow store, or written behind a commit that the recall holds up.
+	// pagesLimit is how long a recall waits for pages that are being read from a slow store, or written behind a commit that
+	// the recall holds up. A read waits as long for a lease. If none comes, as while a local mount is at work, reads go without for leaseless.
 	pagesLimit = time.Second
+	leaseless  = 10 * time.Second
+	// dropWait is how long a read waits for a recall to drop the file's pages, which may be waiting for that read.
+	dropWait = 2 * time.Millisecond
 )
 
 // pageWatch is the open files whose pages and size no lease covers.
 type pageWatch struct {
 	nodes    map[*node]bool
 	watching bool
+	vacating map[*node]int // by how many recalls that have yet to drop their pages
+	gaveUp   time.Time     // on a lease
 }
 
-// readyToRead brings a file up to date, unless that has just been done.
+// calm reports whether pages are likely to stay true for long.
+func (m *fileSystem) calm() bool {
+	return m.cache.Branch.ReadOnly || m.cache.Leased() && !m.cache.Resting()
+}
+
+// coverPages waits until pages that the kernel is now given will be dropped before another client's write.
+func (m *fileSystem) coverPages(n *node) {
+	w, began := &m.pages, time.Now()
+	for pause := time.Millisecond; !m.cache.Branch.ReadOnly && !n.removed && !m.unborn[n] && !m.cache.Leased(); pause = min(2*pause, 4*dropWait) {
+		switch waited := time.Since(began); {
+		case w.vacating[n] > 0:
+			if waited > dropWait {
+				n.refilled = true
+				return
+			}
+		case !m.cache.Insist() || time.Since(w.gaveUp) < leaseless:
+			return
+		case waited > pagesLimit:
+			w.gaveUp = time.Now()
+			return
+		}
+		m.Unlocked(func() { time.Sleep(pause) })
+	}
+}
+
+// readyToRead brings a file up to date.
 func (m *fileSystem) readyToRead(n *node) error {
-	if m.unborn[n] || m.cache.Current(n.asked) || time.Since(n.looked) < lookEvery {
+	if m.unborn[n] || m.cache.Current(n.asked) {
 		return nil
 	}
-	defer func() { n.looked = time.Now() }()
 	return m.refresh(n)
 }
 
@@ -108,12 +139,21 @@ func (m *fileSystem) vacatePages() {
 	if len(m.opened) == 0 {
 		return
 	}
-	dropped := make(chan struct{})
+	dropped, nodes, began := make(chan struct{}), m.openNodes(), time.Now()
+	for _, n := range nodes {
+		m.pages.vacating[n]++
+	}
 	go m.inBackground(func() {
 		defer close(dropped)
-		for _, n := range m.openNodes() {
-			n.looked = time.Time{}
-			m.dropPages(n)
+		for _, n := range nodes {
+			for again := true; again; again = n.refilled && time.Since(began) < pagesLimit {
+				n.refilled = false
+				m.dropPages(n)
+			}
+			m.pages.vacating[n]--
+			if m.pages.vacating[n] == 0 {
+				delete(m.pages.vacating, n)
+			}
 		}
 	})
 	m.Unlocked(func() {

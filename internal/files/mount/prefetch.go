@@ -36,7 +36,7 @@ func (m *fileSystem) preload(n *node) error {
 	buf := room[:noticeRoom+int(file.Size)]
 	err := m.cache.ReadAt(m.ctx, file, buf[noticeRoom:], 0, m.Unlocked)
 	// With no other handle, no read is under way for the store to wait for.
-	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version {
+	if err == nil && n.file == file && n.draft == nil && !n.used && n.paged == n.version && m.calm() {
 		_ = m.device.store(n.id, buf)
 	}
 	if errors.Is(err, filewire.ErrStale) {

@@ -15,6 +15,8 @@ import (
 type queue struct {
 	file *os.File // which is not in Go's poller, having been blocking when it was made
 
+	heir *heir // nil if it needs none
+
 	closing sync.RWMutex // keeps fd from being given to another file during a call
 	fd      int          // -1 once closed
 }
@@ -32,6 +34,9 @@ func (q *queue) close() {
 	defer q.closing.Unlock()
 	_ = q.file.Close()
 	q.fd = -1
+	if q.heir != nil {
+		q.heir.revoke(q)
+	}
 }
 
 func (q *queue) control(call func(fd int) error) error {
@@ -73,6 +78,9 @@ func (q *queue) write(message []byte) error {
 
 // writeSlowly sends a notice that may wait in the kernel. It may be waiting for a request that sends another, so they must not take turns, as they would in file.Write.
 func (q *queue) writeSlowly(message []byte) (err error) {
+	if q.heir != nil {
+		_ = q.control(func(fd int) error { q.heir.bequeath(q, fd); return nil }) // or it is closed, and the write fails
+	}
 	raw, err := q.file.SyscallConn()
 	if err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -78,21 +77,12 @@ func (s *scouts) send(kind errandKind, at *handed, path string, size int, done f
 }
 
 func (s *scouts) start() error {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	conn, cmd, err := helper(ScoutCommand)
 	if err != nil {
 		return err
 	}
-	ours, theirs := os.NewFile(uintptr(pair[0]), "socket"), os.NewFile(uintptr(pair[1]), "socket")
-	defer ours.Close()
+	theirs := cmd.ExtraFiles[0]
 	defer theirs.Close()
-	conn, err := net.FileConn(ours)
-	if err != nil {
-		return err
-	}
-	cmd := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{os.Args[0], ScoutCommand}, Dir: "/",
-		ExtraFiles: []*os.File{theirs}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
-	}
 	if err := cmd.Start(); err != nil {
 		return errors.Join(err, conn.Close())
 	}

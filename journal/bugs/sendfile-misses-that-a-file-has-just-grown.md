@@ -1,0 +1,11 @@
+# `sendfile` misses that a file has just grown
+
+**Shows.** After 48 of 50 appends in another mount, `sendfile` of a file that was already open stopped at an earlier size. It catches up in about 50 ms, or at an `fstat`.
+
+**Found by.** Whoever fixed its [stale bytes](sendfile-lags-on-a-busy-branch.md).
+
+**Cause.** The kernel stops at the size that it has, and sends no request. A recall comes before the write, when the new size is not known.
+
+**Open.** Taking a lease before each page, which was built, does nothing for it. Telling the kernel a huge size at each recall would make it ask, but it also places appends by that size. A fix needs writers to wait after their commit until such mounts have taken it in, which the protocol has no step for.
+
+**Test.** `test/bugs/files/B-sendfile-misses-that-a-file-has-just-grown`, which is expected to fail.
