@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -11,8 +12,15 @@ import (
 
 // Each time that a branch fills a materialized view, the rows go in a new table of the branch's own.
 
+// ordinalAliases matches those of a function WITH ORDINALITY. If it has gained columns, a copy that is made from the view's text has more, and means something else.
+var ordinalAliases = regexp.MustCompile(` WITH ORDINALITY [^(]*\([^)]*\)`)
+
 func (e *evolution) evolveView(ctx context.Context, next, original, before, after *schema.View) error {
 	switch {
+	case original != nil && !slices.Equal(ordinalAliases.FindAllString(original.Definition, -1), ordinalAliases.FindAllString(before.Definition, -1)):
+		refusal := refuse("changing or refreshing view %q, whose function WITH ORDINALITY has gained columns, is not supported", original.Name.Name)
+		refusal.Hint = "Drop the view, and make it again."
+		return refusal
 	case next.Kind == "v":
 		return nil
 	case original != nil && !slices.Equal(original.Columns, next.Columns):
