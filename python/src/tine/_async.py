@@ -7,6 +7,7 @@ import functools
 import os
 import ssl
 import subprocess
+import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -247,10 +248,22 @@ class AsyncQueue:
         exclude: Iterable[Exclusion] = (),
         labels: Mapping[str, str] | None = None,
     ) -> Landing:
-        loop = asyncio.get_running_loop()
+        """Once this is cancelled, so is the check, and the winner lands only if its merge had been sent."""
+        loop, cancelled = asyncio.get_running_loop(), threading.Event()
+        checking: list[asyncio.Task[Any]] = []
+
+        async def run(trial: Branch) -> bool:
+            if cancelled.is_set():
+                raise asyncio.CancelledError
+            checking.append(asyncio.ensure_future(check(AsyncBranch(trial))))
+            return bool(await checking[-1])
 
         def checked(trial: Branch) -> bool:
-            return asyncio.run_coroutine_threadsafe(check(AsyncBranch(trial)), loop).result()
+            return asyncio.run_coroutine_threadsafe(run(trial), loop).result()
 
-        land = functools.partial(self._queue.land, since=since, combine=combine, greatest=greatest, exclude=exclude, labels=labels)
-        return await _call(land, winner._branch, checked)
+        try:
+            return await _call(self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels)
+        finally:
+            cancelled.set()
+            for task in checking:
+                task.cancel()

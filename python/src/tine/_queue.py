@@ -10,7 +10,7 @@ import functools
 import threading
 import uuid
 from collections.abc import Callable, Iterable, Mapping
-from concurrent.futures import Future, as_completed
+from concurrent.futures import CancelledError, Future, as_completed
 from dataclasses import dataclass, field
 
 from ._client import Branch, Client
@@ -43,6 +43,7 @@ class _Place:
     """One attempt of a winner."""
 
     merge: Callable[..., MergeResult]
+    cancelled: threading.Event
     landed: "Future[int | None]" = field(default_factory=Future)  # the id of its merge
     guesses: dict["Future[int | None]", bool] = field(default_factory=dict)  # its trial's
 
@@ -96,6 +97,19 @@ class Queue:
         The check may write to the trial, which is thrown away. It runs again if what lies ahead of the
         winner changes. Raises `Overtaken` if merges from outside the queue keep landing first.
         """
+        return self._land(winner, check, threading.Event(), since, combine, greatest, exclude, labels)
+
+    def _land(
+        self,
+        winner: Branch,
+        check: Callable[[Branch], bool],
+        cancelled: threading.Event,
+        since: str | None,
+        combine: bool,
+        greatest: Iterable[str],
+        exclude: Iterable[Exclusion],
+        labels: Mapping[str, str] | None,
+    ) -> Landing:
         checks = overtaken = 0
 
         def counted(trial: Branch) -> bool:
@@ -108,7 +122,7 @@ class Queue:
             merge = functools.partial(frozen.merge, since=since, combine=combine, greatest=[*greatest], exclude=[*exclude], labels=labels)
             while True:
                 try:
-                    verdict = self._attempt(_Place(merge), counted)
+                    verdict = self._attempt(_Place(merge, cancelled), counted)
                 except Overtaken:
                     overtaken += 1
                     if overtaken > _MAX_OVERTAKEN:
@@ -131,6 +145,8 @@ class Queue:
             if not passed:
                 return None, trial.took.conflicts
             with self._lock:
+                if own.cancelled.is_set():
+                    raise CancelledError
                 result = own.merge(self._target, after_merge=trial.after())
                 self._settle(own, result.id)
             return result if result.landed else None, result.conflicts
