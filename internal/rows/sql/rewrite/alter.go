@@ -43,11 +43,11 @@ func (t *Translation) changeSchema(statement *pg.Node) {
 	if !ddl.Handles(statement) {
 		panic(unsupported("%s", commandOf(statement)))
 	}
-	t.alter(new(string))
+	t.alter(new(string), nil)
 }
 
-// alter translates a schema change into one statement that takes all its steps. See evaluate for began.
-func (t *Translation) alter(began *string) {
+// alter translates a schema change into one statement that takes all its steps. See evaluate for began and settings.
+func (t *Translation) alter(began *string, settings map[string]string) {
 	b := t.branch
 	t.ties.session, t.result = true, Statement{SQL: "DO 'BEGIN END'", NeedsContext: true, Writes: true, Retryable: true, modifies: "DDL"}
 	if t.session.Describing || b.view.ReadOnly {
@@ -77,14 +77,29 @@ func (t *Translation) alter(began *string) {
 	for _, setting := range t.Ask(alterSettingsSQL) {
 		request.Settings[setting[0]] = setting[1]
 	}
-	for _, named := range customSetting.FindAllStringSubmatch(t.SQL, -1) {
+	texts := t.SQL
+	if statement.GetAlterTableStmt() != nil {
+		for _, f := range reachedIn(t.Catalog, calledIn(statement)) {
+			texts += f.Definition
+		}
+	}
+	for _, named := range customSetting.FindAllStringSubmatch(texts, -1) {
+		if value, set := settings[strings.ToLower(named[1])]; set {
+			request.Settings[named[1]] = value
+			continue
+		}
 		for _, setting := range t.Ask(`SELECT value FROM tine_run.current_setting($1, true) value WHERE value IS NOT NULL`, named[1]) {
 			if control.IsCustom(named[1]) && !strings.HasPrefix(strings.ToLower(named[1]), "tine") {
 				request.Settings[named[1]] = setting[0]
 			}
 		}
 	}
-	request.Evaluate = func(expression string) (*string, error) { return t.evaluate(expression, began) }
+	for name, value := range settings {
+		if _, read := request.Settings[name]; read {
+			request.Settings[name] = value
+		}
+	}
+	request.Evaluate = func(expression string) (*string, error) { return t.evaluate(expression, began, settings) }
 	change := must(b.rewriter.store.Alter(t.Context, request))
 
 	steps := append([]step{}, t.settledSteps(statement)...)
@@ -105,18 +120,20 @@ func (t *Translation) alter(began *string) {
 var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+)'`)
 
 // evaluate is ddl.Request.Evaluate. Outside a transaction block each question has a clock of its own, so a statement's first sets began for the rest.
-func (t *Translation) evaluate(expression string, began *string) (*string, error) {
+// The settings of a routine that makes the change hold only while the expression is computed.
+func (t *Translation) evaluate(expression string, began *string, settings map[string]string) (*string, error) {
 	now := *t.branch
 	now.translations = translations{} // or a block that is being translated would be taken up again
 	query, err := now.rewrite(t.Context, "SELECT "+expression, Scope{SearchPath: now.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed)
 	if err != nil {
 		return nil, err
 	}
-	rows := t.Ask(`SELECT packed IS NULL, packed, tine_run.pack(tine_run.now()) FROM (
-		SELECT CASE WHEN pg_catalog.num_nulls(pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true),
+	rows := t.Ask(`SELECT packed IS NULL, packed, tine_run.pack(tine_run.now()), tine_run.swap_settings(before) FROM (
+		SELECT before, CASE WHEN pg_catalog.num_nulls(pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true),
 			CASE WHEN $2 NOT IN ('', tine_run.pack(tine_run.now())) THEN pg_catalog.set_config('tine.began', $2, true) END) IS NOT NULL
 		THEN (SELECT tine_run.pack(value) FROM (`+query.SQL+`
-		) evaluated (value)) END AS packed OFFSET 0) bound`, now.Token, *began)
+		) evaluated (value)) END AS packed FROM tine_run.swap_settings($3::pg_catalog.text::pg_catalog.jsonb) before OFFSET 0) bound`,
+		now.Token, *began, string(must(json.Marshal(settings))))
 	if len(rows) == 0 { // the session has the server's own error
 		return nil, unsupported("a default that fails for the rows that a table has")
 	}

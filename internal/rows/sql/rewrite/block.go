@@ -108,9 +108,9 @@ func (t *Translation) changesSchema(text string, early bool) bool {
 }
 
 // alteration translates a change that a routine makes. The routine may expect it to fail.
-func (t *Translation) alteration(text string, began *string) string {
+func (t *Translation) alteration(text string, began *string, settings map[string]string) string {
 	t.SQL = text
-	err := attempt(func() { t.alter(began) })
+	err := attempt(func() { t.alter(began, settings) })
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && slices.Contains([]string{"0A", "22", "25", "2B", "3F", "42", "55"}, failure.Code[:2]) {
 		panic(sqlstate.Errorf(failure.Code, "%s", failure.Message))
 	}

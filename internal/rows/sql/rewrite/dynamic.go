@@ -43,6 +43,8 @@ type dynamicSQL struct {
 	Text       string `json:"text,omitempty"`
 	Piece      int    `json:"piece,omitempty"`
 	Generation string `json:"generation,omitempty"`
+	// Settings are those in force where a text may add a column. The session has others by the time that it is translated.
+	Settings map[string]string `json:"settings,omitempty"`
 }
 
 // lookup starts the call that finds the translation of a text.
@@ -102,6 +104,7 @@ func (t *Translation) executed(source string) (translated string) {
 	_ = json.Unmarshal([]byte(source), &wanted)
 	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
 	u.Enter(analysis.Piece)
+	u.lasting = true
 	u.Temp, u.alters, u.transitions = slices.Concat(t.Temp, wanted.Temp), wanted.Alters, wanted.Tables
 	if known != nil {
 		u.Temp = append(u.Temp, known.temp...)
@@ -133,7 +136,7 @@ func (t *Translation) executed(source string) (translated string) {
 		case t.branch.view.ReadOnly:
 			translated = "SELECT tine_run.begin_write()"
 		default:
-			translated = u.alteration(wanted.Text, &known.began)
+			translated = u.alteration(wanted.Text, &known.began, wanted.Settings)
 		}
 	}))
 	if refused != nil {

@@ -31,6 +31,7 @@ const (
 
 var (
 	temporaryName = regexp.MustCompile(`\bpg_temp\.`)
+	temporaryType = regexp.MustCompile(`(?:^|::|\w )pg_temp\.("(?:[^"]|"")+"|[\pL\d_$]+)`)
 	writerName    = regexp.MustCompile(`"(writer|rows|echo|instead)\d+(_[0-9a-f]{12})?"`)
 	missingCall   = regexp.MustCompile(`^function \w+\.(.+?)\(`)
 	missingHome   = regexp.MustCompile(`^function (\w+\.)`)
@@ -51,6 +52,10 @@ func (r *Rewriter) Translate(s *Statement, e *pgproto3.ErrorResponse) {
 			e.Code, e.Message, e.Hint = sqlstate.UndefinedColumn, fmt.Sprintf(`column "%s" does not exist`, m[1]), ""
 		} else if m := missingHome.FindStringSubmatch(e.Message); m != nil && s != nil && !strings.Contains(s.original, m[1]) {
 			e.Message = strings.Replace(e.Message, m[1], "", 1)
+		}
+	case sqlstate.UndefinedSchema:
+		if m := temporaryType.FindStringSubmatch(e.InternalQuery); m != nil && e.Message == `schema "pg_temp" does not exist` { // see hideLaterType
+			e.Code, e.Message = sqlstate.UndefinedObject, fmt.Sprintf(`type "%s" does not exist`, identifiers(m[1])[0])
 		}
 	case sqlstate.AmbiguousColumn:
 		if m := missingField.FindStringSubmatch(e.Message); m != nil && s != nil && slices.Contains(s.fieldCalls, m[1]) {

@@ -57,8 +57,8 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 
 // routine returns a function's definition, with its body translated.
 func (t *Translation) routine(f *schema.Function, self schema.Name, tables views.Transitions) *pg.Node {
-	defer func(was bool) { t.inSharedCopy = was }(t.inSharedCopy)
-	t.inSharedCopy = !isTemporary(f)
+	defer func(shared, lasting bool) { t.inSharedCopy, t.lasting = shared, lasting }(t.inSharedCopy, t.lasting)
+	t.inSharedCopy, t.lasting = !isTemporary(f), true
 	definition := parse(f.Definition)
 	s := definition.GetCreateFunctionStmt()
 	s.Funcname = nameNodes(self.Schema, self.Name)

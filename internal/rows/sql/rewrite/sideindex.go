@@ -30,13 +30,18 @@ func newFills() *otter.Cache[fillKey, bool] {
 	return otter.Must(&otter.Options[fillKey, bool]{MaximumSize: 1 << 14, ExpiryCalculator: otter.ExpiryWriting[fillKey, bool](fillLifetime)})
 }
 
-// onMain returns a table as main had it at the branch's cut, or nil.
-func (t *Translation) onMain(table *schema.Table) *schema.Table {
+// mainsCatalog returns the schema that main had at the branch's cut.
+func (t *Translation) mainsCatalog() *schema.Catalog {
 	first := t.branch.view
 	for first.Parent.Parent != nil {
 		first = first.Parent
 	}
-	for _, original := range must(t.branch.rewriter.store.Catalog(t.Context, first)).Tables {
+	return must(t.branch.rewriter.store.Catalog(t.Context, first))
+}
+
+// onMain returns a table as main had it at the branch's cut, or nil.
+func (t *Translation) onMain(table *schema.Table) *schema.Table {
+	for _, original := range t.mainsCatalog().Tables {
 		if original.ID == table.ID {
 			return original
 		}

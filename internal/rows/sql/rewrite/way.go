@@ -127,11 +127,15 @@ func (t *Translation) prepare(statement *pg.Node) {
 	}
 	if !ddl.Handles(statement) { // a change of the schema runs nothing, unless it turns out to be of temporary objects
 		t.admit()
+		t.admitCompared(statement)
 	}
 }
 
 // admit refuses a statement that may run what a branch must not.
-func (t *Translation) admit() { check(policy.Functions(t.Bound)) }
+func (t *Translation) admit() {
+	check(policy.Functions(t.Bound))
+	t.admitImplied()
+}
 
 // checkLater follows the walk.
 func (t *Translation) checkLater(statement *pg.Node) {

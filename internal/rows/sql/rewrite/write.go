@@ -72,6 +72,11 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 
 func (t *Translation) pointAtWriter(r *pg.RangeVar, relation Relation, command string, variant views.Variant) {
 	if relation.Table != nil {
+		for i := range relation.Table.Columns {
+			if command == "COPY FROM" {
+				t.admitColumn(&relation.Table.Columns[i])
+			}
+		}
 		variant.Partition, variant.Bare, variant.Placed = relation.Partition, t.plan.Bare(r), t.placed[r]
 		variant.Probed = t.probed[r] && !variant.Bare
 		if variant.Bare && variant.Repeat == "" {
@@ -87,6 +92,7 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 	s := n.GetInsertStmt()
 	relation := t.target(s.Relation, "INSERT")
 	if table := t.writtenColumns(relation, "INSERT"); table != nil {
+		t.admitInserted(s, table)
 		rules.Inserted(&t.Statement, s, table)
 	}
 	if source := s.SelectStmt.GetSelectStmt(); source != nil {
@@ -117,7 +123,9 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 
 func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 	relation := t.target(s.Relation, "UPDATE")
-	rules.Updated(s, t.writtenColumns(relation, "UPDATE"))
+	table := t.writtenColumns(relation, "UPDATE")
+	t.admitUpdated(s, table)
+	rules.Updated(s, table)
 	if t.placed[s.Relation] {
 		rules.RefuseWholeVersions(&t.Statement, s.ReturningList)
 	}

@@ -29,12 +29,35 @@ CREATE OR REPLACE FUNCTION tine_run.pg_notify(channel text, payload text) RETURN
 LANGUAGE sql RETURN pg_notify(CASE WHEN octet_length(channel) BETWEEN 1 AND 63
     THEN tine_run.field(2) || '_' || left(encode(sha256(convert_to(channel, 'UTF8')), 'hex'), 32) ELSE channel END, payload);
 
+-- The settings that a new column's default may depend on: those that shape values, and the session's custom ones.
+CREATE OR REPLACE FUNCTION tine_run.settings_now() RETURNS jsonb
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp RETURN (
+    SELECT jsonb_object_agg(name, value) FROM unnest('{TimeZone,timezone_abbreviations,DateStyle,IntervalStyle,lc_monetary,lc_numeric,lc_time,
+        array_nulls,xmloption,xmlbinary,bytea_output,extra_float_digits,default_text_search_config,application_name}'::text[]
+        || string_to_array(current_setting('tine_session.defined', true), ' ')) name, current_setting(name, true) value
+    WHERE name <> '' AND name !~ '^(tine(_session)?|plpgsql)[.]' AND value IS NOT NULL);
+
+-- Gives the transaction some settings, and returns those that they replace.
+CREATE OR REPLACE FUNCTION tine_run.swap_settings(settings jsonb) RETURNS jsonb
+LANGUAGE plpgsql AS $$
+DECLARE
+    setting record;
+    before jsonb := '{}';
+BEGIN
+    FOR setting IN SELECT * FROM pg_catalog.jsonb_each_text(nullif(settings, 'null')) LOOP
+        before := before || pg_catalog.jsonb_build_object(setting.key, pg_catalog.current_setting(setting.key, true));
+        PERFORM pg_catalog.set_config(setting.key, setting.value, true);
+    END LOOP;
+    RETURN before;
+END $$;
+
 -- The translation of the text of an EXECUTE. See dynamic.go in package rewrite.
 DROP FUNCTION IF EXISTS tine_run.translated;
 CREATE FUNCTION tine_run.translated(site jsonb, text text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    source text := site || jsonb_build_object('text', text, 'generation', tine_run.field(6));
+    source text := site || jsonb_build_object('text', text, 'generation', tine_run.field(6))
+        || CASE WHEN site ? 'alters' AND text COLLATE "C" ~* '\malter\M.*\madd\M' THEN jsonb_build_object('settings', tine_run.settings_now()) ELSE '{}' END;
     translation text := nullif(tine_run.recall('tine.translations'), '')::jsonb ->> source;
 BEGIN
     IF translation IS NULL THEN
