@@ -178,6 +178,7 @@ func (e *evolution) transition() (*schema.Catalog, []Step) {
 			c.NotNull, c.Default = slices.Contains(copied.Key, c.Name), inAnyPartition(r.to, c)
 			if value := r.values[c.Name]; value != "" && c.Generated == "" {
 				columns, values = append(columns, schema.Quote(c.Name)), append(values, value)
+				c.Default = "" // it would be translated, and may need catalogs, which cannot hold both tables' keys
 			}
 		}
 		list := ""

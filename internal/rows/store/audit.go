@@ -57,10 +57,20 @@ func (s *Store) Auditor() func(context.Context) error {
 	}
 }
 
-// beginPass lists every described object.
+// beginPass does what is due once in a pass, and lists every described object.
 func (s *Store) beginPass(ctx context.Context) ([]described, error) {
 	if _, err := s.reclaim.Exec(ctx, `SELECT tine.conceal_grants(true) WHERE tine.may_audit()`); err != nil {
 		return nil, err
+	}
+	late, err := ask.All[int64](ctx, s.reclaim, `SELECT id FROM tine.late_mirrors`)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range late {
+		_, err := s.reclaim.Exec(ctx, `SELECT tine.catch_up_mirrors($1) WHERE tine.may_audit()`, id)
+		if err = classify("indexing a history", err); err != nil && !errors.Is(err, branch.ErrBusy) { // the next pass tries again
+			slog.Warn("a history's indexes are out of step", "error", err)
+		}
 	}
 	return ask.All[described](ctx, s.reclaim, `SELECT jsonb_build_object('kind', kind, 'object', object) FROM tine.objects
 		WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move') ORDER BY object`)

@@ -124,3 +124,19 @@ func TestAMergeRunsNoCodeThatIsAddedWhileItWaits(t *testing.T) {
 	require.NoError(t, w.Commit(t.Context(), plan.ID))
 	require.Equal(t, []string{"false"}, w.query(`SELECT is_called::text FROM calls`))
 }
+
+func TestMainRefusesAColumnThatWouldVanishWithASession(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, `CREATE TABLE item (id int PRIMARY KEY)`)
+	w.sql(`CREATE TYPE pg_temp.mood AS ENUM ('low'); CREATE TEMP TABLE staged (m pg_temp.mood); CREATE COLLATION pg_temp.plain FROM "C";
+		CREATE FUNCTION pg_temp.twice(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 2 * $1`)
+	for _, statement := range []string{
+		`ALTER TABLE item ADD m pg_temp.mood`, `ALTER TABLE item ADD m pg_temp.mood[]`, `ALTER TABLE item ADD s staged`, `CREATE TABLE kept AS TABLE staged`,
+		`ALTER TABLE item ADD c text COLLATE pg_temp.plain`, `ALTER TABLE item ADD g int GENERATED ALWAYS AS (pg_temp.twice(id)) STORED`,
+		`CREATE DOMAIN lasting AS pg_temp.mood`, `CREATE TYPE pair AS (m pg_temp.mood)`,
+	} {
+		_, err := w.conn.Exec(t.Context(), statement)
+		require.ErrorContains(t, err, "cannot depend on the temporary", statement)
+	}
+	w.sql(`ALTER TABLE item ADD n int DEFAULT pg_temp.twice(1); ALTER TABLE item ALTER n DROP DEFAULT; CREATE TABLE kept AS SELECT m::text FROM staged`)
+}

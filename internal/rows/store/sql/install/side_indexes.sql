@@ -64,9 +64,32 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The side tables whose history still lacks a mirror, or still has one, because a concurrent statement would not hold up its writers.
+CREATE TABLE IF NOT EXISTS tine.late_mirrors (id int8 PRIMARY KEY);
+
+-- Locks a history if that takes only a moment, since main's writers queue behind the request. Otherwise it leaves the table to tine.catch_up_mirrors.
+CREATE OR REPLACE FUNCTION tine.slip_in(id int8, mode text) RETURNS bool
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    EXECUTE format('LOCK TABLE tine_rows.h%s IN %s MODE', id, mode);
+    RETURN true;
+EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
+    INSERT INTO tine.late_mirrors VALUES ($1) ON CONFLICT DO NOTHING;
+    RETURN false;
+END $$;
+
+-- Whether an index takes every row, so that no write fails if it outlives the one that it mirrors.
+CREATE OR REPLACE FUNCTION tine.takes_all(index regclass) RETURNS bool
+LANGUAGE sql STABLE RETURN (
+    SELECT indexprs IS NULL AND indpred IS NULL AND NOT EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0
+        AND NOT (atttypid IN ('varchar'::regtype, 'bpchar'::regtype) AND atttypmod BETWEEN 0 AND 600 / indnkeyatts))
+    FROM pg_index WHERE indexrelid = index);
+
 CREATE OR REPLACE FUNCTION tine.mirror_indexes(t tine.tables) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
+    concurrent CONSTANT bool := current_query() ~* '\mindex\s+concurrently\M';
     mirror record;
 BEGIN
     FOR mirror IN
@@ -77,11 +100,19 @@ BEGIN
         WHERE wanted.name IS NULL OR existing.name IS NULL ORDER BY name DESC
     LOOP
         IF mirror.side IS NULL THEN
-            PERFORM tine.exclude_readers(t.id), tine.seize('tine_rows.h' || t.id);
+            PERFORM tine.exclude_readers(t.id);
+            IF concurrent AND mirror.name ^@ 'h' AND tine.takes_all(('tine_rows.' || mirror.name)::regclass) THEN
+                CONTINUE WHEN NOT tine.slip_in(t.id, 'ACCESS EXCLUSIVE');
+            ELSIF NOT concurrent OR mirror.name ^@ 'h' THEN
+                PERFORM tine.seize('tine_rows.h' || t.id);
+            END IF;
             EXECUTE format('DROP INDEX tine_rows.%I', mirror.name);
             CONTINUE;
         END IF;
         CONTINUE WHEN NOT tine.get_ahead(t.id);
+        IF concurrent AND mirror.name ^@ 'h' THEN
+            CONTINUE WHEN NOT tine.slip_in(t.id, 'SHARE');
+        END IF;
         BEGIN
             -- The record of an absent row holds NULLs, which main's index may never have met.
             IF mirror.keys ^@ '(' OR mirror.predicate <> '' THEN
@@ -93,4 +124,20 @@ BEGIN
             NULL; -- it cannot hold every version, or is of the whole row; reads do without it
         END;
     END LOOP;
+END $$;
+
+-- Makes and drops the mirrors of one of tine.late_mirrors. The caller gives up on a lock quickly.
+CREATE OR REPLACE FUNCTION tine.catch_up_mirrors(side int8) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = on SET enable_mergejoin = on AS $$
+DECLARE
+    t tine.tables;
+BEGIN
+    EXECUTE coalesce((SELECT format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass)
+        FROM tine.tables JOIN pg_class ON oid = relation WHERE id = side AND relkind <> 'm'), '');
+    SELECT * INTO t FROM tine.tables WHERE id = side AND relation IS NOT NULL FOR UPDATE;
+    IF FOUND THEN
+        PERFORM tine.mirror_indexes(t);
+        INSERT INTO tine.changes (side) VALUES (t.id); -- for row hosts
+    END IF;
+    DELETE FROM tine.late_mirrors WHERE id = side;
 END $$;

@@ -1,4 +1,4 @@
--- Holding main's DDL to what planned.sql requires.
+-- Refusing DDL on main that Tine could not bear: what planned.sql forbids, and columns that would vanish with a session.
 
 -- Keeps the planner out of the bodies of some functions. It stays out of any that has settings of its own, and
 -- PostgreSQL and pg_dump both skip a setting that is NULL.
@@ -34,6 +34,29 @@ BEGIN
     END IF;
 END $$;
 
+-- PostgreSQL ends a session's temporary objects with a cascade that fires no event trigger. It would take a column from every fork.
+CREATE OR REPLACE FUNCTION tine.vet_temporary() RETURNS void
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+    held record;
+BEGIN
+    SELECT pg_describe_object(d.classid, d.objid, d.objsubid) AS holder, pg_describe_object(d.refclassid, d.refobjid, 0) AS temporary INTO held
+    FROM ONLY pg_depend own, LATERAL (
+        SELECT own.classid, own.objid
+        UNION ALL SELECT tableoid, unnest(ARRAY[oid, typarray]) FROM pg_type WHERE oid = CASE own.classid
+            WHEN tableoid THEN own.objid WHEN 'pg_class'::regclass THEN (SELECT reltype FROM pg_class WHERE oid = own.objid) END
+    ) made (catalog, object) JOIN ONLY pg_depend d ON (d.refclassid, d.refobjid, d.deptype) = (catalog, object, 'n')
+    WHERE (own.refclassid, own.refobjid) = ('pg_namespace'::regclass, pg_my_temp_schema()) AND tine.is_users((SELECT nspname FROM pg_namespace WHERE oid = CASE d.classid
+        WHEN 'pg_type'::regclass THEN (SELECT typnamespace FROM pg_type WHERE oid = d.objid)
+        WHEN 'pg_class'::regclass THEN (SELECT relnamespace FROM pg_class WHERE oid = d.objid AND d.objsubid > 0 AND relkind <> 'v')
+        WHEN 'pg_attrdef'::regclass THEN (SELECT relnamespace FROM pg_attrdef a JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) JOIN pg_class c ON c.oid = adrelid
+            WHERE a.oid = d.objid AND attgenerated <> '') END));
+    IF FOUND THEN
+        RAISE '% cannot depend on the temporary %', held.holder, held.temporary USING ERRCODE = 'feature_not_supported',
+            DETAIL = 'It would be dropped with the session, unseen by Tine, while forks read it.', HINT = 'Create that in an ordinary schema.';
+    END IF;
+END $$;
+
 -- It runs before a statement too, since that may be inside one whose index is being built.
 CREATE OR REPLACE FUNCTION tine.vet_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on SET plpgsql.variable_conflict = error AS $$
@@ -42,6 +65,7 @@ BEGIN
         RETURN;
     END IF;
     PERFORM tine.vet_planned() WHERE pg_current_xact_id_if_assigned() IS NOT NULL;
+    PERFORM tine.vet_temporary() WHERE TG_EVENT = 'ddl_command_end' AND pg_my_temp_schema() <> 0 AND NOT starts_with(session_user, 'tine_branch');
     IF (TG_EVENT, TG_TAG) = ('ddl_command_start', 'CREATE INDEX') AND current_query() ~* 'concurrently' AND NOT current_setting('transaction_read_only')::bool THEN
         INSERT INTO tine.index_builds VALUES (pg_backend_pid());
         DELETE FROM tine.index_builds WHERE backend = pg_backend_pid();
