@@ -24,6 +24,8 @@ import (
 // Shared adds those checks to one statement, as a walk comes to its nodes.
 type Shared struct {
 	*analysis.Statement
+	// CheckedWith returns the user's functions that a cast to a type may run.
+	CheckedWith func(*schema.Type) []*schema.Function
 	// Used is set once there is a check, which needs the branch's token.
 	Used bool
 	// NamesTypes is set once a check names one of the user's types.
@@ -176,8 +178,14 @@ func (c *Shared) sharedBy(n *pg.Node) (checks []string) {
 	if cast := n.GetTypeCast(); cast != nil {
 		name := syntax.Qualified(cast.TypeName.Names)
 		for _, in := range c.Schemas(name) {
-			if domain := c.Types[schema.Name{Schema: in, Name: name.Name}]; domain != nil && domain.Kind == "d" && domain.Real == nil {
-				unchanged("type", domain.Name)
+			own := c.Types[schema.Name{Schema: in, Name: name.Name}]
+			if own == nil {
+				continue
+			} else if own.Kind == "d" && own.Real == nil {
+				unchanged("type", own.Name)
+			}
+			for _, f := range c.CheckedWith(own) {
+				unchanged("function", f.Name)
 			}
 		}
 	}

@@ -121,7 +121,7 @@ func (s *shared) start(site analysis.Site, path []string) *Translation {
 	t.Database = t.database
 	t.Enter(site)
 	t.objects = alias.Pass{Statement: &t.Statement, Columns: s.space.names.spelled}
-	t.sharing = recheck.Shared{Statement: &t.Statement}
+	t.sharing = recheck.Shared{Statement: &t.Statement, CheckedWith: t.checkedWith}
 	return t
 }
 
