@@ -1,9 +1,14 @@
-# An array of a domain is checked against main's later rows
+# An array of a domain was checked against main's later rows
 
-**Showed as:** a fork stored a value that only a row which main wrote after the fork allows.
+**Showed.** A fork stored a value that only a row which main wrote after the fork allows.
 
-**Cause:** PostgreSQL itself runs a domain's check as it reads an array's elements, and a `SECURITY DEFINER` function there reads main's real table.
+**Found by.** Whoever fixed the cast to such a domain.
 
-**Open.** A cast to such a domain is refused. A value that is written to a column has no cast to refuse, and no fix was tried.
+**Cause.** PostgreSQL itself runs a domain's check as it reads an array's elements or a composite's fields, and a `SECURITY DEFINER` function there reads main's real table.
 
-**Test:** the script of this name in `test/bugs/guards`.
+**Fix.** Where a cast to a column's stored type would be refused, so is a statement that gives the column a new value, or compares it with a literal or parameter. `NULL`, and a copy of a column of the same type, still pass.
+Checking the elements again on the fork's rows was considered. Main's check would still run first, and reject what only the fork's rows allow.
+
+**Test.** The script of this name in `test/bugs/guards`, and `TestNoValueIsCheckedAgainstMainsRows`.
+
+**Cost.** Those statements fail with `0A000`, and so does any `COPY` into such a table. A trigger's assignment to the column is not caught.

@@ -1,9 +1,13 @@
-# A body that was translated earlier names a type that main made later
+# A body that was translated earlier named a type that main made later
 
-**Showed as:** a fork's function listed the labels of an enum that main made after the function's first call.
+**Showed.** A fork's function listed the labels of an enum that main made after the function's first call.
 
-**Cause:** a name that nobody has passes into the function's copy as it is, and PostgreSQL resolves it when the copy runs.
+**Found by.** Whoever hid main's later types from a fork's statements.
 
-**Open.** No fix was tried.
+**Cause.** A name that nobody has passed into the function's copy as it was, and PostgreSQL resolved it when the copy ran. So too in a `DO` block's or an `EXECUTE`'s kept translation.
 
-**Test:** the script of this name in `test/bugs/guards`.
+**Fix.** In a copy or an `EXECUTE`, such a name now means a temporary type, as an unknown table's does, or is an error if it has a schema. A block that has one is translated again for each run.
+
+**Test.** The script of this name in `test/bugs/guards`, and `TestAKeptTranslationNeverNamesMainsLaterType`.
+
+**Cost.** In a session with no temporary objects, a function's own handler sees that error as `3F000`. The client sees `42704`.

@@ -1,11 +1,13 @@
-# A column of a temporary type takes its table from forks
+# A column of a temporary type took its table from forks
 
-**How it showed.** A permanent table on main got a column of a type in `pg_temp`. Once that type had gone, forks' reads of the table failed with `42P01`, and the audit failed on it in every round.
+**Showed.** A permanent table on main got a column of a type in `pg_temp`. Once that type had gone, forks' reads of the table failed with `42P01`, and the audit failed on it in every round.
 
-**Cause.** PostgreSQL removes a session's temporary objects with a cascade that fires no event trigger. It takes Tine's view and the side tables' columns too, and the audit cannot make a view of a type that is gone.
+**Found by.** The tester of main's DDL.
 
-**Fix.** None yet, and none was tried.
+**Cause.** PostgreSQL removes a session's temporary objects with a cascade that fires no event trigger. It takes Tine's view and the side tables' columns too.
 
-**Test.** `test/bugs/main/D-column-of-a-temporary-type-takes-its-table-from-forks`
+**Fix.** Main refuses, with `0A000`, a permanent column or type that depends on a temporary type or collation, and a generated column that calls a temporary function. PostgreSQL would drop it with the session, so nothing lasting is lost.
 
-**Cost.** It is open.
+**Test.** `test/bugs/main/D-column-of-a-temporary-type-takes-its-table-from-forks`, and `TestMainRefusesAColumnThatWouldVanishWithASession`.
+
+**Cost.** That refusal.

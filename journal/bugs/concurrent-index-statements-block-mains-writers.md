@@ -1,11 +1,16 @@
-# Concurrent index statements block main's writers
+# Concurrent index statements blocked main's writers
 
-**How it showed.** Beside overlapping transactions of two seconds, an `UPDATE` on main waited over a second for a lock during `CREATE INDEX CONCURRENTLY` and `DROP INDEX CONCURRENTLY`.
+**Showed.** Beside overlapping transactions of two seconds, an `UPDATE` on main waited over a second for a lock during `CREATE INDEX CONCURRENTLY` and `DROP INDEX CONCURRENTLY`.
+
+**Found by.** The tester of main's DDL.
 
 **Cause.** The statement's event trigger makes or drops the same index on the table's history, which every writer uses. Inside a transaction it cannot do that concurrently.
 
-**Fix.** None yet, and none was tried. A background round could build the history's index. It could not be left to drop one, since until then the index would reject values that main takes again.
+**Fix.** It waits 100 ms for the history's lock. Failing that, the audit tries once a minute, and waits 200 ms.
 
-**Test.** `test/bugs/main/C-concurrent-index-statements-block-mains-writers`
+**Still open.** A history's index of text or of an expression is dropped at once, behind that lock, since it would reject values that main takes again. And writers wait while the history's index is built.
+Marking it dead in the catalog was given up: a writer's open transaction can keep a plan that reads it. A concurrent statement in the background was too: it deadlocks with the migration's next statement, which PostgreSQL may choose to end.
 
-**Cost.** It is open.
+**Test.** `test/bugs/main/C-concurrent-index-statements-block-mains-writers`, and `TestAConcurrentIndexLeavesABusyHistoryToTheAudit`. What is open: `test/bugs/main/C-concurrent-drop-of-an-index-of-text-blocks-mains-writers`.
+
+**Cost.** Until the audit gets its lock, forks' searches by that index scan the history.

@@ -1,9 +1,14 @@
-# A default that a block adds misses the block's settings
+# A default that a block added missed the block's settings
 
-**Showed as:** a `DO` block set `app.tenant` and added a column whose default reads it. Earlier rows got the value from before the block.
+**Showed.** A `DO` block set `app.tenant` and added a column whose default reads it. Earlier rows got the value from before the block.
 
-**Cause:** the change is translated, and its default computed, between two runs of the block, when its settings have been rolled back.
+**Found by.** Whoever had defaults computed in the fork's own session.
 
-**Open.** The value would have to be computed as the step runs, but it is part of the generation, which is made before. No fix was tried.
+**Cause.** The change is translated, and its default computed, between two runs of the block, when its settings have been rolled back.
 
-**Test:** the script of this name in `test/bugs/guards`.
+**Fix.** When a routine comes to an `ALTER` that may add a column, it reports its settings with the text. The default is computed under those, and the translation serves only those.
+At first a default that read the setting through a function failed, because the trial got only the settings that the statement names. It now gets those that its functions name.
+
+**Test.** The script of this name in `test/bugs/guards`.
+
+**Cost.** A block that gives a setting a new value on every run, such as the clock's, and then adds a column, fails with `0A000`.

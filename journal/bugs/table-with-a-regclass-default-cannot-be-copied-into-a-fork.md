@@ -1,9 +1,13 @@
-# A table with a `regclass` default cannot be copied into a fork
+# A table with a `regclass` default could not be copied into a fork
 
-**Showed as:** a change that copies such a table fails with `0A000`, and the detail `relation "t_pkey" already exists`. So it did in 0.4.0.
+**Showed.** A change that copies such a table failed with `0A000`, and the detail `relation "t_pkey" already exists`. So it did in 0.4.0.
 
-**Cause:** by reading, the default needs a copy of the catalogs for the generation in which rows are moved. That has the old table and the new, whose keys have one name.
+**Found by.** Whoever had defaults computed in the fork's own session.
 
-**Open.** Renaming either key there would change the name in a violation. No fix was tried.
+**Cause.** The default needs a copy of the catalogs for the generation in which rows are moved. That has the old table and the new, whose keys have one name.
 
-**Test:** the script of this name in `test/bugs/guards`.
+**Fix.** The new table has no default there for a column whose values are given. A new column whose own default is both volatile and reads the catalogs is not helped by that.
+
+**Test.** The script of this name in `test/bugs/guards`.
+
+**Cost.** None.
