@@ -2,7 +2,7 @@
 
 **Showed.** An immutable function in an index on `id + f(1)` reported `postgres` as its user when its owner truncated the table. A fork's `INSERT` and a merge ran it so too.
 
-**Found by.** Whoever fixed the rights of an attached partition.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** The planner simplifies a table's index expressions, predicates, statistics and partition key, and a domain's checks, for whoever plans. That calls immutable functions whose arguments are constant,
 also inside the body of an SQL function, and Tine plans as a superuser.

@@ -2,7 +2,7 @@
 
 **Showed.** A fork stored a value that only a row which main wrote after the fork allows.
 
-**Found by.** Whoever fixed the cast to such a domain.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** PostgreSQL itself runs a domain's check as it reads an array's elements or a composite's fields, and a `SECURITY DEFINER` function there reads main's real table.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A fork's function listed the labels of an enum that main made after the function's first call.
 
-**Found by.** Whoever hid main's later types from a fork's statements.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** A name that nobody has passed into the function's copy as it was, and PostgreSQL resolved it when the copy ran. So too in a `DO` block's or an `EXECUTE`'s kept translation.
 

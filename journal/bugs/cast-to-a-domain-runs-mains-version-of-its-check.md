@@ -2,7 +2,7 @@
 
 **Showed.** A fork replaced the function that a domain's check calls, and a cast still passed what the new one rejects. So did an operator and an aggregate over that function. And if main replaced it, an earlier fork's cast obeyed main.
 
-**Found by.** Whoever fixed the cast that read main's later rows.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** The cast is to main's real domain, whose check calls main's real function. Only a change of the domain itself was looked for.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A permanent table on main got a column of a type in `pg_temp`. Once that type had gone, forks' reads of the table failed with `42P01`, and the audit failed on it in every round.
 
-**Found by.** The tester of main's DDL.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** PostgreSQL removes a session's temporary objects with a cascade that fires no event trigger. It takes Tine's view and the side tables' columns too.
 

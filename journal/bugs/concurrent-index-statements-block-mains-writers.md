@@ -2,7 +2,7 @@
 
 **Showed.** Beside overlapping transactions of two seconds, an `UPDATE` on main waited over a second for a lock during `CREATE INDEX CONCURRENTLY` and `DROP INDEX CONCURRENTLY`.
 
-**Found by.** The tester of main's DDL.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** The statement's event trigger makes or drops the same index on the table's history, which every writer uses. Inside a transaction it cannot do that concurrently.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A `DO` block set `app.tenant` and added a column whose default reads it. Earlier rows got the value from before the block.
 
-**Found by.** Whoever had defaults computed in the fork's own session.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** The change is translated, and its default computed, between two runs of the block, when its settings have been rolled back.
 

@@ -2,7 +2,7 @@
 
 **Showed.** A change that copies such a table failed with `0A000`, and the detail `relation "t_pkey" already exists`. So it did in 0.4.0.
 
-**Found by.** Whoever had defaults computed in the fork's own session.
+**Found by.** An earlier round of testing, which left its case open.
 
 **Cause.** The default needs a copy of the catalogs for the generation in which rows are moved. That has the old table and the new, whose keys have one name.
 
