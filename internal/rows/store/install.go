@@ -38,7 +38,7 @@ func (s *Store) checkPlanned(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer tx.Rollback(ctx)
+	defer func() { _ = tx.Rollback(ctx) }() // a connection that fails at it is closed
 	if installed, err := ask.One[bool](ctx, tx, `SELECT to_regclass('tine.state') IS NOT NULL`); err != nil || installed {
 		return nil, err
 	}

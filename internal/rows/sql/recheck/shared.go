@@ -74,7 +74,7 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 	}
 	for _, f := range c.Bound.Of(n).Casts {
 		if f.Users {
-			checks = append(checks, fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(f.Name.Schema), schema.Literal(f.Name.Name)))
+			checks = append(checks, fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(f.Schema), schema.Literal(f.Name.Name)))
 		}
 	}
 	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil

@@ -40,17 +40,17 @@ func (t *Translation) typeFault(own *schema.Type) string {
 
 // checksIn returns those of the domains that a type is or holds.
 func (t *Translation) checksIn(own *schema.Type) (checks []*pg.Node) {
-	held := []*schema.Type{own}
+	held, pending := []*schema.Type{own}, []*schema.Type{own}
 	follow := func(name *pg.TypeName) {
 		if part := t.Types[qualified(name.GetNames())]; part != nil && !slices.Contains(held, part) {
-			held = append(held, part)
+			held, pending = append(held, part), append(pending, part)
 		}
 	}
-	for i := 0; i < len(held); i++ {
-		if held[i].Kind == "e" {
+	for ; len(pending) > 0; pending = pending[1:] {
+		if pending[0].Kind == "e" {
 			continue
 		}
-		definition := parse(held[i].Definition)
+		definition := parse(pending[0].Definition)
 		follow(definition.GetCreateDomainStmt().GetTypeName())
 		inspect(definition, func(n *pg.Node) bool {
 			follow(n.GetColumnDef().GetTypeName())
