@@ -26,24 +26,28 @@ func (s *State) borrow(w consensus.Writer, plan *branch.Merge) {
 	if !plan.Upward() && plan.Undo == nil {
 		lenders = append(lenders, plan.Source.Branch)
 	}
-	s.lend(w, s.node(plan.Target.Branch), lenders...)
+	target := s.node(plan.Target.Branch)
+	s.lend(w, target, &target.Borrows, lenders...)
 }
 
 // keepBases is for a merge that gives some receipts. Where a branch's changes to the schema have now gone by two routes,
-// only its own cut is a base for those who took them, so they all borrow it.
+// only its own cut is a base for those who took them, so they all keep its record, until its row host is removed.
 func (s *State) keepBases(w consensus.Writer, plan *branch.Merge, given []receipt) {
-	own, borrowed := knowledgeOf(plan.Layers), s.borrowed(plan.Layers)
+	target, own, kept := s.node(plan.Target.Branch), knowledgeOf(plan.Layers), s.borrowed(plan.Layers)
+	for _, cut := range plan.Layers {
+		kept = append(kept, s.node(cut.Branch).Bases...)
+	}
 	for _, r := range given {
 		switch id := r.Cut.Branch; {
 		case r.Plain || id == branch.Main || plan.Target.DescendsFrom(id):
 		case own[id] != nil && len(s.receipts.holders[id]) > 1:
 			for _, holder := range slices.Sorted(maps.Keys(s.receipts.holders[id])) {
 				if n := s.node(holder); !n.descendsFrom(s.node(id)) && !s.hasThroughMain(n, id) {
-					s.lend(w, n, id)
+					s.lend(w, n, &n.Bases, id)
 				}
 			}
-		case slices.Contains(borrowed, id):
-			s.lend(w, s.node(plan.Target.Branch), id)
+		case slices.Contains(kept, id):
+			s.lend(w, target, &target.Bases, id)
 		}
 	}
 }
@@ -54,14 +58,15 @@ func (s *State) hasThroughMain(n *node, id branch.ID) bool {
 	return s.receipts.memory([]*branch.Cut{has(branch.Main)}).covers(has(id))
 }
 
-func (s *State) lend(w consensus.Writer, target *node, lenders ...branch.ID) {
+// lend adds to one of a branch's lists of lenders.
+func (s *State) lend(w consensus.Writer, target *node, list *[]branch.ID, lenders ...branch.ID) {
 	lenders = slices.DeleteFunc(lenders, func(id branch.ID) bool {
-		return id == branch.Main || id == target.ID || slices.Contains(target.Borrows, id)
+		return id == branch.Main || id == target.ID || slices.Contains(*list, id)
 	})
 	if target.ID == branch.Main || len(lenders) == 0 {
 		return
 	}
-	target.Borrows = slices.Compact(slices.Sorted(slices.Values(append(lenders, target.Borrows...))))
+	*list = slices.Compact(slices.Sorted(slices.Values(append(lenders, *list...))))
 	s.borrowers[target.ID] = target
 	target.save(w)
 }
@@ -69,10 +74,15 @@ func (s *State) lend(w consensus.Writer, target *node, lenders ...branch.ID) {
 // spareLenders takes out of unneeded each branch that a needed one borrows from, and its ancestors.
 // Two discarded branches may borrow from each other, which a count could not free.
 func (s *State) spareLenders(unneeded map[*node]bool) {
+	departing := map[*node]bool{}
+	if slices.ContainsFunc(s.hosts.Values(), (*Host).Departing) {
+		departing = s.needing(func(id branch.HostID) bool { h := s.Host(id); return h.Departing() })
+	}
 	for spared := true; spared; {
 		spared = false
 		for _, borrower := range s.borrowers {
-			for _, id := range borrower.Borrows {
+			bases := slices.DeleteFunc(slices.Clone(borrower.Bases), func(id branch.ID) bool { return departing[s.node(id)] })
+			for _, id := range append(bases, borrower.Borrows...) {
 				for n := s.node(id); !unneeded[borrower] && unneeded[n]; n = n.parent {
 					unneeded[n], spared = false, true
 				}

@@ -46,6 +46,7 @@ type Branch struct {
 
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
+	Bases     []branch.ID    `cbor:"18,keyasint,omitempty"` // see keepBases
 }
 
 // node is a branch in memory.
@@ -69,7 +70,7 @@ func (s *State) link(b Branch) *node {
 	}
 	s.branches.Set(b.ID, n)
 	s.count(n, 0, 1)
-	if b.Borrows != nil {
+	if b.Borrows != nil || b.Bases != nil {
 		s.borrowers[b.ID] = n
 	}
 	switch b.Phase {

@@ -158,7 +158,7 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 	case m.To == Leaving, m.To == Lost:
 		dependants := s.dependingOn(h.ID)
 		if len(dependants) > 0 && !m.Discard {
-			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, are on row host %q or descend from one that is; "+
+			return Outcome{Err: branch.ErrInvalid.Withf("%d live branches, such as %q, are on row host %q, or descend from or have taken schema changes from one that is; "+
 				"drain it and let them end, or remove it with --discard", len(dependants), dependants[0].Name, h.Name)}
 		}
 		for _, n := range dependants {
@@ -170,16 +170,29 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 	return Outcome{}
 }
 
-// dependingOn returns the live branches that have a host as their own home or an ancestor's.
+// dependingOn returns the live branches that need a host.
 func (s *State) dependingOn(id branch.HostID) (live []*node) {
-	depends := map[*node]bool{}
+	depends := s.needing(func(home branch.HostID) bool { return home == id })
 	for _, n := range s.branches.Values() {
-		depends[n] = n.Host == id || depends[n.parent]
 		if depends[n] && n.Phase == Live && n.Database == nil {
 			live = append(live, n)
 		}
 	}
 	return live
+}
+
+// needing returns the branches that are on some hosts, and those that descend or borrow from any such branch.
+func (s *State) needing(hosts func(branch.HostID) bool) map[*node]bool {
+	depends := map[*node]bool{}
+	for grew := true; grew; {
+		grew = false
+		for _, n := range s.branches.Values() {
+			if !depends[n] && (hosts(n.Host) || depends[n.parent] || slices.ContainsFunc(n.Borrows, func(id branch.ID) bool { return depends[s.node(id)] })) {
+				depends[n], grew = true, true
+			}
+		}
+	}
+	return depends
 }
 
 // count adds to the tallies of a branch's home.

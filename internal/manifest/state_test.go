@@ -146,6 +146,7 @@ func (s *script) run(line string) []string {
 	case "decide": // ID VERDICT
 		s.now++
 		c.Decide = &Decide{ID: branch.MergeID(number(words[0])), Verdict: Verdict(words[1]), ClosedAt: branch.Version(s.now), Sure: true}
+		c.Decide.Report.Written.Generation = option["schema"]
 	case "finish":
 		c.Finish = branch.MergeID(number(words[0]))
 	case "plan":

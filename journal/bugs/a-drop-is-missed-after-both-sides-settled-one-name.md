@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/B-a-drop-is-missed-after-both-sides-settled-one-name`, `TestADropLandsAfterBothSidesSettledOneName`, and those two seeds.
 
 **Cost.** None.
+
+**What failed.** The two seeds at first ran on the shared cluster, and failed after other tests. Gaps that those had left in main added a conflict, whose lot made the rest another history, in which too many merges were refused over an index's name. Each seed now has its own cluster.

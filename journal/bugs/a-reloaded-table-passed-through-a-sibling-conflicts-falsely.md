@@ -8,6 +8,6 @@
 
 **Fix.** Such a gap does not count if the source has the same one. Nor does any gap that begins after all that the source has of its branch.
 
-**Test.** `test/bugs/merges/D-a-reloaded-table-passed-through-a-sibling-conflicts-falsely`.
+**Test.** `test/bugs/merges/D-a-reloaded-table-passed-through-a-sibling-conflicts-falsely`. The tester of the core met it with a reload of main's, at seed 51: `test/bugs/merges/D-mains-reload-conflicts-through-a-sibling-after-a-since-merge`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the child's cut held what both sides had, and it was gone. The base that was left lacked the table, so its drop was no change. A sibling keeps its source's record by borrowing from it, and an ancestor did not.
 
-**Fix.** Once a branch's changes to the schema have gone by two routes, each branch that took them, other than through main, borrows it. So does whoever they pass them on to.
+**Fix.** Once a branch's changes to the schema have gone by two routes, each branch that took them, other than through main, keeps its record. So does whoever they pass them on to.
 
 **Test.** `test/bugs/merges/B-reverting-a-reclaimed-childs-merge-undoes-its-rows-on-main-but-not-its-schema`, and `TestBranchesInAWebHaveAnExactBase`.
 

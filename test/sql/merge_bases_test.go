@@ -126,3 +126,47 @@ func TestADropLandsAfterBothSidesSettledOneName(t *testing.T) {
 		requireRows(t, b, c.query, "(0)")
 	})
 }
+
+func TestADropLandsAfterBothSidesLeftAnothersOut(t *testing.T) {
+	prepare(t, stock)
+	other, parent := shared.Fork(t, "main"), shared.Fork(t, "main")
+	change(t, other, `ALTER TABLE stock DROP shelf`)
+	landsWith(t, other, parent, excluding("stock"))
+	child, declining := shared.Fork(t, parent.Name), shared.Fork(t, parent.Name)
+	change(t, parent, `ALTER TABLE stock DROP shelf`)
+	landsIn(t, other, parent)
+	landsIn(t, parent, child)
+	requireRows(t, child, `TABLE stock`, "(1,10) (2,20)")
+
+	landsWith(t, parent, declining, excluding("stock"))
+	landsIn(t, declining, parent)
+	landsIn(t, parent, declining)
+	requireRows(t, declining, `TABLE stock`, "(1,7,10) (2,8,20)")
+}
+
+// The target is as the base has it, but the source never was.
+func TestWhatIsLeftOutMustFitWithWhatLands(t *testing.T) {
+	for _, c := range []struct{ name, table, first, second string }{
+		{"one name", "one", `CREATE TABLE one (id int CONSTRAINT k PRIMARY KEY)`, `CREATE TABLE two (id int CONSTRAINT k PRIMARY KEY)`},
+		{"a view", "stock", `ALTER TABLE stock DROP shelf`, `CREATE VIEW shelves AS SELECT shelf FROM stock`},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			prepare(t, stock)
+			a, b := shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, a, c.first)
+			landsWith(t, a, b, excluding(c.table))
+			change(t, b, c.second)
+			require.NotEmpty(t, tryInto(t, b, a).Conflicts)
+		})
+	}
+	t.Run("in the same merge", func(t *testing.T) {
+		prepare(t, stock)
+		a, b := shared.Fork(t, "main"), shared.Fork(t, "main")
+		change(t, a, `ALTER TABLE stock ADD note text; CREATE VIEW notes AS SELECT note FROM stock`)
+		request := excluding("stock")
+		request.Branch, request.Into = a.Name, b.Name
+		reply, err := shared.Client.Merge(t.Context(), request)
+		require.NoError(t, err)
+		require.NotEmpty(t, reply.Conflicts)
+	})
+}

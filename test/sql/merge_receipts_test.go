@@ -96,14 +96,14 @@ func TestRandomSchemaHistories(t *testing.T) {
 	}
 	for _, seed := range append(seeds, 4, 25) { // in those two, both sides settle one name, and one then drops its table
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			h := &schemaHistory{t: t, cluster: shared, rand: rand.New(rand.NewPCG(seed, 0))}
+			// On the shared cluster, the gaps that earlier tests left in main would add conflicts, whose lots make it another history.
+			options := cluster.Options{Nodes: 1, Flags: []string{"--postgres-set", "fsync=off"}}
 			if seed%3 == 0 {
-				share(t)
-				h.cluster = cluster.Start(t, cluster.Options{Nodes: 1, RowHosts: 2, Flags: []string{"--postgres-set", "fsync=off"}})
-				change(t, h.cluster.Branch(t, "main"), historySetup)
-			} else {
-				prepare(t, historySetup)
+				options.RowHosts = 2
 			}
+			share(t)
+			h := &schemaHistory{t: t, cluster: cluster.Start(t, options), rand: rand.New(rand.NewPCG(seed, 0))}
+			change(t, h.cluster.Branch(t, "main"), historySetup)
 			h.run()
 		})
 	}

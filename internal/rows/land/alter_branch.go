@@ -33,7 +33,7 @@ func cannotEvaluate(table *schema.Table) error {
 }
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
-	if st.found.Generation != st.agreed.Generation { // the two sides' changes may not fit together
+	if st.found.Generation != st.agreed.Generation || st.doubts.Unseen != nil || len(st.excluded) > 0 { // the two sides' changes may not fit together
 		err := st.awake(ctx, func() error { return st.tryOut(ctx, merged) })
 		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
 			return err
@@ -63,6 +63,10 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 func (st *staging) tryOut(ctx context.Context, merged *schema.Catalog) error {
 	nothing := func(*pgx.Conn) error { return nil }
 	names, narrow := ddl.Changed(st.agreed, merged, nil)
+	if st.doubts.Unseen != nil { // the source never had those of the base's
+		more, narrower := ddl.Changed(st.ours, merged, nil)
+		names, narrow = append(names, more...), narrow && narrower
+	}
 	if !narrow {
 		return st.Inspect(ctx, merged, nothing)
 	}

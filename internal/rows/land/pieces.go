@@ -15,7 +15,7 @@ import (
 // findDoubts works out how the agreed schema may differ from what the source started from.
 func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 	plan := st.plan
-	st.doubts = ddl.Doubts{Declined: plan.Declined.Pieces(), Unsure: plan.Unsure, Unfit: agreed.inexact, Contested: agreed.contested}
+	st.doubts = ddl.Doubts{Declined: declined(plan), Unsure: plan.Unsure, Unfit: agreed.inexact, Contested: agreed.contested}
 	shared := plan.Unseen
 	for _, unshared := range plan.Unshared {
 		shared = shared.Where(func(o branch.Omission) bool { return !slices.Equal(o.Pieces, unshared.Pieces) })
@@ -25,6 +25,21 @@ func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 	}
 	st.doubts.Unseen = append(st.doubts.Unseen, shared.Pieces()...)
 	return nil
+}
+
+// declined returns the pieces that the target has left out, other than in a gap that the source has too.
+// If the source shows one of those changes all the same, it has made it anew.
+func declined(plan *branch.Merge) (pieces []branch.Piece) {
+	for _, gap := range plan.Declined {
+		for _, p := range gap.Of.Pieces {
+			if !slices.ContainsFunc(plan.Unseen, func(own branch.Gap) bool {
+				return own.To.Rows.Marker == gap.To.Rows.Marker && slices.Contains(own.Of.Pieces, p)
+			}) {
+				pieces = append(pieces, p)
+			}
+		}
+	}
+	return pieces
 }
 
 // weigh heeds those of some pieces that the base has. A base that lacks a column may have its drop, or may never have had the
@@ -82,7 +97,7 @@ func (st *staging) findFilled(ctx context.Context, offered *schema.Catalog) erro
 		}
 	}
 	for _, p := range d.Unseen {
-		if !among(d.Declined, p) && (exact && offers(inBase, p) || p.Offered != "" && offers(inTarget, p)) {
+		if !among(st.plan.Declined.Pieces(), p) && (exact && offers(inBase, p) || p.Offered != "" && offers(inTarget, p)) {
 			fill(p)
 		}
 	}
