@@ -1,9 +1,13 @@
-# A file whose old name is in the way is at no real path for a moment
+# A file whose old name was in the way was at no real path for a moment
 
 **How it showed.** With write-back held after its first step, a file that had moved below a directory of its own name was only under `.tine/`.
 
-**Cause.** The old path must go before the new one can be made. Two files that swap names meet the same gap.
+**Cause.** The old path must go before the new one can be made. Files that swap names, and logs that rotate, met the same gap.
 
-**Still open.** No fix was tried. It needs a temporary name in the user's tree, which the ledger would have to know of. Swaps and rotations of files and directories all ended right.
+**Fix.** Such a file first gets a copy in the root, `file.tine-moving-` and 16 digits, that only its owner can read (`attach/spare.go`). The ledger takes it for a path that main lacks, so the usual steps remove it, or keep it while the new path cannot be written.
 
-**Test.** `test/bugs/operating/D-files-that-swap-names-leave-one-at-no-real-path-for-a-moment`
+**Test.** `test/bugs/operating/D-files-that-swap-names-leave-one-at-no-real-path-for-a-moment`, and `TestFilesThatTakeEachOthersNamesAreAlwaysAtSomeRealPath`.
+
+**Cost.** Such a file is written twice, and readers of the tree can see the copy. Each round of write-back reads its paths from the index once more.
+
+**What is left, or did not work.** Objects get no copy, since each new key could set off a bucket's notifications. Nor does a file if the root cannot be written, if its new path had already failed, or if its two names fall into different rounds. At first a name that was listed twice was taken for two that differ in case, and got a copy that it did not need.

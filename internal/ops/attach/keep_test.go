@@ -3,11 +3,15 @@ package attach
 import (
 	"context"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -50,6 +54,39 @@ func TestMovedContentsStayUntilTheirNewPathHasThem(t *testing.T) {
 	names, err := s.page(t.Context(), waiting, "")
 	require.NoError(t, err)
 	require.Empty(t, names)
+}
+
+// watched is a store that is looked at after each change.
+type watched struct {
+	blob.Plain
+	mu   *sync.Mutex
+	look func()
+}
+
+func (p watched) Replace(ctx context.Context, item blob.Item, old string, contents io.ReaderAt) (string, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.look()
+	return p.Plain.Replace(ctx, item, old, contents)
+}
+
+func (p watched) Remove(ctx context.Context, path, old string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	defer p.look()
+	return p.Plain.Remove(ctx, path, old)
+}
+
+func TestFilesThatTakeEachOthersNamesAreAlwaysAtSomeRealPath(t *testing.T) {
+	t.Parallel()
+	s := attached(t, contents{"a": "1", "b": "2", "d/only": "3", "log": "4", "log.1": "5", "log.2": "gone"})
+	s.driver.Plain = watched{s.driver.Plain, new(sync.Mutex), func() {
+		assert.Subset(t, slices.Collect(maps.Values(s.real())), []string{"1", "2", "3", "4", "5"})
+	}}
+	s.apply(rename("a", "t"), rename("b", "a"), rename("t", "b"),
+		rename("d/only", "t"), filewire.Op{Verb: filewire.Rmdir, Path: "d"}, rename("t", "d"),
+		rename("log.1", "log.2"), rename("log", "log.1"), writeOp("log", "6"))
+	s.agrees(contents{"a": "2", "b": "1", "d": "3", "log": "6", "log.1": "4", "log.2": "5"})
 }
 
 // copied gives each file a copy as releases before 0.5.0 left one: written, and pointing into its source.

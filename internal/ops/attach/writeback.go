@@ -3,6 +3,7 @@ package attach
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -80,7 +81,7 @@ type pass struct {
 	backward bool // a directory comes after its entries
 	blocking bool // it takes only the paths that block others
 	takes    func(*path) bool
-	intends  func(*path) *index.Entry // nil for a pass that changes no path
+	intends  func(index.Reader, *path) *index.Entry // nil for a pass that changes no path
 	run      func(*mirror, context.Context, *job) error
 }
 
@@ -89,23 +90,25 @@ var (
 	removing = pass{
 		backward: true,
 		takes:    func(p *path) bool { return p.intent.Entry == nil && p.inTheWay() },
-		intends:  func(*path) *index.Entry { return gone },
+		intends:  func(index.Reader, *path) *index.Entry { return gone },
 		run:      (*mirror).remove,
 	}
 	clearing = pass{backward: true, blocking: true, takes: removing.takes, intends: removing.intends, run: removing.run}
 	creating = pass{
 		takes:   func(p *path) bool { return p.isNew() && p.due() },
-		intends: (*path).wanted,
+		intends: asMainHasIt,
 		run:     (*mirror).put,
 	}
 	replacing = pass{
 		takes:   func(p *path) bool { return !p.isNew() && p.due() },
-		intends: (*path).wanted,
+		intends: asMainHasIt,
 		run:     (*mirror).put,
 	}
 	examining   = pass{takes: func(p *path) bool { return p.intent.Entry == nil && p.written() }, run: (*mirror).examine}
 	reexamining = pass{takes: func(p *path) bool { return p.mark.Entry != nil && examining.takes(p) }, run: (*mirror).examine}
 )
+
+func asMainHasIt(_ index.Reader, p *path) *index.Entry { return p.wanted() }
 
 func (p *path) due() bool { return p.intent.Entry == nil && !p.inTheWay() && !p.written() }
 
@@ -123,6 +126,16 @@ func (p *path) inTheWay() bool {
 // since may depend on paths that are not among them. If it fails it is left
 // unmarked, for that later change to bring up again.
 func (m *mirror) writeBack(ctx context.Context, names []string, through branch.Version) error {
+	spares, err := m.spares(ctx, names)
+	if err != nil {
+		return err
+	}
+	if copies := slices.Collect(maps.Keys(spares)); len(copies) > 0 {
+		if err := m.work(ctx, copies, through, settling, m.sparing(spares)); err != nil {
+			return err
+		}
+		names = slices.Concat(names, copies)
+	}
 	return m.work(ctx, names, through, settling, clearing, creating, replacing, removing, reexamining)
 }
 
@@ -176,15 +189,18 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map
 				continue
 			}
 			j := &job{path: p}
-			jobs = append(jobs, j)
 			if pass.intends != nil {
-				p.intent = index.Record{Entry: pass.intends(p), Origin: p.main.Stamp}
+				p.intent = index.Record{Entry: pass.intends(txn, p), Origin: p.main.Stamp}
+				if p.intent.Entry == nil {
+					continue
+				}
 				m.set(txn, intent, name, p.intent.Entry, p.intent.Origin)
 				j.linkOf, j.nested = m.writtenLink(txn, p.intent.Entry), !pass.backward && m.nested(txn, p)
 				if !blocks {
 					j.awaited = m.awaited(txn, p)
 				}
 			}
+			jobs = append(jobs, j)
 		}
 		return nil
 	})
