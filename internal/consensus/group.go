@@ -115,7 +115,13 @@ func (g *Group) Offer(writer uint64, cmd []byte) (Offer, error) {
 }
 
 // Wait returns nil once the offer has an Outcome. It may be called again after an error.
-func (o Offer) Wait(ctx context.Context) error { return o.group.wait(ctx, o.done) }
+func (o Offer) Wait(ctx context.Context) error {
+	err := o.group.wait(ctx, o.done)
+	if err == nil && o.err == nil {
+		o.group.host.tellLoneWitness(ctx)
+	}
+	return err
+}
 
 // Outcome is what Propose would have returned.
 func (o Offer) Outcome() (any, error) { return o.result, o.err }

@@ -75,6 +75,7 @@ type Host struct {
 	boot        uint64
 	startWrites uint64
 	witness     witness
+	loneWitness atomic.Pointer[func(context.Context)]
 	admitted    atomic.Bool
 	stopping    atomic.Bool
 	fitness     atomic.Pointer[Fitness]

@@ -24,6 +24,9 @@ func (n *node) install(ctx context.Context) error {
 	for { // the database may be starting, or failing over
 		err := n.rows.Install(ctx)
 		if err == nil {
+			err = n.witnessDisk(ctx)
+		}
+		if err == nil {
 			err = n.skipForgottenIDs(ctx)
 		}
 		if !errors.Is(err, branch.ErrUnavailable) && !errors.Is(err, branch.ErrBusy) {

@@ -1,14 +1,24 @@
-# Nodes that are put back by a moment lose an object and say nothing
+# Nodes that were put back by a moment lost an object and said nothing
 
 **How it showed.** The only node's directory was put back to just before a put. It started, and served the old object.
 
-**Cause.** Only the database witnesses how far the whole cluster has got, and it hears of that every few seconds. A write of a file or an object does not touch it.
+**Found by.** Testing of the fix for [a longer step back](nodes-put-back-in-time-show-one-fork-anothers-rows.md).
 
-**Still open.** No check at start-up alone can find it. The put leaves a blob that the node's state does not know, and so does a crash between storing a blob and committing it, after which the node must start.
-The directory and the stores are the same in both cases, and only the client knows which it was. A delete or a rename leaves no blob at all.
+**Cause.** A node's peers notice when its disk goes back. With no peers, only the database witnessed how far the cluster had got, and it heard of that every few seconds.
+
+**Fix.** While a cluster has one node, that records its count of durable writes in the database after each commit and before the answer. It refuses to start below that count.
+The refusal is recorded too, since each start adds to the count. The writes are gone all the same: the operator brings the directory back, or accepts the loss.
+
+**What failed.** No check at start-up alone can find it. The put leaves a blob that the node's state does not know, and so does a crash between storing a blob and committing it, after which the node must start.
 Refusing a directory whose inodes have changed would pass the script, which copies it, but would miss a real snapshot of a disk.
 
-What is left to try is a witness outside the nodes: after a shard commits, and before it acknowledges, record its log index in the database or a store, and refuse to start behind that.
-It adds a durable round trip to every write of a file or an object, makes those writes depend on the witness, and reports the loss without undoing it. No code was written.
+**Still open.** Two cases remain, in both of which every copy of a write has been destroyed, so that only the silence could be mended.
 
-**Test.** `test/bugs/core/A-nodes-put-back-by-a-moment-lose-an-object-and-say-nothing`
+- The database is silent for two seconds in that moment. Waiting for it would break the promise that files and objects go on without it.
+- All the nodes of a larger cluster are put back together, against the assumption that one disk is lost at a time. The same witness would put a database commit into every write of a file or an object,
+  and would have to tell this from one old disk, which must catch up and not be refused. That was not built.
+
+**Test.** `test/bugs/core/A-nodes-put-back-by-a-moment-lose-an-object-and-say-nothing`; `test/bugs/core/A-three-nodes-put-back-together-lose-an-object-and-say-nothing`, which is open
+
+**Cost.** A new table, `tine.disks`. On a cluster of one node, each write of a file or an object, each fork and each merge waits for a database commit, which those of one moment share.
+While its database is silent, some of them wait two seconds.

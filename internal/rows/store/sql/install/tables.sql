@@ -126,6 +126,9 @@ CREATE TABLE tine.cells (statements int NOT NULL);
 -- The markers between which each row host was backed up, if this database was restored from a backup.
 CREATE TABLE tine.restored_hosts (host int2, backup text, span jsonb NOT NULL, checked bool NOT NULL DEFAULT false, PRIMARY KEY (host, backup));
 
+-- How many writes the disk of a cluster's only node had made when it last acknowledged one.
+CREATE TABLE tine.disks (life int8 PRIMARY KEY, writes int8 NOT NULL);
+
 -- See tine_run.set_lastval.
 CREATE SEQUENCE tine.last_drawn MINVALUE -9223372036854775808 CYCLE;
 
