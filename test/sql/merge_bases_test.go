@@ -170,3 +170,25 @@ func TestWhatIsLeftOutMustFitWithWhatLands(t *testing.T) {
 		require.NotEmpty(t, reply.Conflicts)
 	})
 }
+
+// None of main's changes leaves a trace in the history of its rows.
+func TestARewriteDoesNotUndoValuesThatWereLeftOut(t *testing.T) {
+	for name, sql := range map[string]string{
+		"a conversion":     `ALTER TABLE stock ALTER price TYPE bigint USING price * 100`,
+		"to the same type": `ALTER TABLE stock ALTER price TYPE int USING price * 100`,
+		"a filled column":  `ALTER TABLE stock ADD n float8 DEFAULT random()`,
+		"a column's value": `ALTER TABLE stock ADD n int DEFAULT 5; ALTER TABLE stock ALTER n DROP DEFAULT`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, stock)
+			main, fork := shared.Branch(t, "main"), shared.Fork(t, "main")
+			change(t, main, sql)
+			want := connect(t, main.DatabaseURL()).column(`SELECT string_agg(s::text, ' ' ORDER BY id) FROM stock s`)[0]
+			landsWith(t, main, fork, excluding("stock"))
+			change(t, fork, `ALTER TABLE stock ALTER id TYPE bigint`)
+			reply := tryInto(t, fork, main)
+			requireRows(t, main, `TABLE stock`, want)
+			require.NotEmpty(t, reply.Conflicts)
+		})
+	}
+}

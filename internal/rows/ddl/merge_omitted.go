@@ -95,6 +95,12 @@ func Lacks(c *schema.Catalog, key string) bool {
 	return o == nil && !divided
 }
 
+// OfValues reports whether a piece is a rewrite of a table, or adds one of its columns.
+func OfValues(p branch.Piece, table *schema.Table) bool {
+	part, within := strings.CutPrefix(p.Key, fmt.Sprint(table.Serial(), " "))
+	return within && (part == "rows" || p.Kept == "" && table.ColumnByID(part) != nil)
+}
+
 func compare(kept, offered *schema.Catalog, differs func(piece branch.Piece, holdsRows bool)) {
 	m := Merge{Base: kept, Ours: offered, Theirs: kept, Doubts: Doubts{survey: differs}}
 	m.Restate()

@@ -195,6 +195,14 @@ func (st *staging) hasSeenMore(serial uint32) bool {
 	})
 }
 
+// hasMoreValues reports whether the target may have had a change to a table's values, of a kind that no row's history shows, which the source has left out.
+func (st *staging) hasMoreValues(theirs *schema.Table) bool {
+	declined := st.plan.Declined.Pieces()
+	return slices.ContainsFunc(st.doubts.Unseen, func(p branch.Piece) bool {
+		return ddl.OfValues(p, theirs) && !slices.Contains(declined, p) && schema.Counterpart(st.agreed.Tables, theirs) != nil
+	})
+}
+
 // sourceSaw reports whether the source may have seen writes that lie in a gap of the target's.
 func (st *staging) sourceSaw(gap branch.Gap) bool {
 	if gap.From != nil && gap.From.Covers(st.plan.Known[gap.To.Branch]) {
@@ -214,6 +222,8 @@ func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error 
 			st.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
 		case whole && theirs != nil && theirs.Private && st.hasSeenMore(ours.Serial()):
 			st.tableConflict(ours, "the target has rewritten this table, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)
+		case whole && theirs != nil && st.plan.Undo == nil && st.hasMoreValues(theirs):
+			st.tableConflict(ours, "the target has changed this table's columns or rewritten it, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)
 		case (unseen != nil || declined != nil) && schema.Counterpart(merged.Tables, ours) == nil && schema.Counterpart(st.agreed.Tables, ours) == nil && len(st.Conflicts) == 0:
 			wrote, err := st.sourceWrote(ctx, ours)
 			if err != nil {
