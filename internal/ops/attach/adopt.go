@@ -145,7 +145,9 @@ func (m *mirror) whileListing(ctx context.Context, cursor listing, fn func(index
 		if txn.Get(m.space.Ledger(), doneKey).Entry != nil {
 			return errListed
 		}
-		txn.Put(m.space.Ledger(), cursorKey, &index.Entry{Target: cursor.after, Size: cursor.count})
+		if cursor.count > 0 { // or one of the first batches, if it were slow, would undo all the others' progress
+			txn.Put(m.space.Ledger(), cursorKey, &index.Entry{Target: cursor.after, Size: cursor.count})
+		}
 		fn(txn)
 		return nil
 	})
