@@ -86,7 +86,8 @@ type ForkRequest struct {
 	TTLSeconds float64           `json:"ttl_seconds,omitempty"`
 	Labels     map[string]string `json:"labels,omitempty"`
 	Snapshot   bool              `json:"snapshot,omitempty"`
-	Host       string            `json:"host,omitempty"` // a row host; by default Tine chooses
+	Host       string            `json:"host,omitempty"`    // a row host; by default Tine chooses
+	AtHome     bool              `json:"at_home,omitempty"` // for a snapshot with no Host: it stays on the server of its parent's rows, if that takes new branches
 }
 
 // ForkReply lists the new branches.

@@ -46,8 +46,8 @@ func environment(cmd *cobra.Command, b client.Branch) ([]string, error) {
 		return nil, err
 	}
 	local, err := relay.Ask(program, client.WithoutAdmin(os.Environ()),
-		relay.Route{Kind: relay.SQL, Doors: b.Doors.SQL, TLS: b.Doors.TLS, Authority: authority},
-		relay.Route{Kind: relay.S3, Doors: b.Doors.S3, TLS: b.Doors.TLS, Authority: authority})
+		relay.Route{Kind: relay.SQL, Doors: b.Doors.SQL, FileDoors: b.Doors.File, TLS: b.Doors.TLS, Authority: authority},
+		relay.Route{Kind: relay.S3, Doors: b.Doors.S3, FileDoors: b.Doors.File, TLS: b.Doors.TLS, Authority: authority})
 	if err != nil {
 		return nil, fmt.Errorf("the relay process: %w", err)
 	}

@@ -186,9 +186,26 @@ func (d *dir) Remove(_ context.Context, path, old string) error {
 		return cmp.Or(d.swap(parent, swap{Path: path, Old: old}, ""), parent.Sync())
 	}
 	if err := unix.Unlinkat(int(parent.Fd()), name, unix.AT_REMOVEDIR); errors.Is(err, unix.ENOTEMPTY) {
-		return Changed(path)
+		return whyNotEmpty(parent, name, path)
 	} else if err != nil {
 		return &fs.PathError{Op: "remove", Path: path, Err: err}
 	}
 	return parent.Sync()
+}
+
+// whyNotEmpty names an entry that no rescan would find, if a directory has one.
+func whyNotEmpty(parent *os.File, name, path string) error {
+	fd, err := unix.Openat(int(parent.Fd()), name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return Changed(path)
+	}
+	dir := os.NewFile(uintptr(fd), path)
+	defer dir.Close()
+	entries, _ := dir.ReadDir(-1)
+	for _, entry := range entries {
+		if !Storable(entry.Type()) {
+			return fmt.Errorf("%q is a pipe, socket or device, which Tine leaves alone; remove it from the real tree", path+"/"+entry.Name())
+		}
+	}
+	return Changed(path)
 }

@@ -123,6 +123,7 @@ type Fork struct {
 	Labels   map[string]string `cbor:"5,keyasint,omitempty"`
 	Life     Life              `cbor:"6,keyasint"`
 	Host     string            `cbor:"7,keyasint,omitempty"` // the only row host to use
+	AtHome   bool              `cbor:"8,keyasint,omitempty"` // a snapshot that is to stay where its parent writes
 
 	maker TokenID // from the command's bearer
 }

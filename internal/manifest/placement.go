@@ -33,6 +33,9 @@ func (s *State) placement(f *Fork, parent *node) (*placement, *branch.Error) {
 		h, err := s.NamedHost(f.Host)
 		return nil, cmp.Or(err, branch.ErrInvalid.Withf("row host %q is %s, and takes no new branches", h.Name, h.State))
 	}
+	if home := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.ID != parent.Host }); f.AtHome && (len(home) > 0 || parent.Host == branch.MainHost) {
+		p.eligible = home
+	}
 	if well := slices.DeleteFunc(slices.Clone(p.eligible), func(h *Host) bool { return h.Unwell }); len(well) > 0 {
 		p.eligible = well
 	}

@@ -55,5 +55,12 @@ func (n *node) ExportRows(ctx context.Context, r api.ExportRequest, w io.Writer)
 			return err
 		}
 	}
-	return n.router.Export(ctx, view, w)
+	omissions, err := n.rows.Omissions(ctx)
+	if err == nil {
+		err = n.router.Export(ctx, view, w)
+	}
+	if err == nil {
+		_, err = io.WriteString(w, omissions)
+	}
+	return err
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tinedb/tine/internal/door/pace"
 	s3door "github.com/tinedb/tine/internal/door/s3"
 	sqldoor "github.com/tinedb/tine/internal/door/sql"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/protocol/fork"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
 )
@@ -111,6 +112,7 @@ func (n *node) openDoors() error {
 	files := rpc.NewServer(rpc.Security{TLS: n.tls})
 	files.Observe, files.MaxBytes = observeFileCall, n.config.MemoryBytes/32
 	filedoor.New(directory{n}, n.tree, n.index, pacer, n.config.Token).Register(files)
+	filewire.NodesCall.Handle(files, n.allDoors)
 	n.onStop(files.Close)
 	n.serve("file", func() error { return files.Serve(fileSocket) })
 
@@ -120,7 +122,7 @@ func (n *node) openDoors() error {
 }
 
 func observeFileCall(method string, began time.Time, err error) {
-	if op := path.Base(method); op != "watch" && op != "renew" { // those two wait on purpose
+	if op := path.Base(method); op != "watch" && op != "renew" && op != "nodes" { // two wait on purpose, and the third is no client's work
 		metric.For("file", op).Ended(began, err)
 	}
 }

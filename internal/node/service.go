@@ -23,7 +23,7 @@ func (n *node) Fork(ctx context.Context, r api.ForkRequest) (api.ForkReply, erro
 	defer cancel()
 	from := cmp.Or(r.From, branch.MainName)
 	made, err := n.cutter.Fork(ctx, manifest.NewRequest(r.RequestID, r), from, manifest.Fork{
-		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, Labels: r.Labels, Life: life(r.TTLSeconds),
+		Name: r.Name, Count: max(r.Count, 1), ReadOnly: r.Snapshot, Host: r.Host, AtHome: r.AtHome && r.Snapshot && r.Host == "", Labels: r.Labels, Life: life(r.TTLSeconds),
 	})
 	if err != nil {
 		return api.ForkReply{}, err

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/base/codec"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/consensus"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
 	"github.com/tinedb/tine/internal/manifest"
 	"github.com/tinedb/tine/internal/rows/hosts/router"
@@ -122,6 +123,17 @@ func (n *node) doors() (doors api.Doors, fitting int) {
 		}
 	}
 	return doors, fitting
+}
+
+// allDoors lists every node, for clients that outlast the few that they were given.
+func (n *node) allDoors(context.Context, *filewire.None) (*[]filewire.Node, error) {
+	var nodes []filewire.Node
+	for _, peer := range n.host.Roster() {
+		if a := n.advertised; peer.Name == n.host.Name() || codec.Unmarshal(peer.Info, &a) == nil {
+			nodes = append(nodes, filewire.Node{SQL: a.SQL, S3: a.S3, File: a.File})
+		}
+	}
+	return &nodes, nil
 }
 
 // nearest returns the doors that are best for a branch. Its SQL goes to a node that looks after its row host, if it has one.

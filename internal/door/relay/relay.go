@@ -23,6 +23,8 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
 // Kind is a kind of door.
@@ -38,6 +40,7 @@ const (
 type Route struct {
 	Kind      Kind
 	Doors     []string // the first is used while it answers
+	FileDoors []string // which tell of the cluster's other nodes, and of new ones
 	TLS       bool
 	Authority []byte // in PEM; empty for the system's
 }
@@ -53,6 +56,7 @@ type Relay struct {
 	mu        sync.Mutex
 	doors     map[string]*door
 	entrances map[*door]*entrance
+	clients   map[string]*rpc.Client // of file doors
 
 	open atomic.Int64 // connections
 	used atomic.Int64 // when one last ended or a route was asked for, in Unix seconds
@@ -61,12 +65,13 @@ type Relay struct {
 // entrance is the local address of one first door.
 type entrance struct {
 	net.Listener
-	doors atomic.Pointer[[]*door]
+	doors  atomic.Pointer[[]*door]
+	forget context.CancelFunc // stops following the nodes of the latest route; guarded by Relay.mu
 }
 
 // New returns a Relay that works until ctx ends.
 func New(ctx context.Context) *Relay {
-	r := &Relay{ctx: ctx, doors: map[string]*door{}, entrances: map[*door]*entrance{}}
+	r := &Relay{ctx: ctx, doors: map[string]*door{}, entrances: map[*door]*entrance{}, clients: map[string]*rpc.Client{}}
 	r.used.Store(time.Now().Unix())
 	return r
 }
@@ -87,17 +92,14 @@ func (r *Relay) Open(route Route) (string, error) {
 	r.used.Store(time.Now().Unix())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var doors []*door
-	for _, address := range route.Doors {
-		d, err := r.door(route, address)
-		if err != nil {
-			return "", err
-		}
-		doors = append(doors, d)
+	doors, err := r.doorsAt(route, route.Doors)
+	if err != nil {
+		return "", err
 	}
 	e := r.entrances[doors[0]]
 	if e != nil {
-		e.doors.Store(&doors)
+		e.forget()
+		r.lead(e, route, doors)
 		return e.Addr().String(), nil
 	}
 	listener, err := listen(route.Doors[0])
@@ -106,10 +108,68 @@ func (r *Relay) Open(route Route) (string, error) {
 	}
 	context.AfterFunc(r.ctx, func() { _ = listener.Close() })
 	e = &entrance{Listener: listener}
-	e.doors.Store(&doors)
+	r.lead(e, route, doors)
 	r.entrances[doors[0]] = e
 	go r.accept(e)
 	return e.Addr().String(), nil
+}
+
+// lead points an entrance at a route's doors, and from then on at those of them that the cluster still has, and then its others.
+func (r *Relay) lead(e *entrance, route Route, doors []*door) {
+	e.doors.Store(&doors)
+	ctx, forget := context.WithCancel(r.ctx)
+	e.forget = forget
+	go filewire.LookOut(ctx, route.FileDoors, func(address string) *rpc.Client { return r.client(route, address) }, func(nodes []filewire.Node) {
+		var kept, others []string
+		for _, node := range nodes {
+			others = append(others, map[Kind]string{SQL: node.SQL, S3: node.S3}[route.Kind])
+		}
+		for _, address := range route.Doors {
+			if i := slices.Index(others, address); i >= 0 {
+				kept, others = append(kept, address), slices.Delete(others, i, i+1)
+			}
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if doors, err := r.doorsAt(route, append(kept, others...)); err == nil && ctx.Err() == nil {
+			e.doors.Store(&doors)
+		}
+	})
+}
+
+func (r *Relay) client(route Route, address string) *rpc.Client {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	name := fmt.Sprintf("%s %t %s", address, route.TLS, route.Authority)
+	if r.clients[name] == nil {
+		r.clients[name] = rpc.NewClient(address, rpc.Security{TLS: route.security()})
+		context.AfterFunc(r.ctx, r.clients[name].Close)
+	}
+	return r.clients[name]
+}
+
+// security returns nil for a route without TLS.
+func (route Route) security() *tls.Config {
+	if !route.TLS {
+		return nil
+	}
+	config := new(tls.Config)
+	if len(route.Authority) > 0 {
+		config.RootCAs = x509.NewCertPool()
+		config.RootCAs.AppendCertsFromPEM(route.Authority)
+	}
+	return config
+}
+
+func (r *Relay) doorsAt(route Route, addresses []string) (doors []*door, err error) {
+	for _, address := range addresses {
+		d, err := r.door(route, address)
+		if err != nil {
+			return nil, err
+		}
+		doors = append(doors, d)
+	}
+	return doors, nil
 }
 
 func (r *Relay) door(route Route, address string) (*door, error) {
@@ -121,13 +181,9 @@ func (r *Relay) door(route Route, address string) (*door, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &door{protocol: protocols[route.Kind], address: address, conns: map[net.Conn]struct{}{}}
+	d := &door{protocol: protocols[route.Kind], address: address, tls: route.security(), conns: map[net.Conn]struct{}{}}
 	if route.TLS {
-		d.tls = &tls.Config{ServerName: host}
-	}
-	if route.TLS && len(route.Authority) > 0 {
-		d.tls.RootCAs = x509.NewCertPool()
-		d.tls.RootCAs.AppendCertsFromPEM(route.Authority)
+		d.tls.ServerName = host
 	}
 	r.doors[name] = d
 	return d, nil

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,11 @@ type Cluster struct {
 	doors  []*door
 	routes []route     // by a session's first door, then by the door that it is trying
 	known  atomic.Bool // some door has answered
+	useTLS bool
+
+	looking  sync.Once
+	present  atomic.Pointer[Cluster] // the doors of all the nodes that there are now
+	replaced atomic.Bool             // none of these doors is among them
 }
 
 // door is shunned from when a call fails until a probe succeeds, so that no
@@ -47,17 +53,47 @@ func Dial(addrs []string, useTLS bool) *Cluster {
 	if known, ok := clusters.Load(key); ok {
 		return known.(*Cluster)
 	}
+	cluster := &Cluster{routes: make([]route, len(addrs)*len(addrs)), useTLS: useTLS}
+	for _, addr := range addrs {
+		cluster.doors = append(cluster.doors, doorAt(addr, useTLS))
+	}
+	known, _ := clusters.LoadOrStore(key, cluster)
+	return known.(*Cluster)
+}
+
+func doorAt(addr string, useTLS bool) *door {
 	var security rpc.Security
 	if useTLS {
 		security.TLS = &tls.Config{MinVersion: tls.VersionTLS13}
 	}
-	cluster := &Cluster{routes: make([]route, len(addrs)*len(addrs))}
-	for _, addr := range addrs {
-		d, _ := doorsByAddress.LoadOrStore(fmt.Sprint(useTLS, addr), &door{Client: rpc.NewClient(addr, security), bulk: rpc.NewClient(addr, security)})
-		cluster.doors = append(cluster.doors, d.(*door))
+	d, _ := doorsByAddress.LoadOrStore(fmt.Sprint(useTLS, addr), &door{Client: rpc.NewClient(addr, security), bulk: rpc.NewClient(addr, security)})
+	return d.(*door)
+}
+
+// lookOut keeps the Cluster's knowledge of the other nodes current, for as long as the process lasts.
+func (s Session) lookOut() {
+	c := s.Cluster
+	var addrs []string
+	for _, d := range slices.Concat(c.doors[s.first:], c.doors[:s.first]) {
+		addrs = append(addrs, d.Addr())
 	}
-	known, _ := clusters.LoadOrStore(key, cluster)
-	return known.(*Cluster)
+	go LookOut(context.Background(), addrs, func(addr string) *rpc.Client { return doorAt(addr, c.useTLS).Client }, func(nodes []Node) {
+		present := Dial(FileDoors(nodes), c.useTLS)
+		c.present.Store(present)
+		c.replaced.Store(!slices.ContainsFunc(c.doors, func(d *door) bool { return slices.Contains(present.doors, d) }))
+	})
+}
+
+// reachable returns the session itself or, if all its doors have failed or gone, the same one through all the nodes that there are now.
+func (s Session) reachable() Session {
+	c := s.Cluster
+	c.looking.Do(s.lookOut)
+	present := c.present.Load()
+	if present == nil || present == c || !c.replaced.Load() && !c.doors[s.pick(s.first)].shunned.Load() {
+		return s
+	}
+	s.Cluster, s.first = present, int(crc32.ChecksumIEEE([]byte(s.User))%uint32(len(present.doors)))
+	return s
 }
 
 // pick returns the first door from turn on that is not shunned, or else turn's.

@@ -48,8 +48,8 @@ func Call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 
 // call also reports whether an attempt was left with an unknown outcome.
 func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Request[Body], Reply], body Body) (reply *Reply, lost bool, err error) {
-	doors := s.Cluster.doors
-	if len(doors) == 0 {
+	opened := s
+	if len(s.Cluster.doors) == 0 {
 		return nil, false, branch.ErrInvalid.Withf("no file door is known; get the branch's settings from `tine env`")
 	}
 	request := &Request[Body]{User: s.User, Secret: s.Secret, Life: s.Life, Body: body}
@@ -59,12 +59,16 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 		if lost && string(method) == string(ApplyCall) && tooOld(began) {
 			return nil, lost, errUnknown
 		}
+		if next := opened.reachable(); next.Cluster != s.Cluster {
+			s, turn = next, next.first
+		}
+		doors := s.Cluster.doors
 		turn = s.pick(turn)
 		reply, err = attempt(ctx, s, turn, method, request)
 		if errors.Is(err, rpc.ErrUntrusted) {
 			// If no door has ever been trusted the client's settings are wrong. Otherwise it is an outage like any other.
 			untrusted++
-			if untrusted >= len(doors) && !lost && !s.Cluster.known.Load() {
+			if untrusted >= len(doors) && !lost && !opened.Cluster.known.Load() {
 				return nil, false, err
 			}
 			doors[turn].shunned.Store(true)
@@ -77,7 +81,7 @@ func call[Body, Reply any](ctx context.Context, s Session, method rpc.Method[Req
 				turn++
 			}
 		} else if !errors.Is(err, branch.ErrBusy) || string(method) == string(AcquireCall) {
-			s.Cluster.known.Store(true)
+			opened.Cluster.known.Store(true)
 			return reply, lost, err
 		}
 		if deadline.IsZero() {

@@ -43,6 +43,24 @@ func (s *Store) CheckNoLargeObjects(ctx context.Context) error {
 	return branch.ErrUnsupported.Withf("main has large objects, which are part of no branch; export with --without-large-objects, and copy those with pg_dump")
 }
 
+// Omissions returns a comment line for each part of main's present schema that no export holds.
+func (s *Store) Omissions(ctx context.Context) (string, error) {
+	result, _ := s.admin.Query(ctx, script("export_omissions"))
+	names, err := pgx.CollectRows(result, pgx.RowTo[string])
+	if err != nil {
+		return "", classify("exporting the database", err)
+	}
+	return leftOut(names), nil
+}
+
+func leftOut(names []string) string {
+	var lines strings.Builder
+	for _, name := range names {
+		fmt.Fprintf(&lines, "-- Left out: %q\n", name)
+	}
+	return lines.String()
+}
+
 func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, out *bufio.Writer) error {
 	layers := lineage.Of(view, nil)
 	if _, err := tx.Exec(ctx, `SET LOCAL idle_in_transaction_session_timeout = 0`); err != nil {
@@ -77,10 +95,7 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if err != nil {
 		return err
 	}
-	fmt.Fprint(out, script("export_header"))
-	for _, name := range ddl.Omitted(catalog, exportable) {
-		fmt.Fprintf(out, "-- Left out: %q\n", name)
-	}
+	fmt.Fprint(out, script("export_header"), leftOut(ddl.Omitted(catalog, exportable)))
 	if err := export(ctx, tx, exportable, layers, view, extensions, out); err != nil {
 		return err
 	}

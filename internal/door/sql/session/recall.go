@@ -7,18 +7,24 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/tinedb/tine/internal/door/metric"
+	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/door/sql/sqltext"
 	"github.com/tinedb/tine/internal/door/sql/wire"
 	"github.com/tinedb/tine/internal/rows/answers"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // maxQuestion bounds the parameters of a read whose answer is kept.
 const maxQuestion = 4 << 10
+
+var errUnclaimed = sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this node could not record its first write to the branch in time"),
+	"A backup may be running, or the branch's shard may lack a quorum. Try again.")
 
 // hearing gathers the answer to a call, as it is relayed.
 type hearing struct {
@@ -196,7 +202,10 @@ func (t *transaction) announce(c *call) {
 	if p.known == nil || !writes || c.values == nil && !c.execute || c.statement.Kind == sqltext.Notify {
 		return
 	}
-	if err := p.known.Claim(p.waitContext); err != nil {
+	if err := p.known.Claim(p.waitContext); errors.Is(err, pool.ErrBusy) {
+		p.fail(errUnclaimed)
+		return
+	} else if err != nil {
 		p.fail(err)
 		return
 	}

@@ -151,12 +151,16 @@ func Restart(ctx context.Context, main, host *rowstore.Store) error {
 	return unavailable("restarting a row host", err)
 }
 
-// passLentKeys moves main's sequences past the blocks that it lent after its own backup, and before the host's.
+// passLentKeys moves main's sequences and OIDs past the blocks that it lent after its own backup, and before the host's.
 func passLentKeys(ctx context.Context, main, host *rowstore.Store) error {
 	var sequence uint32
 	var last int64
 	lent, _ := host.Pool().Query(ctx, script("host/lent"))
 	_, err := pgx.ForEachRow(lent, []any{&sequence, &last}, func() error {
+		if sequence == 0 {
+			_, err := main.Pool().Exec(ctx, script("main/pass_oids"), last)
+			return err
+		}
 		_, err := main.Pool().Exec(ctx, `SELECT tine.draw_up_to($1, $2) WHERE (tine.sequence_options($1)).seqrelid IS NOT NULL`, sequence, last)
 		return err
 	})

@@ -55,6 +55,9 @@ BEGIN
             -- These take only locks that let readers pass.
             'exclusive', NOT concurrent AND (tag <> 'ALTER TABLE'
                 OR regexp_replace(shape, ' add (constraint [^ ]+ )?foreign key ', ' ', 'g') ~ ' (add|drop|alter(?! (column )?[^ ]+ set statistics )|rename|detach|schema) '),
+            -- The lock that following the statement takes on partitions which PostgreSQL leaves alone. A new key has their rows copied.
+            'partitions', CASE WHEN tag = 'ALTER TABLE' AND shape ~ '^ (if exists )?only .* (add|alter) ' AND shape !~ ' (foreign key|set statistics) '
+                THEN CASE WHEN shape ~ ' primary key ' AND tine.any_cut() THEN 'ACCESS EXCLUSIVE' ELSE 'ACCESS SHARE' END END,
             'detached', CASE WHEN concurrent AND tag = 'ALTER TABLE' THEN ARRAY(
                 SELECT r.named FROM tine.named_relations(s.words, path) r WHERE is_partition AND (r.named IS NOT NULL OR '&' = ANY (s.words))) END);
     END LOOP;
@@ -173,6 +176,50 @@ BEGIN
     END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.lock_soon(target regclass, mode text) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', target, mode);
+END $$;
+
+-- Locks a partitioned table together with its partitions. Whoever has a partition may go on to want the table, as pg_restore does,
+-- so a busy partition is waited for with nothing held. If they are never all free, the statement waits for them as it goes.
+CREATE OR REPLACE FUNCTION tine.lock_partitions(named oid[], mode text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    top CONSTANT regclass := (SELECT oid FROM pg_class c WHERE oid = ANY (named) AND relkind = 'p'
+        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY (named)) LIMIT 1);
+    side CONSTANT int8 := (SELECT id FROM tine.tables WHERE relation = pg_partition_root(top));
+    busy regclass;
+BEGIN
+    IF side IS NULL THEN
+        RETURN;
+    END IF;
+    FOR attempt IN 1 .. 20 + cardinality(named) LOOP
+        busy := NULL;
+        BEGIN
+            PERFORM tine.exclude_readers(side);
+            EXECUTE format('LOCK TABLE ONLY %s', top);
+            FOR busy IN SELECT oid FROM pg_class WHERE oid = ANY (named) AND oid <> top AND relkind IN ('r', 'p') ORDER BY oid LOOP
+                PERFORM tine.lock_soon(busy, mode);
+            END LOOP;
+            RETURN;
+        EXCEPTION WHEN lock_not_available THEN
+            IF busy IS NULL THEN
+                RAISE; -- the caller's own lock_timeout
+            END IF;
+        END;
+        BEGIN
+            EXECUTE format('LOCK TABLE ONLY %s IN %s MODE', busy, mode);
+            RAISE SQLSTATE 'TN000';
+        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+            NULL;
+        END;
+    END LOOP;
+EXCEPTION WHEN undefined_table OR syntax_error THEN
+    NULL; -- one has been dropped or renamed, which the statement will find for itself
+END $$;
+
 -- A transaction with one snapshot can copy a table only if nobody has written it since. This keeps writers out, and
 -- asks the history by building an index on it, which reads the rows that the snapshot hides, deleted ones too.
 CREATE OR REPLACE FUNCTION tine.require_seen(t tine.tables) RETURNS void
@@ -230,7 +277,8 @@ BEGIN
     IF NOT tine.enter() THEN
         RETURN;
     END IF;
-    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, detached oid[]) LOOP
+    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, partitions text, detached oid[]) LOOP
+        PERFORM tine.lock_partitions(step.named, step.partitions) WHERE step.partitions IS NOT NULL;
         PERFORM tine.set_aside(step.changed) WHERE step.changed IS NOT NULL;
         FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, columns name[], leaves oid[]) LOOP
             SELECT * INTO t FROM tine.tables WHERE id = loss.id AND relation IS NOT NULL;

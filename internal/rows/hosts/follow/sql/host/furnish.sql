@@ -33,6 +33,24 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Installs main's version of an extension if this server has it, or else the default.
+CREATE OR REPLACE FUNCTION tine.create_extension(creation text, extension name, wanted text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE concat(creation, (SELECT format(' VERSION %L', version) FROM pg_available_extension_versions WHERE (name, version) = (extension, wanted)));
+END $$;
+
+-- Brings an extension up to main's version, if there is a way from the one that it has.
+CREATE OR REPLACE FUNCTION tine.update_extension(extension name, wanted text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    installed CONSTANT text := (SELECT extversion FROM pg_extension WHERE extname = extension);
+BEGIN
+    IF installed <> wanted AND EXISTS (SELECT FROM pg_extension_update_paths(extension) WHERE (source, target) = (installed, wanted) AND path IS NOT NULL) THEN
+        EXECUTE format('ALTER EXTENSION %I UPDATE TO %L', extension, wanted);
+    END IF;
+END $$;
+
 -- Keeps one of an extension's functions from the public, as main does. Under another version it may have other arguments.
 CREATE OR REPLACE FUNCTION tine.withhold(signature text, schema regnamespace, name name) RETURNS void
 LANGUAGE plpgsql AS $$

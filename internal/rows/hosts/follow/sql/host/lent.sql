@@ -1,3 +1,3 @@
--- The furthest key that a branch here can have drawn from each of main's sequences.
+-- The furthest key that a branch here can have drawn from each of main's sequences. Sequence 0 stands for OIDs.
 SELECT sequence, pg_sequence_last_value(last) FROM tine.blocks, to_regclass(tine.block('last', sequence, increment)) last
-WHERE sequence <> 0 AND pg_sequence_last_value(last) IS NOT NULL
+WHERE pg_sequence_last_value(last) IS NOT NULL

@@ -13,14 +13,14 @@ WITH RECURSIVE users AS (
     SELECT tableoid, oid, oid, NULL::text[], format('CREATE SCHEMA IF NOT EXISTS %I', nspname),
         CASE WHEN nspname ^@ 'tine_was_' THEN format('GRANT USAGE ON SCHEMA %I TO PUBLIC', nspname) END FROM pg_namespace
     UNION ALL
-    SELECT tableoid, oid, extnamespace, NULL, format('CREATE SCHEMA IF NOT EXISTS %2$s; CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %3$s',
-            extname, CASE WHEN extnamespace = 11 THEN 'tine' ELSE extnamespace::regnamespace::text END, extnamespace::regnamespace),
-        -- The host installs its default version, so it takes the functions that a version defines in SQL from main.
-        (SELECT string_agg(nullif(concat_ws('; ', CASE WHEN lanname IN ('sql', 'plpgsql') THEN pg_get_functiondef(objid) END,
+    SELECT tableoid, oid, extnamespace, ARRAY[creation], format('SELECT tine.create_extension(%L, %L, %L)', creation, extname, extversion),
+        -- A host that cannot have main's version keeps another, and takes the functions that a version defines in SQL from main.
+        concat_ws('; ', format('SELECT tine.update_extension(%L, %L)', extname, extversion), (SELECT string_agg(nullif(concat_ws('; ', CASE WHEN lanname IN ('sql', 'plpgsql') THEN pg_get_functiondef(objid) END,
             CASE WHEN NOT has_function_privilege('public', objid, 'EXECUTE') THEN format('SELECT tine.withhold(%L, %L, %L)', objid::regprocedure, pronamespace::regnamespace, proname) END), ''), '; ' ORDER BY objid)
          FROM ONLY pg_depend JOIN pg_proc p ON (p.tableoid, p.oid) = (classid, objid) JOIN pg_language l ON l.oid = prolang
-         WHERE refclassid = e.tableoid AND refobjid = e.oid)
-    FROM pg_extension e
+         WHERE refclassid = e.tableoid AND refobjid = e.oid))
+    FROM pg_extension e, format('CREATE SCHEMA IF NOT EXISTS %2$s; CREATE EXTENSION IF NOT EXISTS %1$I SCHEMA %3$s',
+        extname, CASE WHEN extnamespace = 11 THEN 'tine' ELSE extnamespace::regnamespace::text END, extnamespace::regnamespace) creation
     UNION ALL
     SELECT c.tableoid, oid, collnamespace, NULL, tine.define_collation(c), NULL FROM pg_collation c WHERE oid >= 16384
     UNION ALL

@@ -1,0 +1,13 @@
+# A parallel restore of partitions deadlocked, and left out rows
+
+**How it showed.** With a fork alive, `pg_restore --jobs 4` into main failed a partition's `COPY` in 9 of 12 runs.
+
+**Found by.** The tester of the operator's tools.
+
+**Cause.** One worker held a partition, and needed its parent to check the rows. Another held the parent for `ALTER TABLE ONLY … ADD PRIMARY KEY`, and Tine's trigger then waited for the partitions, which PostgreSQL leaves alone.
+
+**Fix.** Before such a statement, `tine.lock_partitions` takes the parent and its partitions together. If a partition is busy it lets all go, waits for that one, and starts again. Simply locking the partitions first would have deadlocked with ordinary writers, which lock the parent first.
+
+**Test.** `test/bugs/operating/C-parallel-restore-of-partitions-deadlocks-and-leaves-out-rows`
+
+**Cost.** The statement still waits for busy partitions. After some twenty tries it goes ahead as before, and a transaction that already holds the parent can still deadlock.
