@@ -12,3 +12,5 @@ The first guess was that another pass had overwritten the wrapper, but the serve
 **Cost.** Such a statement is refused even if it would have converted no value.
 
 **Test.** `test/bugs/guards/B-a-cast-runs-mains-later-function-that-ignores-its-argument`
+
+**Tried afterwards.** It held for `UPDATE`, `ON CONFLICT`, `VALUES`, views, and statements that an earlier and a later fork had both prepared. The first fix missed five forms, as did the code before it: a function that the cast's function calls, `SET (a) = (SELECT …)`, a default, and in PL/pgSQL an assignment and the cast of a parameter.

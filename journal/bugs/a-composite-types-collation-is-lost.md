@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-a-composite-types-collation-is-lost`
 
 **Cost.** A branch from before the upgrade sees such a type as changed when it takes main, and its exports lack the collation until then.
+
+**Tried afterwards.** Six forks from 0.4.0 read and merged after the upgrade, three of them after taking main. New types kept their collations on a row host, in an array and on a `name`. But once such a type had landed from a host, renaming its collation on main stopped that host from following, as it did not before.

@@ -11,3 +11,5 @@
 **Cost.** If a node of an earlier release died in the swap of such a file, the old file is kept beside its path.
 
 **What is left.** A file that was sparse when it was attached is preserved with its zeros. Any large file still holds up the step that it is in.
+
+**Tried afterwards.** An attached and a new sparse file of over 1 GiB matched plain copies after each of three rounds of random writes and truncations. Two that differed in the place of one byte were a conflict.

@@ -13,3 +13,5 @@
 **Cost.** One more process for each mount process that has had a recall.
 
 **What is left.** It does not help if both are killed at once, as with a whole control group, or in the moment in which the heir starts. Before Linux 6.9 it cannot reach a request that had been read. `umount -f` ends such a hang. The kernel's own timeout on requests was rejected, since it would end a mount that is only paused, or whose caller waits for a lock.
+
+**Tried afterwards.** A mount process was killed while idle, after recalls. Its helper ended, and the mount failed at once.

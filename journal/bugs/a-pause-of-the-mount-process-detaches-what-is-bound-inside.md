@@ -13,3 +13,5 @@
 **What is left, or did not work.** The earlier guess, that there is no time for notices after a pause, was wrong: callers can wait. The kernel still drops every name in three cases. A caller has a directory locked for 0.5 s while another client has changed one of the names there; a scan's scout is out; or the kernel has over 262,144 names. The first cannot be helped, since its caller must not pass and the notice cannot be sent. A [bound file](a-recall-detaches-a-file-that-is-bound-inside.md) is another matter.
 
 The kernel's mailing list reports that some kernels after c9ba789dad15 ignore the notice for a name that is absent. Recalls already relied on it. Linux 7.3 heeds it, and no other was tried.
+
+**Tried afterwards.** Another mount removed, replaced, renamed and edited files, hard links among them, while callers looked up, listed and renamed in the directory. In four rounds with a pause past the lease and four without, no answer was stale. Nothing was bound inside.

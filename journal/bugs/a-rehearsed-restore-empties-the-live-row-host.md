@@ -12,3 +12,5 @@ That dropped Tine's schemas from the live host, which had the only copy of its b
 **Test.** `test/bugs/operating/A-a-rehearsed-restore-empties-the-live-row-host`
 
 **Cost.** Such a host that has branches can be removed only with `--lost`. If it is nobody's, its copy of main has to be dropped by hand.
+
+**Tried afterwards.** The rehearsal was told to discard the branch, remove the host with and without `--lost`, add it again, and detach. The live fork kept its row. Calls that need the refused host had not returned after 20 s.

@@ -22,3 +22,5 @@ Someone who has only the live tree removes the sign.
 **Test.** `test/bugs/operating/A-a-rehearsed-restore-takes-a-stopped-clusters-tree`; `test/bugs/operating/A-a-rehearsed-restore-takes-the-live-stand-ins`; `TestBackupAndRestore`; `TestRestoredClusterTakesOnlyAStoreThatNobodyDefends`
 
 **Cost.** A backup fails if the tree or the bucket cannot be written. Stand-ins keep a mark for each backup. A restore that fails after taking a store needs a fresh copy of it.
+
+**Tried afterwards.** Four restores in a row on three nodes held, with a real tree and stand-ins for objects, also when the first was made by 0.4.0. The live tree was refused, and taken once its sign was removed. It did not hold for a backup by 0.4.0, which leaves no sign: a rehearsal took the tree of a stopped cluster that had not yet been upgraded. After the upgrade it was refused.

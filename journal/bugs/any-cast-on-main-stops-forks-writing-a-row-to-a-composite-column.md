@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/D-any-cast-on-main-stops-forks-writing-a-row-to-a-composite-column`. Its first version showed [another bug](a-cast-runs-mains-later-function-that-ignores-its-argument.md).
 
 **Cost.** None.
+
+**Tried afterwards.** It held for arrays of rows, single fields, nulls, and fields with a length or a collation. `ROW(t.*)` still failed.

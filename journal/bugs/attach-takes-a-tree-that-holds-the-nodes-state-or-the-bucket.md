@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-attach-takes-a-tree-that-holds-the-nodes-state-or-the-bucket`
 
 **Cost.** A cluster with such a config must move the inner directory before it starts.
+
+**Tried afterwards.** It held for relative paths, links, `file://`, `..`, folders that do not exist yet, and one folder as both stores. Siblings with a common prefix, and stores inside `dir`, passed the check.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/D-cancelled-async-landing-lands-later`
 
 **Cost.** None.
+
+**Tried afterwards.** Eight of 16 landings in one queue were cancelled at random times, two of them after their checks had passed. Only the other eight landed. Twelve programs that ended straight after a cancellation all exited. No trial was left.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-conditional-get-says-not-modified-after-a-revert`
 
 **Cost.** An object has another `Last-Modified` in the target than in the source.
+
+**Tried afterwards.** Merges, refreshes, a revert and its revert, over a directory as the bucket, gave no false conflict, and left nothing for a rescan to adopt.

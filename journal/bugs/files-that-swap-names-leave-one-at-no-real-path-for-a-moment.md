@@ -11,3 +11,5 @@
 **Cost.** Such a file is written twice, and readers of the tree can see the copy. Each round of write-back reads its paths from the index once more.
 
 **What is left, or did not work.** Objects get no copy, since each new key could set off a bucket's notifications. Nor does a file if the root cannot be written, if its new path had already failed, or if its two names fall into different rounds. At first a name that was listed twice was taken for two that differ in case, and got a copy that it did not need.
+
+**Tried afterwards.** The real tree ended equal to main, with no copy left, after 15 random swaps and moves with a hard link and kills of the node. So it did when a destination was busy, removed meanwhile, or changed outside and rescanned.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/migrations/B-identity-that-was-serial-draws-from-the-old-sequence-in-a-fork`; `test/bugs/migrations/D-serial-made-identity-breaks-a-forks-catalogs-and-ddl`
 
 **Cost.** Forks from before the upgrade keep the wrong description.
+
+**Tried afterwards.** It held on a row host, in an export, for a partitioned table, and through a restart of the identity, a rename, a drop and the way back to a serial. While a column owns both sequences, `pg_get_serial_sequence` gave the identity's in a fork and the old one on main.

@@ -11,3 +11,5 @@
 **Cost:** the limit. Removing one of main's files takes room too.
 
 **What did not work:** a plain quarter of the budget, with which that node peaked at 537 MiB. It now peaks at 482 to 488. Writes that race can each pass the limit by their own size, and several full lineages that are in use at once are not counted together.
+
+**Tried afterwards.** At the limit, a default mount could append to, replace and remove the branch's files, but not rename one or overwrite a byte in its middle. A local mount that had passed the limit refused removals too, and its branch could not be merged.

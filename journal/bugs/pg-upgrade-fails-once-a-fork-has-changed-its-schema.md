@@ -14,3 +14,5 @@
 
 The case failed once after the fix, because its node never listened again, and the logs were gone. Other clusters were starting, and one can be given the ports of one that is stopped.
 That was not proved. Each case now has a network of its own.
+
+**Tried afterwards.** `pg_upgrade` to the same version showed a regression in the first fix: the rights came back, and the version gave no cause to set up again. A fork's default then ran `pg_stat_get_db_numbackends`.

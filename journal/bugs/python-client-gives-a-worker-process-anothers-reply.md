@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-python-client-gives-a-worker-process-anothers-reply`; `test_a_forked_process_can_use_asyncio`
 
 **Cost.** None.
+
+**Tried afterwards.** It held for workers that each ran four threads and forked again.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/migrations/D-refreshed-fork-conflicts-over-a-table-that-it-never-touched`
 
 **Cost.** None.
+
+**Tried afterwards.** A fork that made an index again landed after main had added a column to the table.

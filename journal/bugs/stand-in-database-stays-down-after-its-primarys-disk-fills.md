@@ -13,3 +13,5 @@
 **Cost.** A query at each look at a standby.
 
 **What did not work.** Making the log's directory read-only showed it in none of eight tries: the standbys had not yet been sent the first part. The test keeps the primary from opening the segment until they have. Having the primary switch segments was rejected, since a standby could then confirm a place in the log without having all before it.
+
+**Tried afterwards.** Its test passed three times on PostgreSQL 18 and once on 15. No other fault was tried.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-write-back-does-not-revert-an-extended-attribute`
 
 **What is left.** The ledger has no such note for a merge that an earlier release wrote back.
+
+**Tried afterwards.** It held for a changed attribute, an added one and a mode. One that was then set outside Tine outlasted an edit.
