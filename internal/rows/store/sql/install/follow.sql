@@ -292,6 +292,7 @@ BEGIN
     END IF;
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
     PERFORM tine.before_refresh(path, backslashes) WHERE TG_TAG = 'REFRESH MATERIALIZED VIEW';
+    PERFORM tine.before_attaching_key(path, backslashes) WHERE TG_TAG = 'ALTER INDEX';
     IF TG_TAG ~ '^(DROP|ALTER (TABLE|TYPE|DOMAIN|COLLATION|SCHEMA|EXTENSION|VIEW|MATERIALIZED VIEW|FOREIGN TABLE)$)' AND tine.enter()
        OR TG_TAG = 'CREATE VIEW' AND tine.enter_if_a_view_is_stored() THEN
         plan := tine.plan_ddl(TG_TAG, path, backslashes);

@@ -55,9 +55,8 @@ BEGIN
             -- These take only locks that let readers pass.
             'exclusive', NOT concurrent AND (tag <> 'ALTER TABLE'
                 OR regexp_replace(shape, ' add (constraint [^ ]+ )?foreign key ', ' ', 'g') ~ ' (add|drop|alter(?! (column )?[^ ]+ set statistics )|rename|detach|schema) '),
-            -- The lock that following the statement takes on partitions which PostgreSQL leaves alone. A new key has their rows copied.
-            'partitions', CASE WHEN tag = 'ALTER TABLE' AND shape ~ '^ (if exists )?only .* (add|alter) ' AND shape !~ ' (foreign key|set statistics) '
-                THEN CASE WHEN shape ~ ' primary key ' AND tine.any_cut() THEN 'ACCESS EXCLUSIVE' ELSE 'ACCESS SHARE' END END,
+            -- Describing the table will read partitions that PostgreSQL leaves alone.
+            'partitions', tag = 'ALTER TABLE' AND shape ~ '^ (if exists )?only .* (add|alter) ' AND shape !~ ' (foreign key|set statistics) ',
             'detached', CASE WHEN concurrent AND tag = 'ALTER TABLE' THEN ARRAY(
                 SELECT r.named FROM tine.named_relations(s.words, path) r WHERE is_partition AND (r.named IS NOT NULL OR '&' = ANY (s.words))) END);
     END LOOP;
@@ -220,6 +219,29 @@ EXCEPTION WHEN undefined_table OR syntax_error THEN
     NULL; -- one has been dropped or renamed, which the statement will find for itself
 END $$;
 
+-- Attaching the last partition's index can give a table its key, and it then gets new side tables, for which it is locked whole.
+CREATE OR REPLACE FUNCTION tine.before_attaching_key(path name[], backslashes bool) RETURNS void
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+    unfinished CONSTANT oid[] := ARRAY(SELECT indrelid FROM pg_index i WHERE indisunique AND NOT indisvalid
+        AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = i.indrelid AND indisprimary AND indisvalid));
+    root oid;
+BEGIN
+    IF unfinished = '{}' THEN
+        RETURN;
+    ELSIF NOT tine.enter() THEN
+        RETURN;
+    END IF;
+    FOR root IN SELECT DISTINCT pg_partition_root(named)::oid
+        FROM jsonb_to_recordset(tine.running_statements('ALTER INDEX', backslashes)) AS s (words text[]), tine.named_relations(s.words, path)
+        WHERE is_partition AND pg_partition_root(named) = ANY (unfinished) ORDER BY 1
+    LOOP
+        PERFORM tine.lock_partitions(ARRAY(
+            WITH RECURSIVE tree (part) AS (SELECT root UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part) TABLE tree), 'ACCESS EXCLUSIVE');
+    END LOOP;
+    PERFORM tine.leave();
+END $$;
+
 -- A transaction with one snapshot can copy a table only if nobody has written it since. This keeps writers out, and
 -- asks the history by building an index on it, which reads the rows that the snapshot hides, deleted ones too.
 CREATE OR REPLACE FUNCTION tine.require_seen(t tine.tables) RETURNS void
@@ -277,8 +299,8 @@ BEGIN
     IF NOT tine.enter() THEN
         RETURN;
     END IF;
-    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, partitions text, detached oid[]) LOOP
-        PERFORM tine.lock_partitions(step.named, step.partitions) WHERE step.partitions IS NOT NULL;
+    FOR step IN SELECT * FROM jsonb_to_recordset(findings::jsonb) AS (changed jsonb, losses jsonb, named oid[], exclusive bool, partitions bool, detached oid[]) LOOP
+        PERFORM tine.lock_partitions(step.named, 'ACCESS SHARE') WHERE step.partitions;
         PERFORM tine.set_aside(step.changed) WHERE step.changed IS NOT NULL;
         FOR loss IN SELECT * FROM jsonb_to_recordset(step.losses) AS (id int8, whole bool, columns name[], leaves oid[]) LOOP
             SELECT * INTO t FROM tine.tables WHERE id = loss.id AND relation IS NOT NULL;
