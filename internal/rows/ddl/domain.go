@@ -37,13 +37,53 @@ func (e *evolution) validateDomain(before, after *schema.Type) error {
 // rebindDomains returns the table with each column of a domain cast to the one that it has in catalog.
 func rebindDomains(table *schema.Table, catalog *schema.Catalog) *schema.Table {
 	for i, c := range table.Columns {
-		if real := Realize(catalog, declared(&c)); c.Type != c.Stored && real != c.Type && real != declared(&c) {
+		real, domain := Realize(catalog, declared(&c)), domainOf(catalog, &c)
+		if c.Type != c.Stored && real != c.Type && (real != declared(&c) || domain != nil && givesWay(&c, domain)) {
 			copied := *table
 			copied.Columns = slices.Clone(table.Columns)
 			copied.Columns[i].Declared, copied.Columns[i].Type, table = declared(&c), real, &copied
 		}
 	}
 	return table
+}
+
+// domainOf returns a column's type, if that is a domain.
+func domainOf(catalog *schema.Catalog, c *schema.Column) *schema.Type {
+	name, rest := schema.SplitName(declared(c))
+	if i := slices.IndexFunc(catalog.Types, func(t *schema.Type) bool { return t.Name == name && t.Domain != nil }); i >= 0 && rest == "" {
+		return catalog.Types[i]
+	}
+	return nil
+}
+
+// withDomainDefaults returns the table with the default of its domain in catalog for each column that has none of its own.
+// No definition of a table shows those, so no merge of tables brings them.
+func withDomainDefaults(table *schema.Table, catalog *schema.Catalog) *schema.Table {
+	follow := func(columns []schema.Column) (_ []schema.Column, changed bool) {
+		for i, c := range columns {
+			typed := table.Column(c.Name)
+			if typed == nil || typed.Generated != "" || plainDefault(&c) != "" {
+				continue
+			}
+			if t := domainOf(catalog, typed); t != nil && t.Domain.Default != c.Default {
+				columns, changed = slices.Clone(columns), true
+				columns[i].Default, columns[i].DomainDefault = t.Domain.Default, t.Domain.Default != ""
+			}
+		}
+		return columns, changed
+	}
+	followed, changed := *table, false
+	followed.Columns, changed = follow(table.Columns)
+	for i, p := range table.Partitions {
+		if own, differs := follow(p.Own); differs {
+			followed.Partitions, changed = slices.Clone(followed.Partitions), true
+			followed.Partitions[i].Own = own
+		}
+	}
+	if !changed {
+		return table
+	}
+	return &followed
 }
 
 // Unchecked reports whether rows that were written under one catalog may break the domains that the table has under another.

@@ -60,6 +60,9 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 		Sequences: mergeList(m, objects[*schema.Sequence]("sequence", nil), m.Base.Sequences, m.Ours.Sequences, m.Theirs.Sequences, current.Sequences),
 		Types:     mergeList(m, objects("type", m.enum), m.Base.Types, m.Ours.Types, m.Theirs.Types, current.Types),
 	}
+	if m.ToBranch {
+		m.keepStorage(merged)
+	}
 	tables := objects("table", m.table)
 	tables.holdsRows, tables.divisible = true, true
 	tables.rebuilt = func(base, ours *schema.Table) bool {
@@ -72,7 +75,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	merged.Tables = mergeList(m, tables, m.Base.Tables, m.Ours.Tables, m.Theirs.Tables, current.Tables)
 	for i, table := range merged.Tables {
 		if m.ToBranch {
-			merged.Tables[i] = rebind(table, m.Base, merged)
+			merged.Tables[i] = withDomainDefaults(rebind(table, m.Base, merged), merged)
 		}
 	}
 	m.checkLabels(merged)

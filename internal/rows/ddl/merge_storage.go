@@ -25,7 +25,7 @@ func (m *Merge) Restate() {
 	}
 	ours.Views = twins(m, m.Base.Views, ours.Views, m.Theirs.Views, true)
 	ours.Functions = twins(m, m.Base.Functions, ours.Functions, m.Theirs.Functions, true)
-	ours.Sequences = twins(m, m.Base.Sequences, ours.Sequences, m.Theirs.Sequences, !m.ToBranch)
+	ours.Sequences = twins(m, m.Base.Sequences, ours.Sequences, m.Theirs.Sequences, true)
 	ours.Types = twins(m, m.Base.Types, ours.Types, m.Theirs.Types, !m.ToBranch)
 	base.Views = twins(m, m.Base.Views, m.Base.Views, m.Theirs.Views, true)
 	m.Base, m.Ours = &base, &ours
@@ -43,7 +43,7 @@ func storedAs(t, base, like *schema.Table) *schema.Table {
 		c := &stored.Columns[i]
 		c.ID = t.ColumnID(c)
 		was, l := base.ColumnByID(c.ID), like.ColumnByID(c.ID)
-		if sameValues(t, c, base, was) && sameValues(base, was, like, l) {
+		if (sameValues(t, c, base, was) || bypasses(c, was)) && sameValues(base, was, like, l) {
 			c.Field, c.Type, c.Declared, c.Stored, c.Converted = l.Field, l.Type, l.Declared, l.Stored, l.Converted
 			c.Extra, c.Missing, c.Was, c.Convert = l.Extra, l.Missing, l.Was, l.Convert
 		}
@@ -57,6 +57,21 @@ func sameValues(at *schema.Table, a *schema.Column, bt *schema.Table, b *schema.
 		return false
 	}
 	return at.ID != bt.ID || a.Field == b.Field || Root(a).Field != Root(b).Field
+}
+
+// bypasses reports whether a column lacks only the field in which base holds its values as a branch's copy of an enum.
+// So it is with main's, once that branch has landed. Versions written under base cannot be read without that field.
+func bypasses(c, base *schema.Column) bool {
+	if base == nil || declared(c) != declared(base) || c.Converted != base.Converted || Root(c).Stored != Root(base).Stored {
+		return false
+	}
+	for from := c; from != nil; from = from.Was {
+		if from.Field == base.Field {
+			return false
+		}
+	}
+	held, _ := schema.SplitName(base.Stored)
+	return base.Was != nil && (held.Annexed() || base.Stored == Root(base).Stored) && c.Collation == base.Collation
 }
 
 // Recomputed reports whether two generations of a generated column have other expressions, beyond the names of columns.
@@ -114,7 +129,22 @@ func twins[T interface {
 	return ours
 }
 
-// checkStorage reports what the source has changed or used in its own copy of a type or sequence, where the target has another.
+// keepStorage leaves the target, a branch, drawing from the sequences that it has, whatever their definitions become.
+// It keeps its own copy of a type too, unless that changes.
+func (m *Merge) keepStorage(merged *schema.Catalog) {
+	for i, s := range merged.Sequences {
+		if theirs := schema.Counterpart(m.Theirs.Sequences, s); theirs != nil && theirs.OID != s.OID {
+			merged.Sequences[i] = s.DrawingFrom(theirs)
+		}
+	}
+	for i, t := range merged.Types {
+		if theirs := schema.Counterpart(m.Theirs.Types, t); theirs != nil && theirs != t && !theirs.Inherited() && define(theirs) == define(t) {
+			merged.Types[i] = theirs
+		}
+	}
+}
+
+// checkStorage reports what the source has changed or used in its own copy of a type, where the target has another.
 func (m *Merge) checkStorage(merged *schema.Catalog) {
 	const advice = "; fork main afresh, and make the change there"
 	for _, label := range m.unfit {
@@ -122,8 +152,8 @@ func (m *Merge) checkStorage(merged *schema.Catalog) {
 	}
 	for _, enum := range merged.Types {
 		if m.ToBranch {
-			m.checkRelabelled(enum, m.Ours)
-			m.checkRelabelled(enum, m.Theirs)
+			m.checkRelabelled(merged, enum, m.Ours)
+			m.checkRelabelled(merged, enum, m.Theirs)
 		}
 	}
 	for _, table := range merged.Tables {
@@ -139,21 +169,29 @@ func (m *Merge) checkStorage(merged *schema.Catalog) {
 	}
 }
 
-// checkRelabelled reports the columns that one side has added with an enum's old labels, if the other has both renamed
+// checkRelabelled reports the columns that one side has added or stored anew with an enum's old labels, if the other has both renamed
 // and added some. Labels are matched by their places, so nothing then says what those values have become.
-func (m *Merge) checkRelabelled(enum *schema.Type, side *schema.Catalog) {
+func (m *Merge) checkRelabelled(merged *schema.Catalog, enum *schema.Type, side *schema.Catalog) {
 	base, had := schema.Counterpart(m.Base.Types, enum), schema.Counterpart(side.Types, enum)
-	if base == nil || had == nil || enum.Real == nil || len(base.Labels) == len(enum.Labels) ||
+	if base == nil || had == nil || enum.Real == nil && had.Inherited() || len(base.Labels) == len(enum.Labels) ||
 		!slices.ContainsFunc(had.Labels, func(label string) bool { return !slices.Contains(enum.Labels, label) }) {
 		return
 	}
 	for _, table := range side.Tables {
 		was := cmp.Or(schema.Counterpart(m.Base.Tables, table), &schema.Table{})
 		for _, c := range table.Columns {
-			if name, _ := schema.SplitName(declared(&c)); name == had.Name && was.ColumnByID(table.ColumnID(&c)) == nil {
+			id := table.ColumnID(&c)
+			now, ours := counterColumn(merged, table, id), counterColumn(m.Ours, table, id)
+			rebound := now != nil && now.Was != nil && now.Was.Field == c.Field && ours != nil && ours.Field != now.Field && side == m.Theirs
+			if name, _ := schema.SplitName(declared(&c)); name == had.Name && (was.ColumnByID(id) == nil || rebound) {
 				m.conflict(table.Display(), "column "+c.Name, "the other side has both renamed and added labels of its type; make one side's changes on a fork of the other",
 					"", defineColumn(&c), define(enum), false, false)
 			}
 		}
 	}
+}
+
+// counterColumn finds a column of a table in another catalog, or returns nil.
+func counterColumn(c *schema.Catalog, table *schema.Table, id string) *schema.Column {
+	return cmp.Or(schema.Counterpart(c.Tables, table), &schema.Table{}).ColumnByID(id)
 }

@@ -57,14 +57,20 @@ func (e *evolution) followTypes() error {
 	return nil
 }
 
+// givesWay reports whether a column has a branch's copy of one of main's types, where a merge has brought main's own again.
+func givesWay(c *schema.Column, t *schema.Type) bool {
+	held, _ := schema.SplitName(c.Type)
+	return t.Real == nil && t.Origin == nil && held.Annexed()
+}
+
 // rebind returns the table with each enum column stored as the type that it has in catalog to.
 func rebind(table *schema.Table, from, to *schema.Catalog) *schema.Table {
 	for i, c := range table.Columns {
 		name, _ := schema.SplitName(declared(&c))
 		j := slices.IndexFunc(to.Types, func(t *schema.Type) bool {
-			return t.Name == name && t.Kind == "e" && t.Real != nil
+			return t.Name == name && t.Kind == "e" && (t.Real != nil || givesWay(&c, t) && !slices.Contains(table.Key, c.Name))
 		})
-		if j < 0 || slices.Contains(mentions(c.Stored), *to.Types[j].Real) {
+		if j < 0 || slices.Contains(mentions(c.Stored), to.Types[j].Home()) {
 			continue
 		}
 		enum := to.Types[j]

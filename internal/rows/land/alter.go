@@ -71,6 +71,10 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		st.unplaced = ddl.Unplaced(st.agreed, st.ours, merged)
 	}
 	if m.ToBranch && len(st.Conflicts) == 0 && st.plan.Undo == nil {
+		var err error
+		if merged.Sequences, err = st.rejoined(ctx, merged.Sequences); err != nil {
+			return err
+		}
 		if err := st.fitStorage(ctx, merged); err != nil {
 			return err
 		}

@@ -17,6 +17,32 @@ func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]ui
 	return ask.All[uint32](ctx, ld.Pool, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
 }
 
+// rejoined returns the sequences of the target, a branch, with main's in place of each that a branch made and main has since
+// been given, if the source has that. One stays the target's own while it is ahead of main's, which would repeat its keys.
+func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
+	sequences = slices.Clone(sequences)
+	for i, own := range sequences {
+		if own.Real == nil || st.plan.Undo != nil || st.target.IsMainNow() {
+			continue
+		}
+		mains := schema.Counterpart(st.ours.Sequences, own)
+		if mains == nil || mains.Real != nil || mains.Shape() != own.Shape() {
+			continue
+		}
+		targets, cuts := st.target.Arrays()
+		caughtUp, err := ask.One[bool](ctx, st.conn, `
+			SELECT ((mains.last_value::numeric - own.last_value) / $1::int8 + mains.is_called::int - own.is_called::int >= 0) IS TRUE
+			FROM tine.sequence_state($2) mains, tine.state_in(tine.position($3, $4, $5::text[]::pg_snapshot[]), tine.own_readings($6), $7) own`,
+			own.Shape().Increment, mains.OID, own.OID, targets, cuts, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target)))
+		if err != nil {
+			return nil, err
+		} else if caughtUp {
+			sequences[i] = own.DrawingFrom(mains)
+		}
+	}
+	return sequences, nil
+}
+
 // advanceSequences moves the target's sequences past what the source may have drawn elsewhere. It moves none back.
 func (st *staging) advanceSequences(ctx context.Context) error {
 	sources, sourceCuts := lineage.Of(st.plan.Source, st.plan.Layers[0]).Arrays()
@@ -31,7 +57,7 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 		}
 		shape := theirs.Shape().SQL()
 		_, err := st.conn.Exec(ctx, `SELECT tine.catch_up($1, $2::text[]::pg_snapshot[], $3, $4, `+shape+`, tine.position($5, $6, $7::text[]::pg_snapshot[]), $8)`,
-			targets, targetCuts, theirs.OID, theirs.Name.Name, ours.OID, sources, sourceCuts, set && was != nil && was.Shape().SQL() != shape)
+			targets, targetCuts, theirs.OID, theirs.Name.Name, ours.OID, sources, sourceCuts, (set || ours.OID != theirs.OID) && was != nil && was.Shape().SQL() != shape)
 		if err != nil {
 			return err
 		}

@@ -228,7 +228,11 @@ func (st *staging) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if st.altering() || st.regrants() != nil {
+	sequences, err := st.rejoined(ctx, st.found.Sequences)
+	if err != nil {
+		return err
+	}
+	if st.altering() || st.regrants() != nil || !slices.Equal(sequences, st.found.Sequences) {
 		err = st.alter(ctx, func() error { return st.land(ctx) })
 	} else if err = st.checkLosses(ctx, st.found); err == nil {
 		err = st.land(ctx)

@@ -141,7 +141,7 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 			numbers[o.OID] = oid
 		} else if oid := shared[o.key()]; oid != 0 {
 			numbers[o.OID] = oid
-		} else if oid := given.of(o.key()); oid != 0 && (o.Catalog != "pg_type" || ddl.Realize(users, o.Identity) == o.Identity) {
+		} else if oid := given.of(o.key()); oid != 0 && (o.Catalog != "pg_type" || numbers[o.OID] == 0 || !described(users, o)) {
 			numbers[o.OID] = oid
 		}
 		for hash := crc32.ChecksumIEEE([]byte(o.key())); numbers[o.OID] == 0; hash++ {
@@ -160,6 +160,12 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 		}
 	}
 	return nil
+}
+
+// described reports whether a type is one of the user's enums, domains or composite types, or an array of one.
+func described(users *schema.Catalog, o object) bool {
+	name, _ := schema.SplitName(o.Identity)
+	return ddl.Realize(users, o.Identity) != o.Identity || slices.ContainsFunc(users.Types, func(t *schema.Type) bool { return t.Name == name })
 }
 
 // populate marks the materialized views that hold rows, as none in a scratch database does.

@@ -214,6 +214,13 @@ type Sequence struct {
 	Real *Name `json:"real"` // where it was made, if in a branch
 }
 
+// DrawingFrom returns a sequence with the definition of s, and the values of another copy of it.
+func (s *Sequence) DrawingFrom(other *Sequence) *Sequence {
+	moved := *s
+	moved.OID, moved.Origin, moved.Real = other.OID, other.Origin, other.Real
+	return &moved
+}
+
 // Shape is what decides a sequence's values.
 type Shape struct {
 	Increment, Min, Max, Start int64

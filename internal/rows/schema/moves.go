@@ -36,7 +36,10 @@ const (
 func (t *Type) Home() Name { return *cmp.Or(t.Real, &t.Name) }
 
 // Inherited reports whether the type is main's, or a copy of that. It may then have labels that this description lacks.
-func (t *Type) Inherited() bool { return t.Real == nil || !strings.HasPrefix(t.Real.Schema, "tine_a_") }
+func (t *Type) Inherited() bool { return t.Real == nil || !t.Real.Annexed() }
+
+// Annexed reports whether the name is that of a real type or sequence which a branch has made.
+func (n Name) Annexed() bool { return strings.HasPrefix(n.Schema, "tine_a_") }
 
 // Respell returns the name in the database of a type or collation that a definition names.
 func (c *Catalog) Respell(text string) string {

@@ -106,7 +106,7 @@ DECLARE
     held int8;
     value int8;
 BEGIN
-    IF inherited IS NULL THEN
+    IF inherited IS NULL AND (columns = '{}' OR tine.sequence_file(sequence) IS NOT NULL) THEN -- a branch made it, or a merge brought it
         RETURN tine.draw(sequence);
     END IF;
     latest := tine_run.drawn() ->> sequence::text;
@@ -131,7 +131,7 @@ BEGIN
             NULL;
         END;
     END IF;
-    held := tine.last_held(inherited, shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
+    held := tine.last_held(coalesce(inherited, 'null'), shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
     IF value BETWEEN shape[2] AND shape[3] AND ((value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
         RETURN value;
     END IF;
