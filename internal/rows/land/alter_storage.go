@@ -49,7 +49,13 @@ func (st *staging) fitStorage(ctx context.Context, merged *schema.Catalog) error
 
 // fitColumns returns table with every column readable from the side tables of theirs, or nil if there is no way.
 func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.Table) (*schema.Table, error) {
-	if ours.Private && ours.ID == theirs.ID || !ddl.Related(ours, theirs) {
+	if ours.Private && ours.ID == theirs.ID {
+		return table, nil
+	} else if !ddl.Related(ours, theirs) {
+		// Main's table continues only the latest branch's that it was made from. Neither side has rebuilt it, yet no row can pass.
+		if agreed := schema.Counterpart(st.agreed.Tables, ours); agreed != nil && ddl.Related(agreed, ours) && ddl.Related(agreed, theirs) {
+			return nil, nil
+		}
 		return table, nil
 	}
 	l := newLanding(st.plan, ours, nil, lineage.Table{Table: ours})

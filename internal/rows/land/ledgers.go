@@ -114,7 +114,7 @@ func (l *landing) SettlingExtras(row, removals string) string {
 // LandingExtras is that of the source's entry o.
 func (l *landing) LandingExtras() string { return l.SettlingExtras("o", render("settled removals", l)) }
 
-// outlastsCancellations reports whether the source's writes to a table that the target has dropped are more than main's copies of the target's own.
+// outlastsCancellations reports whether the source's writes to a table that the target has dropped or rebuilt are more than main's copies of the target's own.
 func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table) (bool, error) {
 	had := schema.Counterpart(st.agreed.Tables, ours)
 	l := newLanding(st.plan, ours, nil, lineage.Table{Table: had, Layers: st.target})

@@ -312,7 +312,7 @@ func (st *staging) pair(ctx context.Context) error {
 			continue // it is yet to be made, or a choice has left it out
 		}
 		news, err := st.sourceWrote(ctx, ours)
-		if err == nil && news && theirs == nil {
+		if err == nil && news {
 			news, err = st.outlastsCancellations(ctx, ours)
 		}
 		if err != nil {
