@@ -44,11 +44,15 @@ func storedAs(t, base, like *schema.Table) *schema.Table {
 		c.ID = t.ColumnID(c)
 		was, l := base.ColumnByID(c.ID), like.ColumnByID(c.ID)
 		if (sameValues(t, c, base, was) || bypasses(c, was)) && sameValues(base, was, like, l) {
-			c.Field, c.Type, c.Declared, c.Stored, c.Converted = l.Field, l.Type, l.Declared, l.Stored, l.Converted
-			c.Extra, c.Missing, c.Was, c.Convert = l.Extra, l.Missing, l.Was, l.Convert
+			storeAs(c, l)
 		}
 	}
 	return &stored
+}
+
+func storeAs(c, like *schema.Column) {
+	c.Field, c.Type, c.Declared, c.Stored, c.Converted = like.Field, like.Type, like.Declared, like.Stored, like.Converted
+	c.Extra, c.Missing, c.Was, c.Convert = like.Extra, like.Missing, like.Was, like.Convert
 }
 
 // sameValues reports whether two columns have one type, and neither is computed from the other.

@@ -58,6 +58,10 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 		if own := ours.ColumnByID(c.ID); m.ToBranch && rebuilt && own != nil && defineColumn(own) == defineColumn(&c) {
 			merged.Columns[i] = *own
 			merged.Columns[i].ID = c.ID
+		} else if m.ToBranch && rebuilt && own != nil && columnType(own) == columnType(&c) && own.Generated == c.Generated && own.Converted == c.Converted {
+			// The source has left out the target's change to the column, such as a new name.
+			storeAs(&merged.Columns[i], own)
+			merged.Columns[i].Equal = own.Equal
 		}
 	}
 	if m.ToBranch && broughtBack(ours, current) {

@@ -109,7 +109,7 @@ func (s Scope) Relation(name schema.Name) Relation {
 		switch {
 		case in == "pg_temp" && (name.Schema != "" || slices.Contains(s.Temp, name.Name)):
 			return Relation{Name: full, Temp: true}
-		case s.Server.Relations[name.Name] == in:
+		case in != "" && s.Server.Relations[name.Name] == in: // an empty search_path names one schema, ""
 			return Relation{Name: full, System: true}
 		}
 	}

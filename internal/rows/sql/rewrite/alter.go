@@ -124,7 +124,7 @@ var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+
 func (t *Translation) evaluate(expression string, began *string, settings map[string]string) (*string, error) {
 	now := *t.branch
 	now.translations = translations{} // or a block that is being translated would be taken up again
-	query, err := now.rewrite(t.Context, "SELECT "+expression, Scope{SearchPath: now.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed)
+	query, err := now.rewrite(t.Context, "SELECT "+expression, Scope{SearchPath: now.searchPath, Temp: t.Temp, NoArgs: true, Generated: true, Ask: t.session.Ask}, confirmed)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +159,7 @@ func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, 
 		if s.Catalog == nil {
 			next.Signature = b.rewriter.runtime.Sign(b.lineage, s.SQL)
 		} else {
-			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, Temp: t.Temp, NoArgs: true, Ask: t.session.Ask}, confirmed))
+			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, Temp: t.Temp, NoArgs: true, Generated: true, Ask: t.session.Ask}, confirmed))
 			next.SQL, t.result.Opaque = statement.SQL, t.result.Opaque || statement.Opaque
 		}
 		if s.Fail != nil {

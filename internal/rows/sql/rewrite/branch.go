@@ -56,6 +56,7 @@ type Scope struct {
 	SearchPath   string               // the setting's text; empty for the server's default
 	Temp         []string             // the session's temporary relations
 	NoArgs       bool                 // the statement must take no parameters but the client's
+	Generated    bool                 // the text is Tine's own, and names types as the database does
 	Describing   bool                 // the statement is to be described, and not run
 	Vouched      bool                 // the branch is known to have the schema that it inherited
 	Serializable bool                 // the transaction must note what it reads

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -22,6 +23,10 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 		t.noteWrite(function + "()")
 	}
 	t.uses.token = true
+	if err := t.bindLate(call); err != nil {
+		n.Node = expression(refusal(err) + "::pg_catalog.int4::pg_catalog.int8").Node
+		return
+	}
 	switch relation, named := t.sequence(call.Args[0]); {
 	case !named, function == "pg_get_sequence_data", function == "pg_sequence_parameters":
 		call.Args[0] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: call.Args[0], TypeName: &pg.TypeName{Names: nameNodes("regclass"), Typemod: -1}}}}
@@ -38,6 +43,23 @@ func (t *Translation) callSequence(n *pg.Node, function string) {
 		standIn := expression(t.standIn(function, relation.Sequence, "")).GetFuncCall()
 		call.Funcname, call.Args = standIn.Funcname, append(standIn.Args, call.Args[1:]...)
 	}
+}
+
+// bindLate qualifies the sequence in a default such as nextval('s'::text), which PostgreSQL looks up at each call, under the
+// session's search path. The error is for that call alone.
+func (t *Translation) bindLate(call *pg.FuncCall) error {
+	text, ok := stringConstant(call.Args[0])
+	if !ok || t.Site != analysis.Definition || len(identifiers(text)) != 1 {
+		return nil
+	}
+	path := t.Path
+	if len(path) == 0 {
+		path = t.SpacePath()
+	}
+	return attempt(func() {
+		relation, _ := t.inside(t.Site, path).sequence(pg.MakeAConstStrNode(text, -1))
+		call.Args[0] = pg.MakeAConstStrNode(relation.Name.SQL(), -1)
+	})
 }
 
 // standIn spells the call for one sequence. rest holds any further arguments.

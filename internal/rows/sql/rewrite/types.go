@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -31,7 +32,7 @@ func (t *Translation) TypeInText(e *pg.Node) *pg.Node {
 
 // hideLaterType fails for a type that the branch does not have, although the server does: main has made it since, or the branch has dropped it.
 func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
-	if name.Schema == "pg_temp" || name.Schema == "" && slices.Contains(t.Temp, name.Name) || t.Type(n).Type != nil {
+	if name.Schema == "pg_temp" || name.Schema == "" && slices.Contains(t.Temp, name.Name) || t.Type(n).Type != nil && !t.isFormerName(n, name) {
 		return
 	}
 	element := schema.Name{Schema: name.Schema, Name: strings.TrimPrefix(name.Name, "_")}
@@ -52,4 +53,19 @@ func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
 			panic(missing)
 		}
 	}
+}
+
+// isFormerName reports whether the user has named one of main's types that the branch has since renamed.
+// Tine's own SQL calls it that too, and always with its schema.
+func (t *Translation) isFormerName(n *pg.TypeName, name schema.Name) bool {
+	if name.Schema != "" {
+		at := int(n.Location)
+		if t.Site != analysis.Client || t.asked.Generated || at < 0 || at >= len(t.SQL) ||
+			!strings.HasPrefix(strings.ToLower(strings.TrimPrefix(t.SQL[at:], `"`)), strings.ToLower(name.Schema)) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(t.Schemas(name), func(in string) bool {
+		return slices.ContainsFunc(t.Catalog.Types, func(own *schema.Type) bool { return own.Home() == schema.Name{Schema: in, Name: name.Name} })
+	})
 }

@@ -1,0 +1,13 @@
+# A fork still cast to an enum's old name
+
+**Showed.** After a fork had renamed one of main's enums, a cast to the old name answered.
+
+**Found by.** The tester of clients and migrations.
+
+**Cause.** The real type keeps that name, and the binder knows it by both, since Tine's own SQL uses the real one.
+
+**Fix.** The old name is refused when it has no schema, and with one when it is in a client's own text (`isFormerName`).
+
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None. The body of a function can still use the old name with its schema.
