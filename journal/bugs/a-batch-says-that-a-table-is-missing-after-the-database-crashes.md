@@ -12,3 +12,5 @@ but it cannot repeat one in the midst of a batch, and then passed the error on i
 **Test.** `test/bugs/core/B-a-batch-says-that-a-table-is-missing-after-the-database-crashes`
 
 **Cost.** None.
+
+**Tried afterwards.** A user's own missing table, type or sequence kept its SQLSTATE in a pipeline, and did not become `40001`. No crash was tried.

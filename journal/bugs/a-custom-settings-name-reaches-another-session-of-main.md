@@ -17,3 +17,7 @@ No way was found to log in without a setting that `ALTER DATABASE` gives: an opt
 **Test.** `internal/door/sql/custom_test.go` and `test/bugs/sql/B-a-custom-settings-name-reaches-another-session-of-main`.
 
 **Cost.** More new connections on main, once more than `pool_size` clients run such statements. If an operator, cast or domain reaches code that sets a computed name for the session, every session of main holds a connection.
+
+**Tried afterwards.** A function that a direct client has just created still passes its name on: `test/bugs/sql/B-a-new-functions-custom-setting-reaches-another-session-of-main`, which is open.
+The fix brought a new bug: once main had a function that reads a new setting, an older session was ended at a plain `SELECT` of a table.
+Inserts through a trigger with `EXECUTE` fell from 4,811 to 284 a second with 300 clients, and held at about 6,500 with 20 (pgbench, one run of 8 s each, on a busy machine). None failed.

@@ -14,3 +14,5 @@ Shortening the old waits was not tried: they compare beacons, so a node that was
 **Test.** `TestOnlyANodeThatIsMuchWorseOffIsCutOff`, on a simulated clock, and `test/bugs/core/D-a-node-that-loses-the-database-holds-up-forks-for-five-seconds`.
 
 **Cost.** Four checks of the database a second, not two. While the database is silent, each node makes a few more attempts to connect.
+
+**Tried afterwards.** No node stood aside in 20 pauses of nodes or of the whole database, for up to 6 s, nor in a minute of pgbench at a load that reached 190.

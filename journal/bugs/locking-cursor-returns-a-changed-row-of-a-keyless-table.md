@@ -13,3 +13,7 @@
 **Test.** The end of `test/sql/testdata/scripts/row_locks.sql`, and `test/bugs/sql/B-locking-cursor-returns-a-changed-row-of-a-keyless-table`.
 
 **Cost.** Two lookups for each locked row of a keyless table, and two round trips for such a block.
+
+**Tried afterwards.** Locks through a view, a partitioned table, a join and a writing `WITH`, and blocks with a locking loop, gave main's answers.
+A deleted copy of two equal rows is still returned: `test/bugs/sql/B-locking-cursor-returns-a-changed-copy-of-equal-rows`, which is open.
+The fix brought a new bug: locking 6,000 keyless rows after updating half of them took 14 s, where it had taken 0.3 s.

@@ -14,3 +14,5 @@ A first version counted a text once for each branch. A few hundred forks of one 
 **Test.** `internal/door/sql/bounds_test.go`
 
 **Cost.** `53400` past the limit. A text of over 2 MiB for `EXECUTE` is refused, since it reaches the door in an error.
+
+**Tried afterwards.** With `memory_bytes` at 64 MiB, 900 rounds of prepared statements, cursors, failed pipelines and reconnections were never refused, and left the branch as much room as before. Long errors and notices were not tried.

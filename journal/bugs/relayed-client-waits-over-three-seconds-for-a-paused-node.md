@@ -15,3 +15,5 @@ In 15 such faults at a load of 60 to 110, no relayed client waited over 2.5 s.
 **Test.** `test/bugs/core/D-relayed-client-waits-over-three-seconds-for-a-paused-node` and `TestANewClientDoesNotWaitOutAFrozenDoor`.
 
 **Cost.** Twice as many probes. A node that stalls for 2.1 to 2.6 s while another answers now loses its relayed sessions. A limit of 1.6 s once did that to a healthy node at a load of 150.
+
+**Tried afterwards.** Nine idle relayed sessions outlasted 20 pauses: of one or two nodes for up to 1.7 s, of all for up to 6 s, and of the database for up to 5 s. So did 24 busy ones a minute with no fault, at a load that reached 190.

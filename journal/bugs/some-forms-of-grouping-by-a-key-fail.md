@@ -13,3 +13,6 @@
 **Test.** `test/sql/testdata/scripts/grouping.sql` and `test/bugs/sql/D-some-forms-of-grouping-by-a-key-fail`.
 
 **Cost.** None.
+
+**Tried afterwards.** Eight forms with stars, self-joins and grouping sets gave main's answers, and so did six with a number after a subquery's or view's `*`.
+Those under the `*` of a join with `USING` or an alias still fail: `test/bugs/sql/D-grouping-by-a-key-fails-under-some-stars`, which is open.

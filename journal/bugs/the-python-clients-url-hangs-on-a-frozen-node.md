@@ -14,3 +14,5 @@ the package would need the `tine` program, and a URL that a trainer hands to ano
 **Test.** `test/bugs/core/C-the-python-clients-url-hangs-on-a-frozen-node`. `C-an-open-connection-of-the-python-client-hangs-on-a-frozen-node` is expected to fail.
 
 **Cost.** A login that would have succeeded after 35 s fails.
+
+**Tried afterwards.** psql, psycopg 2 and 3, and SQLAlchemy on each connected with the Python client's URL.
