@@ -13,3 +13,5 @@
 **Cost.** One more base is read for each such gap.
 
 **What failed.** Heeding only gaps in branches of which the target has anything, because of the gap in main. Giving each piece to the branch whose schema differs across its gap was thought through and dropped: a main that took the column and dropped it shows no difference.
+
+**Tried afterwards.** Nine routes by hand with an added column that was left out, reverted, redone or passed between siblings. Main never lost it, and a real drop after a redo landed. Row hosts were not tried.

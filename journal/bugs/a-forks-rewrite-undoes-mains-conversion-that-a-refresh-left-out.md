@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/A-a-forks-rewrite-undoes-mains-conversion-that-a-refresh-left-out` and `TestARewriteDoesNotUndoValuesThatWereLeftOut`.
 
 **Cost.** The conflict also comes if the source has since taken a later rewrite of that table.
+
+**Tried afterwards.** The script fails on the build from before the fix. It held for a conversion, an added column and a replaced column, against a new serial column and a dropped key. Refreshes and fresh forks were not refused after main had left out a rewrite. The fix as first made missed a fork that drops the table: that landed with no conflict.

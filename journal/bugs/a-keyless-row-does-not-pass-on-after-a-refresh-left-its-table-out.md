@@ -12,3 +12,5 @@ Going by the source's gaps would have doubled the row after a reverted refresh, 
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** A branch that passes on main's writes has its own entries of each table without a key read once more.
+
+**Tried afterwards.** The script fails on the build from before the fix. Some thirty routes by hand, through siblings and children, with exclusions, reverts, added columns and a reload, and 71 random webs on row hosts. Two routes leave a row twice, as they did before this fix: a refresh that is reverted, left out of a merge back and redone; and ours in a refresh, after the fork and main have each reverted a sibling's deletion.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** Merges of such tables run in a cell. A check that an earlier release landed in this way stays as it is: make it again.
+
+**Tried afterwards.** The script fails on the build from before the fix. A view with `IS DISTINCT FROM` and `NULLIF`, and a generated column, gave the same answers in the fork, on main and in a later fork.

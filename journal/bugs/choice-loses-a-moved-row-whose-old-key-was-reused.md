@@ -14,3 +14,5 @@ since a row that moves onto a deleted one's key also reads as an update. Main's 
 **Cost.** A write of a marked key takes the general form, since a direct write would drop the mark. A mark lasts for the branch's life, so a later merge of that key also makes main's writers of the table wait, and a choice may ask about it needlessly.
 
 **What failed.** The first try removed a template that `changesKeys` still named, and every merge into main hung.
+
+**Tried afterwards.** The script fails on the build from before the fix. Updates, upserts and deletions of marked keys were right. The fix as first made had two false conflicts that the earlier build has not. After `SET n = n + 1` on main, theirs for one row made other rows conflicts, in a refresh and in a revert. And marks still tied two rows after their change of key had landed.

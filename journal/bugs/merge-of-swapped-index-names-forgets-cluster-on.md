@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** Swaps with comments, with a foreign key on one index, of two unique constraints and of a partitioned table's indexes, and an index that takes a dropped one's name, each with its revert. All held.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** A table with a matching index and one more, and a parent that gets its index after the attach, each with its revert. The names held.

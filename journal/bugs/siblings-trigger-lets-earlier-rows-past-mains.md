@@ -16,3 +16,5 @@ A target that has the trigger already, and has not received those transactions, 
 **Cost.** A branch's stored schema has one more list. A merge that brings a trigger reads the target's writes to that table.
 
 **Not covered.** Rows that the trigger's own maker had before it made the trigger leave no lapse, even if `--since` lands the trigger ahead of them.
+
+**Tried afterwards.** The script fails on the build from before the fix. It held after the fork altered or rewrote the table, and through a child. Rows that had landed already, main's own rows and a winner's with `--since` were not refused. The fix as first made missed a trigger that was renamed together with its function.

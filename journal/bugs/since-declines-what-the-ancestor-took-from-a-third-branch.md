@@ -14,3 +14,5 @@ It would double keyless rows if the source has the later work too, and every for
 **Test.** In `test/bugs/merges`, the script of this name and `B-since-declines-what-the-ancestor-took-later-for-an-earlier-fork`; `TestWhatSinceHasPassedOverIsAskedAboutOnce`.
 
 **Cost.** A gap has one more field. The conflict comes even if the branch wrote nothing in that stretch.
+
+**Tried afterwards.** Both scripts fail on the build from before the fix. The conflict came by way of a trial, a snapshot of the winner and a grandparent, and theirs settled it for good. The fix as first made missed `--since` a snapshot of the ancestor, where a third branch's row was still dropped unasked. It also refused merges where nothing had been passed over. A winner needs no later work of the ancestor to block it: a sibling that was forked later is enough.
