@@ -31,6 +31,11 @@ BEGIN
         END IF;
         UPDATE tine.furniture SET identity = m.now, removal = format('DROP %s %s CASCADE', m.kind, m.now), amendment = NULL,
             marks = CASE WHEN m.home ^@ 'tine_was_' THEN '{}' ELSE marks END WHERE (kind, identity) = (m.kind, m.was);
+        IF NOT FOUND AND m.home ^@ 'tine_was_' THEN -- a branch's type, which both servers had. It now stands for main's copy, and gets its checks.
+            INSERT INTO tine.furniture VALUES (m.kind, m.now, '{}', NULL, format('DROP %s %s CASCADE', m.kind, m.now)) ON CONFLICT DO NOTHING;
+            EXECUTE coalesce((SELECT string_agg(format('ALTER DOMAIN %s DROP CONSTRAINT %I', m.now, conname), '; ') FROM pg_constraint
+                WHERE m.kind = 'type' AND contypid = m.object AND contype = 'c'), '');
+        END IF;
         UPDATE tine.furniture SET marks = ARRAY(SELECT mark FROM unnest(marks) mark WHERE strpos(mark, ' ' || m.was) = 0)
         WHERE kind = 'type' AND strpos(array_to_string(marks, ','), ' ' || m.was) > 0;
     END LOOP;
