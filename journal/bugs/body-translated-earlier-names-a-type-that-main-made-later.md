@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/guards`, and `TestAKeptTranslationNeverNamesMainsLaterType`.
 
 **Cost.** In a session with no temporary objects, a function's own handler sees that error as `3F000`. The client sees `42704`.
+
+**What failed.** The first version broke `WHEN SQLSTATE '22012'` in functions, since a handler's condition is read as an expression and that as a cast. `TestScripts/rewrites` showed it.

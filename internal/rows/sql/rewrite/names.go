@@ -89,6 +89,9 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	if n.PctType || name.Schema == "pg_catalog" || name.Schema == "" && t.HasType(name.Name) {
 		return
 	}
+	if t.Routine && name == (schema.Name{Name: "sqlstate"}) { // a handler's condition is read as an expression, and SQLSTATE '22012' as a cast
+		return
+	}
 	t.Meter.NamedObjects = true
 	for _, in := range t.Schemas(name) {
 		if own := t.Types[schema.Name{Schema: in, Name: name.Name}]; own != nil {
