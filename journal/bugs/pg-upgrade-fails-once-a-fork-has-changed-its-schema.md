@@ -6,7 +6,7 @@
 
 **Cause.** A scratch database takes some built-in functions from the public, and `pg_upgrade` repeats that by signature.
 
-**Fix.** Those rights are recorded in `pg_init_privs`, so no dump has them. A scratch database is set up again when the version of its server changes.
+**Fix.** Those rights are recorded in `pg_init_privs`, so no dump has them. A scratch database that has lost them is set up again.
 
 **Test.** `test/bugs/operating/D-pg-upgrade-fails-once-a-fork-has-changed-its-schema`
 

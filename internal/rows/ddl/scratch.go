@@ -255,6 +255,8 @@ func (p *Planner) open(ctx context.Context, s *scratch, around *surroundings, wa
 	} else if err != nil {
 		return false, err
 	}
-	err = s.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tine.turn WHERE extensions = $1)`, p.furniture(s.conn.Conn(), around.extensions)).Scan(&ready)
+	// A dump, and so pg_upgrade, gives back to the public the functions that scratch.sql takes from it.
+	err = s.conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM tine.turn WHERE extensions = $1)
+		AND NOT pg_catalog.has_function_privilege('public', 'pg_catalog.pg_cancel_backend(int)', 'EXECUTE')`, p.furniture(around.extensions)).Scan(&ready)
 	return ready, err
 }

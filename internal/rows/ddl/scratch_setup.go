@@ -86,9 +86,9 @@ func (p *Planner) setUp(ctx context.Context, number int, extensions []string) er
 	return p.furnish(ctx, config, s.role, extensions)
 }
 
-// furniture is what tine.turn says of a database that this release has set up with these extensions. pg_upgrade undoes some of that.
-func (p *Planner) furniture(conn *pgx.Conn, extensions []string) []string {
-	return append([]string{p.revision, conn.PgConn().ParameterStatus("server_version")}, extensions...)
+// furniture is what tine.turn says of a database that this release has set up with these extensions.
+func (p *Planner) furniture(extensions []string) []string {
+	return append([]string{p.revision}, extensions...)
 }
 
 // allowReplica lets a scratch database's role copy a fixture loader's function, which sets session_replication_role.
@@ -115,7 +115,7 @@ func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role stri
 		return err
 	}
 	var current bool
-	if err := conn.QueryRow(ctx, `SELECT tine.clear_unless($1)`, p.furniture(conn, extensions)).Scan(&current); err != nil || current {
+	if err := conn.QueryRow(ctx, `SELECT tine.clear_unless($1)`, p.furniture(extensions)).Scan(&current); err != nil || current {
 		return err
 	}
 	for _, extension := range extensions {
@@ -123,6 +123,6 @@ func (p *Planner) furnish(ctx context.Context, config *pgx.ConnConfig, role stri
 			slog.Warn("branches cannot change what depends on this", "statement", extension, "error", err)
 		}
 	}
-	_, err = conn.Exec(ctx, `INSERT INTO tine.turn VALUES ($1)`, p.furniture(conn, extensions))
+	_, err = conn.Exec(ctx, `INSERT INTO tine.turn VALUES ($1)`, p.furniture(extensions))
 	return err
 }

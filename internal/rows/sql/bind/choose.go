@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // This file follows "Type Conversion" in PostgreSQL's manual.
@@ -169,6 +171,18 @@ func (b *binder) castsOf(v Value, to *Type) []*Function {
 		return append(slices.Clip(b.ownCasts), Unknown)
 	}
 	return []*Function{Unknown}
+}
+
+// NoteAssigned notes the user's casts by which a bound expression may go into a column.
+func (r *Result) NoteAssigned(n *pg.Node, in Scope, table *schema.Table, column string) {
+	to, _ := find(in.tableColumns(table), column)
+	if e := r.nodes[n.GetNode()]; e != nil {
+		for _, f := range (&binder{Scope: in}).castsOf(e.Value, to.Type) {
+			if f.Users {
+				e.Casts = union(e.Casts, f)
+			}
+		}
+	}
 }
 
 // castsTo returns the functions of every implicit cast to a type.

@@ -257,6 +257,9 @@ func (b *binder) assignments(list []*pg.Node, target *item, in *level) {
 			value = nil
 			if row := multiple.Source.GetRowExpr().GetArgs(); len(row) == int(multiple.Ncolumns) {
 				value = row[multiple.Colno-1]
+			} else if results := multiple.Source.GetSubLink().GetSubselect().GetSelectStmt().GetTargetList(); len(results) == int(multiple.Ncolumns) {
+				result := b.at(results[multiple.Colno-1].GetResTarget().Val)
+				b.addCasts(result, b.castsOf(result.Value, target.column(set).Type))
 			}
 		}
 		b.assign(value, target.column(set))

@@ -73,8 +73,11 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 		return func() {}
 	}
 	for _, f := range c.Bound.Of(n).Casts {
-		if f.Users {
-			checks = append(checks, fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(f.Schema), schema.Literal(f.Name.Name)))
+		if !f.Users {
+			continue
+		}
+		for _, name := range c.reachedFrom(f) {
+			checks = append(checks, fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(name.Schema), schema.Literal(name.Name)))
 		}
 	}
 	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil

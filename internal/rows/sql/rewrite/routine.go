@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -179,7 +180,14 @@ func (x translator) Expression(sql string, of *schema.Table, column func(referen
 	e := expression(sql)
 	t := x.t.nested(nil)
 	identity.SpellIn(e, of, t.Scope)
-	t.stored(e)
+	t.Bind(e)
+	for _, c := range cmp.Or(of, &schema.Table{}).Columns {
+		if c.Default == sql { // whose text does not show its last cast
+			t.Bound.NoteAssigned(e, t.Scope, of, c.Name)
+		}
+	}
+	t.admit()
+	t.walk(e)
 	inspect(e, func(n *pg.Node) bool {
 		c := n.GetColumnRef()
 		if c != nil {

@@ -85,5 +85,16 @@ BEGIN
     WHERE c.oid >= 16384 AND castcontext <> 'e' AND NOT tine.in_extension('pg_proc', p.oid) AND NOT EXISTS (
         SELECT FROM tine.objects WHERE kind = 'type' AND object IN (castsource::int8, casttarget::int8)
         GROUP BY object HAVING NOT bool_or(tine.current_in(tine_run.field(5)::pg_snapshot, from_xid, to_xid)));
+    -- Nor is the type of a variable always known, so neither may main have changed a function that any cast reaches.
+    PERFORM tine_run.unchanged('function', nspname, proname) FROM (
+        WITH RECURSIVE reached AS (
+            SELECT castfunc FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384 AND NOT tine.in_extension('pg_proc', castfunc)
+            UNION
+            SELECT callee.oid FROM reached JOIN pg_proc caller ON caller.oid = castfunc
+            JOIN pg_proc callee ON callee.oid >= 16384 AND strpos(lower(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc)), lower(callee.proname)) > 0
+            WHERE tine.is_users((SELECT nspname FROM pg_namespace WHERE oid = callee.pronamespace))
+        ) TABLE reached
+    ) reached JOIN pg_proc p ON p.oid = castfunc JOIN pg_namespace n ON n.oid = pronamespace
+    WHERE EXISTS (SELECT FROM tine.objects WHERE kind = 'function' AND to_xid >= pg_snapshot_xmin(tine_run.field(5)::pg_snapshot) AND to_xid < '9223372036854775807');
     RETURN tine_run.sees_writers('tine_run.last_usual_caller');
 END $$;
