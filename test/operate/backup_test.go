@@ -86,6 +86,12 @@ func TestBackupAndRestore(t *testing.T) {
 	}
 
 	s.restoreStores("saved")
+	owner := s.path("stores", "files", ".tine", "owner") // which an earlier release's stores lack, as they do the next
+	require.NoError(t, os.Remove(owner))
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(owner), "thawed")))
+	s.refuses("may be the live one", restore...)
+
+	s.restoreStores("saved")
 	s.startFounders("--restore", file)
 	requireNote(t, child, "task", "saved")
 	requireNote(t, s.branch("prepared"), "task", "prepared")

@@ -55,10 +55,16 @@ func (s Stores) checkCopies(ctx context.Context, backup head) error {
 	return nil
 }
 
+var errUnsigned = branch.ErrInvalid.Withf("the store has no owner record, so it is missing, or from before 0.5.0 and may be the live one; "+
+	"if it is the copy that was made with the backup, write 0 to %s/%s in it", blob.Reserved, blob.ThawRecord)
+
 func thawedSince(ctx context.Context, store blob.Reserve, frozen branch.RowCut) (bool, error) {
 	text, err := store.ReadRecord(ctx, blob.ThawRecord)
 	if errors.Is(err, blob.ErrMissing) {
-		return false, nil
+		if _, err = store.ReadRecord(ctx, blob.OwnerRecord); errors.Is(err, blob.ErrMissing) {
+			err = errUnsigned
+		}
+		return false, err
 	} else if err != nil {
 		return false, err
 	}

@@ -1,0 +1,13 @@
+# A rehearsal of an earlier release's backup took the live tree
+
+**How it showed.** A cluster of 0.4.0 was backed up and stopped. This release restored that backup on the live tree, and the live cluster was then refused.
+
+**Found by.** A tester of the fix named under Cause.
+
+**Cause.** The [sign on the live stores](a-rehearsed-restore-takes-a-stopped-clusters-tree.md) is left by the release that makes the backup.
+
+**Fix.** Nothing tells such a copy from its original, so a restore refuses a tree or bucket with no owner record until the operator marks it as the copy. Stand-ins have no place for that mark, and are not asked.
+
+**Test.** `TestBackupAndRestore`. The first case, which needs the program of 0.4.0, was run again by hand.
+
+**Cost.** One more step in restoring a backup from before 0.5.0.
