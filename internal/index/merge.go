@@ -17,7 +17,7 @@ func (x *Index) Stage(ctx context.Context, target *branch.View, id branch.MergeI
 	if id == 0 {
 		return branch.ErrInvalid.Withf("a merge needs an id to be staged")
 	}
-	return x.transact(ctx, target, shard.Commit{Branch: target.Branch, Merge: id}, fn, ready)
+	return x.transact(ctx, target, shard.Commit{Branch: target.Branch, Merge: id}, x.config.NameBytes, fn, ready)
 }
 
 var closeMerge = onLeader("close-merge", func(r *replica, ctx context.Context, step *shard.MergeStep) (*branch.Version, error) {

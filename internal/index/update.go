@@ -19,6 +19,8 @@ type WriteOptions struct {
 	ID [16]byte
 	// Holder is the writer, whose own lease is not recalled.
 	Holder Holder
+	// Overdraw lets it go a little past the limit on names. It is for changes that a local mount has accepted, and cannot take back.
+	Overdraw bool
 }
 
 // optimisticRuns is how often a transaction may conflict before it takes a
@@ -34,14 +36,18 @@ func (x *Index) Update(ctx context.Context, view *branch.View, options WriteOpti
 	if options.ID != [16]byte{} {
 		c.Request = string(options.ID[:])
 	}
-	return x.transact(ctx, view, c, fn, nil)
+	nameLimit := x.config.NameBytes
+	if options.Overdraw {
+		nameLimit += x.overdraft()
+	}
+	return x.transact(ctx, view, c, nameLimit, fn, nil)
 }
 
-func (x *Index) transact(ctx context.Context, view *branch.View, c shard.Commit, fn func(Txn) error, ready func() error) error {
+func (x *Index) transact(ctx context.Context, view *branch.View, c shard.Commit, nameLimit int64, fn func(Txn) error, ready func() error) error {
 	if view.ReadOnly {
 		return branch.ErrReadOnly
 	}
-	u := updater{index: x, view: view, fn: fn, ready: ready, template: c}
+	u := updater{index: x, view: view, fn: fn, ready: ready, template: c, nameLimit: nameLimit}
 	for {
 		if again, err := u.attempt(ctx); !again {
 			return err
@@ -56,6 +62,7 @@ type updater struct {
 	fn        func(Txn) error
 	ready     func() error // see Stage; nil once it has been called
 	template  shard.Commit
+	nameLimit int64
 	runs      int
 	conflicts int
 	took      time.Duration // by the last run of fn
@@ -96,7 +103,7 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 		if err := u.fn(t); err != nil {
 			return err
 		}
-		if err := x.fitsMemory(base, t.layer); err != nil || c.Merge == 0 {
+		if err := x.fitsMemory(base, t.layer, u.nameLimit); err != nil || c.Merge == 0 {
 			return err
 		}
 		return t.FitsMerge()
@@ -136,12 +143,24 @@ func (u *updater) attempt(ctx context.Context) (again bool, err error) {
 }
 
 // fitsMemory refuses to take a branch's names past the limit, since any node that serves the branch holds them all. Main's are on disk.
-func (x *Index) fitsMemory(before, after *layer) error {
-	if after.id.branch == branch.Main || after.names <= max(before.names, x.config.NameBytes) {
+func (x *Index) fitsMemory(before, after *layer, limit int64) error {
+	if after.id.branch == branch.Main || after.names <= max(before.names, limit) {
 		return nil
 	}
 	return branch.ErrLimit.Withf("the names of the files and objects that the branch and its ancestors have changed would take over %d MiB of a node's memory; "+
 		"remove some, raise memory_bytes, or merge the branch and fork main again", x.config.NameBytes>>20)
+}
+
+func (x *Index) overdraft() int64 { return x.config.NameBytes / 8 }
+
+// Room returns how many bytes the branch has left of the limit on names, and how many more an Update that overdraws may take.
+func (x *Index) Room(ctx context.Context, view *branch.View) (left, overdraft int64, err error) {
+	r, err := x.openLatest(ctx, view, "")
+	if err != nil {
+		return 0, 0, err
+	}
+	defer r.close()
+	return x.config.NameBytes - r.layer.names, x.overdraft(), nil
 }
 
 // getReady calls ready, and reports whether the run before it is still worth committing.

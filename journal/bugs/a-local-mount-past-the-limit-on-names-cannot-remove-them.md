@@ -1,11 +1,17 @@
-# A local mount past the limit on names cannot remove them
+# A local mount past the limit on names could not remove them
 
-**Shows.** Once a local mount has accepted more names than its branch may have, every change fails with `EDQUOT`, removals too, and so do a sync and a merge.
+**Showed.** Once a local mount had accepted more names than its branch may have, every change failed with `EDQUOT`, removals too, and so did a sync and a merge.
 
 **Found by.** Whoever tried to break the [limit](many-names-in-one-fork-take-a-node-past-its-memory.md), which brought it.
 
-**Cause.** A local mount sends batches in order, each an exact past state. The refused one stays first.
+**Cause.** A local mount sends batches in order, each an exact past state. The refused one stayed first.
 
-**Open.** No fix was built. Admitting removals is not enough, since they would queue behind that batch: the mount has to merge the two, or know the limit before it accepts a name. The limit stays, since without it one branch can take a node's memory.
+**Fix.** The mount refuses the change itself (`local/room.go`). It is told what room the branch has, and overestimates what each change takes. When that may have run out, it sends all and asks again.
+An owner's commits may pass the limit by an eighth, which pays for removals and for what the mount cannot foresee.
 
-**Test.** `test/bugs/files/D-a-local-mount-past-the-limit-on-names-cannot-remove-them`, which is expected to fail.
+**Test.** `test/bugs/files/D-a-local-mount-past-the-limit-on-names-cannot-remove-them`.
+
+**Cost.** A new call, `file/1/room`. Writers wait for a commit about every 90,000 new files, and more often near the limit.
+
+**What is left, or did not work.** Admitting removals was not enough, since they queue behind the refused batch. Joining batches would pass the limit on one commit.
+Objects that take the room meanwhile can still stall the mount, until they are removed.

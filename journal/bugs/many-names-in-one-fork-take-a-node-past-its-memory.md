@@ -4,7 +4,7 @@
 
 **Cause:** the index's cache never evicts the last lineage, and a branch's only limit was on the bytes that it writes.
 
-**Fix:** a write or merge is refused if it takes a lineage's names past a limit that is drawn from the budget: 448 MiB by default, or about 900,000 names. Whatever does not add to them goes on, so a branch that is already past it can be read, rid of its own files, and merged. A rename, or an edit that splits an extent, adds to them. A [local mount](a-local-mount-past-the-limit-on-names-cannot-remove-them.md) is stuck.
+**Fix:** a write or merge is refused if it takes a lineage's names past a limit that is drawn from the budget: 448 MiB by default, or about 900,000 names. Whatever does not add to them goes on, so a branch that is already past it can be read, rid of its own files, and merged. A rename, or an edit that splits an extent, adds to them. A [local mount](a-local-mount-past-the-limit-on-names-cannot-remove-them.md) was stuck at first.
 
 **Test:** the script of this name in `test/bugs/guards`, and `TestALineagesNamesAreLimited`.
 

@@ -49,6 +49,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.TrackCall, inTurn(d, d.track))
 	handle(d, s, filewire.AcquireCall, inTurn(d, d.acquire))
 	handle(d, s, filewire.ClaimCall, inTurn(d, d.claim))
+	handle(d, s, filewire.RoomCall, inTurn(d, d.room))
 	// These are cheap, and if they were late a client would lose its leases or leave for another node.
 	handle(d, s, filewire.ProbeCall, d.probe)
 	handle(d, s, filewire.WatchCall, d.watch)

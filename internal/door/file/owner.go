@@ -21,7 +21,19 @@ func (d *Door) take(ctx context.Context, access branch.Access, request *filewire
 		return nil, err
 	}
 	pristine, err := d.tree.Pristine(ctx, access.View)
-	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine}, err
+	if err != nil {
+		return nil, err
+	}
+	left, overdraft, err := d.index.Room(ctx, access.View)
+	return &filewire.TakeReply{Root: d.sealer.file("", root), Pristine: pristine, Room: &filewire.Room{Left: left, Overdraft: overdraft}}, err
+}
+
+func (d *Door) room(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.Room, error) {
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
+	}
+	left, overdraft, err := d.index.Room(ctx, access.View)
+	return &filewire.Room{Left: left, Overdraft: overdraft}, err
 }
 
 func (d *Door) attend(ctx context.Context, access branch.Access, request *filewire.AttendRequest) (*filewire.Desk, error) {

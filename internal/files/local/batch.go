@@ -67,6 +67,7 @@ func (t *Tree) log(op filewire.Op, weight int) {
 
 func (t *Tree) weigh(weight, bytes int) {
 	t.open.weight += weight
+	t.room.spent += int64(weight) * weightMemory
 	t.open.bytes += bytes
 	t.release(-bytes)
 }

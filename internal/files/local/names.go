@@ -139,7 +139,7 @@ func (t *Tree) Remove(dir *Node, name string) error {
 	if err := t.condemn(dir, name); err != nil {
 		return err
 	}
-	now, err := t.admit(ordinary)
+	now, err := t.admit(removing)
 	if err != nil {
 		return err
 	}
@@ -196,6 +196,12 @@ func (t *Tree) Rename(oldDir *Node, oldName string, newDir *Node, newName string
 	}
 	if err := cost.check(); err != nil {
 		return err
+	}
+	if need := int64(cost.records*nameBytes + cost.bytes); t.room.lacks(need) {
+		if err := t.findRoom(need); err != nil {
+			return err
+		}
+		return t.Rename(oldDir, oldName, newDir, newName, exchange) // the lock was let go
 	}
 	weight := max(cost.records, cost.bytes/weightBytes)
 	if weight > maxWeight {

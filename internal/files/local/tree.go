@@ -51,6 +51,7 @@ type Tree struct {
 	hold     hold
 	rewrites rewrites
 	rest     rest
+	room     room
 
 	leaving int  // reasons to take no more changes, since the branch is about to be given up
 	yielded bool // one of them is for good
@@ -87,6 +88,7 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 		return nil, err
 	}
 	t.pristine, t.root = taken.Pristine, t.newNode(taken.Root)
+	t.room.learn(0, taken.Room)
 	t.root.lookups, t.known = 1, map[uint64]*Node{RootID: t.root}
 	return t, nil
 }
@@ -158,6 +160,7 @@ type kind int
 const (
 	ordinary  kind = iota
 	rewriting      // it makes a file or empties one
+	removing       // it takes a name away, which may be to make room
 	paging         // the kernel is writing back a mapping, which a flush may be waiting for
 )
 
@@ -172,6 +175,11 @@ func (t *Tree) admit(k kind) (now int64, err error) {
 			return 0, filewire.ErrDisowned
 		case t.stalled != nil && (congested || lasting(t.stalled)):
 			return 0, t.stalled
+		case k != paging && t.room.lacks(t.room.need(k)):
+			if err := t.findRoom(t.room.need(k)); err != nil {
+				return 0, err
+			}
+			continue
 		case t.rest.count.Stands() && !t.rest.ending && !t.hold.stands:
 			if err := t.endRest(); err != nil {
 				return 0, err

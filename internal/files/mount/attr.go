@@ -124,7 +124,7 @@ func (m *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 		d.edit.GID = &gid
 	}
 	if modified, ok := in.GetMTime(); ok {
-		d.edit.Modified = new(nanoseconds(modified))
+		d.edit.Modified = new(filewire.Nanoseconds(modified))
 	}
 	if in.Valid&fuse.FATTR_MTIME_NOW != 0 {
 		d.edit.Modified = new(d.changed)
@@ -140,9 +140,6 @@ func (m *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.At
 	n.told = [3]uint64{out.Size, out.Mtime, uint64(out.Mtimensec)}
 	return fuse.OK
 }
-
-// nanoseconds clamps a time to what can be stored, as a disk's file system does.
-func nanoseconds(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }
 
 func (m *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	return []byte(m.nodes[in.NodeId].file.Target), fuse.OK

@@ -150,7 +150,7 @@ func (m *localFS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrO
 		change.GID = &gid
 	}
 	if modified, ok := in.GetMTime(); ok {
-		change.Modified = new(nanoseconds(modified))
+		change.Modified = new(filewire.Nanoseconds(modified))
 	}
 	n := m.tree.Node(in.NodeId)
 	err := m.tree.Set(n, change, in.Pid)

@@ -24,7 +24,7 @@ type Outcome struct {
 // Apply commits all of ops or none. Their data goes to the store first, packed
 // together. With no ops it commits a write that changes nothing, to use up the ID.
 func (t *Tree) Apply(ctx context.Context, view *branch.View, request *filewire.ApplyRequest) (Outcome, error) {
-	options, ops := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder)}, request.Ops
+	options, ops := index.WriteOptions{ID: request.ID, Holder: index.Holder(request.Holder), Overdraw: request.Owner != 0}, request.Ops
 	if view.ReadOnly {
 		return Outcome{}, branch.ErrReadOnly
 	}

@@ -2,6 +2,7 @@ package filewire
 
 import (
 	"io/fs"
+	"time"
 
 	"github.com/tinedb/tine/internal/blob"
 )
@@ -37,3 +38,6 @@ func (f *File) Stored() (stored int64) {
 	}
 	return stored
 }
+
+// Nanoseconds clamps a time to what can be stored, as a disk's file system does.
+func Nanoseconds(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }

@@ -12,6 +12,7 @@ const (
 	TakeCall   rpc.Method[Request[TakeRequest], TakeReply] = "file/1/take"
 	AttendCall rpc.Method[Request[AttendRequest], Desk]    = "file/1/attend"
 	AnswerCall rpc.Method[Request[Answer], None]           = "file/1/answer"
+	RoomCall   rpc.Method[Request[None], Room]             = "file/1/room"
 	// DisownCall gives up the branch of the owner that it names. With no owner, it takes the branch from whoever has it.
 	DisownCall rpc.Method[Request[Owner], DisownReply] = "file/1/disown"
 )
@@ -35,6 +36,13 @@ type TakeRequest struct {
 type TakeReply struct {
 	Root     *File `cbor:"1,keyasint"`
 	Pristine bool  `cbor:"2,keyasint,omitempty"` // as in AcquireReply
+	Room     *Room `cbor:"3,keyasint,omitempty"` // nil if the cluster has no limit on names
+}
+
+// Room is what a branch has left of its limit on names, in bytes of a node's memory.
+type Room struct {
+	Left      int64 `cbor:"1,keyasint,omitempty"` // negative past the limit
+	Overdraft int64 `cbor:"2,keyasint,omitempty"` // how far past it the owner's commits are still taken
 }
 
 // DisownReply says what became of a branch's owner.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
 )
 
@@ -16,12 +19,13 @@ import (
 type generated struct {
 	blob.Plain
 	files, failAt, walked int
+	modified              time.Time
 }
 
 func (g *generated) Walk(_ context.Context, after string) iter.Seq2[blob.Item, error] {
 	return func(yield func(blob.Item, error) bool) {
 		for i := range g.files {
-			item := blob.Item{Path: fmt.Sprintf("file%08d", i), Tag: "2000-17f0a1b2c3d4e5f6-a1b2c3", Size: 8192, Mode: 0o644}
+			item := blob.Item{Path: fmt.Sprintf("file%08d", i), Tag: "2000-17f0a1b2c3d4e5f6-a1b2c3", Size: 8192, Mode: 0o644, Modified: g.modified}
 			if item.Path <= after {
 				continue
 			}
@@ -63,6 +67,19 @@ func TestListingResumes(t *testing.T) {
 		require.Equal(t, tree.files, found)
 		return nil
 	}))
+}
+
+func TestTimesThatCannotBeStoredAreClamped(t *testing.T) {
+	t.Parallel()
+	for year, want := range map[int]int64{2400: math.MaxInt64, 1600: math.MinInt64, 1970: 0} {
+		s := newSite(t, nil)
+		s.plain = &generated{files: 1, modified: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)}
+		require.NoError(t, s.adoptAll(t.Context()))
+		require.NoError(t, s.index.Read(t.Context(), mainView, func(r index.Reader) error {
+			require.Equal(t, want, r.Get(index.Files, tree.Key("file00000000")).Entry.Modified, year)
+			return nil
+		}))
+	}
 }
 
 // BenchmarkListing times all but the walk, for each file.

@@ -224,7 +224,7 @@ func (m *mirror) look(ctx context.Context, name string) (*blob.Item, error) {
 
 // adopted returns main's entry for an item that lies in extents, and its placed record.
 func (m *mirror) adopted(item *blob.Item, extents []blob.Extent, digest string) (entry, record *index.Entry) {
-	entry = &index.Entry{Size: item.Size, Modified: item.Modified.UnixNano(), Extents: extents}
+	entry = &index.Entry{Size: item.Size, Modified: filewire.Nanoseconds(item.Modified), Extents: extents}
 	if m.space == index.Files {
 		entry.Mode, entry.UID, entry.GID, entry.Inode, entry.Changed = item.Mode, item.UID, item.GID, filewire.NewInode(), entry.Modified
 		entry.Target, entry.Size = item.Target, item.Size+int64(len(item.Target))

@@ -1,0 +1,65 @@
+package local
+
+import (
+	"math"
+
+	"github.com/tinedb/tine/internal/branch"
+	filewire "github.com/tinedb/tine/internal/files/wire"
+)
+
+const (
+	// nameBytes is the most that one name takes in a node's memory, besides its path and the like, with what a move leaves at its old path.
+	nameBytes = 512
+	// weightMemory is the most that a unit of a batch's weight does.
+	weightMemory = weightBytes + nameBytes
+)
+
+var errNoRoom = branch.ErrLimit.Withf("the branch is at its limit on names; remove some, raise memory_bytes, or merge it and fork main again")
+
+// room keeps the mount from accepting more names than the branch can take, since a batch that is refused holds up all that follow.
+// It overestimates what changes take, so it refuses one only after it has sent the rest and asked.
+type room struct {
+	spent   int64 // on all changes so far
+	allowed int64 // what spent can reach before the branch may be full
+	spare   int64 // how much further removals can take it
+}
+
+// learn takes in what the branch had left, once it had the changes on which so much was spent.
+func (r *room) learn(spent int64, told *filewire.Room) {
+	if told == nil {
+		r.allowed = math.MaxInt64 / 2
+		return
+	}
+	// Removals get half of the overdraft. The rest is for what could not be foreseen, such as objects.
+	r.allowed, r.spare = spent+told.Left, told.Overdraft/2
+}
+
+// lacks reports whether a change that needs so many bytes might not fit.
+func (r *room) lacks(need int64) bool { return r.spent+need > r.allowed }
+
+// need is what must be left for a kind of change to begin.
+func (r *room) need(k kind) int64 {
+	if k == removing {
+		return -r.spare
+	}
+	return 0
+}
+
+// findRoom sends all changes, and fails unless the branch then has so many bytes left.
+func (t *Tree) findRoom(need int64) error {
+	spent := t.room.spent
+	err := t.flush()
+	if err != nil {
+		return err
+	}
+	var told *filewire.Room
+	t.unlocked(func() { told, err = filewire.Call(t.ctx, t.cache.Session, filewire.RoomCall, filewire.None{}) })
+	if err != nil {
+		return err
+	}
+	t.room.learn(spent, told)
+	if told.Left < need {
+		return errNoRoom
+	}
+	return nil
+}
