@@ -72,8 +72,9 @@ func withDomainDefaults(table *schema.Table, catalog *schema.Catalog) *schema.Ta
 		}
 		return columns, changed
 	}
-	followed, changed := *table, false
-	followed.Columns, changed = follow(table.Columns)
+	followed := *table
+	columns, changed := follow(table.Columns)
+	followed.Columns = columns
 	for i, p := range table.Partitions {
 		if own, differs := follow(p.Own); differs {
 			followed.Partitions, changed = slices.Clone(followed.Partitions), true
