@@ -49,8 +49,16 @@ In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` 
 - **Equal contents are a later write.** A merge that brings a file with the contents that the target has lands it all the same, so that a revert does not remove it. The replay kept the target's version,
   and in run 6 objected when a revert was refused there. It now demands that refusal, for rows too, wherever the equal value came from another branch.
 - **More promises.** Webs now record diffs (P41), `--after-merge` (P37), `--greatest` (P34) and choices that a write has made void (P36). Run 6 was recorded without them, and run 7 with them.
+- **A later change can land alone.** The replay demanded a conflict wherever the source had written on top of a change that `--since` left out, and in run 6 objected to a join.
+  0.4.0's manual calls that a conflict too. But it also says that `--combine` joins conflicts in every merge, and its list of those that remain does not name this one. Its tests demand the join, and P37 promises only that later changes land alone.
+  With `--combine`, the replay now allows one more outcome: the join whose base is the version left out. It counts as the target's own write, so what was left out stays unseen.
+  Run 6's join is still a breach if its record is changed to land the whole row, or nothing.
 - **A choice moves the base.** The replay took the latest version that both sides have for the base, though a choice had kept an older one. So in run 3 it objected to a merge that lost nothing.
   It now takes what the source showed when it was merged. This was changed while run 3 was under way, whose verdict is by the new rule.
+
+A second reader, who wrote none of the first three changes, found no replaced rule less strict than its promise. As a test, 10,537 verdicts of run 6's webs were falsified, one at a time: a refusal
+made to land, or a landing refused at one cell. The judge of `ac3c835` and the new one caught the same 10,200. In the others both allow either verdict.
+That is an old gap: wherever both sides changed a cell, a refusal passes, even with `--combine` or `--greatest`. So the webs show that a join is right, and not that one is made whenever it could be.
 
 ## That the new checks can fail
 

@@ -7,6 +7,10 @@ from collections import defaultdict
 from episodes import Branch, Web, joined
 
 
+class Alone(str):
+    """What --combine makes of a later change, without the one under it that is left out."""
+
+
 class Part(Web):
     def __init__(self, broke, n):
         super().__init__(broke, n)
@@ -17,6 +21,7 @@ class Part(Web):
         self.left = set()  # cells of which something has been left out
         self.settled = set()  # cells that a choice, a join or equal changes have settled
         self.open = {}  # by cell, the outcomes that the last merge was allowed, and what its source had received
+        self.alone = {}  # by version that a join of a later change alone wrote, the source's version
 
     def fork(self, e, b):
         super().fork(e, b)
@@ -35,8 +40,11 @@ class Part(Web):
             return [theirs]
         excused = self.excused[e['on']]
         stays = [theirs] * (ours.id in excused or ours.value in bases or bool(base) and ours.value == base.now[cell].value)
+        alone = lambda under: [Alone(value) for value in [joined(under.value, ours.value, theirs.value)] if value and e['combine']]
+        if taken := [v for i, v in self.alone.items() if i in target.received[cell] and v.id in source.received[cell] - target.received[cell]]:
+            stays += alone(taken[-1]) + [theirs] * (ours.value == taken[-1].value)  # only what is new is joined again
         if base and (under := base.now[cell]).id not in target.received[cell] | excused and under.value not in (theirs.value, *bases):
-            return stays  # it was written on top of a change that is left out
+            return stays + alone(under)  # it was written on top of a change that is left out
         if theirs.id in source.received[cell] or theirs.value in bases:
             return stays + [ours]
         return stays + list(filter(None, (joined(value, ours.value, theirs.value) for value in bases if e['combine'])))
@@ -90,7 +98,9 @@ class Part(Web):
         for cell, (ends, ours, received, chosen) in self.open.items():
             got = e['got'].get(cell, '')
             end = next((end for end in ends if getattr(end, 'value', end) == got), ends[0])
-            if chosen or isinstance(end, str) or end.value == ours.value:
+            if isinstance(end, Alone):  # the target's own write, which settles nothing
+                self.alone[len(self.versions)] = ours
+            elif chosen or isinstance(end, str) or end.value == ours.value:
                 if isinstance(end, str) or end != ours and ours.id not in b.received[cell]:
                     self.settled.add(cell)
                 b.received[cell] |= received
