@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** None.
+
+**Tried afterwards.** A conversion, a new serial column, a new key and a dropped column, each while main inserts, deletes or does nothing. The false conflict is gone, and main's insertion is not lost. The fix as first made missed main's deletion of the landed row: after a conversion the refresh had no conflict, and the next merge brought the row back, as it did before the fix.
