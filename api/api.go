@@ -86,8 +86,10 @@ type ForkRequest struct {
 	TTLSeconds float64           `json:"ttl_seconds,omitempty"`
 	Labels     map[string]string `json:"labels,omitempty"`
 	Snapshot   bool              `json:"snapshot,omitempty"`
-	Host       string            `json:"host,omitempty"`    // a row host; by default Tine chooses
-	AtHome     bool              `json:"at_home,omitempty"` // for a snapshot with no Host: it stays on the server of its parent's rows, if that takes new branches
+	Host       string            `json:"host,omitempty"` // a row host; by default Tine chooses
+	// AtHome gains a snapshot with the tables that a row host refuses; its cost was not measured. It is off so that snapshots spread over the hosts.
+	// Turn it on to read all of a branch, as an export does. See journal/bugs/main-cannot-be-exported-while-a-row-host-refuses-a-table.md.
+	AtHome bool `json:"at_home,omitempty"` // for a snapshot with no Host: it stays on the server of its parent's rows, if that takes new branches
 }
 
 // ForkReply lists the new branches.
