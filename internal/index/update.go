@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -49,7 +50,12 @@ func (x *Index) transact(ctx context.Context, view *branch.View, c shard.Commit,
 	}
 	u := updater{index: x, view: view, fn: fn, ready: ready, template: c, nameLimit: nameLimit}
 	for {
-		if again, err := u.attempt(ctx); !again {
+		again, err := u.attempt(ctx)
+		if obstacle, ok := errors.AsType[*Obstacle](err); ok {
+			err = u.outwait(ctx, obstacle)
+			again = err == nil
+		}
+		if !again {
 			return err
 		}
 	}
@@ -67,6 +73,8 @@ type updater struct {
 	conflicts int
 	took      time.Duration // by the last run of fn
 	next      *reader       // current as of an instant during the call
+
+	obstructed time.Time // when it first met an Obstacle
 }
 
 func (u *updater) attempt(ctx context.Context) (again bool, err error) {

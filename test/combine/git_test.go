@@ -1,6 +1,7 @@
 package combine_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -177,6 +179,29 @@ func TestWinnersLandWhileAnEngineerCommits(t *testing.T) {
 	require.ElementsMatch(t, append(want, strings.Fields(worked.Stdout)...), strings.Fields(subjects))
 	require.Equal(t, "notes\n", main.sh(`git log --no-merges --grep engineer --format= --name-only | sort -u`))
 	require.Equal(t, fmt.Sprintln(winners), main.sh(`git show HEAD:code | grep -c winner`))
+}
+
+// Git holds its lock while a hook runs, so this engineer lets go of it only for moments.
+func TestAMergeLandsBetweenTwoCommitsThatHoldTheLockForLong(t *testing.T) {
+	main := onMain(t)
+	main.sh(repository + `echo >notes; save notes; printf '#!/bin/sh\ntouch ../began%s; sleep 1\n' $0 >.git/hooks/pre-commit; chmod +x .git/hooks/pre-commit`)
+	winner := main.fork()
+	winner.sh(`put 1 winner; git commit -qnam winner`)
+	var engineer sync.WaitGroup
+	work := main.command(`for ((i = 0; ; i++)); do echo $i >notes; git commit -qam engineer$i || :; test ! -e ../stop$0 || break; done`)
+	engineer.Go(func() { cluster.Run(t, work) })
+	func() {
+		defer engineer.Wait()
+		defer main.sh(`touch ../stop$0`)
+		main.sh(`until test -e ../began$0; do sleep 0.1; done`)
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		defer cancel()
+		reply, err := shared.Client.Merge(ctx, api.MergeRequest{Branch: winner.Name, Combine: true})
+		require.NoError(t, err)
+		require.True(t, reply.Landed, "%s", reply.Conflicts)
+	}()
+	main.sound()
+	require.Equal(t, "winner\n", main.sh(`git show HEAD:code | sed -n 1p`))
 }
 
 // Git commit reads the index, and only then takes its lock.

@@ -134,7 +134,7 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []in
 		bases, shared = append(bases, version.Entry), shared && j.space.shared(j.plan, version)
 	}
 	if dir, _ := splitGit(name); dir != "" && j.space.id == index.Files && strings.HasSuffix(name, ".lock") && ours.Entry == nil {
-		return false, awaitGit(dir, time.Unix(0, theirs.Modified)) // the source has let go of a lock that the target now holds
+		return false, awaitGit(dir, name, time.Unix(0, theirs.Modified)) // the source has let go of a lock that the target now holds
 	}
 	resembles := func(entry *index.Entry, others ...*index.Entry) (alike bool) {
 		for _, other := range others {

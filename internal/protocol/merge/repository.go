@@ -24,9 +24,9 @@ import (
 const lockPatience = 10 * time.Second
 
 // awaitGit has the merge tried again if a lock in the target is new enough to be a running command's.
-func awaitGit(dir string, locked time.Time) error {
+func awaitGit(dir, lock string, locked time.Time) error {
 	if time.Since(locked).Abs() < lockPatience {
-		return branch.ErrBusy.Withf("git is at work in the target's %q; try again", dir)
+		return &index.Obstacle{Space: index.Files, Key: tree.Key(lock), Err: branch.ErrBusy.Withf("git is at work in the target's %q; try again", dir)}
 	}
 	return nil
 }
@@ -129,7 +129,7 @@ func (r repository) join(ctx context.Context, ours index.Reader) error {
 		return nil // the source's files land as they would without Combine
 	}
 	if locked, ok := errors.AsType[*gitrepo.LockedError](refusal); ok {
-		if err := awaitGit(r.dir, locked.Since); err != nil {
+		if err := awaitGit(r.dir, filewire.Join(r.root(), locked.Name), locked.Since); err != nil {
 			return err
 		}
 	}
