@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Not covered.** A partitioned table, whose partitions would have to come before the column too, and a trigger function that names the table with its schema.
+**Not covered.** A partitioned table, whose partitions would have to come before the column too (`D-partitioned-table-with-a-generated-column-and-a-whole-row-trigger-cannot-be-altered`, open and not tried), and a trigger function that names the table with its schema.

@@ -13,4 +13,5 @@ Rights from `pg_read_all_data` would need no grants, but reach Tine's own tables
 
 **Cost.** Such a merge waits for any open transaction on main that has run one of those statements.
 
-**Not covered.** Other statements that change that row under a weak lock, such as `ALTER TABLE … SET (fillfactor)` and `ALTER VIEW`.
+**Not covered.** Other statements that change that row under a weak lock, such as `ALTER TABLE … SET (fillfactor)` and `ALTER VIEW`: `C-merge-that-brings-code-fails-an-engineers-change-of-options` is open.
+Having them share the lock was not tried: every such merge would wait for any long `VALIDATE CONSTRAINT`, and all other DDL behind it.

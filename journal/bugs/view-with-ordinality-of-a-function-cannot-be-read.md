@@ -12,5 +12,5 @@
 
 **Cost.** Such a view is bound once more.
 
-**Not covered.** `ROWS FROM` with several functions, where nothing says which has grown. The scratch copy for a fork's DDL is made from the printed text, as a dump is. So a fork's `REFRESH` filled a materialized view from the wrong column
+**Not covered.** `ROWS FROM` with several functions was [fixed later](view-with-ordinality-of-several-functions-reads-another-column.md). The scratch copy for a fork's DDL is made from the printed text, as a dump is. So a fork's `REFRESH` filled a materialized view from the wrong column
 (`test/bugs/migrations/B-a-forks-refresh-of-a-view-with-ordinality-reads-another-column`). That, and any change to such a view, is now refused: drop it and make it again.

@@ -4,21 +4,34 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 // Each time that a branch fills a materialized view, the rows go in a new table of the branch's own.
 
-// ordinalAliases matches those of a function WITH ORDINALITY. If it has gained columns, a copy that is made from the view's text has more, and means something else.
-var ordinalAliases = regexp.MustCompile(` WITH ORDINALITY [^(]*\([^)]*\)`)
+// functionAliases counts those of each function WITH ORDINALITY, and each ROWS FROM of several. If one has gained
+// columns, a copy that is made from the view's text has more, and means something else.
+func functionAliases(view *schema.View) (counts []int) {
+	_ = syntax.Attempt(func() { // a branch cannot run a text that it cannot parse
+		syntax.Inspect(syntax.Parse(view.Definition), func(n *pg.Node) bool {
+			if f := n.GetRangeFunction(); f.GetOrdinality() || len(f.GetFunctions()) > 1 {
+				counts = append(counts, len(f.GetAlias().GetColnames()))
+			}
+			return true
+		})
+	})
+	return counts
+}
 
 func (e *evolution) evolveView(ctx context.Context, next, original, before, after *schema.View) error {
 	switch {
-	case original != nil && !slices.Equal(ordinalAliases.FindAllString(original.Definition, -1), ordinalAliases.FindAllString(before.Definition, -1)):
-		refusal := refuse("changing or refreshing view %q, whose function WITH ORDINALITY has gained columns, is not supported", original.Name.Name)
+	case original != nil && !slices.Equal(functionAliases(original), functionAliases(before)):
+		refusal := refuse("changing or refreshing view %q, whose function WITH ORDINALITY or in ROWS FROM has gained columns, is not supported", original.Name.Name)
 		refusal.Hint = "Drop the view, and make it again."
 		return refusal
 	case next.Kind == "v":

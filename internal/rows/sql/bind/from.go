@@ -234,6 +234,7 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 	f := n.GetRangeFunction()
 	it, known := &item{name: syntax.NameOf(n)}, true
 	columns := []Column{}
+	var ends []int // in columns, of the functions that may return a composite type
 	for _, pair := range f.Functions {
 		call, listed := pair.GetList().Items[0], append(slices.Clip(f.Coldeflist), pair.GetList().Items[1].GetList().GetItems()...)
 		switch v := b.expression(call, in); {
@@ -242,6 +243,9 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 		case v.Fields != nil:
 			columns = append(columns, v.Fields...)
 			it.row.Type = v.Type
+			if v.Type == nil || v.Type.Kind != "p" {
+				ends = append(ends, len(columns))
+			}
 		case v.Type == nil || v.Type.Kind == "c" || v.Type.Kind == "p" || b.namesItsResult(call) && (len(b.at(call).Routines) > 1 || b.resultName(call) == ""):
 			known = false
 		default:
@@ -254,12 +258,12 @@ func (b *binder) functionItem(n *pg.Node, in *level) *item {
 	}
 	if f.Ordinality {
 		columns = append(columns, Column{"ordinality", b.core("int8")})
-		if b.printed && known && len(f.Functions) == 1 {
-			padAliases(f.Alias, len(columns))
-		}
 	}
 	if f.Ordinality || len(f.Functions) > 1 {
 		it.row.Type, it.scalar = nil, false
+		if b.printed && known {
+			padAliases(f.Alias, len(columns), ends)
+		}
 	}
 	if known {
 		it.row.Fields = columns

@@ -34,7 +34,7 @@ func Definition(view *schema.View) (query *pg.Node) {
 // ViewQuery is Definition, for a query that is to be run.
 func (n *Names) ViewQuery(view *schema.View) *pg.Node {
 	query := Definition(view)
-	if strings.Contains(view.Definition, " WITH ORDINALITY ") {
+	if strings.Contains(view.Definition, " WITH ORDINALITY ") || strings.Contains(view.Definition, "ROWS FROM(") {
 		n.bindPrinted(view, query)
 	}
 	return query
@@ -45,11 +45,17 @@ func (n *Names) bindPrinted(view *schema.View, query *pg.Node) []Column {
 	return (&binder{Scope: Scope{Names: n}, result: newResult(Scope{}), printed: true}).query(query, nil)
 }
 
-// padAliases keeps the last alias of a function WITH ORDINALITY on its last column. PostgreSQL prints one for each column
-// that the function had when the view was made, and its row type may have gained more.
-func padAliases(alias *pg.Alias, columns int) {
-	for last := len(alias.GetColnames()) - 1; last >= 0 && last < columns-1; last++ {
-		alias.Colnames = slices.Insert(alias.Colnames, last, pg.MakeStrNode(fmt.Sprint("tine_later_", last)))
+// padAliases keeps the aliases that follow a function's on their own columns. PostgreSQL prints one for each column that
+// there was when the view was made, and the composite types whose columns stop at ends may have gained more.
+func padAliases(alias *pg.Alias, columns int, ends []int) {
+	gained := columns - len(alias.GetColnames())
+	if gained <= 0 || gained == columns || len(ends) == 0 {
+		return
+	} else if len(ends) > 1 || ends[0] < gained {
+		panic(sqlstate.Hinted(syntax.Unsupported("a view of several functions' rows, some of which have gained columns,"), "Drop the view, and make it again."))
+	}
+	for at := ends[0] - gained; at < ends[0]; at++ {
+		alias.Colnames = slices.Insert(alias.Colnames, at, pg.MakeStrNode(fmt.Sprint("tine_later_", at)))
 	}
 }
 
