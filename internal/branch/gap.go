@@ -23,6 +23,15 @@ type Omission struct {
 	Pieces []Piece     `cbor:"4,keyasint,omitempty"`
 	// Filled is only in a merge's report. These pieces, which earlier merges left out, are no gaps of the target's after it.
 	Filled []Piece `cbor:"15,keyasint,omitempty"`
+	// Partial names those of Tables of which only a few rows did not land as they were.
+	Partial []PartialTable `cbor:"16,keyasint,omitempty"`
+}
+
+// PartialTable has digests of the keys of those rows.
+type PartialTable struct {
+	Serial uint32   `cbor:"1,keyasint"`
+	Layout uint64   `cbor:"2,keyasint"` // a digest of the key's columns, since Keys mean nothing once those change
+	Keys   []uint64 `cbor:"3,keyasint"`
 }
 
 // Piece is a change to one part of a schema that was left out. A digest is empty where there is no such part.
@@ -82,7 +91,7 @@ type Unshared struct {
 
 // Bases returns the instants whose schemas a merge reads to find its base.
 func (m *Merge) Bases() []Instant {
-	all := append(m.Common.Instants(), m.HadCommon.Instants()...)
+	all := slices.Concat(m.Common.Instants(), m.HadCommon.Instants(), m.Partway.Instants())
 	for _, unshared := range m.Unshared {
 		all = append(all, unshared.Before.Instants()...)
 	}

@@ -55,6 +55,9 @@ type Merge struct {
 	// Unseen are the source's gaps, and Declined the target's. Where Known has a version's origin, that says whether it is in one.
 	Unseen, Declined Gaps
 	Unshared         []Unshared // of Unseen
+	Lacking          []Piece    // what the instants of Common have left out
+	// Partway is set if the target has only the first part of a stretch that the source has left out whole. It is what the two share from before that.
+	Partway *Common
 	// Unsure says that the source has a receipt from before gaps were recorded.
 	Unsure bool
 

@@ -64,8 +64,8 @@ type commonFinder struct {
 	steps    int
 }
 
-// findCommon returns the schema that a plan's source shares with a target that has received some knowledge, and the pieces that this may lack.
-func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, received branch.Knowledge) (*branch.Common, []branch.Unshared) {
+// newFinder returns one for what a plan's source shares with a target that has received some knowledge.
+func (s *State) newFinder(plan *branch.Merge, source, target branch.Instant, received branch.Knowledge) (_ *commonFinder, shared memory) {
 	f := &commonFinder{State: s, lineages: [][]*branch.Cut{source.Cuts(), target.Cuts()}}
 	for _, agreed := range plan.Agreed {
 		f.branches = append(f.branches, agreed.View.Branch)
@@ -84,9 +84,7 @@ func (s *State) findCommon(plan *branch.Merge, source, target branch.Instant, re
 			f.leftOut = append(f.leftOut, s.receipts.latest(layers, id).pieces()...)
 		}
 	}
-	shared := s.receipts.memory(source.Cuts()).and(theirs)
-	common := f.common(shared)
-	return common, f.findUnshared(plan.Unseen, shared)
+	return f, s.receipts.memory(source.Cuts()).and(theirs)
 }
 
 // tip is a cut that no other in a memory holds.

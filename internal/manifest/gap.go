@@ -79,7 +79,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			}
 		}
 		if declined := plan.Received[cut.Branch]; declined != nil {
-			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}, Owed: leavesAncestor(plan)})
+			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}, Owed: leavesForLater(plan, cut.Branch)})
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
 		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch)

@@ -11,10 +11,16 @@ import (
 // later writes of a branch than that ancestor had, the earlier ones become a gap, and no merge can land them. One that would is a
 // conflict, until it is told to go ahead without them.
 
+// leavesForLater reports whether nobody has declined those of a branch's writes that a plan's Since leaves out.
+// A snapshot declines only those of the branch that it was taken of.
+func leavesForLater(plan *branch.Merge, id branch.ID) bool {
+	return plan.Since != nil && (id != plan.Since.Cut.Branch || leavesAncestor(plan))
+}
+
 // leavesAncestor reports whether a plan's Since is an ancestor as the source inherited it, rather than a snapshot that was taken on the way.
 func leavesAncestor(plan *branch.Merge) bool {
 	inherited := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}.Cuts()[1:]
-	return plan.Since != nil && slices.ContainsFunc(inherited, func(cut *branch.Cut) bool { return cut.Branch == plan.Since.Cut.Branch && sameCut(cut, plan.Since.Cut) }) &&
+	return slices.ContainsFunc(inherited, func(cut *branch.Cut) bool { return cut.Branch == plan.Since.Cut.Branch && sameCut(cut, plan.Since.Cut) }) &&
 		!isOwnSnapshot(plan)
 }
 

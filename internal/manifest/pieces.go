@@ -17,6 +17,16 @@ func (r *receipt) pieces() []branch.Piece {
 	return r.Gaps.Pieces()
 }
 
+// leftOutOf returns the pieces that any instant of a base has left out.
+func (s *State) leftOutOf(base *branch.Common) (pieces []branch.Piece) {
+	for _, at := range base.Instants() {
+		for _, id := range slices.Sorted(maps.Keys(s.receipts.knowledge(at.Cuts()))) {
+			pieces = append(pieces, s.receipts.latest(at.Cuts(), id).pieces()...)
+		}
+	}
+	return pieces
+}
+
 // withLeftOut returns a base with the changes that an instant has left out, if both sides have them.
 func (f *commonFinder) withLeftOut(base *branch.Common, at *branch.Instant) *branch.Common {
 	for _, id := range f.branches {
@@ -55,6 +65,18 @@ func (f *commonFinder) findUnshared(unseen branch.Gaps, shared memory) (all []br
 		all = append(all, unshared)
 	}
 	return all
+}
+
+// findPartway returns a plan's Partway. A gap's pieces say how its two ends differ, and nothing of what was made and dropped in between.
+func (f *commonFinder) findPartway(unseen branch.Gaps, shared memory) *branch.Common {
+	gaps := slices.DeleteFunc(slices.Clone(unseen), func(gap branch.Gap) bool {
+		return !gap.Of.All || shared.covers(gap.To) || !shared.enters(branch.Gaps{gap})
+	})
+	if len(gaps) == 0 {
+		return nil
+	}
+	f.steps = 0
+	return f.common(shared.before(gaps))
 }
 
 // enters reports whether m has any write that lies in some gaps.

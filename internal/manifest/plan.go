@@ -95,9 +95,12 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
 	s.findGaps(plan, source.Cuts(), target.Cuts())
 	plan.Owed = s.owed(plan)
-	plan.Common, plan.Unshared = s.findCommon(plan, source, target, plan.Received)
+	f, shared := s.newFinder(plan, source, target, plan.Received)
+	plan.Common = f.common(shared)
+	plan.Unshared, plan.Partway, plan.Lacking = f.findUnshared(plan.Unseen, shared), f.findPartway(plan.Unseen, shared), s.leftOutOf(plan.Common)
 	if had := undeclined(plan); had != nil {
-		plan.HadCommon, _ = s.findCommon(plan, source, target, had)
+		f, shared = s.newFinder(plan, source, target, had)
+		plan.HadCommon = f.common(shared)
 	}
 	return plan
 }

@@ -11,7 +11,7 @@ since a row that moves onto a deleted one's key also reads as an update. Main's 
 
 **Test.** The script, five cases of `TestAChoiceTakesNoHalfOfAnUpdate`, and `TestAChoiceTakesNoHalfOfMainsMoveFromAKeyThatItUsesAgain`.
 
-**Cost.** A write of a marked key takes the general form, since a direct write would drop the mark. A mark lasts for the branch's life, so a later merge of that key also makes main's writers of the table wait, and a choice may ask about it needlessly.
+**Cost.** A write of a marked key takes the general form, since a direct write would drop the mark. A mark stays for the branch's life, and [at first counted for as long](a-change-of-key-that-has-landed-still-ties-its-rows.md).
 
 **What failed.** The first try removed a template that `changesKeys` still named, and every merge into main hung.
 

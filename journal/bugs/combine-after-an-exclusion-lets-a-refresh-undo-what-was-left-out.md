@@ -11,6 +11,6 @@ A mere `touch` did the same with no `--combine`. So did a reverted refresh, in t
 
 **Test.** In `test/bugs/merges`: `A-combine-after-an-exclusion-lets-a-refresh-undo-what-was-left-out`, `A-touching-a-left-out-file-lets-a-refresh-undo-its-edit` and `A-combining-after-a-reverted-refresh-undoes-mains-edit`.
 
-**Cost.** Such keys need a choice. A gap covers a whole table, so after a join on top of what `--since` left out, so do that merge's other rows if both sides change them again.
+**Cost.** Such keys need a choice. At first so did [the other rows of a table](combine-refuses-a-winners-second-landing-after-since.md) in which `--since` had joined one.
 
 **Tried afterwards.** The script fails on the build from before the fix. 71 random webs on row hosts, with exclusions, `--since`, choices and reverts, half of them with `--combine`, lost no value. The fix as first made refused too much: once a merge with `--since` and `--combine` had joined one row in part, `--combine` joined no row of that table that the merge had landed.

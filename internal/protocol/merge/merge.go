@@ -119,7 +119,8 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 			err = nil
 		}
 	}
-	report.Omitted.Tables, report.Omitted.Pieces, report.Omitted.Filled = staging.Omitted.Tables, staging.Omitted.Pieces, staging.Omitted.Filled
+	staging.Omitted.Names = report.Omitted.Names
+	report.Omitted = staging.Omitted
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

@@ -20,6 +20,7 @@ import (
 type Doubts struct {
 	Unseen   []branch.Piece // the changes in Base that the source has never had
 	Declined []branch.Piece // the source's that the target has left out, which Base may lack
+	Passing  []branch.Piece // changes in Base that the source may have left out, together with their undoing
 	Unsure   bool           // the source may have left out more than Unseen
 	Unfit    bool           // Base may lack changes that both sides have had
 	// Contested are the keys of the only pieces in which it may.
@@ -148,7 +149,7 @@ func trueBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	if m.only != nil {
 		return graftBase(m, k, s)
 	}
-	if m.Unseen == nil && m.Declined == nil && m.survey == nil && !m.Unsure && !m.Unfit && (m.Contested == nil || m.Joining) {
+	if m.Unseen == nil && m.Declined == nil && m.Passing == nil && m.survey == nil && !m.Unsure && !m.Unfit && (m.Contested == nil || m.Joining) {
 		return s.base
 	}
 	var none T
@@ -163,14 +164,18 @@ func trueBase[T comparable](m *Merge, k kind[T], s *sides[T]) T {
 	if slices.Contains(m.Declined, branch.Piece{Key: key, Offered: ours, Kept: base}) {
 		return s.ours
 	}
+	const leftOut = "an earlier merge into the source left a change to this out"
 	var doubt string
+	if slices.Contains(m.Passing, branch.Piece{Key: key, Offered: base, Kept: ours}) {
+		doubt = leftOut
+	}
 	for _, piece := range m.Unseen {
 		switch {
 		case piece.Key != key:
 		case ours == piece.Kept && (base == piece.Offered || k.holdsRows && s.ours == none):
 			return s.ours
 		case ours == piece.Kept || base == piece.Offered:
-			doubt = "an earlier merge into the source left a change to this out"
+			doubt = leftOut
 		}
 	}
 	switch theirs, unfit := k.digest(s.theirs), m.Unfit || slices.Contains(m.Contested, key); {

@@ -38,6 +38,9 @@ func (l *landing) Moved() markQuery { return markQuery{l, "tine_moved"} }
 // Arrived asks for those that one has taken.
 func (l *landing) Arrived() markQuery { return markQuery{l, "tine_arrived"} }
 
+// AllLanded reports whether the target has seen all the writes to the table that count as received.
+func (l *landing) AllLanded() bool { return l.declined == nil && !l.since }
+
 // checkResult reports the rows that would break a constraint, or that choices would tear from their other halves.
 func (st *staging) checkResult(ctx context.Context) error {
 	contested := len(st.Conflicts)

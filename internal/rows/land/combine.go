@@ -37,7 +37,7 @@ type joins struct {
 	refused map[string]string       // why each other key that both sides updated is not joined
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
 	bases   []lineage.Table         // two after a criss-cross
-	partial bool                    // one of rows was built on a change that is left out
+	partial []string                // the keys of those of rows that were built on a change that is left out
 }
 
 type joinedRow struct {
@@ -141,7 +141,10 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 			return err
 		}
 		if row, clash := l.join(changes); clash == "" && obstacle == "" {
-			found.rows[key], found.partial = row, found.partial || strings.HasPrefix(identity, branch.BuiltOnOmitted)
+			found.rows[key] = row
+			if strings.HasPrefix(identity, branch.BuiltOnOmitted) {
+				found.partial = append(found.partial, key)
+			}
 		} else {
 			found.refused[key] = cmp.Or(clash, obstacle)
 		}

@@ -51,6 +51,7 @@ type landing struct {
 	owner  string // whose rights its statements run with, if not Tine's
 	whole  bool   // our rows are all that the target's table is to hold
 	uncast bool   // the target does not have our types yet
+	since  bool   // the plan has a Since
 }
 
 func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Table) *landing {
@@ -66,6 +67,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		MainHas:  lineage.Known(plan.MainHas),
 		unseen:   plan.Unseen.InTable(ours.Serial()),
 		declined: plan.Declined.InTable(ours.Serial()),
+		since:    plan.Since != nil,
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},

@@ -173,8 +173,11 @@ func (st *staging) omissions() branch.Omission {
 	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced), Filled: st.omitted.Filled}
 	for _, table := range st.written {
 		i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() })
-		if i < 0 && len(st.choices) > 0 && !st.idle[table.Serial()] || i >= 0 && (st.landings[i].joins.partial || st.landings[i].Declined) {
+		switch {
+		case i < 0 && len(st.choices) > 0 && !st.idle[table.Serial()], i >= 0 && st.landings[i].Declined:
 			all.Tables = append(all.Tables, table.Serial())
+		case i >= 0 && st.landings[i].joins.partial != nil:
+			all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].partialTable()...)
 		}
 	}
 	return all
@@ -287,17 +290,4 @@ func (l *landing) BaseStretches() (all []stretch) {
 		all = append(all, stretch{Rows: base, Of: l.Theirs.Table, Floor: l.Seen().Of(branch.Main)})
 	}
 	return all
-}
-
-// unsharedBases returns the keys that cannot be joined, since one side never had the row as the base has it.
-func (st *staging) unsharedBases(ctx context.Context, l *landing) (map[string]bool, error) {
-	if !l.Gapped() && l.declined == nil && (st.plan.Common == nil || st.plan.Common.At != nil) {
-		return nil, nil
-	}
-	keys, err := ask.All[string](ctx, st.conn, render("unshared bases", l))
-	unshared := map[string]bool{}
-	for _, key := range keys {
-		unshared[key] = true
-	}
-	return unshared, err
 }

@@ -15,7 +15,7 @@ import (
 // findDoubts works out how the agreed schema may differ from what the source started from.
 func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 	plan := st.plan
-	st.doubts = ddl.Doubts{Declined: declined(plan), Unsure: plan.Unsure, Unfit: agreed.inexact, Contested: agreed.contested}
+	st.doubts = ddl.Doubts{Declined: declined(plan, agreed), Unsure: plan.Unsure, Unfit: agreed.inexact, Contested: agreed.contested}
 	shared := plan.Unseen
 	for _, unshared := range plan.Unshared {
 		shared = shared.Where(func(o branch.Omission) bool { return !slices.Equal(o.Pieces, unshared.Pieces) })
@@ -24,14 +24,25 @@ func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 		}
 	}
 	st.doubts.Unseen = append(st.doubts.Unseen, shared.Pieces()...)
-	return nil
+	if plan.Partway == nil || agreed.Catalog == nil {
+		return nil
+	}
+	before, err := st.readCommon(ctx, plan.Partway)
+	if err == nil && before.Catalog != nil {
+		st.doubts.Passing = ddl.Omissions(before.Catalog, agreed.Catalog)
+	}
+	return err
 }
 
 // declined returns the pieces that the target has left out, other than in a gap that the source has too.
-// If the source shows one of those changes all the same, it has made it anew.
-func declined(plan *branch.Merge) (pieces []branch.Piece) {
+// If the source shows one of those changes all the same, it has made it anew. The same goes for a drop or an alteration
+// that an exact base does not have, and has not left out: two branches can make those alike.
+func declined(plan *branch.Merge, agreed common) (pieces []branch.Piece) {
 	for _, gap := range plan.Declined {
 		for _, p := range gap.Of.Pieces {
+			if p.Kept != "" && !agreed.inexact && !slices.Contains(agreed.contested, p.Key) && !slices.Contains(plan.Lacking, p) {
+				continue
+			}
 			if !slices.ContainsFunc(plan.Unseen, func(own branch.Gap) bool {
 				return own.To.Rows.Marker == gap.To.Rows.Marker && slices.Contains(own.Of.Pieces, p)
 			}) {

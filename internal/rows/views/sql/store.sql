@@ -2,7 +2,7 @@
 It may give the tine_place of the row that it read: the race is then lost if the branch
 has made another version since, and the result is false if this transaction has.
 A merge must know of a change of key. So the key that a row leaves is marked tine_moved, the one that it takes
-tine_arrived, and each of the branch's versions keeps the marks of the one that it replaces. */}}
+tine_arrived, both with the transaction's id, and each of the branch's versions keeps the marks of the one that it replaces. */}}
 {{define "store"}}
 CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_gone bool, tine_seen tid DEFAULT NULL, tine_moved bool DEFAULT false) RETURNS bool {{template "definer"}}
 {{if .Extras}}SET DateStyle = ISO SET IntervalStyle = postgres SET extra_float_digits = 3 SET lc_monetary = 'C'{{end}} AS $$
@@ -28,11 +28,11 @@ BEGIN
     tine_more := jsonb_object(ARRAY[{{list .Extras "'@field', CASE num_nulls(tine_row.@name) WHEN 0 THEN format('%s', tine_row.@name) END"}}]);
 {{- end}}
     IF tine_moved THEN
-        tine_more := coalesce(tine_more, '{}') || jsonb_build_object(CASE WHEN tine_gone THEN 'tine_moved' ELSE 'tine_arrived' END, NULL);
+        tine_more := coalesce(tine_more, '{}') || jsonb_build_object(CASE WHEN tine_gone THEN 'tine_moved' ELSE 'tine_arrived' END, pg_current_xact_id()::text);
     END IF;
     LOOP
         IF tine_was ?| {{template "marks"}} THEN
-            tine_more := coalesce(tine_more, '{}') || (SELECT jsonb_object_agg(tine_mark, NULL::jsonb) FROM unnest({{template "marks"}}) tine_mark WHERE tine_was ? tine_mark);
+            tine_more := (SELECT jsonb_object_agg(tine_mark, tine_was -> tine_mark) FROM unnest({{template "marks"}}) tine_mark WHERE tine_was ? tine_mark) || coalesce(tine_more, '{}');
         END IF;
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
         VALUES (tine_own, tine_gone, tine_more {{each .Fields ", tine_row.@name"}})

@@ -1,0 +1,16 @@
+# A drop that was left out or reverted with its making passed on
+
+**Showed.** A branch added a column, was forked, and dropped it. Another branch took all that and reverted it, or left the table out. Its merge into the fork dropped the column there.
+
+**Found by.** Whoever fixed the receipts, in random histories.
+
+**Cause.** A gap's pieces say how its two ends differ, which here is not at all. The base lies in between, and has the column.
+
+**Fix.** If the target has only the first part of a stretch that the source has left out whole, the merge also reads what the two shared before it. A change that only undoes that first part is a conflict (`Partway`).
+
+**Test.** `test/bugs/merges/B-a-drop-that-was-reverted-with-its-making-passes-on`.
+
+**Cost.** Such a merge reads one more schema.
+
+**Still open.** With `--exclude`: the script of this name in `test/bugs/merges`. A table that shows no change leaves no gap, so the fix finds none. A gap for every excluded table was weighed, and not built: each later rewrite of it would be a false conflict.
+The drop is one that a branch really made, and is a conflict if the fork has written to the column.
