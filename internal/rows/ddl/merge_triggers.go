@@ -24,6 +24,7 @@ const (
 type Trigger struct {
 	schema.Trigger
 	On         schema.Name // the table or partition
+	Routine    uint32      // the serial of its function, unless that is an extension's
 	Events     Events
 	Constraint bool
 	Known      bool // the source had it, and it fired there
@@ -43,6 +44,9 @@ func Triggers(target *schema.Catalog, table *schema.Table, source ...*schema.Cat
 			}
 			create := tree.Stmts[0].Stmt.GetCreateTrigStmt()
 			trigger := Trigger{Trigger: g, On: part.Name, Events: Events(create.Events), Constraint: create.Isconstraint}
+			if f := triggerFunction(target, g); f != nil {
+				trigger.Routine = f.Serial()
+			}
 			for _, c := range source {
 				for _, own := range firingLike(schema.Counterpart(c.Tables, table), firing(table, g)) {
 					same := triggerBody(c, own) == triggerBody(target, g)

@@ -33,6 +33,9 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 			}
 		}
 		agreed, ours := schema.Counterpart(st.agreed.Tables, theirs), schema.Counterpart(st.ours.Tables, theirs)
+		if table == nil && st.plan.Undo == nil && st.hasMoreValues(theirs) {
+			st.tableConflict(theirs, "the source drops this table, and an earlier merge left out the target's change to its columns or its rewrite", fmt.Sprint(theirs.Family), branch.Ours)
+		}
 		if table == nil || agreed == nil || ours == nil {
 			continue
 		}

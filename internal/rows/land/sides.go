@@ -119,6 +119,9 @@ func (st *staging) checkSides(ctx context.Context) error {
 		if l.Gapped() && len(l.Theirs.Key) == 0 {
 			rules = append(rules, rule{query: render("undoes a gap", l), detail: "the source has reverted the merge that brought it the opposite change"})
 		}
+		if l.declined != nil && len(l.Theirs.Key) == 0 {
+			rules = append(rules, rule{query: render("undoes what is declined", l), detail: "an earlier merge left out the opposite change"})
+		}
 		if st.findOmitted(l) {
 			rules = append(rules, rule{query: l.unjoined(render("built on omitted", l)), detail: branch.BuiltOnOmitted})
 		}

@@ -82,7 +82,7 @@ func (st *staging) checkBroughtTrigger(ctx context.Context, merged *schema.Catal
 	}
 	unseen := newLanding(st.plan, theirs, nil, lineage.Table{Table: theirs})
 	unseen.Ours.Layers, unseen.Received, unseen.MainHas = st.target.Branches(), unseen.Known, nil
-	lapse := schema.Lapse{Table: theirs.Serial(), Trigger: g.Name, Function: g.Function}
+	lapse := schema.Lapse{Table: theirs.Serial(), Trigger: g.Name, Function: g.Function, Routine: g.Routine}
 	result, _ := st.conn.Query(ctx, render("last writes", unseen))
 	_, err = pgx.ForEachRow(result, []any{&lapse.Writer, &lapse.Xid}, func() error {
 		addLapses(merged, []schema.Lapse{lapse})
@@ -108,7 +108,8 @@ func (st *staging) heedLapses(table *schema.Table, triggers []ddl.Trigger) error
 	for i, g := range inTarget {
 		missed := func(lapse schema.Lapse) bool {
 			received := st.plan.Received[branch.ID(lapse.Writer)]
-			return lapse.Table == table.Serial() && (lapse.Trigger == g.Name || lapse.Function == g.Function) && (received == nil || !received.Rows.Snapshot.Sees(lapse.Xid))
+			same := lapse.Trigger == g.Name || lapse.Function == g.Function || g.Routine != 0 && lapse.Routine == g.Routine
+			return lapse.Table == table.Serial() && same && (received == nil || !received.Rows.Snapshot.Sees(lapse.Xid))
 		}
 		if g.Ran && slices.ContainsFunc(st.ours.Lapses, missed) {
 			triggers[i].Ran = false

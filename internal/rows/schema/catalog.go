@@ -82,6 +82,7 @@ type Lapse struct {
 	Table    uint32 // its serial
 	Trigger  string
 	Function Name
+	Routine  uint32 // that function's serial, unless it is an extension's
 	// Writer is a branch that first wrote some of those rows, and Xid the last transaction in which it did.
 	Writer, Xid uint64
 }

@@ -114,6 +114,18 @@ SELECT key, '', NULL::json FROM (
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
 {{end}}
 
+{{/* The rows of a ledger at which ours makes up for the source's own earlier entries, if those are among the target's gaps. */}}
+{{define "undoes what is declined"}}
+{{- $target := index .BothSides 1}}
+{{- $branch := "coalesce(v.tine_origin_branch, v.tine_branch)"}}{{$from := "coalesce(v.tine_origin_from, v.tine_from)"}}
+SELECT key, '', NULL::json FROM (
+    SELECT {{.KeyOf "o"}} AS key, true AS ours, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "ours" .}}) o
+    UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM (
+        SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v
+        WHERE {{.Source.Layers.Holds "v"}} AND {{$branch}} <> 1 AND {{.Received.Has $branch $from}} AND NOT {{$target.SawOrigin $branch $from}}) o
+) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
+{{end}}
+
 {{/* What the merge that a revert undoes wrote, as history or as versions. */}}
 {{define "undone writes"}}
 {{- if .Ours.Layers.Branches}}FROM {{.Ours.Versions}} m WHERE tine_branch = {{.Left.Branch}} AND tine_from = '{{.Undo.Rows.Xid}}'
