@@ -11,12 +11,17 @@ import (
 // So when a lease ends, names are expired one by one (expiry.go), and the epoch is the last resort.
 //
 // The kernel takes in the lookup of a name that it has no entry for with the directory locked, so no notice can overtake
-// the reply. It renews an entry with no lock. That does no harm if the notice drops the entry. Those that it keeps,
-// of directories and open files, are renewed only briefly, and a recall waits that out.
+// the reply. It renews an entry with no lock. That does no harm if the notice drops the entry. Those that it keeps
+// are renewed only briefly, and a recall waits that out.
+//
+// Any file may have another bound over it. So a kernel that can prune keeps every entry, and is then asked to drop those that
+// it has no use for, whose next lookup is no renewal. Nothing but speed rests on that. Another keeps those of directories and open files.
 
 const (
 	briefLife = 20 * time.Millisecond
 	maxNames  = 1 << 18
+	// pruneAfter gives the caller that has renewed an entry time to let go of it.
+	pruneAfter = 5 * time.Millisecond
 )
 
 // names is those that the kernel may be keeping for ever: by directory, the id of each one's node, or zero for an absence.
@@ -32,10 +37,14 @@ func (m *fileSystem) nameTimeout(dir *node, name string, n *node, asked filecach
 	case !m.cache.Current(asked) || m.cache.Resting(): // a lease for pages is soon recalled
 		return 0
 	case !m.kernel.epochs:
-	case n != nil && n.lookups > 1 && n.inUse():
+	case n != nil && n.lookups > 1 && (n.inUse() || m.kernel.prunes && n.file.Links == nil): // a hard link's first lookup looks like a renewal
 		life = briefLife
 		m.noteName(dir, name, n) // in place of whatever had it before
+		m.pruneSoon(n)
 	default:
+		if n != nil && n.lookups > 1 {
+			n.renewed = true
+		}
 		m.noteName(dir, name, n)
 		return forever
 	}
@@ -44,6 +53,27 @@ func (m *fileSystem) nameTimeout(dir *node, name string, n *node, asked filecach
 }
 
 func (n *node) inUse() bool { return n.opens > 0 || n.file.Mode.IsDir() }
+
+// keeps reports whether a node's entry is to outlast its expiry.
+func (m *fileSystem) keeps(n *node) bool { return n.inUse() || m.kernel.prunes && !n.renewed }
+
+// pruneSoon has the kernel drop a file's entry if nothing holds it.
+func (m *fileSystem) pruneSoon(n *node) {
+	if n.inUse() {
+		return
+	}
+	m.kernel.idle = append(m.kernel.idle, n.id)
+	if len(m.kernel.idle) > 1 {
+		return
+	}
+	time.AfterFunc(pruneAfter, func() {
+		m.inBackground(func() {
+			ids := m.kernel.idle
+			m.kernel.idle = nil
+			m.Unlocked(func() { _ = m.device.prune(ids) })
+		})
+	})
+}
 
 func (m *fileSystem) noteName(dir *node, name string, n *node) {
 	all := &m.kernel.names

@@ -18,6 +18,8 @@ const (
 	commitLimit = 200 * time.Millisecond
 	// stuckLimit is how long a caller waits at the guard of a false name while no notice gets through.
 	stuckLimit = 500 * time.Millisecond
+	// pruneAtOnce keeps a notice so short that nobody takes it for stuck.
+	pruneAtOnce = 256
 )
 
 // staleNames is those of one directory and one lease, until they have expired.
@@ -59,9 +61,13 @@ func (m *fileSystem) expire(in map[uint64]map[string]uint64, grace time.Duration
 func (m *fileSystem) expireBatch(b *staleNames) {
 	if m.nodes[b.dir] != nil && !b.moot.Load() {
 		keep := map[string]bool{}
+		var idle []uint64
 		for name, id := range b.ids {
-			if n := m.nodes[id]; n != nil && n.inUse() {
+			if n := m.nodes[id]; n != nil && m.keeps(n) {
 				keep[name] = true
+				if !n.inUse() {
+					idle = append(idle, id)
+				}
 			}
 		}
 		m.Unlocked(func() {
@@ -70,6 +76,10 @@ func (m *fileSystem) expireBatch(b *staleNames) {
 					_ = m.device.forgetName(b.dir, name, keep[name]) // it fails if the kernel has no such entry
 					b.sent.Add(1)
 				}
+			}
+			for ids := range slices.Chunk(idle, pruneAtOnce) {
+				_ = m.device.prune(ids)
+				b.sent.Add(1)
 			}
 			time.Sleep(time.Until(b.renewed))
 		})

@@ -109,6 +109,7 @@ func (m *fileSystem) serve(context.Context) error {
 		offered := at[fuse.InitIn](init).Flags64()
 		m.device.answer(init)
 		m.Lock()
+		m.kernel.prunes = m.device.canPrune()
 		m.kernel.mapsDirect = offered&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 		m.kernel.epochs = !m.host.noEpochs && m.device.forgetNames() == nil
 		m.Unlock()

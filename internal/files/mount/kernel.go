@@ -28,6 +28,8 @@ const (
 // guard is renewed after a lease has ended until the kernel has forgotten the names behind it.
 type kernelCache struct {
 	epochs     bool                // it can forget every name at once
+	prunes     bool                // it can drop the entries that are not in use
+	idle       []uint64            // nodes that are about to be pruned
 	mapsDirect bool                // it can map a file that is opened to bypass the page cache
 	guards     map[*node]time.Time // and when they expire
 	namesUntil time.Time           // when the last of those that are not kept for ever expires

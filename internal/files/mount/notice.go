@@ -76,6 +76,17 @@ func (d *device) forgetName(dir uint64, name string, keep bool) error {
 	return d.writeSlowly(message)
 }
 
+// prune makes the kernel drop the nodes' entries, unless they are in use or have something mounted on them.
+func (d *device) prune(ids []uint64) error { return d.writeSlowly(pruneNotice(ids)) }
+
+// canPrune is true from Linux 6.18 on.
+func (d *device) canPrune() bool { return d.write(pruneNotice(nil)) == nil }
+
+func pruneNotice(ids []uint64) []byte {
+	count := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, uint32(len(ids))), 0)
+	return notice(nil, fuse.NOTIFY_PRUNE, 0, append([]uint64{binary.NativeEndian.Uint64(count), 0}, ids...)...)
+}
+
 // holders counts, by node, the requests whose callers have its pages, or the directory, locked.
 //
 // A notice that waits for such a lock cannot be interrupted. If this process were killed meanwhile, only its heir
