@@ -1,11 +1,18 @@
-# A recall detaches a file that is bound inside a mount
+# A recall detached a file that was bound inside a mount
 
-**Shows.** After another client's write, a file that had been bound over one in a default mount showed the branch's contents again.
+**Showed.** After another client's write, a file that had been bound over one in a default mount showed the branch's contents again.
 
 **Found by.** Whoever fixed the same for [directories](a-pause-of-the-mount-process-detaches-what-is-bound-inside.md), by reading.
 
-**Cause.** The notice drops the entry of a file that is not open, and the kernel does not say which entries have something mounted on them.
+**Cause.** The notice dropped the entry of a file that was not open, and the kernel does not say which entries have something mounted on them.
 
-**Open.** An entry that is kept can be renewed by a reply that the notice overtook, so it may be renewed only for 20 ms. For every file, that would make each scan after the first recall a lookup for each file. `FUSE_NOTIFY_PRUNE`, from Linux 6.18 on, drops only unused entries, but cannot tell a mount from a renewal that is on its way. Neither was built.
+**Fix.** A file's entry is now expired and kept, as a directory's is, and so renewed only for 20 ms. The mount then sends `FUSE_NOTIFY_PRUNE`, which drops the entries that nothing holds.
+Their next lookup is a first one, and lasts for ever (`mount/dentry.go`).
 
-**Test.** `test/bugs/files/B-a-recall-detaches-a-file-that-is-bound-inside`, which is expected to fail.
+**Test.** `test/bugs/files/B-a-recall-detaches-a-file-that-is-bound-inside`.
+
+**Cost.** A bound file is looked up every 20 ms while it is used. A closed file whose name the kernel looks up twice loses its pages once, and that starts the mount process's heir.
+Scans of 10,000 files after a recall took about 250 ms and then 35 ms, which is no more than before (one run each, on a busy machine).
+
+**What is left, or did not work.** Pruning was first rejected, because it cannot tell a mount from a renewal that is on its way. It need not, once every renewal is brief.
+Linux 6.16 and 6.17 cannot prune, so there the file is still detached. So is one that is bound over a file with several hard links, whose second name's lookup looks like a renewal, and any file when the kernel must drop all its names.

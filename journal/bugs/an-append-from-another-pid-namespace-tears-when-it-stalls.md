@@ -6,7 +6,7 @@
 
 **Cause.** The kernel names no thread in such a program's requests, and never says which piece is the last. A call that has ended and one that has stalled look alike, so the draft is committed after 250 ms.
 
-**Open.** No fix was built. Four were weighed against the kernel's source:
+**Open.** Holding the draft for 5 s when its last piece ends where the kernel commonly cuts was built. It passed the case, and tore the append again with a stall of 7 s, so it was taken out. These were weighed against the kernel's source:
 
 - Waiting longer makes each `close` after a large append wait as long, since it cannot be told from another thread's.
 - Failing the next piece would also fail a new call, which starts at the same offset.

@@ -6,6 +6,8 @@
 
 **Cause.** The kernel stops at the size that it has, and sends no request. A recall comes before the write, when the new size is not known.
 
-**Open.** Taking a lease before each page, which was built, does nothing for it. Telling the kernel a huge size at each recall would make it ask, but it also places appends by that size. A fix needs writers to wait after their commit until such mounts have taken it in, which the protocol has no step for.
+**Open.** Taking a lease before each page, which was built, does nothing for it. Telling the kernel a huge size at each recall, so that it asks, was built too, and passed the case.
+But an `fstat` between two appends brings the true size back, and no recall comes before the second: 12 of 12 still stopped short. The kernel also places appends by that size. So it was taken out.
+A fix needs writers to wait after their commit until such mounts have taken it in, which the protocol has no step for.
 
 **Test.** `test/bugs/files/B-sendfile-misses-that-a-file-has-just-grown`, which is expected to fail.
