@@ -11,3 +11,5 @@
 **Test.** `test/bugs/guards/B-a-cast-in-a-routine-a-default-or-a-list-runs-mains-later-function`
 
 **Cost.** Once main changes a function behind any cast of the user's, earlier forks run no PL/pgSQL. While there is such a cast, each call makes one more query.
+
+**Tried afterwards.** PL/pgSQL that uses no cast was stopped by [a change to a function whose name is only part of a word](function-named-within-a-word-of-a-cast-stops-a-forks-routines.md), since mended. The cost above has [an open case](changing-a-casts-function-on-main-stops-all-of-a-forks-routines.md).

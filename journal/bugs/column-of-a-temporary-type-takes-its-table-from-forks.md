@@ -11,3 +11,5 @@
 **Test.** `test/bugs/main/D-column-of-a-temporary-type-takes-its-table-from-forks`, and `TestMainRefusesAColumnThatWouldVanishWithASession`.
 
 **Cost.** That refusal.
+
+**Tried afterwards.** Permanent tables made `LIKE` and `AS` a temporary one, and other DDL in a session with temporary tables and views, are still taken. The changed case still fails on the build before.

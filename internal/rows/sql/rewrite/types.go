@@ -30,6 +30,9 @@ func (t *Translation) TypeInText(e *pg.Node) *pg.Node {
 	return pg.MakeAConstStrNode(qualified(named.Names).SQL()+strings.Repeat("[]", len(named.ArrayBounds)), -1)
 }
 
+// serialName matches what a column's definition takes for a type, although no catalog has it.
+var serialName = regexp.MustCompile(`^((small|big)?serial|serial[248])$`)
+
 // hideLaterType fails for a type that the branch does not have, although the server does: main has made it since, or the branch has dropped it.
 func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
 	if name.Schema == "pg_temp" || name.Schema == "" && slices.Contains(t.Temp, name.Name) || t.Type(n).Type != nil && !t.isFormerName(n, name) {
@@ -45,7 +48,9 @@ func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
 		missing.Position = t.Position(n.Location)
 		panic(missing)
 	case "":
-		if !t.lasting {
+		if name.Schema == "" && serialName.MatchString(name.Name) {
+			return
+		} else if !t.lasting {
 			t.ties.session = true // the next run looks again
 		} else if name.Schema == "" && t.Routine { // only a temporary type can turn up
 			n.Names = nameNodes("pg_temp", name.Name)

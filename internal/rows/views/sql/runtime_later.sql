@@ -91,7 +91,9 @@ BEGIN
             SELECT castfunc FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384 AND NOT tine.in_extension('pg_proc', castfunc)
             UNION
             SELECT callee.oid FROM reached JOIN pg_proc caller ON caller.oid = castfunc
-            JOIN pg_proc callee ON callee.oid >= 16384 AND strpos(lower(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc)), lower(callee.proname)) > 0
+            CROSS JOIN lower(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc)) body
+            JOIN pg_proc callee ON callee.oid >= 16384 AND CASE WHEN strpos(body, lower(callee.proname)) = 0 THEN false
+                WHEN callee.proname ~ '^[a-z0-9_]+$' THEN body ~ ('(^|[^a-z0-9_])' || callee.proname || '($|[^a-z0-9_])') ELSE true END
             WHERE tine.is_users((SELECT nspname FROM pg_namespace WHERE oid = callee.pronamespace))
         ) TABLE reached
     ) reached JOIN pg_proc p ON p.oid = castfunc JOIN pg_namespace n ON n.oid = pronamespace

@@ -1,0 +1,11 @@
+# A block that sets a varying setting cannot add a column
+
+**Showed.** A `DO` block set a custom setting or `application_name` from `clock_timestamp()` or a random value. Its `ALTER TABLE … ADD`, of a column or a constraint, then failed with `EXECUTE of this text is not supported in a branch`. Before, it worked.
+
+**Found by.** A tester of the fix named under Cause, by running the same statements on the builds before and after it.
+
+**Cause.** [The fix for a block's settings](default-added-in-a-block-misses-the-blocks-settings.md) makes all of them part of the key under which the statement's translation is found. The block is run again after each miss, with another value, so it never finds one.
+
+**Fix.** None tried. The key should hold only the settings that the default reads, which are not known until it is translated.
+
+**Test.** `test/bugs/guards/D-block-that-sets-a-varying-setting-cannot-add-a-column`, expected to fail.

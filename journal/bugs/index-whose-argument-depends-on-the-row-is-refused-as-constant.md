@@ -1,0 +1,11 @@
+# An index whose argument depends on the row is refused as constant
+
+**Showed.** Main refused an ordinary role's index on `f(CASE WHEN nick IS NULL THEN name ELSE nick END)`: `may call f(text) with constant arguments`. So too a `CASE` on a value, with `IN` or with `AND`, `f(a IS NULL)`, `f(replace(a, chr(160), ' '))`, `replace` of a `citext`, and `f(g(a))` where `g` has a standard body, or is strict with a default. Before, main took them all.
+
+**Found by.** A tester of the fix named under Cause, by running the same statements on the builds before and after it.
+
+**Cause.** [The fix for constant calls](a-constant-call-in-an-index-runs-as-a-superuser.md) takes an argument as varying only where it can prove that. `tine.folded_call` has no rule for these nodes, and a call of constants might be NULL.
+
+**Fix.** None tried: a wrong rule there gives a superuser's rights away. Moving the whole expression into one function of the columns avoids it.
+
+**Test.** `test/bugs/main/D-index-whose-argument-depends-on-the-row-is-refused-as-constant`, expected to fail.
