@@ -22,6 +22,8 @@ func TestPLpgSQLConvertsNoLaterNow(t *testing.T) {
 		"c CURSOR FOR SELECT %s FROM due; BEGIN OPEN c; FETCH c INTO at; CLOSE c; RETURN at;",
 		"p pair; BEGIN SELECT 1, %s INTO p FROM due; RETURN p.at;",
 		"p pair; BEGIN p.at := (SELECT %s FROM due); RETURN p.at;",
+		"r record; BEGIN SELECT at INTO r; r.at := (SELECT %s FROM due); RETURN r.at;",
+		"c CURSOR (arg timestamptz) FOR SELECT arg - now() AS late; BEGIN FOR r IN c(arg := (SELECT %s FROM due)) LOOP RETURN now() + r.late; END LOOP;",
 	}
 	var functions string
 	for i, way := range ways {

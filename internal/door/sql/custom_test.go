@@ -49,3 +49,23 @@ func TestASessionOfMainNeverFindsASettingThatCameAfterItsLogin(t *testing.T) {
 	require.Equal(t, "4MB", value[string](t, old, "SELECT current_setting('work_mem')"))
 	refused(t, old, sqlstate.AdminShutdown, read)
 }
+
+func TestOnlyAStatementThatReachesALaterSettingEndsItsSession(t *testing.T) {
+	direct := connect(t, behind.URL())
+	exec(t, direct, `CREATE SCHEMA late; CREATE FUNCTION late.get() RETURNS text LANGUAGE sql AS $$ SELECT current_setting('by.late', true) $$;
+		CREATE FUNCTION late.unrelated() RETURNS text LANGUAGE sql AS $$ SELECT current_setting('by.other', true) $$;
+		CREATE VIEW late.got AS SELECT late.get(); CREATE TABLE late.filled (n int, s text DEFAULT late.get())`)
+	defer exec(t, direct, "DROP SCHEMA late CASCADE")
+	for _, read := range []string{"TABLE late.got", "INSERT INTO late.filled VALUES (1)", "DO $$ BEGIN PERFORM late.get(); END $$", "CREATE TABLE late.copied AS TABLE late.got"} {
+		t.Run(read, func(t *testing.T) {
+			door := startDoor(t, Config{})
+			old, holder := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, holder, "BEGIN; SELECT") // on the only connection that lacks it
+			exec(t, direct, "ALTER DATABASE app SET by.late = 1")
+			defer exec(t, direct, "ALTER DATABASE app RESET by.late")
+			exec(t, old, "SELECT late.unrelated(), count(*) FROM late.filled")
+			exec(t, old, "CREATE OR REPLACE VIEW late.again AS SELECT current_setting('by.late', true)")
+			refused(t, old, sqlstate.AdminShutdown, read)
+		})
+	}
+}

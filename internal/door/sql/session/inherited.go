@@ -43,13 +43,33 @@ func (s *state) checkStrange(st *statement) {
 	if st.Kind == sqltext.Set {
 		s.strange = slices.DeleteFunc(s.strange, func(name string) bool { return slices.Contains(st.Settings, name) })
 	}
-	read := slices.Concat(sqltext.Reads(st.Text), s.tracesFor(st).read)
-	anyName := slices.Contains(read, "") || (st.Effect|s.reached(st))&sqltext.RunsText != 0
+	read := s.mayRead(st)
 	for _, name := range s.strange {
-		if anyName || slices.Contains(read, name) {
+		if slices.Contains(read, "") || slices.Contains(read, name) {
 			s.pipe.end(errStrangeSetting(name))
 		}
 	}
+}
+
+// onlyDeclares matches a statement that keeps code for later, and runs none of it.
+var onlyDeclares = regexp.MustCompile(`(?i)^CREATE\s+(OR\s+REPLACE\s+)?(FUNCTION|PROCEDURE|VIEW|POLICY|TRIGGER)\s`)
+
+var isBlock = regexp.MustCompile(`(?i)^DO\b`)
+
+// mayRead returns the settings that a statement of main may read, as sqltext.Reads lists them.
+func (s *state) mayRead(st *statement) []string {
+	t, text := s.tracesFor(st), sqltext.Uncommented(st.Text)
+	switch {
+	case onlyDeclares.MatchString(text):
+		return t.read[byDDL]
+	case (st.Effect|s.reached(st))&sqltext.RunsText != 0:
+		return []string{""}
+	case st.Kind == sqltext.Execute, isBlock.MatchString(text): // what they name is out of sight
+		return slices.Concat(sqltext.Reads(text), t.allReads())
+	case st.Kind == sqltext.Other && st.Has(sqltext.Writes):
+		return slices.Concat(sqltext.Reads(text), t.read[anywhere], t.read[byDDL], t.readsOf(text, true))
+	}
+	return slices.Concat(sqltext.Reads(text), t.read[anywhere], t.readsOf(text, false))
 }
 
 func (s *settings) with(name, value string) *settings {

@@ -5,6 +5,8 @@ package session
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -25,11 +27,14 @@ const anywhere = ""
 // written marks the name of a table whose code runs only when it is written.
 const written = ">"
 
+// byDDL stands for the name of an event trigger.
+const byDDL = written + anywhere
+
 // traces is what main's functions, views, triggers and defaults may leave in a session. It never changes.
 type traces struct {
 	any    bool                      // so any statement may
 	custom []string                  // the custom settings that they name, sorted
-	read   []string                  // the settings that they read, as sqltext.Reads lists them
+	read   map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
 	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
 }
 
@@ -49,16 +54,16 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (c
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
 	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)
-	t := &traces{hidden: map[string]sqltext.Effect{}}
+	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
 	for _, code := range stateful {
 		effect, custom := sqltext.Code(code.Text)
 		t.any, t.custom = t.any || effect&^sqltext.RunsText != 0, append(t.custom, custom...)
-		t.read = append(t.read, sqltext.Reads(code.Text)...)
+		t.addReads(code.Name, sqltext.Reads(code.Text))
 		t.add(code.Name, effect&unreadable)
 	}
 	slices.Sort(t.custom)
 	t.custom = slices.Compact(t.custom)
-	if err != nil || len(t.hidden) == 0 {
+	if err != nil || len(t.hidden)+len(t.read) == 0 {
 		return t, err
 	}
 	uses, err := readCode(ctx, db, codeUsesSQL)
@@ -66,6 +71,7 @@ func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
 		grown = false
 		for _, code := range uses {
 			grown = t.add(code.Name, t.reached(code.Text)) || grown
+			grown = t.addReads(code.Name, t.readsOf(code.Text, false)) || grown
 		}
 	}
 	return t, err
@@ -80,18 +86,49 @@ func (t *traces) add(name string, effect sqltext.Effect) bool {
 	return news
 }
 
+// addReads reports whether any of the settings is news.
+func (t *traces) addReads(name string, settings []string) (news bool) {
+	for _, setting := range settings {
+		if !slices.Contains(t.read[name], setting) {
+			t.read[name], news = append(t.read[name], setting), true
+		}
+	}
+	return news
+}
+
+// readsOf returns the settings that are read by all that a text names.
+func (t *traces) readsOf(text string, writes bool) (settings []string) {
+	if len(t.read) == 0 {
+		return nil
+	}
+	for name := range codeNames(text, writes) {
+		settings = append(settings, t.read[name]...)
+	}
+	return settings
+}
+
+// allReads returns those that any code reads.
+func (t *traces) allReads() []string { return slices.Concat(slices.Collect(maps.Values(t.read))...) }
+
 // reached returns the unreadable effects of all that a text names.
 func (t *traces) reached(text string) (effect sqltext.Effect) {
 	if len(t.hidden) == 0 {
 		return 0
 	}
-	writes := false
-	for name := range sqltext.Names(text) {
-		writes = writes || slices.Contains([]string{"insert", "update", "delete", "merge", "copy", "truncate"}, name)
+	for name := range codeNames(text, false) {
 		effect |= t.hidden[name]
-		if writes {
-			effect |= t.hidden[written+name]
-		}
 	}
 	return effect
+}
+
+// codeNames yields the names by which a text may reach code. writes says that it may write any table that it names.
+func codeNames(text string, writes bool) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for name := range sqltext.Names(text) {
+			writes = writes || slices.Contains([]string{"insert", "update", "delete", "merge", "copy", "truncate"}, name)
+			if !yield(name) || writes && !yield(written+name) {
+				return
+			}
+		}
+	}
 }

@@ -80,6 +80,9 @@ func (v *Variables) Named(parts []string) *bind.Type {
 	return v.types[parts[0]]
 }
 
+// IsUntyped reports whether a variable, which may have a block's label, can hold values of different types.
+func (v *Variables) IsUntyped(parts []string) bool { return v.untyped[parts[len(parts)-1]] }
+
 // castVariables does that to a piece of PL/pgSQL, and reports whether it had any.
 func (p *Pass) castVariables(statement *pg.Node) (found bool) {
 	if p.Variables == nil || p.Site != analysis.Piece {

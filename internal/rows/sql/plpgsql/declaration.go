@@ -20,10 +20,12 @@ func (p *program) declaration() {
 			p.write("SCROLL")
 		}
 		p.keepThrough("cursor")
+		p.cursors[name] = nil
 		if p.at("(") {
 			p.write(p.take(1))
 			for more := true; more; more = p.keepIf(",") {
 				argument := p.name(0, 1)[0]
+				p.cursors[name] = append(p.cursors[name], argument)
 				p.keep(1)
 				p.dataType(argument, ",", ")")
 			}

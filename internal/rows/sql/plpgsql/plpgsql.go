@@ -63,7 +63,7 @@ const (
 
 // Translate gives up by panicking with an error, as package syntax does.
 func Translate(body string, translator Translator) string {
-	p := &program{Translator: translator, text: body, tokens: scan(body)}
+	p := &program{Translator: translator, text: body, tokens: scan(body), cursors: map[string][]string{}}
 	if slices.ContainsFunc(p.tokens, func(k token) bool { return k.word == "use_variable" }) {
 		p.PreferVariables()
 	}
@@ -88,9 +88,10 @@ type program struct {
 	Translator
 	text      string
 	tokens    []token
-	prints    bool     // the statement turns its expressions into text
-	texts     []string // the variables of type text
-	checks    string   // that are due once the statement has assigned its targets
+	prints    bool                // the statement turns its expressions into text
+	texts     []string            // the variables of type text
+	checks    string              // that are due once the statement has assigned its targets
+	cursors   map[string][]string // the names of their arguments
 	begun     bool
 	declaring bool
 	handles   bool // WHEN may start an exception handler

@@ -208,6 +208,7 @@ func (p *program) simple(first string) {
 			p.expression(",")
 		}
 	case first == "open":
+		cursor := p.name(0, 1)[0]
 		p.keep(1)
 		if p.at("for") && p.mayScroll() {
 			p.write("SCROLL")
@@ -216,7 +217,7 @@ func (p *program) simple(first string) {
 		if p.keepIf("for") {
 			p.rows()
 		}
-		p.arguments()
+		p.arguments(cursor)
 	case first == "return" && p.keepIf("query"):
 		p.rows()
 	case first == "return":
@@ -244,16 +245,24 @@ func (p *program) rows(ends ...string) {
 }
 
 // arguments translates those of a cursor, if there are any.
-func (p *program) arguments() {
+func (p *program) arguments(cursor string) {
 	if !p.at("(") {
 		return
 	}
 	p.write(p.take(1))
-	for more := true; more; more = p.keepIf(",") {
+	for i, more := 0, true; more; i, more = i+1, p.keepIf(",") {
+		var argument []string
 		if p.peek(1) == ":=" || p.peek(1) == "=>" {
+			argument = p.name(0, 1)
 			p.keep(2)
+		} else if names := p.cursors[cursor]; i < len(names) {
+			argument = names[i : i+1]
 		}
-		p.expression(",", ")")
+		if argument == nil {
+			p.expression(",", ")")
+		} else if text := p.take(p.find(",", ")")); text != "" {
+			p.write(p.Assigned(text, p.prints, argument))
+		}
 	}
 	p.keep(1)
 }
@@ -272,8 +281,9 @@ func (p *program) forLoop() {
 	case p.at("(", "select", "with", "values", "table", "insert", "update", "delete", "merge", "execute", "explain", "show"):
 		p.rows("loop")
 	default:
+		cursor := p.name(0, 1)[0]
 		p.keep(1)
-		p.arguments()
+		p.arguments(cursor)
 		if !p.at("loop") {
 			panic(sqlstate.Errorf(sqlstate.Syntax, `syntax error at or near "%s"`, p.peek(0)))
 		}

@@ -115,7 +115,11 @@ func (p *program) AfterAssigning(target []string) string {
 	if kind := p.t.objects.Variables.Named(target); kind != nil && !mayHoldTime(kind) {
 		return ""
 	}
-	return "IF tine_run.is_timely(" + deparseExpression(syntax.Column(target...)) + ") THEN END IF; "
+	// A plan is tied to the types of its variables, and a record's field may have another next time. So the whole record is looked at, and only when need be.
+	if last := len(target) - 1; last > 0 && p.t.objects.Variables.IsUntyped(target[:last]) {
+		target = target[:last]
+	}
+	return "IF tine_run.began_again() THEN IF tine_run.check_assigned(pg_catalog.concat(" + deparseExpression(syntax.Column(target...)) + ")) THEN END IF; END IF; "
 }
 
 func (p *program) PreferVariables() { p.t.objects.Variables.First = true }

@@ -35,20 +35,22 @@ BEGIN
     RETURN $1;
 END $$;
 
--- Follows an assignment whose source cannot be seen. Only such a word could have given the time, to the microsecond, at which the door began again.
+-- Follows an assignment whose source cannot be seen. Only such a word is likely to have given the time at which the door began again,
+-- to the microsecond or rounded, where the client's BEGIN would give another.
 CREATE OR REPLACE FUNCTION tine_run.check_assigned(value text) RETURNS bool
 LANGUAGE plpgsql STABLE PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF strpos(value COLLATE "C", localtime::text) > 0 OR tine_run."current_date"() <> current_date AND value COLLATE "C" ~ '\d{4}' THEN
+    IF tine_run."current_date"() <> current_date AND value COLLATE "C" ~ '\d{4}' OR value COLLATE "C" ~ ':' AND EXISTS (
+        SELECT FROM generate_series(0, 6) digits, pg_catalog."time"(localtime, digits) late
+        WHERE late <> pg_catalog."time"(tine_run."localtime"(), digits) AND value COLLATE "C" ~ (replace(late::text, '.', '[.]') || '($|[^.0-9])')
+    ) THEN
         PERFORM tine_run.clock_moved('now');
     END IF;
     RETURN true;
 END $$;
 
-CREATE OR REPLACE FUNCTION tine_run.is_timely(anyelement) RETURNS bool
-LANGUAGE sql STABLE PARALLEL SAFE AS $$
-    SELECT CASE WHEN pg_catalog.current_setting('tine.began', true) OPERATOR(pg_catalog.<>) '' THEN tine_run.check_assigned(pg_catalog.concat($1)) END
-$$;
+CREATE OR REPLACE FUNCTION tine_run.began_again() RETURNS bool
+LANGUAGE sql STABLE PARALLEL SAFE RETURN current_setting('tine.began', true) <> '';
 
 CREATE OR REPLACE FUNCTION tine_run.age(timestamptz) RETURNS interval
 LANGUAGE sql STABLE PARALLEL SAFE RETURN age(tine_run."current_date"()::timestamptz, $1);

@@ -36,8 +36,13 @@ BEGIN
         END IF;
         INSERT INTO {{.Versions}} (tine_branch, tine_deleted, tine_extra {{each .Fields ", @field"}})
         VALUES (tine_own, tine_gone, tine_more {{each .Fields ", tine_row.@name"}})
-        {{if .Key}}ON CONFLICT (tine_branch, {{list .Keys "@field"}}, tine_to) DO NOTHING{{end}};
+        {{if .Key}}ON CONFLICT (tine_branch, {{list .Keys "@field"}}, tine_to) DO NOTHING{{else}}RETURNING ctid INTO tine_place{{end}};
         IF FOUND THEN
+        {{- if not .Key}}
+            IF tine_gone THEN {{/* see "sees removals" */}}
+                PERFORM set_config('tine.removed', ({{template "last removals"}} || jsonb_build_object('{{.ID}}', tine_place::text))::text, true);
+            END IF;
+        {{- end}}
             RETURN tine_run.charge(128 + pg_column_size(tine_row));
         END IF;
     {{- if .Key}}

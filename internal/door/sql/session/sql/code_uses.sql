@@ -11,6 +11,7 @@ WITH functions AS (
     UNION ALL SELECT d.tableoid, d.oid, '>' || relname FROM pg_attrdef d JOIN relations r ON r.oid = adrelid
     UNION ALL SELECT c.tableoid, c.oid, '>' || relname FROM pg_constraint c JOIN relations r ON r.oid = conrelid WHERE contype = 'c'
     UNION ALL SELECT tableoid, oid, '' FROM pg_constraint WHERE contypid <> 0
+    UNION ALL SELECT tableoid, oid, '>' FROM pg_event_trigger
 )
 SELECT proname, prosrc FROM functions
 UNION ALL SELECT name, quote_ident(proname) FROM parts JOIN pg_depend ON (classid, objid) = (class, object)
