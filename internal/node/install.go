@@ -21,10 +21,11 @@ func (n *node) install(ctx context.Context) error {
 	if err := n.plain.Admit(ctx); err != nil {
 		return err
 	}
-	for { // the database may be starting, or failing over
+	for witnessed := false; ; { // the database may be starting, or failing over
 		err := n.rows.Install(ctx)
-		if err == nil {
+		if err == nil && !witnessed { // a second check would find this start's own writes
 			err = n.witnessDisk(ctx)
+			witnessed = err == nil
 		}
 		if err == nil {
 			err = n.skipForgottenIDs(ctx)
