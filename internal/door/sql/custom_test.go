@@ -69,3 +69,14 @@ func TestOnlyAStatementThatReachesALaterSettingEndsItsSession(t *testing.T) {
 		})
 	}
 }
+
+func TestAFunctionThatTheDoorHasNotReadLeavesNoSettingToAnotherSession(t *testing.T) {
+	door, direct := startDoor(t, Config{}), connect(t, behind.URL())
+	exec(t, direct, "CREATE FUNCTION replaced(key text) RETURNS text LANGUAGE sql AS 'SELECT key'")
+	defer exec(t, direct, "DROP FUNCTION replaced")
+	one, other := door.connect(t, branch.Main), door.connect(t, branch.Main)
+	exec(t, one, "SELECT replaced('')")
+	exec(t, direct, "CREATE OR REPLACE FUNCTION replaced(key text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('by.' || key, 'x', true) $$")
+	exec(t, one, "SELECT replaced('unread')")
+	require.Nil(t, value[*string](t, other, "SELECT current_setting('by.unread', true)"))
+}

@@ -36,11 +36,16 @@ func (b *Builder) Probed(t *schema.Table) schema.Name { return b.table(t).requir
 func (b *Builder) Claim(t *schema.Table) schema.Name { return b.table(t).require("claim", nil) }
 
 // Lock is Claim for a query, which may be a cursor's and so must pass over what its transaction has changed since.
-func (b *Builder) Lock(t *schema.Table) schema.Name {
+func (b *Builder) Lock(t *schema.Table) schema.Name { return b.lock(t, "lock sure copy") }
+
+// LockInWrite is Lock for a query inside a write, which changes only rows that the query has already given it.
+func (b *Builder) LockInWrite(t *schema.Table) schema.Name { return b.lock(t, "lock copy") }
+
+func (b *Builder) lock(t *schema.Table, keyless string) schema.Name {
 	if len(t.Key) > 0 {
 		return b.Claim(t)
 	}
-	return b.table(t).require("lock copy", nil)
+	return b.table(t).require(keyless, nil)
 }
 
 // Echo names a view that takes rows of a table and keeps none. It may have a last column, xmax.

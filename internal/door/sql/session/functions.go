@@ -67,9 +67,9 @@ func (f *functions) list(h *Home) (map[string]bool, *traces) {
 	found, err := loadTraces(ctx, h.Store.Pool())
 	switch {
 	case err != nil && f.traces != nil:
-		found = &traces{true, f.traces.custom, f.traces.read, f.traces.hidden}
+		found = &traces{true, f.traces.custom, f.traces.read, f.traces.hidden, f.traces.stamp}
 	case err != nil:
-		found.any = true
+		found.any, found.stamp = true, "unread"
 	case f.traces != nil && (!slices.Equal(found.custom, f.traces.custom) || !maps.Equal(found.hidden, f.traces.hidden)): // such code may have run unnoticed
 		h.pool.Renew()
 	}
@@ -99,9 +99,20 @@ func (f *functions) catchUp(ctx context.Context, h *Home) string {
 	if settings != f.settings {
 		h.pool.Outdate()
 	}
-	if stamp != f.stamp {
-		f.loaded = 0
-	}
-	f.settings, f.stamp = settings, stamp
+	f.settings = settings
+	f.restamp(stamp)
 	return settings
+}
+
+// notice takes a stamp that a session has read.
+func (f *functions) notice(stamp string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.restamp(stamp)
+}
+
+func (f *functions) restamp(stamp string) {
+	if stamp != f.stamp {
+		f.stamp, f.loaded = stamp, 0
+	}
 }

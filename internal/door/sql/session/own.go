@@ -4,6 +4,7 @@ package session
 
 import (
 	_ "embed"
+	"strings"
 
 	"github.com/tinedb/tine/internal/door/sql/pool"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
@@ -15,19 +16,21 @@ var (
 	//go:embed sql/blocked.sql
 	blockedSQL string
 	//go:embed sql/capture.sql
-	captureSQL string
+	captureText string
 	//go:embed sql/code_uses.sql
 	codeUsesSQL string
 	//go:embed sql/database_option.sql
 	databaseOptionSQL string
 	//go:embed sql/force_durability.sql
 	forceDurabilitySQL string
+	//go:embed sql/functions_stamp.sql
+	functionsStampSQL string
 	//go:embed sql/harmless_functions.sql
 	harmlessFunctionsSQL string
 	//go:embed sql/held_locks.sql
 	heldLocksSQL string
 	//go:embed sql/main_stamps.sql
-	mainStampsSQL string
+	mainStampsText string
 	//go:embed sql/stateful_code.sql
 	statefulCodeSQL string
 	//go:embed sql/overgrown.sql
@@ -35,6 +38,12 @@ var (
 	//go:embed sql/temporary.sql
 	temporarySQL string
 )
+
+var captureSQL, mainStampsSQL = stamped(captureText), stamped(mainStampsText)
+
+func stamped(sql string) string {
+	return strings.Replace(sql, ":functions_stamp", functionsStampSQL, 1)
+}
 
 // ownPortal keeps the door's statements from replacing the client's unnamed portal.
 const ownPortal = "tine's own"

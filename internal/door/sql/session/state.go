@@ -35,6 +35,7 @@ type state struct {
 	custom            []string    // custom settings that the client may have changed, and settings lacks
 	strange           []string    // on main, custom settings that its login lacked, and a later backend's had
 	reset             []string    // those of its login that it may have reset, which blanks them, where followReset cannot tell
+	judgedBy          string      // on main, the stamp of the traces by which its transaction's first statement was judged
 	scope             rewrite.Scope
 	printing          answers.Style // see style
 	styled            *settings     // from which that was made
@@ -99,6 +100,7 @@ func (s *state) note(c *call) {
 func (s *state) noteOnMain(st *statement) {
 	p := s.pipe
 	s.define(st.Settings...)
+	s.judgedBy = cmp.Or(s.judgedBy, s.tracesFor(st).stamp)
 	effect := st.Effect | s.reached(st)
 	s.stuck = s.stuck || effect&sqltext.Pins != 0
 	if traces := s.tracesFor(st); traces.any {
@@ -281,6 +283,9 @@ func (s *state) settle() {
 	case s.unsettled:
 		s.unsettled, s.scopeStale, s.scope.SearchPath = false, false, s.settings.searchPath()
 	}
+	if !s.touched { // or else the capture has failed, and is still due
+		s.judgedBy = ""
+	}
 	switch {
 	case p.ended():
 	case s.pinned:
@@ -303,6 +308,7 @@ func (s *state) unbind() bool {
 // captured is the result of captureSQL.
 type captured struct {
 	Settings  map[string]string
+	Functions string // their stamp, if main's may have run
 	Temporary []string
 	Channels  []string // in hexadecimal
 	Locked    bool
@@ -325,6 +331,10 @@ func (s *state) capture() bool {
 		return false
 	}
 
+	if found.Functions != "" && found.Functions != s.judgedBy { // code that the door had not read may have defined any setting
+		b.KeptFor = p
+		p.home.functions.notice(found.Functions)
+	}
 	values := map[string]string{}
 	maps.Copy(values, s.startup.values)
 	maps.Copy(values, found.Settings)

@@ -36,6 +36,7 @@ type traces struct {
 	custom []string                  // the custom settings that they name, sorted
 	read   map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
 	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
+	stamp  string                    // of the functions, from before they were read; see functionsStampSQL
 }
 
 type namedCode struct{ Name, Text string }
@@ -53,8 +54,11 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (c
 }
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
-	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
+	if err := db.QueryRow(ctx, functionsStampSQL).Scan(&t.stamp); err != nil {
+		return t, err
+	}
+	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)
 	for _, code := range stateful {
 		effect, custom := sqltext.Code(code.Text)
 		t.any, t.custom = t.any || effect&^sqltext.RunsText != 0, append(t.custom, custom...)

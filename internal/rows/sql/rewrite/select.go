@@ -25,7 +25,11 @@ func (t *Translation) selection(s *pg.SelectStmt, exposed bool) {
 	}
 	t.separateNamesakes(s.FromClause)
 	group.ByKey(&t.Statement, s)
-	locks := locking.Input{Statement: &t.Statement, Claim: t.builder.Lock, Include: t.include}.Plan(s)
+	claim := t.builder.Lock
+	if t.surveyed.writes {
+		claim = t.builder.LockInWrite
+	}
+	locks := locking.Input{Statement: &t.Statement, Claim: claim, Include: t.include}.Plan(s)
 	if locks != nil {
 		t.noteWrite("SELECT " + locks.Command)
 		t.result.Retryable = true

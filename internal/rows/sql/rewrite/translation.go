@@ -53,6 +53,7 @@ type Translation struct {
 // A survey is what must be known of the whole statement before any part is translated.
 type survey struct {
 	versioned     bool // it may read versioned rows, and so needs guards
+	writes        bool // it has an INSERT, UPDATE, DELETE or MERGE
 	severalWrites bool // it may write a table in more than one place
 	readsDomain   bool // it names a column whose domain is not stored
 	namesRelation bool // see NamesRelation

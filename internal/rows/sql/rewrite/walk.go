@@ -206,7 +206,7 @@ func (t *Translation) survey(statement *pg.Node) {
 		}
 		return true
 	})
-	t.surveyed.versioned, t.surveyed.severalWrites = t.surveyed.versioned || writes > 0, writes > 1
+	t.surveyed.versioned, t.surveyed.writes, t.surveyed.severalWrites = t.surveyed.versioned || writes > 0, writes > 0, writes > 1
 	if t.surveyed.severalWrites {
 		rules.UnreadCascades(&t.Statement, statement)
 	}

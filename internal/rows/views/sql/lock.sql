@@ -6,6 +6,21 @@ BEGIN
 END $$
 {{end}}
 
+{{/* The same, but it refuses if only some copies have been changed, since nothing tells whether this is one. */}}
+{{define "lock sure copy"}}
+CREATE FUNCTION {{.Self}}(tine_row {{.Row}}, tine_strength int, tine_wait "char") RETURNS bool LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    IF NOT {{.Need "claim"}}(tine_row, tine_strength, tine_wait) THEN
+        RETURN false;
+    ELSIF {{.Need "sees removals"}}() OR {{.Need "removals now"}}(tine_row) = {{.Need "removals"}}(tine_row) THEN
+        RETURN true;
+    ELSIF {{.Need "copy left"}}(tine_row) THEN
+        RETURN {{refusal "locking one of several equal rows, only some of which the transaction has changed since the query began"}};
+    END IF;
+    RETURN false;
+END $$
+{{end}}
+
 {{/* The place of the transaction's last removal from each ledger. */}}
 {{define "last removals"}}coalesce(nullif(current_setting('tine.removed', true), ''), '{}')::jsonb{{end}}
 

@@ -20,6 +20,7 @@ WITH custom (name) AS (
 )
 SELECT pg_catalog.encode(pg_catalog.convert_to(pg_catalog.json_build_object(
     'Settings', (SELECT pg_catalog.json_object_agg(name, value) FROM changed),
+    'Functions', CASE WHEN $2 THEN (:functions_stamp) END,
     'Temporary', ARRAY(SELECT relname FROM pg_catalog.pg_class
                        WHERE pg_catalog.pg_my_temp_schema() <> 0 AND relnamespace = pg_catalog.pg_my_temp_schema() ORDER BY 1),
     'Channels', ARRAY(SELECT pg_catalog.encode(pg_catalog.convert_to(name, 'UTF8'), 'hex') FROM pg_catalog.pg_listening_channels() name),

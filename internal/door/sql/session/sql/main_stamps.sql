@@ -2,5 +2,4 @@
 SELECT ARRAY(SELECT (setdatabase, setrole, setconfig)::text FROM pg_db_role_setting
              WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY 1)::text,
-    (SELECT concat_ws(' ', count(*), sum(p.xmin::text::int8)) FROM pg_proc p
-     WHERE p.oid >= 16384 AND pronamespace IN (SELECT oid FROM pg_namespace WHERE tine.is_users(nspname)))
+    (:functions_stamp)

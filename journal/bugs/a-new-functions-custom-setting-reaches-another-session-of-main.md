@@ -1,0 +1,17 @@
+# A new function's custom setting reached another session of main
+
+**Showed.** A direct client made a function that sets a computed name, and a session of main called it at once. Another session then had that setting as empty text, and not NULL.
+
+**Found by.** The tester of the SQL door's fixes.
+
+**Cause.** The door judged the call by main's code as it had read it, up to 10 s before.
+
+**Fix.** The look at a session that follows a call of a user's function also takes a stamp of main's functions. If that is not the stamp of the code that was read, the connection serves nobody else, and the code is read again.
+
+That alone left the case failing: its function is named `first`, and every keyword passed for harmless before a parenthesis. Now only those do that cannot name a function, and twenty that the grammar often puts there.
+
+**Still possible.** For those 10 s, new code that runs with no such call: a trigger, default or view, a function that was immutable, or one named as one of those twenty or as a function of PostgreSQL's. Functions in C are not seen.
+
+**Test.** `TestAFunctionThatTheDoorHasNotReadLeavesNoSettingToAnotherSession`, and `test/bugs/sql/B-a-new-functions-custom-setting-reaches-another-session-of-main`.
+
+**Cost.** That look reads `pg_proc` twice, and not once. It was not measured.
