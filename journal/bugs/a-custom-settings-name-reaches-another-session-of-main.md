@@ -12,12 +12,12 @@ Older connections go on serving older sessions. One that must take a newer conne
 
 No way was found to log in without a setting that `ALTER DATABASE` gives: an option can change its value, but not remove it.
 
-**Still possible.** Code that a direct client has created in the last 10 s, and functions in C, are not seen.
+**Still possible.** Some code that a direct client has created in the last 10 s, and functions in C, are not seen.
 
 **Test.** `internal/door/sql/custom_test.go` and `test/bugs/sql/B-a-custom-settings-name-reaches-another-session-of-main`.
 
 **Cost.** More new connections on main, once more than `pool_size` clients run such statements. If an operator, cast or domain reaches code that sets a computed name for the session, every session of main holds a connection.
 
-**Tried afterwards.** A function that a direct client has just created still passes its name on: `test/bugs/sql/B-a-new-functions-custom-setting-reaches-another-session-of-main`, which is open.
-The fix brought a new bug: once main had a function that reads a new setting, an older session was ended at a plain `SELECT` of a table.
+**Tried afterwards.** A function that a direct client has just created still passed its name on, which is [fixed](a-new-functions-custom-setting-reaches-another-session-of-main.md).
+The fix brought a new bug: once main had a function that reads a new setting, an older session was ended at a plain `SELECT` of a table. That is [fixed](adding-a-custom-setting-ends-sessions-that-never-read-it.md).
 Inserts through a trigger with `EXECUTE` fell from 4,811 to 284 a second with 300 clients, and held at about 6,500 with 20 (pgbench, one run of 8 s each, on a busy machine). None failed.

@@ -24,4 +24,4 @@ Refusing a directory whose inodes have changed would pass the script, which copi
 While its database is silent, some of them wait two seconds.
 
 **Tried afterwards.** The only node was stopped or killed 14 times under writes, six of them with a crash of the database. It never refused its disk, and had all 200 objects that were sampled. A directory from 0.4.0 opened.
-With the database frozen for 12 s, 3 of 382 puts waited 2 s. The fix brought a new bug: a restored node that lost a connection as it started took its own note for a step back, and refused its disk.
+With the database frozen for 12 s, 3 of 382 puts waited 2 s. The fix brought a new bug: a restored node that lost a connection as it started took its own note for a step back, and refused its disk. That is [fixed](only-node-refuses-its-own-disk-after-a-database-error-at-start.md).

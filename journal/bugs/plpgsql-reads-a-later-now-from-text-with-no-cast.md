@@ -11,11 +11,9 @@ for the very microsecond at which the door began again, which no other way can g
 
 Marking every function that might convert was rejected: `EXECUTE … INTO` a time is common, and such a refusal has hit ordinary code before.
 
-**Still possible.** A target that rounds, such as `timestamp(0)`, and is filled by `INTO` or a loop, or is a field. So is a cursor's argument.
-
 **Test.** `TestPLpgSQLConvertsNoLaterNow`, and `test/bugs/sql/B-plpgsql-reads-a-later-now-from-text-with-no-cast`.
 
 **Cost.** One look at a setting after each such assignment. If the day has changed since the client's `BEGIN`, any such assignment of a date fails in a transaction that was begun again.
 
 **Tried afterwards.** 33 blocks and functions that assign times, arrays, rows and fields gave in a fork what they give on main, but for two that assign a record's field whose type changes, which failed before too.
-A target that rounds and a cursor's argument still get a later time: `test/bugs/sql/B-plpgsql-rounds-a-later-now`, which is open.
+A target that rounds and a cursor's argument still got a later time, which is [fixed](plpgsql-rounds-a-later-now.md).
