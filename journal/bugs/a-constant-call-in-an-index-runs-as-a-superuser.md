@@ -20,4 +20,4 @@ makes valid. A deferred trigger now judges it in that first commit.
 **Cost.** Two more event triggers, and a look at `pg_proc` for each DDL statement and `TRUNCATE`. Such an SQL function is no longer inlined anywhere, unless its body is in the standard's form and calls only built-in functions.
 An expression that 0.4.0 took, or that `REASSIGN OWNED` has given away, is only named in the log when a node starts. A superuser's function is trusted, whatever it calls.
 
-**Tried afterwards.** An ordinary role made some forty indexes, statistics, domains and a partition key with its own functions and those of trusted extensions. Nine indexes [were refused although their argument depends on the row](index-whose-argument-depends-on-the-row-is-refused-as-constant.md). A marked function survived `ALTER FUNCTION`, `REINDEX CONCURRENTLY`, a dump restored into another database, and a fork's writes. `ON CONFLICT (lower(a))` no longer finds a unique index on an SQL wrapper of `lower`. The changed case still fails on the build before.
+**Tried afterwards.** An ordinary role made some forty indexes, statistics, domains and a partition key with its own functions and those of trusted extensions. Ten indexes [were refused although their argument depends on the row](index-whose-argument-depends-on-the-row-is-refused-as-constant.md). A marked function survived `ALTER FUNCTION`, `REINDEX CONCURRENTLY`, a dump restored into another database, and a fork's writes. `ON CONFLICT (lower(a))` no longer finds a unique index on an SQL wrapper of `lower`. The changed case still fails on the build before.

@@ -14,3 +14,5 @@ Marking it dead in the catalog was given up: a writer's open transaction can kee
 **Test.** `test/bugs/main/C-concurrent-index-statements-block-mains-writers`, and `TestAConcurrentIndexLeavesABusyHistoryToTheAudit`. What is open: `test/bugs/main/C-concurrent-drop-of-an-index-of-text-blocks-mains-writers`.
 
 **Cost.** Until the audit gets its lock, forks' searches by that index scan the history.
+
+**Tried afterwards.** Three indexes were made and two dropped concurrently under overlapping writers, which left the history out of step. Main then widened, retyped and dropped those columns and wrote a long value. Two forks read what they should. Waits were not timed.
