@@ -1,0 +1,11 @@
+# A fork misses main's restart of a sequence that a merge brought
+
+**Showed.** A fork took a new table with a serial key from main, and inserted. Main ran `TRUNCATE … RESTART IDENTITY`. The fork's next insert failed with a duplicate key.
+
+**Found by.** Whoever fixed refreshes, by reading. A tester then confirmed it.
+
+**Cause.** A fork notices a restart by the reading of the sequence in its cut. It has [none for a sequence that came by a merge](fork-and-main-draw-the-same-numbers-once-its-sequence-has-landed.md).
+
+**Fix.** None was tried. It is open.
+
+**Test.** `test/bugs/migrations/D-fork-misses-mains-restart-of-a-sequence-that-a-merge-brought`, marked as open. It passes if the table is older than the fork.
