@@ -6,6 +6,9 @@
 
 **Cause.** [The fix for constant calls](a-constant-call-in-an-index-runs-as-a-superuser.md) takes an argument as varying only where it can prove that. `tine.folded_call` has no rule for these nodes, and a call of constants might be NULL.
 
-**Fix.** None tried: a wrong rule there gives a superuser's rights away. Moving the whole expression into one function of the columns avoids it.
+**Fix.** In part. A `CASE` varies if every result that the planner could pick does, and `chr` of a constant is not NULL.
 
-**Test.** `test/bugs/main/D-index-whose-argument-depends-on-the-row-is-refused-as-constant`, expected to fail.
+**Still open.** A `CASE` with a constant result, whose condition is not a plain comparison, and the other forms above. Each needs a proof of its own about the planner, and a wrong one gives a superuser's rights away.
+Moving the whole expression into one function of the columns avoids it.
+
+**Test.** `test/bugs/main/D-index-of-a-case-of-columns-is-refused-as-constant`, which also has seven constant forms that must stay refused. `test/bugs/main/D-index-whose-argument-depends-on-the-row-is-refused-as-constant` is expected to fail.

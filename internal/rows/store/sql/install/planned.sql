@@ -43,7 +43,7 @@ LANGUAGE sql STABLE RETURN p.prolang = (SELECT oid FROM pg_language WHERE lannam
 
 -- An ordinary role's function that the planner may call as it simplifies a stored expression, if there is one. It calls stable ones too
 -- when it estimates. Each node of the text, from the leaves up, is replaced by what can come of it: \V surely varies, \K is constant
--- and not NULL, and \U is anything. A NULL makes a constant of a strict call, whatever its other arguments.
+-- and not NULL, and \U is anything. A NULL makes a constant of a strict call, whatever its other arguments. \W is a WHEN that may be decided early, but whose result varies.
 CREATE OR REPLACE FUNCTION tine.folded_call(tree text, estimated bool, stand_in name) RETURNS oid
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -83,19 +83,21 @@ BEGIN
                 varies := varies AND (p.oid < 16384 OR NOT (p.proisstrict AND p.pronargdefaults > 0) AND (
                     p.prolang <> (SELECT oid FROM pg_language WHERE lanname = 'sql') OR p.prosecdef OR p.proconfig IS NOT NULL
                     OR tine.is_ordinary(p.proowner, stand_in) AND tine.hides_calls(p)));
-                known := parts ~ '^K+$' AND p.oid < 16384 AND (node ~ ' :funcformat [12] ' AND p.proargtypes[0] <> 'jsonb'::regtype OR EXISTS ( -- a cast, or arithmetic
+                known := parts ~ '^K+$' AND p.oid < 16384 AND (p.proname = 'chr' OR node ~ ' :funcformat [12] ' AND p.proargtypes[0] <> 'jsonb'::regtype OR EXISTS ( -- a cast, or arithmetic
                     SELECT FROM pg_operator o JOIN pg_type t ON t.oid = oprresult WHERE o.oid = substring(node FROM ' :opno (\d+)')::oid
                       AND o.oid < 16384 AND oprname IN ('+', '-', '*', '/', '||') AND typcategory IN ('N', 'S', 'D', 'T')));
             WHEN kind IN ('RELABELTYPE', 'COLLATEEXPR', 'NAMEDARGEXPR', 'ARRAYEXPR') THEN
                 known := parts ~ '^K*$';
             WHEN kind IN ('COERCEVIAIO', 'COERCETODOMAIN', 'FIELDSELECT', 'SUBSCRIPTINGREF', 'NULLIFEXPR', 'MINMAXEXPR') THEN
                 NULL;
-            WHEN kind IN ('COALESCEEXPR', 'ARRAYCOERCEEXPR', 'CASEWHEN') OR kind = 'CASEEXPR' AND node ~ ' :arg <> ' THEN
+            WHEN kind IN ('COALESCEEXPR', 'ARRAYCOERCEEXPR', 'CASEWHEN') THEN
                 varies := parts ^@ 'V';
+            WHEN kind = 'CASEEXPR' THEN
+                varies := parts ~ CASE WHEN node ~ ' :arg <> ' THEN '^W*V' ELSE '^.W*V$' END;
             ELSE
                 varies := false;
             END CASE;
-            tree := replace(tree, node, CASE WHEN varies THEN '\V' WHEN known THEN '\K' ELSE '\U' END);
+            tree := replace(tree, node, CASE WHEN varies THEN '\V' WHEN known THEN '\K' WHEN kind = 'CASEWHEN' AND parts ~ '^.V$' THEN '\W' ELSE '\U' END);
         END LOOP;
     END LOOP;
     RETURN NULL;
