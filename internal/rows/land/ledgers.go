@@ -115,11 +115,15 @@ func (l *landing) SettlingExtras(row, removals string) string {
 func (l *landing) LandingExtras() string { return l.SettlingExtras("o", render("settled removals", l)) }
 
 // outlastsCancellations reports whether the source's writes to a table that the target has dropped or rebuilt are more than main's copies of the target's own.
-func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table) (bool, error) {
+// They can be so even if it wrote nothing on balance: main may have removed a row that it took from the target.
+func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table, wrote bool) (bool, error) {
 	had := schema.Counterpart(st.agreed.Tables, ours)
 	l := newLanding(st.plan, ours, nil, lineage.Table{Table: had, Layers: st.target})
-	if !l.Cancels() || !ddl.Related(had, ours) || ddl.Altered(had, ours) {
-		return true, nil
+	query := "ours"
+	if !l.Cancels() || !ddl.Related(had, ours) || wrote && ddl.Altered(had, ours) {
+		return wrote, nil
+	} else if ddl.Altered(had, ours) {
+		query = "cancellations"
 	}
-	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("ours", l)+")")
+	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render(query, l)+")")
 }

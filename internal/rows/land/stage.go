@@ -312,8 +312,8 @@ func (st *staging) pair(ctx context.Context) error {
 			continue // it is yet to be made, or a choice has left it out
 		}
 		news, err := st.sourceWrote(ctx, ours)
-		if err == nil && news {
-			news, err = st.outlastsCancellations(ctx, ours)
+		if err == nil && (news || theirs != nil) {
+			news, err = st.outlastsCancellations(ctx, ours, news)
 		}
 		if err != nil {
 			return err
