@@ -12,4 +12,4 @@
 
 **Cost.** That refusal.
 
-**Not covered.** An object that a merge has made on main keeps the branch's number as its identity, and a later one of main's own can be given that. The odds for each new object are the number of merged ones in four billion.
+**Not covered.** An object that a merge has made on main keeps the branch's number as its identity, and a later one of main's own [can be given that](after-oids-wrap-main-takes-the-number-of-a-merged-object.md). The odds for each new object are the number of merged ones in four billion.
