@@ -15,3 +15,5 @@ An owner's commits may pass the limit by an eighth, which pays for removals and 
 
 **What is left, or did not work.** Admitting removals was not enough, since they queue behind the refused batch. Joining batches would pass the limit on one commit.
 Objects that take the room meanwhile can still stall the mount, until they are removed.
+
+**Tried afterwards.** Four writers filled a mount to the limit. Every accepted file read back, a refused overwrite left the old contents, and a mapped write, a sync, a fork, removals and the merge worked. At the limit, appends and `chmod` are refused too, until files are removed.

@@ -13,3 +13,5 @@
 **Cost.** The branch then has an allowance, as with any of main's sequences. It does not notice if main sets that sequence back, since its cut has no reading of it. Forks that it had before the refresh keep the old sequence.
 
 **Rejected.** Moving main's sequence past the branch's in a refresh. A branch could then use it up without any merge into main.
+
+**Tried afterwards.** It held, on main's server and on a row host, for identity columns, `currval`, children that had drawn further, and main's change from serial to identity. Main's restart or drop [did not](fork-repeats-its-numbers-when-main-restarts-a-sequence-that-the-fork-made.md). The allowance now refuses 3,000 rows in a fork's own `smallserial` table.

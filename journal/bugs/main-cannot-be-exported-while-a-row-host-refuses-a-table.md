@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/D-main-cannot-be-exported-while-a-row-host-refuses-a-table`
 
 **Cost.** An export of main loads main's server. The manifest's fork command and the API have one more field.
+
+**Tried afterwards.** With the only host stalled, exports of main and of four forks made before the stall or on main's server loaded. That of a fork made on the stalled host had not ended after a minute, and worked once the host was drained.

@@ -12,3 +12,5 @@ A restore with more partitions and indexes then showed a second deadlock: the `A
 **Test.** `test/bugs/operating/C-parallel-restore-of-partitions-deadlocks-and-leaves-out-rows`, `test/bugs/operating/C-attaching-the-last-index-of-a-key-deadlocks`
 
 **Cost.** The statement still waits for busy partitions. After some twenty tries it goes ahead as before, and a transaction that already holds the parent can still deadlock. While a partitioned table's key is unfinished, attaching an index locks all of the table.
+
+**Tried afterwards.** Building a key in one transaction between writes, and attaching several indexes in one text, held. Attaching one partition's unique index now waits for a reader of another partition, which it did not before.

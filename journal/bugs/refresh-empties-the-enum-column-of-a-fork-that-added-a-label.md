@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** That conflict. A fork that has been through such a refresh is not mended.
+
+**Tried afterwards.** It held, on main's server and on a row host, for arrays, a table without a key, a view, a table that the fork made, labels added in turn by both sides, and a child with unmerged rows.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** It held for a domain over a domain, columns with their own default or `DEFAULT NULL`, and columns that the fork added. A merge into main has [an older bug](merge-fills-a-column-added-with-default-null-from-its-domain.md) with the last two together.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/C-row-host-stalls-on-an-older-version-of-citext`
 
 **Cost.** A host that lacks main's version, or already has a later one, still replays the functions over its own.
+
+**Tried afterwards.** The host followed twelve extensions at old versions, the update of each, and one made again at an older version. Two other bugs showed: [unique columns of old versions](fork-cannot-write-a-unique-column-of-an-old-citext.md), and [a drop under a GIN index](row-host-stalls-when-main-drops-an-extension-under-a-gin-index.md).
