@@ -12,6 +12,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 5, all the work | `1740bfa` | 42 | 12 | 440,701 | 38 | 65 to 143 | **Broken**: 3 `conflict`, 4 `time`, none of them traced. See [Guarantees](../docs/guarantees.md#results). |
 | 6, all the work | `ac3c835` | 51 | 12 | 736,787 | 38, of all 33 kinds | 40 to 116 | **Broken**: 1 `answer`, 2 `conflict`, 2 `partial`, 3 `time` |
 | 7, `webs` and `parts` | `ac3c835` | 53 | 3 | | None | About 80 at the end | **Broken**: 1 `conflict`, 1 `partial` |
+| 8, all the work | `913a9f7` | 54 | 5 | 198,903 | 17, of 17 kinds | 82 to 114 | **Broken**: 1 `time` |
+| 9, all the work | `c92c2dd` | 61 | 12 | 295,023 | 34, of all 33 kinds | 78 to 261 | **Broken**: 4 `conflict`, 1 `hang`, 1 `time` |
 
 ## Breaches
 
@@ -31,6 +33,11 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 6 | `time` (P49) | 3.1 s after `freeze` and `vanish`, and 3.4 s after `mute`, at a load of 57 to 71 | Not traced beyond the known wait for a silent node |
 | 7 | `partial` (P28) | `--combine` joined a file from a base that the target had left out. A merge back then undoes the edit that was left out. | Only the source's gaps kept a base from being shared. |
 | 7 | `conflict` (P29) | A refresh was refused over an inherited row without a key, which another branch had removed on main. | A documented refusal, which the judge allows only if main itself removed the row |
+| 8 | `time` (P49) | One control call took 3.3 s as a frozen node was thawed, at a load of 90. | Not traced |
+| 9 | `conflict` (P29) | In two webs, a branch reverted its child's merge, and three of its later merges were refused at the child's own rows. That merge had also carried an ancestor's work. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
+| 9 | `conflict` (P29) | A merge was refused over earlier changes that a `--since` had passed over. | `D-what-since-passed-over-cannot-land-later` |
+| 9 | `hang` | One refresh took 136 s, retries included, at a load of 132 to 257. Some twenty of its calls met the recorder's timeout of six seconds. | [A merge whose caller hangs up starts afresh](bugs/a-merge-whose-caller-times-out-starts-afresh-for-ever.md). That may explain run 3's too. |
+| 9 | `time` (P49) | 3.0 s, just over the bound, for SQL after `deaf`, at a load of 261 | The node hung up after 2.4 s, and one probe took 0.7 s more to be answered by another. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
@@ -63,7 +70,7 @@ That is an old gap: wherever both sides changed a cell, a refusal passes, even w
 ## That the new checks can fail
 
 On 0.4.0, with no faults, seed 6 and 90 s of work, `partial` failed in 4 of 17 webs and `settings` 992 times. `migration` and `git` held there, so only `--corrupt` shows that they, and `write-back`, can fail.
-On run 3's record, `--corrupt` caught all 46 corruptions.
+On run 3's record, `--corrupt` caught all 46 corruptions, and on run 8's all 50.
 
 ## The other checker
 
