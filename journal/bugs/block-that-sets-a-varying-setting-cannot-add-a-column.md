@@ -6,6 +6,8 @@
 
 **Cause.** [The fix for a block's settings](default-added-in-a-block-misses-the-blocks-settings.md) makes all of them part of the key under which the statement's translation is found. The block is run again after each miss, with another value, so it never finds one.
 
-**Fix.** None tried. The key should hold only the settings that the default reads, which are not known until it is translated.
+**Fix.** A translation that has read none of the application's settings is kept under a key without them. It counts as having read them if the statement or its functions name one, or if it computes a default for earlier rows other than `now()`, `CURRENT_DATE` or `CURRENT_TIMESTAMP`.
 
-**Test.** `test/bugs/guards/D-block-that-sets-a-varying-setting-cannot-add-a-column`, expected to fail.
+**Test.** `test/bugs/guards/D-block-that-sets-a-varying-setting-cannot-add-a-column`.
+
+**Cost.** A change that counts as reading them still fails with `0A000` after any has been given a varying value. Set that one before the block.

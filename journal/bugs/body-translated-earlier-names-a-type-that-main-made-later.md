@@ -10,8 +10,8 @@
 
 **Test.** The script of this name in `test/bugs/guards`, and `TestAKeptTranslationNeverNamesMainsLaterType`.
 
-**Cost.** In a session with no temporary objects, a function's own handler sees that error as `3F000`. The client sees `42704`.
+**Cost.** In a session with no temporary objects, a function's own handler sees that error as `3F000` in some places, such as a declaration. The client sees `42704`.
 
 **What failed.** The first version broke `WHEN SQLSTATE '22012'` in functions, since a handler's condition is read as an expression and that as a cast. `TestScripts/rewrites` showed it.
 
-**Tried afterwards.** Some thirty functions and blocks were compared with the build before. Two regressions showed: [serial columns](function-cannot-make-a-temporary-table-with-a-serial-column.md), since mended, and [a handler for a missing type](handler-in-a-forks-function-misses-a-type-that-does-not-exist.md).
+**Tried afterwards.** Some thirty functions and blocks were compared with the build before. Two regressions showed: [serial columns](function-cannot-make-a-temporary-table-with-a-serial-column.md) and [a handler for a missing type](handler-in-a-forks-function-misses-a-type-that-does-not-exist.md), both since mended.

@@ -11,6 +11,6 @@ At first a default that read the setting through a function failed, because the 
 
 **Test.** The script of this name in `test/bugs/guards`.
 
-**Cost.** A block that gives a setting a new value on every run, such as the clock's, and then adds a column, fails with `0A000`.
+**Cost.** A block that gives a setting a new value on every run, such as the clock's, and then adds a column whose default may read a setting, fails with `0A000`.
 
-**Tried afterwards.** Blocks that add columns in a loop, with a setting that changes each time round, work. One whose setting differs from run to run [is now refused](block-that-sets-a-varying-setting-cannot-add-a-column.md).
+**Tried afterwards.** Blocks that add columns in a loop, with a setting that changes each time round, work. One whose setting differs from run to run [was refused, which is since mended for most changes](block-that-sets-a-varying-setting-cannot-add-a-column.md).

@@ -6,6 +6,8 @@
 
 **Cause.** [The fix for types that main makes later](body-translated-earlier-names-a-type-that-main-made-later.md) writes `pg_temp.absent`. In a session with no temporary schema that raises `3F000`. The door turns it into `42704`, but a handler sees it first.
 
-**Fix.** None tried. The name could be put in a schema that exists and stays empty, but must still find a temporary type that is made later.
+**Fix.** A statement with such a cast is preceded by a test that raises `42704` if the session has no temporary schema, where it could only have failed. That covers SQL statements, `PERFORM`, `EXECUTE` of one statement, assignments, `IF`, `RETURN` and `RAISE`. A schema that stays empty was rejected, since it would not find a temporary type that is made later.
 
-**Test.** `test/bugs/guards/D-handler-in-a-forks-function-misses-a-type-that-does-not-exist`, expected to fail.
+**Test.** `test/bugs/guards/D-handler-in-a-forks-function-misses-a-type-that-does-not-exist`.
+
+**Cost.** Elsewhere a handler still sees `3F000`: in a declaration, a column's definition, `ELSIF`, `CASE`, a loop's head or a cursor, and in a function in SQL. The client sees `42704`.

@@ -22,6 +22,8 @@ type Translator interface {
 	BeforeAssigning(target []string) string
 	// AfterAssigning returns any that must follow.
 	AfterAssigning(target []string) string
+	// BeforeStatement returns any that must come before the pieces that have been translated since it was last called.
+	BeforeStatement() string
 	// PreferVariables says that they come before columns of the same name.
 	PreferVariables()
 	// Type translates the name of a type.
@@ -71,9 +73,20 @@ func Translate(body string, translator Translator) string {
 		for ; p.line < p.tokens[0].line; p.line++ {
 			p.out.WriteByte('\n')
 		}
+		start, guardable := p.out.Len(), p.guardable()
 		p.statement()
+		if guard := p.BeforeStatement(); guard != "" && guardable {
+			written := p.out.String()
+			p.out.Reset()
+			p.out.WriteString(written[:start] + " " + guard + written[start:])
+		}
 	}
 	return p.out.String()
+}
+
+// guardable reports whether a statement can be put before the next one, and that one evaluates all its pieces.
+func (p *program) guardable() bool {
+	return !p.declaring && (p.at("if", "return", "raise") || slices.Contains([]string{":=", "=", "[", "."}, p.peek(1)))
 }
 
 // CheckVariable keeps a variable from standing in for a name that a translation adds.

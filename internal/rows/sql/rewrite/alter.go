@@ -84,6 +84,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 		}
 	}
 	for _, named := range customSetting.FindAllStringSubmatch(texts, -1) {
+		t.readsCustom = true
 		if value, set := settings[strings.ToLower(named[1])]; set {
 			request.Settings[named[1]] = value
 			continue
@@ -99,7 +100,10 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 			request.Settings[name] = value
 		}
 	}
-	request.Evaluate = func(expression string) (*string, error) { return t.evaluate(expression, began, settings) }
+	request.Evaluate = func(expression string) (*string, error) {
+		t.readsCustom = t.readsCustom || !clockOnly.MatchString(expression)
+		return t.evaluate(expression, began, settings)
+	}
 	change := must(b.rewriter.store.Alter(t.Context, request))
 
 	steps := append([]step{}, t.settledSteps(statement)...)
@@ -118,6 +122,9 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 
 // customSetting matches where a default may read one of the application's settings.
 var customSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'(\w+\.[\w.]+)'`)
+
+// clockOnly matches the usual defaults that have to be evaluated, and that surely read none of them.
+var clockOnly = regexp.MustCompile(`^CAST\(\((now\(\)|CURRENT_DATE|CURRENT_TIMESTAMP)\) AS (date|timestamp(\(\d\))? with(out)? time zone)\)$`)
 
 // evaluate is ddl.Request.Evaluate. Outside a transaction block each question has a clock of its own, so a statement's first sets began for the rest.
 // The settings of a routine that makes the change hold only while the expression is computed.

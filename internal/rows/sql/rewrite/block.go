@@ -59,7 +59,7 @@ func (b *Branch) translateAltering(ctx context.Context, sql string, scope Scope,
 			panic(errAltersInWrite)
 		}
 		for ; len(known.pending) > 0; known.pending = known.pending[1:] {
-			b.remember(known.pending[0], t.executed(known.pending[0]))
+			b.remember(t.executed(known.pending[0]))
 		}
 		statement = must(t.run(sql))
 		if statement.target != "" {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -45,6 +47,16 @@ type dynamicSQL struct {
 	Generation string `json:"generation,omitempty"`
 	// Settings are those in force where a text may add a column. The session has others by the time that it is translated.
 	Settings map[string]string `json:"settings,omitempty"`
+	// Custom are those and the application's own, which may differ in each run. They end the source.
+	Custom map[string]string `json:"custom,omitempty"`
+}
+
+// withoutCustom returns the key of a translation that has read none of the application's settings.
+func withoutCustom(source string) string {
+	if before, _, found := strings.Cut(source, `, "custom": `); found {
+		return before + "}"
+	}
+	return source
 }
 
 // lookup starts the call that finds the translation of a text.
@@ -72,14 +84,14 @@ func (b *Branch) learn(ctx context.Context, source string) bool {
 	case a != nil:
 		a.pending = append(a.pending, source) // a change needs the session's settings, which it cannot be asked for now
 	default:
-		var translated string
+		var key, translated string
 		t := b.translation(ctx, Scope{Ask: func(string, ...string) [][]string { return nil }}, confirmed)
-		if err := attempt(func() { translated = t.executed(source) }); err == errAlters {
+		if err := attempt(func() { key, translated = t.executed(source) }); err == errAlters {
 			known.alterations = &alterations{variants: map[int][]variant{}}
 		} else if err != nil {
 			return false
 		} else {
-			b.remember(source, translated)
+			b.remember(key, translated)
 		}
 	}
 	known.retrying = true
@@ -98,8 +110,8 @@ func (b *Branch) remember(source, translated string) {
 
 var errAlters = errors.New("the statement changes the schema")
 
-// executed translates the text of an EXECUTE.
-func (t *Translation) executed(source string) (translated string) {
+// executed translates the text of an EXECUTE, and returns the key to keep it under.
+func (t *Translation) executed(source string) (key, translated string) {
 	var wanted dynamicSQL
 	_ = json.Unmarshal([]byte(source), &wanted)
 	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
@@ -124,7 +136,11 @@ func (t *Translation) executed(source string) (translated string) {
 		switch {
 		case !alters:
 			for _, text := range texts {
-				translated += announced(text, withOriginal(u.statementText(text), wanted.Text)) + ";"
+				sql := u.statementText(text)
+				if lacked := lackedType(sql); lacked != nil && len(texts) == 1 { // for tine_run.translated to raise
+					translated = fmt.Sprintf("/*lacks %x */", lacked.Message)
+				}
+				translated += announced(text, withOriginal(sql, wanted.Text)) + ";"
 			}
 		case !wanted.Alters:
 			panic(unsupported("a schema change in a trigger, view or constraint"))
@@ -136,14 +152,18 @@ func (t *Translation) executed(source string) (translated string) {
 		case t.branch.view.ReadOnly:
 			translated = "SELECT tine_run.begin_write()"
 		default:
-			translated = u.alteration(wanted.Text, &known.began, wanted.Settings)
+			translated = u.alteration(wanted.Text, &known.began, wanted.Custom)
 		}
 	}))
+	key = source
+	if !u.readsCustom {
+		key = withoutCustom(source)
+	}
 	if refused != nil {
-		return "SELECT " + refusal(refused)
+		return key, "SELECT " + refusal(refused)
 	}
 	u.build()
-	return translated
+	return key, translated
 }
 
 // startStatement keeps a few translations for statements that cannot be run again, such as COPY.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -27,6 +28,8 @@ type program struct {
 	commits bool // so far
 	late    bool // an EXECUTE follows that
 	varies  bool // one may have a new text each time that a loop comes to it
+
+	lacked *pgconn.PgError // by the statement that is being translated: see lackedType
 }
 
 func (t *Translation) plpgsql(body string, ownBlock bool) string {
@@ -72,7 +75,19 @@ func (p *program) sql() *Translation {
 	return t
 }
 
-func (p *program) query(text string) string { return withOriginal(p.sql().statementText(text), text) }
+func (p *program) query(text string) string {
+	translated := p.sql().statementText(text)
+	p.lacked = cmp.Or(p.lacked, lackedType(translated))
+	return withOriginal(translated, text)
+}
+
+func (p *program) BeforeStatement() (guard string) {
+	if p.lacked != nil {
+		guard = "IF pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.=) 0 THEN " + p.Refused(p.lacked) + "; END IF; "
+	}
+	p.lacked = nil
+	return guard
+}
 
 func (p *program) Declare(name, kind string, like []string) {
 	v, scope := p.t.objects.Variables, p.t.Scope
@@ -178,7 +193,9 @@ func (p *program) value(text string, prints bool, to *bind.Type) string {
 			result.Val = expression("tine_run.timely_value($1)", result.Val)
 		}
 		t.checkLater(statement)
-		switch after := deparse(statement); {
+		after := deparse(statement)
+		p.lacked = cmp.Or(p.lacked, lackedType(after))
+		switch {
 		case after == before:
 			return text
 		case len(s.FromClause) > 0 || s.WhereClause != nil || s.Larg != nil:
@@ -205,7 +222,10 @@ func (p *program) noteFields(text string) {
 }
 
 func (p *program) Perform(query string) string {
-	return p.piece(asStatement, func() string { return "PERFORM" + strings.TrimPrefix(p.query(query), "SELECT") })
+	return p.piece(asStatement, func() string {
+		translated := "PERFORM" + strings.TrimPrefix(p.query(query), "SELECT")
+		return p.BeforeStatement() + translated // here, since each variant has its own
+	})
 }
 
 func (p *program) Statement(text, into string) string {
@@ -218,6 +238,7 @@ func (p *program) Statement(text, into string) string {
 	}
 	return p.piece(asStatement, func() string {
 		translated := p.query(text) + " " + into
+		translated = p.BeforeStatement() + translated
 		if call := announcement(text); call != "" { // PERFORM would change FOUND
 			return "IF " + call + " THEN END IF; " + translated
 		}

@@ -96,6 +96,7 @@ type shared struct {
 	holders      [][]string // of the session's temporary functions, once asked for
 	inSharedCopy bool       // the routine being copied serves other sessions too
 	lasting      bool       // what is being translated is kept, whatever it is tied to: a routine's copy, or the text of an EXECUTE
+	readsCustom  bool       // a schema change may depend on one of the application's settings
 }
 
 const tempColumnsSQL = `SELECT attname, pg_catalog.format_type(atttypid, NULL) FROM pg_catalog.pg_attribute

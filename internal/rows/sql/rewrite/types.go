@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -58,6 +59,25 @@ func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
 			panic(missing)
 		}
 	}
+}
+
+// lackedType returns the error that translated SQL should raise in a session with no temporary schema, or nil.
+// There PostgreSQL would report the schema, and not the type, of a cast that hideLaterType has pointed at it.
+func lackedType(sql string) (lacked *pgconn.PgError) {
+	if !strings.Contains(sql, "pg_temp.") {
+		return nil
+	}
+	for _, statement := range parseAll(sql) {
+		inspect(statement, func(n *pg.Node) bool {
+			if cast := n.GetTypeCast(); cast != nil && lacked == nil {
+				if name := qualified(cast.TypeName.Names); name.Schema == "pg_temp" {
+					lacked = sqlstate.Errorf(sqlstate.UndefinedObject, `type "%s" does not exist`, name.Name)
+				}
+			}
+			return n.GetCreateStmt() == nil // whose checks may name the table's own type
+		})
+	}
+	return lacked
 }
 
 // isFormerName reports whether the user has named one of main's types that the branch has since renamed.

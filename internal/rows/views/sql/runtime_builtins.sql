@@ -56,13 +56,23 @@ DROP FUNCTION IF EXISTS tine_run.translated;
 CREATE FUNCTION tine_run.translated(site jsonb, text text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-    source text := site || jsonb_build_object('text', text, 'generation', tine_run.field(6))
-        || CASE WHEN site ? 'alters' AND text COLLATE "C" ~* '\malter\M.*\madd\M' THEN jsonb_build_object('settings', tine_run.settings_now()) ELSE '{}' END;
-    translation text := nullif(tine_run.recall('tine.translations'), '')::jsonb ->> source;
+    settings jsonb := CASE WHEN site ? 'alters' AND text COLLATE "C" ~* '\malter\M.*\madd\M' THEN tine_run.settings_now() END;
+    source text := site || jsonb_build_object('text', text, 'generation', tine_run.field(6));
+    known jsonb := nullif(tine_run.recall('tine.translations'), '')::jsonb;
+    translation text;
 BEGIN
+    IF settings IS NOT NULL THEN -- the application's own come last, and a translation that reads none is kept without them
+        source := source::jsonb || jsonb_build_object('settings',
+            (SELECT jsonb_object_agg(key, value) FROM jsonb_each(settings) WHERE key !~ '[.]|^application_name$'));
+        translation := known ->> source;
+        source := left(source, -1) || ', "custom": ' || settings::text || '}';
+    END IF;
+    translation := coalesce(translation, known ->> source);
     IF translation IS NULL THEN
         RAISE 'EXECUTE of this text is not supported in a branch' USING ERRCODE = 'TN005', DETAIL = source,
             HINT = 'A statement may execute up to 256 texts, the same ones each time it is run. Pass changing values with USING.';
+    ELSIF pg_catalog.starts_with(translation, '/*lacks ') AND pg_catalog.pg_my_temp_schema() = 0 THEN -- see rewrite.lackedType
+        RAISE undefined_object USING MESSAGE = pg_catalog.convert_from(pg_catalog.decode(pg_catalog.split_part(translation, ' ', 2), 'hex'), 'UTF8');
     END IF;
     PERFORM pg_catalog.pg_relation_size('pg_catalog.pg_seclabel'); -- see rewrite.CatchUpSQL
     RETURN translation;
