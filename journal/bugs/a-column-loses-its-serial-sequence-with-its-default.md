@@ -1,11 +1,13 @@
-# A column loses its serial sequence with its default
+# A column lost its serial sequence with its default
 
-**Showed.** After `DROP DEFAULT` on a serial column, `pg_get_serial_sequence` gave NULL in a fork. PostgreSQL names the sequence, which the column still owns.
+**How it showed.** After `DROP DEFAULT` on a serial column, `pg_get_serial_sequence` gave NULL in a fork. PostgreSQL names the sequence, which the column still owns.
 
-**Found by.** The tester of clients and migrations, as a lead. Another tester confirmed it.
+**Found by.** The tester of the clients and connectors, as a lead. Another tester confirmed it.
 
-**Cause.** Not traced. A fork answers from facts about its own schema, not from `pg_depend`.
+**Cause.** A fork's copy of the catalogs noted the answer only for columns with a default or an identity.
 
-**Fix.** None was tried. It is open.
+**Fix.** It notes it for each column on which a relation depends.
 
-**Test.** `test/bugs/sql/B-a-column-loses-its-serial-sequence-with-its-default`, marked as open. It passes on main.
+**Test.** `test/bugs/sql/B-a-column-loses-its-serial-sequence-with-its-default`
+
+**Cost.** None.

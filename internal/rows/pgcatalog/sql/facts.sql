@@ -34,7 +34,8 @@ facts (object, question, answer) AS (
     FROM relations, generate_series(0, relnatts) n, styles WHERE relkind IN ('i', 'I')
     UNION ALL
     SELECT oid, 'sequence ' || attname, pg_get_serial_sequence(format('%s.%I', relnamespace::regnamespace, relname), attname)
-    FROM relations JOIN pg_attribute ON attrelid = oid WHERE relkind IN ('r', 'p') AND NOT attisdropped AND (atthasdef OR attidentity <> '')
+    FROM relations JOIN pg_attribute ON attrelid = oid WHERE relkind IN ('r', 'p') AND NOT attisdropped AND attnum > 0 AND EXISTS (
+        SELECT FROM pg_depend WHERE (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass))
     UNION ALL
     SELECT oid, 'definition ' || pretty, pg_get_constraintdef(oid, pretty) FROM pg_constraint JOIN known USING (oid), styles
     UNION ALL
