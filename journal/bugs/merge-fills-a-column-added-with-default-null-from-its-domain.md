@@ -5,8 +5,10 @@ The same happened when main changed the domain's default meanwhile: they held th
 
 **Found by.** Whoever tried to break the fix to [domains' defaults](refresh-keeps-a-domains-old-default.md). It is older than that fix.
 
-**Cause.** By reading, `builder.columns` (`ddl/build_table.go`) adds the column with no `DEFAULT` when the earlier rows are to hold NULL, so PostgreSQL takes the domain's.
+**Cause.** `builder.columns` (`ddl/build_table.go`) adds the column with no `DEFAULT` when the earlier rows are to hold NULL, so PostgreSQL takes the domain's.
 
-**Open.** No fix was tried. Adding the column with `DEFAULT NULL`, and dropping that where it has no default of its own, may do.
+**Fix.** A column whose own default is NULL is added with that.
 
-**Test.** The script of this name in `test/bugs/merges`.
+**Still open.** If the fork has since dropped or changed that default, its description does not tell this from a domain with constraints, whose rows land whole. Adding every such column with NULL would fail on a domain that refuses it.
+
+**Test.** The script of this name in `test/bugs/merges`. `B-merge-fills-a-column-from-its-domain-once-its-null-default-is-dropped`, beside it, is expected to fail.

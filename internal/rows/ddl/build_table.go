@@ -121,8 +121,12 @@ func (b *builder) columns(was, t *schema.Table, emptied bool) {
 	}
 	for i, c := range t.Columns {
 		if now[i] == nil {
-			b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(&c), clause(" DEFAULT ", c.Missing))
-			now[i] = &schema.Column{Default: c.Missing}
+			earlier := c.Missing
+			if earlier == "" && strings.HasPrefix(plainDefault(&c), "NULL::") { // which overrides a domain's default
+				earlier = "NULL"
+			}
+			b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(&c), clause(" DEFAULT ", earlier))
+			now[i] = &schema.Column{Default: earlier}
 			if c.Generated != "" {
 				now[i].Default, now[i].Generated = c.Default, c.Generated
 			}
