@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/C-a-mount-never-learns-of-nodes-that-replace-its-own`
 
 **Cost.** A small call a second for each set of doors in a process. Whoever reaches a file door can read the doors' addresses. A client that is cut off while every node that it knows is replaced stays lost, as does one whose addresses the cluster does not advertise.
+
+**Tried afterwards.** The case waits three seconds before the old node is removed, so it does not cover a replacement that follows a join at once. The first script, which has no such wait, passed in one run.

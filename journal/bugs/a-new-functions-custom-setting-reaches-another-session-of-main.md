@@ -15,3 +15,5 @@ That alone left the case failing: its function is named `first`, and every keywo
 **Test.** `TestAFunctionThatTheDoorHasNotReadLeavesNoSettingToAnotherSession`, and `test/bugs/sql/B-a-new-functions-custom-setting-reaches-another-session-of-main`.
 
 **Cost.** That look reads `pg_proc` twice, and not once. It was not measured.
+
+**Tried afterwards.** A trigger that sets a computed name left nothing to another session after a plain `INSERT`. [Through a view it did](a-setting-that-is-set-through-a-view-reaches-another-session-of-main.md), as it had before. New functions were not tried again.

@@ -16,3 +16,5 @@ Scans of 10,000 files after a recall took about 250 ms and then 35 ms, which is 
 
 **What is left, or did not work.** Pruning was first rejected, because it cannot tell a mount from a renewal that is on its way. It need not, once every renewal is brief.
 Linux 6.16 and 6.17 cannot prune, so there the file is still detached. So is one that is bound over a file with several hard links, whose second name's lookup looks like a renewal, and any file when the kernel must drop all its names.
+
+**Tried afterwards.** Eight bound files outlasted six rounds of another mount's writes, among them ones that had been read, open, renamed or once linked, and one that the other mount changed. No name was stale in 148 creations, renames and removals beside three threads of lookups. A file with two names [is detached](a-recall-detaches-a-file-that-is-bound-over-a-hard-link.md), as said.

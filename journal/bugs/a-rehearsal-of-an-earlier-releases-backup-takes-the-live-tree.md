@@ -11,3 +11,5 @@
 **Test.** `TestBackupAndRestore`. The first case, which needs the program of 0.4.0, was run again by hand.
 
 **Cost.** One more step in restoring a backup from before 0.5.0.
+
+**Tried afterwards.** A backup of 0.4.0 was refused on the live tree and on an unmarked copy, and restored on the copy once that was marked. The live cluster then upgraded with its later file. A bucket was not tried.

@@ -13,3 +13,5 @@
 **Test.** `TestOnlyAStatementThatReachesALaterSettingEndsItsSession`, and `test/bugs/sql/D-adding-a-custom-setting-ends-sessions-that-never-read-it`.
 
 **Cost.** A node reads what main's code names whenever some of it reads a setting.
+
+**Tried afterwards.** Of fifteen ways to read a later setting, eleven ended the session, among them partitions' triggers, a domain's default, an operator and a procedure. [Four found empty text](a-later-setting-is-read-through-a-view-or-an-arguments-default.md).

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/guards/D-block-that-sets-a-varying-setting-cannot-add-a-column`.
 
 **Cost.** A change that counts as reading them still fails with `0A000` after any has been given a varying value. Set that one before the block.
+
+**Tried afterwards.** Defaults that read a setting directly, through a domain or by a computed name in a function gave main's values, also in a loop. Serial, random and constant defaults worked after a varying setting. What remains [now has a case](block-that-sets-a-varying-setting-cannot-add-a-computed-default.md).

@@ -12,3 +12,5 @@
 Moving the whole expression into one function of the columns avoids it.
 
 **Test.** `test/bugs/main/D-index-of-a-case-of-columns-is-refused-as-constant`, which also has seven constant forms that must stay refused. `test/bugs/main/D-index-whose-argument-depends-on-the-row-is-refused-as-constant` is expected to fail.
+
+**Tried afterwards.** 2,752 random nests of `CASE`, `chr`, `coalesce` and the like were indexed by an ordinary role, as expressions or predicates, on PostgreSQL 18. The planner called the function in 689, and main refused them all. It took 1,074 of the others.

@@ -13,3 +13,5 @@
 **Test.** `test/bugs/sql/C-locking-a-keyless-table-after-an-update-takes-quadratic-time`, and the end of `test/sql/testdata/scripts/row_locks.sql`.
 
 **Cost.** A setting is changed for each row that is removed from a keyless table.
+
+**Tried afterwards.** A cursor that was opened between two removals gave main's rows in eleven forms, with savepoints, `RESET ALL`, `ALTER TABLE`, `TRUNCATE`, `MERGE` and a function's own settings, and in three on a row host.

@@ -13,3 +13,5 @@ Passing over the first copies was rejected: it is wrong if the transaction chang
 **Test.** `test/bugs/sql/B-locking-cursor-returns-a-changed-copy-of-equal-rows`
 
 **Cost.** A locking loop that changes equal rows one at a time, by a subquery's `ctid`, is refused too. Give the table a key.
+
+**Tried afterwards.** On a row host, changing one of two equal rows was refused, and changing both gave main's rows. The case now accepts this one refusal, which it did not before. It still fails on the build that returned both rows.

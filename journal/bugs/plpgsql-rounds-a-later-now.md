@@ -11,3 +11,5 @@
 **Test.** `TestPLpgSQLConvertsNoLaterNow`, and `test/bugs/sql/B-plpgsql-rounds-a-later-now`.
 
 **Cost.** In such a transaction, assigning a stored time that happens to equal that rounded time of day also fails with `40001`.
+
+**Tried afterwards.** Rounding variables of four types, an array, a loop's variable, `EXECUTE … INTO` and a named argument all failed as they should. A cursor whose name an inner block declares again [still takes a later time](a-cursor-with-an-inner-namesake-takes-a-later-now.md), and [can now fail where it worked](a-cursor-takes-the-argument-types-of-an-inner-namesake.md).

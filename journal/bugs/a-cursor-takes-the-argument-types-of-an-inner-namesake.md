@@ -1,0 +1,11 @@
+# A cursor takes the argument types of an inner namesake
+
+**Showed.** An inner block declared a cursor with the name of an outer one, and a `regclass` argument. In a fork, opening the outer one afterwards with the text `'hello'` failed: relation "hello" does not exist. Before the fix named under Cause, it worked.
+
+**Found by.** A tester of that fix.
+
+**Cause.** [The fix for a later `'now'`](plpgsql-rounds-a-later-now.md) converts a cursor's arguments as assignments. `program.cursors` in `plpgsql.go` keeps their names by the cursor's name alone, so the last declaration wins even after its block has ended.
+
+**Fix.** None tried. The map should be restored at each block's end. Giving the cursors different names avoids it.
+
+**Test.** `test/bugs/sql/D-a-cursor-takes-the-argument-types-of-an-inner-namesake`, expected to fail.
