@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** None.
+
+**Tried afterwards.** It held. A change of key that had not landed still tied its rows when it came through a sibling that had landed meanwhile, through a child that updated both rows, and after an earlier change of the same key had landed.

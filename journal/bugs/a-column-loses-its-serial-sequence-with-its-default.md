@@ -11,3 +11,5 @@
 **Test.** `test/bugs/sql/B-a-column-loses-its-serial-sequence-with-its-default`
 
 **Cost.** None.
+
+**Tried afterwards.** It held. A fork answered as main did for serial, identity, indexed and plain columns, partitions, and after `OWNED BY` a column or none.

@@ -14,3 +14,5 @@
 
 **Still open.** With `--exclude`: the script of this name in `test/bugs/merges`. A table that shows no change leaves no gap, so the fix finds none. A gap for every excluded table was weighed, and not built: each later rewrite of it would be a false conflict.
 The drop is one that a branch really made, and is a conflict if the fork has written to the column.
+
+**Tried afterwards.** After a revert, a fork that had only the first of two additions took the reverter with no conflict, and kept its column. The new conflict also comes over a table that main made and dropped, when a fork that reverted that refresh is merged into one forked in between. That merge used to land.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** A refresh reads the fork's earlier entries in such a table.
+
+**Tried afterwards.** The row stayed deleted after theirs in the refresh, when a child made the conversion, when a sibling deleted the row, and when main reverted the merge. Refreshes went ahead after the fork had removed the row itself, or landed the conversion. There is [a new false conflict](refresh-conflicts-over-a-converted-keyless-table-that-main-left-out.md) once main has left the table out.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** That conflict.
+
+**Tried afterwards.** It held for a table that was dropped and made again, and for main's drop in a refresh, where ours dropped it. There was no false conflict after the refresh was redone, after main dropped the column, or in forks that had taken both a column and its revert.

@@ -14,3 +14,5 @@ So if a run outlasts the gap between two git commands, it must find the lock fre
 **Cost.** A merge that has met a lock holds the target's writers of files and objects while it stages, for a second and three times its own run at most. While it waits, it reads one key every 3 ms, and keeps its place in the queue.
 
 **What failed.** The first test did not show it again: on a calmer machine its merges took one to seven attempts.
+
+**Tried afterwards.** It held. Two merges waited for a lock that main kept for four seconds while it wrote other files. Both landed, the files were there, and `git fsck` was clean. A lock that stayed was a conflict after ten seconds.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** One more field in a lapse.
+
+**Tried afterwards.** It held when main moved the function to another schema, and when it renamed the function and made the trigger again. An earlier build let the row past in both. The fork landed once main had dropped the trigger.

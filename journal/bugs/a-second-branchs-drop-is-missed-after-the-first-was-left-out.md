@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What failed.** The first case passed: a target's gaps count only in branches that the source knows, so the two must be related.
+
+**Tried afterwards.** In 28 random histories of four branches, one declined another's drop, default or rename by an exclusion, a revert or `--since`, and up to eight merges followed. The declined change never landed, and none of those merges was refused.

@@ -13,3 +13,5 @@
 **Cost.** A gap has one more field. It still covers the whole table past 256 such rows, once the key's columns change, and for a key that is not of integers, UUIDs or plain text, which may be spelt in two ways.
 
 **What was given up.** Looking in the target's history for the base's version. Reclaim takes that as soon as it is overwritten.
+
+**Tried afterwards.** It held. The row that was joined on top of what was left out stayed a conflict in both directions, also after main renamed the key, and the ancestor still landed later. A refresh with `--combine` still refuses to join the other row.

@@ -12,3 +12,5 @@ The same happened when main changed the domain's default meanwhile: they held th
 **Still open.** If the fork has since dropped or changed that default, its description does not tell this from a domain with constraints, whose rows land whole. Adding every such column with NULL would fail on a domain that refuses it.
 
 **Test.** The script of this name in `test/bugs/merges`. `B-merge-fills-a-column-from-its-domain-once-its-null-default-is-dropped`, beside it, is expected to fail.
+
+**Tried afterwards.** It held through a merge, a refresh, a revert and its undoing, for domains with a check or a length, plain `varchar` and `numeric`, and a table without a key. Rows kept the domain's default where NULL was set only afterwards, also if the domain refuses NULL.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** A merge into a table without a key, of which something was left out, reads the source's entries once more.
+
+**Tried afterwards.** It held in ten histories of a table without a key, with exclusions, choices, reverts, redone merges and `--since`. The new conflict came in one, where the opposite change had been left out. The others went as on an earlier build.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** A merge with a choice of theirs looks up the base of each row of that table. Such an update beside an insert or a delete still brings the conflict.
+
+**Tried afterwards.** It did not hold: a swap of keys now [loses a row](theirs-for-one-of-two-swapped-keys-loses-a-row.md), in a refresh and in a revert. A fork's own swap still has its further conflict.

@@ -13,3 +13,5 @@
 **Cost.** Those refusals. Drop the view, and make it again.
 
 **Not covered.** A list with a function whose columns the binder cannot tell.
+
+**Tried afterwards.** Reads were right for `unnest` of two arrays, and for a grown function beside ones with `OUT` parameters or a column list. Two that may have grown were refused. One [refresh that used to be right](a-fork-cannot-refresh-a-view-whose-last-function-has-grown.md) is now refused too.
