@@ -25,23 +25,20 @@ CASE WHEN EXISTS ({{template "marked keys" .}}) THEN {{.Landing.KeyOf "o"}} IN (
 {{- end}}
 
 {{/* The rows that may be one update with a row that a choice leaves out. Main's history, and so a revert,
-     marks no key: there the two share a transaction and their other values. If that transaction neither added
-     a key nor removed one, it has as good as updated each row in place. The argument is a halvesQuery. */}}
+     marks no key: there the two share a transaction and their other values. The argument is a halvesQuery. */}}
 {{define "other halves"}}
 WITH changes AS (
     SELECT {{.All.KeyOf "o"}} AS key, o.tine_deleted AS deleted, t.tine_weight IS NOT NULL AS held, o.tine_origin_from AS writer,
         {{template "is marked" .All.Moved}} AS moved, NOT o.tine_deleted AND {{template "is marked" .All.Arrived}} AS arrived,
         {{digest .Rest "t"}} AS before, CASE WHEN o.tine_deleted THEN {{digest .Rest "t"}} ELSE {{digest .Rest "o"}} END AS rest,
-        {{if .All.Undo}}true{{else}}o.tine_origin_branch = 1{{end}} AS markless,
-        NOT o.tine_deleted AND {{template "base row" .All}} IS NOT NULL AS in_place
+        {{if .All.Undo}}true{{else}}o.tine_origin_branch = 1{{end}} AS markless
     FROM ({{template "ours" .All}}) o LEFT JOIN LATERAL ({{template "their row" .All}}) t ON true
 ), left_out AS MATERIALIZED (SELECT * FROM changes WHERE key = ANY ({{texts .Chosen}}))
 SELECT key, '', NULL::json FROM changes c WHERE key <> ALL ({{texts .Skipped}}) AND EXISTS (
     SELECT FROM left_out l
     WHERE l.moved AND c.arrived OR l.arrived AND c.moved AND c.held
        OR c.held = c.deleted AND l.deleted <> c.deleted AND (l.deleted AND l.moved OR c.deleted AND c.moved OR l.writer = c.writer AND l.rest = c.rest)
-       OR c.markless AND c.held AND NOT l.deleted AND l.writer = c.writer AND l.rest = c.before AND c.rest <> c.before
-          AND c.writer IN (SELECT writer FROM changes WHERE NOT in_place))
+       OR c.markless AND c.held AND NOT l.deleted AND l.writer = c.writer AND l.rest = c.before AND c.rest <> c.before)
 {{end}}
 
 {{/* Whether a ledger would lose a removal and keep an addition, or the reverse. The argument is a halvesQuery. */}}
