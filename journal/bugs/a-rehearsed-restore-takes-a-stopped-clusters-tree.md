@@ -3,7 +3,7 @@
 **How it showed.** A restore with a copy of the database, but the live tree, took that tree over. The live cluster could not use it again.
 On live stand-ins it started even while the live cluster ran.
 
-**Found by.** A tester of the fix that gave each store an owner record.
+**Found by.** Those who fixed and tested the owner record of each store.
 
 **Cause.** A tree that has been restored and one whose cluster is only stopped had the same owner record. Stand-ins' marks come from the cluster's secret, which a restore keeps.
 

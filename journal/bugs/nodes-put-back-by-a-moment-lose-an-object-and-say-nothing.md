@@ -2,7 +2,7 @@
 
 **How it showed.** The only node's directory was put back to just before a put. It started, and served the old object.
 
-**Found by.** Testing of the fix for [a longer step back](nodes-put-back-in-time-show-one-fork-anothers-rows.md).
+**Found by.** Those who made and tested the fix for [a longer step back](nodes-put-back-in-time-show-one-fork-anothers-rows.md).
 
 **Cause.** A node's peers notice when its disk goes back. With no peers, only the database witnessed how far the cluster had got, and it heard of that every few seconds.
 

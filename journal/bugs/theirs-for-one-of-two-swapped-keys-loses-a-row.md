@@ -5,8 +5,10 @@ A revert of a swap loses a row in the same way. So does a refresh after main has
 
 **Found by.** Whoever tried to break [the fix that it came with](theirs-for-one-row-conflicts-over-others-after-a-plain-update.md). The build before that has the further conflict in all three.
 
-**Cause.** "other halves" (`land/sql/templates/choices.sql`) takes a transaction of main's for a change of key only if it is the last writer of a key that was added or removed. A swap adds and removes none.
+**Cause.** "other halves" (`land/sql/templates/choices.sql`) took a transaction of main's for a change of key only if it was the last writer of a key that was added or removed. A swap adds and removes none.
 
-**Still open.** Without that condition, the false conflict that it removed comes back.
+**Fix.** That condition is undone.
 
-**Test.** The script of this name in `test/bugs/merges` is expected to fail. It passes if the swap's transaction also inserts a row.
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** The false conflict that the condition removed is back.

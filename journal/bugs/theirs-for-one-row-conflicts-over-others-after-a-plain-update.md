@@ -6,10 +6,7 @@
 
 **Cause.** Main's history has no marks, so values that pass from one key to another in a transaction were taken for a change of key.
 
-**Fix.** That transaction must also have added a key or removed one. Otherwise it has as good as updated each row in place.
+**Still open.** A fix asked that the transaction had also added a key or removed one. A swap of keys does neither, and then [lost a row](theirs-for-one-of-two-swapped-keys-loses-a-row.md), so the fix was undone.
+In main's history a swap and an update that exchanges two rows' values are the same.
 
-**Test.** The script of this name in `test/bugs/merges`.
-
-**Cost.** A merge with a choice of theirs looks up the base of each row of that table. Such an update beside an insert or a delete still brings the conflict.
-
-**Tried afterwards.** It did not hold: a swap of keys now [loses a row](theirs-for-one-of-two-swapped-keys-loses-a-row.md), in a refresh and in a revert. A fork's own swap still has its further conflict.
+**Test.** The script of this name in `test/bugs/merges` is expected to fail.
