@@ -14,6 +14,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 7, `webs` and `parts` | `ac3c835` | 53 | 3 | | None | About 80 at the end | **Broken**: 1 `conflict`, 1 `partial` |
 | 8, all the work | `913a9f7` | 54 | 5 | 198,903 | 17, of 17 kinds | 82 to 114 | **Broken**: 1 `time` |
 | 9, all the work | `c92c2dd` | 61 | 12 | 295,023 | 34, of all 33 kinds | 78 to 261 | **Broken**: 4 `conflict`, 1 `hang`, 1 `time` |
+| 10, all the work | `4ffc66d` | 62 | 12 | 599,671 | 38, of all 33 kinds | 36 to 168 | **Broken**: 12 `conflict`. It was followed by run 11 because the code changed once more. |
 
 ## Breaches
 
@@ -38,6 +39,9 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 9 | `conflict` (P29) | A merge was refused over earlier changes that a `--since` had passed over. | `D-what-since-passed-over-cannot-land-later` |
 | 9 | `hang` | One refresh took 136 s, retries included, at a load of 132 to 257. Some twenty of its calls met the recorder's timeout of six seconds. | [A merge whose caller hangs up starts afresh](bugs/a-merge-whose-caller-times-out-starts-afresh-for-ever.md). That may explain run 3's too. |
 | 9 | `time` (P49) | 3.0 s, just over the bound, for SQL after `deaf`, at a load of 261 | The node hung up after 2.4 s, and one probe took 0.7 s more to be answered by another. |
+| 10 | `conflict` (P29) | In five webs, ten merges were refused over earlier changes that a `--since` had passed over. In most, the source had taken later work of the very ancestor that was left out. | `D-what-since-passed-over-cannot-land-later` |
+| 10 | `conflict` (P29) | One merge was refused after the revert of a descendant's merge that had carried an ancestor's work. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
+| 10 | `conflict` (P29) | One was refused likewise, though the merge had carried only descendants' work. One of those had gone out of use, and was probably reclaimed: the record has no discards of a web's branches. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-a-reclaimed-forks-work` |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
