@@ -2,6 +2,8 @@
 
 **How it showed.** With a bucket as `files`, nested files were invisible. With a directory as `objects`, real files got mode 000, and nested keys were never written.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Attach took any store that has real paths for either.
 
 **Fix.** A bucket is refused as a new cluster's tree. A directory works as the bucket: a replaced file keeps its mode and owner, a new one gets 644, and directories are made and removed with their keys.

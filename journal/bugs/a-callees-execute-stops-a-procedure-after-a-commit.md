@@ -2,6 +2,8 @@
 
 **How it shows.** A procedure that commits in a loop, and calls a function or procedure that executes a new text each time, does the first step and fails with `0A000`. 0.4.0 does the same.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** A new text is translated by running the statement again, which cannot follow a commit. The refusal beforehand reads only the body that commits.
 
 **Not fixed.** Refusing each procedure that can reach any `EXECUTE`, as through an audit trigger, would refuse many that work. So would refusing only those that call such a function by name, whose text is often the same each time.

@@ -5,3 +5,5 @@
 - **Fix.** A table that brings no rows and no rewrite is no gap.
 - **Test.** `test/bugs/merges/D-a-choice-counts-another-table-as-left-out`
 - **Cost.** None.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

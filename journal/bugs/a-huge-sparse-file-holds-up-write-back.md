@@ -2,6 +2,8 @@
 
 **How it showed.** After `truncate -s 1T` on main, a small file had not reached its real path in ten seconds.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** The file's holes were read three times: for its digest, to write it, and for the fingerprint that guards a swap. Write-back takes one step at a time.
 
 **Fix.** Holes are skipped, in main's extents and in real files (`blob/sparse.go`). A file of over 1 GiB gets a digest of its size and of its blocks that are not all zeros. The ledger marks that kind, so digests from earlier releases still match.

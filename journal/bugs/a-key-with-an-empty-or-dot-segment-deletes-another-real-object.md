@@ -2,6 +2,8 @@
 
 **How it showed.** On a server that cleans keys as paths, deleting the copy `reports//q1` deleted the real `reports/q1`, and `../neighbour/k` was written into another bucket.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The driver sent any key to the server, and write-back took the object that answered for its own.
 
 **Fix.** A key with `//`, `/./`, `/../` or a backslash is looked at, written or removed only after a probe under `.tine/` has shown that the server keeps that part. A key above or below another has a probe too. Otherwise the path is marked, with the reason.

@@ -2,6 +2,8 @@
 
 **Showed as:** an ordinary role of main's had a cast from its enum to `integer`, and a check that used it. A merge between two branches ran the cast's function as Tine's superuser.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause:** `ddl.Pure` saw only casts to a qualified type, and whatever it passed ran on the merge's own connection.
 
 **Fix:** `Pure` now follows the types of the columns that an expression names to the user's casts, and a cast to the domains inside its type. And it no longer guards rights alone: a merge between branches makes each query that computes an expression a view, inside a savepoint, and reads it through a function that belongs to a role with no rights. So does any merge that computes a default outside a cell. The text goes to the server as one statement.

@@ -2,6 +2,8 @@
 
 **How it showed.** Main answered again, and a new fork's first schema change failed with `57P01`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Tine's own pools tested a connection only if it had been idle for a second, and a restart can be quicker.
 
 **Fix.** They also test one whose socket the server has closed, as the SQL door's pool does.

@@ -2,6 +2,8 @@
 
 **Showed.** After the mount process was paused for ten seconds, a directory bound inside the mount was gone, so that writes to it would go to the branch. 0.4.0 does the same.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** A mount whose lease had run out had the kernel forget every name at once, and the kernel detaches what is mounted on a name that it drops. A refused commit, a rename during a recall, and a recall that a commit held up did the same.
 
 **Fix.** Names are now expired one by one however a lease ends (`mount/expiry.go`). Callers wait at a directory's guard until its names have expired. One of them may hold the lock that the notices need. So if no notice gets through for 80 ms, the mount compares the names with a new listing, and lets the caller past if all are still true.

@@ -2,6 +2,8 @@
 
 **Showed.** Appends of 4 MiB with `RWF_DSYNC` lay in pieces, with another mount's lines between.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** It came with the fix that makes `RWF_DSYNC` durable. Appends bypassed the page cache. The kernel sends such a write in pieces of about 1 MiB, does not say which is the last, and sends no `FSYNC`, so each piece was committed.
 
 **Fix.** Appends go through the page cache, so that the kernel sends `FSYNC` when the whole call has ended.

@@ -2,6 +2,8 @@
 
 **Showed as:** earlier rows got the scratch database's role, name and clock. `current_setting('app.tenant')` failed although it was set.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** the trial's `attmissingval` was kept as the value.
 
 **Fix:** the trial now only says that the rows share one value. Unless the default is a constant, it is evaluated once through the rewriter, in the session's own transaction. The trial is given the custom settings that the statement names.

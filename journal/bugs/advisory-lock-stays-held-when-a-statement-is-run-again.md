@@ -2,6 +2,8 @@
 
 **How it showed.** A function that locked, ran `EXECUTE` and unlocked left the lock held.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** No rollback undoes a session's lock, and the door repeated the statement.
 
 **Fix.** Each taking and release raises a notice with its key. The door reverses those of an attempt before the next, and trusts only notices that come from Tine's function.

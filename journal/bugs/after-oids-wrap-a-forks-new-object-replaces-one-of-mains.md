@@ -2,6 +2,8 @@
 
 **Showed as:** a merge that added one function removed one of main's.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** `tine.new_oid` avoids only `pg_class`, but its number identifies every kind of object.
 
 **Fix:** `evolution.newOID` draws again while the branch's catalog or main's present descriptions have the number.

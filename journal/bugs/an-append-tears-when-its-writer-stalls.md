@@ -2,6 +2,8 @@
 
 **Showed.** A `writev` that stalled for 7 s landed in pieces, with another mount's lines between.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A draft was held for the rest of a call for five seconds by the clock.
 
 **Fix.** It is held for as long as `/proc` shows the thread asleep in a write. Otherwise part of the wait must be spent looking, so that a pause does not use it up.

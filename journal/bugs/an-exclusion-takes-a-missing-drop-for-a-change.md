@@ -5,3 +5,5 @@
 - **Fix.** An exclusion records no piece that is only the opposite of one in the source's own gaps.
 - **Test.** `TestRandomSchemaHistories`, seed 2
 - **Cost.** None.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

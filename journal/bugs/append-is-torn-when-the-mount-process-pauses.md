@@ -2,6 +2,8 @@
 
 **Showed.** A 100 MB write landed in two pieces after a pause of 6 s.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A draft was held for the rest of a call for five seconds by the clock.
 
 **Fix.** It is held for as long as `/proc` shows the thread asleep in a write. Otherwise part of the wait must be spent looking, so that a pause does not use it up.

@@ -2,6 +2,8 @@
 
 **How it showed.** It printed the same count for ever.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Every error was tried again.
 
 **Fix.** A denied path, or one too large to index, ends the attach with its name. Run again, it goes on from there.

@@ -2,6 +2,8 @@
 
 **How it showed.** An index's function, and a domain's check behind a column's missing value, reported `postgres` as their user.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A definer updated the partition's rows, and gave the twin of a truncated table that value as text.
 
 **Fix.** The update runs as the owner, in a security-restricted operation, under the caller's search path. A table with such a missing value is copied instead of traded.

@@ -2,6 +2,8 @@
 
 **How it showed.** `ALTER VIEW … RENAME COLUMN` never merged, and a column added to a view was never reverted.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** `Build` had only `CREATE OR REPLACE`.
 
 **Fix.** A view's columns are renamed first, by position. A view that loses columns is made again, with its owner and privileges, and the views on it are pointed at the new one.

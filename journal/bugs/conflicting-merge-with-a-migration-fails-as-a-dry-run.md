@@ -5,3 +5,5 @@
 - **Fix.** A merge that is refused already stops before it alters main, and an `unsupported` error does not hide known conflicts.
 - **Test.** `test/bugs/core/D-conflicting-merge-with-a-migration-fails-as-a-dry-run`
 - **Cost.** Its report lacks the conflicts that only running the DDL would show.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **How it showed.** A trigger with `EXECUTE`, or one that met another writer, failed it.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The data had gone to the backend.
 
 **Fix.** The door keeps up to 4 MiB of a simple query's data, and sends it again. Past that, a new `EXECUTE` text fails with `0A000`, and a lost race with 40001.

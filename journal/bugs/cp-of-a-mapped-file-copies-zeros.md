@@ -2,6 +2,8 @@
 
 **Showed.** A file filled through a mapping was copied as one hole.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** `SEEK_DATA` knew nothing of dirty pages.
 
 **Fix.** The mount has the kernel write them back before it answers. A file that may be mapped also shows at least one block, since `tar --sparse` goes by that.

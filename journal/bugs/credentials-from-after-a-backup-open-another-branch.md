@@ -2,6 +2,8 @@
 
 **How it showed.** A fork made after the backup had the id, and so the credentials, of the first fork made after the restore. So had tokens and merges.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The counters were restored as they were, and secrets are derived from ids.
 
 **Fix.** The first start after a restore moves the three counters to the milliseconds since 2026, and begins an epoch. Secrets of ids from then on also depend on the number that the restore gave the cluster, so they differ even if the clock is wrong.

@@ -2,6 +2,8 @@
 
 **How it showed.** An audit trigger's `::int` failed with 22P02.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** As for [a sibling's custom setting](a-siblings-custom-setting-shows-as-set.md). The door did not note local settings at all.
 
 **Fix.** The same fix, with local settings counted.

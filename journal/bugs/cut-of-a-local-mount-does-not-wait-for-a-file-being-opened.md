@@ -2,6 +2,8 @@
 
 **Showed.** `TestLocalCutsAreOneInstant` failed once at a load of 200: a snapshot held a file that `>` had just emptied. It may be the failure of `test/files` that was seen once at 0.4.0.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** By reading: a cut waits for such a file while `/proc` shows it open. The kernel empties a file before it gives the thread its descriptor, so a thread that was slow to run again seemed to have closed it.
 
 **Fix.** A file that is still empty is awaited for half a second from when it was made or emptied, unless its thread has ended.

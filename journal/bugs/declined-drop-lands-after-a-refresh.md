@@ -6,3 +6,5 @@
 - **Test.** `TestAChangeThatIsLeftOutStaysOnItsSide`
 - **Cost.** A source that undoes such a change and makes just the same one again does not land it.
 - **What failed.** With only definitions as pieces, main's excluded conversion of a column reached the fork in a later refresh, and a fork's excluded one made each refresh a conflict.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

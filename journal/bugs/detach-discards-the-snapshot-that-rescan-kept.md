@@ -2,6 +2,8 @@
 
 **How it showed.** The snapshot was the only copy of an acknowledged write, and went without `--discard`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A dry run of merging a snapshot of main into main is always empty.
 
 **Fix.** Main is also compared with each snapshot. Anything but additions stops the detach.

@@ -2,6 +2,8 @@
 
 **How it showed.** A file that `--exclude` had kept from main went without `--discard`.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** No later merge offers it, so the dry run was empty.
 
 **Fix.** A branch stops a detach if main's receipt for it, or for an ancestor, has a gap.

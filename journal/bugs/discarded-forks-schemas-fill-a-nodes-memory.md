@@ -2,6 +2,8 @@
 
 **Showed as:** with a large schema, each rollout that ran DDL left its node larger for good, past its budget.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** a cached statement weighs as much as its text, but holds its space, and so a whole catalog. The bound on spaces therefore freed nothing.
 
 **Fix:** each time 32 spaces have left their cache, the statements and shapes of all that have left are forgotten.

@@ -2,6 +2,8 @@
 
 **How it showed.** It succeeded without `FORCE`, while a session had an open transaction there.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The door knew only its own sessions.
 
 **Fix.** It asks the other nodes too, and `FORCE` ends their sessions. A node that does not answer in three seconds counts as having none.

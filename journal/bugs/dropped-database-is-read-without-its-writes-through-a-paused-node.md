@@ -2,6 +2,8 @@
 
 **Showed.** After `DROP DATABASE … WITH (FORCE)`, sessions on a node that had been paused read a row as it was before their own update.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Reads skip the fence while their node's count of discards is current. That count was of ids without a name, so it rose when a database was made, and not when it was dropped.
 
 **Fix.** The count is of ids that are not live.

@@ -2,6 +2,8 @@
 
 **How it showed.** Unrelated transactions ran one at a time, and deadlocked.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Every DROP locked and refreshed every partitioned table's entry.
 
 **Fix.** A DROP refreshes what it has locked, and one of temporary objects alone does nothing.

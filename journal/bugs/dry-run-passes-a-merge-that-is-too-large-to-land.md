@@ -5,3 +5,5 @@
 - **Fix.** A dry run with no conflicts makes the same check.
 - **Test.** `test/bugs/scale/D-dry-run-passes-a-merge-that-is-too-large-to-land`
 - **Cost.** None.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

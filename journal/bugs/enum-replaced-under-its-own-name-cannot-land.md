@@ -2,6 +2,8 @@
 
 **How it showed.** The merge was refused with `cannot drop type`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The old type was dropped first, because its name was wanted, while a column still had it.
 
 **Fix.** It is renamed aside, and dropped last.

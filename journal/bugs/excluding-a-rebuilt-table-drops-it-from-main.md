@@ -5,3 +5,5 @@
 - **Fix.** A name stands for every table that has it in the source, the base or the target.
 - **Test.** `test/bugs/merges/A-excluding-a-rebuilt-table-drops-it-from-main`
 - **Cost.** None.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

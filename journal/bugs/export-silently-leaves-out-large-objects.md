@@ -2,6 +2,8 @@
 
 **How it showed.** It exited 0, and the loaded rows pointed at nothing.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Large objects have no versions, and export never looked for them.
 
 **Fix.** Export refuses while main has any, unless given `--without-large-objects`.

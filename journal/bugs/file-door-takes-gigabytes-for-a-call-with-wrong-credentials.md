@@ -2,6 +2,8 @@
 
 **Showed.** One call of 9 MB with wrong credentials took gigabytes.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Each byte of a list became a struct, before anything was checked.
 
 **Fix.** The body stays encoded until the credentials are right, and a list in it may have 131,072 elements.

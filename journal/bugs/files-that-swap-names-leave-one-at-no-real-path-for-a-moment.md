@@ -2,6 +2,8 @@
 
 **How it showed.** With write-back held after its first step, a file that had moved below a directory of its own name was only under `.tine/`.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** The old path must go before the new one can be made. Files that swap names, and logs that rotate, met the same gap.
 
 **Fix.** Such a file first gets a copy in the root, `file.tine-moving-` and 16 digits, that only its owner can read (`attach/spare.go`). The ledger takes it for a path that main lacks, so the usual steps remove it, or keep it while the new path cannot be written.

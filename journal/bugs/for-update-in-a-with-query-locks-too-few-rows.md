@@ -2,6 +2,8 @@
 
 **How it showed.** Rows that the outer query left out were not locked.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The lock becomes a STABLE call, so PostgreSQL folded the WITH query into the outer one.
 
 **Fix.** A WITH query that locks is marked MATERIALIZED.

@@ -2,6 +2,8 @@
 
 **How it showed.** Its merge then failed with 42804.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Forks parse the check's text anew, which mends it.
 
 **Fix.** A description compares each row that a stored check builds with its type, and refuses the table if they differ (`TestOnlyABrokenCheckOfARowTypeIsRefused`).

@@ -2,6 +2,8 @@
 
 **Showed.** After another client wrote main, the inner mount was gone and its path led into main.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A new epoch makes the kernel drop each directory entry, and detach what is mounted on it.
 
 **Fix.** A mount inside a default mount is refused, before anything is made there. A recall also no longer begins an epoch (see `getcwd-fails-when-another-client-writes.md`), but a lease that is lost in a pause still must.

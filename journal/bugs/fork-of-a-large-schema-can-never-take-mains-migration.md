@@ -2,6 +2,8 @@
 
 **Seen.** With thousands of tables, a refresh ended with the idle-in-transaction timeout.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Two things kept the merge's transaction idle for over 12 seconds: validation listed every table's parts for each table, and the merged schema was tried out whole in a scratch database.
 
 **Fix.** Validation skips the tables that are unchanged. Only what either side has changed is tried out, where that can be narrowed down, and the transaction is pinged meanwhile (`awake`).

@@ -2,6 +2,8 @@
 
 **Showed as:** `enum_range(NULL::later_kind)` listed the labels of main's later enum, and `has_table_privilege('later', …)` was true.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** a type's name that the catalog lacked passed to the server as it was. The privilege functions answered without looking the name up.
 
 **Fix:** the rewriter asks the server what such a name is, and fails with `42704` for an enum, domain or row type. Relations' names in `has_*_privilege`, and types' names in `pg_input_*`, are looked up among the branch's objects.

@@ -5,3 +5,5 @@
 - **Fix.** Every object that lands gets its directory.
 - **Test.** `test/bugs/merges/D-fork-that-ran-git-gc-can-never-take-main-again`
 - **Cost.** None.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **How it showed.** Both statements succeeded in a fork. Its catalog reads and DDL then failed with `0A000`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** PostgreSQL allows the two only if the trigger comes first, and a copy of the table makes its columns first.
 
 **Fix.** The fork refuses the generated column.

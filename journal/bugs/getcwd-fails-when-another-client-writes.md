@@ -2,6 +2,8 @@
 
 **Showed.** After each recall it failed with `ENOENT` for a moment, and open files became "(deleted)" in `/proc`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A recall began a new epoch, on which the kernel drops each entry before it looks the name up again.
 
 **Fix.** The mount records the names that it gives out, and at a recall expires them one by one, keeping the entries of directories and open files (`mount/dentry.go`). Such an entry is afterwards renewed for only 20 ms at a time, since a notice can overtake a renewal.

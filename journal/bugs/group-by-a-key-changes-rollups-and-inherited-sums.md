@@ -2,6 +2,8 @@
 
 **How it showed.** A total's row had its region, and a sum was split in two.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Every column that the query named was added to the grouping, even from an aggregate or a grouping set.
 
 **Fix.** Neither kind is added. Over an inheritance tree, where a key can occur twice, a query that would need one added is refused.

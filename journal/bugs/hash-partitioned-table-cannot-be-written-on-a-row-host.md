@@ -2,6 +2,8 @@
 
 **How it showed.** It failed with XX000.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Its partitions' constraints named main's table by OID.
 
 **Fix.** The hash is spelled out with built-in functions (`TestAHashPartitionsConstraintNamesNoTable` compares it with PostgreSQL's own).

@@ -2,6 +2,8 @@
 
 **Seen.** With one snapshot, 50 such rows left 100 entries in each round of reclaim.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** An addition and a removal cancelled only if one round saw both.
 
 **Fix.** Each round counts the removals that it leaves. Once they pass a quarter of the ledger's size at its last sweep, one statement examines all of it (`pruneLedger`).

@@ -2,6 +2,8 @@
 
 **Showed.** Clients took every descriptor, and the node panicked when its journal needed a new file.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The doors accepted without bound.
 
 **Fix.** The doors and the control API share one count of connections (`socket.Room`), which leaves 2,048 descriptors, or half the limit, to the node. Past it, SQL clients get 53300 and others are hung up on.

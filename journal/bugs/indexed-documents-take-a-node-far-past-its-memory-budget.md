@@ -2,6 +2,8 @@
 
 **How it showed.** Sixty small reads took a node from 97 to 898 MiB.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The marks of written rows were made from whole values of each indexed column, with no bound on bytes.
 
 **Fix.** A value over 2 kB is not fetched, and the table counts as wholly rewritten. Watching only b-trees would not do, since they take long values that compress.

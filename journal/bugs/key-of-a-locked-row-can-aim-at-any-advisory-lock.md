@@ -2,6 +2,8 @@
 
 **Showed as:** nothing. It was found by reading, as a relative of a fork's own advisory locks, and no row was constructed that hits a chosen key.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause:** a row's lock was its PostgreSQL hash XORed with a mask that the branch can compute. That hash is not meant to resist being run backwards.
 
 **Fix:** `tine_run.row_key` passes both through SHA-256.

@@ -2,6 +2,8 @@
 
 **Seen.** Two forks deleted one row of a table with no key, and one was merged into the other with ours. A later `INSERT` of that row was invisible.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A branch's ledger takes every entry, so the row had two removals and one copy.
 
 **Fix.** The target also gets an addition of its own for each removal too many ("settle ledger"). The source's entry keeps its origin, so the three come to one removal by whichever routes they reach main.

@@ -2,6 +2,8 @@
 
 **Seen.** A fork's update of a row with no key broke a foreign key. With theirs, main's row was deleted. So was a keyed row whose key the fork had changed to one that main took.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Either update is stored as a removal and an addition, and the choice left out only the addition.
 
 **Fix.** Whatever may be the other half is a further conflict (`land/choices.go`). Without a key that is one conflict for the table: theirs leaves all of the source's changes to it out, and ours lands the rest.

@@ -2,6 +2,8 @@
 
 **Seen.** After main added a column with `DEFAULT now()`, or dropped the default, each delete and update of an earlier fork was a conflict. With ours the delete was dropped and the updated row doubled.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A removed row was completed from the column's present default, and matched on all columns.
 
 **Fix.** The value is read from the removed rows as the fork's cut of main shows them (`land/ledgers.go`), and the merge's additions get it too. A row that main has since filled in is still a conflict, and ours is refused there.

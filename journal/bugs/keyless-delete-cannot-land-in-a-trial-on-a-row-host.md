@@ -2,6 +2,8 @@
 
 **Seen.** "The target no longer has this row", for a row that main had not changed, once main had added a column whose default is `now()` or gone. Either main had also dropped a column, or the fork had merged that row earlier.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** The value of [the new column](keyless-delete-cannot-land-after-main-adds-a-column.md) was read only at the fork's cut of main. A dropped column begins a new ledger, which does not reach back to that.
 
 **Fix.** Such rows are matched if they still hold the value with which the column was added, which `pg_attribute` has, and on a row host the table's layout. Taking whatever they hold now would have deleted rows that main had filled in.

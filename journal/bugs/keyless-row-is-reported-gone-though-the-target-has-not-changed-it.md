@@ -2,6 +2,8 @@
 
 **Seen.** Once, by the checker of promises: "the target no longer has this row".
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Not found.
 
 **Tried.** `TestRandomLedgers` writes such a table in up to six branches, merges in every direction and discards, against a model that sums the writes received. 25 seeds of 60 steps showed no such conflict. It has no reverts, row hosts or faults, which that run had.

@@ -2,6 +2,8 @@
 
 **Showed.** Killed while a store was stalled, it stayed for ever with its devices open.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** One of its threads waited in the kernel for a page whose READ only that process could answer.
 
 **Fix.** A notice that may wait for a page or a directory's lock first waits in the process for the requests that hold it.

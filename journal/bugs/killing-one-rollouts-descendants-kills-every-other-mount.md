@@ -2,6 +2,8 @@
 
 **Showed.** A harness killed a `tine run` with all its descendants. Another rollout's local mount answered `ENOTCONN`, and its `tine run` failed.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** The shared mount process has a session of its own, but stayed the child of the `tine run` that started it (`daemon.Start`). The relay process is started in the same way.
 
 **Fix.** Both are started through a process that exits at once, so they descend from no caller.

@@ -2,6 +2,8 @@
 
 **Showed.** By reading, and as the manual admitted: a machine whose monotonic clock stopped could serve stale reads on waking, for what was left of a term.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A mount's lease and the stand-in primary's were measured by the monotonic clock alone. A node's already used the wall clock too.
 
 **Fix.** All three end by whichever clock says so first (`base/expiry`).

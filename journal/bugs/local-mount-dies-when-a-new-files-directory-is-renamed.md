@@ -2,6 +2,8 @@
 
 **Showed.** `mkdir d; echo x > d/f; mv d e` left the mount answering `ESTALE`, with its later changes dropped.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The reply to a commit lists nothing below a directory that has moved. The mount took a file that it did not find there for proof that the branch had been taken from it.
 
 **Fix.** It asks for each file that the reply lacks. If one is really missing it keeps the batch and sends it again; only a door's `disowned` or `discarded` ends the mount.

@@ -2,6 +2,8 @@
 
 **Showed.** Renaming a directory of 9,000 long symbolic links lost all later writes.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The estimate of a commit left out link targets, extended attributes and other links' paths.
 
 **Fix.** One estimate counts them all, for renames, hard links and every other change. A rename that is too large fails with `EXDEV`, a link with `EMLINK`, and batches are sealed by those bytes.

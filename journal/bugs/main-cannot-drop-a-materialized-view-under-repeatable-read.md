@@ -2,6 +2,8 @@
 
 **How it showed.** The statement failed.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** `tine.require_seen` gave it to `LOCK TABLE`.
 
 **Fix.** The lock on its entry serves instead.

@@ -2,6 +2,8 @@
 
 **How it showed.** One that demands a key failed every `CREATE TABLE`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Only one of Tine's functions turned them off.
 
 **Fix.** `tine.enter` and the installer do.

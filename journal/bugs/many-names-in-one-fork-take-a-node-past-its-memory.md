@@ -2,6 +2,8 @@
 
 **Showed as:** 145,000 empty objects with long keys took a node to 603 MiB, of a budget of 512.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** the index's cache never evicts the last lineage, and a branch's only limit was on the bytes that it writes.
 
 **Fix:** a write or merge is refused if it takes a lineage's names past a limit that is drawn from the budget: 448 MiB by default, or about 900,000 names. Whatever does not add to them goes on, so a branch that is already past it can be read, rid of its own files, and merged. A rename, or an edit that splits an extent, adds to them. A [local mount](a-local-mount-past-the-limit-on-names-cannot-remove-them.md) was stuck at first.

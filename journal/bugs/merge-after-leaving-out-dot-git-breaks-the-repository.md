@@ -5,3 +5,5 @@
 - **Fix.** Unless the merged git directory is just the source's, no object is removed from it, and it is given those that the landing refs and index need. A revert never removes one.
 - **Test.** `test/bugs/merges/A-merge-after-leaving-out-dot-git-breaks-the-repository`
 - **Cost.** Such a merge lists the git directory outside `objects`, and reads both sides' refs. Pruned objects stay until the target runs `git gc`.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

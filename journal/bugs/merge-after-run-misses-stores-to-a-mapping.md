@@ -2,6 +2,8 @@
 
 **Showed.** A file filled through a mapping after its `close` reached main as zeros.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Those stores were committed at RELEASE, which comes after the process has exited, and `tine run` did not wait.
 
 **Fix.** `tine run`, `tine unmount` and `tine sync` have the kernel write back each open file's pages, and the mount commit every draft.

@@ -2,6 +2,8 @@
 
 **How it showed.** With other DDL going on in other schemas, a revert failed at once: "what this merge did to the schema has been changed again".
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** A merge noted a digest of main's whole schema before it prepared, and took its cut afterwards. Any DDL between the two made them differ for good.
 
 **Fix.** On main it notes a digest of the descriptions that it wrote itself. The revert accepts either kind.

@@ -5,3 +5,5 @@
 - **Fix.** `Router.Stage` calls `Reach` on the target before it reads anything, and the coordinator does the same before it queues.
 - **Test.** `test/bugs/merges/A-merge-into-a-fork-on-another-row-host-ignores-its-parent`
 - **Cost.** A merge into a fresh fork on a row host waits for the host, as a first connection does.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **How it showed.** After `ROLLBACK PREPARED` by hand, the merge exited 0 with its objects and without its rows.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** `COMMIT PREPARED` of a missing transaction counted as a repeat.
 
 **Fix.** After that commit, and before files and objects are shown, the transaction's status is read. If it was aborted, the manifest withdraws the merge: its receipts and its kept cut go, it is unstaged, and the request is tried again.

@@ -5,3 +5,5 @@
 - **Fix.** If the objects that are needed cannot be worked out, the target gets every loose object and pack of the source's that it lacks. Refusing would have left no way to land such a repository's commits.
 - **Test.** `test/bugs/merges/A-merge-of-an-unusual-repository-leaves-refs-without-objects`. It has no reftables, which need git 2.45.
 - **Cost.** Such a target may regain objects that nothing names, until its next `git gc`. A merge that lands refs lists the target's `objects` too.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

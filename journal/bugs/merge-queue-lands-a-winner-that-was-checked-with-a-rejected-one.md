@@ -2,6 +2,8 @@
 
 **Showed.** A winner landed though its check had passed only with the rows of one ahead, which was then turned away.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The merge of the one ahead into the trial had landed, but its caller heard "unavailable", which the queue took for "did not land".
 
 **Fix.** After any error there, the trial is discarded and made again without that winner, in Go and in Python.

@@ -7,3 +7,5 @@
 - **Cost.** Such a merge lists the git directory outside `objects`, and reads both sides' refs. Pruned objects stay until the target runs `git gc`.
 
 **Tried afterwards.** SHA-256, a split index, `assume-unchanged` and a bare repository, after `git prune` and with `--since`. Refs landed without objects: see merge-of-an-unusual-repository-leaves-refs-without-objects.md.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **How it showed.** After the usual int-to-bigint migration, main's sequence began again at 1.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** PostgreSQL drops a sequence with the column that owns it, and the merge dropped the old column before it changed the owner.
 
 **Fix.** `ddl.Loosen` takes such a sequence from its owner before anything is dropped, and `Build` gives it the new one.

@@ -2,6 +2,8 @@
 
 **Showed.** The log offered a revert of a merge that had deleted 15,000 objects, and the revert failed on a limit of 30 MiB.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A merge was one entry of its shard's log. A deletion costs a key there, and its revert a whole entry.
 
 **Fix.** A large merge sends its writes ahead in parts (`index/parts.go`), and one last entry checks and stages them all. The limits that remain, 30 MiB of names and 256 MiB of metadata, are measured both on what a merge writes and on what it replaces, so whatever lands has a revert that fits. What a merge read no longer counts: past 16 MiB, neighbouring keys are joined into spans.

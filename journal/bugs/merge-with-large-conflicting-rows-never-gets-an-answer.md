@@ -2,6 +2,8 @@
 
 **Showed.** Each try ended with "the outcome is not known yet".
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A report held three whole rows for each conflict, and travels in one entry of the manifest's log. The manifest retried an entry that was over its limit until the call timed out.
 
 **Fix.** The first 4 MiB of conflicts are reported whole. The rest have their long values cut off, and say so in `shortened`. An entry that is too large fails at once.

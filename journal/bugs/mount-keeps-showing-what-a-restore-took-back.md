@@ -2,6 +2,8 @@
 
 **How it showed.** Half a minute after the restore it still gave the later contents.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The restored shard renewed its lease, and had no reason to tell it of a change.
 
 **Fix.** Every call of a client that caches names the cluster that it opened, whose number a restore changes. The door answers any other as for a discarded branch, so the mount gives `ESTALE`.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a first statement had waited two seconds for a row, `'now'` from stored text or a function was two seconds late.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The door repeated a first statement by `ROLLBACK` and `BEGIN`, and PostgreSQL reads that word by its own clock.
 
 **Fix.** At READ COMMITTED a first write has a savepoint instead. Where a transaction is still begun again, a cast of such text fails with 40001, as does a statement that may run a function with such a literal.

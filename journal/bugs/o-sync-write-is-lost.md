@@ -2,6 +2,8 @@
 
 **Showed.** Writes through `O_APPEND|O_SYNC` and `O_WRONLY|O_TRUNC|O_DSYNC` were lost when the mount process was killed.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Those descriptors bypassed the page cache, and for them the kernel sends no FSYNC.
 
 **Fix.** A synchronous descriptor uses the page cache, so the kernel sends FSYNC after the whole call. A write with `RWF_DSYNC` on one that bypasses it commits each piece. `fsync` of a directory now commits its new files.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: a token that kept enough calls or bodies in progress had the node answer 429 to everyone, the admin included.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** Each class of call had a share of the memory, and tokens had none.
 
 **Fix.** A scoped token's calls may hold no more of a class than they leave free. Its only call is exempt, so that a large one can always be served.

@@ -2,6 +2,8 @@
 
 **Showed.** While one client trickled a call of 64 MiB, every other write was told "busy", and then failed.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A call takes its room when it is announced, and kept it for as long as bytes came.
 
 **Fix.** When a call is refused for want of room, every connection whose call has been arriving for over two seconds is dropped.

@@ -2,6 +2,8 @@
 
 **Showed.** For up to five seconds a reader saw the empty file, and not the line that another mount had closed.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Nothing looked beneath a file whose creation was still in its draft.
 
 **Fix.** Once its lease has ended the mount looks, and if the name exists commits its own creation onto it first.

@@ -2,6 +2,8 @@
 
 **Showed as:** whoever asked a fork's `pg_locks` whether a key was held heard no.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** the server holds a hash of the key, a session sees only its own backend's locks, and a resting session's are with the keeper.
 
 **Fix:** a query of `pg_locks` that names `classid` or `objid` is refused with `0A000`. The hash cannot be reversed, by design.

@@ -3,6 +3,8 @@
 **How it showed.** Sessions of main that called a function which sets a computed name each kept a connection, until no client of that node could run even `SELECT 1`. Temporary tables and advisory locks did the same.
 A function that only built an `UPDATE` from pieces, or ran `format('SET ROLE %I')`, counted as such a function.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** The door found only afterwards that a session was pinned, and then let it keep a connection of those reserved for brief work. Nothing evicts main's sessions for main's sake.
 It took any literal that starts with `SET` for a statement.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** It committed one step of three, and failed with 40001, which invites a repeat.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A new text is translated by running the statement again, which cannot follow a commit.
 
 **Fix.** A body is refused before it starts if an `EXECUTE` follows a `COMMIT`, or if a loop has both and assigns a variable of the text. A new text that a callee or a trigger meets after a commit fails with `0A000`.

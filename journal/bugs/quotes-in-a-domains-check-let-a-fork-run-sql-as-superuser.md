@@ -2,6 +2,8 @@
 
 **Showed as:** a domain's check called `query_to_xml` between the literals `'"'` and `'"('`, and ran as the superuser when a column of its arrays was added.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** calls and names were found by regular expressions that took those literals for one quoted name. Operators and casts were not looked at.
 
 **Fix:** `Pure` uses PostgreSQL's lexer, and judges the functions behind operators and casts. A new domain is also checked against `pg_depend`. `mentions` and `wordsOf` read each name from where it stands, so nothing earlier can hide it. A column whose literal could run a domain's checks is no longer added to a side table by Tine.

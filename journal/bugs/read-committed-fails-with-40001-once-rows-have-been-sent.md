@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT … FOR UPDATE` of 2,000 rows failed when it met a writer at the last, in a plain query and through a cursor.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A statement that loses a race is run again, which it cannot be once its output is flushed.
 
 **Fix.** The door holds back 4 MiB of such a statement's rows. **Cursors, and larger results, still fail.**

@@ -5,3 +5,5 @@
 - **Fix.** Such a file or object, or the table of such a row, goes into the receipt's gaps.
 - **Test.** `TestRandomTrees`, whose model predicts those conflicts.
 - **Cost.** A merge back conflicts at any row of that table which that merge brought and the target has changed since.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

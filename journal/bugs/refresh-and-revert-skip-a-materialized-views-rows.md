@@ -2,6 +2,8 @@
 
 **Seen.** A fork that took main did not get main's `REFRESH`, and a revert left the merge's.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Only a branch's own refresh changes a description. Main's leaves history alone.
 
 **Fix.** `findRefilled` looks in that history, and a merge into a branch then copies the view's rows. A revert on main refreshes the view again, after the rows are back.

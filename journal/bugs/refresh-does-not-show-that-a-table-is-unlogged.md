@@ -2,6 +2,8 @@
 
 **Seen.** After the refresh, the fork's `pg_class` still said that the table was logged.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** That is in no piece which a merge of schemas compares.
 
 **Fix.** `withMainsTraits` takes it along.

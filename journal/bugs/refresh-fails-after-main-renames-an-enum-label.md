@@ -2,6 +2,8 @@
 
 **Seen.** `invalid input value for enum tine_was_…`, for good.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The merged catalog took main's type, while the columns kept the copy that main had set aside for earlier forks.
 
 **Fix.** `followMain` finds such columns. A domain's is given the new domain. Otherwise the table is copied from the source with the new type, and a table that only the target has is a conflict.

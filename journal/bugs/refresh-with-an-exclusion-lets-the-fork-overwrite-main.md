@@ -7,3 +7,5 @@
 - **Cost.** Manifest format 5. A gap keeps the two cuts at its ends from reclaim. Receipts from earlier releases have no gaps, so a drop by a source that holds one is a conflict.
 
 **Tried afterwards.** An exclusion made by 0.4.0, which still counted as seen: see what-an-earlier-release-left-out-counts-as-seen.md.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

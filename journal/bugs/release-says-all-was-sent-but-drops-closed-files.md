@@ -2,6 +2,8 @@
 
 **Showed.** Under a busy writer, up to 157 closed files were missing.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The mount went on taking writes between its answer and the release.
 
 **Fix.** The request tells the mount to take no more changes before it sends its last. Only its answer to that counts as "had sent its changes". If the release then never comes, the mount gives the branch up by itself.

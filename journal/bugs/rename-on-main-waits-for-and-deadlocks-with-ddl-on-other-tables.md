@@ -2,6 +2,8 @@
 
 **How it showed.** Two migrations of unrelated tables deadlocked.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A rename described everything again.
 
 **Fix.** It describes only its dependants (`TestARenameReachesEveryDescriptionThatSpellsIt`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Every UPDATE of the table on main failed with 42703.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Tine read the catalogs in the transaction's snapshot, while PostgreSQL altered the latest.
 
 **Fix.** Each transaction that changes a description updates a free row of `tine.turns`. An older snapshot sees that row's committed xmax, and its DDL fails with 40001. The audit mends recorders that are stale already.

@@ -2,6 +2,8 @@
 
 **How it showed.** It failed with 55006.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** `tine.watch` ran `ALTER TABLE` to enable its triggers.
 
 **Fix.** It sets `tgenabled` in the update that it made already.

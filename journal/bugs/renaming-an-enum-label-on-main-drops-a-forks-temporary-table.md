@@ -2,6 +2,8 @@
 
 **How it showed.** The session went on without the table and its committed rows.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Setting a type aside drops whatever holds it.
 
 **Fix.** Main notes which backend has each temporary schema, and ends the sessions whose objects it drops. Row hosts do the same.

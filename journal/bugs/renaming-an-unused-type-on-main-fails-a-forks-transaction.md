@@ -2,6 +2,8 @@
 
 **How it showed.** Main renamed an enum that nothing used, and a fork's open `READ COMMITTED` transaction failed with `40001`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Any rename of a type ends the era, which hides every generated schema. A transaction that has deferred work in one cannot move on to the next.
 
 **Fix.** None yet, and none was tried. Any statement can name any type that its fork has, so whether a generation uses one cannot be told from its tables.

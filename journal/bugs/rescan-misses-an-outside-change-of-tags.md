@@ -2,6 +2,8 @@
 
 **How it showed.** It adopted nothing, and main's next write was then held.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** It looked only at objects whose ETag or time in the listing had moved, and tagging moves neither.
 
 **Fix.** A rescan asks for the headers of every object.

@@ -2,6 +2,8 @@
 
 **How it showed.** `SELECT *` and an `INSERT` with no column list changed their meaning after the revert.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** PostgreSQL adds a column only at the end.
 
 **Fix.** The columns that followed it are cut loose from their identities, dropped and added again behind it, and the table lands whole (`land/remake.go`). Views, functions and constraints are pointed at the new columns. If the table has changed since, or something holds on to those columns, that is a conflict, and ours accepts last place.

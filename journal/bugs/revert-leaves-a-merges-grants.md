@@ -2,6 +2,8 @@
 
 **How it showed.** The revert exited 0, and the merge's `GRANT` and `REVOKE` both stood.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The log of grants has no inverse, and a merge of grants alone left main's schema as it was, so its revert found nothing to do.
 
 **Fix.** A merge notes the owner and privileges, before and after, of each object whose rights it changes (`land/rights.go`). The revert undoes that difference and leaves later grants (`land/restore_rights.go`). In a branch it takes the grants out of the log.

@@ -2,6 +2,8 @@
 
 **How it showed.** A dropped table came back with no grants, no policies and row security off, and a `SECURITY DEFINER` function callable by `PUBLIC`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** They were made from descriptions, which hold no rights. The policies in them were used only for a branch's catalogs.
 
 **Fix.** The merge notes the rights and publications of what it drops. The revert restores those, and the policies, rules and statistics from the cut before the merge. If an earlier release made the merge, that is a conflict, and ours brings the object back for its owner alone.

@@ -2,6 +2,8 @@
 
 **Seen.** After the revert of a change of type, an earlier fork's update brought back a row that main had deleted, and a refresh never removed that row.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The revert refills the table under new side tables, which earlier forks count as continuing the old. The new history had only the keys that the refill wrote.
 
 **Fix.** `carryHistory` marks every other key of the old histories as written by the revert. A table with no key had a second fault, found by reading: a refresh took the new ledger for a continuation of the old. It now copies the table (`begunAnew`).

@@ -2,6 +2,8 @@
 
 **Showed.** The check of the promises, seed 41: a branch reverted a merge whose source had been discarded, and its own merge then overwrote that work with no conflict.
 
+**Found by.** The check of the promises.
+
 **Cause.** A revert leaves a gap unless its merge's source descends from the branch. A source that had been forgotten was taken for a descendant.
 
 **Fix.** A receipt records whether its branch descends from the target. Where neither it nor the branch's record says so, a revert leaves a gap.

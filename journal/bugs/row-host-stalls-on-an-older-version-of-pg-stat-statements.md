@@ -2,6 +2,8 @@
 
 **How it showed.** Every new fork's first connection waited.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The host revoked rights on a signature that its own version lacks.
 
 **Fix.** It then revokes them on every function of that name.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every new fork's first connection waited.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Main dropped the twin's index without telling hosts, which could no longer build theirs.
 
 **Fix.** Main notes the change, and a host does without an index whose objects it lacks.

@@ -2,6 +2,8 @@
 
 **How it showed.** A snapshot lost a row that main later updated.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The passing row left a record for the key, as if it had replaced the holder.
 
 **Fix.** A row that a transaction both brings to a key and takes away leaves no record.

@@ -2,6 +2,8 @@
 
 **Showed.** `echo x >> f` on an owned branch printed nothing, exited 0 and wrote nothing.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Only `close` reported the refusal, which shells ignore, and `tine run` checked only local mounts.
 
 **Fix.** A default mount records each write that it accepted and could not commit. `tine run`, `tine unmount` and `tine sync` have it commit every draft, and fail with the file's name and the reason.

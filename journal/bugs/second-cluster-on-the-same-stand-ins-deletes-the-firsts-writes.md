@@ -2,6 +2,8 @@
 
 **How it showed.** It started, and within seconds an object that the first had acknowledged could not be read.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** A cluster deletes the blobs that it does not know. Owner records were only in stores with real paths.
 
 **Fix.** A cluster marks each set with two blobs whose IDs come from its secret, and which reclaim's lists leave out. It lists the marks, puts a bid, lists again, and puts a deed.

@@ -2,6 +2,8 @@
 
 **Showed.** They gave the old bytes 12 s after another mount's write.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The kernel checks attributes only before `read`, and a recall dropped only those.
 
 **Fix.** A recall drops open files' pages. Without a lease a READ first brings the file up to date, and the mount looks every 50 ms at its open files (`mount/pages.go`).

@@ -2,6 +2,8 @@
 
 **How it showed.** Main inserted while a fork turned a serial into an identity. After the merge main's inserts failed on duplicate keys.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Sequences were paired by identity alone, so the new one knew nothing of the old.
 
 **Fix.** A sequence that a merge or revert makes is moved past a dropped one that had its name or fed its column. The table is locked before the old position is read. An identity that was dropped and added again now gets its new sequence too.

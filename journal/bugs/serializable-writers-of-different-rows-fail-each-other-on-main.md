@@ -2,6 +2,8 @@
 
 **How it showed.** Pairs of `SERIALIZABLE` transactions that wrote different rows of one table failed with `40001`, and did not on a plain database.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Tine's trigger searches the history's index and inserts there. While that has few pages, the predicate locks on them join all writers.
 
 **Fix.** None yet, and none was tried. The search would need a snapshot that takes no predicate locks.

@@ -2,6 +2,8 @@
 
 **How it showed.** A new client read another's `app.tenant`, and searched with its similarity limit.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The door trusted every function that was not volatile or was compiled.
 
 **Fix.** A backend of main is wiped whenever it changes hands. So that the session keeps its own setting, only PostgreSQL's functions and immutable ones are trusted, and if any view, trigger, default or function of main's can change a setting, each transaction is followed by a capture.

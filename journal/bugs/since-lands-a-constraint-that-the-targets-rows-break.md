@@ -2,6 +2,8 @@
 
 **Seen.** A unique constraint landed in a fresh trial over a duplicate whose deletion `--since` had left out.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A branch's rows were validated only if it had written some.
 
 **Fix.** They are validated whenever they may differ from the source's (`anyDiffers`): also after `--since`, an exclusion or a choice, in this merge or an earlier one.

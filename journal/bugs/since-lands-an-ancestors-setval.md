@@ -7,3 +7,5 @@
 - **Cost.** None.
 
 **Tried afterwards.** A sequence that no table owns moved all the same. It now stays unless the cuts that land say that their branches drew from it; the same test has both cases.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

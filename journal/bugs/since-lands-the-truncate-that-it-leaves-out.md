@@ -5,3 +5,5 @@
 - **Fix.** It is also a conflict if the table at `--since` has been rewritten, and the target's is not that one.
 - **Test.** `test/bugs/merges/A-since-lands-the-truncate-that-it-leaves-out`
 - **Cost.** None.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -5,3 +5,5 @@
 - **Fix.** A version is a base only if both sides have had it. Otherwise the key is a conflict.
 - **Test.** `test/bugs/merges/A-since-then-a-second-merge-loses-the-ancestors-edits`
 - **Cost.** Such a key cannot be joined by `--combine`.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

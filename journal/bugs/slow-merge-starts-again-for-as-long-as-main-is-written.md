@@ -5,3 +5,5 @@
 - **Fix.** A merge remembers its comparisons and joins, so a later run reads only what has changed.
 - **Test.** `test/bugs/core/C-slow-merge-starts-again-for-as-long-as-main-is-written`
 - **Cost.** It holds the joined texts between runs.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **Showed.** Commits were lost, or half a transaction was kept.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Giving up a claim committed only the locked file, and not its journal or WAL. A journal that was just made also hid another mount's.
 
 **Fix.** All of the mount's drafts are committed before a claim is dropped or shared. See also `open-new-file-hides-another-mounts-write.md`.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading: during a rename the contents were only under `.tine/`, which starting over deletes.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Write-back removed every old path before it wrote any new one, and even if that then failed.
 
 **Fix.** It first removes only what is in the way, then writes free paths, then replaces, and removes the rest last. A write to a free path that fails is recorded, and the path that has those contents stays until it succeeds.

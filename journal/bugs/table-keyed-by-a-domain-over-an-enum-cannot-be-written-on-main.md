@@ -2,6 +2,8 @@
 
 **How it showed.** Every write on main failed.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The recorder compared the key uncast, and guessed `>=` from the spelling of `=`.
 
 **Fix.** It casts to the stored type, and takes the operators from the key's class.

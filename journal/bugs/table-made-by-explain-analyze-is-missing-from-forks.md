@@ -2,6 +2,8 @@
 
 **How it showed.** Later forks failed with 42P01.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** It fires no event trigger, and nothing compared the descriptions with the catalogs.
 
 **Fix.** A round of the reclaimer does (`audit.sql`, `audit_test.go`). It adopts what was missed, and where a history can have a gap it gives the table new side tables and makes the old refuse.

@@ -2,6 +2,8 @@
 
 **How it showed.** A fork reverted main's `DROP TABLE`, and had the rows. Merged into main, the table came back empty.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A table landed whole only if a branch had made it. These rows were main's old ones, and so no writes of the fork's.
 
 **Fix.** Any table that main lacks lands whole, and its sequences are moved past its keys. If the drop was main's own, a branch's revert has no say in it: that is a conflict, and theirs leaves the table dropped.

@@ -5,3 +5,5 @@
 - **Fix.** Removing one of the target's names takes it from the lists of the rest.
 - **Test.** `test/bugs/merges/A-tree-shape-choices-over-hard-links`
 - **Cost.** None.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

@@ -7,3 +7,5 @@
 - **Cost.** None.
 
 **Tried afterwards.** Both choices over seven conflicts with hard links, and with a directory that became a file. Ours deleted a name outside the directory: see tree-shape-choices-over-hard-links.md.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **Showed.** Another mount still saw the old size.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A change by a thread with unclosed writes to the file waited for its `close`, even a change of size by name.
 
 **Fix.** Only `ftruncate` and changes of attributes wait.

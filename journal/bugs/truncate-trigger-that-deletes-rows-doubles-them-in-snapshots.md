@@ -2,6 +2,8 @@
 
 **How it showed.** Each row showed twice.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Tine's trigger recorded every row as gone, and the user's later one had them recorded again.
 
 **Fix.** Writes between Tine's trigger and the truncation are not recorded (`TestWritesOfTruncateTriggersAreRecordedOnce`).

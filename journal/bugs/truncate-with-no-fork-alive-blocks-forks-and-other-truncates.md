@@ -2,6 +2,8 @@
 
 **How it showed.** The second waited for the first's transaction.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** A statement that keeps nothing took the gate on cuts exclusively.
 
 **Fix.** The gate is a view, which cuts and such statements lock in two modes that exclude only each other.

@@ -2,6 +2,8 @@
 
 **How it showed.** REPEATABLE READ transactions got 40001 for tables that they never read.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The mark of a rewrite was global.
 
 **Fix.** It is per table, and counts only for a transaction that has locked that table.

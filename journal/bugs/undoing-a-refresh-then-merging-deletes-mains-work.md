@@ -7,3 +7,5 @@
 - **Cost.** Each receipt records where its merge began. Until that gap's keys are settled, the fork's own edits of them conflict too.
 
 **Tried afterwards.** A revert made by 0.4.0, which still undid main's work: see what-an-earlier-release-left-out-counts-as-seen.md.
+
+**Found by.** The search of 0.4.0 that made the list of known bugs.

@@ -2,6 +2,8 @@
 
 **Showed.** `tine unmount` exited 0, and writes still got `EBUSY`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The branch was given up only when the kernel ended the mount, and another mount namespace held a copy.
 
 **Fix.** `tine unmount` and `tine run` ask the mount to send everything and give the branch up, and wait for that.

@@ -2,6 +2,8 @@
 
 **How it showed.** Every node waited for ever, and main's table stayed locked.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** As in [an upgrade of formats](upgrade-after-an-interrupted-merge-never-starts.md).
 
 **Fix.** The same.

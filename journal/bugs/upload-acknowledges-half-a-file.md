@@ -2,6 +2,8 @@
 
 **Showed.** A source that failed with an error wrapping `io.EOF` counted as ended. After a rename, the rest went into whatever had taken the name.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** It used `errors.Is`, and sent later parts by path alone.
 
 **Fix.** Only `io.EOF` itself ends the source. Later parts name the inode that took the first, and fail as stale otherwise.

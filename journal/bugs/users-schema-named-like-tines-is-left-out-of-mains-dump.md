@@ -2,6 +2,8 @@
 
 **How it showed.** `pg_dump` exited 0 without `tine_scores`.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** `tine.is_own` went by a prefix.
 
 **Fix.** It lists Tine's names exactly. A reserved name, or a table in one of Tine's schemas, is refused with 42939. Installing gives an earlier such schema back to dumps, decoding and publications (`TestASchemaThatAnEarlierReleaseTookForItsOwnIsTheUsers`).

@@ -2,6 +2,8 @@
 
 **Showed as:** a view with `JOIN … USING (email)` lost its rows in a new fork. `IS DISTINCT FROM`, `NULLIF` and `CASE` gave the opposite answer.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause:** those constructs have no place for an operator's schema, so a printed definition was bound again under another search path.
 
 **Fix:** package `identity` writes them out with the operator that comes with the operands' type. `JOIN USING` and a row `IN` a query cannot be written out, so a view's copy is made with that schema on the path. Elsewhere they are refused unless the path has it.

@@ -7,3 +7,5 @@
 - **Cost.** A branch that merged in both directions across the upgrade meets one conflict at each such key that it overwrites, even if nothing was left out. Fresh forks meet none with main.
 - **Not tested.** Tables without a key.
 - **What failed.** The first try took the target's present for a gap's start, which has no snapshot.
+
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.

@@ -2,6 +2,8 @@
 
 **How it showed.** With write-back held between its check of an object and its put, a tag that was set outside Tine was lost.
 
+**Found by.** Those who fixed and tested the known bugs. Which of them was not recorded.
+
 **Cause.** Nothing that replaces or removes an object can depend on its tags. By S3's reference:
 
 | Means | Why not |

@@ -2,6 +2,8 @@
 
 **How it showed.** Another session read the old value two seconds after the view's function had changed it.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** Reading a temporary relation did not count as running code, so the door did not announce a write.
 
 **Fix.** It counts.

@@ -2,6 +2,8 @@
 
 **Seen.** A client that locked a row by another column found none while a merge changed that row's primary key.
 
+**Found by.** The search of 0.4.0 that made the list of known bugs.
+
 **Cause.** The change lands as a delete and an insert, and whoever waits at the deleted row skips it.
 
 **Fix.** Such a merge locks the table, so that writers wait there and then see the new row. It knows a change of key by the mark on the deletion: see [the half of an update](keyless-choice-of-theirs-deletes-the-row.md).
