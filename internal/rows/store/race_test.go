@@ -317,7 +317,10 @@ func TestAnExportEndsWithItsNodeButNotWithASlowReader(t *testing.T) {
 	}
 	slow := start(w.Store)
 	start(far)
-	const holders = `SELECT count(*)::text FROM pg_locks WHERE relation = 't'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
+	// An export may have parallel workers, which count as their leader.
+	const holders = `SELECT count(DISTINCT coalesce(leader_pid, pid, 0))::text FROM pg_locks LEFT JOIN pg_stat_activity USING (pid)
+		WHERE relation = 't'::regclass AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+		  AND backend_type IS DISTINCT FROM 'autovacuum worker'`
 	require.Equal(t, []string{"2"}, w.query(holders))
 	close(silence)
 	require.Eventually(t, func() bool { return w.query(holders)[0] == "1" }, 15*time.Second, 100*time.Millisecond)
