@@ -9,12 +9,13 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 3, all the work | `8b491d5` | 32 | 12 | 288,260 | 34, of all 33 kinds | 118 to 228 | **Broken**: 3 `conflict`, 1 `hang`, 3 `time` |
 | 4, all the work, with `--stock-limits` | `8b491d5` | 7 | 0.5 | | None | About 100 at the start | **Broken**: 1 `conflict` |
 | 4, all the work | `47fe975` | 41 | 12 | 710,628 | 39, of all 33 kinds | 22 to 55 | **Broken**: 1 `state`, 5 `conflict`, 2 `time`. See [below](#run-4). |
-| 5, all the work | `1740bfa` | 42 | 12 | 440,701 | 38 | 65 to 143 | **Broken**: 3 `conflict`, 4 `time`, none of them traced. See [Guarantees](../docs/guarantees.md#results). |
+| 5, all the work | `1740bfa` | 42 | 12 | 440,701 | 38 | 65 to 143 | **Broken**: 3 `conflict`, 4 `time`, none of them traced. Merges in one web were refused for having no exact schema in common. SQL waited 5.1 s after `no-database`, and control calls once 5.6 s. |
 | 6, all the work | `ac3c835` | 51 | 12 | 736,787 | 38, of all 33 kinds | 40 to 116 | **Broken**: 1 `answer`, 2 `conflict`, 2 `partial`, 3 `time` |
 | 7, `webs` and `parts` | `ac3c835` | 53 | 3 | | None | About 80 at the end | **Broken**: 1 `conflict`, 1 `partial` |
 | 8, all the work | `913a9f7` | 54 | 5 | 198,903 | 17, of 17 kinds | 82 to 114 | **Broken**: 1 `time` |
 | 9, all the work | `c92c2dd` | 61 | 12 | 295,023 | 34, of all 33 kinds | 78 to 261 | **Broken**: 4 `conflict`, 1 `hang`, 1 `time` |
 | 10, all the work | `4ffc66d` | 62 | 12 | 599,671 | 38, of all 33 kinds | 36 to 168 | **Broken**: 12 `conflict`. It was followed by run 11 because the code changed once more. |
+| 11, all the work | `9ad6632` | 63 | 12 | 538,313 | 38, of all 33 kinds | 13 to 107 | **Broken**: 18 `conflict`. See [Guarantees](../docs/guarantees.md#results). |
 
 ## Breaches
 
@@ -42,6 +43,10 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 10 | `conflict` (P29) | In five webs, ten merges were refused over earlier changes that a `--since` had passed over. In most, the source had taken later work of the very ancestor that was left out. | `D-what-since-passed-over-cannot-land-later` |
 | 10 | `conflict` (P29) | One merge was refused after the revert of a descendant's merge that had carried an ancestor's work. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
 | 10 | `conflict` (P29) | One was refused likewise, though the merge had carried only descendants' work. One of those had gone out of use, and was probably reclaimed: the record has no discards of a web's branches. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-a-reclaimed-forks-work` |
+| 11 | `conflict` (P29) | In four webs, eleven merges were refused over earlier changes that a `--since` had passed over. | `D-what-since-passed-over-cannot-land-later`, by the words of the refusal |
+| 11 | `conflict` (P29) | In one web, four were refused after the revert of a child's merge that had carried an ancestor's work. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
+| 11 | `conflict` (P29) | A refresh was refused twice over a row without a key that a child had added and removed. | `D-refresh-conflicts-over-a-keyless-row-that-a-child-added-and-removed` |
+| 11 | `conflict` (P29) | A refresh was told that "the target has rewritten this table, and an earlier merge left that out". Its web had no exclusion, revert or choice for that table, and had passed main's changes between cousins. | Not traced. It resembles run 6's. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
