@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // Linux gives outgoing connections ports from 32768 up. One of those could be
@@ -20,16 +21,26 @@ var claims sync.Map
 func Address() (address string, err error) {
 	for range 1000 {
 		address = fmt.Sprintf("127.0.0.1:%d", first+rand.IntN(count))
-		var claim, listener net.Listener
+		var claim net.Listener
 		claim, err = net.Listen("unix", "@tine-port-"+address)
 		if err != nil {
 			continue
 		}
 		claims.Store(address, claim)
-		listener, err = net.Listen("tcp", address)
-		if err == nil {
-			return address, listener.Close()
+		if err = try(address); err == nil {
+			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no free loopback port: %w", err)
+}
+
+// try listens for a moment. A child that was started meanwhile would hold the port until it had run its program.
+func try(address string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
 }
