@@ -4,8 +4,10 @@
 
 **Found by.** The author of [the fix for other files](a-recall-detaches-a-file-that-is-bound-inside.md), by reading. Its tester wrote the case.
 
-**Cause.** The lookup of a second name looks like a renewal, so `mount/dentry.go` has such a file's entries dropped, and not kept.
+**Cause.** The lookup of a second name looks like a renewal, so `mount/dentry.go` had such a file's entries dropped, and not kept, to spare it brief renewals.
 
-**Fix.** None tried. Bind a directory instead.
+**Fix.** That exception is gone. Such a file's entries are kept like any other's.
 
-**Test.** `test/bugs/files/B-a-recall-detaches-a-file-that-is-bound-over-a-hard-link`, expected to fail.
+**Test.** `test/bugs/files/B-a-recall-detaches-a-file-that-is-bound-over-a-hard-link`.
+
+**Cost.** A closed file that is used by two names in one mount loses its cached pages whenever the second is looked up. That was not measured.

@@ -37,14 +37,11 @@ func (m *fileSystem) nameTimeout(dir *node, name string, n *node, asked filecach
 	case !m.cache.Current(asked) || m.cache.Resting(): // a lease for pages is soon recalled
 		return 0
 	case !m.kernel.epochs:
-	case n != nil && n.lookups > 1 && (n.inUse() || m.kernel.prunes && n.file.Links == nil): // a hard link's first lookup looks like a renewal
+	case n != nil && n.lookups > 1 && m.keeps(n): // or the first lookup of another of its names, which looks the same
 		life = briefLife
 		m.noteName(dir, name, n) // in place of whatever had it before
 		m.pruneSoon(n)
 	default:
-		if n != nil && n.lookups > 1 {
-			n.renewed = true
-		}
 		m.noteName(dir, name, n)
 		return forever
 	}
@@ -55,7 +52,7 @@ func (m *fileSystem) nameTimeout(dir *node, name string, n *node, asked filecach
 func (n *node) inUse() bool { return n.opens > 0 || n.file.Mode.IsDir() }
 
 // keeps reports whether a node's entry is to outlast its expiry.
-func (m *fileSystem) keeps(n *node) bool { return n.inUse() || m.kernel.prunes && !n.renewed }
+func (m *fileSystem) keeps(n *node) bool { return n.inUse() || m.kernel.prunes }
 
 // pruneSoon has the kernel drop a file's entry if nothing holds it.
 func (m *fileSystem) pruneSoon(n *node) {

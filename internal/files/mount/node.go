@@ -42,7 +42,6 @@ type node struct {
 	told           [3]uint64
 	unguarded      bool
 	used           bool // it has been opened
-	renewed        bool // an entry of its has been, for ever
 	refilled       bool // since its pages were last dropped for a recall
 
 	readFrom, readTo, fetchedTo int64 // a run of sequential reads, and how far it is fetched
