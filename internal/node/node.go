@@ -220,7 +220,8 @@ func (n *node) startProtocols(ctx context.Context) {
 	n.merger = merge.New(merge.Config{
 		Node: consensus.NodeName(n.config.Name), Host: n.host, Server: n.peers,
 		Manifest: n.manifest, Cutter: n.cutter, Index: n.index, Rows: n.router,
-		Spaces: []merge.Space{merge.Files(n.tree), merge.Objects(n.bucket)},
+		Spaces:     []merge.Space{merge.Files(n.tree), merge.Objects(n.bucket)},
+		TakesCalls: func() bool { return n.obstacle() == nil && !n.adrift.Load() },
 	})
 	n.reclaimer = &reclaim.Reclaimer{Manifest: n.manifest, Index: n.index, Rows: n.router, Blobs: n.blobs}
 

@@ -7,6 +7,11 @@ With no fault, a merge that takes a patient caller 3.9 s had not landed after 40
 
 **Cause.** An attempt runs under its request's context. So a caller that hangs up aborts it, and the repeat has no running attempt to follow.
 
-**Fix.** None was tried: it was found too late. An attempt would have to outlive its caller for as long as repeats follow it, which changes what interrupting `tine merge` does.
+**Fix.** An attempt outlives its caller by three seconds, and for as long after that as a repeat, on any node, says that it is waiting (`merge/callers.go`).
+It is decided only while somebody waits, so interrupting `tine merge` still lands nothing. On a node that is out of service it ends with its caller, or repeats would keep alive an attempt that cannot finish.
 
-**Test.** `test/bugs/core/C-a-merge-whose-caller-times-out-starts-afresh-for-ever`, which is marked as open.
+**What is left.** The copy of a source to its target's server comes before the attempt is recorded, so it still ends with its caller. So does an attempt whose repeats come over three seconds apart.
+
+**Test.** `test/bugs/core/C-a-merge-whose-caller-times-out-starts-afresh-for-ever`. `TestAMergeThatNobodyWaitsForDoesNotLand` guards what must not change.
+
+**Cost.** An interrupted merge keeps its locks and its turn for up to three seconds more. Nodes have one more call between them.

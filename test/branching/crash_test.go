@@ -119,6 +119,14 @@ func TestCoordinatorDies(t *testing.T) {
 	}
 }
 
+func TestAMergeThatNobodyWaitsForDoesNotLand(t *testing.T) {
+	m := prepareMerge(t)
+	_, abandon := m.begin("rows-staged", "2s")
+	abandon()
+	m.requireEnded(false)
+	m.requireLandsOnce()
+}
+
 // A coordinator that wakes after its merge has been ended carries on with what it was doing.
 func TestCoordinatorIsPaused(t *testing.T) {
 	for _, step := range mergeSteps[:5] {

@@ -32,25 +32,28 @@ func (m *Merger) run(ctx context.Context, r Request, do work) (*manifest.Merge, 
 	return retry.WhileBusy(ctx, func() (*manifest.Merge, error) { return m.attempt(ctx, r, do) })
 }
 
-func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Merge, error) {
-	// Once ctx ends, recovery is told that the attempt is over, and ends it if it is still recorded.
-	ctx, giveUp := context.WithCancel(ctx)
+func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Merge, error) {
+	waiting, giveUp := m.outlive(call)
 	defer giveUp()
-	name := rand.Text()
-	m.running.Store(name, ctx)
+	if r.ID == nil { // nothing can follow it
+		context.AfterFunc(call, giveUp)
+	}
+	// Once ctx ends, recovery is told that the attempt is over, and ends it if it is still recorded.
+	ctx, name := waiting.attempt, rand.Text()
+	m.running.Store(name, waiting)
 	defer m.running.Delete(name)
 
 	step, end := watchSteps(r)
 	defer end()
 
 	step("cutting its source")
-	record, err := m.intend(ctx, r, name)
+	record, err := m.intend(call, r, name)
 	if err != nil {
 		return nil, err
 	}
 	if record.Attempt != name {
 		step("following an earlier attempt")
-		return m.follow(ctx, r.ID, record)
+		return m.follow(call, r.ID, record)
 	}
 	fault.Point("merge.intended")
 
@@ -65,6 +68,9 @@ func (m *Merger) attempt(ctx context.Context, r Request, do work) (*manifest.Mer
 	}
 	var rows branch.RowCut
 	lands := !r.DryRun && len(decision.Report.Conflicts) == 0
+	if failure == nil && lands {
+		failure = waiting.await()
+	}
 	if failure == nil && lands {
 		rows, failure = before.take(ctx, plan)
 	}
@@ -218,6 +224,11 @@ func chooseTarget(s *manifest.State, source *branch.View, r Request) (branch.ID,
 
 // follow waits for an earlier attempt at the same request to end.
 func (m *Merger) follow(ctx context.Context, request *manifest.Request, earlier *manifest.Merge) (*manifest.Merge, error) {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	if earlier.Verdict == manifest.Undecided {
+		go m.keepFollowing(ctx, earlier)
+	}
 	err := m.Manifest.Await(ctx, func(s *manifest.State) bool {
 		_, running := s.Merge(earlier.ID)
 		return !running

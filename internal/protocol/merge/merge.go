@@ -49,18 +49,21 @@ type Config struct {
 	Index    *index.Index
 	Rows     Rows
 	Spaces   []Space
+	// TakesCalls reports whether the node is in service.
+	TakesCalls func() bool
 }
 
 // Merger coordinates the merges that are asked of this node.
 type Merger struct {
 	Config
-	running sync.Map // attempt name → the context.Context that it runs under
+	running sync.Map // attempt name → its *callers
 }
 
 // New returns a Merger that also answers other nodes' questions about its merges.
 func New(config Config) *Merger {
 	m := &Merger{Config: config}
 	runningMethod.Handle(config.Server, m.isRunning)
+	followingMethod.Handle(config.Server, m.isFollowed)
 	return m
 }
 

@@ -26,8 +26,8 @@ const (
 const runningMethod rpc.Method[string, bool] = "merge.running"
 
 func (m *Merger) isRunning(_ context.Context, attempt *string) (*bool, error) {
-	ctx, ok := m.running.Load(*attempt)
-	return new(ok && ctx.(context.Context).Err() == nil), nil
+	c, ok := m.running.Load(*attempt)
+	return new(ok && c.(*callers).attempt.Err() == nil), nil
 }
 
 // Recover ends the merges whose coordinators have died or stalled, until ctx

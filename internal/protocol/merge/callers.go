@@ -1,0 +1,87 @@
+package merge
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinedb/tine/internal/base/retry"
+	"github.com/tinedb/tine/internal/base/rpc"
+	"github.com/tinedb/tine/internal/consensus"
+	"github.com/tinedb/tine/internal/manifest"
+)
+
+// A caller that hangs up may repeat its request, so its attempt goes on for a while, and for as long as repeats follow it.
+// But it may also have been interrupted on purpose, so nothing lands until somebody is waiting again.
+
+const (
+	// linger is how long an attempt goes on after anybody last waited for it.
+	linger = 3 * time.Second
+	// followInterval is how often a repeat tells the coordinator that it is waiting.
+	followInterval = 100 * time.Millisecond
+)
+
+const followingMethod rpc.Method[string, struct{}] = "merge.following"
+
+// callers is those who wait for one attempt.
+type callers struct {
+	first    context.Context
+	attempt  context.Context
+	followed chan struct{} // a repeat is waiting
+	present  chan struct{} // can be received from only at a moment when somebody is
+}
+
+// outlive returns the callers of an attempt that ends when they have all gone, or at giveUp.
+func (m *Merger) outlive(first context.Context) (c *callers, giveUp func()) {
+	c = &callers{first: first, followed: make(chan struct{}), present: make(chan struct{})}
+	c.attempt, giveUp = context.WithCancel(context.WithoutCancel(first))
+	context.AfterFunc(first, func() {
+		defer giveUp()
+		// A node that has lost a store may never finish, and a repeat does better to start afresh on another.
+		for last := time.Now(); c.attempt.Err() == nil && time.Since(last) < linger && m.TakesCalls(); {
+			select {
+			case <-c.followed:
+				last = time.Now()
+				select {
+				case c.present <- struct{}{}:
+				default:
+				}
+			case <-time.After(followInterval):
+			}
+		}
+	})
+	return c, giveUp
+}
+
+// await returns once somebody is waiting for the attempt.
+func (c *callers) await() error {
+	if c.first.Err() == nil {
+		return nil
+	}
+	select {
+	case <-c.present:
+		return nil
+	case <-c.attempt.Done():
+		return errInterrupted
+	}
+}
+
+func (m *Merger) isFollowed(_ context.Context, attempt *string) (*struct{}, error) {
+	if c, ok := m.running.Load(*attempt); ok {
+		select {
+		case c.(*callers).followed <- struct{}{}:
+		default:
+		}
+	}
+	return &struct{}{}, nil
+}
+
+// keepFollowing tells an attempt's coordinator that a repeat is waiting, until ctx ends.
+func (m *Merger) keepFollowing(ctx context.Context, record *manifest.Merge) {
+	for again := true; again; again = retry.Sleep(ctx, followInterval) {
+		if client := m.Host.Client(consensus.NodeName(record.Coordinator)); client != nil {
+			telling, cancel := context.WithTimeout(ctx, silence)
+			_, _ = followingMethod.Call(telling, client, &record.Attempt) // recovery ends the merge of one that is silent
+			cancel()
+		}
+	}
+}
