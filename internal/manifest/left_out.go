@@ -1,14 +1,35 @@
 package manifest
 
-import "github.com/tinedb/tine/internal/branch"
+import (
+	"maps"
+	"slices"
 
-// LeftOutOfMain reports whether merges into main have left out something that a branch or its ancestors wrote. No later merge offers that.
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/consensus"
+)
+
+// LeftOutOfMain reports whether merges into main have left out something that a branch or its ancestors wrote, or reverts have taken it back. No later merge offers that.
 // It takes a merge that did not record what it left out for one that has.
 func (s *State) LeftOutOfMain(id branch.ID) bool {
 	for n := s.node(id); n != nil; n = n.parent {
+		if n.Reverted {
+			return true
+		}
 		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && (len(list[len(list)-1].Gaps) > 0 || !list[len(list)-1].Sure) {
 			return true
 		}
 	}
 	return false
+}
+
+// noteReverted marks the descendants whose work a revert has taken from its target. That leaves no gap in a receipt.
+func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
+	receipts := s.receipts.of[revert.Target]
+	for _, of := range slices.Sorted(maps.Keys(receipts)) {
+		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool { return r.At == revert.Undoing.Before.Index })
+		if n := s.node(of); brought && n != nil && of != revert.Target && s.descends(of, revert.Target) {
+			n.Reverted = true
+			n.save(w)
+		}
+	}
 }

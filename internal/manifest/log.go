@@ -59,6 +59,7 @@ func (s *State) log(w consensus.Writer, m *Merge) {
 		}
 		reverted.RevertedBy = id
 		put(w, entryKey(m.Target, m.Reverts), reverted)
+		s.noteReverted(w, m)
 		s.dropKept(w, m.Reverts)
 	}
 	if m.Undo == nil || target.Phase != Live {
