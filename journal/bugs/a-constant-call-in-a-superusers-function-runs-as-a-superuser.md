@@ -6,6 +6,12 @@
 
 **Cause.** [The guard on constant calls](a-constant-call-in-an-index-runs-as-a-superuser.md) trusts a superuser's function, whatever it calls. The planner looks into its body, and Tine plans as a superuser.
 
-**Fix.** None was tried. It is open.
+**Fix.** A function is suspect if any that it may come to call is. Calls are read from `pg_depend`, and from the names in a body of text. Its body is then closed to the planner, and a constant call of it is refused.
+An expression is judged again when any function that it reaches changes.
 
-**Test.** `test/bugs/main/A-a-constant-call-in-a-superusers-function-runs-as-a-superuser`, marked as open.
+**What failed.** No way was found to keep PostgreSQL from folding under Tine's rights. The planner and the executor both load an index's expressions as the current user, and forks' writes, merges and reclaim join main's tables to side tables that no owner may read.
+Loading the index first as its owner does not last, since any session can have the cache emptied. Making the function a definer gives its owner's rights to every caller. The first version read every indexed function's body at each DDL statement: 55 ms against 8, with fifty such functions.
+
+**Test.** `test/bugs/main/A-a-constant-call-in-a-superusers-function-runs-as-a-superuser`, and `TestASuperusersFunctionHidesNoOrdinaryRolesFromMain`.
+
+**Cost.** DDL that changes a function or such an expression takes about 1 ms more for each function that indexes call. A namesake in any schema counts as called. What a superuser's function reaches through a view, a type, an operator in text or a computed name is still trusted.

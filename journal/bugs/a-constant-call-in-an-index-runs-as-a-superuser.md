@@ -18,6 +18,6 @@ makes valid. A deferred trigger now judges it in that first commit.
 **Test.** `test/bugs/main/A-a-constant-call-in-an-index-runs-as-a-superuser`, and `internal/rows/store/vet_test.go`.
 
 **Cost.** Two more event triggers, and a look at `pg_proc` for each DDL statement and `TRUNCATE`. Such an SQL function is no longer inlined anywhere, unless its body is in the standard's form and calls only built-in functions.
-An expression that 0.4.0 took, or that `REASSIGN OWNED` has given away, is only named in the log when a node starts. A superuser's function is trusted, whatever it calls.
+It left two gaps, since closed: [a superuser's function](a-constant-call-in-a-superusers-function-runs-as-a-superuser.md), and [expressions that exist already](a-constant-call-that-is-already-in-an-index-runs-as-a-superuser.md).
 
 **Tried afterwards.** An ordinary role made some forty indexes, statistics, domains and a partition key with its own functions and those of trusted extensions. Ten indexes [were refused although their argument depends on the row](index-whose-argument-depends-on-the-row-is-refused-as-constant.md). A marked function survived `ALTER FUNCTION`, `REINDEX CONCURRENTLY`, a dump restored into another database, and a fork's writes. `ON CONFLICT (lower(a))` no longer finds a unique index on an SQL wrapper of `lower`. The changed case still fails on the build before.

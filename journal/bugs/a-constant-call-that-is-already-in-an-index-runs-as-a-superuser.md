@@ -6,6 +6,12 @@
 
 **Cause.** [The guard on constant calls](a-constant-call-in-an-index-runs-as-a-superuser.md) judges DDL, and `REASSIGN OWNED` fires no event trigger. An index that exists is only named in the log when a node starts.
 
-**Fix.** None was tried. It is open.
+**Fix.** The state can no longer arise. Only the superuser that `initdb` made is trusted with a function in SQL or a procedural language, since PostgreSQL refuses to reassign what that one owns. And an upgrade stops, with the database unchanged, until such expressions are mended.
 
-**Test.** `test/bugs/main/A-a-constant-call-that-is-already-in-an-index-runs-as-a-superuser`, marked as open. The upgrade was run once, and has no case. An index made before `attach` was not tried.
+**What failed.** Making such an index harmless where it stands. Marked invalid, it is left out of dumps. Folded in the catalog, it is no longer what the user wrote. Running `TRUNCATE`'s copy as the owner would have passed the case, and left forks' writes and merges as they were.
+
+**Test.** `test/bugs/main/A-a-constant-call-that-is-already-in-an-index-runs-as-a-superuser`, which now accepts the refusal of its index. `TestASuperusersFunctionHidesNoOrdinaryRolesFromMain` and `TestAnUpgradeWaitsUntilThePlannerWouldRunNothingAsTine`.
+
+**Cost.** Other superusers' functions have an ordinary role's limits. An upgrade may need a statement first.
+
+**Left.** An extension that another superuser installed is trusted. If it is reassigned, its functions stay as they are, since main refuses a change to one that a constant call reaches.

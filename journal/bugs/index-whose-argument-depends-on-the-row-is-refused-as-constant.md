@@ -6,11 +6,11 @@
 
 **Cause.** [The fix for constant calls](a-constant-call-in-an-index-runs-as-a-superuser.md) takes an argument as varying only where it can prove that. `tine.folded_call` has no rule for these nodes, and a call of constants might be NULL.
 
-**Fix.** In part. A `CASE` varies if every result that the planner could pick does, and `chr` of a constant is not NULL.
+**Fix.** A `CASE` varies if every result that the planner could pick does, and `chr` of a constant is not NULL. `IS NULL`, `IS TRUE`, `IN` and `IS DISTINCT FROM` vary with an operand, and `AND`, `OR` and `NOT` with all of theirs.
+A standard body is judged by the same rules, and a default that is a plain constant is not NULL.
 
-**Still open.** A `CASE` with a constant result, whose condition is not a plain comparison, and the other forms above. Each needs a proof of its own about the planner, and a wrong one gives a superuser's rights away.
-Moving the whole expression into one function of the columns avoids it.
+**Left.** The judgement still refuses what it cannot prove, such as `f(g(a))` where `g` is a trusted SQL function with a body of text, like `replace` of a `citext`. Moving the whole expression into one function of the columns avoids it.
 
-**Test.** `test/bugs/main/D-index-of-a-case-of-columns-is-refused-as-constant`, which also has seven constant forms that must stay refused. `test/bugs/main/D-index-whose-argument-depends-on-the-row-is-refused-as-constant` is expected to fail.
+**Test.** `test/bugs/main/D-index-of-a-case-of-columns-is-refused-as-constant`, which also has seven constant forms that must stay refused. And `test/bugs/main/D-index-whose-argument-depends-on-the-row-is-refused-as-constant`.
 
-**Tried afterwards.** 2,752 random nests of `CASE`, `chr`, `coalesce` and the like were indexed by an ordinary role, as expressions or predicates, on PostgreSQL 18. The planner called the function in 689, and main refused them all. It took 1,074 of the others.
+**Tried afterwards.** 2,752 random nests of `CASE`, `chr`, `coalesce` and the like were indexed by an ordinary role, as expressions or predicates, on PostgreSQL 18. The planner called the function in 689, and main refused them all. It took 1,074 of the others. With the later rules, main took 3,718 of 7,361 other random nests, and the planner called the function in none of those.

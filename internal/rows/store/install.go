@@ -76,7 +76,7 @@ func (s *Store) Install(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// An earlier release took them, or they have changed hands with no event trigger.
+		// They were made while Tine was being installed, or with its event triggers off.
 		faults, err := ask.All[string](ctx, conn, `SELECT tine.planned_faults()`)
 		for _, fault := range faults {
 			slog.Warn("main gives an ordinary role a superuser's rights", "fault", fault)
@@ -163,11 +163,11 @@ func (s *Store) installFunctions(ctx context.Context, conn *pgx.Conn) (ready boo
 		if err := s.endMerges(ctx, conn); err != nil {
 			return false, err
 		}
-		if found < format {
-			functions += script("redescribe")
-		}
 		for next := format; next > found; next-- {
 			functions = sqlfile.ReadDir(scripts, fmt.Sprint("upgrade/", next)) + functions
+		}
+		if found < format {
+			functions = script("install/planned") + script("vet_upgrade") + functions + script("redescribe")
 		}
 	} else {
 		functions = script("install/tables") + fmt.Sprintf("INSERT INTO tine.state (format, owner) VALUES (%d, '%s');", format, owner) + functions

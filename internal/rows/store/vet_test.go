@@ -64,6 +64,37 @@ func TestMainRefusesWhatThePlannerWouldRunAsTine(t *testing.T) {
 	w.denied(`ALTER FUNCTION trusted OWNER TO planner`)
 }
 
+func TestASuperusersFunctionHidesNoOrdinaryRolesFromMain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, ordinary("callee")+`RESET ROLE; CREATE ROLE founder SUPERUSER;
+		CREATE FUNCTION inlined(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN $1 + humble(1);
+		CREATE FUNCTION "Run"(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN public.HUMBLE ($1); END';
+		CREATE FUNCTION outermost(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT public."Run"($1)';
+		CREATE FUNCTION one() RETURNS int IMMUTABLE LANGUAGE sql RETURN 1;
+		CREATE FUNCTION two() RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * public.one()';
+		CREATE FUNCTION three() RETURNS int IMMUTABLE LANGUAGE sql RETURN 3; ALTER FUNCTION three OWNER TO founder;
+		CREATE FUNCTION tidy(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN abs($1);
+		CREATE INDEX ON item (inlined(id)); CREATE INDEX ON item ((id + two())); CREATE INDEX ON item (humble(tidy(id)))`)
+	for _, statement := range []string{
+		`CREATE INDEX ON item ((id + outermost(1)))`,
+		`CREATE INDEX ON item ((id + three()))`, // REASSIGN OWNED could give it away
+		`ALTER FUNCTION one OWNER TO callee`,
+		`CREATE OR REPLACE FUNCTION tidy(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN 1`,
+	} {
+		w.denied(statement)
+	}
+	w.sql(`CREATE INDEX ON item (outermost(id))`)
+	w.fork(main)
+	w.sql(`SET ROLE callee; TRUNCATE item`)
+}
+
+func TestAnUpgradeWaitsUntilThePlannerWouldRunNothingAsTine(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, ordinary("upgrader")+`RESET ROLE`)
+	w.sql(`SET tine.installing = on; CREATE INDEX sly ON item ((id + humble(1))); UPDATE tine.state SET format = 4`)
+	require.ErrorContains(t, w.Install(t.Context()), "index public.sly may call public.humble(numeric) with constant arguments")
+}
+
 func TestThePlannerStaysOutOfAnOrdinaryRolesFunctions(t *testing.T) {
 	t.Parallel()
 	const wrapper = `CREATE OR REPLACE FUNCTION wrapper(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1 + public.humble(1)';`

@@ -4,7 +4,7 @@
 -- PostgreSQL and pg_dump both skip a setting that is NULL.
 CREATE OR REPLACE FUNCTION tine.close_bodies(functions oid[], stand_in name) RETURNS void
 LANGUAGE sql AS $$
-    UPDATE pg_proc p SET proconfig = '{NULL}' WHERE oid = ANY (functions) AND tine.hides_calls(p) AND tine.is_ordinary(proowner, stand_in)
+    UPDATE pg_proc p SET proconfig = '{NULL}' WHERE oid = ANY (functions) AND tine.hides_calls(p) AND tine.is_suspect(oid, stand_in)
 $$;
 
 -- Judges the expressions that this transaction has made, or whose functions it has changed.
@@ -16,6 +16,12 @@ DECLARE
     functions oid[];
     fault text;
 BEGIN
+    IF NOT EXISTS (SELECT FROM tine.planned_calls()) OR NOT EXISTS (SELECT FROM (
+        SELECT writer FROM tine.planned_calls() UNION ALL SELECT xmin FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'tine_rows'::regnamespace
+    ) every WHERE CASE WHEN age(writer) <= 0 THEN tine.wrote(writer) END) THEN
+        RETURN; -- without reading any function's body
+    END IF;
     objects := ARRAY(SELECT object FROM tine.planned_uses(stand_in), unnest(writers) writer WHERE CASE WHEN age(writer) <= 0 THEN tine.wrote(writer) END);
     IF objects = '{}' THEN
         RETURN;
@@ -23,14 +29,14 @@ BEGIN
     functions := ARRAY(SELECT function FROM tine.planned_uses(stand_in) WHERE object = ANY (objects));
     -- Whoever changes one of the functions meanwhile waits, and then sees these expressions or fails for an old snapshot.
     PERFORM tine.close_bodies(functions, stand_in);
-    PERFORM FROM pg_proc WHERE oid = ANY (functions) ORDER BY oid FOR SHARE;
+    PERFORM FROM pg_proc WHERE oid = ANY (ARRAY(SELECT r.oid FROM unnest(functions) f, tine.reached(f) r)) ORDER BY oid FOR SHARE;
     PERFORM tine.close_bodies(functions, stand_in), tine.note_description();
     SELECT said INTO fault FROM tine.planned_uses(stand_in), tine.planned_fault(catalog, object, expressions, predicate, function, operator, stand_in) said
     WHERE object = ANY (objects) AND said IS NOT NULL;
     IF fault IS NOT NULL THEN
         RAISE '%', fault USING ERRCODE = 'insufficient_privilege',
-            DETAIL = 'PostgreSQL would run an ordinary role''s code for whoever plans a query, and Tine plans as a superuser.',
-            HINT = 'Write the value instead, or have a superuser own that code.';
+            DETAIL = 'PostgreSQL would run that code for whoever plans a query, and Tine plans as a superuser. An ordinary role can change it, or may be given it.',
+            HINT = tine.planned_remedy();
     END IF;
 END $$;
 
