@@ -12,7 +12,7 @@ Older connections go on serving older sessions. One that must take a newer conne
 
 No way was found to log in without a setting that `ALTER DATABASE` gives: an option can change its value, but not remove it.
 
-**Still possible.** Some code that a direct client has created in the last 10 s, and functions in C, are not seen.
+**Still possible.** Functions in C are not seen. Code that a direct client has just created was [fixed later](new-code-of-main-leaves-a-setting-to-another-session.md).
 
 **Test.** `internal/door/sql/custom_test.go` and `test/bugs/sql/B-a-custom-settings-name-reaches-another-session-of-main`.
 

@@ -4,8 +4,14 @@
 
 **Found by.** A tester of [the fix that follows reads by name](adding-a-custom-setting-ends-sessions-that-never-read-it.md). The build from before the fixes to custom settings gives empty text too.
 
-**Cause.** `code_uses.sql` leads from a view, rule or such a function to what reading its tables runs, and not to what writing them runs. `stateful_code.sql` does not look at arguments' defaults.
+**Cause.** `code_uses.sql` led from a view, rule or such a function to what reading its tables runs, and not to what writing them runs. `stateful_code.sql` did not look at arguments' defaults.
 
-**Fix.** None tried. Treat empty text as unset, or connect again after adding a setting.
+**Fix.** [Writes are followed](a-setting-that-is-set-through-a-view-reaches-another-session-of-main.md), and arguments' defaults are read.
 
-**Test.** `test/bugs/sql/B-a-later-setting-is-read-through-a-view-or-an-arguments-default`, expected to fail.
+That alone left the case failing, since its view is newer than the door's reading of main's code. So a session that has met a later setting takes [the schema's stamp](new-code-of-main-leaves-a-setting-to-another-session.md) with each connection.
+
+**Still possible.** For 10 s, a view or default that a direct client makes while such a session keeps its connection, as in an open transaction.
+
+**Test.** `TestAnIndirectReadOfALaterSettingEndsItsSession` and `test/bugs/sql/B-a-later-setting-is-read-through-a-view-or-an-arguments-default`.
+
+**Cost.** Each transaction of such a session takes one more round trip.

@@ -10,7 +10,7 @@
 
 That alone left the case failing: its function is named `first`, and every keyword passed for harmless before a parenthesis. Now only those do that cannot name a function, and twenty that the grammar often puts there.
 
-**Still possible.** For those 10 s, new code that runs with no such call: a trigger, default or view, a function that was immutable, or one named as one of those twenty or as a function of PostgreSQL's. Functions in C are not seen.
+**Still possible.** Functions in C are not seen. New code that runs with no such call was [fixed later](new-code-of-main-leaves-a-setting-to-another-session.md).
 
 **Test.** `TestAFunctionThatTheDoorHasNotReadLeavesNoSettingToAnotherSession`, and `test/bugs/sql/B-a-new-functions-custom-setting-reaches-another-session-of-main`.
 

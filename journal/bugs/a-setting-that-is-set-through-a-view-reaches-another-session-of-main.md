@@ -4,8 +4,10 @@
 
 **Found by.** A tester of the fixes to [custom settings' names](a-custom-settings-name-reaches-another-session-of-main.md). It is no regression.
 
-**Cause.** `code_uses.sql` leads from a view or such a function to what reading its tables runs, and not to their triggers. So the connection is shared afterwards.
+**Cause.** `code_uses.sql` led from a view, a rule or such a function to what reading its tables runs, and not to their triggers. So the connection was shared afterwards.
 
-**Fix.** None tried. Treat empty text as unset.
+**Fix.** A write of a view, or of a table with rules, counts as a write of each relation that those name. So does a call of a `BEGIN ATOMIC` function that writes at all. Reads are judged as before.
 
-**Test.** `test/bugs/sql/B-a-setting-that-is-set-through-a-view-reaches-another-session-of-main`, expected to fail.
+**Test.** `TestAnIndirectWriteLeavesNoSettingToAnotherSessionOfMain` and `test/bugs/sql/B-a-setting-that-is-set-through-a-view-reaches-another-session-of-main`.
+
+**Cost.** A table that such a write only reads counts as written too.

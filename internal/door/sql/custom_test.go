@@ -1,6 +1,7 @@
 package sqldoor
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,76 @@ func TestAFunctionThatTheDoorHasNotReadLeavesNoSettingToAnotherSession(t *testin
 	exec(t, direct, "CREATE OR REPLACE FUNCTION replaced(key text) RETURNS text LANGUAGE sql AS $$ SELECT set_config('by.' || key, 'x', true) $$")
 	exec(t, one, "SELECT replaced('unread')")
 	require.Nil(t, value[*string](t, other, "SELECT current_setting('by.unread', true)"))
+}
+
+// noted is a trigger function that defines the setting by.NAME for its session.
+const noted = `CREATE FUNCTION ways.noted() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('by.' || NEW.name, 'x', false); RETURN NEW; END $$;`
+
+// writesOfLogin are the ways to insert the name "way" into ways.login without naming that.
+var writesOfLogin = map[string]struct{ setup, use string }{
+	"view":   {"CREATE VIEW ways.middle AS TABLE ways.login; CREATE VIEW ways.front AS TABLE ways.middle", "INSERT INTO ways.front VALUES ('way')"},
+	"rule":   {"CREATE TABLE ways.front (name text); CREATE RULE too AS ON INSERT TO ways.front DO ALSO INSERT INTO ways.login VALUES (NEW.name)", "INSERT INTO ways.front VALUES ('way')"},
+	"atomic": {"CREATE FUNCTION ways.put() RETURNS void BEGIN ATOMIC WITH w AS (INSERT INTO ways.login VALUES ('way')) SELECT NULL::void; END", "SELECT ways.put()"},
+}
+
+func TestAnIndirectWriteLeavesNoSettingToAnotherSessionOfMain(t *testing.T) {
+	direct := connect(t, behind.URL())
+	for name, way := range writesOfLogin {
+		t.Run(name, func(t *testing.T) {
+			exec(t, direct, "CREATE SCHEMA ways; CREATE TABLE ways.login (name text);"+noted+
+				"CREATE TRIGGER noted BEFORE INSERT ON ways.login FOR EACH ROW EXECUTE FUNCTION ways.noted();"+way.setup)
+			defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+			door := startDoor(t, Config{})
+			one, other := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, one, way.use)
+			require.Nil(t, value[*string](t, other, "SELECT current_setting('by.way', true)"))
+		})
+	}
+}
+
+func TestAnIndirectReadOfALaterSettingEndsItsSession(t *testing.T) {
+	const read = "current_setting('by.late', true)"
+	direct, ways := connect(t, behind.URL()), maps.Clone(writesOfLogin)
+	ways["argument"] = struct{ setup, use string }{"CREATE FUNCTION ways.given(s text DEFAULT " + read + ") RETURNS text RETURN s", "SELECT ways.given()"}
+	for name, way := range ways {
+		t.Run(name, func(t *testing.T) {
+			exec(t, direct, "CREATE SCHEMA ways; CREATE TABLE ways.login (name text, s text DEFAULT "+read+");"+
+				"CREATE VIEW ways.shown AS TABLE ways.login; CREATE FUNCTION ways.counted() RETURNS int8 RETURN (SELECT count(*) FROM ways.login)")
+			defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+			door := startDoor(t, Config{})
+			old, holder := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, holder, "BEGIN; SELECT") // on the only connection that lacks it
+			exec(t, direct, "ALTER DATABASE app SET by.late = 1")
+			defer exec(t, direct, "ALTER DATABASE app RESET by.late")
+			exec(t, old, "SELECT ways.counted(), count(*) FROM ways.shown")
+			exec(t, direct, way.setup) // after the door has read main's code
+			refused(t, old, sqlstate.AdminShutdown, way.use)
+		})
+	}
+}
+
+func TestCodeThatTheDoorHasNotReadLeavesNoSettingToAnotherSession(t *testing.T) {
+	const put, insert = "set_config('by.' || lower('WAY'), 'x', true)", "INSERT INTO ways.login VALUES ('way')"
+	const trigger = "CREATE TRIGGER noted BEFORE INSERT ON ways.login FOR EACH ROW EXECUTE FUNCTION ways.noted()"
+	direct := connect(t, behind.URL())
+	for name, way := range map[string]struct{ setup, use, then string }{
+		"trigger": {trigger, insert, ""},
+		"dropped": {trigger, insert, "DROP TRIGGER noted ON ways.login"},
+		"default": {"ALTER TABLE ways.login ALTER s SET DEFAULT " + put, insert, ""},
+		"view":    {"CREATE VIEW ways.front AS SELECT " + put, "TABLE ways.front", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			exec(t, direct, "CREATE SCHEMA ways; CREATE TABLE ways.login (name text, s text);"+noted)
+			defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+			door := startDoor(t, Config{})
+			one, other := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, one, "TABLE ways.login")
+			exec(t, direct, way.setup)
+			exec(t, one, way.use)
+			exec(t, direct, way.then)
+			require.Nil(t, value[*string](t, other, "SELECT current_setting('by.way', true)"))
+			const process = "SELECT pg_backend_pid()"
+			require.Equal(t, value[int](t, other, process), value[int](t, door.connect(t, branch.Main), process), "connections are shared again")
+		})
+	}
 }

@@ -70,6 +70,7 @@ type Backend struct {
 	Settings   string            // as in Lease.Settings
 	Custom     []string          // as in Lease.Custom: what its holders may have defined, which it cannot forget
 	KeptFor    Holder            // may have defined others, whose names nobody knows
+	JudgedBy   string            // on main, the stamp of the schema by which the door judged what its first statement may define
 	Plans      Plans
 	SoiledBy   Holder // may have left state that the door does not track
 	DrawnBy    Holder // whose values currval returns

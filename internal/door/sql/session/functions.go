@@ -31,6 +31,7 @@ type functions struct {
 	loaded   clock.Instant
 
 	settings, stamp string // see mainStampsSQL
+	schema          string // as last noticed; see schemaStampSQL
 }
 
 // plan says what a statement of main's may do. It runs as it is.
@@ -67,9 +68,9 @@ func (f *functions) list(h *Home) (map[string]bool, *traces) {
 	found, err := loadTraces(ctx, h.Store.Pool())
 	switch {
 	case err != nil && f.traces != nil:
-		found = &traces{true, f.traces.custom, f.traces.read, f.traces.hidden, f.traces.stamp}
+		found = &traces{true, f.traces.custom, f.traces.read, f.traces.hidden, f.traces.stamp, f.traces.schema}
 	case err != nil:
-		found.any, found.stamp = true, "unread"
+		found.any, found.stamp, found.schema = true, "unread", "unread"
 	case f.traces != nil && (!slices.Equal(found.custom, f.traces.custom) || !maps.Equal(found.hidden, f.traces.hidden)): // such code may have run unnoticed
 		h.pool.Renew()
 	}
@@ -109,6 +110,16 @@ func (f *functions) notice(stamp string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.restamp(stamp)
+}
+
+// noticeSchema is notice for the other stamp. Each value leads to one reading at most, since that may fail on a migration's locks.
+func (f *functions) noticeSchema(stamp string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if stamp != f.schema && f.traces != nil && stamp != f.traces.schema {
+		f.loaded = 0
+	}
+	f.schema = stamp
 }
 
 func (f *functions) restamp(stamp string) {

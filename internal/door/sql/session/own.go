@@ -31,6 +31,8 @@ var (
 	heldLocksSQL string
 	//go:embed sql/main_stamps.sql
 	mainStampsText string
+	//go:embed sql/schema_stamp.sql
+	schemaStampSQL string
 	//go:embed sql/stateful_code.sql
 	statefulCodeSQL string
 	//go:embed sql/overgrown.sql

@@ -96,13 +96,16 @@ func (t *transaction) suspend() bool {
 	return p.insist()
 }
 
-// furnish gives a fresh backend the session's state, and its transaction if that is parked.
-func (t *transaction) furnish() {
+// furnish gives a fresh backend the session's state, and its transaction if that is parked. It reports what adopt does.
+func (t *transaction) furnish() bool {
 	was := t.pipe.status
 	t.pipe.status = idle
-	t.state.adopt()
+	fit := t.state.adopt()
 	t.pipe.status = was
-	t.resume()
+	if fit {
+		t.resume()
+	}
+	return fit
 }
 
 func (t *transaction) resume() {

@@ -57,7 +57,7 @@ type pipe struct {
 	known    *answers.Branch // nil on main, and if the door keeps no answers
 	database branch.ID       // the branch behind the database that the session is in
 	id       uint32          // the process id that the client was told
-	furnish  func()          // gives a fresh backend the session's state
+	furnish  func() bool     // gives a fresh backend the session's state, or reports that it is unfit
 
 	phase   phase
 	failure *pgproto3.ErrorResponse // not yet reported
@@ -204,7 +204,11 @@ func (p *pipe) acquire() bool {
 		p.end(*reason)
 		return false
 	}
-	p.furnish()
+	if term := p.lease.Term; !p.furnish() {
+		p.release(false)
+		p.lease.Term = term
+		return p.acquire()
+	}
 	p.retell()
 	b.AllowCancel(p)
 	return !p.failed()

@@ -101,6 +101,7 @@ func (s *state) noteOnMain(st *statement) {
 	p := s.pipe
 	s.define(st.Settings...)
 	s.judgedBy = cmp.Or(s.judgedBy, s.tracesFor(st).stamp)
+	p.backend.JudgedBy = cmp.Or(p.backend.JudgedBy, s.tracesFor(st).schema)
 	effect := st.Effect | s.reached(st)
 	s.stuck = s.stuck || effect&sqltext.Pins != 0
 	if traces := s.tracesFor(st); traces.any {
@@ -210,17 +211,24 @@ func (s *state) refreshScope() {
 }
 
 // adopt gives a backend from the pool this session's settings and locks, and nobody else's state.
-func (s *state) adopt() {
+// It reports false for one that may have run code which the door had not read, and so may have any custom setting.
+func (s *state) adopt() bool {
 	p, b := s.pipe, s.pipe.backend
 	s.disown(b.Login.Given)
 	s.keepLogin(b.Login)
 	soiled := b.SoiledBy != nil && b.SoiledBy != p
 	misplanned := soiled && p.branch == nil || b.Plans.Of != p && (b.Plans.Of != nil || b.Plans.Kept && b.Plans.Settings != s.settings.parsing)
-	if soiled || misplanned || b.Settings != s.settings.encoded {
+	inherits := soiled && b.JudgedBy != ""
+	looks := inherits || len(s.strange) > 0 // checkStrange must know all the code that there is
+	var stamp [][]string
+	if soiled || misplanned || looks || b.Settings != s.settings.encoded {
 		p.adopting = true
 		p.own("RESET ALL")
-		if soiled {
+		if soiled || looks { // which also restores the role that can look
 			s.wipe()
+		}
+		if looks {
+			p.ownInto(&stamp, schemaStampSQL)
 		}
 		if misplanned {
 			p.own("DISCARD PLANS")
@@ -229,10 +237,17 @@ func (s *state) adopt() {
 		s.applySettings()
 		b.SoiledBy, p.adopting = nil, false
 	}
+	if stamp != nil && !p.failed() {
+		p.home.functions.noticeSchema(stamp[0][0])
+		if inherits && stamp[0][0] != b.JudgedBy {
+			return false
+		}
+	}
 	if p.branch == nil {
 		b.SoiledBy = p // even planning runs its code
 	}
 	s.locks.retake()
+	return true
 }
 
 // wipe queues what removes all that another client may have left, besides settings and plans.

@@ -37,6 +37,7 @@ type traces struct {
 	read   map[string][]string       // the settings that they read, as sqltext.Reads lists them, by each name through which they are reached
 	hidden map[string]sqltext.Effect // the unreadable ones, by each name through which they are reached
 	stamp  string                    // of the functions, from before they were read; see functionsStampSQL
+	schema string                    // likewise of the rest; see schemaStampSQL
 }
 
 type namedCode struct{ Name, Text string }
@@ -55,7 +56,7 @@ func readCode(ctx context.Context, db *pgxpool.Pool, sql string, args ...any) (c
 
 func loadTraces(ctx context.Context, db *pgxpool.Pool) (*traces, error) {
 	t := &traces{read: map[string][]string{}, hidden: map[string]sqltext.Effect{}}
-	if err := db.QueryRow(ctx, functionsStampSQL).Scan(&t.stamp); err != nil {
+	if err := db.QueryRow(ctx, "SELECT ("+functionsStampSQL+"), ("+schemaStampSQL+")").Scan(&t.stamp, &t.schema); err != nil {
 		return t, err
 	}
 	stateful, err := readCode(ctx, db, statefulCodeSQL, sqltext.TextRunners)

@@ -1,6 +1,6 @@
 -- Each name by which a statement reaches code of main's, as in stateful_code.sql, with a text that names what that code reaches in turn.
 WITH functions AS (
-    SELECT p.oid, proname::text, prosrc FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid >= 16384 AND tine.is_users(nspname)
+    SELECT p.oid, proname::text, prosrc, prosqlbody FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE p.oid >= 16384 AND tine.is_users(nspname)
 ), relations AS (
     SELECT c.oid, relname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid >= 16384 AND tine.is_users(nspname)
 ), parts (class, object, name) AS (
@@ -20,6 +20,10 @@ UNION SELECT '', quote_ident(proname) FROM pg_depend JOIN functions f ON (refcla
     WHERE classid <> ALL ('{pg_proc,pg_rewrite,pg_policy,pg_trigger,pg_attrdef,pg_constraint,pg_event_trigger}'::regclass[])
 UNION ALL SELECT name, quote_ident(relname) FROM parts JOIN pg_depend ON (classid, objid) = (class, object)
     JOIN relations r ON (refclassid, refobjid) = ('pg_class'::regclass, r.oid) WHERE name <> relname
+UNION ALL SELECT writer.name, 'UPDATE ' || quote_ident(r.relname) FROM ( -- what may write any table that it names
+        SELECT w.tableoid, w.oid, '>' || relname FROM pg_rewrite w JOIN relations r ON r.oid = ev_class
+        UNION ALL SELECT 'pg_proc'::regclass, oid, proname FROM functions WHERE prosqlbody::text ~ ':resultRelation [1-9]') writer (class, object, name)
+    JOIN pg_depend ON (classid, objid) = (class, object) JOIN relations r ON (refclassid, refobjid) = ('pg_class'::regclass, r.oid)
 UNION ALL SELECT '>' || parent.relname, 'UPDATE ' || quote_ident(child.relname)
     FROM (SELECT inhparent, inhrelid FROM pg_inherits
           UNION SELECT confrelid, conrelid FROM pg_constraint WHERE contype = 'f' AND confupdtype::text || confdeltype::text ~ '[cnd]') pair (above, below)

@@ -13,6 +13,7 @@ UNION ALL SELECT proname, 'EXECUTE' FROM functions -- which the door cannot read
     WHERE prolang IN (SELECT oid FROM pg_language WHERE lanispl AND lanname <> 'plpgsql') OR prosrc = 'set_config_by_name'
 UNION ALL SELECT '', pg_get_expr(typdefaultbin, 0) FROM pg_type, calls WHERE typdefaultbin::text ~ pattern
 UNION ALL SELECT proname, pg_get_function_sqlbody(oid) FROM functions, calls WHERE prosqlbody::text ~ pattern
+UNION ALL SELECT proname, pg_get_expr(proargdefaults, 0) FROM functions, calls WHERE proargdefaults::text ~ pattern
 UNION ALL SELECT proname, 'SET LOCAL ' || setting FROM functions, unnest(proconfig) setting WHERE setting ~ '^[^=]*\.'
 UNION ALL SELECT relname, pg_get_ruledef(w.oid) FROM pg_rewrite w JOIN relations r ON r.oid = ev_class, calls
     WHERE CASE WHEN r.oid IS NOT NULL THEN ev_action::text ~ pattern END
