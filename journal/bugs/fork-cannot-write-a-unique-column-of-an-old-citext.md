@@ -5,8 +5,10 @@
 **Found by.** Whoever tried to break the fix to [extensions on row hosts](row-host-stalls-on-an-older-version-of-citext.md). On main's server it is older than that fix.
 On a host the insert with hstore 1.4 used to work, since the host had the default version. It now gets main's.
 
-**Cause.** By reading, unique values are hashed with `hash_record_extended` (`views/value.go`), which these versions do not support.
+**Cause.** The locks of keys and unique values are named by `hash_record_extended`, which these versions do not support.
 
-**Open.** No fix was tried. With citext 1.6 it works.
+**Fix.** Such a value, an array of them, or an index's expression of an extension's type goes through `hash_record` first. That holds for every version, so the locks keep their names when main updates the extension under a fork.
 
 **Test.** The script of this name in `test/bugs/sql`.
+
+**Cost.** Such values have 32 bits of hash, so two different ones share a lock once in four billion.

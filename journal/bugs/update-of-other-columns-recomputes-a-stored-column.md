@@ -4,8 +4,12 @@
 
 **Found by.** The tester of clients and migrations, as a lead. Another tester confirmed it.
 
-**Cause.** Not traced. PostgreSQL computes again only the generated columns whose inputs an update sets. A fork seems to compute all.
+**Cause.** PostgreSQL computes again only the stored columns whose inputs an update sets, unless the table has a `BEFORE UPDATE` row trigger. A fork's writer computed all.
 
-**Fix.** None was tried. It is open.
+**Fix.** The writer knows which inputs its statement sets, and follows the same rule for each partition. A row that moves between partitions is computed afresh.
 
-**Test.** `test/bugs/sql/B-update-of-other-columns-recomputes-a-stored-column`, marked as open. It passes on main.
+**Still differs.** A merge into main sets all of a changed row's columns, so main computes the stored ones again. In `MERGE`, PostgreSQL counts the columns that any clause sets, and a fork those of the clause that acts.
+
+**Test.** `test/sql/testdata/scripts/stored.sql` and `test/bugs/sql/B-update-of-other-columns-recomputes-a-stored-column`.
+
+**Cost.** A table has a writer for each set of inputs that its updates assign.

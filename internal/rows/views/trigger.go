@@ -86,11 +86,7 @@ func (t table) updated(set []string) []string {
 	if len(set) == 0 || !slices.ContainsFunc(t.Columns, func(c schema.Column) bool { return c.Generated != "" }) {
 		return set
 	}
-	// A BEFORE trigger could change any column. PostgreSQL does not ask whether it is enabled.
-	unknown := slices.ContainsFunc(t.Table.Triggers, func(stored schema.Trigger) bool {
-		g := t.b.translator.Trigger(stored)
-		return g.Row && g.Timing == "BEFORE" && slices.Contains(g.Operations, "UPDATE")
-	})
+	unknown := t.mayEdit(t.Table.Triggers)
 	set = slices.Clone(set)
 	for _, c := range t.Columns {
 		if c.Generated != "" && (unknown || overlap(t.inputs(c.Default), set)) {
@@ -98,6 +94,53 @@ func (t table) updated(set []string) []string {
 		}
 	}
 	return set
+}
+
+// mayEdit reports whether one of the triggers could change any column of an update. PostgreSQL does not ask whether it is enabled.
+func (t table) mayEdit(triggers []schema.Trigger) bool {
+	return slices.ContainsFunc(triggers, func(stored schema.Trigger) bool {
+		g := t.b.translator.Trigger(stored)
+		return g.Row && g.Timing == "BEFORE" && slices.Contains(g.Operations, "UPDATE")
+	})
+}
+
+// storedInputs returns the columns from which any stored column is computed, in any partition.
+func (t table) storedInputs() (names []string) {
+	for _, c := range t.Columns {
+		if c.Generated != "s" {
+			continue
+		}
+		names = append(names, t.inputs(c.Default)...)
+		for _, p := range t.Partitions {
+			if own := c.In(&p).Default; own != c.Default {
+				names = append(names, t.inputs(own)...)
+			}
+		}
+	}
+	return names
+}
+
+// Keeps is true if a write leaves a generated column as it is in tine_old. It is empty if none does.
+func (t table) Keeps(v Variant, c schema.Column) string {
+	if c.Generated != "s" {
+		return ""
+	}
+	edited := map[schema.Name]bool{}
+	var leaves []string
+	for _, p := range t.Parts() {
+		edited[p.Name] = edited[p.Parent] || t.mayEdit(p.Triggers)
+		if p.PartitionBy == "" && !edited[p.Name] && (len(v.Set) == 0 || !overlap(t.inputs(c.In(&p).Default), v.Set)) {
+			leaves = append(leaves, partitionOID(p))
+		}
+	}
+	switch {
+	case len(leaves) == 0:
+		return ""
+	case t.PartitionBy == "":
+		return "tine_op = 'UPDATE'"
+	}
+	// A row that moves is inserted.
+	return fmt.Sprintf("(CASE WHEN tine_op = 'UPDATE' THEN %s = %s AND %[1]s IN (%[3]s) END)", t.HolderOID("tine_old"), t.HolderOID("tine_new"), strings.Join(leaves, ", "))
 }
 
 // inputs returns the columns that an expression names.

@@ -98,8 +98,13 @@ func (u unique) Hash() string {
 	}
 	values := []string{schema.Literal(u.Name) + "::text"}
 	for i, value := range u.values("tine_new") {
-		if strings.HasSuffix(u.Keys[i].Operator, ".=)") && u.Keys[i].As == "" && hashableUnder(u.t.Column(u.Keys[i].Column), u.Keys[i].Operator) {
+		key, c := u.Keys[i], u.t.Column(u.Keys[i].Column)
+		switch {
+		case !strings.HasSuffix(key.Operator, ".=)") || key.As != "" || !hashableUnder(c, key.Operator):
+		case c == nil && key.Operator == plainEqual:
 			values = append(values, value)
+		default:
+			values = append(values, forHash(c, value))
 		}
 	}
 	return hashOf(strings.Join(values, ", "))

@@ -71,7 +71,7 @@ func (t table) same(a, b string) string {
 // unhashable matches the types, PostgreSQL's and its extensions', that have a b-tree class but no hash class.
 var unhashable = regexp.MustCompile(`^(bit|money|tsvector|tsquery)\b|\.(ltree|cube|seg|ean13|is[bms]n(13)?|upc)\b`)
 
-// hashedByExtension matches the types with an equality of their own that are known to have an extended hash function.
+// hashedByExtension matches the types with an equality of their own that are known to have a hash function.
 var hashedByExtension = regexp.MustCompile(`\.(citext|hstore)$`)
 
 func hashable(c *schema.Column) bool { return c == nil || hashableUnder(c, c.Equal) }
@@ -86,12 +86,27 @@ func hashableUnder(c *schema.Column, equal string) bool {
 func (t table) Hash(row string) string {
 	values := t.Image(row + ".@name")
 	if len(t.Key) > 0 {
-		values = each(slices.DeleteFunc(t.Keys(), func(c *schema.Column) bool { return !hashable(c) }), row+".@name", ", ")
+		var keys []string
+		for _, c := range t.Keys() {
+			if hashable(c) {
+				keys = append(keys, forHash(c, row+"."+schema.Quote(c.Name)))
+			}
+		}
+		values = strings.Join(keys, ", ")
 	}
 	if values == "" {
 		return "2"
 	}
 	return hashOf(values)
+}
+
+// forHash lets hashOf take a value of an extension's type, whose old versions have only the plain hash function.
+// c is nil for an expression of such a type.
+func forHash(c *schema.Column, value string) string {
+	if c == nil || hashedByExtension.MatchString(strings.TrimSuffix(c.Stored, "[]")) {
+		return "pg_catalog.hash_record(ROW(" + value + "))"
+	}
+	return value
 }
 
 func hashOf(values string) string { return "hash_record_extended(ROW(" + values + "), 0)" }

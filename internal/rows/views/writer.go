@@ -57,7 +57,7 @@ func (v Variant) Constraint() string {
 
 // Writer names the view that takes INSERT, UPDATE and DELETE for a table.
 func (b *Builder) Writer(t *schema.Table, v Variant) schema.Name {
-	// Only the columns that a trigger or a constraint watches make a difference.
+	// Only the columns that a trigger, a constraint or a stored column watches make a difference.
 	var watched []string
 	if v.InPlace != "" && b.table(t).writesInPlace(v.Set) {
 		watched = b.table(t).constrained()
@@ -66,6 +66,9 @@ func (b *Builder) Writer(t *schema.Table, v Variant) schema.Name {
 	}
 	for _, trigger := range b.table(t).triggers() {
 		watched = slices.Concat(watched, trigger.Columns, trigger.sources())
+	}
+	if len(v.Set) > 0 {
+		watched = append(watched, b.table(t).storedInputs()...)
 	}
 	slices.Sort(watched)
 	updated := b.table(t).updated(v.Set)

@@ -122,7 +122,11 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
 {{/* The constraints that a row meets or breaks by itself, in PostgreSQL's order. */}}
 {{define "check row"}}
 {{- range .Columns}}{{if .Generated}}
-        tine_new.{{quote .Name}} := {{$.Generate .}};
+        IF {{or ($.Keeps $.Arg .) "false"}} THEN
+            tine_new.{{quote .Name}} := tine_old.{{quote .Name}};
+        ELSE
+            tine_new.{{quote .Name}} := {{$.Generate .}};
+        END IF;
 {{- end}}{{with $.LabelRule .}}
         IF ({{.Stranger}}) IS NOT NULL THEN
             RAISE 'invalid input value for enum %: "%"', {{literal .Enum.Display}}, {{.Stranger}} USING ERRCODE = 'invalid_text_representation';

@@ -1,0 +1,41 @@
+-- A stored column is computed again only if an update may have set its inputs. Each table's rows are from before the function changed.
+CREATE FUNCTION taxed(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + 10';
+CREATE FUNCTION passed() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+CREATE TABLE owners (id int PRIMARY KEY);
+CREATE TABLE bills (id int PRIMARY KEY, net int, note text, owner int REFERENCES owners ON UPDATE CASCADE,
+    gross int GENERATED ALWAYS AS (taxed(net)) STORED, due int GENERATED ALWAYS AS (taxed(owner)) STORED);
+CREATE VIEW front AS SELECT id, net AS amount, note AS net, gross FROM bills;
+CREATE TABLE watched (LIKE bills INCLUDING ALL);
+CREATE TRIGGER passed BEFORE UPDATE OF net ON watched FOR EACH ROW EXECUTE FUNCTION passed();
+CREATE TABLE parted (id int PRIMARY KEY, net int, note text, gross int GENERATED ALWAYS AS (taxed(net)) STORED) PARTITION BY RANGE (id);
+CREATE TABLE low PARTITION OF parted FOR VALUES FROM (0) TO (10);
+CREATE TABLE high PARTITION OF parted FOR VALUES FROM (10) TO (20);
+CREATE TABLE mixed (LIKE parted INCLUDING ALL) PARTITION BY RANGE (id);
+CREATE TABLE quiet PARTITION OF mixed FOR VALUES FROM (0) TO (10);
+CREATE TABLE loud PARTITION OF mixed FOR VALUES FROM (10) TO (20);
+CREATE TRIGGER passed BEFORE UPDATE ON loud FOR EACH ROW EXECUTE FUNCTION passed();
+INSERT INTO owners SELECT generate_series(1, 9);
+INSERT INTO bills SELECT i, 100, '', i FROM generate_series(1, 9) i;
+INSERT INTO watched VALUES (1, 100);
+INSERT INTO parted VALUES (1, 100), (2, 100), (3, 100);
+INSERT INTO mixed VALUES (1, 100), (11, 100);
+CREATE OR REPLACE FUNCTION taxed(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT $1 + 20';
+-- fork
+BEGIN;
+UPDATE bills SET note = 'paid' WHERE id = 1 RETURNING *;
+UPDATE bills SET net = net WHERE id = 2 RETURNING *;
+UPDATE bills SET gross = DEFAULT WHERE id = 3 RETURNING *;
+UPDATE front SET net = 'paid' WHERE id = 4 RETURNING *;
+UPDATE front SET amount = 5 WHERE id = 5 RETURNING *;
+INSERT INTO bills VALUES (6, 1), (10, 1) ON CONFLICT (id) DO UPDATE SET note = 'again' RETURNING *;
+INSERT INTO bills VALUES (7, 1) ON CONFLICT (id) DO UPDATE SET (note, net) = ('again', excluded.net) RETURNING *;
+MERGE INTO bills USING (VALUES (8)) v (id) ON v.id = bills.id WHEN MATCHED THEN UPDATE SET note = 'merged';
+UPDATE owners SET id = 99 WHERE id = 9;
+SELECT * FROM bills ORDER BY id;
+UPDATE watched SET note = 'paid' RETURNING *;
+UPDATE parted SET id = 4 WHERE id = 1 RETURNING *;
+UPDATE parted SET id = 12 WHERE id = 2 RETURNING *;
+UPDATE low SET net = 7 WHERE id = 3 RETURNING *;
+UPDATE mixed SET note = 'paid' WHERE id = 1 RETURNING *;
+UPDATE mixed SET note = 'paid' WHERE id = 11 RETURNING *;
+ROLLBACK;
