@@ -4,8 +4,10 @@
 
 **Found by.** A tester of that fix.
 
-**Cause.** [The fix for a later `'now'`](plpgsql-rounds-a-later-now.md) converts a cursor's arguments as assignments. `program.cursors` in `plpgsql.go` keeps their names by the cursor's name alone, so the last declaration wins even after its block has ended.
+**Cause.** [The fix for a later `'now'`](plpgsql-rounds-a-later-now.md) converts a cursor's arguments as assignments. It kept their names by the cursor's name alone, so the last declaration won even after its block had ended.
 
-**Fix.** None tried. The map should be restored at each block's end. Giving the cursors different names avoids it.
+**Fix.** Cursors are [kept by block](a-cursor-with-an-inner-namesake-takes-a-later-now.md).
 
-**Test.** `test/bugs/sql/D-a-cursor-takes-the-argument-types-of-an-inner-namesake`, expected to fail.
+**Test.** `test/sql/testdata/scripts/variables.sql` and `test/bugs/sql/D-a-cursor-takes-the-argument-types-of-an-inner-namesake`.
+
+**Cost.** None.

@@ -6,6 +6,10 @@
 
 **Cause.** The argument is checked as [the inner cursor's](a-cursor-takes-the-argument-types-of-an-inner-namesake.md), and text needs no check.
 
-**Fix.** None tried. Giving the cursors different names avoids it.
+Any variable was taken for the last of its name in the text. So an inner block's variable, a loop's counter, or another cursor's argument hid the check too, as did a block's label.
 
-**Test.** `test/bugs/sql/B-a-cursor-with-an-inner-namesake-takes-a-later-now`, expected to fail.
+**Fix.** Variables' types are kept by block and loop, and a label looks past the blocks inside its own. A cursor's arguments belong to that cursor.
+
+**Test.** Six more ways in `TestPLpgSQLConvertsNoLaterNow`, and `test/bugs/sql/B-a-cursor-with-an-inner-namesake-takes-a-later-now`.
+
+**Cost.** None. A name that is declared both as a `regclass` and as something else is still refused, in whichever blocks, so that check does not rest on finding their ends.

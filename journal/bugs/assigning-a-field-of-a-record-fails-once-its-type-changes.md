@@ -1,4 +1,4 @@
-# Assigning a field of a record fails once its type changes (open)
+# Assigning a field of a record fails once its type changes
 
 **How it shows.** A function fills a `record` from one of two tables and assigns a field, whose type differs between them. In a fork the second call fails with `42804`.
 
@@ -6,9 +6,13 @@
 
 **Cause.** Two checks that Tine adds read the field, and PL/pgSQL ties each plan to the field's type. The assignment itself does not read it.
 
-**Tried.** The check for a late `'now'` now reads the whole record, and only in a transaction that was begun again. The case still fails at the other, which keeps text from being converted to a `regclass`.
-That one needs the field's type. Checking the whole record would refuse any that has a `regclass` in another field, or a field with no binary form, so it was left.
+**Tried.** The check for a late `'now'` now reads the whole record, and only in a transaction that was begun again. The case still failed at the other, which keeps text from being converted to a `regclass`.
+That one needs the field's type. Always checking the whole record would refuse any that has a `regclass` in another field, or a field with no binary form.
 
-**Meanwhile.** Use a variable for each table, or cast the columns to one type.
+**Fix.** The field is checked as before. Only if its plan no longer fits is the whole record checked instead.
 
-**Test.** `test/bugs/sql/D-assigning-a-field-of-a-record-fails-once-its-type-changes`
+**Still fails.** Such a record is refused once the field's type has changed. So is, with `42804`, a variable that has held whole rows of three named types that differ in the field.
+
+**Test.** `test/sql/testdata/scripts/variables.sql` and `test/bugs/sql/D-assigning-a-field-of-a-record-fails-once-its-type-changes`
+
+**Cost.** Each assignment to a field of a `record` opens a subtransaction, which writes nothing.

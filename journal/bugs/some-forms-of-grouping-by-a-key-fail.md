@@ -8,11 +8,9 @@
 
 **Fix.** Stars are spelled out where they are in the way. A composite's fields are looked at, a key that is in every grouping set counts, and a hidden table goes by its join's alias.
 
-**Still fails.** A bare `*` over a join with `USING` or an alias, if it has a `json` column or the key's number follows it. So does a number after the `*` of a subquery or view.
-
 **Test.** `test/sql/testdata/scripts/grouping.sql` and `test/bugs/sql/D-some-forms-of-grouping-by-a-key-fail`.
 
 **Cost.** None.
 
 **Tried afterwards.** Eight forms with stars, self-joins and grouping sets gave main's answers, and so did six with a number after a subquery's or view's `*`.
-Those under the `*` of a join with `USING` or an alias still fail: `test/bugs/sql/D-grouping-by-a-key-fails-under-some-stars`, which is open.
+Those under the `*` of a join with `USING` or an alias were [fixed later](grouping-by-a-key-fails-under-some-stars.md).

@@ -24,6 +24,12 @@ func TestPLpgSQLConvertsNoLaterNow(t *testing.T) {
 		"p pair; BEGIN p.at := (SELECT %s FROM due); RETURN p.at;",
 		"r record; BEGIN SELECT at INTO r; r.at := (SELECT %s FROM due); RETURN r.at;",
 		"c CURSOR (arg timestamptz) FOR SELECT arg - now() AS late; BEGIN FOR r IN c(arg := (SELECT %s FROM due)) LOOP RETURN now() + r.late; END LOOP;",
+		"c CURSOR (arg timestamptz) FOR SELECT arg; BEGIN DECLARE c CURSOR (word text) FOR SELECT 1; BEGIN END; OPEN c((SELECT %s FROM due)); FETCH c INTO at; CLOSE c; RETURN at;",
+		"c CURSOR (arg timestamptz) FOR SELECT arg; d CURSOR (arg text) FOR SELECT 1; BEGIN OPEN c((SELECT %s FROM due)); FETCH c INTO at; CLOSE c; RETURN at;",
+		"c CURSOR (at text) FOR SELECT 1; BEGIN SELECT %s INTO at FROM due; RETURN at;",
+		"BEGIN DECLARE at text; BEGIN END; SELECT %s INTO at FROM due; RETURN at;",
+		"BEGIN FOR at IN 1..2 LOOP END LOOP; SELECT %s INTO at FROM due; RETURN at;",
+		"BEGIN <<up>> DECLARE t timestamptz; BEGIN DECLARE t text; BEGIN SELECT %s INTO up.t FROM due; END; RETURN t; END;",
 	}
 	var functions string
 	for i, way := range ways {

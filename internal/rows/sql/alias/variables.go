@@ -23,13 +23,36 @@ var errAssignedAlias = sqlstate.Hinted(syntax.Unsupported("assigning to a regcla
 type Variables struct {
 	names   []string
 	First   bool                  // they come before columns of the same name
-	types   map[string]*bind.Type // as last declared; nil if not known
+	types   map[string]*bind.Type // of the innermost, or else the last, of each name; nil if not known
 	untyped map[string]bool       // some declaration of the name has a type that is not known, or is polymorphic
 	spelled map[string]string     // the types of those, and of records' fields, that are a regclass or the like
+	blocks  []block               // that are open, outermost first
 	Result  *bind.Type
 
 	recordsHoldAlias bool // some query has filled a record with one
 	outputs          bool // an OUT parameter is a regclass or the like, and is returned without being read
+}
+
+// A block is one of a routine's, or a loop.
+type block struct {
+	label  string
+	hidden map[string]*bind.Type // the types that its variables' names had before it
+}
+
+// Enter begins one.
+func (v *Variables) Enter(label string) {
+	v.blocks = append(v.blocks, block{label, map[string]*bind.Type{}})
+}
+
+// Leave ends it. A name that has stood for a row with a regclass or the like stays under that suspicion.
+func (v *Variables) Leave() {
+	last := len(v.blocks) - 1
+	for name, kind := range v.blocks[last].hidden {
+		if !Holds(v.types[name]) {
+			v.types[name] = kind
+		}
+	}
+	v.blocks = v.blocks[:last]
 }
 
 // NewVariables has those that any routine may.
@@ -39,8 +62,12 @@ func NewVariables() *Variables {
 
 // Declare takes nil for a type that is not known.
 func (v *Variables) Declare(name string, kind *bind.Type) {
-	if earlier, known := v.types[name]; known && (Of(earlier) != Of(kind) || Holds(earlier) && earlier != kind) {
+	earlier, known := v.types[name]
+	if known && (Of(earlier) != Of(kind) || Holds(earlier) && earlier != kind) {
 		panic(syntax.Unsupported("declaring %s both as a regclass or the like and as something else", name))
+	}
+	if known && len(v.blocks) > 0 {
+		v.blocks[len(v.blocks)-1].hidden[name] = earlier
 	}
 	v.untyped[name] = v.untyped[name] || kind == nil || kind.Kind == "p"
 	v.names, v.types[name], v.spelled[name] = append(v.names, name), kind, Of(kind)
@@ -72,12 +99,26 @@ func (v *Variables) typeOf(name string) string {
 // Named returns the type of the variable that a name means, which may have a block's label.
 func (v *Variables) Named(parts []string) *bind.Type {
 	if len(parts) == 2 && !slices.Contains(v.names, parts[0]) {
-		parts = parts[1:]
+		return v.labelled(parts[0], parts[1])
 	}
 	if len(parts) != 1 {
 		return nil
 	}
 	return v.types[parts[0]]
+}
+
+// labelled looks past the blocks that are inside the one with a label. No block has the routine's, which its parameters take.
+func (v *Variables) labelled(label, name string) *bind.Type {
+	kind := v.types[name]
+	for _, inner := range slices.Backward(v.blocks) {
+		if inner.label == label || Holds(kind) {
+			break
+		}
+		if earlier, hides := inner.hidden[name]; hides {
+			kind = earlier
+		}
+	}
+	return kind
 }
 
 // IsUntyped reports whether a variable, which may have a block's label, can hold values of different types.
@@ -172,7 +213,9 @@ func (p *Pass) BeforeAssigning(target []string) string {
 	if len(target) < 2 || !p.Variables.untyped[target[len(target)-2]] {
 		return ""
 	}
-	return "IF tine_run.is_no_alias(" + syntax.DeparseExpression(syntax.Column(target...)) + ") THEN END IF;"
+	// The first check's plan is tied to the type that the field first had. If that has changed, the whole record is looked at.
+	return fmt.Sprintf("BEGIN IF tine_run.is_no_alias(%s) THEN END IF; EXCEPTION WHEN datatype_mismatch THEN IF pg_catalog.num_nulls(tine_run.unmixed_row(%s)) IS NULL THEN END IF; END;",
+		syntax.DeparseExpression(syntax.Column(target...)), syntax.DeparseExpression(syntax.Column(target[:len(target)-1]...)))
 }
 
 // NoteFields learns which fields are to be spelled, of a record that a query fills.

@@ -141,6 +141,9 @@ func (src source) widen(table *schema.Table) (wrapped bool) {
 		spellOut(src.Statement, s, func(item *pg.Node) bool { return syntax.NameOf(item) == src.alias })
 		src.spellOutRows()
 	}
+	if !equatable {
+		src.spellOutJoins()
+	}
 	grouped := src.grouped(s.GroupClause, true) // a column of a grouping set is NULL in the other sets
 	columns, rows := src.ungrouped()
 	if src.joined {
@@ -209,12 +212,8 @@ func (src source) grouped(items []*pg.Node, inSets bool) (names []string) {
 // meaning returns the result that an item of GROUP BY stands for, by its number or its name, or else the item.
 func (src source) meaning(item *pg.Node) *pg.Node {
 	s := src.query
-	if n := int(item.GetAConst().GetIval().GetIval()); n > 0 && n <= len(s.TargetList) {
-		item = s.TargetList[n-1].GetResTarget().Val
-		if results, ok := src.ResultColumns(s); ok && len(results) > 0 && syntax.IsStar(item) && n == 1 {
-			return syntax.Column(slices.DeleteFunc([]string{syntax.Qualified(item.GetColumnRef().GetFields()).Schema, results[0]}, func(s string) bool { return s == "" })...)
-		}
-		return item
+	if n := int(item.GetAConst().GetIval().GetIval()); n > 0 {
+		return cmp.Or(src.numbered(n), item)
 	}
 	name := syntax.Qualified(item.GetColumnRef().GetFields())
 	if name.Schema != "" || name.Name == "" || src.isInput(name.Name) {

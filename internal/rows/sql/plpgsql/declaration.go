@@ -20,19 +20,25 @@ func (p *program) declaration() {
 			p.write("SCROLL")
 		}
 		p.keepThrough("cursor")
-		p.cursors[name] = nil
+		var arguments []string
 		if p.at("(") {
 			p.write(p.take(1))
 			for more := true; more; more = p.keepIf(",") {
 				argument := p.name(0, 1)[0]
-				p.cursors[name] = append(p.cursors[name], argument)
+				arguments = append(arguments, argument)
 				p.keep(1)
-				p.dataType(argument, ",", ")")
+				p.dataType(argumentOf(name, argument)[0], ",", ")")
 			}
 			p.keep(1)
 		}
 		p.keep(1)
+		p.cursors[len(p.cursors)-1][name] = arguments
+		p.enter()
+		for _, argument := range arguments {
+			p.Declare(argument, "", argumentOf(name, argument))
+		}
 		p.rows()
+		p.leave()
 	default:
 		p.dataType(name, "collate", "not", ":=", "=", "default")
 		p.keep(p.find(":=", "=", "default"))

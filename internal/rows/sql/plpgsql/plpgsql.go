@@ -16,6 +16,9 @@ import (
 type Translator interface {
 	// Declare tells of a variable and its type. If that is like another variable's or a column's, kind has just any brackets.
 	Declare(name, kind string, like []string)
+	// Enter begins a block or a loop, whose variables hide others of their names until Leave.
+	Enter(label string)
+	Leave()
 	// Assigns refuses a variable or field that cannot be given a value.
 	Assigns(target []string) error
 	// BeforeAssigning returns any statements that must come before one that assigns it.
@@ -65,7 +68,7 @@ const (
 
 // Translate gives up by panicking with an error, as package syntax does.
 func Translate(body string, translator Translator) string {
-	p := &program{Translator: translator, text: body, tokens: scan(body), cursors: map[string][]string{}}
+	p := &program{Translator: translator, text: body, tokens: scan(body)}
 	if slices.ContainsFunc(p.tokens, func(k token) bool { return k.word == "use_variable" }) {
 		p.PreferVariables()
 	}
@@ -101,13 +104,46 @@ type program struct {
 	Translator
 	text      string
 	tokens    []token
-	prints    bool                // the statement turns its expressions into text
-	texts     []string            // the variables of type text
-	checks    string              // that are due once the statement has assigned its targets
-	cursors   map[string][]string // the names of their arguments
+	prints    bool                  // the statement turns its expressions into text
+	texts     []string              // the variables of type text
+	checks    string                // that are due once the statement has assigned its targets
+	cursors   []map[string][]string // the names of their arguments, for each open block or loop
+	label     string                // of the next of those
+	counter   string                // that the next LOOP declares
 	begun     bool
 	declaring bool
 	handles   bool // WHEN may start an exception handler
 	out       strings.Builder
 	line      int // of out, so that errors keep their line numbers
+}
+
+func (p *program) enter() {
+	p.Enter(p.label)
+	p.cursors = append(p.cursors, map[string][]string{})
+	if p.counter != "" {
+		p.Declare(p.counter, "int", nil)
+	}
+	p.label, p.counter = "", ""
+}
+
+func (p *program) leave() {
+	if last := len(p.cursors) - 1; last >= 0 {
+		p.Leave()
+		p.cursors = p.cursors[:last]
+	}
+}
+
+// argumentsOf returns the names of a cursor's arguments.
+func (p *program) argumentsOf(cursor string) []string {
+	for _, declared := range slices.Backward(p.cursors) {
+		if names, found := declared[cursor]; found {
+			return names
+		}
+	}
+	return nil
+}
+
+// argumentOf is the variable, which no body can name, that has the type of a cursor's argument outside its query.
+func argumentOf(cursor, argument string) []string {
+	return []string{"tine_" + cursor + "\x00" + argument}
 }

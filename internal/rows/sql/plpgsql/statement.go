@@ -70,11 +70,17 @@ func (p *program) assigned() {
 func (p *program) statement() {
 	p.prints = false
 	switch first := p.peek(0); {
-	case first == "#", first == "<<":
+	case first == "#":
+		p.keep(3)
+	case first == "<<":
+		p.label = p.name(1, 2)[0]
 		p.keep(3)
 	case first == "declare", first == "begin":
 		if !p.begun { // a second DECLARE is allowed, and means nothing
 			p.write("DECLARE " + p.Added(FirstDeclaration))
+		}
+		if !p.declaring {
+			p.enter()
 		}
 		p.begun, p.declaring = true, first == "declare"
 		p.keep(1)
@@ -116,7 +122,10 @@ func (p *program) assignment() {
 
 func (p *program) command(first string) {
 	switch first {
-	case "else", "loop":
+	case "else":
+		p.keep(1)
+	case "loop":
+		p.enter()
 		p.keep(1)
 	case "exception":
 		p.handles = true
@@ -130,6 +139,8 @@ func (p *program) command(first string) {
 		p.keep(1)
 		if handler {
 			p.write(p.Added(InHandler))
+		} else if first == "while" {
+			p.enter()
 		}
 	case "case":
 		p.keep(1)
@@ -155,7 +166,12 @@ func (p *program) command(first string) {
 			p.write(p.Refused(syntax.Unsupported("PG_ROUTINE_OID")))
 		}
 		p.diagnostics()
-	case "end", "null", "close", "rollback":
+	case "end":
+		if p.peek(1) != "if" && p.peek(1) != "case" {
+			p.leave()
+		}
+		p.keepThrough()
+	case "null", "close", "rollback":
 		p.keepThrough()
 	case "return", "assert", "raise", "open", "perform", "execute":
 		p.simple(first)
@@ -253,10 +269,10 @@ func (p *program) arguments(cursor string) {
 	for i, more := 0, true; more; i, more = i+1, p.keepIf(",") {
 		var argument []string
 		if p.peek(1) == ":=" || p.peek(1) == "=>" {
-			argument = p.name(0, 1)
+			argument = argumentOf(cursor, p.name(0, 1)[0])
 			p.keep(2)
-		} else if names := p.cursors[cursor]; i < len(names) {
-			argument = names[i : i+1]
+		} else if names := p.argumentsOf(cursor); i < len(names) {
+			argument = argumentOf(cursor, names[i])
 		}
 		if argument == nil {
 			p.expression(",", ")")
@@ -273,8 +289,7 @@ func (p *program) forLoop() {
 	p.keepIf("reverse")
 	switch {
 	case p.peek(p.find("..", "loop")) == ".." && !p.at("execute"):
-		p.Declare(counter, "int", nil)
-		p.checks = ""
+		p.counter, p.checks = counter, ""
 		for more := true; more; more = p.keepIf("..", "by") {
 			p.expression("..", "by", "loop")
 		}

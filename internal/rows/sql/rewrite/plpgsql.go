@@ -111,6 +111,9 @@ func (p *program) Declare(name, kind string, like []string) {
 	v.Declare(name, declared)
 }
 
+func (p *program) Enter(label string) { p.t.objects.Variables.Enter(label) }
+func (p *program) Leave()             { p.t.objects.Variables.Leave() }
+
 func (p *program) Assigns(target []string) error {
 	if !p.t.spells() {
 		return nil

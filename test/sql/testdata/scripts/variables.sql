@@ -1,0 +1,23 @@
+-- Variables that share a name, and records whose fields change their type.
+CREATE TABLE small (id int PRIMARY KEY, n int);
+CREATE TABLE large (id bigint PRIMARY KEY, n int);
+INSERT INTO small VALUES (1, 1);
+INSERT INTO large VALUES (1, 2);
+CREATE FUNCTION echoed() RETURNS text LANGUAGE plpgsql AS $$ DECLARE c CURSOR (word text) FOR SELECT word; got text; BEGIN
+    DECLARE c CURSOR (relation regclass) FOR SELECT relation::text; BEGIN
+        FOR i IN 1..2 LOOP WHILE false LOOP END LOOP; LOOP EXIT; END LOOP; END LOOP;
+        OPEN c(relation := 'small'); FETCH c INTO got; CLOSE c;
+    END;
+    FOR r IN c('hello') LOOP got := got || r.word; END LOOP;
+    RETURN got;
+END $$;
+CREATE FUNCTION blanked(kind int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN
+    CASE kind WHEN 1 THEN SELECT * INTO r FROM small; WHEN 2 THEN SELECT * INTO r FROM large;
+    ELSE EXECUTE 'SELECT 1259::oid::regclass AS id, 3 AS n' INTO r; END CASE;
+    r.id := '0';
+    RETURN r.n || ' ' || FOUND;
+END $$;
+-- fork
+SELECT echoed();
+SELECT blanked(1), blanked(2), blanked(1);
+SELECT blanked(1), blanked(3) /* @refused */;
