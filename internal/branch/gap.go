@@ -25,6 +25,8 @@ type Omission struct {
 	Filled []Piece `cbor:"15,keyasint,omitempty"`
 	// Partial names those of Tables of which only a few rows did not land as they were.
 	Partial []PartialTable `cbor:"16,keyasint,omitempty"`
+	// Chosen are the tables without a key in which a choice settled a row. That leaves no gap.
+	Chosen []uint32 `cbor:"30,keyasint,omitempty"`
 }
 
 // PartialTable has digests of the keys of those rows.

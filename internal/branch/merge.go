@@ -71,6 +71,8 @@ type Merge struct {
 	HadCommon *Common
 	// If the merge brings main's writes, these are what main had received before and after them. Otherwise they are nil.
 	MainHad, MainHas Knowledge
+	// Astray are the stretches of that which main may not have applied, and those of main's own that the source may not have.
+	Astray Gaps
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo

@@ -55,6 +55,7 @@ func (s *State) findDoubts(plan *branch.Merge, source, target []*branch.Cut) {
 func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt) {
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}.Cuts(), now(plan.Target).Cuts()
 	had, omitted := plan.Received, report.Omitted
+	omitted.Chosen = nil
 	if plan.Since != nil {
 		had = plan.Had
 	}
@@ -82,6 +83,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}, Owed: leavesForLater(plan, cut.Branch)})
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
+		r.Chosen = chosen(cut, report.Omitted.Chosen, s.receipts.latest(target, cut.Branch), s.receipts.latest(source, cut.Branch))
 		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch)
 		given = append(given, r)
 	}

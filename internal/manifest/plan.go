@@ -94,6 +94,7 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	}
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
 	s.findGaps(plan, source.Cuts(), target.Cuts())
+	s.findAstray(plan, source.Cuts())
 	plan.Owed = s.owed(plan)
 	f, shared := s.newFinder(plan, source, target, plan.Received)
 	plan.Common = f.common(shared)

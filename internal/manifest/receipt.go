@@ -36,6 +36,8 @@ type receipt struct {
 	Descendant bool `cbor:"20,keyasint,omitempty"`
 	// Restated means that the merge took nothing of the branch, and only filled some of Gaps.
 	Restated bool `cbor:"25,keyasint,omitempty"`
+	// Chosen ends with the last cut whose rows without a key met a choice on their way to the target. It holds no cut.
+	Chosen *branch.Gap `cbor:"30,keyasint,omitempty"`
 }
 
 // doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.

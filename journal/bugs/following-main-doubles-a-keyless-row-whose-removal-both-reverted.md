@@ -6,6 +6,13 @@
 
 **Cause.** By reading: a refresh cancels the fork's copy of each entry that main has received, here the removal. The fork's revert has made up for that already, with an entry of its own.
 
-**Still open.** No fix was built. Skipping the cancellation needs to know that the revert's entry is for that removal, and not a new row of the same values; an entry does not say so.
+**Fix.** No entry says which other it makes up for, so the choice goes by counts: ours never takes the target past the source's number of copies (`checkRepeated`). If the target has reached that, the row stays as it is.
+If it is part of the way there, ours is refused. The same holds for the conflicts over a reverted or declined opposite change.
 
-**Test.** The script of this name in `test/bugs/merges`.
+**Relatives.** Where both had reverted the addition of an equal row, ours removed the original. A random history with `--since` doubled a row in the same way as the revert did.
+
+**Not built.** Landing the cancellation with a removal of the fork's own would make the two ledgers agree for good. But a main that had taken theirs for the revert's entry would then lose its row to that removal.
+
+**Test.** The script of this name in `test/bugs/merges`, and `TestOursRepeatsNoChangeToKeylessRowsThatBothSidesUndid`.
+
+**Cost.** Such a choice reads the table on both sides. The fork's revert is still a write of its own, which its next merge offers to main.

@@ -6,6 +6,10 @@
 
 **Cause.** By reading, `outlastsCancellations` (`land/ledgers.go`) cannot tell a row that main left out from one that it took and removed.
 
-**Still open.** No fix was tried.
+**Fix.** The plan now has main's gaps (`Astray`). If main brings no writes to such a table, the fork's entries that an exclusion kept from main are not cancelled.
 
-**Test.** The script of this name in `test/bugs/merges` is expected to fail. It passes if the table has a key.
+**Not built.** The same for a table that the fork has not rebuilt, where the conflict is documented. A table that lands whole after an exclusion brings main the rows of the gap, and a refresh that did not cancel those would double them.
+
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** None.

@@ -5,8 +5,13 @@
 
 **Found by.** The second reader of the promise check.
 
-**Cause.** The rule `unreturned` in `internal/rows/land/sides.go` makes the refusal. The child's two writes cancel on their way into main, so main presumably has no removal to pass on. That was not traced further.
+**Cause.** Main's ledger has no origins, and the child's two writes cancel in it. So a refresh saw only that main had received the row and did not hold it, which is also what an exclusion or a choice leaves.
 
-**Fix.** None was tried: it was found too late.
+**Fix.** The receipts tell the two apart (`manifest/ledgers.go`). They had main's gaps, and now also say up to where a choice has settled a branch's rows without a key, on main or on the way there.
+An entry outside those was applied, so its undoing is a later change and lands, whoever made it. The conflict stays if the source has left out any of main's writes, or if the target would end past the source's number of copies.
 
-**Test.** `test/bugs/merges/D-refresh-conflicts-over-a-keyless-row-that-a-child-added-and-removed`, which is marked as open.
+**Not built.** Looking for the child's removal among the versions, since the child may be reclaimed or on another row host. Recording a choice as a gap, which would bring the conflicts and refusals that gaps do.
+
+**Test.** The script of this name in `test/bugs/merges`, `TestARefreshRemovesOnlyTheKeylessRowsThatMainTook`, and `TestRandomLedgers`, which excuses less.
+
+**Cost.** One optional field in a receipt. A refresh that meets such a row reads the table on both sides. One choice keeps the conflict for all the rows that its source had written to that table by then.

@@ -77,7 +77,7 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch) {
 	reply := tryInto(t, source.Branch, b.Branch)
 	t.Log(b.Name, "takes", source.Name, reply.Landed)
 	for _, c := range reply.Conflicts {
-		if !strings.HasPrefix(c.Detail, "main took this change") {
+		if !strings.HasPrefix(c.Detail, "main took this change") || !b.wroteApartFrom(source) {
 			require.Negative(t, slices.Min(copiesOf(merged)), "%s: %s", c.Key, c.Detail)
 		}
 	}
@@ -90,4 +90,9 @@ func (b *ledgerBranch) take(t *testing.T, source *ledgerBranch) {
 		want = append(want, slices.Repeat([]string{fmt.Sprintf("(%d)", value)}, copies)...)
 	}
 	requireRows(t, b.Branch, `TABLE trail`, strings.Join(want, " "))
+}
+
+// wroteApartFrom reports whether the branch has writes that another lacks.
+func (b *ledgerBranch) wroteApartFrom(other *ledgerBranch) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(b.writes)), func(w *ledgerWrite) bool { return !other.writes[w] })
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -74,7 +76,9 @@ func (st *staging) checkHalves(ctx context.Context, l *landing) (skipped bool, e
 		l.halves = append(l.halves, l.Skipped[len(query.Skipped):]...)
 		return skipped, err
 	}
-	if splits, err := ask.One[bool](ctx, st.conn, render("splits an update", query)); err != nil || !splits {
+	if len(query.Chosen) == 0 {
+		return false, nil
+	} else if splits, err := ask.One[bool](ctx, st.conn, render("splits an update", query)); err != nil || !splits {
 		return false, err
 	}
 	const detail = "this table has no key, so a row that a choice leaves out may be half of an update; " +
@@ -86,6 +90,31 @@ func (st *staging) checkHalves(ctx context.Context, l *landing) (skipped bool, e
 	}
 	l.Declined = st.choices[conflict.ID] == branch.Theirs
 	return l.Declined, nil
+}
+
+// checkRepeated keeps a choice of ours for some rows of a ledger from repeating a change that the target has made by itself.
+// A row stays if the target has the source's number of copies already. One that the target lacks is left to checkOverruled.
+func (st *staging) checkRepeated(ctx context.Context, r rule, keys []string) error {
+	l := r.landing
+	if len(l.Theirs.Key) > 0 || len(keys) == 0 {
+		return nil
+	}
+	var key string
+	var reached bool
+	result, _ := st.conn.Query(ctx, "SELECT key, reached FROM ("+render("overshot", l)+") o WHERE key = ANY ($1) ORDER BY key", keys)
+	_, err := pgx.ForEachRow(result, []any{&key, &reached}, func() error {
+		switch {
+		case slices.Contains(l.Gone, key):
+		case reached:
+			l.Skipped, l.halves = append(l.Skipped, key), append(l.halves, key)
+		case len(st.Conflicts) < branch.MaxConflicts:
+			conflict := r.conflict(l, finding{Key: key})
+			conflict.Detail += ", and ours cannot be taken, since the target has made that change to some of the equal rows by itself; take theirs, or leave the table out"
+			st.Conflicts = append(st.Conflicts, conflict)
+		}
+		return nil
+	})
+	return err
 }
 
 // checkOverruled takes back each choice of ours over a row that a ledger has lost, if the target may have updated it.

@@ -24,11 +24,13 @@ type landing struct {
 	MainHad, MainHas, Had lineage.Layers // as in branch.Merge
 	Omitted               stretch        // what the plan's Since leaves out
 	unseen, declined      branch.Gaps    // the source's and the target's, in this table
+	astray                branch.Gaps    // those of the plan's Astray that are in it
+	uncancelled           branch.Gaps    // the target's entries in these are not cancelled
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
 	overruled             []string // keys at which a choice takes ours, which settles every way in which both sides changed them
-	halves                []string // those of Skipped that follow from other choices
+	halves                []string // those of Skipped that follow from other choices, or that the target has as the source does
 	Gone                  []string // those of overruled that a ledger no longer has
 	Declined              bool     // a choice leaves all of ours out
 	Vacated               string   // true of a version v that goes with a partition of main's, and does not land
@@ -67,6 +69,9 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		MainHas:  lineage.Known(plan.MainHas),
 		unseen:   plan.Unseen.InTable(ours.Serial()),
 		declined: plan.Declined.InTable(ours.Serial()),
+		astray: plan.Astray.Where(func(o branch.Omission) bool {
+			return o.HasTable(ours.Serial()) || slices.Contains(o.Chosen, ours.Serial())
+		}),
 		since:    plan.Since != nil,
 		greatest: plan.Options.Greatest,
 		Undo:     plan.Undo,

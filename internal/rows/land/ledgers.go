@@ -114,6 +114,31 @@ func (l *landing) SettlingExtras(row, removals string) string {
 // LandingExtras is that of the source's entry o.
 func (l *landing) LandingExtras() string { return l.SettlingExtras("o", render("settled removals", l)) }
 
+// hasUnreturned reports whether a landing cancels entries that main does not bring back.
+func (st *staging) hasUnreturned(ctx context.Context, l *landing) (bool, error) {
+	if !l.Cancels() {
+		return false, nil
+	}
+	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("unreturned", l)+")")
+}
+
+// Muddled reports whether the source may bring less than all of main's writes to the ledger.
+func (l *landing) Muddled() bool {
+	return l.since || slices.ContainsFunc(l.astray, func(gap branch.Gap) bool { return gap.To.Branch == branch.Main })
+}
+
+// IsAstray is SQL for whether main may have received entry v without applying it.
+func (l *landing) IsAstray() string {
+	return "(v.tine_extra ? 'tine_settles' OR " + entryIn(l.astray) + ")"
+}
+
+// IsUncancelled is SQL for whether the target's entry v stands although main has received it.
+func (l *landing) IsUncancelled() string { return "(" + entryIn(l.uncancelled) + ")" }
+
+func entryIn(gaps branch.Gaps) string {
+	return inAny(gaps, "coalesce(v.tine_origin_branch, v.tine_branch)", "coalesce(v.tine_origin_from, v.tine_from)")
+}
+
 // outlastsCancellations reports whether the source's writes to a table that the target has dropped or rebuilt are more than main's copies of the target's own.
 // They can be so even if it wrote nothing on balance: main may have removed a row that it took from the target.
 func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table, wrote bool) (bool, error) {
@@ -124,6 +149,9 @@ func (st *staging) outlastsCancellations(ctx context.Context, ours *schema.Table
 		return wrote, nil
 	} else if ddl.Altered(had, ours) {
 		query = "cancellations"
+	}
+	if !wrote && !l.Muddled() { // main cannot have removed a row that was left out of it
+		l.uncancelled = l.astray.Where(func(o branch.Omission) bool { return slices.Contains(o.Tables, ours.Serial()) })
 	}
 	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render(query, l)+")")
 }

@@ -180,6 +180,11 @@ func (st *staging) omissions() branch.Omission {
 			all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].partialTable()...)
 		}
 	}
+	for _, l := range st.landings {
+		if len(l.Theirs.Key) == 0 && len(l.Skipped)+len(l.overruled) > 0 {
+			all.Chosen = append(all.Chosen, l.Ours.Serial())
+		}
+	}
 	return all
 }
 
@@ -253,9 +258,12 @@ func (l *landing) SawOrigin(id, xid string) string {
 	return fmt.Sprintf("(%s AND NOT (%s))", l.Known.Has(id, xid), l.inGap(id, xid))
 }
 
-func (l *landing) inGap(id, xid string) string {
+func (l *landing) inGap(id, xid string) string { return inAny(l.unseen, id, xid) }
+
+// inAny is SQL for whether what a branch wrote in transaction xid lies in one of some gaps.
+func inAny(gaps branch.Gaps, id, xid string) string {
 	tests := []string{"false"}
-	for _, gap := range l.unseen {
+	for _, gap := range gaps {
 		var before lineage.Layers
 		if gap.From != nil {
 			before = lineage.FromCuts([]*branch.Cut{gap.From})

@@ -113,8 +113,10 @@ func (st *staging) checkSides(ctx context.Context) error {
 			continue
 		}
 		var rules []rule
-		if l.Cancels() {
-			rules = append(rules, rule{query: render("unreturned", l), detail: "main took this change from the target, and does not hold it now"})
+		if unreturned, err := st.hasUnreturned(ctx, l); err != nil {
+			return err
+		} else if unreturned {
+			rules = append(rules, rule{query: render("unreturned in doubt", l), detail: "main took this change from the target, and does not hold it now"})
 		}
 		if l.Gapped() && len(l.Theirs.Key) == 0 {
 			rules = append(rules, rule{query: render("undoes a gap", l), detail: "the source has reverted the merge that brought it the opposite change"})
@@ -127,7 +129,11 @@ func (st *staging) checkSides(ctx context.Context) error {
 		}
 		for _, r := range rules {
 			r.kind, r.landing = branch.BothChanged, l
+			earlier := len(l.overruled)
 			if _, err := st.enforce(ctx, r); err != nil {
+				return err
+			}
+			if err := st.checkRepeated(ctx, r, l.overruled[earlier:]); err != nil {
 				return err
 			}
 		}

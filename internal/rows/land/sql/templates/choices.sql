@@ -45,7 +45,7 @@ SELECT key, '', NULL::json FROM changes c WHERE key <> ALL ({{texts .Skipped}}) 
 {{define "splits an update"}}
 SELECT coalesce(bool_or(skipped AND tine_deleted) AND bool_or(NOT skipped AND NOT tine_deleted)
              OR bool_or(skipped AND NOT tine_deleted) AND bool_or(NOT skipped AND tine_deleted), false)
-FROM (SELECT tine_deleted, {{.All.KeyOf "o"}} = ANY ({{texts .Skipped}}) AS skipped FROM ({{template "ours" .All}}) o) o
+FROM (SELECT tine_deleted, {{.All.KeyOf "o"}} = ANY ({{texts .Chosen}}) AS skipped FROM ({{template "ours" .All}}) o) o
 {{end}}
 
 {{/* Whether the merged ledger would have a row that the source lacks, or keep an overruled one that differs only in the target's own columns. */}}

@@ -63,8 +63,10 @@ SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
      target's first copies. Their origin is one that every branch has received, so they travel no further. */}}
 {{define "cancellations"}}
 SELECT 1, '2'::xid8, NOT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}}{{end}} FROM {{.Theirs.Versions}} v
-WHERE {{.Theirs.Layers.Holds "v"}} AND {{.HasEntry .MainHas}} AND NOT {{.HasEntry .MainHad}}
+WHERE {{template "is cancelled" .}}
 {{end}}
+
+{{define "is cancelled"}}{{.Theirs.Layers.Holds "v"}} AND {{.HasEntry .MainHas}} AND NOT {{.HasEntry .MainHad}} AND NOT {{.IsUncancelled}}{{end}}
 
 {{/* The source's entries that main has received, and that do not arrive as main's after all. The source has no
      cancellation of them, because the merge that brought it main's writes left them out. */}}
@@ -84,8 +86,28 @@ SELECT tine_origin_branch, tine_origin_from, tine_deleted {{range .Shared}}, {{.
 
 {{/* The rows whose cancellation nothing makes up for: main either left them out, or has removed them since. */}}
 {{define "unreturned"}}
-SELECT min({{.KeyOf "o"}}), '', NULL::json FROM (SELECT *, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "versions" .}}) o) o
+SELECT min({{.KeyOf "o"}}) AS key FROM (SELECT *, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "versions" .}}) o) o
 GROUP BY {{digest .Shared "o"}} HAVING sum(weight) * sum(weight) FILTER (WHERE tine_origin_branch = 1 AND tine_origin_from = '2') > 0
+{{end}}
+
+{{/* Those of them that main may have left out, or whose change the target has undone by itself. The others are later changes like any. */}}
+{{define "unreturned in doubt"}}
+SELECT key, '', NULL::json FROM (({{template "unreturned" .}})
+{{- if not .Muddled}} INTERSECT (
+    SELECT {{.KeyOf "o"}} FROM (
+        SELECT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}} AS {{.Field}}{{end}} FROM {{.Theirs.Versions}} v
+        WHERE {{template "is cancelled" .}} AND {{.IsAstray}}) o
+    UNION ALL SELECT key FROM ({{template "overshot" .}}) overshot)
+{{- end}}) doubtful
+{{end}}
+
+{{/* The rows of a ledger of which ours would take the target past the source's number of copies, and whether it has reached that already. */}}
+{{define "overshot"}}
+SELECT key, sum(net) * (sum(held) - sum(shown)) >= 0 AS reached FROM (
+    SELECT {{.KeyOf "t"}} AS key, tine_weight AS held, 0 AS net, 0 AS shown FROM ({{template "rows" .Theirs}}) t
+    UNION ALL SELECT {{.KeyOf "o"}}, 0, CASE WHEN tine_deleted THEN -1 ELSE 1 END, 0 FROM ({{template "versions" .}}) o
+    UNION ALL SELECT {{.KeyOf "o"}}, 0, 0, tine_weight FROM (SELECT tine_weight {{template "found values" .}} FROM ({{template "rows" .Source}}) r) o
+) sides GROUP BY key HAVING sum(net) * (sum(held) + sum(net) - sum(shown)) > 0
 {{end}}
 
 {{/* Whether the stretch Main has a deletion, or a ledger's entry, of which the table Copy has no version. */}}

@@ -1,0 +1,83 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+)
+
+// A fork has a row without a key that main has received and does not hold. It goes unasked only if main really took it.
+func TestARefreshRemovesOnlyTheKeylessRowsThatMainTook(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		took bool
+		play func(t *testing.T, main, fork, other client.Branch)
+	}{
+		{"main removes it", true, func(t *testing.T, main, fork, _ client.Branch) {
+			landsIn(t, fork, main)
+			change(t, main, `DELETE FROM t`)
+		}},
+		{"a sibling removes it on the way", true, func(t *testing.T, main, fork, other client.Branch) {
+			landsIn(t, fork, other)
+			change(t, other, `DELETE FROM t`)
+			landsIn(t, other, main)
+		}},
+		{"main leaves it out", false, func(t *testing.T, main, fork, _ client.Branch) { landsWith(t, fork, main, excluding("t")) }},
+		{"a sibling leaves it out on the way", false, func(t *testing.T, main, fork, other client.Branch) {
+			landsWith(t, fork, other, excluding("t"))
+			landsIn(t, other, main)
+		}},
+		{"main takes theirs", false, func(t *testing.T, main, fork, _ client.Branch) {
+			change(t, main, `INSERT INTO t VALUES (1, 'mains')`)
+			require.True(t, settle(t, fork, main, "theirs").Landed)
+			change(t, main, `DELETE FROM t`)
+			landsIn(t, fork, main)
+		}},
+		{"a sibling takes theirs on the way", false, func(t *testing.T, main, fork, other client.Branch) {
+			change(t, other, `INSERT INTO t VALUES (1, 'siblings')`)
+			require.True(t, settle(t, fork, other, "theirs").Landed)
+			change(t, other, `DELETE FROM t`)
+			landsIn(t, other, main)
+		}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (n int UNIQUE, v text)`)
+			main, fork, other := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, fork, `INSERT INTO t VALUES (1, 'forks')`)
+			c.play(t, main, fork, other)
+			if c.took {
+				landsIn(t, main, fork)
+				requireRows(t, fork, `TABLE t`, "")
+			} else {
+				require.True(t, settle(t, main, fork, "theirs").Landed)
+				requireRows(t, fork, `TABLE t`, "(1,forks)")
+			}
+		})
+	}
+}
+
+func TestOursRepeatsNoChangeToKeylessRowsThatBothSidesUndid(t *testing.T) {
+	for _, c := range []struct {
+		name, sibling, then, want string
+		refused                   bool
+	}{
+		{name: "a removal", sibling: `DELETE FROM t`, want: "(1) (1)"},
+		{name: "an addition", sibling: `INSERT INTO t VALUES (1)`, want: "(1) (1)"},
+		{name: "a removal, in part", sibling: `DELETE FROM t`, then: `DELETE FROM t; INSERT INTO t VALUES (1)`, want: "(1)", refused: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1)`)
+			main, fork, sibling := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, sibling, c.sibling)
+			for _, target := range []client.Branch{fork, main} {
+				takesBack(t, landsWith(t, sibling, target, api.MergeRequest{}))
+			}
+			change(t, fork, c.then)
+			require.Equal(t, !c.refused, settle(t, main, fork, "ours").Landed)
+			requireRows(t, fork, `TABLE t`, c.want)
+		})
+	}
+}
