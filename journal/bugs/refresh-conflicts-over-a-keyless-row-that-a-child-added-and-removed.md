@@ -13,5 +13,6 @@ An entry outside those was applied, so its undoing is a later change and lands, 
 **Not built.** Looking for the child's removal among the versions, since the child may be reclaimed or on another row host. Recording a choice as a gap, which would bring the conflicts and refusals that gaps do.
 
 **Test.** The script of this name in `test/bugs/merges`, `TestARefreshRemovesOnlyTheKeylessRowsThatMainTook`, and `TestRandomLedgers`, which excuses less.
+`TestRefreshingATableWithoutAKey` expected the conflict for a row that main had taken and deleted. It now expects that to land, and the conflict for a row that was left out.
 
 **Cost.** One optional field in a receipt. A refresh that meets such a row reads the table on both sides. One choice keeps the conflict for all the rows that its source had written to that table by then.
