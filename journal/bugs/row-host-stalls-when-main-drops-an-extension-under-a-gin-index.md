@@ -6,8 +6,11 @@ It follows with a B-tree index, or if the index is dropped first and the host ha
 
 **Found by.** Whoever tried to break the fix to [extensions on row hosts](row-host-stalls-on-an-older-version-of-citext.md). It is older than that fix.
 
-**Cause.** Not traced. The column is kept as text for older forks, and the host seems to convert its copy while that still has the index.
+**Cause.** A column whose type goes with its extension becomes text in Tine's tables, and PostgreSQL then rebuilds its indexes as they were defined. An expression such as `tags -> 'a'` stalled the host too.
+On main, an index with `citext_pattern_ops` made `DROP EXTENSION citext CASCADE` itself fail.
 
-**Open.** No fix was tried.
+**Fix.** The conversion first drops the mirrors of the user's indexes on that column, except plain b-trees. No fork may read such a table any more.
 
-**Test.** The script of this name in `test/bugs/operating`.
+**Test.** The script of this name in `test/bugs/operating`, which gained both relatives.
+
+**Cost.** None known.

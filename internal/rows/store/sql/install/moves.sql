@@ -96,10 +96,17 @@ BEGIN
     PERFORM tine.release(('pg_' || kind)::regclass, needed)
     FROM tine.moves_in(moves) LEFT JOIN pg_type t ON kind = 'type' AND t.oid = object, unnest(ARRAY[object, typarray]) needed;
     PERFORM tine.release('pg_class'::regclass, typrelid) FROM tine.moves_in(moves) JOIN pg_type t ON kind = 'type' AND t.oid = object WHERE typrelid <> 0;
-    FOR change IN SELECT side, id, string_agg(format('ALTER %1$I DROP DEFAULT, ALTER %1$I TYPE %2$s%3$s', field, type, conversion), ', ') AS actions
+    FOR change IN SELECT side, id, string_agg(format('ALTER %1$I DROP DEFAULT, ALTER %1$I TYPE %2$s%3$s', field, type, conversion), ', ') AS actions,
+            array_agg(field) FILTER (WHERE type ^@ 'pg_catalog.text') AS lost
         FROM tine.moved_columns(moves) GROUP BY 1, 2 ORDER BY id, side::text DESC
     LOOP
         PERFORM tine.release('pg_class'::regclass, change.side), tine.note_rewrite(change.id);
+        -- Of the mirrors of the user's indexes, only a plain b-tree is sure to suit text.
+        EXECUTE coalesce((SELECT 'DROP INDEX ' || string_agg(indexrelid::regclass::text, ', ') FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am a ON a.oid = relam
+            WHERE indrelid = change.side AND relname ~ '_i\d+' AND (amname <> 'btree' OR indexprs IS NOT NULL OR indpred IS NOT NULL
+                OR EXISTS (SELECT FROM pg_opclass WHERE oid = ANY (indclass) AND NOT opcdefault))
+              AND EXISTS (SELECT FROM ONLY pg_depend JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+                WHERE (classid, objid, refclassid, refobjid) = (c.tableoid, c.oid, c.tableoid, indrelid) AND attname = ANY (change.lost))), '');
         EXECUTE format('DROP VIEW IF EXISTS tine_rows.l%s CASCADE; ALTER TABLE %s %s', change.id, change.side, change.actions);
         ids := ids || change.id;
     END LOOP;
