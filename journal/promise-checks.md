@@ -15,7 +15,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 8, all the work | `913a9f7` | 54 | 5 | 198,903 | 17, of 17 kinds | 82 to 114 | **Broken**: 1 `time` |
 | 9, all the work | `c92c2dd` | 61 | 12 | 295,023 | 34, of all 33 kinds | 78 to 261 | **Broken**: 4 `conflict`, 1 `hang`, 1 `time` |
 | 10, all the work | `4ffc66d` | 62 | 12 | 599,671 | 38, of all 33 kinds | 36 to 168 | **Broken**: 12 `conflict`. It was followed by run 11 because the code changed once more. |
-| 11, all the work | `9ad6632` | 63 | 12 | 538,313 | 38, of all 33 kinds | 13 to 107 | **Broken**: 18 `conflict`. See [Guarantees](../docs/guarantees.md#results). |
+| 11, all the work | `9ad6632` | 63 | 12 | 538,313 | 38, of all 33 kinds | 13 to 107 | **Broken**: 18 `conflict`. Judged again with [the stricter rules](#joins-and-what-since-leaves-out): 15 `join` besides. |
+| 12, all the work | `49fb307` | 71 | 12 | 303,774 | 33, of all 33 kinds | 79 to 153 | **Broken**: 15 `conflict`, 3 `hang`, 1 `rollouts`, and with the stricter rules 6 `join`. One `discard` and one `recovery` were the checker's own. |
 
 ## Breaches
 
@@ -47,6 +48,12 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 11 | `conflict` (P29) | In one web, four were refused after the revert of a child's merge that had carried an ancestor's work. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
 | 11 | `conflict` (P29) | A refresh was refused twice over a row without a key that a child had added and removed. | `D-refresh-conflicts-over-a-keyless-row-that-a-child-added-and-removed` |
 | 11 | `conflict` (P29) | A refresh was told that "the target has rewritten this table, and an earlier merge left that out". Its web had no exclusion, revert or choice for that table, and had passed main's changes between cousins. | Not traced. It resembles run 6's. |
+| 11, 12 | `join` (P33) | 15 and 6 merges with `--combine` were refused at changes that do not meet, though they had at most two bases. | `D-forks-that-have-both-taken-main-cannot-combine`, by the words of the refusal. For rows it has none, as in that case. |
+| 12 | `conflict` (P29) | In four webs, thirteen merges were refused over earlier changes that a `--since` had passed over. | `D-what-since-passed-over-cannot-land-later`, by the words of the refusal |
+| 12 | `conflict` (P29) | In one web, two were refused after the revert of a child's merge that had carried a later state of an ancestor. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
+| 12 | `hang`, `rollouts` (P52) | Two merges took 61 and 87 s, and one was given up after 152 s, which failed 1 of 954 episodes. Their calls kept meeting the recorder's timeout of six seconds. | [A merge whose caller hangs up starts afresh](bugs/a-merge-whose-caller-times-out-starts-afresh-for-ever.md). Why an attempt took so long, beyond the load and the faults, is not traced. |
+| 12 | `discard` | As a node was cut off, a discard was answered with 503, "the branches are discarded, but not every store has heard yet". | The judge takes any error with the word "discarded" for a live branch's. It is left as strict as it was. |
+| 12 | `recovery` | The run was killed while it searched the logs, after the last reads had finished with nothing leaked. | The pattern for crashes took minutes over lines of 70 KB, and is now anchored. Run again, it finds none. The search for secrets did not finish, so P68 is unchecked in this run. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
@@ -74,7 +81,30 @@ In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` 
 
 A second reader, who wrote none of the first three changes, found no replaced rule less strict than its promise. As a test, 10,537 verdicts of run 6's webs were falsified, one at a time: a refusal
 made to land, or a landing refused at one cell. The judge of `ac3c835` and the new one caught the same 10,200. In the others both allow either verdict.
-That is an old gap: wherever both sides changed a cell, a refusal passes, even with `--combine` or `--greatest`. So the webs show that a join is right, and not that one is made whenever it could be.
+That was an old gap: wherever both sides changed a cell, a refusal passed, even with `--combine` or `--greatest`.
+
+### Joins, and what `--since` leaves out
+
+The rule that let a later change land alone allowed more than the one outcome named above. It also allowed a repeated join, and the target's value to stay, in any later merge of that source.
+These rules replace it and close the old gap. `--corrupt` plants a wrong web for each. The judge of `49fb307` passes all nine, and this one catches all nine.
+
+| The merge | Must now | Planted as |
+|---|---|---|
+| Has a second `--since`, whose base holds newer versions | Leave those out too | `second_since_is_ignored` |
+| Carries an ancestor whose change an earlier join left out | Bring that change, or be refused | `plain_merge_skips_the_ancestor` |
+| Offers a new version with the value that was joined before | Be refused, without `--combine`. Only an exact repeat of the version may change nothing. | `rewritten_row_is_skipped` |
+| Has `--since`, and an earlier one passed over the same change | Be refused, or join the later change alone. Before, it could land whole. | `what_was_passed_over_lands` |
+| Brings an ancestor's change, which a fork had undone before it landed with `--since` | Not bring it back | `undone_change_comes_back` |
+| Has `--combine`, at most two bases, and changes that do not meet | Join them | `columns_are_not_joined` |
+| Has `--since` and `--combine`, and a later change that can land alone | Join it, the first time and while only that ancestor is left out | `later_change_is_not_joined`, `next_change_is_not_joined` |
+| Comes from a branch that has reverted a join with another's work, which the target holds | Be refused. Before, it had to land. | `reverted_join_is_passed_back` |
+
+The fourth and the last each allow an outcome that was a breach, since [Merging](../docs/merging.md) names it, and forbid the one that lost or leaked a change.
+
+Each of the 65 joins of runs 11 and 12 was also turned into a refusal. The old judge caught none, and this one 58. The other seven are at cells of which an earlier merge had left something out, where the manual allows a conflict.
+Those two runs break only the rule for joins. But at `49fb307` scripts show Tine doing what the second, fourth, fifth and last rows forbid, and refusing the repeated join of the seventh. So the webs seldom reach those states.
+
+The replay still demands that a revert land where a later merge removed the same file, or made the same directory. That is against P35, and must change with the fix.
 
 ## That the new checks can fail
 
@@ -84,6 +114,7 @@ On run 3's record, `--corrupt` caught all 46 corruptions, and on run 8's all 50.
 ## The other checker
 
 `make chaos CHAOS='--directory --bucket --seed 33'` passed just after `b05c58d`, at a load of 100 to 250: five minutes, 207,904 operations, 37 faults, 412 merges landed, and none of 3,517 rollouts failed.
+`make chaos` passed on `49fb307`: five minutes, 256,261 operations, 31 faults, 595 merges landed, and none of 4,884 rollouts failed.
 
 ## Run 4
 

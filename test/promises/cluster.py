@@ -334,7 +334,7 @@ class Rig:
             text, name = Path(path).read_text(errors='replace'), os.path.relpath(path, self.results)
             if self.secret in text:
                 self.note(k='secret', on=name)
-            if crash := re.search(r'^(panic: |fatal error: ).*|.*(PANIC: |terminated by signal (6|7|11)\b|panic serving).*', text, re.MULTILINE):
+            if crash := re.search(r'^(panic: |fatal error: ).*|^.*(PANIC: |terminated by signal (6|7|11)\b|panic serving).*', text, re.MULTILINE):
                 self.note(k='crash', on=name, why=crash[0])
 
 

@@ -8,6 +8,42 @@ def some(events, test):
     return found[len(found) // 2]
 
 
+def planted(*steps, family='part'):
+    """Adds a web that runs seldom make. `prepared` changes a row's column a, and its fork `winner` changes b.
+    Each further step is a fork, a write of the row, a revert of the first merge, or a merge with the row that it leaves, or None if it is refused."""
+    events = []
+    def add(kind, on, **rest): events.append({'k': f'{family} {kind}', 'web': 0, 'on': on, 's': 0, 'e': 0, 'line': 'planted'} | rest)
+    def fork(name, parent): add('fork', name, **{'from': parent})
+    def write(name, row): add('set', name, cells={'r0': row}, unsure=False)
+    def land(kind, on, row, **rest):
+        add(kind, on, id=len(events), dry=False, landed=bool(row), conflicts=[{'cell': 'r0', 'kind': 'both_changed', 'said': ''}] * (not row), **rest)
+        if row:
+            add('read', on, got={'r0': row})
+    def merge(name, row, since=None, combine=True, into='target'): land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, **{'from': name})
+    def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
+    start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
+             ('fork', 'winner', 'prepared'), ('write', 'winner', '0|a|b|-')]
+    for kind, *args in start + list(steps):
+        {'fork': fork, 'write': write, 'merge': merge, 'revert': revert}[kind](*args)
+    return lambda ev: ev.extend(events)
+
+
+ALONE = 'merge', 'winner', '0|-|b|-', 'prepared'
+PLANTED = [
+    ('second_since_is_ignored', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('fork', 'snapshot', 'winner'), ('write', 'winner', '1|a|b|c'),
+                                        ('merge', 'winner', '1|-|b|c', 'snapshot')), 'partial'),
+    ('plain_merge_skips_the_ancestor', planted(ALONE, ('merge', 'winner', '0|-|b|-', None, False)), 'partial'),
+    ('rewritten_row_is_skipped', planted(ALONE, ('write', 'winner', '1|a|b|-'), ('write', 'winner', '0|a|b|-'), ('merge', 'winner', '0|-|b|-', 'prepared', False)), 'partial'),
+    ('what_was_passed_over_lands', planted(('fork', 'sibling', 'prepared'), ('fork', 'snapshot', 'sibling'), ('merge', 'sibling', '0|-|-|-', 'snapshot'),
+                                           ('merge', 'winner', '0|a|b|-', 'prepared')), 'partial'),
+    ('undone_change_comes_back', planted(('write', 'winner', '0|-|-|-'), ('merge', 'winner', '0|-|-|-', 'prepared'), ('merge', 'prepared', '0|a|-|-')), 'partial'),
+    ('later_change_is_not_joined', planted(('merge', 'winner', None, 'prepared')), 'join'),
+    ('next_change_is_not_joined', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('merge', 'winner', None, 'prepared')), 'join'),
+    ('columns_are_not_joined', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', None), family='web'), 'join'),
+    ('reverted_join_is_passed_back', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', '0|a|b|c'), ('merge', 'target', '0|a|b|c', None, False, 'winner'),
+                                             ('revert', '0|-|-|c'), ('merge', 'target', '0|-|-|c', None, False, 'winner'), family='web'), 'conflict')]
+
+
 def corruptions():
     merged = lambda e: e['k'] == 'put' and 'token' in e and e['out'] == 'yes'
     def lose_write(ev):
@@ -123,7 +159,7 @@ def corruptions():
              unsound_answer: 'answer', never_reclaimed: 'leak', never_recovers: 'recovery', unlogged_merge: 'log', logged_twice: 'log', guard_gives_way: 'access',
              crashes: 'crash', logs_a_secret: 'secret', hangs: 'hang', rollouts_fail: 'rollouts', slow_recovery: 'time', refuses_unchanged: 'conflict',
              stale_answer: 'state', trigger_runs_twice: 'state', cut_skips_a_step: 'instant', synced_file_lost: 'local'}
-    return [(f.__name__, f, name) for f, name in names.items()] + [
+    return [(f.__name__, f, name) for f, name in names.items()] + PLANTED + [
         ('merge_brings_nothing', undone('web merge'), 'state'), ('revert_undoes_nothing', undone('web revert'), 'state'),
         ('crossing_merge_overwrites', overwrites('web merge'), 'conflict'), ('revert_overwrites', overwrites('web revert'), 'conflict'),
         ('merge_back_undoes_what_it_reverted', undoes_what_it_reverted('rgfo'), 'conflict')]

@@ -20,6 +20,7 @@ class Branch:
         self.late = set(parent.late if parent else ())  # (cell, value) that a failed call may write at any time
         self.merges, self.parent = [], parent
         self.began = dict(self.now)
+        self.cuts = parent.cuts if parent else frozenset()  # in its history, by forks and merges
         self.unseen = set(parent.unseen if parent else ())  # versions that it has received, and that a revert has left out
         self.twins = set(parent.twins if parent else ())  # versions of vague cells that a merge offered it again, perhaps as a new write of the same value
         self.gaps = {}  # by merge, the versions that its revert would leave out, and whether it would put them back instead
@@ -41,6 +42,15 @@ def joined(base, ours, theirs, greatest=False):
     return None if any(b != o != t != b for b, o, t in parts) else '|'.join(t if o == b else o for b, o, t in parts)
 
 
+def promised_join(e, cell, bases, ours, theirs):
+    """Whether docs/combining.md says that a merge joins two changes. Unlike lines, a column that both changed alike is a conflict."""
+    greatest = bool(e.get('greatest')) and cell[0] == 'r'
+    joins = {joined(base, ours, theirs, greatest) for base in bases}
+    if not e['combine'] or cell[0] not in 'rgfo' or cell == 'f/big' or 'dir' in (ours, theirs) or len(bases) > 2 or len(joins) != 1 or None in joins:
+        return False
+    return cell[0] in 'fo' or not any(o != b != t for base in bases for b, o, t in list(zip(*(v.split('|') for v in (base, ours, theirs))))[greatest:])
+
+
 def orphans(values):
     return [k for k, v in values.items() if v and k.startswith('f/') and k.count('/') > 1 and not values.get(k.rpartition('/')[0])]
 
@@ -54,6 +64,7 @@ class Web:
         self.added = defaultdict(int)  # by version, to the number of equal rows in the table with no key
         self.author = {}  # by version
         self.offered = defaultdict(set)  # by cell and the versions received, the values with which a source has been merged
+        self.cuts = []  # for each, the cuts before it and its cells
         self.vague = set()  # cells of which a version may have been written that changed no value
 
     def fail(self, promise, e, why):
@@ -71,7 +82,13 @@ class Web:
         """A row with no key has no identity, so each write adds or removes some equal rows, and a branch has the sum of those that it has received."""
         return sum(self.added[i] for i in ids)
 
+    def cut(self, b):
+        self.cuts.append((b.cuts, dict(b.now)))
+        b.cuts |= {len(self.cuts) - 1}
+        return b.cuts
+
     def fork(self, e, _):
+        self.cut(self.branches[e['from']])
         self.branches[e['on']] = Branch(self.branches[e['from']])
 
     def set(self, e, b):
@@ -132,6 +149,21 @@ class Web:
         common = [self.versions[i] for i in ids]
         return self.offered[cell, ids] or {v.value for v in common if not any(v.id in w.past for w in common)}
 
+    def shared(self, cell, source, target):
+        """A cell's value in each base of a merge: the latest cuts that both sides have."""
+        common = source.cuts & target.cuts
+        return [self.cuts[i][1].get(cell, NEVER).value for i in common.difference(*(self.cuts[i][0] for i in common))]
+
+    def demand_joins(self, e, target, cells, bases):
+        """Judges a merge's conflicts at those cells, given a function for a cell's bases."""
+        source = self.branches[e['from']]
+        for c in e['conflicts']:
+            if (cell := c['cell']) in cells and cell not in self.vague and c['kind'] == 'both_changed':
+                ours, theirs = source.now[cell].value, target.now[cell].value
+                self.n['webs: conflicts that --combine left'] += e['combine']
+                if promised_join(e, cell, values := bases(cell), ours, theirs):
+                    return self.broke('join', e, f"web {e['web']}: {cell} was not joined (bases, ours, theirs): {values, ours, theirs}: {c['said']}")
+
     def plan(self, e, target, cells):
         """Returns the versions that arrive, and what may become of each cell that both sides have changed."""
         source, plan, met = self.branches[e['from']], {}, {}
@@ -154,13 +186,15 @@ class Web:
             if cell[0] == 't':
                 met[cell] = str(max(self.count(source.received[cell] | target.received[cell]), 0) or '')
                 continue
-            # Both changed it. That may always be refused, and may land only in a way that loses neither change.
+            # Both changed it. That may be refused unless a join is promised, and may land only in a way that loses neither change.
             bases = self.bases(cell, source, target)
             joins = {joined(base, ours.value, theirs.value, e.get('greatest') and cell[0] == 'r') for base in bases} - {None} if e['combine'] and cell != 'f/big' else ()
             if cell[0] in 'fo' and ours.value == theirs.value not in ('', 'dir'):
                 met[cell] = ours  # the same contents are a later write too, which a revert must not overwrite
                 continue
             met[cell] = theirs if ours.value in (theirs.value, *bases) else ours if theirs.value in bases else min(joins) if joins else None
+        seen = {cell for cell in met if target.now[cell].id not in source.unseen}
+        self.demand_joins(e, target, seen, lambda cell: self.shared(cell, source, target))
         return plan, met
 
     def merge(self, e, target):
@@ -169,12 +203,15 @@ class Web:
         truncated = source.received['U'] != target.received['U']
         if self.land(e, target, plan, met, source.now, truncated):
             self.pass_gaps(e, source, target)
+            target.cuts |= self.cut(source)
             for cell, ids in source.received.items():
                 if cell[0] != 'x':
                     target.received[cell] |= ids
                     self.offered[cell, ids].add(source.now[cell].value)
             target.late |= {late for late in source.late if late[0][0] != 'x'}
             self.apply(e, target, plan)
+            gap, _ = target.gaps[e['id']]  # a join holds the source's change, and is left out with it
+            gap |= {target.now[cell].id for cell, end in plan.items() if isinstance(end, str) and cell[0] != 't' and source.now[cell].id in gap}
             self.n['webs: merges that landed'] += 1
 
     def pass_gaps(self, e, source, target):

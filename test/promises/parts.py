@@ -1,7 +1,8 @@
 """Judges the webs of parts.go, by "Leaving things out" and "Leaving earlier changes out" in docs/merging.md.
 
 What is left out is not received. A cell of which nothing has been left out is judged as in any web. For the others the documents
-allow a conflict, so the judge holds a merge that lands to a few outcomes, and learns which it was from the next read."""
+allow a conflict, unless --combine can land a later change alone. So the judge holds a merge that lands to a few outcomes,
+and learns which it was from the next read."""
 from collections import defaultdict
 
 from episodes import Branch, Web, joined
@@ -19,15 +20,24 @@ class Part(Web):
         self.declined = defaultdict(set)  # by branch, versions that no merge may offer it again
         self.excused = defaultdict(set)  # by branch, versions that a merge need not offer it
         self.left = set()  # cells of which something has been left out
+        self.dropped = set()  # those of them that a merge has passed over whole
         self.settled = set()  # cells that a choice, a join or equal changes have settled
-        self.open = {}  # by cell, the outcomes that the last merge was allowed, and what its source had received
-        self.alone = {}  # by version that a join of a later change alone wrote, the source's version
+        self.open = {}  # by cell, the outcomes that the last merge was allowed, what its source had received, and what stays owed
+        self.alone = {}  # by version that a join of a later change alone wrote, the source's version, and those under it that can still be merged
 
     def fork(self, e, b):
         super().fork(e, b)
         self.inherited[e['on']] = self.inherited[e['from']] | {e['from']: Branch(self.branches[e['from']])}
         self.merged_in[e['on']] = set(self.merged_in[e['from']])
         self.excused[e['on']] = set(self.excused[e['from']])
+
+    def taken(self, cell, source, target, base):
+        """The source's latest version that the target has joined alone, if this merge leaves out nothing newer, and brings nothing that is under it."""
+        has, omitted = target.received[cell], base.received[cell] if base else frozenset()
+        if joins := [(v, owed) for i, (v, owed) in self.alone.items() if i in has and v.id in source.received[cell] - has]:
+            version, owed = joins[-1]
+            if omitted <= has | version.past | {version.id} and owed <= has | omitted:
+                return version
 
     def outcomes(self, e, cell, source, target, base):
         """The versions or values that a cell may have once the merge has landed, where something of it is or was left out."""
@@ -41,9 +51,9 @@ class Part(Web):
         excused = self.excused[e['on']]
         stays = [theirs] * (ours.id in excused or ours.value in bases or bool(base) and ours.value == base.now[cell].value)
         alone = lambda under: [Alone(value) for value in [joined(under.value, ours.value, theirs.value)] if value and e['combine']]
-        if taken := [v for i, v in self.alone.items() if i in target.received[cell] and v.id in source.received[cell] - target.received[cell]]:
-            stays += alone(taken[-1]) + [theirs] * (ours.value == taken[-1].value)  # only what is new is joined again
-        if base and (under := base.now[cell]).id not in target.received[cell] | excused and under.value not in (theirs.value, *bases):
+        if taken := self.taken(cell, source, target, base):  # that version has arrived, and only what is new is joined again
+            return stays + ([theirs] if ours == taken else alone(taken))
+        if base and (under := base.now[cell]).id not in target.received[cell] and under.value not in (theirs.value, *bases):
             return stays + alone(under)  # it was written on top of a change that is left out
         if theirs.id in source.received[cell] or theirs.value in bases:
             return stays + [ours]
@@ -58,6 +68,9 @@ class Part(Web):
         left = self.left | earlier | {cell for cell in excluded if news[cell]}
         out = excluded | {cell for cell in earlier if source.now[cell] == base.now[cell] and cell not in self.settled | self.vague}
         plan, met = self.plan(e, target, [cell for cell in source.now if cell not in left | excluded])
+        # A later change must land alone if it can: the first time, and again as long as only that ancestor's work is left out.
+        again = {cell: taken for cell in earlier - self.dropped if not e['of_snapshot'] and (taken := self.taken(cell, source, target, base))}
+        self.demand_joins(e, target, (earlier - self.left | again.keys()) - out - self.settled, lambda cell: [again.get(cell, base.now[cell]).value])
 
         # With main in the web, what was left out may be another client's.
         doubtful = (left - out) | ({'?'} if any(v.on_main for v in self.versions[1:]) and (since or self.left or excluded) else set())
@@ -68,40 +81,43 @@ class Part(Web):
         plain = {cell: side for cell, side in choices.items() if cell not in left}
         if not self.land(e | {'conflicts': reported, 'choices': plain}, target, plan, met, source.now, False):
             return
+        # These are not left out whole: the target has some of their writes, or now gets those that the source has taken since its fork.
+        had = {self.author.get(i) for ids in target.received.values() for i in ids} | {b for b in self.merged_in[e['from']] if source.descends_from(b)}
+        # An ancestor that is left out whole can still be merged.
+        whole = lambda ids: {i for i in ids if not e['of_snapshot'] and not self.versions[i].on_main and self.author[i] not in had}
         for cell in left - out:
             ends = [{'ours': source, 'theirs': target}[choices[cell]].now[cell]] if cell in choices else self.outcomes(e, cell, source, target, base)
             if not ends:
                 return self.fail('partial', e, f'merge landed over a change that its source had not seen, or on one that it left out: {cell} '
                                                f'(ours, theirs): {source.now[cell].value, target.now[cell].value}')
-            self.open[cell] = ends, source.now[cell], source.received[cell], cell in choices
+            owed = whole(base.received[cell] - target.received[cell]) if base else set()
+            self.open[cell] = ends, source.now[cell], source.received[cell], cell in choices, owed
             self.n['parts: cells merged after something was left out'] += bool(news.get(cell)) and cell not in self.settled
-        # These are not left out whole: the target has some of their writes, or now gets those that the source has taken since its fork.
-        had = {self.author.get(i) for ids in target.received.values() for i in ids} | {b for b in self.merged_in[e['from']] if source.descends_from(b)}
         for cell in out:
             if cell in excluded and not (base and source.now[cell] == base.now[cell]):
                 self.declined[e['on']].add(source.now[cell].id)
-            # An ancestor that is left out whole can still be merged.
-            whole = {i for i in news[cell] if cell not in excluded and not e['of_snapshot'] and not self.versions[i].on_main and self.author[i] not in had}
-            self.excused[e['on']] |= news[cell] - whole
+            self.excused[e['on']] |= news[cell] - (whole(news[cell]) if cell not in excluded and news[cell] else set())
             self.n['parts: cells left out'] += bool(news[cell])
         self.excused[e['on']] |= self.excused[e['from']]
         for cell in news.keys() - left:
             target.received[cell] |= source.received[cell]
         self.merged_in[e['on']] |= self.merged_in[e['from']] | {b for b in self.branches.values() if source.descends_from(b)}
         target.late |= source.late
+        target.cuts |= self.cut(source) - (base.cuts if base else set())
         self.settled |= {*met, *choices}
-        self.left = left
+        self.left, self.dropped = left, self.dropped | out & left
         self.apply(e, target, plan)
         self.n['parts: merges that landed' + ' with since' * bool(since) + ' with exclusions' * bool(e.get('exclude'))] += 1
 
     def read(self, e, b):
-        for cell, (ends, ours, received, chosen) in self.open.items():
+        for cell, (ends, ours, received, chosen, owed) in self.open.items():
             got = e['got'].get(cell, '')
             end = next((end for end in ends if getattr(end, 'value', end) == got), ends[0])
             if isinstance(end, Alone):  # the target's own write, which settles nothing
-                self.alone[len(self.versions)] = ours
+                self.alone[len(self.versions)] = ours, owed
             elif chosen or isinstance(end, str) or end.value == ours.value:
-                if isinstance(end, str) or end != ours and ours.id not in b.received[cell]:
+                # A change that undoes an ancestor's settles nothing: that ancestor's merge must not bring its own back.
+                if isinstance(end, str) or end != ours and ours.id not in b.received[cell] and (chosen or not owed):
                     self.settled.add(cell)
                 b.received[cell] |= received
             if isinstance(end, str):
