@@ -17,8 +17,11 @@ func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]ui
 	return ask.All[uint32](ctx, ld.Pool, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
 }
 
+// maxLead is the most keys that a merge into a branch draws from main's copy of a sequence, to take it past the branch's.
+const maxLead = 100_000
+
 // rejoined returns the sequences of the target, a branch, with main's in place of each that a branch made and main has since
-// been given, if the source has that. One stays the target's own while it is ahead of main's, which would repeat its keys.
+// been given, if the source has that. One stays the target's own while it is further ahead than a branch may draw from main's.
 func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
 	sequences = slices.Clone(sequences)
 	for i, own := range sequences {
@@ -29,18 +32,56 @@ func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) (
 		if mains == nil || mains.Real != nil || mains.Shape() != own.Shape() {
 			continue
 		}
-		targets, cuts := st.target.Arrays()
-		caughtUp, err := ask.One[bool](ctx, st.conn, `
-			SELECT ((mains.last_value::numeric - own.last_value) / $1::int8 + mains.is_called::int - own.is_called::int >= 0) IS TRUE
-			FROM tine.sequence_state($2) mains, tine.state_in(tine.position($3, $4, $5::text[]::pg_snapshot[]), tine.own_readings($6), $7) own`,
-			own.Shape().Increment, mains.OID, own.OID, targets, cuts, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target)))
+		lead, err := st.leadOf(ctx, own, mains)
 		if err != nil {
 			return nil, err
-		} else if caughtUp {
+		} else if lead.allowed(own.Shape()) {
 			sequences[i] = own.DrawingFrom(mains)
 		}
 	}
 	return sequences, nil
+}
+
+// lead is where the target's copy of a sequence stands, and by how many keys that is ahead of main's. Either may be unknown.
+type lead struct {
+	value  *int64
+	called *bool
+	keys   *float64
+}
+
+func (st *staging) leadOf(ctx context.Context, own, mains *schema.Sequence) (l lead, err error) {
+	targets, cuts := st.target.Arrays()
+	err = st.conn.QueryRow(ctx, `
+		SELECT own.last_value, own.is_called, ((own.last_value::numeric - mains.last_value) / $1::int8 + own.is_called::int - mains.is_called::int)::float8
+		FROM tine.sequence_state($2) mains, tine.state_in(tine.position($3, $4, $5::text[]::pg_snapshot[]), tine.own_readings($6), $7) own`,
+		own.Shape().Increment, mains.OID, own.OID, targets, cuts, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target))).Scan(&l.value, &l.called, &l.keys)
+	return l, err
+}
+
+// allowed reports whether a branch could have drawn that far from main's copy: see tine_run.draw. Branches share its first half at least.
+func (l lead) allowed(shape schema.Shape) bool {
+	if l.keys == nil || *l.keys <= 0 {
+		return l.keys != nil
+	}
+	end := shape.Max
+	if shape.Increment < 0 {
+		end = shape.Min
+	}
+	left := ((float64(shape.Start)+float64(end))/2 - float64(*l.value)) / float64(shape.Increment)
+	return !shape.Cycle && left > 0 && *l.keys <= min(max(left/64, 1000), maxLead)
+}
+
+// passOwn takes main's copy of a sequence past the keys that the target drew from its own, which it has just given up.
+func (st *staging) passOwn(ctx context.Context, own, mains *schema.Sequence) error {
+	l, err := st.leadOf(ctx, own, mains)
+	if err != nil || l.keys == nil || own.Shape().Cycle {
+		return err
+	}
+	// The last key that it draws is the last that the target has used, or a later one.
+	_, err = st.conn.Exec(ctx, `SELECT tine.note_use($1, $2, 0, $3, $4, tine.next_order()),
+		CASE WHEN $6::int8 > 0 THEN tine.draw_beyond($2, $5, $3::int8::numeric - $5::int8 * (NOT $4)::int - sign($5::int8::numeric), $6) END`,
+		st.plan.Target.Branch, mains.OID, l.value, l.called, own.Shape().Increment, int64(max(0, min(*l.keys, maxLead))))
+	return err
 }
 
 // advanceSequences moves the target's sequences past what the source may have drawn elsewhere. It moves none back.
@@ -67,6 +108,13 @@ func (st *staging) advanceSequences(ctx context.Context) error {
 			return err
 		}
 		return st.passReplaced(ctx)
+	}
+	for _, own := range st.found.Sequences {
+		if mains := schema.Counterpart(st.theirs.Sequences, own); own.Real != nil && mains != nil && mains.Real == nil {
+			if err := st.passOwn(ctx, own, mains); err != nil {
+				return err
+			}
+		}
 	}
 	var taken []uint64
 	for _, cut := range st.plan.Layers {

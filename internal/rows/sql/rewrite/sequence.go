@@ -77,7 +77,11 @@ func (t *Translation) standIn(function string, s *schema.Sequence, rest string) 
 		if shape.Increment < 0 {
 			bound = &shape.Min
 		}
-		return fmt.Sprintf("tine_run.nextval(%s, '{%s}', %s, %s)", s.Arguments(), strings.Join(t.fedBy(s), ","), within(shape, ceiling), within(shape, bound))
+		columns := "NULL"
+		if fed := t.fedBy(s); fed != nil || s.Real != nil {
+			columns = "'{" + strings.Join(fed, ",") + "}'"
+		}
+		return fmt.Sprintf("tine_run.nextval(%s, %s, %s, %s)", s.Arguments(), columns, within(shape, ceiling), within(shape, bound))
 	default:
 		return fmt.Sprintf("tine_run.%s(%d::oid)", function, s.OID)
 	}

@@ -88,6 +88,28 @@ BEGIN
     RETURN tine_run.position(sequence);
 END $$;
 
+-- Draws from one of main's sequences that a merge has brought. The branch's cut has no reading of it, so each key is
+-- compared with the furthest that the lineage has drawn or taken in.
+CREATE OR REPLACE FUNCTION tine_run.draw_brought(sequence oid, name name, shape int8[], columns text[]) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    direction CONSTANT numeric := sign(shape[1]::numeric);
+    latest CONSTANT int8 := tine_run.drawn() ->> sequence::text;
+    taken CONSTANT jsonb := tine.furthest_reading(sequence, shape[1], tine_run.branch(), tine_run.field(10)::int8[]); -- before the draw, which others may overtake
+    held int8 := direction * greatest(CASE WHEN (taken ->> 1)::bool THEN direction * (taken ->> 0)::int8 END, direction * latest);
+    value int8;
+BEGIN
+    IF tine.sequence_file(sequence) IS NOT NULL AND ((tine.sequence_options(sequence)).seqincrement = shape[1]) IS NOT FALSE THEN
+        value := tine.draw_beyond(sequence, shape[1], CASE shape[4] WHEN 0 THEN held END, 0);
+    END IF;
+    IF value BETWEEN shape[2] AND shape[3] AND (shape[4] = 1 OR (value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
+        RETURN value;
+    END IF;
+    held := tine.last_held(coalesce(taken, 'null'), shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
+    sequence := tine_run.go_on_alone(sequence, name, shape, taken, held);
+    RETURN tine.draw(sequence);
+END $$;
+
 -- Draws from one of main's sequences, which main may have set back, reshaped or dropped since the branch's cut.
 -- The branch shares it for as long as it gives keys beyond those that the branch holds.
 --
@@ -106,8 +128,10 @@ DECLARE
     held int8;
     value int8;
 BEGIN
-    IF inherited IS NULL AND (columns = '{}' OR tine.sequence_file(sequence) IS NOT NULL) THEN -- a branch made it, or a merge brought it
+    IF inherited IS NULL AND columns = '{}' AND tine.sequence_file(sequence) IS NULL THEN -- a branch made it
         RETURN tine.draw(sequence);
+    ELSIF inherited IS NULL THEN
+        RETURN tine_run.draw_brought(sequence, name, shape, columns);
     END IF;
     latest := tine_run.drawn() ->> sequence::text;
     IF tine.sequence_file(sequence) = file THEN
@@ -131,7 +155,7 @@ BEGIN
             NULL;
         END;
     END IF;
-    held := tine.last_held(coalesce(inherited, 'null'), shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
+    held := tine.last_held(inherited, shape[1] > 0, columns, latest, tine_run.field(3)::int8[]);
     IF value BETWEEN shape[2] AND shape[3] AND ((value::numeric - held) * shape[1] > 0) IS NOT FALSE THEN
         RETURN value;
     END IF;
@@ -139,8 +163,9 @@ BEGIN
     RETURN tine.draw(sequence);
 END $$;
 
--- Draws from source, which stands for sequence in a branch. columns are as tine.last_held takes them. ceiling ends branches'
--- share of the sequence as described, and bound any position. Each is NULL if it is out of reach.
+-- Draws from source, which stands for sequence in a branch. columns are as tine.last_held takes them, and empty
+-- only if a branch made the sequence. ceiling ends branches' share of the sequence as described, and bound any position.
+-- Each is NULL if it is out of reach.
 CREATE OR REPLACE FUNCTION tine_run.draw(sequence oid, name name, shape int8[], columns text[], ceiling int8, bound int8, source oid) RETURNS int8
 LANGUAGE plpgsql AS $$
 DECLARE

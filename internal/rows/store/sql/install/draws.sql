@@ -15,6 +15,28 @@ BEGIN
     RETURN (tine.sequence_options(sequence)).seqcache > 1 AND (tine.last_drawn(sequence)::numeric - held) * increment >= 0;
 END $$;
 
+-- How many more keys this session may be given from a range that was set aside earlier. A row host has its own.
+CREATE OR REPLACE FUNCTION tine.keys_set_aside(sequence oid, increment int8) RETURNS int8
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN (tine.sequence_options(sequence)).seqcache - 1;
+END $$;
+
+-- Draws until a key is beyond held, and returns the last. It gives up after what was set aside, one fresh key, and spare more.
+CREATE OR REPLACE FUNCTION tine.draw_beyond(sequence oid, increment int8, held numeric, spare int8) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    value int8 := tine.draw(sequence);
+    tries numeric;
+BEGIN
+    WHILE (value::numeric - held) * increment <= 0 LOOP
+        tries := coalesce(tries - 1, tine.keys_set_aside(sequence, increment)::numeric + 1 + spare);
+        EXIT WHEN (tries > 0) IS NOT TRUE;
+        value := tine.draw(sequence);
+    END LOOP;
+    RETURN value;
+END $$;
+
 -- The readings of some sequences, by OID. The caller's snapshot may precede a restart, which makes one null.
 -- Before PostgreSQL 18, only a query reads a sequence that has not been called.
 DO $$ BEGIN
@@ -103,6 +125,16 @@ BEGIN
     RETURN (SELECT readings -> sequence::text FROM tine.draws d WHERE d.marker = reading.marker);
 END $$;
 
+-- The furthest of a branch's uses of a sequence and of its ancestors' cuts' readings, or NULL.
+CREATE OR REPLACE FUNCTION tine.furthest_reading(sequence oid, increment int8, branch int8, markers int8[]) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (SELECT jsonb_build_array(value, called) FROM (
+        SELECT u.value, u.called FROM tine.uses u WHERE (u.branch, u.sequence) = ($3, $1)
+        UNION ALL SELECT (readings -> $1::text ->> 0)::int8, (readings -> $1::text ->> 1)::bool FROM tine.draws WHERE marker = ANY (markers)) known
+        WHERE value IS NOT NULL ORDER BY value * sign(increment::numeric) DESC, called DESC LIMIT 1);
+END $$;
+
 -- A sequence as a branch shows it, given its own readings and its ancestors' cuts, nearest first.
 -- One that nobody has used is at its start. The state is NULL if a cut could not read it.
 CREATE OR REPLACE FUNCTION tine.state_in(sequence oid, own jsonb, markers int8[], OUT last_value int8, OUT is_called bool)
@@ -134,7 +166,8 @@ BEGIN
     END IF;
 END $$;
 
--- Moves a merge's target, with its cuts, up to the readings of the source's cuts that it takes in.
+-- Moves a merge's target, with its cuts, up to the readings of the source's cuts that it takes in. It keeps a first reading even of
+-- a sequence that is at its start, which main may drop.
 CREATE OR REPLACE FUNCTION tine.take_readings(target int8, markers int8[], taken int8[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -144,18 +177,19 @@ BEGIN
     FROM (SELECT DISTINCT jsonb_object_keys(readings)::oid FROM tine.draws WHERE marker = ANY (taken)) used (sequence),
         tine.state_in(sequence, '{}', taken) ours, tine.state_in(sequence, own, markers) theirs, tine.sequence_options(sequence) options
     WHERE sequence <> 0 AND ours.last_value IS NOT NULL
-      AND ((ours.last_value::numeric - theirs.last_value) / seqincrement + ours.is_called::int - theirs.is_called::int > 0) IS NOT FALSE;
+      AND ((ours.last_value::numeric - theirs.last_value) / seqincrement + ours.is_called::int - theirs.is_called::int > 0
+           OR NOT own ? sequence::text AND NOT EXISTS (SELECT FROM tine.draws WHERE marker = ANY (markers) AND readings ?| ARRAY[sequence::text, '0'])) IS NOT FALSE;
 END $$;
 
 -- The last key that a lineage may hold, given the reading of its cut of main, the columns that the sequence feeds
--- (side tables, field, and so on) and the session's last key. Main's rows are searched only if there is no reading.
+-- (side tables, field, and so on, or NULL) and the session's last key. Main's rows are searched only if there is no reading.
 CREATE OR REPLACE FUNCTION tine.last_held(inherited jsonb, rising bool, columns text[], drawn int8, branches int8[]) RETURNS int8
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     last CONSTANT text := CASE WHEN rising THEN 'max' ELSE 'min' END;
     keys int8[] := ARRAY[drawn, CASE WHEN (inherited ->> 1)::bool THEN (inherited ->> 0)::int8 END];
 BEGIN
-    FOR n IN 1 .. cardinality(columns) BY 2 LOOP
+    FOR n IN 1 .. coalesce(cardinality(columns), 0) BY 2 LOOP
         EXECUTE format($sql$
             SELECT $1 || ARRAY(
                 SELECT (SELECT %3$s(%2$I)::int8 FROM tine_rows.v%1$s WHERE tine_branch = b) FROM unnest($2) b)

@@ -178,6 +178,13 @@ BEGIN
        AND pg_sequence_last_value(to_regclass(tine.block('until', sequence, increment))) <= pg_snapshot_xmax(tine_run.field(5)::pg_snapshot)::text::int8;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.keys_set_aside(sequence oid, increment int8) RETURNS int8
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN greatest(0, (pg_sequence_last_value(to_regclass(tine.block('last', sequence, increment)))::numeric
+        - pg_sequence_last_value(to_regclass(tine.block('next', sequence, increment)))) / increment);
+END $$;
+
 CREATE OR REPLACE FUNCTION tine.read_sequences(sequences oid[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
