@@ -122,7 +122,7 @@ func (b *builder) columns(was, t *schema.Table, emptied bool) {
 	for i, c := range t.Columns {
 		if now[i] == nil {
 			earlier := c.Missing
-			if earlier == "" && strings.HasPrefix(plainDefault(&c), "NULL::") { // which overrides a domain's default
+			if earlier == "" && (strings.HasPrefix(plainDefault(&c), "NULL::") || beganNull(b.to, &c)) { // which overrides a domain's default
 				earlier = "NULL"
 			}
 			b.before("ALTER TABLE %s ADD %s%s", t.SQL(), bareColumn(&c), clause(" DEFAULT ", earlier))
@@ -170,11 +170,14 @@ func (b *builder) finishColumn(t *schema.Table, was, c *schema.Column) {
 		b.after("%s", addNotNull(t.Name, c))
 	}
 	if c.Identity != "" && was.Identity == "" {
-		options := ""
+		sequence := &schema.Sequence{Type: c.Type}
 		if i := slices.IndexFunc(b.to.Sequences, func(s *schema.Sequence) bool { return s.Name == *c.Sequence }); i >= 0 {
-			options = b.to.Sequences[i].Options
+			sequence = b.to.Sequences[i]
 		}
-		b.after("%s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", alter, identityKinds[c.Identity], c.Sequence.SQL(), options)
+		b.after("%s ADD GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", alter, identityKinds[c.Identity], c.Sequence.SQL(), sequence.Options)
+		if sequence.Type != c.Type { // LIKE makes it a bigint, whatever the column is
+			b.after("ALTER SEQUENCE %s AS %s %s", sequence.SQL(), sequence.Type, sequence.Options)
+		}
 	} else if c.Identity != "" && c.Identity != was.Identity {
 		b.after("%s SET GENERATED %s", alter, identityKinds[c.Identity])
 	}

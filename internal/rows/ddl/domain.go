@@ -56,6 +56,16 @@ func domainOf(catalog *schema.Catalog, c *schema.Column) *schema.Type {
 	return nil
 }
 
+// beganNull reports whether a branch's earlier rows hold NULL in a column that it added, although its domain now has a default.
+// A domain that has since come to refuse NULL leaves no such row.
+func beganNull(catalog *schema.Catalog, c *schema.Column) bool {
+	t := domainOf(catalog, c)
+	if t == nil || t.Domain.Default == "" || !Root(c).Extra || Root(c).Missing != "" || c.Generated != "" {
+		return false
+	}
+	return !t.Domain.NotNull && !slices.ContainsFunc(t.Domain.Checks, func(check schema.Check) bool { return check.Definition == "CHECK ((VALUE IS NOT NULL))" })
+}
+
 // withDomainDefaults returns the table with the default of its domain in catalog for each column that has none of its own.
 // No definition of a table shows those, so no merge of tables brings them.
 func withDomainDefaults(table *schema.Table, catalog *schema.Catalog) *schema.Table {

@@ -203,6 +203,7 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 			return err
 		}
 	}
+	st.followRenames()
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
@@ -213,6 +214,23 @@ func (st *staging) migrate(ctx context.Context, owner string, m *ddl.Merge, merg
 		return err
 	}
 	return st.tie(ctx, merged, nil)
+}
+
+// followRenames has the source's rows read with the names that the merge has just given to main's types.
+func (st *staging) followRenames() {
+	era := schema.Renames(st.found, st.theirs)
+	readable := func(tables []*schema.Table) []*schema.Table {
+		tables = slices.Clone(tables)
+		for i, table := range tables {
+			tables[i] = era.Readable(table)
+		}
+		return tables
+	}
+	if era.Moves != nil {
+		base := *st.base
+		base.Tables = readable(base.Tables)
+		st.base, st.written = &base, readable(st.written)
+	}
 }
 
 func (st *staging) refresh(ctx context.Context, owner string, views []*schema.View) error {

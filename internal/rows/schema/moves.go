@@ -131,6 +131,28 @@ func (e Era) typ(t *Type) *Type {
 	return &moved
 }
 
+// Renames returns the moves of the types that two catalogs of main's have under different names.
+func Renames(before, after *Catalog) (e Era) {
+	for _, was := range before.Types {
+		if i := slices.IndexFunc(after.Types, func(t *Type) bool { return t.OID == was.OID }); i >= 0 && after.Types[i].Home() != was.Home() {
+			e.Moves = append(e.Moves, Move{Kind: MovedType, From: was.Home(), To: after.Types[i].Home()})
+		}
+	}
+	return e
+}
+
+// Readable returns a table spelled as after the era, if that is needed to read it. Only a column that is kept as text names its type.
+func (e Era) Readable(t *Table) *Table {
+	for i := range t.Columns {
+		for c := &t.Columns[i]; c != nil; c = c.Was {
+			if name, _ := SplitName(c.Stored); c.Extra && findMove(e.Moves, MovedType, name) != nil {
+				return e.table(t)
+			}
+		}
+	}
+	return t
+}
+
 func (e Era) view(v *View) *View {
 	if v.Rows == nil || e.table(v.Rows) == v.Rows {
 		return v

@@ -36,6 +36,9 @@ func (t *Translation) do(s *pg.DoStmt) {
 		option := n.GetDefElem()
 		if text := option.Arg.GetString_().GetSval(); option.Defname == "as" {
 			body := t.inside(analysis.Definition, t.Path)
+			if !t.asked.Generated {
+				body.written = text
+			}
 			option.Arg = pg.MakeStrNode(body.plpgsql(ddl.Recheck(t.Catalog, text), t.Site == analysis.Client))
 		} else if text != "plpgsql" {
 			panic(unsupported("DO in language %s", text))

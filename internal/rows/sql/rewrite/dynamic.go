@@ -116,7 +116,7 @@ func (t *Translation) executed(source string) (key, translated string) {
 	_ = json.Unmarshal([]byte(source), &wanted)
 	known, u := t.branch.translations.alterations, t.under(wanted.Generation, wanted.Path)
 	u.Enter(analysis.Piece)
-	u.lasting = true
+	u.lasting, u.written = true, wanted.Text
 	u.Temp, u.alters, u.transitions = slices.Concat(t.Temp, wanted.Temp), wanted.Alters, wanted.Tables
 	if known != nil {
 		u.Temp = append(u.Temp, known.temp...)

@@ -97,7 +97,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 
 	inner := t.nested(path)
 	inner.Enter(analysis.Body)
-	inner.transitions, inner.alters = tables, t.alters
+	inner.transitions, inner.alters, inner.written = tables, t.alters, body
 	inner.objects.Variables = alias.NewVariables()
 	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
 	var results []*bind.Type

@@ -33,6 +33,7 @@ type Translation struct {
 	// What a routine's statement knows of it.
 	alters      bool              // it may change the schema as it runs; see block.go
 	transitions views.Transitions // of the trigger that it serves
+	written     string            // the body, or the text of the EXECUTE, as the user wrote it
 
 	// What the passes have found.
 	objects    alias.Pass
@@ -134,6 +135,9 @@ func (t *Translation) nested(path []string) *Translation { return t.start(analys
 func (t *Translation) inside(site analysis.Site, path []string) *Translation {
 	inner := t.start(site, path)
 	inner.Temp, inner.alters = t.Temp, t.alters
+	if site == analysis.Piece {
+		inner.written = t.written
+	}
 	return inner
 }
 

@@ -83,7 +83,7 @@ func lackedType(sql string) (lacked *pgconn.PgError) {
 // isFormerName reports whether the user has named one of main's types that the branch has since renamed.
 // Tine's own SQL calls it that too, and always with its schema.
 func (t *Translation) isFormerName(n *pg.TypeName, name schema.Name) bool {
-	if name.Schema != "" {
+	if name.Schema != "" && !t.Routine {
 		at := int(n.Location)
 		if t.Site != analysis.Client || t.asked.Generated || at < 0 || at >= len(t.SQL) ||
 			!strings.HasPrefix(strings.ToLower(strings.TrimPrefix(t.SQL[at:], `"`)), strings.ToLower(name.Schema)) {
@@ -92,5 +92,20 @@ func (t *Translation) isFormerName(n *pg.TypeName, name schema.Name) bool {
 	}
 	return slices.ContainsFunc(t.Schemas(name), func(in string) bool {
 		return slices.ContainsFunc(t.Catalog.Types, func(own *schema.Type) bool { return own.Home() == schema.Name{Schema: in, Name: name.Name} })
-	})
+	}) && (name.Schema == "" || !t.Routine || writesName(t.written, name))
+}
+
+// writesName reports whether a text has a qualified name, outside its comments and strings.
+func writesName(text string, name schema.Name) bool {
+	scanned, _ := pg.Scan(text)
+	tokens := scanned.GetTokens()
+	is := func(k *pg.ScanToken, part string) bool {
+		return slices.Equal(identifiers(text[k.Start:k.End]), []string{part})
+	}
+	for i := 2; i < len(tokens); i++ {
+		if tokens[i-1].Token == pg.Token_ASCII_46 && is(tokens[i-2], name.Schema) && is(tokens[i], name.Name) {
+			return true
+		}
+	}
+	return false
 }

@@ -90,6 +90,22 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.grants_lock() RETURNS int8
 LANGUAGE sql IMMUTABLE RETURN hashtextextended('tine grants', 0);
 
+-- Whether a statement may change a row of pg_class under a lock that lets readers pass, and so meet tine.hand_over's grant.
+-- A wrong guess that it does costs only a wait.
+CREATE OR REPLACE FUNCTION tine.passes_readers(tag text) RETURNS bool
+LANGUAGE sql RETURN tag IN ('GRANT', 'REVOKE', 'CREATE TRIGGER', 'ALTER SEQUENCE')
+    OR tag IN ('ALTER TABLE', 'ALTER MATERIALIZED VIEW') AND current_query() ~* '\m(re)?set\s*\(';
+
+-- Takes a reader's lock on a view or sequence. LOCK would refuse most, and a query would be planned, which runs the user's functions.
+CREATE OR REPLACE FUNCTION tine.lock_as_reader(relation text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('PREPARE tine_reader AS SELECT FROM %s', relation);
+    DEALLOCATE tine_reader;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR feature_not_supported THEN -- such as a view that reads itself
+    NULL;
+END $$;
+
 -- As with tine.share_schema, it is the merge that gives way.
 CREATE OR REPLACE FUNCTION tine.share_grants() RETURNS void
 LANGUAGE sql SET deadlock_timeout = '10s' RETURN pg_advisory_xact_lock_shared(tine.grants_lock());
@@ -113,6 +129,8 @@ BEGIN
     LOOP
         IF o.lockable THEN
             EXECUTE format('LOCK TABLE ONLY %s IN ACCESS SHARE MODE', o.name);
+        ELSIF o.kind <> 'SCHEMA' THEN
+            PERFORM tine.lock_as_reader(o.name);
         END IF;
         EXECUTE format('GRANT ALL ON %s %s TO %I', o.kind, o.name, stand_in);
     END LOOP;

@@ -287,7 +287,7 @@ BEGIN
         PERFORM tine.loosen();
         RETURN;
     END IF;
-    IF TG_TAG IN ('GRANT', 'REVOKE', 'CREATE TRIGGER') AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
+    IF tine.passes_readers(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN
         PERFORM tine.share_grants();
     END IF;
     PERFORM tine.follow_upgrade() WHERE NOT drops_index;
