@@ -6,6 +6,6 @@
 
 **Cause.** A fork notices a restart by the reading of the sequence in its cut. It has [none for a sequence that came by a merge](fork-and-main-draw-the-same-numbers-once-its-sequence-has-landed.md).
 
-**Fix.** None was tried. It is open.
+**Fix.** The same as for [a sequence that the fork made](fork-repeats-its-numbers-when-main-restarts-a-sequence-that-the-fork-made.md), at the same cost.
 
-**Test.** `test/bugs/migrations/D-fork-misses-mains-restart-of-a-sequence-that-a-merge-brought`, marked as open. It passes if the table is older than the fork.
+**Test.** The script of this name in `test/bugs/migrations`.

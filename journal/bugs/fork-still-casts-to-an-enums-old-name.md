@@ -10,6 +10,6 @@
 
 **Test.** The script of this name in `test/bugs/migrations`.
 
-**Cost.** None. The body of a function can still use the old name with its schema.
+**Cost.** None. The body of a function [could still](function-in-a-fork-still-casts-to-an-enums-old-name.md) use the old name with its schema.
 
 **Tried afterwards.** It held for swapping an enum for a new one of the same name in one transaction, and for a rename under defaults, checks, a partial index, a view and a function. Adding a column of the renamed type met [an older bug](fork-that-renames-an-enum-and-adds-a-column-of-it-cannot-land.md).

@@ -6,6 +6,10 @@
 
 **Cause.** A fork [keeps its own copy of a landed sequence](fork-and-main-draw-the-same-numbers-once-its-sequence-has-landed.md) while it has drawn further than main, or it would repeat its own keys.
 
-**Fix.** None was tried. It is open.
+**Fix.** The refresh draws from main's copy until that is past the fork's (`passOwn`), and the fork goes over to it. That was once rejected, since a branch could use up main's sequence. So it draws only what a branch may draw anyway, within the first half of the sequence, and 100,000 keys at most.
 
-**Test.** `test/bugs/migrations/B-fork-that-has-drawn-further-repeats-mains-numbers`, marked as open. It passes if main makes the table.
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** A refresh can leave a gap in main's numbers, as a fork's own draws do.
+
+**Still open.** A fork that is further ahead, or ahead in a sequence that cycles, keeps its own copy: `B-fork-that-is-far-ahead-repeats-mains-numbers`. Only `setval` could move main's that far in bounded time, and it takes the sequence back if others get there first. A row host cannot call it.

@@ -4,8 +4,10 @@
 
 **Found by.** Whoever tried to break the fix to [an enum's old name](fork-still-casts-to-an-enums-old-name.md). It is older than that fix.
 
-**Cause.** Not traced. Something in the landing of rows names the new column's type as it was before the merge renamed it.
+**Cause.** A fork keeps an added column as text, and reading it casts to the type's real name. The merge renames the type before it reads the rows. Moving the type to another schema did the same.
 
-**Open.** No fix was tried.
+**Fix.** Such tables are spelled with the new names before their rows land (`followRenames`).
 
 **Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None.

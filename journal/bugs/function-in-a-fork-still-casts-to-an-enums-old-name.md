@@ -4,8 +4,10 @@
 
 **Found by.** Whoever fixed refreshes, by reading. A tester then confirmed it.
 
-**Cause.** Not traced. A statement's casts [are held to the fork's names](fork-still-casts-to-an-enums-old-name.md). The body's qualified name seems to reach main's type.
+**Cause.** Tine's own SQL calls the type by its real name, with its schema. Only in a client's statement was that [told from the user's](fork-still-casts-to-an-enums-old-name.md).
 
-**Fix.** None was tried. It is open.
+**Fix.** In a function, a `DO` block or an `EXECUTE`, the old name is refused if the user's text has it, outside comments and strings (`writesName`).
 
-**Test.** `test/bugs/migrations/B-function-in-a-fork-still-casts-to-an-enums-old-name`, marked as open. It passes if main does the rename.
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None.

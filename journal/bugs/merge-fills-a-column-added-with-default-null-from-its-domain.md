@@ -9,8 +9,9 @@ The same happened when main changed the domain's default meanwhile: they held th
 
 **Fix.** A column whose own default is NULL is added with that.
 
-**Still open.** If the fork has since dropped or changed that default, its description does not tell this from a domain with constraints, whose rows land whole. Adding every such column with NULL would fail on a domain that refuses it.
+**Second fix.** That missed a fork that had since dropped or changed the default, or given the domain one afterwards. A column that the fork keeps beside its rows, with no value for earlier ones, is now added with NULL too (`beganNull`).
+The first try refused a fork that filled the column and then made the domain refuse NULL, so `NOT NULL` and `CHECK (VALUE IS NOT NULL)` are left as they were. Any other check that has come to refuse NULL is a conflict.
 
-**Test.** The script of this name in `test/bugs/merges`. `B-merge-fills-a-column-from-its-domain-once-its-null-default-is-dropped`, beside it, is expected to fail.
+**Test.** The script of this name in `test/bugs/merges`, and `B-merge-fills-a-column-from-its-domain-once-its-null-default-is-dropped` beside it.
 
 **Tried afterwards.** It held through a merge, a refresh, a revert and its undoing, for domains with a check or a length, plain `varchar` and `numeric`, and a table without a key. Rows kept the domain's default where NULL was set only afterwards, also if the domain refuses NULL.

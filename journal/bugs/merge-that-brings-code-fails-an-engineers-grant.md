@@ -13,5 +13,7 @@ Rights from `pg_read_all_data` would need no grants, but reach Tine's own tables
 
 **Cost.** Such a merge waits for any open transaction on main that has run one of those statements.
 
-**Not covered.** Other statements that change that row under a weak lock, such as `ALTER TABLE … SET (fillfactor)` and `ALTER VIEW`: `C-merge-that-brings-code-fails-an-engineers-change-of-options` is open.
-Having them share the lock was not tried: every such merge would wait for any long `VALIDATE CONSTRAINT`, and all other DDL behind it.
+**Second fix.** `ALTER VIEW`, `ALTER SEQUENCE` and `ALTER TABLE … SET (fillfactor)` still failed: `C-merge-that-brings-code-fails-an-engineers-change-of-options`. The merge now takes a reader's lock on views and sequences too, by preparing a query that it never plans.
+`ALTER SEQUENCE` shares the advisory lock, and so does an `ALTER TABLE` whose query has `SET (` or `RESET (` in it. If every `ALTER TABLE` did, such a merge would wait for any long `VALIDATE CONSTRAINT`.
+
+**Not covered.** Other statements that change that row under a weak lock, and `SET (…)` inside a function, whose text the event trigger does not see.

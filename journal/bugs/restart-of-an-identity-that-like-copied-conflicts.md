@@ -4,8 +4,10 @@
 
 **Found by.** The tester of clients and migrations, as a lead. Another tester confirmed it.
 
-**Cause.** The conflict's base has the sequence `AS bigint`, and both sides have it `AS integer`. Where the type changes was not traced.
+**Cause.** PostgreSQL's `LIKE` makes the sequence a `bigint`, whatever the column is. Tine made it again with `ADD GENERATED`, which takes the column's type, both on main and in the scratch copy.
 
-**Fix.** None was tried. It is open.
+**Fix.** `ALTER SEQUENCE … AS` follows where the two types differ.
 
-**Test.** `test/bugs/migrations/D-restart-of-an-identity-that-like-copied-conflicts`, marked as open.
+**Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** None.
