@@ -44,9 +44,13 @@ func (n Name) Annexed() bool { return strings.HasPrefix(n.Schema, "tine_a_") }
 // Respell returns the name in the database of a type or collation that a definition names.
 func (c *Catalog) Respell(text string) string {
 	name, rest := SplitName(text)
-	if i := slices.IndexFunc(c.Types, func(t *Type) bool { return t.Name == name && t.Real != nil }); i >= 0 {
+	i, move := slices.IndexFunc(c.Types, func(t *Type) bool { return t.Name == name }), c.Whereabouts(MovedType, name)
+	if i >= 0 && c.Types[i].Real != nil {
 		return c.Types[i].Real.SQL() + rest
-	} else if move := cmp.Or(c.Whereabouts(MovedType, name), c.Whereabouts(MovedCollation, name)); move != nil {
+	} else if i >= 0 && move != nil && !move.Lost { // a merge has brought this one, and it is an earlier namesake that moved
+		move = nil
+	}
+	if move := cmp.Or(move, c.Whereabouts(MovedCollation, name)); move != nil {
 		return move.To.SQL() + rest
 	}
 	return text

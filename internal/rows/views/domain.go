@@ -21,12 +21,19 @@ const qualified = `(?:"(?:[^"]|"")+"|[^ ".]+)\.(?:"(?:[^"]|"")+"|[^ ".(\[]+)`
 
 var baseDomain = regexp.MustCompile(`^CREATE DOMAIN ` + qualified + ` (` + qualified + `)(?: |$)`)
 
+// sameType reports whether two spellings of a type differ in their quotes at most.
+func sameType(a, b string) bool {
+	aName, aRest := schema.SplitName(a)
+	bName, bRest := schema.SplitName(b)
+	return aName == bName && aRest == bRest
+}
+
 // DomainRules returns the rules of a column's domain, in the order in which PostgreSQL applies them.
 func (t table) DomainRules(c schema.Column) (rules []domainRule) {
 	value := t.field("tine_new", c.Name)
 	var outermost schema.Name
 	notNull := false
-	for name := c.Type; name != "" && name != c.Stored; {
+	for name := c.Type; name != "" && !sameType(name, c.Stored); {
 		i := slices.IndexFunc(t.b.Catalog.Types, func(d *schema.Type) bool { return d.Domain != nil && d.Inherited() && d.Home().Is(name) })
 		if i < 0 { // a branch's or an extension's, whose cast raises its own errors
 			cast := t.Expression(schema.Quote(c.Name)+"::"+name+" IS NULL", "tine_new")
