@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -68,22 +69,27 @@ func Land(txn index.Txn, records []index.Record) []branch.Conflict {
 
 // renumber keeps inode numbers unique in the merged tree. The target may have
 // renamed a file that the source renamed too, so a file keeps its number only if
-// the merge takes that number out of the target. A directory that both sides
+// the merge takes that number out of the target, and leaves it to no other file. A directory that both sides
 // have keeps the target's, since programs may be working in it.
 func renumber(records, replaced []index.Record) []index.Record {
 	freed, landing := map[uint64]bool{}, map[uint64]bool{}
 	had, salt := map[string]uint64{}, filewire.NewSecret()
+	stays := map[uint64]string{} // the first name of the file that keeps a number where it is
 	for i, record := range records {
 		freed[inode(replaced[i].Entry)], landing[inode(record.Entry)] = true, true
 		had[Path(record.Key)] = inode(replaced[i].Entry)
+		if record.Entry != nil && record.Entry.Inode == inode(replaced[i].Entry) {
+			stays[record.Entry.Inode] = PathsOf(Path(record.Key), record.Entry)[0]
+		}
 	}
 	records = slices.Clone(records)
 	for i, record := range records {
-		if record.Entry == nil || freed[record.Entry.Inode] || Path(record.Key) == "" {
+		if record.Entry == nil || Path(record.Key) == "" {
 			continue
 		}
 		entry, theirs := *record.Entry, replaced[i].Entry
 		switch path := PathsOf(Path(record.Key), &entry)[0]; {
+		case freed[entry.Inode] && cmp.Or(stays[entry.Inode], path) == path:
 		case isDir(&entry) && isDir(theirs) && !landing[theirs.Inode]:
 			entry.Inode = theirs.Inode
 		case filewire.Derived(had[path], entry.Inode, path) && !landing[had[path]]: // an earlier merge brought the same file here

@@ -1,0 +1,13 @@
+# A choice that removed one hard link gave two files one inode number
+
+**How it showed.** Ours removed one name of a file of the target's, which the source had renamed and edited. Afterwards `mv` took the two for one file.
+
+**Found by.** The tester of the core.
+
+**Cause.** The number counted as freed, although the remaining name landed again with it.
+
+**Fix.** A file that keeps a number at its own path keeps it alone (`tree/merge.go`).
+
+**Test.** `test/bugs/merges/B-a-choice-that-removes-one-hard-link-gives-two-files-one-inode-number`
+
+**Cost.** None.
