@@ -165,6 +165,14 @@ func (m *Manifest) RecordMarker(ctx context.Context, marker branch.RowCut) error
 	return err
 }
 
+// Thawed returns once any backup that was running has ended. So whatever came before the call is in every store of a later one.
+func (m *Manifest) Thawed(ctx context.Context) error {
+	if outcome, err := m.Do(ctx, Command{}); outcome.Err == nil { // its refusal comes through the log too
+		return err
+	}
+	return nil
+}
+
 // Found creates main and the cluster's secret, unless another node already has.
 func (m *Manifest) Found(ctx context.Context, shards int) (secret string, err error) {
 	if _, err := m.Do(ctx, Command{Found: &Found{Secret: rand.Text() + rand.Text(), Shards: shards, Created: time.Now().UnixMilli()}}); err != nil {

@@ -110,7 +110,13 @@ func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.
 	case err != nil && !errors.Is(err, pgx.ErrNoRows):
 		return nil, err
 	case parent != nil:
-		if catalog, err = s.load(ctx, *parent, ""); err != nil {
+		catalog, err = s.load(ctx, *parent, "")
+		if errors.Is(err, branch.ErrDiscarded) && snapshot != "" { // a row host forgets main's at a restore
+			if _, err = s.load(ctx, "", snapshot); err == nil {
+				catalog, err = s.load(ctx, *parent, "")
+			}
+		}
+		if err != nil {
 			return nil, err
 		}
 		if err := s.catalogs.eras.learn(ctx, s.admin); err != nil {

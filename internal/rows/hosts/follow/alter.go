@@ -47,6 +47,11 @@ func readLayouts(ctx context.Context, main *pgx.Conn, ids []int64) ([]layout, er
 // alter gives the host the schema that main's open transaction sees. Each step
 // commits by itself, can be repeated, and takes nothing from a cut that is kept.
 func (t *turn) alter(ctx context.Context) error {
+	thawing, cancel := context.WithTimeout(ctx, pulseTimeout)
+	defer cancel()
+	if err := t.thawed(thawing); err != nil {
+		return fmt.Errorf("a change of main's schema waits for a backup to end, or for a quorum: %w", err)
+	}
 	a, err := t.describe(ctx)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -144,11 +145,31 @@ func Restart(ctx context.Context, main, host *rowstore.Store) error {
 	if err := passLentKeys(ctx, main, host); err != nil {
 		return unavailable("restarting a row host", err)
 	}
-	if _, err := host.Pool().Exec(ctx, script("host/restart")); err != nil {
+	if err := pgx.BeginFunc(ctx, host.Pool(), func(tx pgx.Tx) error { return forgetMain(ctx, main, tx) }); err != nil {
 		return unavailable("restarting a row host", err)
 	}
 	_, err := main.Pool().Exec(ctx, `INSERT INTO tine.followers VALUES ($1) ON CONFLICT (host) DO UPDATE SET floor = NULL`, host.Host())
 	return unavailable("restarting a row host", err)
+}
+
+// forgetMain borrows again the sequences that main's server keeps for branches, since no copy of main brings those back.
+func forgetMain(ctx context.Context, main *rowstore.Store, host pgx.Tx) error {
+	var sequences []uint32
+	var states json.RawMessage
+	if err := host.QueryRow(ctx, `SELECT ARRAY(SELECT sequence FROM tine.borrowed)`).Scan(&sequences); err != nil {
+		return err
+	}
+	if err := main.Pool().QueryRow(ctx, `SELECT ARRAY(SELECT sequence FROM tine.annexed_sequences WHERE sequence = ANY ($1))`, sequences).Scan(&sequences); err != nil {
+		return err
+	}
+	if _, err := host.Exec(ctx, script("host/restart")); err != nil || len(sequences) == 0 {
+		return err
+	}
+	if err := main.Pool().QueryRow(ctx, script("main/sequences"), sequences, nil).Scan(nil, nil, &states); err != nil {
+		return err
+	}
+	_, err := host.Exec(ctx, `SELECT tine.borrow($1)`, states)
+	return err
 }
 
 // passLentKeys moves main's sequences and OIDs past the blocks that it lent after its own backup, and before the host's.

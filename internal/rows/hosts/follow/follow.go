@@ -46,6 +46,7 @@ type Follower struct {
 	main, host *pgxpool.Pool
 	defaults   func(context.Context) (map[string]string, error) // main's
 	share      Share
+	thawed     Thawed
 
 	mainStore, hostStore *rowstore.Store
 
@@ -73,8 +74,12 @@ type Follower struct {
 // A Share says whether this node should seek the duty, and how many hosts follow main.
 type Share func() (seek bool, hosts int)
 
+// Thawed waits for the end of any backup. That copies the servers one by one, so a host does nothing
+// meanwhile that an earlier copy of main could not explain, unless Restart undoes it.
+type Thawed func(context.Context) error
+
 // Open starts following main on a host that has been enlisted. It does not wait for either.
-func Open(ctx context.Context, main, host *rowstore.Store, share Share) *Follower {
+func Open(ctx context.Context, main, host *rowstore.Store, share Share, thawed Thawed) *Follower {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	f := &Follower{
 		id:       host.Host(),
@@ -83,7 +88,7 @@ func Open(ctx context.Context, main, host *rowstore.Store, share Share) *Followe
 		host:     connect(ctx, host, onHost),
 
 		mainStore: main, hostStore: host,
-		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share,
+		moved: make(chan struct{}), due: make(chan struct{}, 1), stop: stop, share: share, thawed: thawed,
 	}
 	f.background.Go(func() { f.takeTurns(ctx) })
 	f.background.Go(func() { f.seekDuty(ctx) })

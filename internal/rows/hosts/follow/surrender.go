@@ -29,6 +29,7 @@ func (f *Follower) Surrender(ctx context.Context, owners []branch.ID, until bran
 	var drawn []*int64
 	for _, step := range []func() error{
 		func() error { return commit(ctx, f.main, creations) },
+		func() error { return f.thawed(ctx) },
 		func() error { return f.Borrow(ctx, sequences) },
 		func() error { return commit(ctx, f.host, `SELECT tine.raise_flags($1)`, sequences) },
 		func() error {
@@ -39,6 +40,7 @@ func (f *Follower) Surrender(ctx context.Context, owners []branch.ID, until bran
 			return commit(ctx, f.main, `SELECT tine.draw_up_to(s, drawn) FROM unnest($1::oid[], $2::int8[]) u (s, drawn)`, sequences, drawn)
 		},
 		func() error { return f.Borrow(ctx, sequences) },
+		func() error { return f.thawed(ctx) },
 		func() error {
 			return commit(ctx, f.host, `DELETE FROM tine.sequences WHERE sequence = ANY ($1)`, sequences)
 		},

@@ -107,7 +107,7 @@ func (w *world) join() {
 
 // node returns another node's Follower.
 func (w *world) node() *Follower {
-	f := Open(w.Context(), w.main, w.host, func() (bool, int) { return true, 1 })
+	f := Open(w.Context(), w.main, w.host, func() (bool, int) { return true, 1 }, func(context.Context) error { return nil })
 	w.Cleanup(f.Close)
 	return f
 }

@@ -51,7 +51,7 @@ func (r *Router) attend(ctx context.Context, host manifest.Host) {
 			return
 		}
 	}
-	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) })
+	s.follower = follow.Open(ctx, r.main.Store, store, func() (bool, int) { return r.watches(host.ID), len(*r.teams.Load()) }, r.manifest.Thawed)
 	defer s.follower.Close()
 	close(s.opened)
 	for more := true; more; more = retry.Sleep(ctx, probeEvery) {
