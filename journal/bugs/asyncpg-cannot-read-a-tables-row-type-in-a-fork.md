@@ -4,9 +4,16 @@
 
 **Found by.** The tester of clients and migrations.
 
-**Cause.** By reading, such a value has the type of the table's generated view. The fork's `pg_type` lists only the table's own.
+**Cause.** Such a value has the type of the table's generated view. The fork's `pg_type` lists only the table's own.
 
-**Open.** No fix was tried. The view is made on demand, for each search path, after the catalogs are copied, so a copy cannot hold its OID.
-Mapping OIDs in the door is not enough either: binary arrays and records hold them too, and the door does not decode rows.
+**Fix.** For asyncpg's lookup alone, which is known by its text, `pg_type` and `pg_class` repeat a relation's rows under the numbers of its generated views. Any query that lists types would show them twice.
+The rows are the copy's, since the real views of a later generation can share a schema with this one's.
+
+The view is made on demand, after the catalogs are copied, so a copy cannot hold its OID. Mapping OIDs in the door is not enough: binary arrays and records hold them too.
+A first version joined the catalogs freely, and made every lookup take 0.7 s with 600 tables.
+
+**Still fails.** [A row with a domain's column](asyncpg-cannot-read-a-row-with-a-domain-in-a-fork.md). Other drivers' lookups are not known.
 
 **Test.** The script of this name in `test/bugs/sql`.
+
+**Cost.** With 600 tables, a lookup took 0.05 s where it had taken 0.02 s (one run, on a busy machine).

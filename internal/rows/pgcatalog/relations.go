@@ -109,6 +109,9 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 			if err != nil {
 				return "", err
 			}
+			if columns == "*" && otherNumbers[name.Name] != nil && looksUpTypes(t.Text()) {
+				return c.withRowTypes(t, own, c.tables[i]), nil
+			}
 			return own.whole(c.tables[i], columns), nil
 		}
 	}

@@ -30,6 +30,9 @@ func (t *Translation) Branch() *branch.View {
 // Space returns the prefix of the schemas that last as long as this translation's generated objects.
 func (t *Translation) Space() string { return t.builder.Name }
 
+// SharedSpace returns the schema of the tables' generated objects.
+func (t *Translation) SharedSpace() string { return t.builder.Shared }
+
 // SpacePath returns the search path of Space, which is the session's. Path is another within a definition.
 func (t *Translation) SpacePath() []string { return t.space.path }
 
