@@ -28,6 +28,7 @@ SELECT pg_advisory_unlock(1);
 SELECT pg_try_advisory_lock(1) /* @b */;
 SET statement_timeout = '50ms';
 SELECT pg_sleep(30);
+SET statement_timeout = '1h';
 DISCARD ALL;
 SHOW statement_timeout;
 SELECT * FROM scratch;
