@@ -10,6 +10,6 @@
 
 **Test.** `test/bugs/guards/D-handler-in-a-forks-function-misses-a-type-that-does-not-exist`.
 
-**Cost.** Elsewhere a handler still sees `3F000`: in a declaration, a column's definition, `ELSIF`, `CASE`, a loop's head or a cursor, and in a function in SQL. The client sees `42704`.
+**Cost.** Elsewhere a handler still saw `3F000`: in a declaration, a column's definition, `ELSIF`, `CASE`, a loop's head or a cursor, and in a function in SQL. The client sees `42704`.
 
-**Tried afterwards.** Blocks that make a type and then use it, or name a missing one in an arm that is not taken, gave main's answers. What remains [now has a case](handler-misses-a-type-that-does-not-exist-in-a-declaration-or-a-loop.md).
+**Tried afterwards.** Blocks that make a type and then use it, or name a missing one in an arm that is not taken, gave main's answers. What remained was [fixed later](handler-misses-a-type-that-does-not-exist-in-a-declaration-or-a-loop.md).

@@ -6,6 +6,12 @@
 
 **Cause.** It is what remains of a regression from [the fix for types that main makes later](body-translated-earlier-names-a-type-that-main-made-later.md). No test is put before these places, so the handler sees `3F000`.
 
-**Fix.** None tried. Test with `to_regtype`.
+**Fix.** The test is now a condition, which can be put where each piece is first evaluated: in a declaration or an arm of its own, before a loop and its label, where a cursor is opened, and before a statement of an SQL function.
 
-**Test.** `test/bugs/guards/D-handler-misses-a-type-that-does-not-exist-in-a-declaration-or-a-loop`, expected to fail.
+Catching `3F000` round each block was rejected. Nothing in a handler tells it from the same error for a name that the user wrote.
+
+**Still possible.** A handler sees `3F000` for a value of `CASE x WHEN`, in `ASSERT`, and before PostgreSQL 18 in an SQL function, which is read whole before it runs. The client sees `42704`.
+
+**Test.** `test/bugs/guards/D-handler-misses-a-type-that-does-not-exist-in-a-declaration-or-a-loop`, and `test/sql/testdata/scripts/variables.sql` for what must still work.
+
+**Cost.** An SQL function that names such a type is not inlined.

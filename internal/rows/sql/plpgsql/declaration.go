@@ -32,13 +32,13 @@ func (p *program) declaration() {
 			p.keep(1)
 		}
 		p.keep(1)
-		p.cursors[len(p.cursors)-1][name] = arguments
 		p.enter()
 		for _, argument := range arguments {
 			p.Declare(argument, "", argumentOf(name, argument))
 		}
 		p.rows()
 		p.leave()
+		p.cursors[len(p.cursors)-1][name] = cursor{arguments, p.Guard()}
 	default:
 		p.dataType(name, "collate", "not", ":=", "=", "default")
 		p.keep(p.find(":=", "=", "default"))

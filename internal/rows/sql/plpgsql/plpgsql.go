@@ -6,6 +6,8 @@
 package plpgsql
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -25,8 +27,8 @@ type Translator interface {
 	BeforeAssigning(target []string) string
 	// AfterAssigning returns any that must follow.
 	AfterAssigning(target []string) string
-	// BeforeStatement returns any that must come before the pieces that have been translated since it was last called.
-	BeforeStatement() string
+	// Guard returns any condition that must be tested before the pieces that have been translated since it was last called. It fails, or is not true.
+	Guard() string
 	// PreferVariables says that they come before columns of the same name.
 	PreferVariables()
 	// Type translates the name of a type.
@@ -72,24 +74,40 @@ func Translate(body string, translator Translator) string {
 	if slices.ContainsFunc(p.tokens, func(k token) bool { return k.word == "use_variable" }) {
 		p.PreferVariables()
 	}
-	for len(p.tokens) > 0 {
+	for start := 0; len(p.tokens) > 0; {
 		for ; p.line < p.tokens[0].line; p.line++ {
 			p.out.WriteByte('\n')
 		}
-		start, guardable := p.out.Len(), p.guardable()
+		if p.label == "" { // nothing may come between that and its loop
+			start = p.out.Len()
+		}
+		form := p.guardForm(start)
 		p.statement()
-		if guard := p.BeforeStatement(); guard != "" && guardable {
+		if guard := cmp.Or(p.Guard(), p.opened); guard != "" && form != "" {
 			written := p.out.String()
 			p.out.Reset()
-			p.out.WriteString(written[:start] + " " + guard + written[start:])
+			p.out.WriteString(written[:start] + " " + fmt.Sprintf(form, guard) + written[start:])
 		}
+		p.opened = ""
 	}
 	return p.out.String()
 }
 
-// guardable reports whether a statement can be put before the next one, and that one evaluates all its pieces.
-func (p *program) guardable() bool {
-	return !p.declaring && (p.at("if", "return", "raise") || slices.Contains([]string{":=", "=", "[", "."}, p.peek(1)))
+// guardForm returns the format of what tests a guard just before the next statement, which starts at a place of the output.
+// It is empty if there is none, or if that statement may not evaluate all its pieces.
+func (p *program) guardForm(place int) string {
+	switch {
+	case p.declaring:
+		return fmt.Sprintf("tine_guard%d pg_catalog.bool := %%s; ", place)
+	case p.at("if", "case", "while", "for", "foreach", "exit", "continue", "open", "execute", "return", "raise"),
+		slices.Contains([]string{":=", "=", "[", "."}, p.peek(1)):
+		return "IF %s THEN END IF; "
+	case p.at("elsif", "elseif"):
+		return "ELSIF %s THEN "
+	case p.at("when") && len(p.searched) > 0 && p.searched[len(p.searched)-1]:
+		return "WHEN %s THEN "
+	}
+	return ""
 }
 
 // CheckVariable keeps a variable from standing in for a name that a translation adds.
@@ -104,12 +122,14 @@ type program struct {
 	Translator
 	text      string
 	tokens    []token
-	prints    bool                  // the statement turns its expressions into text
-	texts     []string              // the variables of type text
-	checks    string                // that are due once the statement has assigned its targets
-	cursors   []map[string][]string // the names of their arguments, for each open block or loop
-	label     string                // of the next of those
-	counter   string                // that the next LOOP declares
+	prints    bool                // the statement turns its expressions into text
+	texts     []string            // the variables of type text
+	checks    string              // that are due once the statement has assigned its targets
+	cursors   []map[string]cursor // for each open block or loop
+	label     string              // of the next of those
+	counter   string              // that the next LOOP declares
+	opened    string              // the guard of the cursor that the statement opens
+	searched  []bool              // whether each open CASE has conditions, and not values
 	begun     bool
 	declaring bool
 	handles   bool // WHEN may start an exception handler
@@ -119,7 +139,7 @@ type program struct {
 
 func (p *program) enter() {
 	p.Enter(p.label)
-	p.cursors = append(p.cursors, map[string][]string{})
+	p.cursors = append(p.cursors, map[string]cursor{})
 	if p.counter != "" {
 		p.Declare(p.counter, "int", nil)
 	}
@@ -133,14 +153,19 @@ func (p *program) leave() {
 	}
 }
 
-// argumentsOf returns the names of a cursor's arguments.
-func (p *program) argumentsOf(cursor string) []string {
+// A cursor is one that is declared with its query.
+type cursor struct {
+	arguments []string
+	guard     string
+}
+
+func (p *program) cursor(name string) cursor {
 	for _, declared := range slices.Backward(p.cursors) {
-		if names, found := declared[cursor]; found {
-			return names
+		if c, found := declared[name]; found {
+			return c
 		}
 	}
-	return nil
+	return cursor{}
 }
 
 // argumentOf is the variable, which no body can name, that has the type of a cursor's argument outside its query.

@@ -144,6 +144,7 @@ func (p *program) command(first string) {
 		}
 	case "case":
 		p.keep(1)
+		p.searched = append(p.searched, p.at("when"))
 		p.expression("when")
 	case "for":
 		p.forLoop()
@@ -167,7 +168,9 @@ func (p *program) command(first string) {
 		}
 		p.diagnostics()
 	case "end":
-		if p.peek(1) != "if" && p.peek(1) != "case" {
+		if p.peek(1) == "case" {
+			p.searched = p.searched[:max(len(p.searched)-1, 0)]
+		} else if p.peek(1) != "if" {
 			p.leave()
 		}
 		p.keepThrough()
@@ -262,6 +265,7 @@ func (p *program) rows(ends ...string) {
 
 // arguments translates those of a cursor, if there are any.
 func (p *program) arguments(cursor string) {
+	p.opened = p.cursor(cursor).guard
 	if !p.at("(") {
 		return
 	}
@@ -271,7 +275,7 @@ func (p *program) arguments(cursor string) {
 		if p.peek(1) == ":=" || p.peek(1) == "=>" {
 			argument = argumentOf(cursor, p.name(0, 1)[0])
 			p.keep(2)
-		} else if names := p.argumentsOf(cursor); i < len(names) {
+		} else if names := p.cursor(cursor).arguments; i < len(names) {
 			argument = argumentOf(cursor, names[i])
 		}
 		if argument == nil {

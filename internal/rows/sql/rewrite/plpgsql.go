@@ -81,12 +81,24 @@ func (p *program) query(text string) string {
 	return withOriginal(translated, text)
 }
 
-func (p *program) BeforeStatement() (guard string) {
+func (p *program) Guard() (guard string) {
 	if p.lacked != nil {
-		guard = "IF pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.=) 0 THEN " + p.Refused(p.lacked) + "; END IF; "
+		guard = lacking(p.lacked)
 	}
 	p.lacked = nil
 	return guard
+}
+
+// lacking is a condition that raises the error of lackedType, if that is due.
+func lacking(err error) string {
+	return "(CASE WHEN pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.=) 0 THEN " + refusal(err) + " END)"
+}
+
+func (p *program) beforeStatement() string {
+	if guard := p.Guard(); guard != "" {
+		return "IF " + guard + " THEN END IF; "
+	}
+	return ""
 }
 
 func (p *program) Declare(name, kind string, like []string) {
@@ -227,7 +239,7 @@ func (p *program) noteFields(text string) {
 func (p *program) Perform(query string) string {
 	return p.piece(asStatement, func() string {
 		translated := "PERFORM" + strings.TrimPrefix(p.query(query), "SELECT")
-		return p.BeforeStatement() + translated // here, since each variant has its own
+		return p.beforeStatement() + translated // here, since each variant has its own
 	})
 }
 
@@ -241,7 +253,7 @@ func (p *program) Statement(text, into string) string {
 	}
 	return p.piece(asStatement, func() string {
 		translated := p.query(text) + " " + into
-		translated = p.BeforeStatement() + translated
+		translated = p.beforeStatement() + translated
 		if call := announcement(text); call != "" { // PERFORM would change FOUND
 			return "IF " + call + " THEN END IF; " + translated
 		}

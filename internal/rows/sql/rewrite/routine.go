@@ -134,6 +134,9 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 			}
 			inner.inner(statement)
 			text := deparse(statement)
+			if lacked := lackedType(text); lacked != nil { // PostgreSQL 18 runs this before it reads the next
+				texts = append(texts, "SELECT "+lacking(lacked))
+			}
 			texts = append(texts, announced(text, text))
 		}
 		body = strings.Join(texts, ";\n")

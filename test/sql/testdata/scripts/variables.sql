@@ -17,7 +17,17 @@ CREATE FUNCTION blanked(kind int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE r 
     r.id := '0';
     RETURN r.n || ' ' || FOUND;
 END $$;
+CREATE FUNCTION made_later() RETURNS text LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT ROW(1)::later AS l; got text := ''; BEGIN
+    IF true THEN ELSIF NULL::later IS NULL THEN END IF;
+    CASE WHEN true THEN WHEN NULL::later IS NULL THEN END CASE;
+    BEGIN <<once>> WHILE NULL::later IS NULL LOOP EXIT once; END LOOP; EXCEPTION WHEN undefined_object THEN got := 'lacks '; END;
+    CREATE TEMP TABLE later (n int) ON COMMIT DROP;
+    CASE WHEN false THEN WHEN NULL::later IS NULL THEN CASE got WHEN ROW(2)::later::text THEN ELSE END CASE; END CASE;
+    DECLARE v text := ROW(3)::later; BEGIN <<rows>> FOR r IN c LOOP got := got || r.l || v; EXIT rows; END LOOP; END;
+    RETURN got;
+END $$;
 -- fork
 SELECT echoed();
 SELECT blanked(1), blanked(2), blanked(1);
 SELECT blanked(1), blanked(3) /* @refused */;
+SELECT made_later();
