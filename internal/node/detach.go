@@ -25,6 +25,7 @@ func (n *node) Detach(ctx context.Context, r api.DetachRequest) (api.DetachReply
 	if err := n.plain.Detach(ctx, forks); err != nil {
 		return forks.reply, err
 	}
+	n.rows.Detached()
 	return forks.reply, n.rows.Uninstall(ctx)
 }
 

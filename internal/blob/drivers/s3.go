@@ -41,8 +41,6 @@ type S3Config struct {
 	AccessKey, Secret        string
 	// KMSContext is the encryption context of its objects that are under KMS keys. It is nil if nobody has said, and empty if they have none.
 	KMSContext map[string]string
-	// KeepsKeys says that the server is known to keep every key as it is, and so need not be probed.
-	KeepsKeys bool
 }
 
 // s3Bucket keeps each blob in an object of its own.
@@ -75,8 +73,18 @@ func OpenS3(ctx context.Context, c S3Config) (blob.Driver, error) {
 	}
 	settings.Region = cmp.Or(settings.Region, "us-east-1")
 	bucket := newS3Bucket(settings, c.Bucket)
-	bucket.kmsContext, bucket.keepsKeys = c.KMSContext, c.KeepsKeys
+	bucket.kmsContext = c.KMSContext
 	return bucket, nil
+}
+
+// OpenDoor returns the driver for Tine's own S3 door, which keeps every key as it is. It takes none of the user's AWS settings.
+func OpenDoor(c S3Config) blob.Driver {
+	bucket := newS3Bucket(aws.Config{
+		Region: c.Region, BaseEndpoint: &c.Endpoint, Credentials: credentials.NewStaticCredentialsProvider(c.AccessKey, c.Secret, ""),
+		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(tuneTransport),
+	}, c.Bucket)
+	bucket.keepsKeys = true
+	return bucket
 }
 
 func tuneTransport(t *http.Transport) {

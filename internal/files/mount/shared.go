@@ -88,7 +88,11 @@ func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	if err != nil {
 		return nil, err
 	}
-	sum := sha256.Sum256(fmt.Append(nil, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, daemon.Sandbox()))
+	var authority []byte // which a process reads once
+	if r.Doors.TLS {
+		authority, _ = os.ReadFile(os.Getenv("SSL_CERT_FILE")) // it need not be set
+	}
+	sum := sha256.Sum256(fmt.Append(authority, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, daemon.Sandbox()))
 	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
 }
 

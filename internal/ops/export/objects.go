@@ -16,13 +16,9 @@ import (
 
 // writeObjects copies a branch's objects to a bucket, or asFiles to a directory.
 func writeObjects(ctx context.Context, b client.Branch, to blob.Plain, asFiles bool, progress *Progress) error {
-	door, err := drivers.OpenS3(ctx, drivers.S3Config{
+	door := drivers.OpenDoor(drivers.S3Config{
 		Bucket: b.Doors.Bucket, Endpoint: b.S3Endpoint(), Region: b.Doors.Region, AccessKey: b.Credentials.User, Secret: b.Credentials.Secret,
-		KeepsKeys: true,
 	})
-	if err != nil {
-		return err
-	}
 	from := blob.NewStore(door).Plain()
 	explain := func(key string, err error) error {
 		if err != nil && asFiles && ctx.Err() == nil {

@@ -77,7 +77,7 @@ func neverCancel(_ context.Context, config *pgx.ConnConfig) error {
 // transaction ids again, and so change what every cut shows. No such loss
 // leaves a connection open, so it is enough to check new ones.
 func (s *Store) checkMemory(ctx context.Context, db ask.Querier) error {
-	if s.latest == nil {
+	if s.latest == nil || s.detached.Load() {
 		return nil
 	}
 	cut := s.latest()
@@ -91,6 +91,9 @@ func (s *Store) checkMemory(ctx context.Context, db ask.Querier) error {
 	}
 	return err
 }
+
+// Detached says that the cluster has no branches any more, so that the database need not have their cuts.
+func (s *Store) Detached() { s.detached.Store(true) }
 
 // durably runs commit, and fails unless what it committed is replicated. A
 // commit whose wait for a standby is cancelled succeeds with only a warning.

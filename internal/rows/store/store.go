@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -53,6 +54,7 @@ type Store struct {
 	secret   string
 	host     branch.HostID
 	latest   func() branch.RowCut
+	detached atomic.Bool
 	discards func() int64
 	horizon  func(context.Context) (branch.RowCut, error)
 	decide   func(context.Context, branch.MergeID) (bool, error)

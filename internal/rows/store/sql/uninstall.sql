@@ -4,6 +4,8 @@ WITH roles AS (
     WHERE starts_with(rolname, 'tine_branch') AND rolname !~ '_indexes$'
       AND (d.datname = current_database() OR starts_with(d.datname, format('tine_scratch_%s_', (SELECT oid FROM pg_database WHERE datname = current_database()))))
       AND d.oid IN (dbid, objid)
+    UNION -- an interrupted removal may have dropped its databases
+    SELECT r.oid, rolname FROM pg_roles r JOIN pg_database d ON rolname = 'tine_branch_scratch_' || d.oid WHERE datname = current_database()
 )
 SELECT statement FROM (
     SELECT 1, 'UPDATE tine.state SET ready = false, format = 0' WHERE to_regclass('tine.state') IS NOT NULL
