@@ -17,6 +17,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 10, all the work | `4ffc66d` | 62 | 12 | 599,671 | 38, of all 33 kinds | 36 to 168 | **Broken**: 12 `conflict`. It was followed by run 11 because the code changed once more. |
 | 11, all the work | `9ad6632` | 63 | 12 | 538,313 | 38, of all 33 kinds | 13 to 107 | **Broken**: 18 `conflict`. Judged again with [the stricter rules](#joins-and-what-since-leaves-out): 15 `join` besides. |
 | 12, all the work | `49fb307` | 71 | 12 | 303,774 | 33, of all 33 kinds | 79 to 153 | **Broken**: 15 `conflict`, 3 `hang`, 1 `rollouts`, and with the stricter rules 6 `join`. One `discard` and one `recovery` were the checker's own. |
+| 13, all the work, with `--real --stock-limits` | `49fb307` | 72 | 9 | | 1 | 113 | **Broken**: 27 `hang`, 1 `rollouts`, 4 `recovery`, 2 `join` |
 
 ## Breaches
 
@@ -48,12 +49,13 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 11 | `conflict` (P29) | In one web, four were refused after the revert of a child's merge that had carried an ancestor's work. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
 | 11 | `conflict` (P29) | A refresh was refused twice over a row without a key that a child had added and removed. | `D-refresh-conflicts-over-a-keyless-row-that-a-child-added-and-removed` |
 | 11 | `conflict` (P29) | A refresh was told that "the target has rewritten this table, and an earlier merge left that out". Its web had no exclusion, revert or choice for that table, and had passed main's changes between cousins. | Not traced. It resembles run 6's. |
-| 11, 12 | `join` (P33) | 15 and 6 merges with `--combine` were refused at changes that do not meet, though they had at most two bases. | `D-forks-that-have-both-taken-main-cannot-combine`, by the words of the refusal. For rows it has none, as in that case. |
+| 11 to 13 | `join` (P33) | 15, 6 and 2 merges with `--combine` were refused at changes that do not meet, though they had at most two bases. | `D-forks-that-have-both-taken-main-cannot-combine`, by the words of the refusal. For rows it has none, as in that case. |
 | 12 | `conflict` (P29) | In four webs, thirteen merges were refused over earlier changes that a `--since` had passed over. | `D-what-since-passed-over-cannot-land-later`, by the words of the refusal |
 | 12 | `conflict` (P29) | In one web, two were refused after the revert of a child's merge that had carried a later state of an ancestor. | `D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work` |
 | 12 | `hang`, `rollouts` (P52) | Two merges took 61 and 87 s, and one was given up after 152 s, which failed 1 of 954 episodes. Their calls kept meeting the recorder's timeout of six seconds. | [A merge whose caller hangs up starts afresh](bugs/a-merge-whose-caller-times-out-starts-afresh-for-ever.md). Why an attempt took so long, beyond the load and the faults, is not traced. |
 | 12 | `discard` | As a node was cut off, a discard was answered with 503, "the branches are discarded, but not every store has heard yet". | The judge takes any error with the word "discarded" for a live branch's. It is left as strict as it was. |
 | 12 | `recovery` | The run was killed while it searched the logs, after the last reads had finished with nothing leaked. | The pattern for crashes took minutes over lines of 70 KB, and is now anchored. Run again, it finds none. The search for secrets did not finish, so P68 is unchecked in this run. |
+| 13 | `hang`, `rollouts`, `recovery` (P48, P52) | Main's server ran out of its 100 connections, and still refused clients eleven minutes later, after the work had stopped. 24 of 248 episodes failed, and no further fault was struck. | The default pools of three nodes need more than 100, and idle ones are never closed. `core/C-idle-pools-keep-a-stock-server-full-for-ever` |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
@@ -109,7 +111,7 @@ The replay still demands that a revert land where a later merge removed the same
 ## That the new checks can fail
 
 On 0.4.0, with no faults, seed 6 and 90 s of work, `partial` failed in 4 of 17 webs and `settings` 992 times. `migration` and `git` held there, so only `--corrupt` shows that they, and `write-back`, can fail.
-On run 3's record, `--corrupt` caught all 46 corruptions, and on run 8's all 50.
+On run 3's record, `--corrupt` caught all 46 corruptions, on run 8's all 50, and on run 11's all 59.
 
 ## The other checker
 
