@@ -14,6 +14,9 @@ import (
 // database, where the branch's code may have run, so it must prove to be the creation of real and nothing else. It runs with the
 // rights of a branch, and reports whether it was pure. If it was not, the transaction must not commit.
 func (e *evolution) create(ctx context.Context, real schema.Name, definition string) (pure bool, err error) {
+	if err := e.checkLost(definition); err != nil {
+		return false, err
+	}
 	definition = Realize(e.next, definition)
 	kind := creates(definition, real)
 	if kind == "" {

@@ -26,7 +26,7 @@ func (e *evolution) evolveTable(ctx context.Context, next, original, before, aft
 	if err := e.identifyPartitions(ctx, next, original); err != nil {
 		return err
 	}
-	if err := cmp.Or(e.checkRowTypes(before, after), checkWholeRows(before, after), e.anchorHashes(ctx, next, after)); err != nil {
+	if err := cmp.Or(e.checkRowTypes(before, after), checkWholeRows(before, after), e.checkLostTypes(before, after), e.anchorHashes(ctx, next, after)); err != nil {
 		return err
 	}
 	if original == nil {
@@ -198,6 +198,26 @@ func (e *evolution) checkRowTypes(before, after *schema.Table) error {
 		}
 	}
 	return nil
+}
+
+// checkLost refuses a definition that names a type of which main could keep no copy. It would be taken for text.
+func (e *evolution) checkLost(text string) error {
+	for _, name := range mentions(text) {
+		if move := e.Catalog.Whereabouts(schema.MovedType, name); move != nil && move.Lost {
+			return refuse("using type %s, which main has dropped or moved with its extension, is not supported", name.Display())
+		}
+	}
+	return nil
+}
+
+// checkLostTypes does so for the types that a statement gives to a table's columns. Before may be nil.
+func (e *evolution) checkLostTypes(before, after *schema.Table) (err error) {
+	for _, c := range after.Columns {
+		if before == nil || !slices.ContainsFunc(before.Columns, func(was schema.Column) bool { return was.Type == c.Type }) {
+			err = cmp.Or(err, e.checkLost(c.Type))
+		}
+	}
+	return err
 }
 
 // bindType points a column at the real types of a branch's own.

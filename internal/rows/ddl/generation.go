@@ -29,11 +29,13 @@ type Delta struct {
 	Dropped []uint32       `json:"dropped"`
 	// Withdrawn are the parent's grants that it lacks.
 	Withdrawn []schema.Grant `json:"withdrawn,omitempty"`
+	// Overtaken are the parent's moves that it no longer follows.
+	Overtaken []schema.Move `json:"overtaken,omitempty"`
 }
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
-func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog) error {
-	catalog.Era, catalog.Moved = parent.Era, parent.Moved
+func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog, overtaken ...schema.Move) error {
+	catalog.Era, catalog.Moved = parent.Era, movesOf(parent.Moved, overtaken, false)
 
 	var name [8]byte
 	_, _ = rand.Read(name[:])
@@ -48,7 +50,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 	for _, o := range objectsOf(catalog) {
 		fresh[o], kept[o.Head().OID] = true, true
 	}
-	delta := Delta{Withdrawn: grantsSince(catalog, parent)}
+	delta := Delta{Withdrawn: grantsSince(catalog, parent), Overtaken: overtaken}
 	for _, o := range objectsOf(parent) {
 		delete(fresh, o)
 		if !kept[o.Head().OID] {
@@ -83,7 +85,7 @@ func entering(owner branch.ID, own string, catalog *schema.Catalog) Step {
 // Apply returns the generation that the delta makes of parent, which must be of the same era.
 func (d *Delta) Apply(parent *schema.Catalog) *schema.Catalog {
 	c := d.Changed
-	c.Moved = parent.Moved
+	c.Moved = append(movesOf(parent.Moved, d.Overtaken, false), movesOf(c.Moved, d.Overtaken, true)...) // its own are those since it was made
 	c.Tables, c.Views = patch(parent.Tables, c.Tables, d.Dropped), patch(parent.Views, c.Views, d.Dropped)
 	c.Functions, c.Sequences = patch(parent.Functions, c.Functions, d.Dropped), patch(parent.Sequences, c.Sequences, d.Dropped)
 	c.Types, c.Grants = patch(parent.Types, c.Types, d.Dropped), slices.Concat(grantsSince(&schema.Catalog{Grants: d.Withdrawn}, parent), c.Grants)

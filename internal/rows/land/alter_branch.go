@@ -34,6 +34,7 @@ func cannotEvaluate(table *schema.Table) error {
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	if st.found.Generation != st.agreed.Generation || st.doubts.Unseen != nil || len(st.excluded) > 0 { // the two sides' changes may not fit together
+		merged.Moved = ddl.HeldCollations(st.found, merged)
 		err := st.awake(ctx, func() error { return st.tryOut(ctx, merged) })
 		if err = st.report(branch.Schema, err); err != nil || len(st.Conflicts) > 0 {
 			return err
@@ -45,7 +46,11 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if err := st.checkBroughtTriggers(ctx, merged); err != nil {
 		return err
 	}
-	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged); err != nil {
+	var overtaken []schema.Move
+	if st.plan.MainHas != nil && st.plan.Undo == nil {
+		overtaken = ddl.Overtaken(st.agreed, st.ours, st.found, merged)
+	}
+	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged, overtaken...); err != nil {
 		return err
 	}
 	sources, _ := lineage.FromCuts(st.plan.Layers).Branches().Arrays()

@@ -16,6 +16,9 @@ import (
 // pointAtMoved makes the name of a type or collation that has no description follow it.
 func (t *Translation) pointAtMoved(kind string, parts *[]*pg.Node) {
 	name := qualified(*parts)
+	if kind == schema.MovedCollation && name.Schema != "pg_catalog" && !slices.Contains([]string{"default", "C", "POSIX"}, name.Name) {
+		t.ties.types, t.Meter.NamedObjects = true, true // main may have moved it in an era that this node has yet to hear of
+	}
 	for _, in := range t.Schemas(name) {
 		move := t.Catalog.Whereabouts(kind, schema.Name{Schema: in, Name: name.Name})
 		if move == nil {

@@ -108,9 +108,15 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	case relation.View != nil && relation.View.Kind == "v":
 		real = t.view(relation.View)
 	default:
+		written := n.Names
 		t.pointAtMoved(schema.MovedType, &n.Names)
-		if qualified(n.Names) == name && !control.Reserved(name.Schema) && relation.View == nil && relation.Sequence == nil {
+		if control.Reserved(name.Schema) || relation.View != nil || relation.Sequence != nil {
+			return
+		}
+		if qualified(n.Names) == name {
 			t.hideLaterType(n, name)
+		} else {
+			t.hideMovedType(n, written)
 		}
 		return
 	}

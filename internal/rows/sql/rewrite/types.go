@@ -61,6 +61,17 @@ func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
 	}
 }
 
+// hideMovedType is hideLaterType for a name that has been pointed at where main has moved its type. The catalog would describe
+// an enum, domain or composite type that the branch had.
+func (t *Translation) hideMovedType(n *pg.TypeName, written []*pg.Node) {
+	to := qualified(n.Names)
+	if kind := must(t.branch.rewriter.runtime.KindOfType(t.Context, []string{to.Schema}, to.Name)); kind == "e" || kind == "d" || kind == "c" {
+		missing := sqlstate.Errorf(sqlstate.UndefinedObject, `type "%s" does not exist`, strings.Join(nameParts(written), "."))
+		missing.Position = t.Position(n.Location)
+		panic(missing)
+	}
+}
+
 // lackedType returns the error that translated SQL should raise in a session with no temporary schema, or nil.
 // There PostgreSQL would report the schema, and not the type, of a cast that hideLaterType has pointed at it.
 func lackedType(sql string) (lacked *pgconn.PgError) {
