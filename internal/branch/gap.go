@@ -27,6 +27,8 @@ type Omission struct {
 	Partial []PartialTable `cbor:"16,keyasint,omitempty"`
 	// Chosen are the tables without a key in which a choice settled a row. That leaves no gap.
 	Chosen []uint32 `cbor:"30,keyasint,omitempty"`
+	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
+	Mixed *Omission `cbor:"31,keyasint,omitempty"`
 }
 
 // PartialTable has digests of the keys of those rows.

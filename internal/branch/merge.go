@@ -76,6 +76,8 @@ type Merge struct {
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo
+	// Foreign is what that merge brought of branches that do not descend from Target. It is set if it also brought some that do, and all of it can be read.
+	Foreign []Work
 	// Comparing makes a diff one between two states, Source's and Base. Known and Received are then just their lineages.
 	Comparing bool
 }

@@ -84,7 +84,8 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
 		r.Chosen = chosen(cut, report.Omitted.Chosen, s.receipts.latest(target, cut.Branch), s.receipts.latest(source, cut.Branch))
-		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch)
+		r.Ancestors = s.ancestorsOf(cut.Branch, s.receipts.latest(source, cut.Branch))
+		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch) || slices.Contains(r.Ancestors, plan.Target.Branch)
 		given = append(given, r)
 	}
 	return s.waive(plan, given)
@@ -92,36 +93,36 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 
 // receiptsForRevert returns new receipts for what a revert's merge took from the target's ancestors or cousins,
 // which have it still. The target has no longer seen that, or has again if it is a revert that is undone.
-// A revert of a descendant's work is the target's verdict on it, and travels like any write.
 func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []receipt) {
-	target, foreign := s.node(plan.Target.Branch), false
-	for _, of := range slices.Sorted(maps.Keys(s.receipts.of[target.ID])) {
-		list := s.receipts.of[target.ID][of]
-		i := slices.IndexFunc(list, func(r receipt) bool { return r.At == plan.Undo.Before.Index })
-		if i < 0 || list[i].Restated {
-			continue
-		}
-		foreign = foreign || list[i].Undone || !list[i].Descendant && !s.descends(of, target.ID)
+	undone := s.undone(plan)
+	if !slices.ContainsFunc(undone, func(r receipt) bool { return r.Undone || s.isForeign(r) }) {
+		return nil
+	}
+	for _, earlier := range undone {
+		of := earlier.Cut.Branch
+		list := s.receipts.of[plan.Target.Branch][of]
 		r := list[len(list)-1]
-		r.Gaps, r.Took, r.Undone, r.Restated = slices.Clone(r.Gaps), list[i].Took, !list[i].Undone, false
+		r.Gaps, r.Took, r.Undone, r.Restated, r.Mixed = slices.Clone(r.Gaps), earlier.Took, !earlier.Undone, false, nil
 		if r.Took == nil { // an earlier release did not record where the merge began
-			r.Took = &branch.Gap{From: knowledgeOf(now(plan.Target).Cuts()[1:])[of], To: list[i].Cut}
+			r.Took = &branch.Gap{From: knowledgeOf(now(plan.Target).Cuts()[1:])[of], To: earlier.Cut}
 		}
-		if r.Undone {
-			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces)}})
-		} else if report.Omitted.Tables == nil && report.Omitted.Names == nil {
+		left := branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces)}
+		if r.Undone && plan.Foreign != nil && report.Omitted.Mixed != nil && len(left.Pieces) == 0 && !s.isForeign(earlier) {
+			left, r.Mixed = *report.Omitted.Mixed, report.Omitted.Mixed
+		}
+		if r.Undone && !left.Empty() {
+			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: left})
+		} else if !r.Undone && report.Omitted.Tables == nil && report.Omitted.Names == nil {
 			// The revert's own gap comes last. Any like it came with the merge.
 			for j, g := range slices.Backward(r.Gaps) {
-				if g.Of.All && sameCut(g.From, r.Took.From) && sameCut(g.To, r.Took.To) {
+				like := earlier.Mixed == nil && g.Of.All || reflect.DeepEqual(earlier.Mixed, &g.Of)
+				if like && sameCut(g.From, r.Took.From) && sameCut(g.To, r.Took.To) {
 					r.Gaps = slices.Delete(r.Gaps, j, j+1)
 					break
 				}
 			}
 		}
 		given = append(given, r)
-	}
-	if !foreign {
-		return nil
 	}
 	return given
 }

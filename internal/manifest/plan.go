@@ -22,6 +22,7 @@ func (s *State) Plan(id branch.MergeID) *branch.Merge {
 	switch {
 	case m.Undoing != nil:
 		planRevert(plan, m.Undoing)
+		plan.Foreign = s.foreignWork(plan)
 	case m.Against != nil:
 		planComparison(plan, m)
 	default:

@@ -38,6 +38,10 @@ type receipt struct {
 	Restated bool `cbor:"25,keyasint,omitempty"`
 	// Chosen ends with the last cut whose rows without a key met a choice on their way to the target. It holds no cut.
 	Chosen *branch.Gap `cbor:"30,keyasint,omitempty"`
+	// Mixed is all that a revert's gap leaves out of what it has Undone, if that gap is not whole.
+	Mixed *branch.Omission `cbor:"31,keyasint,omitempty"`
+	// Ancestors are the branch's, but for main. They tell a later target whether it is one.
+	Ancestors []branch.ID `cbor:"32,keyasint,omitempty"`
 }
 
 // doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.

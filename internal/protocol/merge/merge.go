@@ -123,6 +123,9 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 		}
 	}
 	staging.Omitted.Names = report.Omitted.Names
+	if mixed := staging.Omitted.Mixed; mixed != nil {
+		mixed.Names = report.Omitted.Mixed.Names
+	}
 	report.Omitted = staging.Omitted
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {

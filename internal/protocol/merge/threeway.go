@@ -30,10 +30,12 @@ func has(known branch.Knowledge, version index.Record) bool {
 // that wrote them. It calls ready as index.Stage does, and stages nothing if that returns errUndo.
 func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func() error) (report manifest.Report, writers []branch.ID, err error) {
 	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
+	var mixed branch.Omission
 	for i, space := range m.Spaces {
 		if news[i], err = m.ours(ctx, plan, space); err != nil {
 			return report, nil, err
 		}
+		mixed.Names = append(mixed.Names, m.mixedNames(ctx, plan, space, news[i])...)
 		if omitted[i], err = m.builtOnOmitted(ctx, plan, space, news[i]); err != nil {
 			return report, nil, err
 		}
@@ -48,7 +50,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
-		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan)}}
+		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan), Mixed: &mixed}}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {

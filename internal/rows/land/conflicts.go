@@ -26,6 +26,9 @@ func (st *staging) checkKeys(ctx context.Context) error {
 		if l.whole || l.uncast && len(l.Theirs.Key) == 0 || fault.Planted("skip-conflict-check") {
 			continue
 		}
+		if err := st.findNamed(ctx, l); err != nil {
+			return err
+		}
 		if err := st.joinRows(ctx, l); err != nil {
 			return err
 		}

@@ -44,6 +44,9 @@ type landing struct {
 	// What becomes of the target's triggers that a replicated write would fire, and of its constraint triggers.
 	fired, silenced, checked []ddl.Trigger
 
+	wide  *landing // this one without the source's gaps that name their keys, if there are any
+	named []string // the keys of ours that those name
+
 	joins    joins
 	greatest []string // as in branch.MergeOptions
 

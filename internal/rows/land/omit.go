@@ -177,9 +177,10 @@ func (st *staging) omissions() branch.Omission {
 		case i < 0 && len(st.choices) > 0 && !st.idle[table.Serial()], i >= 0 && st.landings[i].Declined:
 			all.Tables = append(all.Tables, table.Serial())
 		case i >= 0 && st.landings[i].joins.partial != nil:
-			all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].partialTable()...)
+			all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].nameKeys(st.landings[i].joins.partial)...)
 		}
 	}
+	all.Mixed = st.omitted.Mixed
 	for _, l := range st.landings {
 		if len(l.Theirs.Key) == 0 && len(l.Skipped)+len(l.overruled) > 0 {
 			all.Chosen = append(all.Chosen, l.Ours.Serial())

@@ -82,6 +82,9 @@ func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (staging branch
 
 func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func() error) (branch.Staging, error) {
 	st, err := ld.newStaging(ctx, plan)
+	if err == nil {
+		st.omitted.Mixed, err = st.findMixed(ctx)
+	}
 	if err != nil {
 		return branch.Staging{}, err
 	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && !st.rightsUnknown() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinedb/tine/internal/branch"
 )
@@ -38,7 +39,24 @@ func (r *Router) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging,
 	if err != nil {
 		return branch.Staging{}, err
 	}
-	return home.Stage(ctx, plan)
+	return home.Stage(ctx, r.withForeign(ctx, home, plan))
+}
+
+// foreignTimeout bounds how long a revert waits for the homes of its plan's Foreign.
+const foreignTimeout = 5 * time.Second
+
+// withForeign makes a revert's Foreign readable on a server, or else returns a plan that does without.
+func (r *Router) withForeign(ctx context.Context, home *server, plan *branch.Merge) *branch.Merge {
+	ctx, cancel := context.WithTimeout(ctx, foreignTimeout)
+	defer cancel()
+	for _, work := range plan.Foreign {
+		if r.bring(ctx, home, work.Until.View, work.Until.Cut) != nil {
+			without := *plan
+			without.Foreign = nil
+			return &without
+		}
+	}
+	return plan
 }
 
 // Commit is rows.Store.Commit on the target's home.

@@ -6,3 +6,16 @@
 SELECT {{$.KeyOf "o"}} FROM ({{template "ours" $}}) o, LATERAL ({{template "stamp" $base}}) s
 WHERE NOT {{$side.Saw "s.tine_branch" "s.tine_from" "s.tine_origin_branch" "s.tine_origin_from"}}
 {{- end}}{{end}}{{end}}
+
+{{/* Up to $1 of the keys that a revert writes, and that another branch's work wrote too. The argument is a foreignQuery. */}}
+{{define "foreign writes"}}{{$l := .Landing}}{{$t := $l.Ours.Table}}
+SELECT {{$l.KeyOf "o"}} FROM (SELECT DISTINCT {{template "key fields" $t}} {{template "undone writes" $l}}) o WHERE EXISTS (
+{{- if eq .Until.Branch 1}}
+    SELECT FROM {{$t.History}} h WHERE {{within $t $t "o"}} AND {{.Until.Sees "h.tine_to"}} AND NOT {{.Since.Has "1" "h.tine_to"}} {{historyOrder $t}} OFFSET 0
+) OR EXISTS (
+    SELECT FROM {{$t.Origins}} m WHERE {{withinOrigins $t $t "o"}} AND {{.Until.Sees "m.tine_xid"}} AND NOT {{.Since.Has "1" "m.tine_xid"}} {{latestOrigin $t}} OFFSET 0
+{{- else}}
+    SELECT FROM {{$t.Versions}} v WHERE {{same $t "v" $t "o"}} AND v.tine_branch = {{.Until.Branch}}
+      AND {{.Until.Sees "v.tine_from"}} AND NOT {{.Since.Has "v.tine_branch" "v.tine_from"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0
+{{- end}}) LIMIT $1
+{{end}}

@@ -116,10 +116,10 @@ LEFT JOIN LATERAL (
     SELECT * FROM {{.Theirs.Origins}} m
     WHERE {{withinOrigins .Theirs.Table .Theirs.Table "o"}} AND {{.Unknown.Floor.Misses "m.tine_xid"}} AND tine_after >= coalesce(h.tine_order, 0)
     {{latestOrigin .Theirs.Table}} LIMIT 1) m ON true
-WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.Saw "1" "coalesce(m.tine_xid, h.tine_to)" "m.tine_origin_branch" "m.tine_origin_from"}}
+WHERE coalesce(m.tine_xid, h.tine_to) IS NOT NULL AND NOT {{.SawKey "1" "coalesce(m.tine_xid, h.tine_to)" "m.tine_origin_branch" "m.tine_origin_from"}}
 {{- else}}
 SELECT {{.KeyOf "o"}}, t.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Unknown}}) t
-WHERE NOT {{.Saw "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}}
+WHERE NOT {{.SawKey "t.tine_branch" "t.tine_from" "t.tine_origin_branch" "t.tine_origin_from"}}
 {{- if not .Theirs.Private}} OR {{template "may be older" .}}{{end}}
 {{- end}}{{end}}
 

@@ -1,0 +1,39 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+)
+
+// A branch reverts a merge of its child's, which carried another branch's write to row 2. The child then wrote rows 1 and 2.
+// So undoing row 1 is the branch's own verdict, and undoing row 2 would also undo the other's write.
+func TestARevertOfAChildsMergeLeavesOutOnlyTheRowsThatOthersWrote(t *testing.T) {
+	for _, name := range []string{"main", "a cousin"} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, 'old'), (2, 'old')`)
+			other, parent := shared.Branch(t, "main"), shared.Fork(t, "main")
+			if name != "main" {
+				other = shared.Fork(t, "main")
+			}
+			child := shared.Fork(t, parent.Name)
+			change(t, other, `UPDATE t SET v = 'others' WHERE id = 2`)
+			landsIn(t, other, child)
+			change(t, child, `UPDATE t SET v = v || '+childs'`)
+			landsIn(t, child, other)
+			revert, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: landsWith(t, child, parent, api.MergeRequest{}), KeepSeconds: new(3600.0)})
+			require.NoError(t, err)
+
+			redone := shared.Fork(t, other.Name)
+			require.True(t, settle(t, parent, other, "theirs").Landed)
+			requireRows(t, other, `TABLE t`, "(1,old) (2,others+childs)")
+
+			takesBack(t, revert.ID)
+			change(t, parent, `UPDATE t SET v = 'parents'`)
+			landsIn(t, parent, redone)
+			requireRows(t, redone, `TABLE t`, "(1,parents) (2,parents)")
+		})
+	}
+}
