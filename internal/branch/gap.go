@@ -29,6 +29,15 @@ type Omission struct {
 	Chosen []uint32 `cbor:"30,keyasint,omitempty"`
 	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
 	Mixed *Omission `cbor:"31,keyasint,omitempty"`
+	// Made is set in the gap of a revert. The versions that the reverted merge wrote as its target's own, such as joins, are in the gap too.
+	Made *Made `cbor:"32,keyasint,omitempty"`
+}
+
+// Made identifies the versions that one merge wrote.
+type Made struct {
+	Branch   ID      `cbor:"1,keyasint"`
+	Xid      uint64  `cbor:"2,keyasint,omitempty"` // zero if it wrote no rows
+	Revealed Version `cbor:"3,keyasint,omitempty"` // or no files and objects
 }
 
 // PartialTable has digests of the keys of those rows.

@@ -98,6 +98,9 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 	if !slices.ContainsFunc(undone, func(r receipt) bool { return r.Undone || s.isForeign(r) }) {
 		return nil
 	}
+	made := &branch.Made{Branch: plan.Target.Branch, Xid: plan.Undo.Rows.Xid, Revealed: plan.Undo.Revealed}
+	narrow := plan.Foreign != nil && report.Omitted.Mixed != nil && len(report.Omitted.Pieces) == 0 &&
+		!slices.ContainsFunc(undone, func(r receipt) bool { return r.Took == nil || len(r.Took.Of.Pieces) > 0 })
 	for _, earlier := range undone {
 		of := earlier.Cut.Branch
 		list := s.receipts.of[plan.Target.Branch][of]
@@ -106,9 +109,12 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 		if r.Took == nil { // an earlier release did not record where the merge began
 			r.Took = &branch.Gap{From: knowledgeOf(now(plan.Target).Cuts()[1:])[of], To: earlier.Cut}
 		}
-		left := branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces)}
-		if r.Undone && plan.Foreign != nil && report.Omitted.Mixed != nil && len(left.Pieces) == 0 && !s.isForeign(earlier) {
-			left, r.Mixed = *report.Omitted.Mixed, report.Omitted.Mixed
+		left := branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces), Made: made}
+		if narrow && s.isForeign(earlier) {
+			left.Made = nil // the descendants' gaps have it, for just the keys that matter
+		} else if narrow && r.Undone {
+			left = *report.Omitted.Mixed
+			left.Made, r.Mixed = made, &left
 		}
 		if r.Undone && !left.Empty() {
 			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: left})

@@ -37,3 +37,35 @@ func TestARevertOfAChildsMergeLeavesOutOnlyTheRowsThatOthersWrote(t *testing.T) 
 		})
 	}
 }
+
+// Main holds its own edit as a version that the fork wrote, by a join or by redoing a refresh. The fork's revert of that merge must not undo it unasked.
+func TestRevertingWhatAMergeWroteItselfSparesMainsEdit(t *testing.T) {
+	revert := func(t *testing.T, merge uint64) uint64 {
+		reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merge, KeepSeconds: new(3600.0)})
+		require.NoError(t, err)
+		require.True(t, reply.Landed, "%s", reply.Conflicts)
+		return reply.ID
+	}
+	for _, name := range []string{"joined", "joined, through a sibling", "redone"} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, a text, b text); INSERT INTO t VALUES (1, 'old', 'old')`)
+			main, fork, sibling := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, main, `UPDATE t SET a = 'mains'`)
+			if name != "redone" {
+				change(t, fork, `UPDATE t SET b = 'forks'`)
+			}
+			merge := landsWith(t, main, fork, api.MergeRequest{Combine: true})
+			if name == "redone" {
+				merge = revert(t, revert(t, merge))
+			}
+			landsIn(t, fork, main)
+			revert(t, merge)
+			if name == "joined, through a sibling" {
+				landsIn(t, fork, sibling)
+				fork = sibling
+			}
+			require.True(t, settle(t, fork, main, "theirs").Landed)
+			requireRows(t, main, `SELECT a FROM t`, "(mains)")
+		})
+	}
+}

@@ -29,7 +29,9 @@ func (s Space) seenBy(known branch.Knowledge, gaps branch.Gaps, version index.Re
 		stamp = version.Origin
 	}
 	return has(known, version) && !slices.ContainsFunc(gaps, func(gap branch.Gap) bool {
-		return gap.To.Branch == stamp.Branch && stamp.From <= gap.To.Index && (gap.From == nil || gap.From.Index < stamp.From) && s.omits(gap.Of, version.Key)
+		within := gap.To.Branch == stamp.Branch && stamp.From <= gap.To.Index && (gap.From == nil || gap.From.Index < stamp.From)
+		made := gap.Of.Made != nil && stamp == index.Stamp{Branch: gap.Of.Made.Branch, From: gap.Of.Made.Revealed}
+		return (within || made) && s.omits(gap.Of, version.Key)
 	})
 }
 

@@ -259,7 +259,15 @@ func (l *landing) SawOrigin(id, xid string) string {
 	return fmt.Sprintf("(%s AND NOT (%s))", l.Known.Has(id, xid), l.inGap(id, xid))
 }
 
-func (l *landing) inGap(id, xid string) string { return inAny(l.unseen, id, xid) }
+func (l *landing) inGap(id, xid string) string {
+	test := inAny(l.unseen, id, xid)
+	for _, gap := range l.unseen {
+		if made := gap.Of.Made; made != nil && made.Xid != 0 {
+			test += fmt.Sprintf(" OR coalesce(%s = %d AND %s = '%d'::xid8, false)", id, made.Branch, xid, made.Xid)
+		}
+	}
+	return test
+}
 
 // inAny is SQL for whether what a branch wrote in transaction xid lies in one of some gaps.
 func inAny(gaps branch.Gaps, id, xid string) string {
