@@ -7,6 +7,8 @@
 **Cause.** One of those descendants had been discarded and forgotten before the merge. `descends` in `internal/manifest/gap.go` then cannot place it, so its work counts as foreign, and the revert
 [leaves a gap in every branch that the merge brought](revert-of-a-childs-merge-conflicts-if-it-carried-other-work.md). Without the discard, the same merge lands.
 
-**Fix.** None was tried: it was found too late.
+**Fix.** A receipt records its branch's ancestors, and passes them on once the branch is forgotten.
 
-**Test.** `test/bugs/merges/D-revert-of-a-childs-merge-conflicts-if-it-carried-a-reclaimed-forks-work`, which is marked as open.
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** One optional field in a receipt, which is empty for a fork of main.

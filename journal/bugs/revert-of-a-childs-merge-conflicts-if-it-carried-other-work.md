@@ -6,6 +6,14 @@
 
 **Cause.** If a merge brought anything foreign, its revert leaves a gap in every branch that it brought, descendants included.
 
-**Open.** Leaving out the descendants' gaps was thought through, and not built. The child may have written over a row of main's. The revert would then land in the child's fork as that fork's own knowledge, and go on to undo main's write with no conflict. Telling the two apart needs each row's earlier version.
+**Fix.** The child may have written over another branch's row, and its own earlier versions are reclaimed. But the other branch still has its own, at the cut that the receipt holds.
+So the revert asks each such branch which of the revert's keys it wrote (`manifest/revert.go`), and the descendants' gaps name just those. A merge now heeds the keys that a gap names, where only joins did.
 
-**Test.** `test/bugs/merges/D-revert-of-a-childs-merge-conflicts-if-it-carried-other-work`, which is expected to fail.
+**Not built.** Leaving out the descendants' gaps altogether, which would undo the other branch's write with no conflict. Going by whether the target has any of the other work, which mends the script and not the check's history.
+
+**Test.** The script of this name in `test/bugs/merges`, and `TestARevertOfAChildsMergeLeavesOutOnlyTheRowsThatOthersWrote`.
+
+**Cost.** Such a revert looks its keys up in each of the other branches, and may copy them to its row host. It waits 5 s for each store before it does without. One optional field in a receipt.
+
+**What is left.** The gaps are whole, as before, if the merge changed the schema or one of the other branches is discarded. A key that another branch only took from the child counts as written by it.
+`D-revert-of-a-childs-merge-conflicts-if-it-carried-a-discarded-cousins-work` shows one of these, and is expected to fail: nothing then says which keys the cousin wrote.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -47,6 +48,9 @@ type foreignKeyQuery struct {
 	Child, Parent foreignKeyEnd
 	Operators     []string // between a parent's value and a child's
 	Equalities    []string // between two of the parent's
+
+	// Sparing is the source's parent, if a row that lacks one there too may land.
+	Sparing *foreignKeyEnd
 }
 
 type foreignKeyEnd struct {
@@ -162,6 +166,7 @@ func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, k
 		query.Equalities = append(query.Equalities, parent.Equality(column))
 	}
 	query.Child.Referenced, query.Parent.Referenced = query.Parent.Columns, query.Parent.Columns
+	query.Sparing = st.sparingParent(query, key)
 	r := rule{
 		kind: branch.ForeignKey, query: render("foreign key", query), landing: query.Child.Landing, parent: query.Parent.Landing,
 		computes: query.Child.Scope+query.Parent.Scope != "",
@@ -171,6 +176,30 @@ func (st *staging) foreignKeyRules(table *schema.Table, part schema.Partition, k
 		r.lock = render("lock parents", query)
 	}
 	return []rule{r}
+}
+
+// sparingParent returns a query's Sparing. A key that is NOT VALID on both sides has spared the source's older rows, and spares them again.
+// But main takes none from a branch, which could have dropped the key to write them.
+func (st *staging) sparingParent(query foreignKeyQuery, key schema.ForeignKey) *foreignKeyEnd {
+	child, parent := query.Child.Landing, schema.Counterpart(st.ours.Tables, query.Parent.Rows.Table)
+	if !strings.HasSuffix(key.Definition, " NOT VALID") || st.target.IsMainNow() && st.plan.Undo == nil || child == nil || child.Joining() ||
+		parent == nil || st.excluded[parent.Serial()] || query.Parent.Scope != "" {
+		return nil
+	}
+	if !slices.ContainsFunc(child.Ours.Parts(), func(part schema.Partition) bool {
+		return slices.ContainsFunc(part.ForeignKeys, func(own schema.ForeignKey) bool { return own.Name == key.Name && own.Definition == key.Definition })
+	}) {
+		return nil
+	}
+	end := &foreignKeyEnd{Rows: lineage.Table{Table: parent, Layers: child.Source.Layers}}
+	for _, theirs := range query.Parent.Columns {
+		own := parent.Column(theirs.Name)
+		if own == nil || own.Stored != theirs.Stored || own.Collation != theirs.Collation {
+			return nil
+		}
+		end.Columns = append(end.Columns, own)
+	}
+	return end
 }
 
 func (st *staging) foreignKeyEnd(table *schema.Table, name schema.Name, columns []string) foreignKeyEnd {

@@ -65,6 +65,10 @@ WHEN parents + (SELECT coalesce(sum(tine_weight), 0) FROM (
     {{- range $i, $c := .Parent.Columns}} AND d.{{.Field}} {{index $.Equalities $i}} tine_new.k{{$i}}{{end}}
     {{if .Parent.Rows.Layers.IsMainNow}}FOR KEY SHARE{{end}}
 {{- end}}) found) > 0 THEN false
+{{- with .Sparing}}
+WHEN is_child AND (SELECT coalesce(sum(tine_weight), 0) FROM ({{template "rows" .Rows}}) d WHERE true
+    {{- range $i, $c := .Columns}} AND d.{{.Field}} {{index $.Equalities $i}} tine_new.k{{$i}}{{end}}) <= 0 THEN false
+{{- end}}
 ELSE children + (
     SELECT coalesce(sum(tine_weight), 0) FROM ({{template "rows" .Child.Rows}}) d WHERE {{template "in scope" .Child}}
     {{- range $i, $c := .Child.Columns}} AND tine_new.k{{$i}}{{collate .Collation}} {{index $.Operators $i}} d.{{.Field}}{{end}}) > 0 END
