@@ -6,6 +6,8 @@
 
 **Cause.** [The check of casts in routines](a-cast-in-a-routine-a-default-or-a-list-runs-mains-later-function.md) runs at the start of every body, for every cast, since the type of a variable is not always known. It chose this refusal over a wrong answer.
 
-**Fix.** None tried. Leaving out explicit casts is not enough: `variable::int` may use one. The check could be limited to the types that a body can meet.
+**Fix.** That check leaves out explicit casts, which PL/pgSQL never applies unasked. `variable::int` now [has a check of its own](an-explicit-cast-of-an-untyped-operand-runs-mains-later-function.md).
 
-**Test.** `test/bugs/guards/D-changing-a-casts-function-on-main-stops-all-of-a-forks-routines`, expected to fail.
+**Still open.** A change behind an implicit or assignment cast stops every body as before. To narrow that needs the type of each variable and of each record's field, and a wrong guess is a wrong answer.
+
+**Test.** `test/bugs/guards/D-changing-a-casts-function-on-main-stops-all-of-a-forks-routines`. What is open: `test/bugs/guards/D-changing-an-assignment-casts-function-stops-all-of-a-forks-routines`.

@@ -6,6 +6,6 @@
 
 **Cause.** [The check of casts in routines](a-cast-in-a-routine-a-default-or-a-list-runs-mains-later-function.md) took a function as called wherever its name was part of a body's text.
 
-**Fix.** A name of small letters, digits and underscores must be a whole word. A statement that itself uses the cast still matches part of a word, as it did before that check (`reachedFrom` in package `recheck`).
+**Fix.** A name of small letters, digits and underscores must be a whole word. The same now holds for a statement that itself uses the cast.
 
 **Test.** `test/bugs/guards/D-function-named-within-a-word-of-a-cast-stops-a-forks-routines`

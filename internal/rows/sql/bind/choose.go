@@ -196,6 +196,22 @@ func (b *binder) castsTo(to *Type) (functions []*Function) {
 	return append(functions, b.implicitTo[to]...)
 }
 
+// A usersCast has a function of the user's. Its target is nil if that is the user's too.
+type usersCast struct {
+	function *Function
+	target   *Type
+}
+
+// usersCastsTo returns the user's functions that an explicit cast to a type may run, whatever it is given.
+func (b *binder) usersCastsTo(to Value) (functions []*Function) {
+	for _, c := range b.usersCasts {
+		if to.Type == nil || to.Type.Own || to.Type.Kind == "c" || c.target != nil && (c.target == to.Type || c.target == to.Type.Element) {
+			functions = append(functions, c.function)
+		}
+	}
+	return functions
+}
+
 // coerce notes that a context converts an expression, which has been bound. to is nil if it is not known.
 func (b *binder) coerce(n *pg.Node, to *Type) {
 	e := b.at(n)

@@ -193,6 +193,9 @@ func (b *binder) cast(c *pg.TypeCast, e *Expression, in *level) Value {
 		e.Runs = union(e.Runs, Print)
 	case from.Opaque():
 		e.Runs = union(e.Runs, append(b.castsOf(from, to.Type), Unknown)...)
+		if !b.defines {
+			e.Runs = union(e.Runs, b.usersCastsTo(to)...)
+		}
 	default:
 		e.Runs = union(e.Runs, b.castsOf(from, to.Type)...)
 	}

@@ -35,6 +35,7 @@ type Server struct {
 	implicitTo map[*Type][]*Function
 	// ownCasts are the functions of casts to or from the user's types. With ownImplicit, some such cast applies unasked.
 	ownCasts    []*Function
+	usersCasts  []usersCast
 	ownImplicit bool
 }
 
@@ -204,6 +205,9 @@ func (r *serverRows) linkCallers(functions map[uint32]*Function) {
 		c, source, target := cast{implicit: row.Implicit}, r.argument(row.Source), r.argument(row.Target)
 		if !row.Binary {
 			c.function = orUnknown(functions[row.Function])
+		}
+		if c.function != nil && c.function.Users {
+			r.usersCasts = append(r.usersCasts, usersCast{c.function, target})
 		}
 		if source != nil && target != nil {
 			r.casts[[2]*Type{source, target}] = c

@@ -77,7 +77,7 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 			continue
 		}
 		for _, name := range c.reachedFrom(f) {
-			checks = append(checks, fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(name.Schema), schema.Literal(name.Name)))
+			checks = append(checks, plannedUnchanged(name))
 		}
 	}
 	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil
@@ -89,6 +89,10 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 		}
 		holder.Node = syntax.Expression("CASE WHEN "+strings.Join(checks, " AND ")+" THEN $1 ELSE $2 END", &pg.Node{Node: holder.Node}, otherwise).Node
 	}
+}
+
+func plannedUnchanged(name schema.Name) string {
+	return fmt.Sprintf("tine_run.planned_unchanged(%s, %s)", schema.Literal(name.Schema), schema.Literal(name.Name))
 }
 
 // holderOfCheck returns the part of an expression that a CASE can hold. That is an argument if there is
@@ -179,6 +183,11 @@ func (c *Shared) sharedBy(n *pg.Node) (checks []string) {
 		}
 	}
 	if cast := n.GetTypeCast(); cast != nil {
+		for _, f := range e.Runs { // a body that ignores its argument can take an aggregate with it, and so the WHERE
+			if f.Users {
+				checks = append(checks, plannedUnchanged(f.Name))
+			}
+		}
 		name := syntax.Qualified(cast.TypeName.Names)
 		for _, in := range c.Schemas(name) {
 			own := c.Types[schema.Name{Schema: in, Name: name.Name}]
@@ -202,13 +211,30 @@ func (c *Shared) reachedFrom(f *bind.Function) []schema.Name {
 		for _, caller := range c.OwnFunctions(names[i]) {
 			body := strings.ToLower(caller.Definition)
 			for _, other := range c.Catalog.Functions {
-				if !slices.Contains(names, other.Name) && strings.Contains(body, strings.ToLower(other.Name.Name)) {
+				if !slices.Contains(names, other.Name) && hasWord(body, strings.ToLower(other.Name.Name)) {
 					names = append(names, other.Name)
 				}
 			}
 		}
 	}
 	return names
+}
+
+// hasWord reports whether text has a name that is not part of a longer one.
+func hasWord(text, name string) bool {
+	inName := func(i int) bool {
+		return i >= 0 && i < len(text) && (text[i] == '_' || 'a' <= text[i] && text[i] <= 'z')
+	}
+	for from := 0; from < len(text); from++ {
+		i := strings.Index(text[from:], name)
+		if i < 0 {
+			break
+		}
+		if from += i; !inName(from-1) && !inName(from+len(name)) {
+			return true
+		}
+	}
+	return false
 }
 
 var configured = []string{

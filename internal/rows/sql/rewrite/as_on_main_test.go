@@ -33,6 +33,38 @@ func TestMainsVersionOfAFunctionNeverRunsForABranchs(t *testing.T) {
 	}
 }
 
+func TestAnExplicitCastOfAnyOperandNeverRunsMainsLaterFunction(t *testing.T) {
+	const score = `CREATE OR REPLACE FUNCTION score(mood) RETURNS int LANGUAGE sql IMMUTABLE AS `
+	w := newWorld(t, `CREATE TYPE mood AS ENUM ('low'); CREATE TABLE t (m mood); INSERT INTO t VALUES ('low');`+score+`'SELECT 1'; CREATE CAST (mood AS int) WITH FUNCTION score;
+		CREATE DOMAIN points AS int; CREATE TYPE pair AS (n int); CREATE TABLE single (n int);
+		CREATE PROCEDURE take(a int, INOUT b int) LANGUAGE plpgsql AS 'BEGIN b := a; END';
+		CREATE FUNCTION plain(m mood) RETURNS int LANGUAGE sql AS 'SELECT m::int'`, Options{})
+	s, changer := w.open(w.fork(w.root)), w.open(w.fork(w.root))
+	block := func(statement string) string {
+		return `DO $$ DECLARE v mood := 'low'; vs mood[] := '{low}'; r record; x int; BEGIN SELECT * INTO r FROM t; ` + statement + `; ASSERT x = 1; END $$`
+	}
+	uses := []string{`SELECT plain('low')`, `SELECT max(m)::int FROM t`}
+	for _, statement := range []string{
+		`x := v::int`, `x := r.m::points`, `x := (vs::int[])[1]`, `x := (vs::points[])[1]`, `x := (ARRAY[v]::int[])[1]`, `x := (ARRAY[[v]]::int[])[1][1]`,
+		`x := (ROW(v)::pair).n`, `x := (ROW(v)::single).n`, `CALL take(v::int, x)`, `SELECT CAST(v AS int) INTO x FROM t`, `EXECUTE 'SELECT $1::int' INTO x USING v`,
+		`IF v::int = 1 THEN x := 1; END IF`, `FOR i IN 1 .. v::int LOOP x := i; END LOOP`,
+	} {
+		uses = append(uses, block(statement))
+	}
+	for _, sql := range uses {
+		s.must(sql)
+	}
+	changer.must(score + `'SELECT 3'`)
+	for _, sql := range uses {
+		require.Equal(t, sqlstate.Unsupported, changer.outcome(sql), sql)
+	}
+	w.main.script(score + `'SELECT 2'`)
+	for _, sql := range uses {
+		require.Equal(t, sqlstate.Unsupported, s.outcome(sql), sql)
+	}
+	s.must(block(`x := length(v::text) - 2`))
+}
+
 func TestNoValueIsCheckedAgainstMainsRows(t *testing.T) {
 	w := newWorld(t, `CREATE TABLE allowed (v text PRIMARY KEY); INSERT INTO allowed VALUES ('a');
 		CREATE FUNCTION is_allowed(text) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT $1 IS NULL OR EXISTS (SELECT FROM public.allowed WHERE v = $1)';

@@ -85,10 +85,10 @@ BEGIN
     WHERE c.oid >= 16384 AND castcontext <> 'e' AND NOT tine.in_extension('pg_proc', p.oid) AND NOT EXISTS (
         SELECT FROM tine.objects WHERE kind = 'type' AND object IN (castsource::int8, casttarget::int8)
         GROUP BY object HAVING NOT bool_or(tine.current_in(tine_run.field(5)::pg_snapshot, from_xid, to_xid)));
-    -- Nor is the type of a variable always known, so neither may main have changed a function that any cast reaches.
+    -- Nor is the type of a variable always known, so neither may main have changed a function that such a cast reaches. An explicit one has its own check.
     PERFORM tine_run.unchanged('function', nspname, proname) FROM (
         WITH RECURSIVE reached AS (
-            SELECT castfunc FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384 AND NOT tine.in_extension('pg_proc', castfunc)
+            SELECT castfunc FROM pg_cast WHERE oid >= 16384 AND castfunc >= 16384 AND castcontext <> 'e' AND NOT tine.in_extension('pg_proc', castfunc)
             UNION
             SELECT callee.oid FROM reached JOIN pg_proc caller ON caller.oid = castfunc
             CROSS JOIN lower(coalesce(pg_get_function_sqlbody(caller.oid), caller.prosrc)) body
