@@ -6,6 +6,10 @@
 
 **Cause.** [The refusal of such values](array-of-a-domain-is-checked-against-mains-later-rows.md) looks at statements, not at a trigger's assignments. PostgreSQL runs the check itself, and its `SECURITY DEFINER` function reads main's table.
 
-**Fix.** None was tried. It is open.
+**Fix.** Before PL/pgSQL assigns a field with such a column's name, or a variable that may be declared like one, it compares the target's type with the column's, and refuses. `NULL`, and a field of the same type, pass.
 
-**Test.** `test/bugs/guards/B-a-triggers-array-of-a-domain-is-checked-against-mains-later-rows`, marked as open.
+**Test.** `test/bugs/guards/B-a-triggers-array-of-a-domain-is-checked-against-mains-later-rows`, and `TestNoValueIsCheckedAgainstMainsRows`.
+
+**Cost.** Those assignments fail with `0A000`, and so does a `SELECT` of the column `INTO` such a target.
+
+**Still open.** A whole row that PL/pgSQL converts, as in `NEW := ROW(…)`. Nothing tells that from `SELECT * INTO` a row of the same type, which is common and checks nothing. `test/bugs/guards/B-a-triggers-whole-row-is-checked-against-mains-later-rows` shows it.

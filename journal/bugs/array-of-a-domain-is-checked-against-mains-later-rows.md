@@ -11,6 +11,6 @@ Checking the elements again on the fork's rows was considered. Main's check woul
 
 **Test.** The script of this name in `test/bugs/guards`, and `TestNoValueIsCheckedAgainstMainsRows`.
 
-**Cost.** Those statements fail with `0A000`, and so does any `COPY` into such a table. A trigger's assignment to the column is not caught.
+**Cost.** Those statements fail with `0A000`, and so does any `COPY` into such a table. [A trigger's assignment](a-triggers-array-of-a-domain-is-checked-against-mains-later-rows.md) was caught later.
 
 **Tried afterwards.** A fork still writes and compares arrays and composites of domains whose checks only compute, in PL/pgSQL with a handler too, or read the clock.

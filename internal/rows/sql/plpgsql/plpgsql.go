@@ -25,6 +25,8 @@ type Translator interface {
 	Assigns(target []string) error
 	// BeforeAssigning returns any statements that must come before one that assigns it.
 	BeforeAssigning(target []string) string
+	// BeforeConverting returns more of those, unless the value is NULL. source is given if the value is simply a field.
+	BeforeConverting(target, source []string) string
 	// AfterAssigning returns any that must follow.
 	AfterAssigning(target []string) string
 	// Guard returns any condition that must be tested before the pieces that have been translated since it was last called. It fails, or is not true.

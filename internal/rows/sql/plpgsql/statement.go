@@ -39,11 +39,25 @@ func (p *program) targets(start int) {
 		if err := p.Assigns(p.name(start, end)); err != nil {
 			p.write(p.Refused(err) + ";")
 		} else {
-			p.write(p.BeforeAssigning(p.name(start, end)))
+			p.write(p.BeforeAssigning(p.name(start, end)) + p.beforeConverting(start, end))
 			p.checks += p.AfterAssigning(p.name(start, end))
 		}
 		start, more = end+1, p.peek(end) == ","
 	}
+}
+
+// beforeConverting takes the tokens of a target.
+func (p *program) beforeConverting(start, end int) string {
+	var source []string
+	if start == 0 && (p.peek(end) == ":=" || p.peek(end) == "=") {
+		switch last := p.find(); {
+		case last == end+2 && p.peek(end+1) == "null":
+			return ""
+		case last == end+4 && p.peek(end+2) == ".":
+			source = p.name(end+1, last)
+		}
+	}
+	return p.BeforeConverting(p.name(start, end), source)
 }
 
 // assigned checks all that a statement gives values to. A refusal comes before the statement.

@@ -230,7 +230,8 @@ func hasWord(text, name string) bool {
 		if i < 0 {
 			break
 		}
-		if from += i; !inName(from-1) && !inName(from+len(name)) {
+		from += i
+		if !inName(from-1) && !inName(from+len(name)) {
 			return true
 		}
 	}

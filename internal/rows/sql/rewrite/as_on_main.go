@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -160,6 +161,40 @@ func (t *Translation) admitColumn(c *schema.Column) {
 			panic(sqlstate.Hinted(unsupported("a new value for column %s, whose type's check would run %s,", c.Name, why), "Give the column the domain itself, or its base type."))
 		}
 	}
+}
+
+// BeforeConverting is admitColumn for a routine's field or variable, whose type only shows as it runs.
+func (p *program) BeforeConverting(target, source []string) (checks string) {
+	t := p.t
+	if len(t.Catalog.Types) == 0 {
+		return ""
+	}
+	variable := t.objects.Variables.Named(target)
+	likeColumn := variable != nil && (variable.Own || variable.Element != nil) || variable == nil && len(target) == 1 && t.objects.Variables.IsUntyped(target)
+	for _, table := range t.Catalog.Tables {
+		for i := range table.Columns {
+			c, holder := &table.Columns[i], target
+			if place := slices.Index(target[1:], c.Name); place >= 0 {
+				holder = target[:place+2]
+			} else if !likeColumn {
+				continue
+			}
+			err := attempt(func() { t.admitColumn(c) })
+			if err == nil {
+				continue
+			}
+			t.ties.types = true
+			hasType := func(name []string, operator string) string {
+				return "pg_catalog.pg_typeof(" + deparseExpression(syntax.Column(name...)) + ") OPERATOR(pg_catalog." + operator + ") pg_catalog.pg_typeof(NULL::" + c.Stored + ")"
+			}
+			condition := hasType(holder, "=")
+			if source != nil && len(holder) == len(target) {
+				condition += " AND " + hasType(source, "<>")
+			}
+			checks += " IF " + condition + " THEN " + p.Refused(err) + "; END IF;"
+		}
+	}
+	return checks
 }
 
 // admitValue is admitColumn for a value, which may be unknown. One that already has the column's type is not checked again.

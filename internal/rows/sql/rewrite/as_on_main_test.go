@@ -85,6 +85,13 @@ func TestNoValueIsCheckedAgainstMainsRows(t *testing.T) {
 	} {
 		s.must(sql)
 	}
+	block := func(statement string) string {
+		return `DO $$ DECLARE r t; o record; v t.codes%TYPE; raw text := '{later}'; BEGIN SELECT * INTO r FROM t WHERE id = 1; SELECT raw AS codes INTO o; ` + statement + `; END $$`
+	}
+	for _, statement := range []string{`r.codes := raw`, `r.codes := o.codes`, `r.codes[1] := 'later'`, `SELECT raw INTO r.codes`, `r.one := '(later)'`, `v := raw`} {
+		require.Equal(t, sqlstate.Unsupported, s.outcome(block(statement)), statement)
+	}
+	s.must(block(`r.n := 1; o.codes := raw; v := r.codes; r.codes := r.codes; r.codes := NULL; r := r`))
 	require.Equal(t, "1; 4", s.must(`SELECT id FROM t WHERE 'a' = ANY (codes) ORDER BY id`))
 }
 
