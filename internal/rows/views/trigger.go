@@ -133,14 +133,18 @@ func (t table) Keeps(v Variant, c schema.Column) string {
 			leaves = append(leaves, partitionOID(p))
 		}
 	}
+	updates := "tine_op = 'UPDATE'"
+	if v.Repeat == RepeatUpsert || v.Repeat == RepeatMerge { // for which PostgreSQL 15 computes them all
+		updates += " AND pg_catalog.current_setting('server_version_num')::int >= 160000"
+	}
 	switch {
 	case len(leaves) == 0:
 		return ""
 	case t.PartitionBy == "":
-		return "tine_op = 'UPDATE'"
+		return updates
 	}
 	// A row that moves is inserted.
-	return fmt.Sprintf("(CASE WHEN tine_op = 'UPDATE' THEN %s = %s AND %[1]s IN (%[3]s) END)", t.HolderOID("tine_old"), t.HolderOID("tine_new"), strings.Join(leaves, ", "))
+	return fmt.Sprintf("(CASE WHEN %s THEN %s = %s AND %[2]s IN (%[4]s) END)", updates, t.HolderOID("tine_old"), t.HolderOID("tine_new"), strings.Join(leaves, ", "))
 }
 
 // inputs returns the columns that an expression names.
