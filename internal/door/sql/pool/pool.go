@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	surplusLife  = 10 * time.Second
+	surplusLife = 10 * time.Second
+	// idleLife keeps pools that have filled a server from holding it against the nodes' other connections.
+	idleLife     = 20 * time.Second
 	recheckAfter = 50 * time.Millisecond
 	redialPause  = 100 * time.Millisecond
 	maxDials     = 2
@@ -292,8 +294,8 @@ func (p *Pool) end(l *Lease, b *Backend) {
 	p.dispatch()
 }
 
-// Trim closes the backends beyond the pool's size that are out of use.
-func (p *Pool) Trim() { p.trim(func(*Backend) bool { return false }) }
+// Trim closes the backends that are out of use, and sooner those beyond the pool's size.
+func (p *Pool) Trim() { p.trim(func(b *Backend) bool { return b.idleSince.Age() > idleLife }) }
 
 // Recheck closes the idle backends that the server has left.
 func (p *Pool) Recheck() { p.trim((*Backend).HungUp) }

@@ -142,6 +142,9 @@ func installFunctions(ctx context.Context, tx pgx.Tx) error {
 // Restart makes a host forget what it has of main, which a restore has taken back, and keep its branches.
 // No Follower may be open.
 func Restart(ctx context.Context, main, host *rowstore.Store) error {
+	if err := Enlist(ctx, main, host); err != nil { // the backup may be an earlier release's
+		return err
+	}
 	if err := passLentKeys(ctx, main, host); err != nil {
 		return unavailable("restarting a row host", err)
 	}

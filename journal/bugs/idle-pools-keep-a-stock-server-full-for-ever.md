@@ -1,0 +1,14 @@
+# Idle pools kept a stock server full for ever
+
+**How it showed.** In a run of the promise check with PostgreSQL's default of 100 connections, main's server refused all new ones for eleven minutes, also after the load had stopped. Forks, merges and direct clients failed.
+
+**Found by.** The tester of the core.
+
+**Cause.** Three nodes' default pools exceed 100. The doors never closed a connection within a pool's size, and took each slot that the nodes' other pools gave up.
+
+**Fix.** A door closes a connection after 20 s out of use, as the other pools do.
+Nothing reserves slots for a node's own work, so that can still fail for as long as clients keep such a server full.
+
+**Test.** `test/bugs/core/C-idle-pools-keep-a-stock-server-full-for-ever` looks for the cause, since the tester's script met the full server in only two runs of five. That script passed once after the fix.
+
+**Cost.** The first statement after 20 s of quiet opens a connection, and plans afresh.
