@@ -77,7 +77,7 @@ func (k *stacker) earlier(ctx context.Context, catalog *schema.Catalog, shared s
 
 func (k *stacker) whole(ctx context.Context, catalog *schema.Catalog) (*stack, error) {
 	name := k.baseName(catalog)
-	if catalog.Generation == emptyGeneration { // which outlasts any of main's extensions
+	if schema.Empty(catalog.Generation) != nil { // which outlasts any of main's extensions
 		extensions, err := k.store.Extensions(ctx)
 		if err != nil {
 			return nil, err
@@ -86,8 +86,6 @@ func (k *stacker) whole(ctx context.Context, catalog *schema.Catalog) (*stack, e
 	}
 	return &stack{catalog: catalog, base: name}, k.ensure(ctx, name, func(conn *pgx.Conn) (*dump, error) { return k.dumpWhole(ctx, conn, catalog, k.path) })
 }
-
-const emptyGeneration = "0000000000000000"
 
 func (k *stacker) baseName(catalog *schema.Catalog) string {
 	return k.spaceOf(catalog.Generation) + "_catalog" + format

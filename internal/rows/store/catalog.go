@@ -1,6 +1,7 @@
 package rowstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -36,7 +37,7 @@ func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog
 	}
 	for depth, v := 0, view; v.Database != nil; depth, v = depth+1, v.Parent {
 		if v.Database.Empty {
-			catalog, err := s.catalogSince(ctx, layers[:depth])
+			catalog, err := s.catalogSince(ctx, layers[:depth], layers.Main())
 			return catalog, classify("reading the schema", err)
 		}
 	}
@@ -44,17 +45,18 @@ func (s *Store) Catalog(ctx context.Context, view *branch.View) (*schema.Catalog
 	return catalog, classify("reading the schema", err)
 }
 
-// emptyCatalog is the schema of a new database. No table records it.
-var emptyCatalog = &schema.Catalog{Generation: "0000000000000000", Schemas: []*schema.Namespace{{OID: 2200, Name: "public"}}}
-
-// catalogSince returns the schema of a lineage that began with an empty database.
-func (s *Store) catalogSince(ctx context.Context, layers lineage.Layers) (*schema.Catalog, error) {
+// catalogSince returns the schema of a lineage that began with an empty database. What main moved before its cut is nothing to it.
+func (s *Store) catalogSince(ctx context.Context, layers lineage.Layers, main lineage.Layer) (*schema.Catalog, error) {
 	branches, snapshots := layers.Arrays()
-	generation, err := ask.One[string](ctx, s.admin, `SELECT coalesce(tine.inherited_generation($1, $2::text[]::pg_snapshot[]), $3)`, branches, snapshots, emptyCatalog.Generation)
+	var generation string
+	var era int64
+	err := s.admin.QueryRow(ctx, `SELECT coalesce(tine.inherited_generation($1, $2::text[]::pg_snapshot[]), ''), coalesce(max(object), 0) FROM tine.objects
+		WHERE (to_xid, kind) = ('9223372036854775807', 'move') AND pg_visible_in_snapshot(from_xid, $3::text::pg_snapshot)`,
+		branches, snapshots, main.Snapshot()).Scan(&generation, &era)
 	if err != nil {
 		return nil, err
 	}
-	return s.load(ctx, generation, "")
+	return s.load(ctx, cmp.Or(generation, schema.EmptyGeneration(era)), "")
 }
 
 // catalogAt returns the schema of a whole lineage, in the present era.
@@ -98,8 +100,8 @@ func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.
 	catalog, ok := s.catalogs.byGeneration.GetIfPresent(generation)
 	if ok {
 		return s.catalogs.latest(catalog), nil
-	} else if generation == emptyCatalog.Generation {
-		return s.Respell(ctx, emptyCatalog)
+	} else if empty := schema.Empty(generation); empty != nil {
+		return s.Respell(ctx, empty)
 	}
 	var parent *string
 	var delta *ddl.Delta
