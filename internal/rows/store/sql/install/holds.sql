@@ -62,8 +62,9 @@ BEGIN
     FROM pg_type WHERE oid = object);
 END $$;
 
--- Lets a rehearsal ignore every hold, and notes what tine.changed_objects will compare.
-CREATE OR REPLACE FUNCTION tine.loosen_holds() RETURNS void
+DROP FUNCTION IF EXISTS tine.loosen_holds();
+-- Returns every hold's row of pg_depend, for a rehearsal to ignore, and notes what tine.changed_objects will compare.
+CREATE OR REPLACE FUNCTION tine.note_holds() RETURNS tid[]
 LANGUAGE plpgsql SET jit = off AS $$
 BEGIN
     PERFORM set_config('tine.meanings', coalesce(jsonb_agg(jsonb_build_object('catalog', catalog, 'object', object, 'meaning', tine.meaning(catalog, object))), '[]')::text, true)
@@ -71,16 +72,16 @@ BEGIN
         WHEN 'pg_type'::regclass THEN (SELECT tine.is_named_type(t) FROM pg_type t WHERE oid = object AND typsubscript <> 'array_subscript_handler'::regproc)
         WHEN 'pg_collation'::regclass THEN true
         ELSE EXISTS (SELECT FROM tine.holds_on(catalog, object)) END;
-    DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(
+    RETURN ARRAY(
         SELECT d.ctid FROM (
             TABLE tine.holdable
             UNION ALL -- selecting an attribute holds a column of the type's relation
             SELECT 'pg_class'::regclass, typrelid FROM jsonb_to_recordset(current_setting('tine.meanings')::jsonb) AS (catalog oid, object oid)
             JOIN pg_type t ON (t.tableoid, t.oid) = (catalog, object) WHERE typrelid <> 0) held, tine.holds_on(catalog, object) h, LATERAL (
-            SELECT ctid FROM ONLY pg_depend WHERE (classid, objid, objsubid, refclassid, refobjid) = (class, dependant, part, catalog, object) OFFSET 0) d));
+            SELECT ctid FROM ONLY pg_depend WHERE (classid, objid, objsubid, refclassid, refobjid) = (class, dependant, part, catalog, object) OFFSET 0) d);
 END $$;
 
--- The objects that have another meaning since tine.loosen_holds, as a list of catalogs and OIDs.
+-- The objects that have another meaning since tine.note_holds, as a list of catalogs and OIDs.
 CREATE OR REPLACE FUNCTION tine.changed_objects() RETURNS jsonb
 LANGUAGE sql STABLE AS $$
     SELECT jsonb_agg(jsonb_build_object('catalog', catalog, 'object', object))

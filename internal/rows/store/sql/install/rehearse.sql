@@ -106,10 +106,12 @@ END $$;
 
 -- Lets a rehearsal ignore the live views, which it then neither trips over nor locks.
 CREATE OR REPLACE FUNCTION tine.loosen() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_tidscan = on AS $$
 DECLARE
     named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
     target regclass;
+    ties tid[];
+    busy tid;
 BEGIN
     PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
     -- The statement would wait for this lock anyway, while its holder replaced the view.
@@ -120,10 +122,26 @@ BEGIN
             NULL; -- it has been dropped or renamed, which the statement will find for itself
         END;
     END LOOP;
-    PERFORM tine.loosen_holds() WHERE current_setting('tine.step')::jsonb -> 'retypes' = 'true';
-    DELETE FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
-        SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
-        WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text)));
+    -- Unrelated DDL deletes some of the same rows, in its own order. So this takes all or none, and waits with none.
+    LOOP
+        BEGIN
+            ties := CASE WHEN current_setting('tine.step')::jsonb -> 'retypes' = 'true' THEN tine.note_holds() END;
+            ties := ties || ARRAY(SELECT ctid FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
+                SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
+                WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text))));
+            DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT ctid FROM ONLY pg_depend WHERE ctid = ANY (ties) FOR UPDATE SKIP LOCKED));
+            SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ties);
+            EXIT WHEN NOT FOUND;
+            RAISE SQLSTATE 'TN000'; -- each block's rollback frees its rows
+        EXCEPTION WHEN SQLSTATE 'TN000' THEN NULL;
+        END;
+        BEGIN
+            PERFORM FROM ONLY pg_depend WHERE ctid = busy FOR UPDATE;
+            RAISE SQLSTATE 'TN000';
+        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+            PERFORM pg_sleep(pg_backend_pid() % 16 / 1000.0); -- lest two keep meeting
+        END;
+    END LOOP;
 END $$;
 
 -- Ends a rehearsal, with what the catalogs now say of types, and of the tables that it has locked.

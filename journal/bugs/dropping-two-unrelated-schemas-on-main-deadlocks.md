@@ -1,0 +1,14 @@
+# Dropping two unrelated schemas on main deadlocked
+
+**Showed.** Two sessions each dropped a schema of their own, and one failed with `40P01`. So did a migration of two tables beside one such `DROP`.
+
+**Found by.** The tester of the clients and connectors.
+
+**Cause.** The rehearsal of a statement that names no table deletes the `pg_depend` rows of all Tine's views and holds. It waited for one while it had others, which the holder then wanted.
+
+**Fix.** `tine.loosen` takes all the rows or none, and waits for a busy one with none. An advisory lock among rehearsals was considered, but real DDL deletes the same rows.
+Skipping busy rows would let a rehearsal trip over Tine's views if their holder rolled back.
+
+**Test.** `test/bugs/main/C-dropping-two-unrelated-schemas-on-main-deadlocks`, which is a race, and `C-dropping-a-schema-deadlocks-with-a-migration-of-other-tables`, which is none.
+
+**Not covered.** Such a statement still waits for an open transaction that has altered another table. So two transactions that each alter a table and then run one can deadlock.
