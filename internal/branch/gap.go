@@ -5,6 +5,9 @@ import "slices"
 // NoSharedBase is the detail of a conflict that cannot be joined because of what was left out.
 const NoSharedBase = "an earlier merge left out a change to this, so the two sides have no base in common"
 
+// HidesOmitted is the detail of a conflict that Merge.Buried causes.
+const HidesOmitted = "the merge brings an earlier change to this, under a later one that was left out or joined alone; ours holds both"
+
 // Gap is part of a branch's writes that another has received and never seen, because a merge left them
 // out or was undone. No merge offers them again. Nor does the other branch know them, so it overwrites none unasked.
 type Gap struct {
@@ -13,6 +16,23 @@ type Gap struct {
 	Of   Omission `cbor:"3,keyasint"`
 	// Owed means that nobody declined them. They are an ancestor's, which a merge left for later, and had to cover to record what followed.
 	Owed bool `cbor:"9,keyasint,omitempty"`
+}
+
+// Postponed reports whether a later merge can still land the writes. Until then they do not count as received.
+func (g Gap) Postponed() bool { return g.Owed && g.Of.Separable }
+
+// Within returns the part of g that lies in another stretch of its branch, and whether there is any.
+func (g Gap) Within(other Gap) (Gap, bool) {
+	if g.To.Branch != other.To.Branch {
+		return g, false
+	}
+	if other.From != nil && (g.From == nil || other.From.Covers(g.From)) {
+		g.From = other.From
+	}
+	if !other.To.Covers(g.To) {
+		g.To = other.To
+	}
+	return g, g.From == nil || !g.From.Covers(g.To)
 }
 
 // Omission says what a merge left out.
@@ -27,6 +47,10 @@ type Omission struct {
 	Partial []PartialTable `cbor:"16,keyasint,omitempty"`
 	// Chosen are the tables without a key in which a choice settled a row. That leaves no gap.
 	Chosen []uint32 `cbor:"30,keyasint,omitempty"`
+	// Separable says that what a Since left out has no change to the schema, and that none of it has landed in a whole table.
+	Separable bool `cbor:"23,keyasint,omitempty"`
+	// Over are the cuts that a Since left out, if changes that were built on them have been joined alone.
+	Over []*Cut `cbor:"24,keyasint,omitempty"`
 	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
 	Mixed *Omission `cbor:"31,keyasint,omitempty"`
 	// Made is set in the gap of a revert. The versions that the reverted merge wrote as its target's own, such as joins, are in the gap too.
@@ -73,6 +97,16 @@ func (g Gaps) Where(left func(Omission) bool) (gaps Gaps) {
 	return gaps
 }
 
+// Whole returns those that left everything out.
+func (g Gaps) Whole() Gaps { return g.Where(func(o Omission) bool { return o.All }) }
+
+// Hide reports whether one of them leaves out all of a stretch.
+func (g Gaps) Hide(stretch Gap) bool {
+	return slices.ContainsFunc(g, func(gap Gap) bool {
+		return gap.Of.All && gap.To.Covers(stretch.To) && (gap.From == nil || stretch.From != nil && stretch.From.Covers(gap.From))
+	})
+}
+
 // Pieces returns those of them all.
 func (g Gaps) Pieces() (pieces []Piece) {
 	for _, gap := range g {
@@ -104,7 +138,7 @@ type Unshared struct {
 
 // Bases returns the instants whose schemas a merge reads to find its base.
 func (m *Merge) Bases() []Instant {
-	all := slices.Concat(m.Common.Instants(), m.HadCommon.Instants(), m.Partway.Instants())
+	all := slices.Concat(m.Common.Instants(), m.HadCommon.Instants(), m.WithoutSince.Instants(), m.Partway.Instants(), m.Buried)
 	for _, unshared := range m.Unshared {
 		all = append(all, unshared.Before.Instants()...)
 	}

@@ -25,7 +25,7 @@ func (k Knowledge) Covers(cut *Cut) bool { return k[cut.Branch] != nil && k[cut.
 // For each key written in Layers, ours is its version in the nearest layer, and
 // theirs is the target's now (a deletion is a version). Then:
 //
-//  1. if Received has ours, the key is skipped;
+//  1. if Received has ours outside Reopened, the key is skipped;
 //  2. if there is no theirs, or Known has it outside the gaps of Unseen, ours lands;
 //  3. otherwise both sides changed the key.
 //
@@ -67,12 +67,21 @@ type Merge struct {
 	Had   Knowledge
 	// Owed are the branches of which the source has writes that cannot land, because an earlier Since passed over them.
 	Owed []ID
+	// Reopened are such writes that can land after all. Received has them, but a version that was first written in one of them is not skipped.
+	Reopened Gaps
+	// Buried are instants that a Since has left out, and that this merge brings. Where one of them has a version that the target has not
+	// received, and ours is one that it has received and never seen, skipping the key would lose the first. So that is a conflict.
+	Buried []Instant
+	// WithoutSince is what Common would be if Received were Had. It is set if the merge must say whether its Since is Separable.
+	WithoutSince *Common
 	// HadCommon is what Common would be without Since, if the merge declines some of a branch's writes for good.
 	HadCommon *Common
 	// If the merge brings main's writes, these are what main had received before and after them. Otherwise they are nil.
 	MainHad, MainHas Knowledge
 	// Astray are the stretches of that which main may not have applied, and those of main's own that the source may not have.
 	Astray Gaps
+	// MainLacked and MainLacks are the postponed gaps in those two.
+	MainLacked, MainLacks Gaps
 
 	// Undo makes the merge a revert. Ours is what Target had before another merge, at the keys which that wrote.
 	Undo *Undo

@@ -59,6 +59,9 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 	if plan.Since != nil {
 		had = plan.Had
 	}
+	separable := omitted.Separable
+	omitted.Separable, omitted.Over = false, joinedOver(plan, report)
+	passedOver := s.passedOver(plan)
 	for _, cut := range brought(plan) {
 		from := had[cut.Branch]
 		r := receipt{Cut: cut, Took: &branch.Gap{From: from, To: cut}, Plain: report.Written.Generation == "" && omitted.Pieces == nil}
@@ -80,7 +83,12 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			}
 		}
 		if declined := plan.Received[cut.Branch]; declined != nil {
-			r.addGap(branch.Gap{From: from, To: declined, Of: branch.Omission{All: true}, Owed: leavesForLater(plan, cut.Branch)})
+			r.addGap(branch.Gap{From: from, To: declined, Of: leftWhole(cut.Branch, separable), Owed: leavesForLater(plan, cut.Branch)})
+		}
+		for _, gap := range passedOver {
+			if gap, ok := gap.Within(branch.Gap{From: plan.Received[cut.Branch], To: cut}); ok {
+				r.addGap(gap)
+			}
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
 		r.Chosen = chosen(cut, report.Omitted.Chosen, s.receipts.latest(target, cut.Branch), s.receipts.latest(source, cut.Branch))
@@ -88,7 +96,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch) || slices.Contains(r.Ancestors, plan.Target.Branch)
 		given = append(given, r)
 	}
-	return s.waive(plan, given)
+	return s.settleOwed(plan, given, omitted, report.Omitted.Chosen, separable)
 }
 
 // receiptsForRevert returns new receipts for what a revert's merge took from the target's ancestors or cousins,

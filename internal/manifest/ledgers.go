@@ -15,9 +15,13 @@ func (s *State) findAstray(plan *branch.Merge, source []*branch.Cut) {
 		return
 	}
 	plan.Astray = s.receipts.latest(source, branch.Main).astray(plan.Received)
+	had := maps.Clone(plan.MainHad)
+	for _, gap := range plan.MainLacked { // main may have taken it since
+		delete(had, gap.To.Branch)
+	}
 	for _, id := range slices.Sorted(maps.Keys(plan.MainHas)) {
 		if plan.Received[id] != nil {
-			plan.Astray = append(plan.Astray, s.receipts.latest([]*branch.Cut{plan.Known[branch.Main]}, id).astray(plan.MainHad)...)
+			plan.Astray = append(plan.Astray, s.receipts.latest([]*branch.Cut{plan.Known[branch.Main]}, id).astray(had)...)
 		}
 	}
 }

@@ -77,13 +77,15 @@ func (s *State) planMerge(plan *branch.Merge, m *Merge) {
 	s.findMainsNews(plan)
 }
 
-// findMainsNews sets MainHad and MainHas.
+// findMainsNews sets MainHad and MainHas, and their gaps.
 func (s *State) findMainsNews(plan *branch.Merge) {
 	if main := plan.Known[branch.Main]; !plan.Received[branch.Main].Covers(main) {
 		plan.MainHad = s.receipts.knowledge([]*branch.Cut{plan.Received[branch.Main]})
 		plan.MainHas = s.receipts.knowledge([]*branch.Cut{main})
 		delete(plan.MainHad, branch.Main)
 		delete(plan.MainHas, branch.Main)
+		plan.MainLacked = s.postponed([]*branch.Cut{plan.Received[branch.Main]}, plan.MainHad)
+		plan.MainLacks = s.postponed([]*branch.Cut{main}, plan.MainHas)
 	}
 }
 
@@ -96,13 +98,18 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	source, target := branch.Instant{View: plan.Source, Cut: plan.Layers[0]}, now(plan.Target)
 	s.findGaps(plan, source.Cuts(), target.Cuts())
 	s.findAstray(plan, source.Cuts())
-	plan.Owed = s.owed(plan)
+	s.findOwed(plan)
+	s.findBuried(plan)
 	f, shared := s.newFinder(plan, source, target, plan.Received)
 	plan.Common = f.common(shared)
 	plan.Unshared, plan.Partway, plan.Lacking = f.findUnshared(plan.Unseen, shared), f.findPartway(plan.Unseen, shared), s.leftOutOf(plan.Common)
 	if had := undeclined(plan); had != nil {
 		f, shared = s.newFinder(plan, source, target, had)
 		plan.HadCommon = f.common(shared)
+	}
+	if plan.HadCommon != nil || plan.Since != nil && slices.ContainsFunc(plan.Declined, branch.Gap.Postponed) {
+		f, shared = s.newFinder(plan, source, target, plan.Had)
+		plan.WithoutSince = f.common(shared)
 	}
 	return plan
 }

@@ -96,7 +96,7 @@ func (s *State) addReceipt(w consensus.Writer, r receipt, revertible bool) {
 	r.Holds, r.Ends = s.cuts[r.Cut.Rows.Marker] != nil, nil
 	ends := []*branch.Cut{r.Doubted}
 	if revertible && r.Target != branch.Main && r.Took != nil { // a revert would leave a gap from there
-		ends = append(ends, r.Took.From)
+		ends = append(ends, r.Took.From, r.Took.To)
 	}
 	for _, gap := range r.Gaps {
 		ends = append(ends, gap.From, gap.To)

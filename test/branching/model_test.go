@@ -29,6 +29,8 @@ type model struct {
 	*state
 	parent *model
 	start  *state // what it inherited, until it takes a merge
+
+	inherited []*state // each ancestor, at its fork
 }
 
 func (m *model) contents() contents {
@@ -180,7 +182,7 @@ func (w *world) revert() {
 // write uses few keys and values, so that branches often collide and sometimes agree.
 func (w *world) write(m *model) {
 	p := place{stores[w.rand.IntN(len(stores))], fmt.Sprint("k", w.rand.IntN(6))}
-	next, was := &write{place: p}, m.contents()[p]
+	next, was := &write{place: p, inherited: m.inherited}, m.contents()[p]
 	if was != "" && w.rand.IntN(4) == 0 {
 		m.remove(p)
 	} else {
@@ -200,7 +202,7 @@ func (w *world) write(m *model) {
 
 func (w *world) fork(m *model) {
 	start := m.cut()
-	child := &model{site: m.fork(), state: start.clone(), parent: m, start: start}
+	child := &model{site: m.fork(), state: start.clone(), parent: m, start: start, inherited: append([]*state{start}, m.inherited...)}
 	w.live = append(w.live, child)
 	w.t.Logf("%s forks %s", m.Name, child.Name)
 }

@@ -18,6 +18,8 @@ type write struct {
 	value string
 	place place
 	entry int // the row that it also added to a table without a key, if any
+
+	inherited []*state // its writer's ancestors, as it inherited them
 }
 
 func valueOf(w *write) string { return cmp.Or(w, &write{}).value }
@@ -90,6 +92,12 @@ func (m merging) outcome() (landing map[place]*write, conflicts []place) {
 		theirs, under := m.theirs.current[p], m.since.current[p]
 		builtOnOmitted := under != nil && !m.theirs.seen[under] && (under.value != valueOf(theirs) || p.store == branch.Rows && under.value != "")
 		switch {
+		case p.store != m.excluded && m.hides(ours):
+			if p.store == branch.Rows || ours.value != valueOf(theirs) {
+				conflicts = append(conflicts, p)
+			} else if ours.value != "" {
+				landing[p] = ours
+			}
 		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded:
 		case (theirs == nil || m.ours.saw(theirs)) && !builtOnOmitted:
 			landing[p] = ours
@@ -104,11 +112,28 @@ func (m merging) outcome() (landing map[place]*write, conflicts []place) {
 	return landing, conflicts
 }
 
+// hides reports whether a write that the target has received and never seen lies on an ancestor's, which it receives only now.
+func (m merging) hides(ours *write) bool {
+	theirs := valueOf(m.theirs.current[ours.place])
+	return m.theirs.unseen[ours] && slices.ContainsFunc(ours.inherited, func(start *state) bool {
+		under := start.current[ours.place]
+		return under != nil && m.ours.holds[start] && !m.theirs.seen[under] && !m.since.seen[under] &&
+			(under.value != theirs || ours.place.store == branch.Rows && theirs != "")
+	})
+}
+
+// undoes reports whether ours puts a file or object back as the target has it, from a change that is left out.
+func (m merging) undoes(p place) bool {
+	theirs, under := m.theirs.current[p], m.since.current[p]
+	return p.store != branch.Rows && under != nil && !m.theirs.seen[under] && under.value != valueOf(theirs) &&
+		m.ours.current[p].value == valueOf(theirs) && (theirs == nil || m.ours.saw(theirs))
+}
+
 // settle decides a place that both sides wrote. If it is settled and nothing lands, theirs stays.
 func (m merging) settle(p place) (lands *write, settled bool) {
 	ours, theirs := m.ours.current[p].value, valueOf(m.theirs.current[p])
 	var bases []string
-	shared := true
+	shared := p.store == branch.Rows || !m.theirs.unseen[m.theirs.current[p]]
 	for _, base := range m.bases() {
 		was := base.current[p]
 		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.seen[was] || m.since.seen[was]))
@@ -118,7 +143,7 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 	}
 	byContents := p.store == branch.Files || p.store == branch.Objects && m.combine
 	switch {
-	case p.store != branch.Rows && ours == "" && theirs == "":
+	case p.store != branch.Rows && ours == "" && theirs == "" && !m.undoes(p):
 		return nil, true
 	case p.store != branch.Rows && ours == theirs:
 		return m.ours.current[p], true
@@ -164,7 +189,7 @@ func (m merging) partlyLanded(landing map[place]*write) map[place]bool {
 	for p, ours := range m.ours.current {
 		under := m.since.current[p]
 		switch {
-		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded, under == nil, m.theirs.seen[under], landing[p] == ours:
+		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded, under == nil, m.theirs.seen[under], landing[p] == ours && !m.undoes(p):
 		case p.store != branch.Rows:
 			partial[p] = under.value != "" && valueOf(m.theirs.current[p]) != ""
 		case landing[p] != nil:

@@ -29,15 +29,26 @@ func (s Space) seenBy(known branch.Knowledge, gaps branch.Gaps, version index.Re
 		stamp = version.Origin
 	}
 	return has(known, version) && !slices.ContainsFunc(gaps, func(gap branch.Gap) bool {
-		within := gap.To.Branch == stamp.Branch && stamp.From <= gap.To.Index && (gap.From == nil || gap.From.Index < stamp.From)
 		made := gap.Of.Made != nil && stamp == index.Stamp{Branch: gap.Of.Made.Branch, From: gap.Of.Made.Revealed}
-		return (within || made) && s.omits(gap.Of, version.Key)
+		return (lies(stamp, gap) || made) && s.omits(gap.Of, version.Key)
 	})
+}
+
+// lies reports whether a stamp is in a gap's stretch.
+func lies(stamp index.Stamp, gap branch.Gap) bool {
+	return gap.To.Branch == stamp.Branch && stamp.From <= gap.To.Index && (gap.From == nil || gap.From.Index < stamp.From)
 }
 
 // shared reports whether a version at one of the plan's bases is one that both sides started from.
 func (s Space) shared(plan *branch.Merge, base index.Record) bool {
 	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || s.saw(plan, base) && s.seenBy(plan.Received, plan.Declined, base)
+}
+
+// undoes reports whether the target's version may look like the base only because it undoes a change that was left out. See partlyLanded.
+func (s Space) undoes(plan *branch.Merge, theirs index.Record) bool {
+	return slices.ContainsFunc(plan.Declined, func(gap branch.Gap) bool {
+		return !gap.Of.All && lies(theirs.Origin, gap) && s.omits(gap.Of, theirs.Key)
+	})
 }
 
 // omittedNames returns the files and objects that a merge leaves out.
@@ -49,11 +60,11 @@ func omittedNames(plan *branch.Merge) []branch.Exclusion {
 const maxNames = 1000
 
 // partlyLanded names the keys that were built on a change which is left out, and whose versions do not land as they are.
-// The target has not seen those versions, although it may have taken some of their lines.
-func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, landing []index.Record) (names []branch.Exclusion) {
+// The target has not seen those versions, although it may have taken some of their lines. Nor has it seen one that only undoes that change.
+func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, o outcome) (names []branch.Exclusion) {
 	whole := map[string]bool{}
-	for _, record := range landing {
-		whole[record.Key] = record.Origin != index.Stamp{}
+	for _, record := range o.landing {
+		whole[record.Key] = record.Origin != index.Stamp{} && !o.undoing[record.Key]
 	}
 	for _, key := range slices.Sorted(maps.Keys(omitted)) {
 		if !whole[key] && omitted[key] != nil && !omitted[key].Mode.IsDir() && txn.Get(s.id, key).Entry != nil {
@@ -68,7 +79,7 @@ func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, land
 
 // owedConflicts reports the branches of a plan's Owed, unless it takes theirs for them.
 func (m *Merger) owedConflicts(plan *branch.Merge) (conflicts []branch.Conflict) {
-	const detail = "a merge with since took this branch's later changes without its earlier ones, which the source has, and which can no longer land; " +
+	const detail = "a merge with since took later changes without this branch's earlier ones, which the source has, and which can no longer land; " +
 		"take theirs to land the rest without them, and make them again in the target"
 	null := json.RawMessage("null")
 	for _, id := range plan.Owed {

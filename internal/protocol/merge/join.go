@@ -66,6 +66,7 @@ type outcome struct {
 	contested []index.Record // ours, for each of the conflicts
 	made      map[string][]byte
 	unchanged map[string]bool // the keys that land with what the target has already
+	undoing   map[string]bool // those of them at which ours undoes a change that is left out
 	misfits   map[string]misfit
 }
 
@@ -103,7 +104,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 			return err
 		}
 	}
-	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, unchanged: o.unchanged}
+	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, unchanged: o.unchanged, undoing: o.undoing}
 	if space.id == index.Files {
 		if err := j.guardObjects(ctx); err != nil {
 			return err
@@ -128,7 +129,7 @@ func (j *joiner) theirs(key string) *index.Entry { return j.txn.Get(j.space.id, 
 
 // settleKey decides a key that both sides wrote, or gives its conflict the reason why not.
 func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []index.Record, conflict *branch.Conflict) (settled bool, err error) {
-	theirs, name, shared := j.theirs(ours.Key), conflict.Key, true
+	theirs, name, shared := j.theirs(ours.Key), conflict.Key, !j.space.undoes(j.plan, j.txn.Get(j.space.id, ours.Key))
 	var bases []*index.Entry
 	for _, version := range versions {
 		bases, shared = append(bases, version.Entry), shared && j.space.shared(j.plan, version)
@@ -156,7 +157,9 @@ func (j *joiner) settleKey(ctx context.Context, ours index.Record, versions []in
 	case j.plan.Tangled, j.space.id != index.Files && !j.plan.Options.Combine, j.space.needsTimes(name, ours.Entry, theirs):
 		return false, err
 	case !shared:
-		conflict.Detail = errUnshared.Error()
+		if conflict.Detail != branch.HidesOmitted {
+			conflict.Detail = errUnshared.Error()
+		}
 		return false, err
 	case resembles(ours.Entry, bases...):
 		return true, nil

@@ -30,6 +30,7 @@ func has(known branch.Knowledge, version index.Record) bool {
 // that wrote them. It calls ready as index.Stage does, and stages nothing if that returns errUndo.
 func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func() error) (report manifest.Report, writers []branch.ID, err error) {
 	news, omitted := make([][]index.Record, len(m.Spaces)), make([]map[string]*index.Entry, len(m.Spaces))
+	buried := make([]map[string]*index.Entry, len(m.Spaces))
 	var mixed branch.Omission
 	for i, space := range m.Spaces {
 		if news[i], err = m.ours(ctx, plan, space); err != nil {
@@ -43,6 +44,13 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 			if !slices.Contains(writers, ours.Stamp.Branch) {
 				writers = append(writers, ours.Stamp.Branch)
 			}
+		}
+		if plan.Buried != nil {
+			var upper []index.Record
+			if upper, buried[i], err = m.hiding(ctx, plan, space); err != nil {
+				return report, nil, err
+			}
+			news[i] = nearest(append(news[i], upper...))
 		}
 	}
 	spaces := make([]Space, len(m.Spaces))
@@ -58,7 +66,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 					return err
 				}
 			}
-			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i])
+			staging, err := m.mergeSpace(ctx, txn, plan, space, news[i], omitted[i], buried[i])
 			if err != nil {
 				return err
 			}
@@ -91,12 +99,12 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 }
 
 // mergeSpace lands each of news in the target, or reports why it cannot.
-func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted map[string]*index.Entry) (outcome, error) {
+func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, news []index.Record, omitted, buried map[string]*index.Entry) (outcome, error) {
 	choices := map[string]branch.Side{}
 	for _, choice := range plan.Options.Choices {
 		choices[choice.Conflict] = choice.Take
 	}
-	staging := outcome{unchanged: map[string]bool{}}
+	staging := outcome{unchanged: map[string]bool{}, undoing: map[string]bool{}}
 	for _, ours := range news {
 		theirs := txn.Get(space.id, ours.Key)
 		contended := theirs.Stamp != (index.Stamp{}) && !space.saw(plan, theirs)
@@ -108,6 +116,15 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			}
 			contended, detail = !same, branch.BuiltOnOmitted
 		}
+		if earlier, hides := buried[ours.Key]; hides {
+			same, err := space.same(ctx, earlier, theirs.Entry)
+			if err != nil {
+				return staging, err
+			} else if same {
+				continue
+			}
+			contended, detail = true, branch.HidesOmitted
+		}
 		if contended && !fault.Planted("skip-conflict-check") {
 			same, err := space.same(ctx, ours.Entry, theirs.Entry)
 			if err != nil {
@@ -115,10 +132,10 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 			}
 			name := space.name(ours.Key)
 			id := branch.ConflictID(space.store, "", name, fmt.Sprint(theirs.Stamp))
-			if same && ours.Entry != nil && !ours.Entry.Mode.IsDir() && plan.Undo == nil {
-				// It lands all the same, so that a revert of whatever wrote theirs finds a later write.
+			if same && plan.Undo == nil && (ours.Entry != nil && !ours.Entry.Mode.IsDir() || ours.Entry == nil && detail == branch.BuiltOnOmitted) {
+				// It lands all the same, so that a revert of whatever wrote theirs finds a later write, as does the change that it undoes.
 				staging.landing = append(staging.landing, index.Record{Key: ours.Key, Entry: theirs.Entry, Origin: originOf(plan, ours)})
-				staging.unchanged[ours.Key] = true
+				staging.unchanged[ours.Key], staging.undoing[ours.Key] = true, detail == branch.BuiltOnOmitted
 			}
 			if same || choices[id] == branch.Theirs {
 				continue
@@ -143,7 +160,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	if err := m.settle(ctx, txn, plan, space, news, &staging); err != nil {
 		return staging, err
 	}
-	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging.landing)
+	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
 	for _, conflict := range space.land(txn, staging.landing) {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)

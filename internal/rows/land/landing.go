@@ -21,11 +21,15 @@ type landing struct {
 	Source                lineage.Table // Ours with all its layers
 	Left                  lineage.Layer // the target, as far as the source knows it; without a cut if it does not
 	Known, Received       lineage.Layers
-	MainHad, MainHas, Had lineage.Layers // as in branch.Merge
+	MainHad, MainHas      lineage.Layers // as in branch.Merge
+	Had                   taken          // likewise, but for what earlier merges left out whole
 	Omitted               stretch        // what the plan's Since leaves out
 	unseen, declined      branch.Gaps    // the source's and the target's, in this table
 	astray                branch.Gaps    // those of the plan's Astray that are in it
 	uncancelled           branch.Gaps    // the target's entries in these are not cancelled
+	reopened              branch.Gaps    // as in branch.Merge
+	mainLacked, mainLacks branch.Gaps
+	Buried                []stretch // as in branch.Merge
 	Undo                  *branch.Undo
 	Copies                bool     // ours is every row that the source shows
 	Skipped               []string // keys that stay as the target has them
@@ -80,6 +84,7 @@ func newLanding(plan *branch.Merge, ours, base *schema.Table, theirs lineage.Tab
 		Undo:     plan.Undo,
 		source:   map[*schema.Column]*schema.Column{},
 	}
+	l.reopened, l.mainLacked, l.mainLacks = plan.Reopened, plan.MainLacked, plan.MainLacks
 	if plan.Undo != nil {
 		l.Ours = l.Source
 	}

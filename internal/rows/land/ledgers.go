@@ -98,7 +98,7 @@ func (l *landing) Relays() bool {
 }
 
 // HasEntry is SQL for whether some knowledge holds a ledger's entry v, or both of the removals that it makes up for. See "settle ledger".
-func (*landing) HasEntry(known lineage.Layers) string {
+func (*landing) HasEntry(known taken) string {
 	settled := func(i int) string {
 		return known.Has(fmt.Sprintf("(v.tine_extra #>> '{tine_settles,%d}')::int8", i), fmt.Sprintf("(v.tine_extra #>> '{tine_settles,%d}')::xid8", i+1))
 	}

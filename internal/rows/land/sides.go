@@ -35,7 +35,12 @@ func (s stretch) HasMain() bool {
 var beginning = lineage.Layer{Branch: branch.Main, Cut: &branch.Cut{Rows: branch.RowCut{Snapshot: branch.Snapshot{Xmin: 1, Xmax: 1}}}}
 
 // Unreceived are the layers of ours that may have something to land. The versions of the others are never listed.
-func (l *landing) Unreceived() lineage.Layers { return l.Ours.Layers.Beyond(l.Received) }
+func (l *landing) Unreceived() lineage.Layers {
+	if l.reopened != nil { // any layer may hold a copy of that
+		return l.Ours.Layers
+	}
+	return l.Ours.Layers.Beyond(l.Received)
+}
 
 // OnMain is main's part of ours.
 func (l *landing) OnMain() stretch {
@@ -127,6 +132,9 @@ func (st *staging) checkSides(ctx context.Context) error {
 		if st.findOmitted(l) {
 			rules = append(rules, rule{query: l.unjoined(render("built on omitted", l)), detail: branch.BuiltOnOmitted})
 		}
+		if l.Buried != nil {
+			rules = append(rules, rule{query: render("hides what is brought", l), detail: branch.HidesOmitted})
+		}
 		for _, r := range rules {
 			r.kind, r.landing = branch.BothChanged, l
 			earlier := len(l.overruled)
@@ -150,8 +158,8 @@ func (st *staging) findOmitted(l *landing) bool {
 	if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
 		return false
 	}
-	l.Had = lineage.Known(st.plan.Had)
-	l.Omitted = stretch{Rows: lineage.Table{Table: earlier, Layers: lineage.At(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.Of(branch.Main)}
+	l.Had = taken{lineage.Known(st.plan.Had), st.plan.Declined.Whole()}
+	l.Omitted = stretch{Rows: lineage.Table{Table: earlier, Layers: lineage.At(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.floor()}
 	return true
 }
 
@@ -189,7 +197,7 @@ func (st *staging) omitsRows(ctx context.Context, table *schema.Table) (bool, er
 // carried returns the source's ancestors whose rows or schema changes the merge brings.
 func (st *staging) carried(ctx context.Context) (ids []branch.ID, err error) {
 	ancestors := lineage.FromCuts(st.plan.Layers[1:]).Beyond(lineage.Known(st.plan.Received))
-	if len(ancestors) == 0 {
+	if len(ancestors) == 0 && st.plan.Reopened == nil {
 		return nil, nil
 	}
 	for _, table := range st.written {

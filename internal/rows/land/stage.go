@@ -42,6 +42,7 @@ type staging struct {
 	set         []uint32        // the sequences that the source has set, by OID
 	excluded    map[uint32]bool // tables, by serial
 	omitted     branch.Omission // by the plan, whatever the target holds
+	separable   bool            // its Since leaves out no change to the schema
 	choices     map[string]branch.Side
 	checkEra    func() error // see inOneEra
 
@@ -88,6 +89,7 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 	if err != nil {
 		return branch.Staging{}, err
 	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && !st.rightsUnknown() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
+		st.omitted.Separable = st.separable
 		return branch.Staging{Omitted: st.omitted}, nil
 	}
 	st.checkEra = checkEra
@@ -99,6 +101,7 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 		err = ld.Durably(ctx, func(conn *pgxpool.Conn) error { return st.try(ctx, conn) })
 	}
 	st.Carried, st.Omitted = carried, st.omissions()
+	st.Omitted.Separable = st.separable && !st.landsPartOfSince()
 	return st.Staging, err
 }
 
@@ -126,6 +129,9 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 		return nil, err
 	}
 	if err := st.omit(ctx, offered); err != nil {
+		return nil, err
+	}
+	if st.separable, err = st.leavesSchemaWhole(ctx); err != nil {
 		return nil, err
 	}
 	return st, st.findRefilled(ctx)
@@ -308,6 +314,9 @@ func (st *staging) pair(ctx context.Context) error {
 			}
 			if gone, ok := st.vacated[theirs.Serial()]; ok {
 				l.Vacated = gone.holds(ours, func(c *schema.Column) string { return c.FromVersion("v") })
+			}
+			if err := st.findBuried(ctx, l); err != nil {
+				return err
 			}
 			st.landings = append(st.landings, l)
 			continue

@@ -109,7 +109,8 @@ func (st *staging) heedLapses(table *schema.Table, triggers []ddl.Trigger) error
 		missed := func(lapse schema.Lapse) bool {
 			received := st.plan.Received[branch.ID(lapse.Writer)]
 			same := lapse.Trigger == g.Name || lapse.Function == g.Function || g.Routine != 0 && lapse.Routine == g.Routine
-			return lapse.Table == table.Serial() && same && (received == nil || !received.Rows.Snapshot.Sees(lapse.Xid))
+			reopened := slices.ContainsFunc(st.plan.Reopened, func(gap branch.Gap) bool { return gap.To.Branch == branch.ID(lapse.Writer) })
+			return lapse.Table == table.Serial() && same && (received == nil || reopened || !received.Rows.Snapshot.Sees(lapse.Xid))
 		}
 		if g.Ran && slices.ContainsFunc(st.ours.Lapses, missed) {
 			triggers[i].Ran = false

@@ -10,6 +10,7 @@ SELECT * FROM (
            coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from, v.tine_deleted
            {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
     {{template "unreceived versions" .}}
+    {{- if .Buried}} UNION ALL {{template "hiding versions" .}}{{end}}
     {{- if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
     {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
     {{- if .Relays}} UNION ALL {{template "uncancelled" .}}{{end}}
@@ -21,8 +22,8 @@ SELECT * FROM (
 {{define "unreceived versions"}}
     FROM {{.Ours.Versions}} v
     WHERE {{.Unreceived.Holds "v"}} {{template "is unshadowed" .Ours}}
-      AND NOT {{.Received.Has "v.tine_branch" "v.tine_from"}} AND NOT {{.Received.Has "v.tine_origin_branch" "v.tine_origin_from"}}
-      {{- if not .Ours.Key}} AND NOT {{.HasEntry .Received}} AND NOT {{.HasEntry .MainHas}}{{end}}
+      AND {{.Skips.Lacks "v"}}
+      {{- if not .Ours.Key}} AND NOT {{.HasEntry .Skips}} AND NOT {{.HasEntry .MainAfter}}{{end}}
       {{- with .Vacated}} AND NOT {{.}}{{end}}
 {{- end}}
 

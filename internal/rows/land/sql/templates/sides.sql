@@ -49,7 +49,7 @@ SELECT CASE WHEN s.vouched THEN s.tine_origin_branch ELSE 1 END, CASE WHEN s.vou
 FROM ({{if .Copies}}SELECT {{template "key fields" .Ours}} FROM ({{template "rows" $main.Rows}}) r UNION {{end}}{{template "main's keys" $main}}) o
 LEFT JOIN LATERAL (SELECT *, {{.Known.Has "s.tine_origin_branch" "s.tine_origin_from"}} AS vouched FROM ({{template "main's stamp" $main}}) s OFFSET 0) s ON true
 LEFT JOIN LATERAL ({{template "row by key" $main.Rows.KeyedAs .Ours.Table}}) r ON true
-WHERE NOT {{.Received.Has "s.tine_origin_branch" "s.tine_origin_from"}}
+WHERE NOT {{.Skips.Has "s.tine_origin_branch" "s.tine_origin_from"}}
   AND NOT EXISTS (SELECT FROM {{.Ours.Versions}} v WHERE {{same .Ours.Table "v" .Ours.Table "o"}} AND {{.Ours.Layers.Holds "v"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0)
 {{- else if .Copies}}
 SELECT 1, '3'::xid8, r.tine_weight < 0 {{template "found values" .}} FROM ({{template "rows" $main.Rows}}) r
@@ -66,7 +66,7 @@ SELECT 1, '2'::xid8, NOT v.tine_deleted {{range .Shared}}, {{.FromVersion "v"}}{
 WHERE {{template "is cancelled" .}}
 {{end}}
 
-{{define "is cancelled"}}{{.Theirs.Layers.Holds "v"}} AND {{.HasEntry .MainHas}} AND NOT {{.HasEntry .MainHad}} AND NOT {{.IsUncancelled}}{{end}}
+{{define "is cancelled"}}{{.Theirs.Layers.Holds "v"}} AND {{.HasEntry .MainAfter}} AND NOT {{.HasEntry .MainBefore}} AND NOT {{.IsUncancelled}}{{end}}
 
 {{/* The source's entries that main has received, and that do not arrive as main's after all. The source has no
      cancellation of them, because the merge that brought it main's writes left them out. */}}
@@ -79,7 +79,7 @@ SELECT tine_origin_branch, tine_origin_from, tine_deleted {{range .Shared}}, {{.
             v.tine_deleted, tine_cancels {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
         FROM {{.Source.Versions}} v, LATERAL (SELECT (v.tine_origin_branch = 1 AND v.tine_origin_from = '2') IS TRUE) kind (tine_cancels)
         WHERE {{.Source.Layers.Holds "v"}}
-          AND CASE WHEN tine_cancels THEN NOT {{.MainHad.Has "v.tine_branch" "v.tine_from"}} ELSE {{.HasEntry .MainHas}} AND NOT {{.HasEntry .MainHad}} END
+          AND CASE WHEN tine_cancels THEN NOT {{.MainBefore.Has "v.tine_branch" "v.tine_from"}} ELSE {{.HasEntry .MainAfter}} AND NOT {{.HasEntry .MainBefore}} END
     ) o WINDOW same AS (PARTITION BY {{digest .Shared "o"}}, tine_deleted <> tine_cancels)
 ) o WHERE tine_copy <= tine_left
 {{end}}
@@ -144,7 +144,7 @@ SELECT key, '', NULL::json FROM (
     SELECT {{.KeyOf "o"}} AS key, true AS ours, CASE WHEN tine_deleted THEN -1 ELSE 1 END AS weight FROM ({{template "ours" .}}) o
     UNION ALL SELECT {{.KeyOf "o"}}, false, CASE WHEN tine_deleted THEN -1 ELSE 1 END FROM (
         SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Source.Versions}} v
-        WHERE {{.Source.Layers.Holds "v"}} AND {{$branch}} <> 1 AND {{.Received.Has $branch $from}} AND NOT {{$target.SawOrigin $branch $from}}) o
+        WHERE {{.Source.Layers.Holds "v"}} AND {{$branch}} <> 1 AND {{.Skips.Has $branch $from}} AND NOT {{$target.SawOrigin $branch $from}}) o
 ) entries GROUP BY key HAVING sum(weight) FILTER (WHERE ours) * sum(weight) FILTER (WHERE NOT ours) < 0
 {{end}}
 
@@ -170,8 +170,28 @@ FROM (SELECT tine_absent AS added {{template "main values" .Ours}} {{template "u
 {{/* The keys whose version before ours is one that the merge leaves out, unless neither that nor the target has the row. */}}
 {{define "built on omitted"}}
 SELECT {{.KeyOf "o"}}, s.tine_from::text, NULL::json FROM ({{template "ours" .}}) o, LATERAL ({{template "stamp" .Omitted}}) s
-WHERE NOT {{.Had.Has "s.tine_branch" "s.tine_from"}} AND NOT {{.Had.Has "s.tine_origin_branch" "s.tine_origin_from"}}
+WHERE {{.Had.Lacks "s"}}
   AND (EXISTS ({{template "row by key" .Omitted.Rows.KeyedAs .Theirs.Table}}) OR EXISTS ({{template "their row" .}}))
+{{end}}
+
+{{/* The source's versions that the target has received and never seen, and that hide one which it has not received. As in "versions". */}}
+{{define "hiding versions"}}
+{{- $target := index .BothSides 1}}
+SELECT * FROM (
+    SELECT coalesce(v.tine_origin_branch, v.tine_branch) AS tine_origin_branch, coalesce(v.tine_origin_from, v.tine_from) AS tine_origin_from,
+        v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
+    FROM {{.Ours.Versions}} v
+    WHERE {{.Ours.Layers.Holds "v"}} {{template "is unshadowed" .Ours}} AND NOT ({{.Skips.Lacks "v"}})
+      AND NOT {{$target.Saw "v.tine_branch" "v.tine_from" "v.tine_origin_branch" "v.tine_origin_from"}} OFFSET 0
+) o WHERE false {{range .Buried}} OR EXISTS (
+    SELECT FROM ({{template "stamp" .}}) s WHERE {{$.Skips.Lacks "s"}}
+      AND (EXISTS ({{template "row by key" .Rows.KeyedAs $.Theirs.Table}}) OR EXISTS ({{template "their row" $}}))){{end}}
+{{end}}
+
+{{/* Their keys. */}}
+{{define "hides what is brought"}}
+SELECT {{.KeyOf "o"}}, 'hiding ' || o.tine_origin_from, NULL::json FROM ({{template "hiding versions" .}}) o
+{{- if .Skipped}} WHERE {{.KeyOf "o"}} <> ALL ({{texts .Skipped}}){{end}}
 {{end}}
 
 {{/* The branches that wrote ours. */}}

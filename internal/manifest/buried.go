@@ -1,0 +1,47 @@
+package manifest
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// A version that was left out, or of which only the later change was joined, is not offered again. But it hides the ancestor's version
+// under it. If Since left that ancestor for later, a merge that brings it by way of the upper version would never show it.
+
+// joinedOver returns the cuts of a merge's Since, if it may have joined changes that were built on them.
+func joinedOver(plan *branch.Merge, report Report) []*branch.Cut {
+	if plan.Since == nil || len(report.Joined) == 0 || len(report.Omitted.Names)+len(report.Omitted.Tables) == 0 {
+		return nil
+	}
+	return plan.Since.Cuts()
+}
+
+// findBuried sets a plan's Buried. One that can no longer be read counts as Owed.
+func (s *State) findBuried(plan *branch.Merge) {
+	for _, gap := range plan.Declined {
+		_, known := gap.Within(branch.Gap{To: plan.Known[gap.To.Branch]})
+		if !known || gap.Owed || slices.ContainsFunc(plan.Unseen, func(own branch.Gap) bool { return reflect.DeepEqual(own, gap) }) {
+			continue
+		}
+		under := slices.Clone(gap.Of.Over)
+		if n := s.node(gap.To.Branch); n != nil {
+			for _, cut := range n.view.Ancestors() {
+				under = append(under, cut)
+			}
+		}
+		for _, cut := range under {
+			brings := plan.Known.Covers(cut) && !plan.Received.Covers(cut)
+			mayHold := plan.Reopened != nil && cut.Branch != branch.Main && (plan.Known.Covers(cut) || slices.Contains(gap.Of.Over, cut))
+			if !brings && !mayHold || slices.ContainsFunc(plan.Buried, func(at branch.Instant) bool { return sameCut(at.Cut, cut) }) {
+				continue
+			}
+			if at := s.instant(cut); at != nil {
+				plan.Buried = append(plan.Buried, *at)
+			} else if !slices.Contains(plan.Owed, cut.Branch) {
+				plan.Owed = append(plan.Owed, cut.Branch)
+			}
+		}
+	}
+}
