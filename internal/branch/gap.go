@@ -49,6 +49,8 @@ type Omission struct {
 	Chosen []uint32 `cbor:"30,keyasint,omitempty"`
 	// Separable says that what a Since left out has no change to the schema, and that none of it has landed in a whole table.
 	Separable bool `cbor:"23,keyasint,omitempty"`
+	// Definitions are the tables whose changes of definition were left out, if there were any. Pieces lacks those that were undone again.
+	Definitions []uint32 `cbor:"25,keyasint,omitempty"`
 	// Over are the cuts that a Since left out, if changes that were built on them have been joined alone.
 	Over []*Cut `cbor:"24,keyasint,omitempty"`
 	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
@@ -79,7 +81,10 @@ type Piece struct {
 }
 
 // Empty reports whether nothing was left out.
-func (o Omission) Empty() bool { return !o.All && len(o.Tables)+len(o.Names)+len(o.Pieces) == 0 }
+func (o Omission) Empty() bool { return !o.Lost() && len(o.Definitions) == 0 }
+
+// Lost reports whether anything was left out that the source showed.
+func (o Omission) Lost() bool { return o.All || len(o.Tables)+len(o.Names)+len(o.Pieces) > 0 }
 
 // HasTable reports whether a table's rows were left out.
 func (o Omission) HasTable(serial uint32) bool { return o.All || slices.Contains(o.Tables, serial) }

@@ -56,8 +56,9 @@ type Merge struct {
 	Unseen, Declined Gaps
 	Unshared         []Unshared // of Unseen
 	Lacking          []Piece    // what the instants of Common have left out
-	// Partway is set if the target has only the first part of a stretch that the source has left out whole. It is what the two share from before that.
+	// Partway is set if the target has only the first part of a stretch that the source has left out, whole or for some tables. It is what the two share from before that.
 	Partway *Common
+	Entered Gaps // those stretches
 	// Unsure says that the source has a receipt from before gaps were recorded.
 	Unsure bool
 

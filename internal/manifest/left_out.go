@@ -15,7 +15,7 @@ func (s *State) LeftOutOfMain(id branch.ID) bool {
 		if n.Reverted {
 			return true
 		}
-		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && (len(list[len(list)-1].Gaps) > 0 || !list[len(list)-1].Sure) {
+		if list := s.receipts.of[branch.Main][n.ID]; len(list) > 0 && (list[len(list)-1].Gaps.Where(branch.Omission.Lost) != nil || !list[len(list)-1].Sure) {
 			return true
 		}
 	}

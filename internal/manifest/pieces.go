@@ -67,16 +67,16 @@ func (f *commonFinder) findUnshared(unseen branch.Gaps, shared memory) (all []br
 	return all
 }
 
-// findPartway returns a plan's Partway. A gap's pieces say how its two ends differ, and nothing of what was made and dropped in between.
-func (f *commonFinder) findPartway(unseen branch.Gaps, shared memory) *branch.Common {
+// findPartway returns a plan's Partway, and the gaps that it is for. A gap's pieces say how its two ends differ, and nothing of what was made and dropped in between.
+func (f *commonFinder) findPartway(unseen branch.Gaps, shared memory) (*branch.Common, branch.Gaps) {
 	gaps := slices.DeleteFunc(slices.Clone(unseen), func(gap branch.Gap) bool {
-		return !gap.Of.All || shared.covers(gap.To) || !shared.enters(branch.Gaps{gap})
+		return !gap.Of.All && gap.Of.Definitions == nil || shared.covers(gap.To) || !shared.enters(branch.Gaps{gap})
 	})
 	if len(gaps) == 0 {
-		return nil
+		return nil, nil
 	}
 	f.steps = 0
-	return f.common(shared.before(gaps))
+	return f.common(shared.before(gaps)), gaps
 }
 
 // enters reports whether m has any write that lies in some gaps.

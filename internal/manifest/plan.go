@@ -102,7 +102,8 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 	s.findBuried(plan)
 	f, shared := s.newFinder(plan, source, target, plan.Received)
 	plan.Common = f.common(shared)
-	plan.Unshared, plan.Partway, plan.Lacking = f.findUnshared(plan.Unseen, shared), f.findPartway(plan.Unseen, shared), s.leftOutOf(plan.Common)
+	plan.Unshared, plan.Lacking = f.findUnshared(plan.Unseen, shared), s.leftOutOf(plan.Common)
+	plan.Partway, plan.Entered = f.findPartway(plan.Unseen, shared)
 	if had := undeclined(plan); had != nil {
 		f, shared = s.newFinder(plan, source, target, had)
 		plan.HadCommon = f.common(shared)

@@ -12,7 +12,7 @@
 
 **Cost.** Such a merge reads one more schema.
 
-**Still open.** With `--exclude`: the script of this name in `test/bugs/merges`. A table that shows no change leaves no gap, so the fix finds none. A gap for every excluded table was weighed, and not built: each later rewrite of it would be a false conflict.
-The drop is one that a branch really made, and is a conflict if the fork has written to the column.
+**With `--exclude`.** A table that shows no change left no gap, so the fix found none. A gap in the table's rows was weighed, and not built: each later rewrite of it would be a false conflict.
+Now the gap names the table in a field that only this check reads (`Definitions`), if the source has changed any schema. The test is the script of this name in `test/bugs/merges`.
 
 **Tried afterwards.** After a revert, a fork that had only the first of two additions took the reverter with no conflict, and kept its column. The new conflict also comes over a table that main made and dropped, when a fork that reverted that refresh is merged into one forked in between. That merge used to land.

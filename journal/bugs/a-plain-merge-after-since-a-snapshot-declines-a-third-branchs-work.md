@@ -5,8 +5,13 @@ Without the second merge, or with the ancestor as the base, the row lands.
 
 **Found by.** Whoever tried to break the fix to [its relative](since-a-snapshot-declines-what-its-branch-took-from-a-third.md). It is older than that fix.
 
-**Cause.** Not traced. A guess: the winner has the third branch only through the stretch that the snapshot declined, so the second merge passes over those rows and still gives a receipt for them.
+The tester of the core later found that main also counted as having seen the row, so a refresh overwrote it.
 
-**Still open.** No fix was tried.
+**Cause.** The source has the third branch's work only as versions of the stretch that the snapshot declined. The second merge skipped those, and gave a receipt for the third branch with no gap.
 
-**Test.** The script of this name in `test/bugs/merges` is expected to fail.
+**Fix.** That receipt gets an owed gap for what the source's lineage took in during any stretch that the merge skips (`passedOver` in `manifest/owed.go`). A merge of the third branch [lands it](what-since-passed-over-cannot-land-later.md).
+A source that has it only in that way does not offer it, so further merges of the winner go on as before.
+
+**Test.** In `test/bugs/merges`, the script of this name and `A-what-a-plain-merge-after-since-declined-is-overwritten`.
+
+**Cost.** If the snapshot also held a change to the schema, the third branch's merge is a conflict.

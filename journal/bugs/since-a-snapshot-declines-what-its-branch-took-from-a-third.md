@@ -12,4 +12,4 @@
 
 **Cost.** That conflict.
 
-**Tried afterwards.** There was no false conflict for two winners of one snapshot, repeated landings, or a snapshot that held main's work. But [a second merge without `--since`](a-plain-merge-after-since-a-snapshot-declines-a-third-branchs-work.md) still declines the third branch's work.
+**Tried afterwards.** There was no false conflict for two winners of one snapshot, repeated landings, or a snapshot that held main's work. But [a second merge without `--since`](a-plain-merge-after-since-a-snapshot-declines-a-third-branchs-work.md) still declined the third branch's work.

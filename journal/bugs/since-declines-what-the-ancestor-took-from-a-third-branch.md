@@ -8,13 +8,12 @@
 
 **Fix.** Such a gap is marked as *owed* (`manifest/owed.go`). A merge whose source has seen any of it, and does not leave it out again, is a conflict. Theirs lands the rest, and makes it an ordinary gap.
 
-**Still open.** The earlier work cannot land: `test/bugs/merges/D-what-since-passed-over-cannot-land-later`. Lowering what the target has received, for that one merge, was weighed.
-It would double keyless rows if the source has the later work too, and every fork of main from in between would skip the rows, whose origins it has received. It needs receipts that are sets of stretches, in all three stores.
+**Afterwards.** The earlier work could not land, until [such gaps were reopened](what-since-passed-over-cannot-land-later.md).
 
 **Test.** In `test/bugs/merges`, the script of this name and `B-since-declines-what-the-ancestor-took-later-for-an-earlier-fork`; `TestWhatSinceHasPassedOverIsAskedAboutOnce`.
 
-**Cost.** A gap has one more field. The conflict comes even if the branch wrote nothing in that stretch (`D-since-conflicts-over-earlier-work-that-does-not-exist`, open). Cuts do not say whether anything lies between them,
-and asking all three stores and the schema was not tried. Nor need the later cut hold later work: a sibling that was forked a moment later brings one (`D-prepared-cannot-land-once-a-winner-has-taken-a-siblings-work`, open).
+**Cost.** A gap has one more field. The conflict came even if the branch wrote nothing in that stretch (`D-since-conflicts-over-earlier-work-that-does-not-exist`). Cuts do not say whether anything lies between them,
+and asking all three stores and the schema was not tried. Nor need the later cut hold later work: a sibling that was forked a moment later brings one (`D-prepared-cannot-land-once-a-winner-has-taken-a-siblings-work`).
 The tester of the fixes to merges found both. The fix stays, since the work was silently missed before.
 
 **Tried afterwards.** Both scripts fail on the build from before the fix. The conflict came by way of a trial, a snapshot of the winner and a grandparent, and theirs settled it for good. The fix as first made missed `--since` a snapshot of the ancestor, where a third branch's row was still dropped unasked. It also refused merges where nothing had been passed over. A winner needs no later work of the ancestor to block it: a sibling that was forked later is enough.

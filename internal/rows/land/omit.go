@@ -107,6 +107,9 @@ func (st *staging) omit(ctx context.Context, offered *schema.Catalog) error {
 		if st.excluded[table.Serial()] && !untouched && !st.omitted.HasTable(table.Serial()) {
 			st.omitted.Tables = append(st.omitted.Tables, table.Serial())
 		}
+		if st.excluded[table.Serial()] && st.altering() && st.plan.Undo == nil && !slices.Contains(st.omitted.Definitions, table.Serial()) {
+			st.omitted.Definitions = append(st.omitted.Definitions, table.Serial())
+		}
 	}
 	st.written = slices.DeleteFunc(written, func(t *schema.Table) bool { return st.excluded[t.Serial()] })
 	if err := st.omitPositions(ctx); err != nil {
@@ -170,7 +173,7 @@ func (st *staging) undrawn(ctx context.Context, cuts []*branch.Cut) ([]uint32, e
 
 // omissions returns all that a merge which has been staged leaves out, with what its choices do.
 func (st *staging) omissions() branch.Omission {
-	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced), Filled: st.omitted.Filled}
+	all := branch.Omission{Tables: slices.Clone(st.omitted.Tables), Pieces: slices.Concat(st.omitted.Pieces, st.unplaced), Filled: st.omitted.Filled, Definitions: st.omitted.Definitions}
 	for _, table := range st.written {
 		i := slices.IndexFunc(st.landings, func(l *landing) bool { return l.Ours.Serial() == table.Serial() })
 		switch {
@@ -200,8 +203,17 @@ func (st *staging) unseenOfTargets() branch.Gaps {
 // hasSeenMore reports whether the target may have seen writes to a table that the source has not.
 func (st *staging) hasSeenMore(serial uint32) bool {
 	return slices.ContainsFunc(st.unseenOfTargets().InTable(serial), func(gap branch.Gap) bool {
-		return !slices.ContainsFunc(st.plan.Declined, func(own branch.Gap) bool { return reflect.DeepEqual(own, gap) })
+		return maySee(st.plan.Received, st.plan.Declined, gap)
 	})
+}
+
+// maySee reports whether a side, which has some knowledge and gaps in it, may have seen writes that lie in a gap of the other's.
+func maySee(known branch.Knowledge, own branch.Gaps, gap branch.Gap) bool {
+	part, some := gap, true
+	if cut := known[gap.To.Branch]; cut != nil {
+		part, some = gap.Within(branch.Gap{To: cut})
+	}
+	return some && !own.Hide(part) && !slices.ContainsFunc(own, func(g branch.Gap) bool { return reflect.DeepEqual(g, gap) })
 }
 
 // hasMoreValues reports whether the target may have had a change to a table's values, of a kind that no row's history shows, which the source has left out.
@@ -214,10 +226,10 @@ func (st *staging) hasMoreValues(theirs *schema.Table) bool {
 
 // sourceSaw reports whether the source may have seen writes that lie in a gap of the target's.
 func (st *staging) sourceSaw(gap branch.Gap) bool {
-	if gap.From != nil && gap.From.Covers(st.plan.Known[gap.To.Branch]) {
-		return false
+	if !gap.Of.All {
+		return maySee(st.plan.Known, nil, gap)
 	}
-	return !gap.Of.All || !slices.ContainsFunc(st.plan.Unseen, func(own branch.Gap) bool { return reflect.DeepEqual(own, gap) })
+	return maySee(st.plan.Known, st.plan.Unseen, gap)
 }
 
 // checkGaps reports the tables that would bring along, or lose, what an earlier merge left out.

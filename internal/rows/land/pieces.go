@@ -2,7 +2,9 @@ package land
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
@@ -29,7 +31,11 @@ func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 	}
 	before, err := st.readCommon(ctx, plan.Partway)
 	if err == nil && before.Catalog != nil {
-		st.doubts.Passing = ddl.Omissions(before.Catalog, agreed.Catalog)
+		st.doubts.Passing = slices.DeleteFunc(ddl.Omissions(before.Catalog, agreed.Catalog), func(p branch.Piece) bool {
+			return plan.Entered.Where(func(o branch.Omission) bool {
+				return o.All || slices.ContainsFunc(o.Definitions, func(serial uint32) bool { return strings.HasPrefix(p.Key, fmt.Sprint(serial, " ")) })
+			}) == nil
+		})
 	}
 	return err
 }
