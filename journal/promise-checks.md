@@ -106,6 +106,11 @@ The fourth and the last each allow an outcome that was a breach, since [Merging]
 Each of the 65 joins of runs 11 and 12 was also turned into a refusal. The old judge caught none, and this one 58. The other seven are at cells of which an earlier merge had left something out, where the manual allows a conflict.
 Those two runs break only the rule for joins. But at `49fb307` scripts show Tine doing what the second, fourth, fifth and last rows forbid, and refusing the repeated join of the seventh. So the webs seldom reach those states.
 
+A second reader, who wrote none of this, found no rule less strict than its promise. The nine planted webs were judged again, with the same result. Then both judges were given every outcome
+of each merge and revert in random webs of one row, over 800,000 in all. The new judge forbade about 7,000 that the old one allowed, and allowed 20 that it forbade. Nine were a later change joined alone under `--since` and `--combine`, as in the fourth row.
+Eleven were refusals of a plain merge, and each that was read came from a branch that had reverted a join, as in the last. Those webs had no exclusions, choices, files or failed calls, for which the rules were only read.
+One doubt remains. The last rule also demands a refusal when the target is a fork that merely inherited the join. The older rule does the same for a version that was not joined, and nothing is lost by it, but P29 read strictly would have that merge land.
+
 The replay still demands that a revert land where a later merge removed the same file, or made the same directory. That is against P35, and must change with the fix.
 
 ## That the new checks can fail
