@@ -161,6 +161,9 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		return staging, err
 	}
 	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
+	if space.id == index.Files {
+		renewTimes(txn, staging.landing, plan.Undo != nil)
+	}
 	for _, conflict := range space.land(txn, staging.landing) {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)
