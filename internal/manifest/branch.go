@@ -47,7 +47,7 @@ type Branch struct {
 	LastMerge branch.MergeID `cbor:"16,keyasint,omitempty"` // the latest in its log
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
 	Bases     []branch.ID    `cbor:"18,keyasint,omitempty"` // see keepBases
-	Reverted  bool           `cbor:"31,keyasint,omitempty"` // an ancestor has reverted a merge of its work
+	Reverted  bool           `cbor:"31,keyasint,omitempty"` // see noteReverted
 }
 
 // node is a branch in memory.

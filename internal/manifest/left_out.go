@@ -22,14 +22,34 @@ func (s *State) LeftOutOfMain(id branch.ID) bool {
 	return false
 }
 
-// noteReverted marks the descendants whose work a revert has taken from its target. That leaves no gap in a receipt.
+// noteReverted marks the descendants whose work a revert has taken from its target, which leaves no gap in a receipt, and the others that have that work.
 func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 	receipts := s.receipts.of[revert.Target]
 	for _, of := range slices.Sorted(maps.Keys(receipts)) {
 		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool { return r.At == revert.Undoing.Before.Index })
-		if n := s.node(of); brought && n != nil && of != revert.Target && s.descends(of, revert.Target) {
-			n.Reverted = true
-			n.save(w)
+		if !brought || of == revert.Target || !s.descends(of, revert.Target) {
+			continue
 		}
+		for _, id := range append(slices.Sorted(maps.Keys(s.receipts.holders[of])), of) {
+			if id != revert.Target {
+				s.markReverted(w, id)
+			}
+		}
+	}
+}
+
+// passReverted gives a merge's target its source's mark.
+func (s *State) passReverted(w consensus.Writer, m *Merge) {
+	for n := s.node(m.Cut.Branch); n != nil; n = n.parent {
+		if n.Reverted {
+			s.markReverted(w, m.Target)
+		}
+	}
+}
+
+func (s *State) markReverted(w consensus.Writer, id branch.ID) {
+	if n := s.node(id); n != nil && id != branch.Main && !n.Reverted {
+		n.Reverted = true
+		n.save(w)
 	}
 }

@@ -52,6 +52,7 @@ func (s *State) log(w consensus.Writer, m *Merge) {
 	target := s.node(m.Target)
 	target.LastMerge = max(target.LastMerge, id)
 	target.save(w)
+	s.passReverted(w, m)
 	if stored, ok := w.Get(entryKey(m.Target, m.Reverts)); ok {
 		var reverted Entry
 		if err := codec.Unmarshal(stored, &reverted); err != nil {
