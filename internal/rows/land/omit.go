@@ -313,10 +313,31 @@ func (l *landing) Seen() lineage.Layers {
 	return seen
 }
 
+// floor returns a cut of main of which the source has seen every row. Main may have taken a third branch's write that the source
+// has left out, and no refresh offers that again. So with such a gap, only what both sides inherit is certain.
+func (l *landing) floor() lineage.Layer {
+	floor := l.Seen().Of(branch.Main)
+	if !l.MissesOthers() {
+		return floor
+	}
+	for _, inherited := range []lineage.Layer{l.Source.Layers.Main(), l.Theirs.Layers.Main()} {
+		if inherited.Cut != nil && floor.Cut.Covers(inherited.Cut) {
+			floor = inherited
+		}
+	}
+	return floor
+}
+
+// MissesOthers reports whether the source has left out writes that main would hold under their origins.
+func (l *landing) MissesOthers() bool {
+	return len(l.Theirs.Key) > 0 && l.Theirs.Layers != nil &&
+		slices.ContainsFunc(l.unseen, func(gap branch.Gap) bool { return gap.To.Branch != branch.Main || gap.Of.Made != nil })
+}
+
 // BaseStretches returns what the source may not have seen of each base of a join.
 func (l *landing) BaseStretches() (all []stretch) {
 	for _, base := range l.joins.bases {
-		all = append(all, stretch{Rows: base, Of: l.Theirs.Table, Floor: l.Seen().Of(branch.Main)})
+		all = append(all, stretch{Rows: base, Of: l.Theirs.Table, Floor: l.floor()})
 	}
 	return all
 }

@@ -53,7 +53,7 @@ func (l *landing) OnMain() stretch {
 
 // Unknown is the part of the target, a branch, that the source does not know.
 func (l *landing) Unknown() stretch {
-	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.Seen().Of(branch.Main)}
+	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.floor()}
 }
 
 // Cancels reports whether main may bring a ledger's entries back to the target.

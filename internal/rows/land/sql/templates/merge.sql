@@ -198,7 +198,9 @@ SELECT 1 AS tine_branch, {{if .Theirs.Key}}tine_order{{else}}CASE WHEN tine_abse
     (hashtextextended(ROW({{range $i, $c := .Theirs.Columns}}{{if $i}}, {{end}}{{.FromMain "h"}}{{end}})::text, 0) >> 1){{end}} AS tine_stamp
     {{- range .Theirs.KeyColumns}}, {{.Field}}{{end}} FROM {{.Theirs.History}} h
 WHERE {{.Unknown.Floor.Misses "h.tine_to"}} AND {{.Theirs.Layers.Main.Sees "h.tine_to"}} AND h.tine_to <> pg_current_xact_id()
-{{- if .Gapped}} AND NOT {{.SawOrigin "1" "h.tine_to"}}{{end}}
+{{- if .Gapped}} AND (NOT {{.SawOrigin "1" "h.tine_to"}}{{if .MissesOthers}} OR EXISTS (
+    SELECT FROM (SELECT {{range $i, $c := .Theirs.KeyColumns}}{{if $i}}, {{end}}h.{{.Field}}{{end}}) o, LATERAL ({{template "main's stamp" .Unknown}}) s
+    WHERE s.tine_from <> pg_current_xact_id() AND NOT {{.Saw "1" "s.tine_from" "s.tine_origin_branch" "s.tine_origin_from"}}){{end}}){{end}}
 {{- if .Theirs.Key}} AND NOT EXISTS (
     SELECT FROM {{.Theirs.Origins}} m WHERE {{withinOrigins .Theirs.Table .Theirs.Table "h"}} AND {{.Theirs.Layers.Main.Sees "m.tine_xid"}}
       AND tine_after >= h.tine_order AND {{.SawOrigin "m.tine_origin_branch" "m.tine_origin_from"}} {{latestOrigin .Theirs.Table}} OFFSET 0)
