@@ -113,6 +113,15 @@ One doubt remains. The last rule also demands a refusal when the target is a for
 
 The replay still demands that a revert land where a later merge removed the same file, or made the same directory. That is against P35, and must change with the fix.
 
+### A revert of a redo
+
+A branch reverts a merge, reverts that, lands, and reverts again. The judge took the redone version for seen, so it demanded that the next merge land, and undo the other branch's edit.
+[Merging](../docs/merging.md#revert) promises a conflict there. Now what a redo writes joins the gap whose changes it puts back, so the judge forbids that landing and allows only the conflict. It is planted as `reverted_redo_is_passed_back`, which the judge passed before.
+
+Whoever [fixed that bug](bugs/reverting-a-combined-refresh-that-has-landed-undoes-mains-edit.md) proposed a wider rule: that every version which a reverted merge wrote as its own be left out, if anything is.
+A second reader refused it. In a web written by hand it allowed a false conflict, and forbade the landing, at a join with a child's row that no other branch had written. The narrower rule is that reader's.
+On the webs of three recorded runs, with 361 reverts, all three judges report the same.
+
 ## That the new checks can fail
 
 On 0.4.0, with no faults, seed 6 and 90 s of work, `partial` failed in 4 of 17 webs and `settings` 992 times. `migration` and `git` held there, so only `--corrupt` shows that they, and `write-back`, can fail.

@@ -10,7 +10,7 @@ def some(events, test):
 
 def planted(*steps, family='part'):
     """Adds a web that runs seldom make. `prepared` changes a row's column a, and its fork `winner` changes b.
-    Each further step is a fork, a write of the row, a revert of the first merge, or a merge with the row that it leaves, or None if it is refused."""
+    Each further step is a fork, a write of the row, a revert of the first merge or of the last revert, or a merge with the row that it leaves, or None if it is refused."""
     events = []
     def add(kind, on, **rest): events.append({'k': f'{family} {kind}', 'web': 0, 'on': on, 's': 0, 'e': 0, 'line': 'planted'} | rest)
     def fork(name, parent): add('fork', name, **{'from': parent})
@@ -21,10 +21,11 @@ def planted(*steps, family='part'):
             add('read', on, got={'r0': row})
     def merge(name, row, since=None, combine=True, into='target'): land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, **{'from': name})
     def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
+    def again(row): land('revert', 'target', row, merge=max(e['id'] for e in events if e['k'].endswith('revert')))
     start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
              ('fork', 'winner', 'prepared'), ('write', 'winner', '0|a|b|-')]
     for kind, *args in start + list(steps):
-        {'fork': fork, 'write': write, 'merge': merge, 'revert': revert}[kind](*args)
+        {'fork': fork, 'write': write, 'merge': merge, 'revert': revert, 'again': again}[kind](*args)
     return lambda ev: ev.extend(events)
 
 
@@ -41,7 +42,9 @@ PLANTED = [
     ('next_change_is_not_joined', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('merge', 'winner', None, 'prepared')), 'join'),
     ('columns_are_not_joined', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', None), family='web'), 'join'),
     ('reverted_join_is_passed_back', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', '0|a|b|c'), ('merge', 'target', '0|a|b|c', None, False, 'winner'),
-                                             ('revert', '0|-|-|c'), ('merge', 'target', '0|-|-|c', None, False, 'winner'), family='web'), 'conflict')]
+                                             ('revert', '0|-|-|c'), ('merge', 'target', '0|-|-|c', None, False, 'winner'), family='web'), 'conflict'),
+    ('reverted_redo_is_passed_back', planted(('merge', 'winner', '0|a|b|-'), ('revert', '0|-|-|-'), ('again', '0|a|b|-'), ('merge', 'target', '0|a|b|-', None, False, 'winner'),
+                                             ('again', '0|-|-|-'), ('merge', 'target', '0|-|-|-', None, False, 'winner'), family='web'), 'conflict')]
 
 
 def corruptions():

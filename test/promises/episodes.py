@@ -240,11 +240,13 @@ class Web:
                 rewritten = now.value == after.value and (now.value in ('', 'dir') or self.author[now.id] is target)
                 met[cell] = now if now.value == before.value else before.value if rewritten else None
         if self.land(e, target, plan, met, ours, 'U' in target.now):
+            self.apply(e, target, plan)
             if e['merge'] in target.gaps:
                 ids, back = target.gaps[e['merge']]
                 target.unseen = target.unseen - ids if back else target.unseen | ids
-                target.gaps[e['id']] = ids, not back
-            self.apply(e, target, plan)
+                # What puts a gap's changes back holds them, as a join does, and is left out with them next time.
+                redone = {target.now[cell].id for cell, end in plan.items() if back and isinstance(end, str) and cell[0] != 't' and ids & target.received[cell]}
+                target.gaps[e['id']] = ids | redone, not back
             self.n['webs: reverts that landed'] += 1
 
     def land(self, e, target, plan, met, ours, truncated):
