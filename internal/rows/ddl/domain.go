@@ -63,7 +63,20 @@ func beganNull(catalog *schema.Catalog, c *schema.Column) bool {
 	if t == nil || t.Domain.Default == "" || !Root(c).Extra || Root(c).Missing != "" || c.Generated != "" {
 		return false
 	}
-	return !t.Domain.NotNull && !slices.ContainsFunc(t.Domain.Checks, func(check schema.Check) bool { return check.Definition == "CHECK ((VALUE IS NOT NULL))" })
+	return !refusesNull(catalog.Types, t)
+}
+
+// refusesNull reports whether a domain, or one beneath it, plainly does.
+func refusesNull(types []*schema.Type, t *schema.Type) bool {
+	if t.Domain.NotNull || slices.ContainsFunc(t.Domain.Checks, func(check schema.Check) bool {
+		return check.Definition == "CHECK ((VALUE IS NOT NULL))" || strings.HasPrefix(check.Definition, "CHECK (((VALUE IS NOT NULL) AND ")
+	}) {
+		return true
+	}
+	_, rest := schema.SplitName(strings.TrimPrefix(t.Definition, "CREATE DOMAIN "))
+	name, rest := schema.SplitName(strings.TrimPrefix(rest, " "))
+	i := slices.IndexFunc(types, func(base *schema.Type) bool { return base.Name == name && base.Domain != nil })
+	return i >= 0 && !strings.HasPrefix(rest, "[") && refusesNull(slices.Concat(types[:i], types[i+1:]), types[i])
 }
 
 // withDomainDefaults returns the table with the default of its domain in catalog for each column that has none of its own.

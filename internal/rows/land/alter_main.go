@@ -74,6 +74,21 @@ func (st *staging) checkChildren(changes []branch.Change) {
 	}
 }
 
+// checkCollations reports the columns that would land with the copy that main kept of a collation. It lasts only as long as Tine does.
+func (st *staging) checkCollations(merged *schema.Catalog) {
+	for _, table := range merged.Tables {
+		theirs := schema.Counterpart(st.found.Tables, table)
+		for _, c := range table.Columns {
+			held, _ := schema.SplitName(c.Collation)
+			if strings.HasPrefix(held.Schema, "tine_was_") &&
+				(theirs == nil || !slices.ContainsFunc(theirs.Columns, func(had schema.Column) bool { return had.Collation == c.Collation })) {
+				st.refuse(table.Display(), "column "+c.Name,
+					"main has renamed or dropped this column's collation, "+held.Name+"; give the column another in the source, or leave the table out")
+			}
+		}
+	}
+}
+
 // refuse reports a conflict in the schema that no choice settles.
 func (st *staging) refuse(table, key, detail string) {
 	conflict := bareConflict(branch.Schema, branch.BothChanged, table, key, detail)
@@ -84,6 +99,7 @@ func (st *staging) refuse(table, key, detail string) {
 // alterMain changes main's schema and rights around the landing of the rows.
 func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {
 	st.checkChildren(m.Changes)
+	st.checkCollations(merged)
 	if len(st.Conflicts) > 0 {
 		return nil
 	}
