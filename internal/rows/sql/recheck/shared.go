@@ -46,7 +46,8 @@ func (c *Shared) Apart(walk func()) {
 func (c *Shared) Gather(s *pg.SelectStmt) (end func()) {
 	outer, checks := c.checks, []string{}
 	c.checks = &checks
-	if s.Larg != nil || len(s.ValuesLists) > 0 || c.Routine && len(s.FromClause) == 0 { // it may be a bare expression
+	mayBeBare := c.Routine && len(s.FromClause) == 0 && !slices.ContainsFunc(s.TargetList, c.ReturnsSet) // no CASE can hold a set
+	if s.Larg != nil || len(s.ValuesLists) > 0 || mayBeBare {
 		c.checks = nil
 	}
 	return func() {
@@ -100,6 +101,9 @@ func plannedUnchanged(name schema.Name) string {
 func (c *Shared) holderOfCheck(n *pg.Node) *pg.Node {
 	if n.GetRowExpr() != nil {
 		return c.holderInRow(n)
+	}
+	if call := n.GetTypeCast().GetArg(); call.GetFuncCall() != nil && c.setReturning(call) {
+		n = call
 	}
 	operands := n.GetFuncCall().GetArgs()
 	if operation := n.GetAExpr(); operation != nil && c.setReturning(n) {

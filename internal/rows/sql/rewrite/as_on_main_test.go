@@ -48,6 +48,8 @@ func TestAnExplicitCastOfAnyOperandNeverRunsMainsLaterFunction(t *testing.T) {
 		`x := v::int`, `x := r.m::points`, `x := (vs::int[])[1]`, `x := (vs::points[])[1]`, `x := (ARRAY[v]::int[])[1]`, `x := (ARRAY[[v]]::int[])[1][1]`,
 		`x := (ROW(v)::pair).n`, `x := (ROW(v)::single).n`, `CALL take(v::int, x)`, `SELECT CAST(v AS int) INTO x FROM t`, `EXECUTE 'SELECT $1::int' INTO x USING v`,
 		`IF v::int = 1 THEN x := 1; END IF`, `FOR i IN 1 .. v::int LOOP x := i; END LOOP`,
+		`x := unnest(ARRAY[v])::int`, `x := (ARRAY(SELECT unnest(vs)::int + 0))[1]`, `FOR x IN SELECT unnest(vs)::int LOOP END LOOP`,
+		`INSERT INTO single VALUES (unnest(vs)::int) RETURNING n INTO x`,
 	} {
 		uses = append(uses, block(statement))
 	}
