@@ -49,6 +49,8 @@ type Holder interface {
 	Computing() bool
 	// Resting is how long it has held its backend and waited for the client.
 	Resting() time.Duration
+	// Relies reports whether it is still connected, and may miss what it has left on an idle backend.
+	Relies() bool
 	// Yield asks it to give up its backend, if it can do without.
 	Yield()
 	// Interrupt ends it.
@@ -294,8 +296,13 @@ func (p *Pool) end(l *Lease, b *Backend) {
 	p.dispatch()
 }
 
-// Trim closes the backends that are out of use, and sooner those beyond the pool's size.
-func (p *Pool) Trim() { p.trim(func(b *Backend) bool { return b.idleSince.Age() > idleLife }) }
+// Trim closes the backends that are out of use and that no client relies on, and sooner any beyond the pool's size.
+func (p *Pool) Trim() {
+	relies := func(h Holder) bool { return h != nil && h.Relies() }
+	p.trim(func(b *Backend) bool {
+		return b.idleSince.Age() > idleLife && !relies(b.SoiledBy) && !relies(b.DrawnBy)
+	})
+}
 
 // Recheck closes the idle backends that the server has left.
 func (p *Pool) Recheck() { p.trim((*Backend).HungUp) }

@@ -344,4 +344,5 @@ type vitals struct {
 	askedToPark  atomic.Bool
 	temporary    atomic.Bool // it may have temporary tables
 	stirred      atomic.Bool // and they may have grown since they were measured
+	servesMain   atomic.Bool // until it closes
 }

@@ -101,6 +101,7 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 // Serve answers the client until the session ends, and returns why it has.
 func (s *Session) Serve() error {
 	p := &s.pipe
+	p.servesMain.Store(p.branch == nil)
 	s.ready()
 	for !p.ended() {
 		if s.asked == 0 {
@@ -123,6 +124,7 @@ func (s *Session) Abandon() {
 // Close rolls back what the client has left open, and releases its locks.
 func (s *Session) Close() {
 	p := &s.pipe
+	p.servesMain.Store(false)
 	defer s.planner.statements.clear()
 	defer s.planner.sqlPrepared.clear()
 	defer s.transaction.portals.clear()

@@ -85,6 +85,9 @@ func (p *pipe) Computing() bool {
 // Resting is how long the session has waited for its client, with a backend.
 func (p *pipe) Resting() time.Duration { return max(p.idleSince.Age(), p.pinnedSince.Age()) }
 
+// Relies holds on main, where only a backend has a session's currval, and lacks the custom settings that came after its login.
+func (p *pipe) Relies() bool { return p.servesMain.Load() }
+
 // Yield asks the session to park.
 func (p *pipe) Yield() {
 	if p.parkableFrom.Age() > 0 && p.askedToPark.CompareAndSwap(false, true) {
