@@ -15,3 +15,6 @@ Loading the index first as its owner does not last, since any session can have t
 **Test.** `test/bugs/main/A-a-constant-call-in-a-superusers-function-runs-as-a-superuser`, and `TestASuperusersFunctionHidesNoOrdinaryRolesFromMain`.
 
 **Cost.** DDL that changes a function or such an expression takes about 1 ms more for each function that indexes call. A namesake in any schema counts as called. What a superuser's function reaches through a view, a type, an operator in text or a computed name is still trusted.
+
+**Tried afterwards.** Some seventy indexes, domains and the like, each owned by an ordinary role, a second superuser and `postgres`, on PostgreSQL 15 and 18. On 18, against the build before, only the second superuser lost any: it now has the ordinary role's limits, including [one that is too wide](index-on-a-function-of-a-trusted-function-of-the-row-is-refused.md).
+`pg_restore --clean` held. An ordinary role can no longer create a namesake, such as its own `length(int[])`, of what a function that is called with constants calls. The error names the index, and its hint does not help.

@@ -15,3 +15,6 @@
 **Cost.** Other superusers' functions have an ordinary role's limits. An upgrade may need a statement first.
 
 **Left.** An extension that another superuser installed is trusted. If it is reassigned, its functions stay as they are, since main refuses a change to one that a constant call reaches.
+
+**Tried afterwards.** With an index, a domain and a row host from 0.4.0, the upgrade stopped and named both. 0.4.0 then started, forked and merged, and a dump of Tine's schemas was unchanged. After either remedy the upgrade went through and an old fork merged, but once the domain's check was rewritten that fork could not use the domain.
+A host whose user is not `initdb`'s upgraded too. Giving a `SECURITY DEFINER` function to `postgres` lets its callers run it as a superuser, so the docs now warn of that. The changed case still fails on the build before. It now passes by the refusal, so only the Go test covers an index that exists.

@@ -11,3 +11,5 @@
 **Test.** `TestAnExplicitCastOfAnyOperandNeverRunsMainsLaterFunction`.
 
 **Cost.** If a cast's function has changed, or is one that a branch may not run, so is refused any cast to that type of a variable, an argument or another value whose type Tine does not know.
+
+**Tried afterwards.** Some seventy statements with casts, beside immutable, volatile and table-reading casts of the user's. With nothing changed on main, only [a routine's cast of a set](a-users-cast-stops-routines-that-cast-a-set.md) was newly refused. After a change the cost reaches a temporary table's columns, and an insert into a table that is partitioned by `k::int`.

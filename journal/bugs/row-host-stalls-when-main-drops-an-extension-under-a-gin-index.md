@@ -14,3 +14,5 @@ On main, an index with `citext_pattern_ops` made `DROP EXTENSION citext CASCADE`
 **Test.** The script of this name in `test/bugs/operating`, which gained both relatives.
 
 **Cost.** None known.
+
+**Tried afterwards.** Main dropped `ltree`, `hstore`, `cube`, `citext`, `pg_trgm` and `intarray` under GiST, GIN, hash, partial, covering and unique indexes, an exclusion constraint, an array and a domain. The host followed all nine drops.
