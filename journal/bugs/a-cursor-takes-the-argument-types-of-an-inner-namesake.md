@@ -11,3 +11,5 @@
 **Test.** `test/sql/testdata/scripts/variables.sql` and `test/bugs/sql/D-a-cursor-takes-the-argument-types-of-an-inner-namesake`.
 
 **Cost.** None.
+
+**Tried afterwards.** Labelled blocks and loops, shadowed parameters, `regclass` variables in inner blocks, and cursors with named, `%TYPE` and row arguments gave what PostgreSQL 18 and 15 give. One name for a counter and, in another block, a `regclass` is refused, as before.

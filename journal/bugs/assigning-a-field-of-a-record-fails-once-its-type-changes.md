@@ -16,3 +16,5 @@ That one needs the field's type. Always checking the whole record would refuse a
 **Test.** `test/sql/testdata/scripts/variables.sql` and `test/bugs/sql/D-assigning-a-field-of-a-record-fails-once-its-type-changes`
 
 **Cost.** Each assignment to a field of a `record` opens a subtransaction, which writes nothing.
+
+**Tried afterwards.** Fields assigned in handlers, in procedures that commit, in deferred triggers, in parallel-safe functions, and by `GET DIAGNOSTICS` and `FETCH` held on 18 and 15. A labelled `FOR` whose target is a field of a record fails with `42601`, as it did before.

@@ -17,3 +17,5 @@ A first version joined the catalogs freely, and made every lookup take 0.7 s wit
 **Test.** The script of this name in `test/bugs/sql`.
 
 **Cost.** With 600 tables, a lookup took 0.05 s where it had taken 0.02 s (one run, on a busy machine).
+
+**Tried afterwards.** Rows of partitions, views, materialized views, namesakes in two schemas, and tables that the fork had made, renamed or altered, also in an open transaction, were read as from PostgreSQL 18, and 15 with a row host.

@@ -13,3 +13,5 @@
 **Test.** `test/sql/testdata/scripts/grouping.sql` and `test/bugs/sql/D-grouping-by-a-key-fails-under-some-stars`.
 
 **Cost.** None.
+
+**Tried afterwards.** About 80 statements against PostgreSQL 18 and 15. None that worked before fails. One that failed [gave a wrong answer](a-variable-stands-in-for-a-column-of-a-grouped-star.md), and fails again. Besides the forms above, `42803` remains for a number after the star of an outer query or of the alias of a `USING`, and under `TABLESAMPLE` or a join whose alias renames its columns.

@@ -15,3 +15,5 @@ Catching `3F000` round each block was rejected. Nothing in a handler tells it fr
 **Test.** `test/bugs/guards/D-handler-misses-a-type-that-does-not-exist-in-a-declaration-or-a-loop`, and `test/sql/testdata/scripts/variables.sql` for what must still work.
 
 **Cost.** An SQL function that names such a type is not inlined.
+
+**Tried afterwards.** Arms that are not reached, cursors that are not opened, labelled loops and blocks, handlers inside a `CASE`, and types of temporary tables gave what PostgreSQL 18 and 15 give.

@@ -17,3 +17,5 @@ Keeping the connection when the new reading finds nothing would miss a trigger t
 
 **Cost.** One more small query, in a round trip that the wipe already took. After each schema change, a node replaces the connections that main's clients share, and reads main's code.
 With 60 clients reading by key on main, pgbench gave 8,070 transactions a second where it had given 10,431, and 3,494 where it had given 10,719 beside ten schema changes a second (one run of 5 s each, on a busy machine). None failed.
+
+**Tried afterwards.** Forty clients with their own settings, roles, channels and failed transactions, beside two that changed the schema or made temporary tables: none saw the state of another, or lost its own. Two things broke and were mended: [a default role](a-default-role-ends-sessions-of-main.md) and [serializable migrations](sharing-a-connection-fails-a-serializable-migration.md).

@@ -15,3 +15,5 @@ The first version failed its test on PostgreSQL 15, whose upserts and `MERGE` co
 **Test.** `test/sql/testdata/scripts/stored.sql` and `test/bugs/sql/B-update-of-other-columns-recomputes-a-stored-column`.
 
 **Cost.** A table has a writer for each set of inputs that its updates assign.
+
+**Tried afterwards.** About 85 statements against PostgreSQL 18, and 15 with a row host: subscripts, fields, views that swap names, upserts, `MERGE`, cascades, partitions with triggers, keyless tables, and columns renamed or added in the fork. On 15, also two sessions on one row, and a replaced function. No stored column was wrong.

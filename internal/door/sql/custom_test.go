@@ -153,3 +153,33 @@ func TestCodeThatTheDoorHasNotReadLeavesNoSettingToAnotherSession(t *testing.T) 
 		})
 	}
 }
+
+func TestSessionsOfMainShareAConnectionUnderADefaultRole(t *testing.T) {
+	direct, door := connect(t, behind.URL()), startDoor(t, Config{})
+	exec(t, door.connect(t, branch.Main), "SELECT") // the node has its own connections by now
+	exec(t, direct, "ALTER DATABASE app SET role = pg_monitor")
+	defer exec(t, direct, "ALTER DATABASE app RESET role")
+	one, other := door.connect(t, branch.Main), door.connect(t, branch.Main)
+	for range 2 {
+		exec(t, one, "SELECT")
+		exec(t, other, "SELECT")
+	}
+	require.Equal(t, "pg_monitor", value[string](t, other, "SELECT current_user::text"))
+}
+
+func TestSharingAConnectionFailsNoSerializableMigration(t *testing.T) {
+	const serializable = "SET default_transaction_isolation = serializable;"
+	direct, migration := connect(t, behind.URL()), connect(t, behind.URL())
+	exec(t, direct, "CREATE SCHEMA ways; CREATE TABLE ways.counter AS SELECT 0 AS n;"+serializable)
+	defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+	door := startDoor(t, Config{})
+	one, other := door.connect(t, branch.Main), door.connect(t, branch.Main)
+	exec(t, one, serializable)
+	exec(t, migration, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE ways.counter")
+	exec(t, direct, "UPDATE ways.counter SET n = 1")
+	exec(t, migration, "CREATE FUNCTION ways.added() RETURNS int RETURN 1")
+	exec(t, one, "SELECT")
+	exec(t, other, "SELECT")
+	exec(t, migration, "COMMIT")
+	require.Equal(t, "serializable", value[string](t, one, "SHOW transaction_isolation"))
+}

@@ -223,12 +223,17 @@ func (s *state) adopt() bool {
 	var stamp [][]string
 	if soiled || misplanned || looks || b.Settings != s.settings.encoded {
 		p.adopting = true
+		if looks { // a serializable look would conflict with migrations
+			p.own("SET transaction_isolation = 'read committed'")
+		}
 		p.own("RESET ALL")
-		if soiled || looks { // which also restores the role that can look
+		if soiled || looks {
 			s.wipe()
 		}
-		if looks {
+		if looks { // as the login itself, since its default role may have no right to
+			p.own("SET ROLE NONE")
 			p.ownInto(&stamp, schemaStampSQL)
+			p.own("RESET ROLE")
 		}
 		if misplanned {
 			p.own("DISCARD PLANS")

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -87,7 +88,7 @@ func (src source) spellOutJoins() {
 	all, _ := src.columnsOf(src.query.FromClause...)
 	unclear := func(c column) bool {
 		same := slices.DeleteFunc(slices.Clone(all), func(other column) bool { return other.name != c.name || !c.merged && other.of != c.of })
-		return len(same) != 1 || c.reference() == nil
+		return len(same) != 1 || c.reference() == nil || slices.Contains(src.Hiding, cmp.Or(c.of, c.name))
 	}
 	var results []*pg.Node
 	for _, n := range src.query.TargetList {
