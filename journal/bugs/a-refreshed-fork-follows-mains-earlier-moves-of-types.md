@@ -15,3 +15,5 @@ A note that leads to an enum, domain or composite type is not followed by a quer
 **Cost.** A generation's record has a new, optional field.
 
 **Not covered.** A fork whose own table has the old collation goes on meaning that one by the name. Reverting the refresh does not bring the notes back. A range type or collation that main made after the fork is still found by its name.
+
+**Tried afterwards.** It held for children, a replaced range type, an extension made again, and names that main moves again after the refresh. Its tests pass on PostgreSQL 15. It [broke the revert of such a refresh](revert-of-a-refresh-leaves-a-fork-with-mains-later-collation.md).

@@ -9,3 +9,5 @@
 **Fix.** The same as for [a sequence that the fork made](fork-repeats-its-numbers-when-main-restarts-a-sequence-that-the-fork-made.md), at the same cost.
 
 **Test.** The script of this name in `test/bugs/migrations`.
+
+**Tried afterwards.** Its test passes on PostgreSQL 15, and the fork's own `setval`, restarts and cycles held. Once main restarts the sequence or changes its increment, the fork goes on alone and its keys may conflict with main's, as with a sequence that it inherited. They did not before.

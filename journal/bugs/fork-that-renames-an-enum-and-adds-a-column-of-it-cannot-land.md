@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** It held for two enums that swap names, a new table of the renamed one, and a second landing. Its test passes on PostgreSQL 15. After a swap the fork cannot insert into a table that has them, as before.

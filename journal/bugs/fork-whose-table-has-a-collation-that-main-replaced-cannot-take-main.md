@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** The refresh held, but the fork could then [land a column that detach drops](detach-drops-a-column-that-landed-after-main-renamed-its-collation.md).

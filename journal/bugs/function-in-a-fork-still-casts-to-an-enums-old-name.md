@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** It held for renames and replacements inside `DO`, standard SQL bodies, an arm that is not taken, a table that takes the old name, and a rename back. Its test passes on PostgreSQL 15.

@@ -17,3 +17,5 @@ Rights from `pg_read_all_data` would need no grants, but reach Tine's own tables
 `ALTER SEQUENCE` shares the advisory lock, and so does an `ALTER TABLE` whose query has `SET (` or `RESET (` in it. If every `ALTER TABLE` did, such a merge would wait for any long `VALIDATE CONSTRAINT`.
 
 **Not covered.** Other statements that change that row under a weak lock, and `SET (…)` inside a function, whose text the event trigger does not see.
+
+**Tried afterwards.** A merge that brings code landed beside an unfilled materialized view, a view over a policy that reads itself, and an unlogged sequence, and another role could still alter its sequence and options. The test of options passes on PostgreSQL 15.

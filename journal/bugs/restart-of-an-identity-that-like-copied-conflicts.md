@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** None.
+
+**Tried afterwards.** It held for `smallint`, `integer` and `bigint` identities that were added, retyped or copied, with a falling one, and through a refresh. Its test passes on PostgreSQL 15.

@@ -1,0 +1,12 @@
+# The revert of a refresh left a fork with main's later collation
+
+**Showed.** Main replaced a collation, a fork took main, and reverted that. It still compared by the new one. If main had dropped a table with its collation or range type, the revert brought the table back,
+but the fork could not name those, or alter the table.
+
+**Found by.** Whoever tried to break [the fix to the moves that a refreshed fork follows](a-refreshed-fork-follows-mains-earlier-moves-of-types.md), which caused it. Its author had named the gap.
+
+**Cause.** The refresh drops the fork's notes of where main has kept the old ones, and the revert did not bring them back.
+
+**Fix.** None yet. One that records the notes again in the revert's generation passed the test.
+
+**Test.** The script of this name in `test/bugs/migrations`.
