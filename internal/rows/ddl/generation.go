@@ -35,7 +35,7 @@ type Delta struct {
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
 func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog, overtaken ...schema.Move) error {
-	catalog.Era, catalog.Moved = parent.Era, movesOf(parent.Moved, overtaken, false)
+	catalog.Named, catalog.Era, catalog.Moved = parent.Named, parent.Era, movesOf(parent.Moved, overtaken, false)
 
 	var name [8]byte
 	_, _ = rand.Read(name[:])
@@ -58,7 +58,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 		}
 	}
 	delta.Changed = schema.Catalog{
-		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas,
+		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Named: catalog.Named,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses,
 	}

@@ -3,6 +3,7 @@ package land
 import (
 	"context"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,7 +51,11 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if st.plan.MainHas != nil && st.plan.Undo == nil {
 		overtaken = ddl.Overtaken(st.agreed, st.ours, st.found, merged)
 	}
-	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, st.found, merged, overtaken...); err != nil {
+	parent := *st.found
+	if parent.Named != nil && st.ours.Named != nil { // the target may name whatever either side could
+		parent.Named = slices.Compact(slices.Sorted(slices.Values(slices.Concat(parent.Named, st.ours.Named))))
+	}
+	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, &parent, merged, overtaken...); err != nil {
 		return err
 	}
 	sources, _ := lineage.FromCuts(st.plan.Layers).Branches().Arrays()

@@ -63,6 +63,8 @@ type Catalog struct {
 	Lapses     []Lapse `json:",omitempty"`
 	// Defaults holds the settings of main's sessions, at most once, and only in a generation of main's.
 	Defaults []map[string]string `json:",omitempty"`
+	// Named lists main's collations, range types and text search objects, each by kind and bare name. It is nil if they are not known.
+	Named []string `json:",omitempty"`
 
 	// Series is set in a generation that a branch has made, unless it is older than format 4.
 	Series Series `json:",omitzero"`

@@ -11,3 +11,11 @@ func (r *Runtime) KindOfType(ctx context.Context, schemas []string, name string)
 		WHERE t.typname = $2 AND nspname = ANY ($1::name[]) ORDER BY array_position($1::name[], nspname) LIMIT 1), '')`, schemas, name).Scan(&kind)
 	return kind, err
 }
+
+// IsUsersNamed reports whether the server has anything of a kind and name in tine.named, and whether main has noted it and all such are the user's own.
+func (r *Runtime) IsUsersNamed(ctx context.Context, kind, name string) (users, found bool, err error) {
+	err = r.store.Pool().QueryRow(ctx, `SELECT count(*) > 0 AND bool_and(users AND NOT tine.in_extension(catalog, object)) AND EXISTS (
+			SELECT FROM tine.objects o WHERE (to_xid, o.kind) = ('9223372036854775807', 'shared') AND description ->> 'named' = $1 || ' ' || $2), count(*) > 0
+		FROM tine.named WHERE kind = $1::text AND name = $2::text::name`, kind, name).Scan(&users, &found)
+	return users, found, err
+}

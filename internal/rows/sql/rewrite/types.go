@@ -48,6 +48,8 @@ func (t *Translation) hideLaterType(n *pg.TypeName, name schema.Name) {
 	case "e", "d", "c":
 		missing.Position = t.Position(n.Location)
 		panic(missing)
+	case "r", "m":
+		t.refuseLater("range type", name)
 	case "":
 		if name.Schema == "" && serialName.MatchString(name.Name) {
 			return

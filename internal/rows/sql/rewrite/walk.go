@@ -70,12 +70,14 @@ func (t *Translation) walk(m proto.Message) {
 		defer t.sharing.Check(v)()
 		defer t.sharing.Labels(v)()
 		t.ties.types = t.ties.types || t.sharing.NamesTypes
+		t.refuseLaterIn(v)
 		if t.node(v) {
 			return
 		}
 	case *pg.TypeName:
 		t.typeName(v)
 	case *pg.CollateClause:
+		t.refuseLater("collation", qualified(v.Collname))
 		t.pointAtMoved(schema.MovedCollation, &v.Collname)
 	case *pg.RangeVar, *pg.SelectStmt, *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.FuncCall:
 		if r, ok := v.(*pg.RangeVar); ok && t.Resolve(r).Temp {

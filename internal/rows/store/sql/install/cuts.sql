@@ -147,7 +147,8 @@ LANGUAGE sql STABLE RETURN ARRAY(SELECT id FROM tine.objects WHERE tine.current_
 -- Some of main's objects, as a schema.Catalog.
 CREATE OR REPLACE FUNCTION tine.catalog(objects int8[]) RETURNS jsonb
 LANGUAGE sql STABLE RETURN (
-    SELECT coalesce(jsonb_object_agg(CASE kind WHEN 'move' THEN 'era' ELSE kind || 's' END, CASE kind WHEN 'move' THEN to_jsonb(last) ELSE descriptions END), '{}') FROM (
+    SELECT coalesce(jsonb_object_agg(CASE kind WHEN 'move' THEN 'era' ELSE kind || 's' END, CASE kind WHEN 'move' THEN to_jsonb(last) ELSE descriptions END), '{}')
+        || jsonb_build_object('named', jsonb_agg(jsonb_path_query_array(descriptions, '$[*].named')) FILTER (WHERE kind = 'shared' AND descriptions @? '$[*].named') -> 0) FROM (
         SELECT kind, jsonb_agg(description ORDER BY object) AS descriptions, max(object) AS last FROM tine.objects o WHERE id = ANY ($1) GROUP BY kind) kinds);
 
 CREATE OR REPLACE FUNCTION tine.digest(objects int8[]) RETURNS text

@@ -9,6 +9,16 @@ LANGUAGE sql STABLE RETURN jsonb_build_array(
     CASE WHEN catalog = 'pg_proc'::regclass THEN 'aggregate' WHEN catalog IN ('pg_operator'::regclass, 'pg_cast'::regclass) THEN 'implicit' ELSE 'named' END,
     tine.name(home, name) -> 'schema', name, CASE WHEN catalog = 'pg_proc'::regclass THEN pg_get_function_identity_arguments(object) ELSE '' END, definition);
 
+-- What statements use by name, and no description defines. Only the names of the user's are noted, so that a branch is refused later ones.
+CREATE OR REPLACE VIEW tine.named (kind, catalog, object, name, users) AS
+    SELECT kind, catalog, object, name, tine.is_users(nspname) FROM (
+        SELECT 'collation', tableoid, oid, collname, collnamespace FROM pg_collation
+        UNION ALL SELECT 'text search configuration', tableoid, oid, cfgname, cfgnamespace FROM pg_ts_config
+        UNION ALL SELECT 'text search dictionary', tableoid, oid, dictname, dictnamespace FROM pg_ts_dict
+        UNION ALL SELECT 'range type', t.tableoid, t.oid, typname, typnamespace FROM pg_range JOIN pg_type t ON t.oid IN (rngtypid, rngmultitypid)
+    ) every (kind, catalog, object, name, namespace) JOIN pg_namespace n ON n.oid = namespace
+    WHERE tine.is_users(nspname) OR nspname = 'pg_catalog';
+
 CREATE OR REPLACE FUNCTION tine.shared_now() RETURNS TABLE (object int8, description jsonb)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
     WITH uses (object, name, definition) AS (
@@ -36,6 +46,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifi
         SELECT object, 'made', tine.how_made(catalog, object, home, name, definition) FROM tine.unversioned() JOIN pg_namespace n ON n.oid = home
         WHERE catalog <> 'pg_type'::regclass AND (tine.is_users(nspname) OR nspname = 'pg_catalog') AND NOT EXISTS (
             SELECT FROM ONLY pg_depend WHERE (classid, objid) = (catalog, object) AND deptype IN ('e', 'i'))
+        UNION ALL
+        SELECT object, 'named', to_jsonb(kind || ' ' || name) FROM tine.named WHERE users
+        UNION ALL
+        SELECT 0, 'named', '""' -- a cut that lacks this is from before names were noted
     ) named (object, name, digest) GROUP BY object
 $$;
 
@@ -67,6 +81,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.may_alter_shared(tag text) RETURNS bool
 LANGUAGE sql STABLE RETURN CASE
     WHEN tag = 'CREATE FUNCTION' THEN EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension AND tine.in_extension('pg_proc', objid))
-    WHEN tag ~ 'TEXT SEARCH|EXTENSION|CAST|OPERATOR|AGGREGATE|^(DROP|ALTER) (SCHEMA|OWNED|FUNCTION|ROUTINE|TYPE|DOMAIN)' -- an extension's script is noted at its end
+    WHEN tag = 'CREATE TYPE' THEN EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_range ON rngtypid = objid WHERE NOT in_extension)
+    WHEN tag ~ 'COLLATION|TEXT SEARCH|EXTENSION|CAST|OPERATOR|AGGREGATE|^(DROP|ALTER) (SCHEMA|OWNED|FUNCTION|ROUTINE|TYPE|DOMAIN)' -- an extension's script is noted at its end
     THEN (SELECT tag ~ 'EXTENSION' OR bool_and(in_extension) IS NOT TRUE FROM pg_event_trigger_ddl_commands())
     ELSE false END;
