@@ -44,7 +44,9 @@ func (t *Translation) refuseLaterIn(n *pg.Node) {
 		return
 	}
 	if call := n.GetFuncCall(); call != nil {
-		constructs := func(f *bind.Function) bool { return f.Schema != "pg_catalog" && strings.Contains(f.Symbol, "range_constructor") }
+		constructs := func(f *bind.Function) bool {
+			return f.Schema != "pg_catalog" && strings.Contains(f.Symbol, "range_constructor")
+		}
 		if name := qualified(call.Funcname); slices.ContainsFunc(t.Builtins(name.Name), constructs) && len(t.OwnFunctions(name)) == 0 {
 			t.refuseLater("range type", name)
 		}
