@@ -161,8 +161,8 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		return staging, err
 	}
 	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
-	if space.id == index.Files {
-		renewTimes(txn, staging.landing, plan.Undo != nil)
+	if space.id == index.Files && plan.Undo != nil {
+		renewTimes(txn, staging.landing)
 	}
 	for _, conflict := range space.land(txn, staging.landing) {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)

@@ -10,12 +10,9 @@ import (
 	"github.com/tinedb/tine/internal/index"
 )
 
-// setTime is how far a file's two times must lie apart for its modification time to count as set on purpose, as by tar or cp -p.
-const setTime = 5 * time.Second
-
-// renewTimes makes each file whose contents a merge replaces look modified now, since the target may have built on
-// the old contents after the source wrote the new. Those files keep their order in time, which says what is built from what.
-func renewTimes(target index.Reader, landing []index.Record, revert bool) {
+// renewTimes makes each file whose contents a revert replaces look modified now, since all that
+// the target has built from the merge's contents is newer. Those files keep their order in time, which says what is built from what.
+func renewTimes(target index.Reader, landing []index.Record) {
 	now, renewed, times := time.Now().UnixNano(), map[uint64]bool{}, map[int64]bool{}
 	for _, record := range landing {
 		ours, theirs := record.Entry, target.Get(index.Files, record.Key).Entry
@@ -23,7 +20,7 @@ func renewTimes(target index.Reader, landing []index.Record, revert bool) {
 			continue
 		}
 		// Git judges by its own files' times whether it can trust what they say.
-		if dir, _ := splitGit(tree.Path(record.Key)); dir == "" && (revert || ours.Modified > ours.Changed-int64(setTime)) {
+		if dir, _ := splitGit(tree.Path(record.Key)); dir == "" {
 			renewed[ours.Inode], times[ours.Modified] = true, true
 		}
 	}
