@@ -93,7 +93,9 @@ func TestAJoinIsReverted(t *testing.T) {
 	main := onMain(t).project()
 	winner := main.fork().work(10, "winner")
 	main.work(20, "engineer")
-	shared.Tine(t, "revert", fmt.Sprint(winner.into(main, "").ID))
+	joined := winner.merge(api.MergeRequest{Into: main.Name, Combine: true, KeepSeconds: new(60.0)})
+	require.True(t, joined.Landed, "%s", joined.Conflicts)
+	shared.Tine(t, "revert", fmt.Sprint(joined.ID))
 	main.requireHolds("10 engineer 30 40 50", "engineer first second")
 }
 
