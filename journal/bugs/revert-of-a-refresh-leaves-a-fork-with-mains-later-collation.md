@@ -7,6 +7,8 @@ but the fork could not name those, or alter the table.
 
 **Cause.** The refresh drops the fork's notes of where main has kept the old ones, and the revert did not bring them back.
 
-**Fix.** None yet. One that records the notes again in the revert's generation passed the test.
+**Fix.** The revert's generation records them again, unless a column has what goes by the name now (`ddl.Restored`).
 
 **Test.** The script of this name in `test/bugs/migrations`.
+
+**Cost.** A generation's delta has a new optional field, `restored`.

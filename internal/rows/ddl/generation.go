@@ -31,11 +31,19 @@ type Delta struct {
 	Withdrawn []schema.Grant `json:"withdrawn,omitempty"`
 	// Overtaken are the parent's moves that it no longer follows.
 	Overtaken []schema.Move `json:"overtaken,omitempty"`
+	// Restored are those that it follows in their place, or again, as they were in its era.
+	Restored []schema.Move `json:"restored,omitempty"`
 }
 
 // Register names a catalog that was derived from parent, and records it for as long as the branch is kept.
-func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog, overtaken ...schema.Move) error {
-	catalog.Named, catalog.Era, catalog.Moved = parent.Named, parent.Era, movesOf(parent.Moved, overtaken, false)
+func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog) error {
+	return RegisterMerged(ctx, db, owner, parent, catalog, nil, nil)
+}
+
+// RegisterMerged does so for a merge, after which the branch no longer follows some moves, and follows others again.
+func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog, overtaken, restored []schema.Move) error {
+	overtaken = slices.Concat(overtaken, restored)
+	catalog.Named, catalog.Era, catalog.Moved = parent.Named, parent.Era, append(movesOf(parent.Moved, overtaken, false), restored...)
 
 	var name [8]byte
 	_, _ = rand.Read(name[:])
@@ -50,7 +58,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 	for _, o := range objectsOf(catalog) {
 		fresh[o], kept[o.Head().OID] = true, true
 	}
-	delta := Delta{Withdrawn: grantsSince(catalog, parent), Overtaken: overtaken}
+	delta := Delta{Withdrawn: grantsSince(catalog, parent), Overtaken: overtaken, Restored: restored}
 	for _, o := range objectsOf(parent) {
 		delete(fresh, o)
 		if !kept[o.Head().OID] {

@@ -27,6 +27,18 @@ func Overtaken(base, ours, theirs, merged *schema.Catalog) []schema.Move {
 	})
 }
 
+// Restored returns the moves that a branch, theirs, is to follow again once a revert has taken it back to ours. They are those that it
+// had before the reverted merge and not after, in base, unless a column of merged has what goes by the name now.
+func Restored(base, ours, theirs, merged *schema.Catalog) []schema.Move {
+	return slices.DeleteFunc(slices.Clone(ours.Moved), func(move schema.Move) bool {
+		present := schema.Move{To: move.From}
+		if later := theirs.Whereabouts(move.Kind, move.From); later != nil {
+			present = *later
+		}
+		return slices.Contains(base.Moved, move) || slices.Contains(theirs.Moved, move) || isHeld(merged, present)
+	})
+}
+
 // HeldCollations returns the moves of the collations that the columns of merged still have. No copy of it can be made without them.
 func HeldCollations(theirs, merged *schema.Catalog) []schema.Move {
 	return slices.DeleteFunc(slices.Clone(theirs.Moved), func(move schema.Move) bool {

@@ -47,15 +47,17 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if err := st.checkBroughtTriggers(ctx, merged); err != nil {
 		return err
 	}
-	var overtaken []schema.Move
-	if st.plan.MainHas != nil && st.plan.Undo == nil {
+	var overtaken, restored []schema.Move
+	if st.plan.Undo != nil {
+		restored = ddl.Restored(st.agreed, st.ours, st.found, merged)
+	} else if st.plan.MainHas != nil {
 		overtaken = ddl.Overtaken(st.agreed, st.ours, st.found, merged)
 	}
 	parent := *st.found
 	if parent.Named != nil && st.ours.Named != nil { // the target may name whatever either side could
 		parent.Named = slices.Compact(slices.Sorted(slices.Values(slices.Concat(parent.Named, st.ours.Named))))
 	}
-	if err := ddl.Register(ctx, st.conn, st.plan.Target.Branch, &parent, merged, overtaken...); err != nil {
+	if err := ddl.RegisterMerged(ctx, st.conn, st.plan.Target.Branch, &parent, merged, overtaken, restored); err != nil {
 		return err
 	}
 	sources, _ := lineage.FromCuts(st.plan.Layers).Branches().Arrays()

@@ -125,6 +125,7 @@ func (s *Store) load(ctx context.Context, generation, snapshot string) (*schema.
 			return nil, err
 		}
 		eras := s.catalogs.eras.known()
+		delta.Changed.Moved = delta.Restored
 		delta.Changed = *delta.Changed.In(eras)
 		catalog = delta.Apply(catalog.In(eras))
 	default:
