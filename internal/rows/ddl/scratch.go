@@ -147,7 +147,7 @@ func (p *Planner) Inspect(ctx context.Context, catalog *schema.Catalog, fn func(
 	if err != nil {
 		return err
 	}
-	loadable := around.loadable(catalog)
+	loadable := around.loadable(withStandIns(catalog))
 	sel := &selection{Catalog: loadable, everySchema: loadable.Schemas}
 	return p.lend(ctx, loan{selection: sel, around: around, solitary: true}, func(h *holding) error { return fn(h.conn) })
 }
