@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/D-a-detach-that-is-killed-near-its-end-cannot-be-finished`
 
 **Cost.** None.
+
+**Tried afterwards.** A detach that had finished was repeated, with and without `--discard`, and succeeded. A fork was refused. No kill was tried beyond the case's.

@@ -12,3 +12,5 @@ A backup that an earlier release made with such a change in it still stalls its 
 **Test.** `test/bugs/operating/C-a-label-added-during-a-backup-stalls-the-restored-row-host`
 
 **Cost.** A Raft write for each change of main's schema, on each host. From such a change until the end of a backup, or while the manifest has no quorum, hosts fall behind main.
+
+**Tried afterwards.** A cluster with two row hosts was backed up in three orders of its servers. Meanwhile main added a label, a column and a table and dropped one, forks drew from their own and main's sequences, and a child first connected. After each restore all six forks inserted and were merged, with no key repeated. While a host stood at a change of main's schema, its fork went on reading, drawing keys and making tables.

@@ -15,3 +15,5 @@ It is decided only while somebody waits, so interrupting `tine merge` still land
 **Test.** `test/bugs/core/C-a-merge-whose-caller-times-out-starts-afresh-for-ever`. `TestAMergeThatNobodyWaitsForDoesNotLand` guards what must not change.
 
 **Cost.** An interrupted merge keeps its locks and its turn for up to three seconds more. Nodes have one more call between them.
+
+**Tried afterwards.** On three nodes, with merges of 200,000 rows: Ctrl-C at three points landed nothing and left no prepared transaction, and a new merge or a discard straight afterwards worked. The coordinator was paused, stopped and killed while hasty repeats went to the other nodes. Each merge landed once, in 9 to 11 s against a patient caller's 6. The queue, and a coordinator that is cut off but running, were not tried.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/B-a-recall-detaches-a-file-that-is-bound-over-a-hard-link`.
 
 **Cost.** A closed file that is used by two names in one mount loses its cached pages whenever the second is looked up. That was not measured.
+
+**Tried afterwards.** Two mounts made 5,216 random writes, links, renames, removals and reads of eight names, and each answer was a plain directory's. Reading 300 files by two names each, five times over, took 0.6 to 0.9 s on a busy machine, and 0.5 to 0.7 s before the fix.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-a-sequence-that-moves-during-a-backup-is-on-no-server-after-the-restore`
 
 **Cost.** Two Raft writes for each move. Such a first connection waits for a backup.
+
+**Tried afterwards.** It held in [three restores](a-label-added-during-a-backup-stalls-the-restored-row-host.md), in each of which the first connection gave up during the backup.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-after-a-restore-a-hosts-branch-loses-its-own-sequence`
 
 **Cost.** None.
+
+**Tried afterwards.** It held in [three restores](a-label-added-during-a-backup-stalls-the-restored-row-host.md), also for an identity, a descending sequence, and one whose maker was discarded.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/A-detach-discards-reverted-work-that-a-sibling-holds`
 
 **Cost.** A branch that has since taken the revert too still stops a detach.
+
+**Tried afterwards.** Thirteen shapes were tried. Detach stopped at work that was passed on twice after the revert, and at a sibling whose source had been discarded 12 s before it. It spared a fresh fork. It also spares a fork of main from between the merge and its revert, which merely inherited that work.

@@ -12,3 +12,5 @@ The tester also named a change that lost to `--choose ID=theirs`. That is left a
 **Test.** `test/bugs/operating/A-detach-discards-what-main-reverted`
 
 **Cost.** One more field in a branch's record. The mark stays if the revert is reverted, so that fork must be discarded by hand.
+
+**Tried afterwards.** It held for the first of three merges, for one through a snapshot, for carried work and for a discarded parent, and spared a neighbour. It missed [a sibling that held the work](detach-discards-reverted-work-that-a-sibling-holds.md).

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/D-export-distrusts-the-cluster-while-aws-ca-bundle-is-set`
 
 **Cost.** None.
+
+**Tried afterwards.** An object of 30 MB was exported whole with a missing profile, a missing bundle and FIPS endpoints set. With the wrong authority in `SSL_CERT_FILE` the export was refused.

@@ -13,3 +13,5 @@
 **Test.** `test/bugs/files/B-make-misses-a-source-file-that-a-revert-changed`. `B-make-misses-a-source-file-that-a-merge-changed` is expected to fail. `B-a-built-file-that-lands-hides-a-later-change-from-make` and `D-git-takes-a-merged-file-for-changed-until-its-index-is-refreshed` failed under the undone fix.
 
 **Cost.** After a revert, git's plumbing takes the reverted files for changed until `git status` has run.
+
+**Tried afterwards.** Hard links kept one time and one inode number through reverts. Under the first version write-back gave the real file main's time. The two faults that reverts keep are regressions, and are expected to fail: `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make` and `D-git-takes-a-reverted-file-for-changed-until-its-index-is-refreshed`.

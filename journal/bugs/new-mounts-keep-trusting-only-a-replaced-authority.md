@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/C-new-mounts-keep-trusting-only-a-replaced-authority`
 
 **Cost.** A second mount process while mounts of both ages live.
+
+**Tried afterwards.** Mounts from before and after a change of the file saw each other's writes, and unmounted, and a local one sent its changes. A relative `SSL_CERT_FILE` failed every mount, as it had before the fix.
