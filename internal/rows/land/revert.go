@@ -7,6 +7,7 @@ import (
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/lineage"
+	"github.com/tinedb/tine/internal/rows/schema"
 )
 
 // A revert is a merge whose source is the target as it was before another merge, and whose base is that
@@ -59,7 +60,14 @@ func (st *staging) checkLedgers(ctx context.Context) error {
 		if wrote == 0 || st.excluded[table.Serial()] {
 			continue
 		}
-		left, err := ask.One[int](ctx, st.conn, "SELECT count(*) "+render("undone writes", newLanding(st.plan, table, nil, lineage.Table{Table: table})))
+		count := func(in *schema.Table) (int, error) {
+			return ask.One[int](ctx, st.conn, "SELECT count(*) "+render("undone writes", newLanding(st.plan, in, nil, lineage.Table{Table: in})))
+		}
+		left, err := count(table)
+		// A merge that drops a column begins the table's history anew, and its rows may have landed after that.
+		if after := schema.Counterpart(st.agreed.Tables, table); err == nil && left == 0 && after != nil && after.ID != table.ID {
+			left, err = count(after)
+		}
 		if err != nil {
 			return err
 		} else if left < wrote {
