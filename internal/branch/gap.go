@@ -5,6 +5,9 @@ import "slices"
 // NoSharedBase is the detail of a conflict that cannot be joined because of what was left out.
 const NoSharedBase = "an earlier merge left out a change to this, so the two sides have no base in common"
 
+// BaseInDoubt is the detail of one that cannot be joined because of the routes by which the sides took what they share.
+const BaseInDoubt = "each side has taken a merge that the other lacks, which leaves the base in doubt"
+
 // HidesOmitted is the detail of a conflict that Merge.Buried causes.
 const HidesOmitted = "the merge brings an earlier change to this, under a later one that was left out or joined alone; ours holds both"
 
@@ -131,6 +134,8 @@ type Common struct {
 	At                 *Instant
 	Base, Ours, Theirs *Common
 	Only               []Piece // if set, it is Theirs with just these changes of Ours, and has no Base
+	// Lost may name what is no longer known: a cut in the lineage of one side, which an earlier release did not keep.
+	Lost *Cut
 }
 
 // Unshared are pieces that the source has left out, and that the target may never have been offered.
@@ -141,9 +146,14 @@ type Unshared struct {
 	Blurred bool // Before has some of those cuts all the same
 }
 
-// Bases returns the instants whose schemas a merge reads to find its base.
+// Bases returns the instants that a merge reads as its base, or to find the schema of that.
 func (m *Merge) Bases() []Instant {
 	all := slices.Concat(m.Common.Instants(), m.HadCommon.Instants(), m.WithoutSince.Instants(), m.Partway.Instants(), m.Buried)
+	for _, agreed := range m.Agreed {
+		if id := agreed.View.Branch; id != m.Source.Branch && id != m.Target.Branch && !m.Source.DescendsFrom(id) && !m.Target.DescendsFrom(id) {
+			all = append(all, agreed)
+		}
+	}
 	for _, unshared := range m.Unshared {
 		all = append(all, unshared.Before.Instants()...)
 	}

@@ -72,19 +72,23 @@ func (s *State) newFinder(plan *branch.Merge, source, target branch.Instant, rec
 	}
 	f.likely = len(f.branches) + 1
 	f.branches = append(append(f.branches, branch.Main), slices.Sorted(maps.Keys(received))...)
-	lineage := s.receipts.memory(target.Cuts())
-	var theirs memory = func(id branch.ID) *branch.Cut {
-		if cut := received[id]; cut != nil {
-			return cut
-		}
-		return lineage(id)
-	}
 	for _, id := range f.branches {
 		for _, layers := range f.lineages {
 			f.leftOut = append(f.leftOut, s.receipts.latest(layers, id).pieces()...)
 		}
 	}
-	return f, s.receipts.memory(source.Cuts()).and(theirs)
+	return f, s.shared(source.Cuts(), target.Cuts(), received)
+}
+
+// shared returns what a source has in common with a target that has received some knowledge.
+func (s *State) shared(source, target []*branch.Cut, received branch.Knowledge) memory {
+	lineage := s.receipts.memory(target)
+	return s.receipts.memory(source).and(func(id branch.ID) *branch.Cut {
+		if cut := received[id]; cut != nil {
+			return cut
+		}
+		return lineage(id)
+	})
 }
 
 // tip is a cut that no other in a memory holds.
@@ -148,10 +152,21 @@ func (f *commonFinder) common(shared memory) *branch.Common {
 	return all
 }
 
+// standsAlone reports whether a tip is in the lineage of one side, and had taken nothing from its ancestors. Those are then tips too.
+func (f *commonFinder) standsAlone(t tip) bool {
+	return slices.ContainsFunc(f.lineages[:2], func(layers []*branch.Cut) bool {
+		i := slices.IndexFunc(layers, func(cut *branch.Cut) bool { return cut.Covers(t.cut) })
+		return i >= 0 && t.cut.Branch != branch.Main && !slices.ContainsFunc(layers[i+1:], func(cut *branch.Cut) bool { return t.holds(cut.Branch) != nil })
+	})
+}
+
 // within returns a tip without what it inherits from ancestors that one side has never received.
 func (f *commonFinder) within(t tip, shared memory) *branch.Common {
 	whole := &branch.Common{At: t.instant}
 	if t.instant == nil {
+		if f.standsAlone(t) {
+			whole.Lost = t.cut
+		}
 		return whole
 	}
 	whole = f.withLeftOut(whole, t.instant)

@@ -95,6 +95,7 @@ func (s *State) Unneeded() []*branch.View {
 			freed[n.parent]++
 		}
 	}
+	s.spareBases(unneeded)
 	s.spareLenders(unneeded)
 	var views []*branch.View
 	for _, n := range retired {

@@ -112,6 +112,7 @@ func (s *State) PlanToStage(id branch.MergeID) *branch.Merge {
 		f, shared = s.newFinder(plan, source, target, plan.Had)
 		plan.WithoutSince = f.common(shared)
 	}
+	s.untangle(plan)
 	return plan
 }
 

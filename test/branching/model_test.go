@@ -31,6 +31,8 @@ type model struct {
 	start  *state // what it inherited, until it takes a merge
 
 	inherited []*state // each ancestor, at its fork
+
+	discarded bool
 }
 
 func (m *model) contents() contents {
@@ -74,6 +76,7 @@ func TestRandomTrees(t *testing.T) {
 
 func growTree(t *testing.T, seed uint64) {
 	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
+	main.left, main.owner = map[leaving]bool{}, main
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
@@ -203,12 +206,13 @@ func (w *world) write(m *model) {
 func (w *world) fork(m *model) {
 	start := m.cut()
 	child := &model{site: m.fork(), state: start.clone(), parent: m, start: start, inherited: append([]*state{start}, m.inherited...)}
-	w.live = append(w.live, child)
+	child.owner, w.live = child, append(w.live, child)
 	w.t.Logf("%s forks %s", m.Name, child.Name)
 }
 
 func (w *world) discard(m *model) {
 	m.discard()
+	m.discarded = true
 	w.live = slices.DeleteFunc(w.live, func(other *model) bool { return other == m })
 	w.t.Logf("%s is discarded", m.Name)
 }
@@ -237,6 +241,10 @@ func (w *world) merge(m *model) {
 	w.t.Logf("%s merges into %s, since %q, without %q, combining %t, conflicts %v", m.Name, target.Name, request.Since, rules.excluded, request.Combine, conflicts)
 
 	reply := m.merge(request)
+	if rules.doubtful() && len(m.contested(reply)) > len(conflicts) {
+		rules.cautious = true
+		landing, conflicts = rules.outcome()
+	}
 	require.ElementsMatch(w.t, conflicts, m.contested(reply), "%s", reply.Conflicts)
 	require.Equal(w.t, len(conflicts) == 0, reply.Landed)
 	if !reply.Landed {

@@ -35,10 +35,16 @@ type state struct {
 	unseen  map[*write]bool // those of them that a merge left out, so that they count as received and no more
 	lineage []*state        // each instant at which it, or before that an ancestor, was forked or merged from
 	holds   map[*state]bool // those, and the instants that merges have brought
+
+	left  map[leaving]bool // those of them that a merge did not bring whole
+	owner *model           // of an instant
 }
 
+// leaving is an instant, and the cut of the merge that left some of it out.
+type leaving struct{ instant, merge *state }
+
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds)}
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), s.owner}
 }
 
 func (s *state) saw(w *write) bool { return s.seen[w] && !s.unseen[w] }
@@ -56,10 +62,11 @@ type merging struct {
 	ours, theirs, since *state
 	excluded            api.Store
 	combine             bool
+	cautious            bool // see doubtful
 }
 
 // bases returns the latest instant of each lineage that the other side has, unless one holds
-// the other. It returns none if the sides have more in common than those hold.
+// the other. If the sides have more in common than those hold, see laterBases.
 func (m merging) bases() []*state {
 	received := func(s *state) bool { return m.theirs.holds[s] || m.since.holds[s] }
 	latest := func(lineage []*state, had func(*state) bool) *state {
@@ -79,10 +86,55 @@ func (m merging) bases() []*state {
 	}
 	for s := range m.ours.holds {
 		if received(s) && !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] }) {
-			return nil
+			return m.laterBases()
 		}
 	}
 	return bases
+}
+
+// laterBases returns the instants that both sides have and that no other of them holds, or none if one of them is unfit.
+func (m merging) laterBases() (bases []*state) {
+	var common []*state
+	for s := range m.ours.holds {
+		if m.theirs.holds[s] {
+			common = append(common, s)
+		}
+	}
+	for _, s := range common {
+		if !slices.ContainsFunc(common, func(other *state) bool { return other != s && other.holds[s] }) {
+			bases = append(bases, s)
+		}
+	}
+	if m.since.holds != nil || m.cautious || len(bases) > 2 {
+		return nil
+	}
+	for _, base := range bases {
+		if base.owner.discarded && !m.ours.owner.descendsFrom(base.owner) && !m.theirs.owner.descendsFrom(base.owner) {
+			return nil
+		}
+		for s := range base.holds {
+			if !slices.Contains(common, s) {
+				return nil
+			}
+		}
+		for w := range base.unseen {
+			if base.unseen[w] && m.ours.saw(w) && m.theirs.saw(w) {
+				return nil
+			}
+		}
+	}
+	return bases
+}
+
+// doubtful reports whether a later base has left out something that the sides may not have. Receipts do not
+// say whether that held any write, so the merge may do without such bases even if it held none.
+func (m merging) doubtful() bool {
+	return slices.ContainsFunc(m.laterBases(), func(base *state) bool {
+		lacks := func(side *state) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Keys(base.left)), func(l leaving) bool { return !side.left[l] })
+		}
+		return lacks(m.ours) && lacks(m.theirs)
+	})
 }
 
 // outcome returns the writes that land, and the places in conflict.
@@ -136,7 +188,7 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 	shared := p.store == branch.Rows || !m.theirs.unseen[m.theirs.current[p]]
 	for _, base := range m.bases() {
 		was := base.current[p]
-		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.seen[was] || m.since.seen[was]))
+		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.saw(was) || m.since.seen[was]))
 	}
 	untouched := func(value string) bool {
 		return value != "" && !slices.ContainsFunc(bases, func(base string) bool { return base != value })
@@ -202,7 +254,12 @@ func (m merging) partlyLanded(landing map[place]*write) map[place]bool {
 // land carries the merge out.
 func (m merging) land(landing map[place]*write) {
 	partial := m.partlyLanded(landing)
-	m.ours.cut()
+	cut := m.ours.cut()
+	for l := range m.ours.left {
+		if !m.theirs.holds[l.instant] && !m.since.holds[l.instant] {
+			m.theirs.left[l] = true
+		}
+	}
 	for w := range m.ours.seen {
 		if !m.since.seen[w] && !m.theirs.seen[w] {
 			m.theirs.seen[w], m.theirs.unseen[w] = true, m.ours.unseen[w] || w.place.store == m.excluded || partial[w.place] || partial[place{store: w.place.store}]
@@ -213,6 +270,9 @@ func (m merging) land(landing map[place]*write) {
 		m.theirs.seen[w] = true
 	}
 	for s := range m.ours.holds {
+		if !m.theirs.holds[s] && !m.since.holds[s] && (m.excluded != "" || m.since.holds != nil) {
+			m.theirs.left[leaving{s, cut}] = true
+		}
 		if !m.since.holds[s] {
 			m.theirs.holds[s] = true
 		}

@@ -89,6 +89,41 @@ func TestCrissCross(t *testing.T) {
 	})
 }
 
+// Both sides take a change from a branch that is neither of them, and one undoes it.
+func TestBothSidesHaveTakenTheSameWork(t *testing.T) {
+	for _, giver := range []string{"main", "a third branch"} {
+		t.Run(giver, func(t *testing.T) {
+			from := onMain(t).project()
+			one, two := from.fork(), from.fork()
+			if giver != "main" {
+				from = from.fork()
+			}
+			from.work(10, "taken").into(one, "")
+			from.work(20, "later").into(two, "")
+			two.work(40, "two")
+			one.work(10, "10").work(30, "one").into(two, "")
+			two.requireHolds("10 later one two 50", "10 first later one second taken two")
+		})
+	}
+}
+
+// The cut that both sides took last has left out a change which they both have, and which one of them undoes.
+func TestACutThatLeftSharedWorkOutIsNoBase(t *testing.T) {
+	main := onMain(t).project()
+	one, two, last, first := main.fork(), main.fork(), main.fork(), main.fork()
+	first.sql(`UPDATE :T SET c10 = 'first'`)
+	require.True(t, first.merge(api.MergeRequest{Into: last.Name, Exclude: []api.Exclusion{{Store: "rows", Name: main.area}}}).Landed)
+	for _, side := range []*desk{one, two} {
+		first.into(side, "")
+		last.into(side, "")
+	}
+	one.sql(`UPDATE :T SET c10 = '10'`)
+	two.sql(`UPDATE :T SET c20 = 'two'`)
+	conflicts := one.merge(api.MergeRequest{Into: two.Name, Combine: true}).Conflicts
+	require.Len(t, conflicts, 1)
+	require.Contains(t, conflicts[0].Detail, "base in doubt")
+}
+
 func TestAJoinIsReverted(t *testing.T) {
 	main := onMain(t).project()
 	winner := main.fork().work(10, "winner")

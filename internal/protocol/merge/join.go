@@ -23,7 +23,7 @@ const maxJoined = 512 << 20
 var (
 	errTooMuch    = fmt.Errorf("a merge joins at most %d MiB in one store", maxJoined>>20)
 	errAttributes = errors.New("both sides changed its attributes, or it has hard links")
-	errCrossed    = errors.New("each side has taken a merge that the other lacks, which leaves the base in doubt")
+	errCrossed    = errors.New(branch.BaseInDoubt)
 	errUnshared   = errors.New(branch.NoSharedBase)
 )
 

@@ -38,6 +38,7 @@ type joins struct {
 	fresh   map[*schema.Column]bool // the columns that the merge has just given the target
 	bases   []lineage.Table         // two after a criss-cross
 	partial []string                // the keys of those of rows that were built on a change that is left out
+	tangled bool                    // the plan has no base to join from
 }
 
 type joinedRow struct {
@@ -106,7 +107,10 @@ func (l *landing) Generated() []*schema.Column {
 
 // joinRows joins what it can of a landing's contested rows.
 func (st *staging) joinRows(ctx context.Context, l *landing) error {
-	if !st.plan.Options.Combine || !l.HasBase() || st.plan.Tangled {
+	if !st.plan.Options.Combine || !l.HasBase() {
+		return nil
+	} else if st.plan.Tangled {
+		l.joins.tangled = true
 		return nil
 	}
 	if ready, err := st.readyToJoin(ctx, l); !ready || err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -32,6 +33,10 @@ func (ld *Lander) readCommon(ctx context.Context, described *branch.Common) (c c
 		return c, err
 	} else if described.Only != nil {
 		return ld.readGraft(ctx, described)
+	} else if lost := described.Lost; lost != nil { // the history of a branch's own schemas outlasts its cuts
+		branches, snapshots := lineage.Layers{{Branch: lost.Branch, Cut: lost}}.Arrays()
+		c.inexact, err = ask.One[bool](ctx, ld.Pool, `SELECT tine.inherited_generation($1, $2::text[]::pg_snapshot[]) IS NOT NULL`, branches, snapshots)
+		return c, err
 	} else if described.Base == nil {
 		return common{inexact: true}, nil
 	}

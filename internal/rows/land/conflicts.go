@@ -117,6 +117,9 @@ func (r rule) conflict(l *landing, found finding) branch.Conflict {
 	conflict := branch.Conflict{Store: branch.Rows, Kind: r.kind, Table: l.Theirs.Display(), Key: found.Key, Theirs: found.Holder}
 	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, found.Key, r.detail+found.Identity+string(found.Holder))
 	conflict.Detail = cmp.Or(r.detail, l.joins.refused[found.Key])
+	if conflict.Detail == "" && r.kind == branch.BothChanged && l.joins.tangled {
+		conflict.Detail = branch.BaseInDoubt
+	}
 	return conflict
 }
 

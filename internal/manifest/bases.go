@@ -1,0 +1,107 @@
+package manifest
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/tinedb/tine/internal/branch"
+)
+
+// Two branches that have both taken main, or a third branch, last agreed at a cut that is in neither lineage.
+// From a base that lacks a write which both sides have, one side's undoing of that write would go unseen, and be lost.
+
+// maxBases is how many bases a join can compare.
+const maxBases = 2
+
+// untangle gives a tangled plan the latest cuts that both sides have, if those are fit to be its bases.
+func (s *State) untangle(plan *branch.Merge) {
+	bases := s.latestShared(plan)
+	if bases == nil || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
+		return
+	}
+	plan.Agreed, plan.Base, plan.Tangled = bases, bases[0], false
+}
+
+// latestShared returns the cuts that both sides of a tangled plan have, and that no other of them holds.
+// It is nil if there are too many, or if one can no longer be read.
+func (s *State) latestShared(plan *branch.Merge) (bases []branch.Instant) {
+	if !plan.Tangled || plan.Since != nil {
+		return nil
+	}
+	var tips []tip
+	for _, id := range slices.Sorted(maps.Keys(plan.Received)) { // main comes first, and holds most
+		cut := plan.Received[id]
+		if cut.Covers(plan.Known[id]) {
+			cut = plan.Known[id]
+		}
+		if n := s.node(id); n != nil && n.ReadOnly || slices.ContainsFunc(tips, func(t tip) bool { return t.instant != nil && t.holds.covers(cut) }) {
+			continue
+		}
+		next := tip{cut: cut, instant: s.instant(cut)}
+		if next.instant != nil {
+			next.holds = s.receipts.memory(next.instant.Cuts())
+			tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
+		}
+		tips = append(tips, next)
+	}
+	for _, t := range tips {
+		if t.instant == nil || len(tips) > maxBases {
+			return nil
+		}
+		bases = append(bases, *t.instant)
+	}
+	return bases
+}
+
+// lasts reports whether a branch is sure to be kept until a plan's merge ends. Reclaim may be at work on any other. See spareBases.
+func (s *State) lasts(plan *branch.Merge, view *branch.View) bool {
+	return s.node(view.Branch).Phase == Live || plan.Source.DescendsFrom(view.Branch) || plan.Target.DescendsFrom(view.Branch) || view.Branch == plan.Source.Branch
+}
+
+// isExact reports whether both sides have all that an instant has, and one of them has left out whatever it has.
+func (s *State) isExact(plan *branch.Merge, base branch.Instant) bool {
+	source, target, layers := sourceCuts(plan), now(plan.Target).Cuts(), base.Cuts()
+	shared := s.shared(source, target, plan.Received)
+	// What both sides inherit is alike in all three, so only the branches in Known matter.
+	for id, cut := range s.receipts.among(layers, plan.Known) {
+		if !shared.covers(cut) {
+			return false
+		}
+		r := s.receipts.latest(layers, id)
+		if r == nil {
+			continue
+		}
+		var gaps branch.Gaps
+		for _, side := range [][]*branch.Cut{source, target} {
+			if own := s.receipts.latest(side, id); own != nil {
+				gaps = append(gaps, own.Gaps...)
+			}
+		}
+		if r.doubted() != nil || slices.ContainsFunc(r.Gaps, func(gap branch.Gap) bool { return !hasGap(gaps, gap) }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(layers, func(cut *branch.Cut) bool { return !s.node(cut.Branch).ReadOnly && !shared.covers(cut) })
+}
+
+// hasGap reports whether one of some gaps leaves out all that another does.
+func hasGap(gaps branch.Gaps, gap branch.Gap) bool {
+	return gaps.Hide(gap) || slices.ContainsFunc(gaps, func(own branch.Gap) bool {
+		return own.To.Covers(gap.To) && (own.From == nil || gap.From != nil && gap.From.Covers(own.From)) && reflect.DeepEqual(own.Of, gap.Of)
+	})
+}
+
+// spareBases takes out of unneeded each branch that a merge may be reading as its base, and its ancestors.
+func (s *State) spareBases(unneeded map[*node]bool) {
+	for _, m := range s.merges.Values() {
+		if len(unneeded) == 0 || !m.DryRun && !s.HasTurn(m) {
+			continue
+		}
+		for _, base := range s.latestShared(s.Plan(m.ID)) {
+			for n := s.node(base.View.Branch); unneeded[n]; n = n.parent {
+				unneeded[n] = false
+			}
+		}
+	}
+}

@@ -1,0 +1,21 @@
+# Forks that had both taken main could not combine
+
+**Showed.** Two forks took the same change from main, or from a third branch, and then changed different columns and lines. `--combine` refused every key, and for rows gave no reason.
+
+**Found by.** The tester of the core, from the promise check's `join` breaches.
+
+**Cause.** A base was looked for only in the two lineages. A later cut of main, or a third branch's, is in neither.
+
+**Fix.** Where the lineages' bases do not hold all that the sides share, the bases are the latest cuts that both have (`manifest/bases.go`). The schema's base is found as before. A row that is not joined for want of a base now says so.
+
+**Test.** The script of this name in `test/bugs/merges`, `TestBothSidesHaveTakenTheSameWork`, `TestACutThatLeftSharedWorkOutIsNoBase`, and the model of `TestRandomTrees`.
+
+**Cost.** Such a merge reads the third branch, and may copy its rows to the target's row host. If that branch is discarded meanwhile, reclaim waits for the merge.
+
+**What was given up.** Nothing joins, as before, in these cases.
+
+- The cut has left out work that neither side has left out. Both sides may then have a change that it lacks, and one side's undoing of that change would be lost.
+- The third branch is discarded. Reclaim may already be removing its versions, and the base would then be an older one.
+- The merge has `--since`.
+
+**What failed.** The first try compared cuts with the target's present, which has no snapshot, and so turned down every base that had taken the target's work. The model showed that.
