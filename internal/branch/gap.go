@@ -56,6 +56,8 @@ type Omission struct {
 	Definitions []uint32 `cbor:"25,keyasint,omitempty"`
 	// Over are the cuts that a Since left out, if changes that were built on them have been joined alone.
 	Over []*Cut `cbor:"24,keyasint,omitempty"`
+	// Alone says that the merge had no exclusion and no choice, so all that it left out of Tables and Names is what Over holds.
+	Alone bool `cbor:"33,keyasint,omitempty"`
 	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
 	Mixed *Omission `cbor:"31,keyasint,omitempty"`
 	// Made is set in the gap of a revert. The versions that the reverted merge wrote as its target's own, such as joins, are in the gap too.
@@ -144,6 +146,12 @@ type Unshared struct {
 	// Before is what the two sides share from before the cuts that brought them. It is nil if the target has nothing of those cuts.
 	Before  *Common
 	Blurred bool // Before has some of those cuts all the same
+}
+
+// BarsJoins reports whether the versions in one of the target's gaps are no base. They are one if the target
+// has joined all of them but what the merge's Since holds, which it leaves out again.
+func (m *Merge) BarsJoins(o Omission) bool {
+	return !m.Options.Combine || m.Since == nil || !o.Alone || len(o.Over) == 0 || o.Over[0].Rows.Marker != m.Since.Cut.Rows.Marker
 }
 
 // Bases returns the instants that a merge reads as its base, or to find the schema of that.

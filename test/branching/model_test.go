@@ -76,7 +76,7 @@ func TestRandomTrees(t *testing.T) {
 
 func growTree(t *testing.T, seed uint64) {
 	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
-	main.left, main.owner = map[leaving]bool{}, main
+	main.left, main.alone, main.owner = map[leaving]bool{}, map[*write]*state{}, main
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
@@ -261,7 +261,7 @@ func (w *world) merge(m *model) {
 			request.Choices = append(request.Choices, choice)
 		}
 		w.t.Logf("and takes %v", request.Choices)
-		reply = m.merge(request)
+		reply, rules.chosen = m.merge(request), true
 		require.True(w.t, reply.Landed, "%s", reply.Conflicts)
 	}
 	if kept {

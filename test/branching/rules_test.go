@@ -36,15 +36,16 @@ type state struct {
 	lineage []*state        // each instant at which it, or before that an ancestor, was forked or merged from
 	holds   map[*state]bool // those, and the instants that merges have brought
 
-	left  map[leaving]bool // those of them that a merge did not bring whole
-	owner *model           // of an instant
+	left  map[leaving]bool  // those of them that a merge did not bring whole
+	alone map[*write]*state // of some unseen writes, the since without which they were joined
+	owner *model            // of an instant
 }
 
 // leaving is an instant, and the cut of the merge that left some of it out.
 type leaving struct{ instant, merge *state }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), s.owner}
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner}
 }
 
 func (s *state) saw(w *write) bool { return s.seen[w] && !s.unseen[w] }
@@ -62,6 +63,7 @@ type merging struct {
 	ours, theirs, since *state
 	excluded            api.Store
 	combine             bool
+	chosen              bool // a choice has settled a conflict
 	cautious            bool // see doubtful
 }
 
@@ -188,7 +190,8 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 	shared := p.store == branch.Rows || !m.theirs.unseen[m.theirs.current[p]]
 	for _, base := range m.bases() {
 		was := base.current[p]
-		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.saw(was) || m.since.seen[was]))
+		again := m.combine && m.theirs.alone[was] == m.since
+		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.saw(was) || again || m.since.seen[was]))
 	}
 	untouched := func(value string) bool {
 		return value != "" && !slices.ContainsFunc(bases, func(base string) bool { return base != value })
@@ -251,6 +254,11 @@ func (m merging) partlyLanded(landing map[place]*write) map[place]bool {
 	return partial
 }
 
+// joins reports whether any of what lands is made of both sides' writes.
+func (m merging) joins(landing map[place]*write) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(landing)), func(w *write) bool { return !m.ours.seen[w] })
+}
+
 // land carries the merge out.
 func (m merging) land(landing map[place]*write) {
 	partial := m.partlyLanded(landing)
@@ -263,6 +271,11 @@ func (m merging) land(landing map[place]*write) {
 	for w := range m.ours.seen {
 		if !m.since.seen[w] && !m.theirs.seen[w] {
 			m.theirs.seen[w], m.theirs.unseen[w] = true, m.ours.unseen[w] || w.place.store == m.excluded || partial[w.place] || partial[place{store: w.place.store}]
+			if !m.ours.unseen[w] && m.since.holds != nil && !m.chosen && m.joins(landing) {
+				m.theirs.alone[w] = m.since
+			} else if w.place.store != m.excluded && !partial[w.place] {
+				m.theirs.alone[w] = m.ours.alone[w]
+			}
 		}
 	}
 	maps.Copy(m.theirs.current, landing)

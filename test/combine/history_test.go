@@ -64,6 +64,29 @@ func TestSinceLeavesOutTheLinesColumnsAndCommitsOfItsBase(t *testing.T) {
 	main.requireHolds("10 one two engineer 50", "engineer first one second two")
 }
 
+func TestSinceJoinsAgain(t *testing.T) {
+	main := onMain(t).project()
+	prepared := main.fork().work(10, "prepared")
+	winner := prepared.fork()
+	winner.work(20, "one").into(main, prepared.Name)
+	main.work(40, "engineer")
+	winner.work(30, "two").into(main, prepared.Name)
+	winner.work(20, "20").into(main, prepared.Name)
+	main.requireHolds("10 20 two engineer 50", "20 engineer first one second two")
+	require.Len(t, main.merge(api.MergeRequest{Into: winner.Name, Combine: true}).Conflicts, 3, "a refresh would undo the ancestor's work")
+}
+
+func TestSinceJoinsNothingOnTopOfAnExclusion(t *testing.T) {
+	main := onMain(t).project()
+	prepared := main.fork().work(10, "prepared")
+	winner := prepared.fork().work(20, "one")
+	request := api.MergeRequest{Into: main.Name, Since: prepared.Name, Combine: true, Exclude: []api.Exclusion{{Store: "rows", Name: main.area}}}
+	require.True(t, winner.merge(request).Landed)
+	winner.sql(`UPDATE :T SET c30 = 'two'`)
+	request.Exclude = nil
+	require.Len(t, winner.merge(request).Conflicts, 1)
+}
+
 // Each side takes a merge that the other lacks.
 func TestCrissCross(t *testing.T) {
 	cross := func(t *testing.T) (main, prepared *desk) {

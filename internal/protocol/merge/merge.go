@@ -127,6 +127,7 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 		mixed.Names = report.Omitted.Mixed.Names
 	}
 	report.Omitted = staging.Omitted
+	report.Omitted.Alone = plan.Since != nil && len(plan.Options.Exclude)+len(plan.Options.Choices) == 0
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

@@ -90,12 +90,14 @@ func (st *staging) unsharedBases(ctx context.Context, l *landing) (map[string]bo
 	if !l.Gapped() && l.declined == nil && (st.plan.Common == nil || st.plan.Common.At != nil) {
 		return nil, nil
 	}
-	wide, named := *l, map[uint64]bool{}
-	wide.unseen, wide.declined = l.wideGaps(l.unseen, named), l.wideGaps(l.declined, named)
+	barred := *l
+	barred.declined = l.declined.Where(st.plan.BarsJoins)
+	wide, named := barred, map[uint64]bool{}
+	wide.unseen, wide.declined = l.wideGaps(l.unseen, named), l.wideGaps(barred.declined, named)
 	keys, err := ask.All[string](ctx, st.conn, render("unshared bases", &wide))
 	if err == nil && len(named) > 0 {
 		var more []string
-		more, err = ask.All[string](ctx, st.conn, render("unshared bases", l))
+		more, err = ask.All[string](ctx, st.conn, render("unshared bases", &barred))
 		keys = append(keys, slices.DeleteFunc(more, func(key string) bool { return !named[digestOf(key)] })...)
 	}
 	unshared := map[string]bool{}
