@@ -121,6 +121,7 @@ A branch reverts a merge, reverts that, lands, and reverts again. The judge took
 Whoever [fixed that bug](bugs/reverting-a-combined-refresh-that-has-landed-undoes-mains-edit.md) proposed a wider rule: that every version which a reverted merge wrote as its own be left out, if anything is.
 A second reader refused it. In a web written by hand it allowed a false conflict, and forbade the landing, at a join with a child's row that no other branch had written. The narrower rule is that reader's.
 On the webs of three recorded runs, with 361 reverts, all three judges report the same.
+Another reader confirmed that the planted web passes the old judge and fails the new. On 299,000 outcomes of random one-row webs the two never differed, so those webs seldom reach the rule.
 
 ## That the new checks can fail
 

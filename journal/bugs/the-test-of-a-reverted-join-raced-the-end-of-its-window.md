@@ -11,3 +11,5 @@
 **Test.** `TestAJoinIsReverted`
 
 **Cost.** None.
+
+**Second reading.** It is as strict. The request differs only in how long the merge is kept, and the test makes the same three checks: that the merge lands, that the revert does, and what main then holds.
