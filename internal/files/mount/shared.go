@@ -10,6 +10,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -50,6 +52,12 @@ func Mount(ctx context.Context, program string, env []string, r Request) (*Mount
 	addr, err := socketOf(program, r)
 	if err != nil {
 		return nil, err
+	}
+	if file := os.Getenv("SSL_CERT_FILE"); file != "" { // the process starts in another directory
+		if file, err = filepath.Abs(file); err != nil {
+			return nil, err
+		}
+		env = append(slices.Clip(env), "SSL_CERT_FILE="+file)
 	}
 	fd, err := r.attach()
 	if err != nil {
