@@ -18,16 +18,13 @@ type foreignQuery struct {
 }
 
 // findMixed returns the rows that a revert writes and that its plan's Foreign wrote too, or nil if that cannot be told.
-// A table without a key has none: each of its entries keeps its own origin.
+// An update may have taken such a row to another key, or in a table without a key to another entry. Then that is the whole table.
 func (st *staging) findMixed(ctx context.Context) (*branch.Omission, error) {
 	if st.plan.Foreign == nil || st.altering() {
 		return nil, nil
 	}
 	mixed := &branch.Omission{}
 	for _, table := range st.written {
-		if len(table.Key) == 0 {
-			continue
-		}
 		l := newLanding(st.plan, table, nil, lineage.Table{Table: table})
 		keys, known, err := st.foreignKeys(ctx, l)
 		if err != nil {
@@ -45,6 +42,11 @@ func (st *staging) findMixed(ctx context.Context) (*branch.Omission, error) {
 
 // foreignKeys does that for one table, which every such branch must store as the target does.
 func (st *staging) foreignKeys(ctx context.Context, l *landing) (keys []string, known bool, err error) {
+	if len(l.Ours.Key) == 0 {
+		return nil, false, nil
+	} else if moved, err := ask.One[bool](ctx, st.Pool, render("undoes a change of key", l)); err != nil || moved {
+		return nil, false, err
+	}
 	for _, work := range st.plan.Foreign {
 		catalog, err := st.CatalogAt(ctx, lineage.At(work.Until))
 		if err != nil {

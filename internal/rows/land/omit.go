@@ -185,7 +185,7 @@ func (st *staging) omissions() branch.Omission {
 	}
 	all.Mixed = st.omitted.Mixed
 	for _, l := range st.landings {
-		if len(l.Theirs.Key) == 0 && len(l.Skipped)+len(l.overruled) > 0 {
+		if len(l.Theirs.Key) == 0 && len(l.Skipped)+len(l.overruled)+len(l.fired) > 0 { // a trigger may keep a row out too
 			all.Chosen = append(all.Chosen, l.Ours.Serial())
 		}
 	}

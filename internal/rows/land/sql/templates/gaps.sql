@@ -19,3 +19,8 @@ SELECT {{$l.KeyOf "o"}} FROM (SELECT DISTINCT {{template "key fields" $t}} {{tem
       AND {{.Until.Sees "v.tine_from"}} AND NOT {{.Since.Has "v.tine_branch" "v.tine_from"}} ORDER BY v.tine_branch, v.tine_to OFFSET 0
 {{- end}}) LIMIT $1
 {{end}}
+
+{{/* Whether the merge that a branch reverts brought a row whose key an update had changed. */}}
+{{define "undoes a change of key"}}
+SELECT EXISTS (SELECT {{template "undone writes" .}} AND (m.tine_extra ? 'tine_moved' OR m.tine_extra ? 'tine_arrived'))
+{{end}}
