@@ -48,7 +48,7 @@ type Omission struct {
 	Filled []Piece `cbor:"15,keyasint,omitempty"`
 	// Partial names those of Tables of which only a few rows did not land as they were.
 	Partial []PartialTable `cbor:"16,keyasint,omitempty"`
-	// Chosen are the tables without a key in which a choice settled a row. That leaves no gap.
+	// Chosen are the tables without a key in which a choice settled a row, or a trigger or rule may have kept one out. That leaves no gap.
 	Chosen []uint32 `cbor:"30,keyasint,omitempty"`
 	// Separable says that what a Since left out has no change to the schema, and that none of it has landed in a whole table.
 	Separable bool `cbor:"23,keyasint,omitempty"`
@@ -61,7 +61,8 @@ type Omission struct {
 	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
 	Mixed *Omission `cbor:"31,keyasint,omitempty"`
 	// Made is set in the gap of a revert. The versions that the reverted merge wrote as its target's own, such as joins, are in the gap too.
-	Made *Made `cbor:"32,keyasint,omitempty"`
+	// If that was a redo, so are those of the merges that it repeats.
+	Made []Made `cbor:"32,keyasint,omitempty"`
 }
 
 // Made identifies the versions that one merge wrote.

@@ -106,7 +106,7 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 	if !slices.ContainsFunc(undone, func(r receipt) bool { return r.Undone || s.isForeign(r) }) {
 		return nil
 	}
-	made := &branch.Made{Branch: plan.Target.Branch, Xid: plan.Undo.Rows.Xid, Revealed: plan.Undo.Revealed}
+	made := branch.Made{Branch: plan.Target.Branch, Xid: plan.Undo.Rows.Xid, Revealed: plan.Undo.Revealed}
 	narrow := plan.Foreign != nil && report.Omitted.Mixed != nil && len(report.Omitted.Pieces) == 0 &&
 		!slices.ContainsFunc(undone, func(r receipt) bool { return r.Took == nil || len(r.Took.Of.Pieces) > 0 })
 	for _, earlier := range undone {
@@ -117,12 +117,16 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 		if r.Took == nil { // an earlier release did not record where the merge began
 			r.Took = &branch.Gap{From: knowledgeOf(now(plan.Target).Cuts()[1:])[of], To: earlier.Cut}
 		}
-		left := branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces), Made: made}
+		if r.Undone { // a redo hands these on to its own revert
+			r.Took = new(*r.Took)
+			r.Took.Of.Made = append(slices.Clone(r.Took.Of.Made), made)
+		}
+		left := branch.Omission{All: true, Pieces: slices.Concat(report.Omitted.Pieces, r.Took.Of.Pieces), Made: r.Took.Of.Made}
 		if narrow && s.isForeign(earlier) {
 			left.Made = nil // the descendants' gaps have it, for just the keys that matter
 		} else if narrow && r.Undone {
 			left = *report.Omitted.Mixed
-			left.Made, r.Mixed = made, &left
+			left.Made, r.Mixed = r.Took.Of.Made, &left
 		}
 		if r.Undone && !left.Empty() {
 			r.Gaps = append(r.Gaps, branch.Gap{From: r.Took.From, To: r.Took.To, Of: left})

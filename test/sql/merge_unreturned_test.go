@@ -30,6 +30,11 @@ func TestARefreshRemovesOnlyTheKeylessRowsThatMainTook(t *testing.T) {
 			landsWith(t, fork, other, excluding("t"))
 			landsIn(t, other, main)
 		}},
+		{"main's trigger keeps it out", false, func(t *testing.T, main, fork, _ client.Branch) {
+			change(t, main, `CREATE FUNCTION skip() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+				CREATE TRIGGER skip BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION skip(); ALTER TABLE t ENABLE REPLICA TRIGGER skip`)
+			landsIn(t, fork, main)
+		}},
 		{"main takes theirs", false, func(t *testing.T, main, fork, _ client.Branch) {
 			change(t, main, `INSERT INTO t VALUES (1, 'mains')`)
 			require.True(t, settle(t, fork, main, "theirs").Landed)

@@ -46,7 +46,7 @@ func TestRevertingWhatAMergeWroteItselfSparesMainsEdit(t *testing.T) {
 		require.True(t, reply.Landed, "%s", reply.Conflicts)
 		return reply.ID
 	}
-	for _, name := range []string{"joined", "joined, through a sibling", "redone"} {
+	for _, name := range []string{"joined", "joined, through a sibling", "redone", "joined, and reverted twice"} {
 		t.Run(name, func(t *testing.T) {
 			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, a text, b text); INSERT INTO t VALUES (1, 'old', 'old')`)
 			main, fork, sibling := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
@@ -59,6 +59,9 @@ func TestRevertingWhatAMergeWroteItselfSparesMainsEdit(t *testing.T) {
 				merge = revert(t, revert(t, merge))
 			}
 			landsIn(t, fork, main)
+			if name == "joined, and reverted twice" {
+				merge = revert(t, revert(t, merge))
+			}
 			revert(t, merge)
 			if name == "joined, through a sibling" {
 				landsIn(t, fork, sibling)

@@ -29,7 +29,7 @@ func (s Space) seenBy(known branch.Knowledge, gaps branch.Gaps, version index.Re
 		stamp = version.Origin
 	}
 	return has(known, version) && !slices.ContainsFunc(gaps, func(gap branch.Gap) bool {
-		made := gap.Of.Made != nil && stamp == index.Stamp{Branch: gap.Of.Made.Branch, From: gap.Of.Made.Revealed}
+		made := slices.ContainsFunc(gap.Of.Made, func(m branch.Made) bool { return stamp == index.Stamp{Branch: m.Branch, From: m.Revealed} })
 		return (lies(stamp, gap) || made) && s.omits(gap.Of, version.Key)
 	})
 }

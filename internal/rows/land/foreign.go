@@ -44,10 +44,10 @@ func (st *staging) findMixed(ctx context.Context) (*branch.Omission, error) {
 func (st *staging) foreignKeys(ctx context.Context, l *landing) (keys []string, known bool, err error) {
 	if len(l.Ours.Key) == 0 {
 		return nil, false, nil
-	} else if moved, err := ask.One[bool](ctx, st.Pool, render("undoes a change of key", l)); err != nil || moved {
-		return nil, false, err
 	}
+	var writers []int64
 	for _, work := range st.plan.Foreign {
+		writers = append(writers, int64(work.Until.Cut.Branch))
 		catalog, err := st.CatalogAt(ctx, lineage.At(work.Until))
 		if err != nil {
 			return nil, false, err
@@ -67,6 +67,7 @@ func (st *staging) foreignKeys(ctx context.Context, l *landing) (keys []string, 
 			return nil, false, nil
 		}
 	}
+	moved, err := ask.One[bool](ctx, st.Pool, render("undoes a move", l), keys, writers)
 	slices.Sort(keys)
-	return slices.Compact(keys), true, nil
+	return slices.Compact(keys), !moved, err
 }

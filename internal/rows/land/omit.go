@@ -185,7 +185,7 @@ func (st *staging) omissions() branch.Omission {
 	}
 	all.Mixed = st.omitted.Mixed
 	for _, l := range st.landings {
-		if len(l.Theirs.Key) == 0 && len(l.Skipped)+len(l.overruled)+len(l.fired) > 0 { // a trigger may keep a row out too
+		if len(l.Theirs.Key) == 0 && (len(l.Skipped)+len(l.overruled)+len(l.fired) > 0 || l.Theirs.HasRules) {
 			all.Chosen = append(all.Chosen, l.Ours.Serial())
 		}
 	}
@@ -274,8 +274,10 @@ func (l *landing) SawOrigin(id, xid string) string {
 func (l *landing) inGap(id, xid string) string {
 	test := inAny(l.unseen, id, xid)
 	for _, gap := range l.unseen {
-		if made := gap.Of.Made; made != nil && made.Xid != 0 {
-			test += fmt.Sprintf(" OR coalesce(%s = %d AND %s = '%d'::xid8, false)", id, made.Branch, xid, made.Xid)
+		for _, made := range gap.Of.Made {
+			if made.Xid != 0 {
+				test += fmt.Sprintf(" OR coalesce(%s = %d AND %s = '%d'::xid8, false)", id, made.Branch, xid, made.Xid)
+			}
 		}
 	}
 	return test

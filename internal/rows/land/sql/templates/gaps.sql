@@ -20,7 +20,9 @@ SELECT {{$l.KeyOf "o"}} FROM (SELECT DISTINCT {{template "key fields" $t}} {{tem
 {{- end}}) LIMIT $1
 {{end}}
 
-{{/* Whether the merge that a branch reverts brought a row whose key an update had changed. */}}
-{{define "undoes a change of key"}}
-SELECT EXISTS (SELECT {{template "undone writes" .}} AND (m.tine_extra ? 'tine_moved' OR m.tine_extra ? 'tine_arrived'))
+{{/* Whether the merge that a branch reverts brought a change of key, or the removal of one of the keys $1 by none of the branches $2. */}}
+{{define "undoes a move"}}
+SELECT EXISTS (SELECT {{template "undone writes" .}} AND (m.tine_extra ? 'tine_moved' OR m.tine_extra ? 'tine_arrived')) OR EXISTS (
+    SELECT FROM (SELECT {{template "key fields" .Ours.Table}} {{template "undone writes" .}} AND tine_deleted AND tine_origin_branch <> ALL ($2::int8[])) o
+    WHERE {{.KeyOf "o"}} = ANY ($1::text[]))
 {{end}}
