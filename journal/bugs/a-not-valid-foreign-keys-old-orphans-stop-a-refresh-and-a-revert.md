@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** Each orphan's parent is looked for in the source. The refusal stays if the parent's key has another type there, or if the merge joins rows of that table.
+
+**Tried afterwards.** It held in eleven histories. A parent that either side had removed, before a refresh or after the merge that was reverted, was still a conflict. An orphan that a fork made by dropping the key landed in a sibling, and main refused it from there.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** With such a gap, each key's history is read from further back, and all of it for a table that is dropped or lands whole.
+
+**Tried afterwards.** Eight histories in which a fork had reverted or excluded a merge, and then took main's edits, truncation, conversion or new column, gave the same verdicts and rows as on `49fb307`.

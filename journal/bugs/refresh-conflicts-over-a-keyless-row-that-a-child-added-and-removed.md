@@ -16,3 +16,5 @@ An entry outside those was applied, so its undoing is a later change and lands, 
 `TestRefreshingATableWithoutAKey` expected the conflict for a row that main had taken and deleted. It now expects that to land, and the conflict for a row that was left out.
 
 **Cost.** One optional field in a receipt. A refresh that meets such a row reads the table on both sides. One choice keeps the conflict for all the rows that its source had written to that table by then.
+
+**Tried afterwards.** Twenty-five histories ran on this code and on `49fb307`, with exclusions, `--since`, choices, reverts on the way, rewrites and a discarded source. No row was doubled. One was lost, which [main's trigger or rule had kept out](a-refresh-removes-a-keyless-row-that-mains-trigger-kept-out.md), and that is fixed. A second reader found the changed `TestRefreshingATableWithoutAKey` as strict as the old one, and `TestRandomLedgers` stricter.
