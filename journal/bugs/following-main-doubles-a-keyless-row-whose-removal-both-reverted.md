@@ -16,3 +16,5 @@ If it is part of the way there, ours is refused. The same holds for the conflict
 **Test.** The script of this name in `test/bugs/merges`, and `TestOursRepeatsNoChangeToKeylessRowsThatBothSidesUndid`.
 
 **Cost.** Such a choice reads the table on both sides. The fork's revert is still a write of its own, which its next merge offers to main.
+
+**Tried afterwards.** Its Go test fails on `49fb307`. Ours after both sides had removed a landed row doubled nothing, in later merges either way. Ours after both had updated it was refused, as before.
