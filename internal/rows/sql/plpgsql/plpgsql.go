@@ -129,6 +129,7 @@ type program struct {
 	checks    string              // that are due once the statement has assigned its targets
 	cursors   []map[string]cursor // for each open block or loop
 	label     string              // of the next of those
+	labelAt   int                 // its place in out
 	counter   string              // that the next LOOP declares
 	opened    string              // the guard of the cursor that the statement opens
 	searched  []bool              // whether each open CASE has conditions, and not values

@@ -37,9 +37,9 @@ func (p *program) targets(start int) {
 			end += 2
 		}
 		if err := p.Assigns(p.name(start, end)); err != nil {
-			p.write(p.Refused(err) + ";")
+			p.writeBefore(p.Refused(err) + ";")
 		} else {
-			p.write(p.BeforeAssigning(p.name(start, end)) + p.beforeConverting(start, end))
+			p.writeBefore(p.BeforeAssigning(p.name(start, end)) + p.beforeConverting(start, end))
 			p.checks += p.AfterAssigning(p.name(start, end))
 		}
 		start, more = end+1, p.peek(end) == ","
@@ -87,7 +87,7 @@ func (p *program) statement() {
 	case first == "#":
 		p.keep(3)
 	case first == "<<":
-		p.label = p.name(1, 2)[0]
+		p.label, p.labelAt = p.name(1, 2)[0], p.out.Len()
 		p.keep(3)
 	case first == "declare", first == "begin":
 		if !p.begun { // a second DECLARE is allowed, and means nothing

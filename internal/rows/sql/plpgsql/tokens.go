@@ -66,6 +66,21 @@ func (p *program) write(text string) {
 	p.line += strings.Count(text, "\n")
 }
 
+// writeBefore writes statements that must come before the next one, and so before any label that it has.
+func (p *program) writeBefore(text string) {
+	if p.label == "" {
+		p.write(text)
+		return
+	}
+	written := p.out.String()
+	p.out.Reset()
+	p.out.WriteString(written[:p.labelAt])
+	p.write(text)
+	label := written[p.labelAt:]
+	p.labelAt = p.out.Len()
+	p.out.WriteString(label)
+}
+
 // find returns the position of the first of words outside brackets, or of the statement's end.
 func (p *program) find(words ...string) int {
 	depth := 0
