@@ -164,7 +164,8 @@ LANGUAGE sql STABLE RETURN pg_describe_object(catalog, object, 0) || ' ' || coal
     (SELECT 'calls the temporary function ' || oid::regprocedure FROM pg_proc WHERE oid = function AND pronamespace::regnamespace::text ^@ 'pg_temp' AND tine.is_suspect(oid, stand_in)));
 
 CREATE OR REPLACE FUNCTION tine.planned_remedy() RETURNS text
-LANGUAGE sql STABLE RETURN format('Write the value instead, or have %I own that code and all that it calls.', pg_get_userbyid(10));
+LANGUAGE sql STABLE RETURN format(
+    'Write the value instead, or have %I own that code and all that it calls. Do not give a SECURITY DEFINER function to a superuser: it would run as one.', pg_get_userbyid(10));
 
 CREATE OR REPLACE FUNCTION tine.planned_faults() RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
