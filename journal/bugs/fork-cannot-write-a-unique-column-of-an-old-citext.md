@@ -13,4 +13,4 @@ On a host the insert with hstore 1.4 used to work, since the host had the defaul
 
 **Cost.** Such values have 32 bits of hash, so two different ones share a lock once in four billion.
 
-**Tried afterwards.** Keys and unique values of `citext`, its domains and arrays, and `hstore` held on 18. On 15 with a row host, two sessions that wrote equal values spelled differently waited and failed as in PostgreSQL. A unique index on an expression of type `cube` still fails each insert with `42883`, as it did before.
+**Tried afterwards.** Keys and unique values of `citext`, its domains and arrays, and `hstore` held on 18. On 15 with a row host, two sessions that wrote equal values spelled differently waited and failed as in PostgreSQL. A unique index on an expression of type `cube` was [another bug](fork-cannot-write-under-a-unique-expression-of-type-cube.md).

@@ -282,6 +282,8 @@ type IndexKey struct {
 	Collation  string `json:"collation"`
 	Operator   string `json:"operator"`     // OPERATOR(...): equality, or an exclusion constraint's operator
 	As         string `json:"as,omitempty"` // the type that Operator takes, if the value's own has another equality
+	// Unhashable marks an expression, in a unique index or an exclusion constraint, whose equality has no hash function.
+	Unhashable bool `json:"unhashable,omitempty"`
 }
 
 // Operand returns an expression of the key's type as its Operator must be given it.

@@ -100,7 +100,7 @@ func (u unique) Hash() string {
 	for i, value := range u.values("tine_new") {
 		key, c := u.Keys[i], u.t.Column(u.Keys[i].Column)
 		switch {
-		case !strings.HasSuffix(key.Operator, ".=)") || key.As != "" || !hashableUnder(c, key.Operator):
+		case !strings.HasSuffix(key.Operator, ".=)") || key.As != "" || key.Unhashable || !hashableUnder(c, key.Operator):
 		case c == nil && key.Operator == plainEqual:
 			values = append(values, value)
 		default:

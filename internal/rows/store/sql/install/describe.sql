@@ -235,6 +235,9 @@ BEGIN
                         'expression', pg_get_indexdef(indexrelid, n, false),
                         'collation', nullif(indcollation[n - 1], 0)::regcollation,
                         'operator', tine.operator(coalesce(k.conexclop[n], tine.equality(indclass[n - 1]))))
+                        || tine.given('unhashable', CASE WHEN indkey[n - 1] = 0 AND (indisunique OR indisexclusion) THEN (
+                            SELECT to_jsonb(NOT oprcanhash) FROM pg_operator
+                            WHERE oid = coalesce(k.conexclop[n], tine.equality(indclass[n - 1])) AND oprname = '=') END)
                         || tine.given('as', (
                             SELECT to_jsonb(format_type(opcintype, -1)) FROM pg_opclass o JOIN pg_type t ON t.oid = opcintype, pg_attribute
                             WHERE o.oid = indclass[n - 1] AND indisunique AND amname = 'btree' AND typtype <> 'p'
