@@ -8,6 +8,7 @@ but the fork could not name those, or alter the table.
 **Cause.** The refresh drops the fork's notes of where main has kept the old ones, and the revert did not bring them back.
 
 **Fix.** The revert's generation records them again, unless a column has what goes by the name now (`ddl.Restored`).
+At first a revert of that revert kept them, so the fork compared by the old collation, as whoever reviewed the fix found. It now drops them (`ddl.Unrestored`).
 
 **Test.** The script of this name in `test/bugs/migrations`.
 

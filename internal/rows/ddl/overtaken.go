@@ -39,6 +39,11 @@ func Restored(base, ours, theirs, merged *schema.Catalog) []schema.Move {
 	})
 }
 
+// Unrestored is Overtaken for a revert, which takes away only the moves that the reverted merge had restored.
+func Unrestored(base, ours, theirs, merged *schema.Catalog) []schema.Move {
+	return slices.DeleteFunc(Overtaken(base, ours, theirs, merged), func(move schema.Move) bool { return !slices.Contains(base.Moved, move) })
+}
+
 // HeldCollations returns the moves of the collations that the columns of merged still have. No copy of it can be made without them.
 func HeldCollations(theirs, merged *schema.Catalog) []schema.Move {
 	return slices.DeleteFunc(slices.Clone(theirs.Moved), func(move schema.Move) bool {

@@ -49,6 +49,7 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	}
 	var overtaken, restored []schema.Move
 	if st.plan.Undo != nil {
+		overtaken = ddl.Unrestored(st.agreed, st.ours, st.found, merged)
 		restored = ddl.Restored(st.agreed, st.ours, st.found, merged)
 	} else if st.plan.MainHas != nil {
 		overtaken = ddl.Overtaken(st.agreed, st.ours, st.found, merged)
