@@ -16,3 +16,4 @@ Nothing reserves slots for a node's own work, so that can still fail for as long
 **Tried afterwards.** Sessions of main and of a fork rested for 24 s. They kept their settings, computed ones too, advisory locks, `LISTEN`, temporary objects, prepared statements, seed and role.
 But the fix had broken `currval` and `lastval` on main, which only the connection knows: they failed after the rest, with no other client about.
 A connection now stays while the last session of main to use it, or to write on it, is connected, and the case checks that too. So clients that rest on main can still hold `pool_size` connections on each node.
+By default that is 96 on three nodes, so an application's own resting pool can still keep a stock server full, for as long as it stays connected.

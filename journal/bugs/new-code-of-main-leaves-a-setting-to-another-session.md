@@ -11,7 +11,7 @@
 The stamp is the sum of `tine.turns`, which each change of a description updates, and of the policies' transactions. A sequence or the highest id would be cheaper, but the first moves before the commit, and the second misses commits that come out of order.
 Keeping the connection when the new reading finds nothing would miss a trigger that has been dropped again.
 
-**Still possible.** For 10 s, a rule that is added to a table that has one, since rules have no description. Functions in C are not seen.
+**Still possible.** Functions in C are not seen. A second rule was thought to slip through as well, but on a table and on a view it changed the stamp, and left nothing to another session.
 
 **Test.** `TestCodeThatTheDoorHasNotReadLeavesNoSettingToAnotherSession`.
 
