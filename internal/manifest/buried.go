@@ -10,9 +10,9 @@ import (
 // A version that was left out, or of which only the later change was joined, is not offered again. But it hides the ancestor's version
 // under it. If Since left that ancestor for later, a merge that brings it by way of the upper version would never show it.
 
-// joinedOver returns the cuts of a merge's Since, if it may have joined changes that were built on them.
+// joinedOver returns the cuts of a merge's Since, if it may have joined or left out changes that were built on them.
 func joinedOver(plan *branch.Merge, report Report) []*branch.Cut {
-	if plan.Since == nil || len(report.Joined) == 0 || len(report.Omitted.Names)+len(report.Omitted.Tables) == 0 {
+	if plan.Since == nil || len(report.Omitted.Names)+len(report.Omitted.Tables) == 0 {
 		return nil
 	}
 	return plan.Since.Cuts()
@@ -30,10 +30,19 @@ func (s *State) findBuried(plan *branch.Merge) {
 			for _, cut := range n.view.Ancestors() {
 				under = append(under, cut)
 			}
+		} else if gap.Of.All && gap.Of.Made == nil { // where it left its ancestors is forgotten
+			for _, id := range s.ancestorsOf(gap.To.Branch, s.receipts.latest(now(plan.Target).Cuts(), gap.To.Branch)) {
+				if cut := plan.Known[id]; cut != nil && s.instant(cut) != nil {
+					under = append(under, cut)
+				}
+			}
 		}
 		for _, cut := range under {
 			brings := plan.Known.Covers(cut) && !plan.Received.Covers(cut)
 			mayHold := plan.Reopened != nil && cut.Branch != branch.Main && (plan.Known.Covers(cut) || slices.Contains(gap.Of.Over, cut))
+			if later := plan.Known[cut.Branch]; brings && s.instant(cut) == nil {
+				cut = later // it has the same versions, or ones that replace them
+			}
 			if !brings && !mayHold || slices.ContainsFunc(plan.Buried, func(at branch.Instant) bool { return sameCut(at.Cut, cut) }) {
 				continue
 			}

@@ -99,13 +99,65 @@ func (s *State) offers(plan *branch.Merge, gap branch.Gap) (branch.Gap, bool) {
 func (s *State) findOwed(plan *branch.Merge) {
 	owed := s.owed(plan)
 	if s.reopens(plan, owed) {
-		plan.Reopened = owed
-		return
+		plan.Reopened, owed = owed, nil
 	}
-	for _, gap := range owed {
+	for _, gap := range slices.Concat(owed, s.stranded(plan), s.filledSince(plan)) {
 		plan.Owed = append(plan.Owed, gap.To.Branch)
 	}
+	slices.Sort(plan.Owed)
 	plan.Owed = slices.Compact(plan.Owed)
+}
+
+// stranded returns what a plan's layers took from other branches in writes that the target has received without it.
+// A Since that leaves out an ancestor also skips a third branch's copies of its work. So a merge of that branch cannot bring it.
+func (s *State) stranded(plan *branch.Merge) (gaps branch.Gaps) {
+	if plan.Undo != nil {
+		return nil
+	}
+	skipped := s.takenIn(plan, func(branch.Gap) bool { return true })
+	for _, layer := range plan.Layers {
+		had := plan.Received[layer.Branch]
+		if had == nil {
+			continue
+		} else if had.Covers(layer) {
+			had = layer
+		}
+		for id := range s.receipts.of[layer.Branch] {
+			r := s.receipts.latest([]*branch.Cut{had}, id)
+			if r == nil || plan.Known[id] == nil || plan.Received.Covers(r.Cut) {
+				continue
+			}
+			gap := branch.Gap{From: plan.Received[id], To: r.Cut, Of: branch.Omission{All: true}}
+			if !r.Gaps.Hide(gap) && !slices.ContainsFunc(skipped, func(g branch.Gap) bool { return g.To.Covers(gap.To) }) {
+				gaps = append(gaps, gap)
+			}
+		}
+	}
+	slices.SortStableFunc(gaps, func(a, b branch.Gap) int { return cmp.Compare(a.To.Branch, b.To.Branch) })
+	return gaps
+}
+
+// filledSince returns what the source has landed in the postponed gaps of a plan's Since, and the target lacks.
+// The merge is asked to bring that, but would skip it with all else in the receipts of its Since.
+func (s *State) filledSince(plan *branch.Merge) (filled branch.Gaps) {
+	if plan.Since == nil {
+		return nil
+	}
+	unseen, lacks := s.gapsIn(sourceCuts(plan), plan.Known).Whole(), s.postponed(now(plan.Target).Cuts(), plan.Known)
+	for _, gap := range s.postponed(plan.Since.Cuts(), plan.Known) {
+		if unseen.Hide(gap) {
+			continue
+		}
+		for _, rest := range unseen { // a gap is filled from its start
+			if _, ok := rest.Within(gap); ok && rest.From != nil && gap.To.Covers(rest.From) {
+				gap.To = rest.From
+			}
+		}
+		if _, some := gap.Within(gap); some && (!plan.Had.Covers(gap.To) || overlaps(lacks, gap)) {
+			filled = append(filled, gap)
+		}
+	}
+	return filled
 }
 
 // reopens reports whether a merge lands what is owed. It lands all or none, since one branch's versions may hide another's.
@@ -138,10 +190,10 @@ func overlaps(gaps branch.Gaps, stretch branch.Gap) bool {
 // passedOver returns what the source has only by way of writes that the merge skips, and that the target has never seen.
 func (s *State) passedOver(plan *branch.Merge) branch.Gaps {
 	reopens := s.reopens(plan, s.owed(plan))
-	return s.takenIn(plan, func(gap branch.Gap) bool {
+	return append(s.stranded(plan), s.takenIn(plan, func(gap branch.Gap) bool {
 		_, offered := s.offers(plan, gap)
 		return !offered || !reopens
-	})
+	})...)
 }
 
 // takenIn returns, as owed gaps, what a plan's layers took from other branches during those of the target's gaps that are chosen.

@@ -9,10 +9,12 @@
 **Fix.** A merge reads each such ancestor that it brings (`manifest/buried.go`). Where that has a version which the target lacks, under one that the target has received and never seen, the key is a conflict.
 If reclaim has taken the ancestor's cut after a join, the whole merge is.
 
-**Not covered.** After an exclusion, nothing names the ancestor once the winner has been reclaimed. And for rows, the upper version is not looked for among main's writes.
+**Not covered.** For rows, the upper version is not looked for among main's writes.
 
 **Test.** The script of this name in `test/bugs/merges`, `TestAChangeThatIsLeftOutHidesNoAncestors`, and the model of `TestRandomTrees`, which now predicts that conflict.
 
 **Cost.** That conflict. A gap has one more field.
 
 **What was given up.** Refusing the whole merge. If the ancestor had itself taken the winner, no choice could then have landed its change.
+
+**Tried afterwards.** It did not hold [once the winner had been reclaimed](a-reclaimed-winners-left-out-change-hides-its-ancestors.md).

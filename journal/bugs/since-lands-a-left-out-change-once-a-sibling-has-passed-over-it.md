@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** A second merge with `--since` the same snapshot now has that conflict too.
+
+**Tried afterwards.** It did not hold [after `--exclude`](since-lands-a-change-that-was-excluded.md).

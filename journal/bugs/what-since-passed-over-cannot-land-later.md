@@ -18,3 +18,6 @@ Nothing says which branch made a change, so any change that was left out counts.
 If such a merge also brings later work of that branch, a revert counts all that lies between as not seen.
 
 **What was given up.** Lowering what the target has received, for that one merge, would land the later work twice. Leaving tables without a key out of the fix would have kept the conflict for any database with an audit trail.
+
+**Tried afterwards.** 36 kinds of change were passed over, from `TRUNCATE` and `setval` to grants and rewrites. Each landed rightly or was refused. In 1,377 random histories of keyed and keyless rows, with exclusions, reverts, reclaim and a row host, none was seen to be newly refused.
+They found [one new bug](since-skips-passed-over-work-that-the-source-has-taken.md), [an older loss](since-loses-an-ancestors-work-that-a-third-branch-has-copied.md) that this fix no longer hid behind a conflict, and [an older doubling](since-lands-a-keyless-row-twice-if-main-has-it.md).

@@ -144,7 +144,7 @@ func (m merging) outcome() (landing map[place]*write, conflicts []place) {
 	landing = map[place]*write{}
 	for p, ours := range m.ours.current {
 		theirs, under := m.theirs.current[p], m.since.current[p]
-		builtOnOmitted := under != nil && !m.theirs.seen[under] && (under.value != valueOf(theirs) || p.store == branch.Rows && under.value != "")
+		builtOnOmitted := under != nil && !m.theirs.saw(under) && (under.value != valueOf(theirs) || p.store == branch.Rows && under.value != "")
 		switch {
 		case p.store != m.excluded && m.hides(ours):
 			if p.store == branch.Rows || ours.value != valueOf(theirs) {
@@ -179,7 +179,7 @@ func (m merging) hides(ours *write) bool {
 // undoes reports whether ours puts a file or object back as the target has it, from a change that is left out.
 func (m merging) undoes(p place) bool {
 	theirs, under := m.theirs.current[p], m.since.current[p]
-	return p.store != branch.Rows && under != nil && !m.theirs.seen[under] && under.value != valueOf(theirs) &&
+	return p.store != branch.Rows && under != nil && !m.theirs.saw(under) && under.value != valueOf(theirs) &&
 		m.ours.current[p].value == valueOf(theirs) && (theirs == nil || m.ours.saw(theirs))
 }
 
@@ -244,7 +244,7 @@ func (m merging) partlyLanded(landing map[place]*write) map[place]bool {
 	for p, ours := range m.ours.current {
 		under := m.since.current[p]
 		switch {
-		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded, under == nil, m.theirs.seen[under], landing[p] == ours && !m.undoes(p):
+		case m.theirs.seen[ours], m.since.seen[ours], p.store == m.excluded, under == nil, m.theirs.saw(under), landing[p] == ours && !m.undoes(p):
 		case p.store != branch.Rows:
 			partial[p] = under.value != "" && valueOf(m.theirs.current[p]) != ""
 		case landing[p] != nil:

@@ -158,7 +158,7 @@ func (m *Merger) builtOnOmitted(ctx context.Context, plan *branch.Merge, space S
 	earlier, err := m.read(ctx, *plan.Since, space, news)
 	omitted, unseen := map[string]*index.Entry{}, plan.Declined.Whole()
 	for _, record := range earlier {
-		if record.Stamp != (index.Stamp{}) && !hasBut(plan.Had, unseen, record) {
+		if record.Stamp != (index.Stamp{}) && (!hasBut(plan.Had, unseen, record) || !space.seenBy(plan.Had, plan.Declined, record)) {
 			omitted[record.Key] = record.Entry
 		}
 	}

@@ -158,7 +158,7 @@ func (st *staging) findOmitted(l *landing) bool {
 	if earlier == nil || !ddl.Related(earlier, l.Ours.Table) {
 		return false
 	}
-	l.Had = taken{lineage.Known(st.plan.Had), st.plan.Declined.Whole()}
+	l.Had = taken{lineage.Known(st.plan.Had), l.wideGaps(l.declined, map[uint64]bool{})}
 	l.Omitted = stretch{Rows: lineage.Table{Table: earlier, Layers: lineage.At(*st.plan.Since)}, Of: l.Theirs.Table, Floor: l.Had.floor()}
 	return true
 }
