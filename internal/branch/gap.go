@@ -54,7 +54,7 @@ type Omission struct {
 	Separable bool `cbor:"23,keyasint,omitempty"`
 	// Definitions are the tables whose changes of definition were left out, if there were any. Pieces lacks those that were undone again.
 	Definitions []uint32 `cbor:"25,keyasint,omitempty"`
-	// Over are the cuts that a Since left out, if changes that were built on them have been joined alone.
+	// Over are the cuts that a Since left out, if changes that were built on them have been joined alone or left out.
 	Over []*Cut `cbor:"24,keyasint,omitempty"`
 	// Alone says that the merge had no exclusion and no choice, so all that it left out of Tables and Names is what Over holds.
 	Alone bool `cbor:"33,keyasint,omitempty"`

@@ -79,8 +79,8 @@ func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, o ou
 
 // owedConflicts reports the branches of a plan's Owed, unless it takes theirs for them.
 func (m *Merger) owedConflicts(plan *branch.Merge) (conflicts []branch.Conflict) {
-	const detail = "a merge with since took later changes without this branch's earlier ones, which the source has, and which can no longer land; " +
-		"take theirs to land the rest without them, and make them again in the target"
+	const detail = "a merge with since took later changes without this branch's earlier ones, which the source has, and which this merge cannot land; " +
+		"merge that branch first or, if that is refused too, take theirs to land the rest without them, and make them again in the target"
 	null := json.RawMessage("null")
 	for _, id := range plan.Owed {
 		conflict := branch.Conflict{ID: branch.ConflictID(branch.Rows, "", "branch", fmt.Sprint(id)), Store: branch.Rows, Kind: branch.BothChanged, Detail: detail, Base: null, Ours: null, Theirs: null}
