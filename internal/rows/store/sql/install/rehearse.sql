@@ -111,6 +111,7 @@ DECLARE
     named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
     target regclass;
     ties tid[];
+    first_ties tid[];
     busy tid;
 BEGIN
     PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
@@ -123,6 +124,7 @@ BEGIN
         END;
     END LOOP;
     -- Unrelated DDL deletes some of the same rows, in its own order. So this takes all or none, and waits with none.
+    -- It waits only for the rows that it first found, since each migration leaves new ones for the next to hold.
     LOOP
         BEGIN
             ties := CASE WHEN current_setting('tine.step')::jsonb -> 'retypes' = 'true' THEN tine.note_holds() END;
@@ -130,7 +132,8 @@ BEGIN
                 SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
                 WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text))));
             DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT ctid FROM ONLY pg_depend WHERE ctid = ANY (ties) FOR UPDATE SKIP LOCKED));
-            SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ties);
+            first_ties := coalesce(first_ties, ties);
+            SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT unnest(ties) INTERSECT SELECT unnest(first_ties)));
             EXIT WHEN NOT FOUND;
             RAISE SQLSTATE 'TN000'; -- each block's rollback frees its rows
         EXCEPTION WHEN SQLSTATE 'TN000' THEN NULL;
