@@ -206,7 +206,11 @@ func (d *dump) realTypes(ctx context.Context, main *pgx.Conn, users *schema.Cata
 	var old []uint32
 	var names []string
 	for _, o := range d.objects {
-		if o.Catalog == "pg_type" {
+		if o.Catalog != "pg_type" {
+			continue
+		}
+		name, _ := schema.SplitName(o.Identity)
+		if move := users.Whereabouts(schema.MovedType, name); move == nil || !move.Lost { // or it would share the OID of text
 			old, names = append(old, o.OID), append(names, ddl.Realize(users, o.Identity))
 		}
 	}
