@@ -11,3 +11,5 @@
 **Test.** `TestSessionsOfMainShareAConnectionUnderADefaultRole`.
 
 **Cost.** Two more small statements when a connection changes hands, in the same round trip. Not measured.
+
+**Tried afterwards.** Ten sessions of main took turns, with their own isolation levels, read-only modes, roles and session users. Each kept its own, in and out of blocks. A role's or database's default role was not tried again.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/main`.
 
 **Cost.** As before, the statement waits for that transaction.
+
+**Tried afterwards.** Its test passes on PostgreSQL 15. Nothing else was tried.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/assorted`.
 
 **Not covered.** A database whose schema was changed before this fix stays in era 0, and a fork's cut does not move when it takes main. There a new column of such a type is refused.
+
+**Tried afterwards.** It held for `hstore`, a child, a database made from a template, and a refresh, and its test passes.

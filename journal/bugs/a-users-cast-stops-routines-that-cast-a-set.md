@@ -12,3 +12,5 @@ In `RETURN QUERY` the error was "structure of query does not match function resu
 **Test.** `TestAnExplicitCastOfAnyOperandNeverRunsMainsLaterFunction`, which gained four statements.
 
 **Cost.** None known. In `VALUES` the cast is still refused if the set is inside a larger operand, or no argument is a variable or has a known type.
+
+**Tried afterwards.** 33 PL/pgSQL functions with sets and casts in assignments, conditions, loops, cursors and inserts gave in a fork what they give on main. Four of them used to be refused.

@@ -14,3 +14,5 @@ Reclaim was the first suspect for a loss, but it leaves a copy that anything dep
 
 **Cost.** A revert that would bring back a column whose collation main has since renamed or dropped is refused too.
 A column that has landed so already is not mended, and detach still drops it: give it a collation of main's first.
+
+**Tried afterwards.** Once main had renamed a collation, forks still landed other tables, a view, an index on the column and a rename of its table, also those that had landed such a column earlier. A new column with the replaced collation was a conflict.

@@ -12,3 +12,5 @@ Skipping busy rows would let a rehearsal trip over Tine's views if their holder 
 **Test.** `test/bugs/main/C-dropping-two-unrelated-schemas-on-main-deadlocks`, which is a race, and `C-dropping-a-schema-deadlocks-with-a-migration-of-other-tables`, which is none.
 
 **Not covered.** Such a statement still waits for an open transaction that has altered another table. So two transactions that each alter a table and then run one can deadlock.
+
+**Tried afterwards.** Three sessions dropped schemas beside four that migrated, with no deadlock. But the drops [starved](dropping-a-schema-waits-for-as-long-as-other-migrations-overlap.md), which is mended. At `REPEATABLE READ` they failed with `40001`, as they did before.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/main`.
 
 **Not covered.** A function or view that names the extension's own type still stops the build.
+
+**Tried afterwards.** It made the catalogs [repeat text columns](catalogs-repeat-text-columns-once-main-drops-an-extension-under-a-domain.md), which is mended. A composite type with a field of the dropped type is listed as a domain.
