@@ -54,6 +54,8 @@ type Omission struct {
 	Separable bool `cbor:"23,keyasint,omitempty"`
 	// Definitions are the tables whose changes of definition were left out, if there were any. Pieces lacks those that were undone again.
 	Definitions []uint32 `cbor:"25,keyasint,omitempty"`
+	// Settled are the keys of the pieces that a gap with Definitions has had, and that were filled. Those changes stood at its end.
+	Settled []string `cbor:"41,keyasint,omitempty"`
 	// Over are the cuts that a Since left out, if changes that were built on them have been joined alone or left out.
 	Over []*Cut `cbor:"24,keyasint,omitempty"`
 	// Alone says that the merge had no exclusion and no choice, so all that it left out of Tables and Names is what Over holds.

@@ -124,6 +124,11 @@ func (s *State) fill(plan *branch.Merge, given []receipt, filled []branch.Piece)
 		r := &given[i]
 		var gaps branch.Gaps
 		for _, gap := range r.Gaps {
+			for _, p := range gap.Of.Pieces {
+				if isFilled(p) && gap.Of.Definitions != nil {
+					gap.Of.Settled = slices.Sorted(slices.Values(append(slices.Clone(gap.Of.Settled), p.Key)))
+				}
+			}
 			gap.Of.Pieces = slices.DeleteFunc(slices.Clone(gap.Of.Pieces), isFilled)
 			if len(gap.Of.Pieces) == 0 {
 				gap.Of.Pieces = nil

@@ -32,12 +32,16 @@ func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 	before, err := st.readCommon(ctx, plan.Partway)
 	if err == nil && before.Catalog != nil {
 		st.doubts.Passing = slices.DeleteFunc(ddl.Omissions(before.Catalog, agreed.Catalog), func(p branch.Piece) bool {
-			return plan.Entered.Where(func(o branch.Omission) bool {
-				return o.All || slices.ContainsFunc(o.Definitions, func(serial uint32) bool { return strings.HasPrefix(p.Key, fmt.Sprint(serial, " ")) })
-			}) == nil
+			return plan.Entered.Where(func(o branch.Omission) bool { return mayHideUndoing(o, p.Key) }) == nil
 		})
 	}
 	return err
+}
+
+// mayHideUndoing reports whether a gap may hold both a change to a piece and its undoing, of which its Pieces say nothing.
+func mayHideUndoing(o branch.Omission, key string) bool {
+	return o.All || !slices.Contains(o.Settled, key) &&
+		slices.ContainsFunc(o.Definitions, func(serial uint32) bool { return strings.HasPrefix(key, fmt.Sprint(serial, " ")) })
 }
 
 // declined returns the pieces that the target has left out, other than in a gap that the source has too.
