@@ -13,3 +13,5 @@ At first a revert of that revert kept them, so the fork compared by the old coll
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** A generation's delta has a new optional field, `restored`.
+
+**Tried afterwards.** With a replaced collation and range type: a refresh, its revert, the revert of that, a second refresh, and a merge into main with new columns of both. Each step gave the right ones.
