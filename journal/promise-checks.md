@@ -18,6 +18,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 11, all the work | `9ad6632` | 63 | 12 | 538,313 | 38, of all 33 kinds | 13 to 107 | **Broken**: 18 `conflict`. Judged again with [the stricter rules](#joins-and-what-since-leaves-out): 15 `join` besides. |
 | 12, all the work | `49fb307` | 71 | 12 | 303,774 | 33, of all 33 kinds | 79 to 153 | **Broken**: 15 `conflict`, 3 `hang`, 1 `rollouts`, and with the stricter rules 6 `join`. One `discard` and one `recovery` were the checker's own. |
 | 13, all the work, with `--real --stock-limits` | `49fb307` | 72 | 9 | | 1 | 113 | **Broken**: 27 `hang`, 1 `rollouts`, 4 `recovery`, 2 `join` |
+| 14, all the work | `55e04fb` | 73 | 12 | 363,444 | 35, of all 33 kinds | 93 to 214 | **Broken**: 10 `join`, 1 `time` |
 
 ## Breaches
 
@@ -56,6 +57,9 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 12 | `discard` | As a node was cut off, a discard was answered with 503, "the branches are discarded, but not every store has heard yet". | The judge takes any error with the word "discarded" for a live branch's. It is left as strict as it was. |
 | 12 | `recovery` | The run was killed while it searched the logs, after the last reads had finished with nothing leaked. | The pattern for crashes took minutes over lines of 70 KB, and is now anchored. Run again, it finds none. The search for secrets did not finish, so P68 is unchecked in this run. |
 | 13 | `hang`, `rollouts`, `recovery` (P48, P52) | Main's server ran out of its 100 connections, and still refused clients eleven minutes later, after the work had stopped. 24 of 248 episodes failed, and no further fault was struck. | The default pools of three nodes need more than 100, and idle ones are never closed. `core/C-idle-pools-keep-a-stock-server-full-for-ever` |
+| 14 | `join` (P33) | Seven merges with `--combine` were refused at changes that do not meet. | `D-forks-that-have-both-taken-main-cannot-combine`, whose fix came after the run began. The merges of each web were replayed, with the writes to that one cell and no faults. `55e04fb` refuses all seven, and `82276d8` lands them. |
+| 14 | `join` (P33) | Three more, in two webs, are still refused when replayed on `82276d8`. | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md) |
+| 14 | `time` (P49) | One `tine fork` took 3.2 s as a node was restarted, at a load of 126. | Not traced. The node gave up its leaderships as it stopped. Other control calls of that moment took up to 5.8 s, retries included. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
