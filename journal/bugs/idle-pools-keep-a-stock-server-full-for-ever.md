@@ -17,3 +17,5 @@ Nothing reserves slots for a node's own work, so that can still fail for as long
 But the fix had broken `currval` and `lastval` on main, which only the connection knows: they failed after the rest, with no other client about.
 A connection now stays while the last session of main to use it, or to write on it, is connected, and the case checks that too. So clients that rest on main can still hold `pool_size` connections on each node.
 By default that is 96 on three nodes, so an application's own resting pool can still keep a stock server full, for as long as it stays connected.
+
+**Second reading.** That version of the case was weaker: its new `CREATE TABLE` had main's connections replaced at once, so it passed with a build that never lets go of a departed session's. It now waits that out, and demands that both pools hold some first. It fails with that build, and with one that keeps none for a resting session.
