@@ -24,16 +24,22 @@ func (s *State) LeftOutOfMain(id branch.ID) bool {
 
 // noteReverted marks the descendants whose work a revert has taken from its target, which leaves no gap in a receipt, and the others that have that work.
 func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
-	receipts := s.receipts.of[revert.Target]
+	receipts, taken := s.receipts.of[revert.Target], false
 	for _, of := range slices.Sorted(maps.Keys(receipts)) {
 		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool { return r.At == revert.Undoing.Before.Index })
 		if !brought || of == revert.Target || !s.descends(of, revert.Target) {
 			continue
 		}
+		taken = true
 		for _, id := range append(slices.Sorted(maps.Keys(s.receipts.holders[of])), of) {
 			if id != revert.Target {
 				s.markReverted(w, id)
 			}
+		}
+	}
+	for _, n := range s.branches.Values() {
+		if taken && n.parent != nil && n.Parent == revert.Target && n.view.Cut.Index >= revert.Undoing.Before.Index {
+			s.markReverted(w, n.ID)
 		}
 	}
 }
