@@ -17,7 +17,7 @@ const maxBases = 2
 // untangle gives a tangled plan the latest cuts that both sides have, if those are fit to be its bases.
 func (s *State) untangle(plan *branch.Merge) {
 	bases := s.latestShared(plan)
-	if bases == nil || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
+	if bases == nil || s.bothOverruled(plan, bases) || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
 		return
 	}
 	plan.Agreed, plan.Base, plan.Tangled = bases, bases[0], false
@@ -83,6 +83,30 @@ func (s *State) isExact(plan *branch.Merge, base branch.Instant) bool {
 		}
 	}
 	return !slices.ContainsFunc(layers, func(cut *branch.Cut) bool { return !s.node(cut.Branch).ReadOnly && !shared.covers(cut) })
+}
+
+// bothOverruled reports whether each side has a choice against what some bases hold, which none of them has. The bases
+// may then have a version that neither side has ever had, and a side's writing of that would look like no change.
+func (s *State) bothOverruled(plan *branch.Merge, bases []branch.Instant) bool {
+	overruled := func(side []*branch.Cut) bool {
+		for _, base := range bases {
+			for id := range s.receipts.among(base.Cuts(), plan.Known) {
+				r := s.receipts.latest(side, id)
+				if r.doubted() != nil { // an earlier release recorded no choices
+					return true
+				}
+				for _, merge := range r.overruled() {
+					if !slices.ContainsFunc(bases, func(b branch.Instant) bool {
+						return slices.Contains(s.receipts.latest(b.Cuts(), id).overruled(), merge)
+					}) {
+						return true
+					}
+				}
+			}
+		}
+		return false
+	}
+	return overruled(sourceCuts(plan)) && overruled(now(plan.Target).Cuts())
 }
 
 // hasGap reports whether one of some gaps leaves out all that another does.

@@ -92,6 +92,11 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
 		r.Chosen = chosen(cut, report.Omitted.Chosen, s.receipts.latest(target, cut.Branch), s.receipts.latest(source, cut.Branch))
+		r.Overruled = slices.Concat(s.receipts.latest(target, cut.Branch).overruled(), s.receipts.latest(source, cut.Branch).overruled())
+		if report.Overruled {
+			r.Overruled = append(r.Overruled, plan.ID)
+		}
+		r.Overruled = slices.Compact(slices.Sorted(slices.Values(r.Overruled)))
 		r.Ancestors = s.ancestorsOf(cut.Branch, s.receipts.latest(source, cut.Branch))
 		r.Sure, r.Descendant = r.Doubted == nil, s.descends(cut.Branch, plan.Target.Branch) || slices.Contains(r.Ancestors, plan.Target.Branch)
 		given = append(given, r)

@@ -73,6 +73,7 @@ type Report struct {
 	Written   branch.Written       `cbor:"4,keyasint"`
 	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
 	Omitted   branch.Omission      `cbor:"10,keyasint,omitempty"`
+	Overruled bool                 `cbor:"34,keyasint,omitempty"` // a choice took theirs
 }
 
 // Decide gives a merge its verdict. The first to reach the log stands.

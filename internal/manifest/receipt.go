@@ -42,6 +42,16 @@ type receipt struct {
 	Mixed *branch.Omission `cbor:"31,keyasint,omitempty"`
 	// Ancestors are the branch's, but for main. They tell a later target whether it is one.
 	Ancestors []branch.ID `cbor:"32,keyasint,omitempty"`
+	// Overruled are the merges that chose against some of what they brought of the branch, on its way to the target.
+	Overruled []branch.MergeID `cbor:"34,keyasint,omitempty"`
+}
+
+// overruled returns Overruled. The receipt may be nil.
+func (r *receipt) overruled() []branch.MergeID {
+	if r == nil {
+		return nil
+	}
+	return r.Overruled
 }
 
 // doubted returns the cut up to which anything may have been left out unrecorded, or nil. The receipt may be nil.

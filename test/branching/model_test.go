@@ -77,6 +77,7 @@ func TestRandomTrees(t *testing.T) {
 func growTree(t *testing.T, seed uint64) {
 	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
 	main.left, main.alone, main.owner = map[leaving]bool{}, map[*write]*state{}, main
+	main.overruled = map[overruling]bool{}
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
@@ -258,7 +259,7 @@ func (w *world) merge(m *model) {
 			if p := m.placeOf(conflict.Store, conflict.Key); w.rand.IntN(2) == 0 {
 				choice.Take, landing[p] = branch.Ours, m.current[p]
 			}
-			request.Choices = append(request.Choices, choice)
+			request.Choices, rules.overruled = append(request.Choices, choice), rules.overruled || choice.Take == branch.Theirs
 		}
 		w.t.Logf("and takes %v", request.Choices)
 		reply, rules.chosen = m.merge(request), true

@@ -39,13 +39,21 @@ type state struct {
 	left  map[leaving]bool  // those of them that a merge did not bring whole
 	alone map[*write]*state // of some unseen writes, the since without which they were joined
 	owner *model            // of an instant
+
+	overruled map[overruling]bool
+}
+
+// overruling is a branch, and the cut of a merge that brought some of it and took theirs.
+type overruling struct {
+	of    *model
+	merge *state
 }
 
 // leaving is an instant, and the cut of the merge that left some of it out.
 type leaving struct{ instant, merge *state }
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner}
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner, maps.Clone(s.overruled)}
 }
 
 func (s *state) saw(w *write) bool { return s.seen[w] && !s.unseen[w] }
@@ -64,6 +72,7 @@ type merging struct {
 	excluded            api.Store
 	combine             bool
 	chosen              bool // a choice has settled a conflict
+	overruled           bool // one has taken theirs
 	cautious            bool // see doubtful
 }
 
@@ -107,7 +116,7 @@ func (m merging) laterBases() (bases []*state) {
 			bases = append(bases, s)
 		}
 	}
-	if m.since.holds != nil || m.cautious || len(bases) > 2 {
+	if m.since.holds != nil || m.cautious || len(bases) > 2 || m.ours.overrules(bases) && m.theirs.overrules(bases) {
 		return nil
 	}
 	for _, base := range bases {
@@ -126,6 +135,19 @@ func (m merging) laterBases() (bases []*state) {
 		}
 	}
 	return bases
+}
+
+// overrules reports whether s has a choice against a branch that some bases hold, which none of them has.
+func (s *state) overrules(bases []*state) bool {
+	for o := range s.overruled {
+		holds := func(base *state) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Keys(base.holds)), func(held *state) bool { return held.owner == o.of })
+		}
+		if slices.ContainsFunc(bases, holds) && !slices.ContainsFunc(bases, func(base *state) bool { return base.overruled[o] }) {
+			return true
+		}
+	}
+	return false
 }
 
 // doubtful reports whether a later base has left out something that the sides may not have. Receipts do not
@@ -283,6 +305,16 @@ func (m merging) land(landing map[place]*write) {
 		m.theirs.seen[w] = true
 	}
 	for s := range m.ours.holds {
+		if !m.theirs.holds[s] && !m.since.holds[s] {
+			for o := range m.ours.overruled {
+				if o.of == s.owner {
+					m.theirs.overruled[o] = true
+				}
+			}
+			if m.overruled {
+				m.theirs.overruled[overruling{s.owner, cut}] = true
+			}
+		}
 		if !m.theirs.holds[s] && !m.since.holds[s] && (m.excluded != "" || m.since.holds != nil) {
 			m.theirs.left[leaving{s, cut}] = true
 		}
