@@ -13,3 +13,5 @@
 **Cost.** One more query in such a merge.
 
 **What was given up.** A fork that had changed its schema before such a merge still has these conflicts, once: take ours. Its schema at that cut could be read, but its rows are gone, and the checks for lost writes compare the base's rows.
+
+**Tried afterwards.** Only what was given up, which shows with one new table before the upgrade, and not from 0.4.0. Its case is open: `operating/D-a-fork-that-0-2-0-merged-with-a-new-table-conflicts-over-the-next`.

@@ -13,3 +13,5 @@
 **Cost.** A gap has one more field.
 
 **What was given up.** After a merge that also had an exclusion or a choice, the key is still a conflict. A gap does not say which of its keys were joined, and from a version that was left out only half of a change would land.
+
+**Tried afterwards.** Between the two merges, with a row, a file and an object: the source undid its first change, the target undid it, the first merge was reverted, or the source changed its ancestor's part. The last was refused, and the others landed just what was new. After the target's undoing, the ancestor's change still landed. All held.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`. It also checks that a later insert, update or delete is still a conflict.
 
 **Cost.** None.
+
+**Tried afterwards.** A later delete, a delete and insert of the same row, and a truncation were each still a conflict. A relative remains, as before the fix: a merge that adds two rows, removes one and drops a column cannot be reverted without a choice. With one row added it can, and the cause was not traced. Its case is open: `merges/D-revert-conflicts-if-its-merge-removed-a-keyless-row-and-dropped-a-column`.
