@@ -24,7 +24,8 @@ func (s *State) LeftOutOfMain(id branch.ID) bool {
 
 // noteReverted marks the descendants whose work a revert has taken from its target, which leaves no gap in a receipt, and the others that have that work.
 func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
-	receipts, taken := s.receipts.of[revert.Target], false
+	// Main's receipt goes when the source is reclaimed, but all that main takes is a descendant's.
+	receipts, taken := s.receipts.of[revert.Target], revert.Target == branch.Main
 	for _, of := range slices.Sorted(maps.Keys(receipts)) {
 		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool { return r.At == revert.Undoing.Before.Index })
 		if !brought || of == revert.Target || !s.descends(of, revert.Target) {
@@ -37,8 +38,13 @@ func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 			}
 		}
 	}
+	if !taken {
+		return
+	}
+	holds := func(cut *branch.Cut) bool { return cut.Index >= revert.Undoing.Before.Index }
 	for _, n := range s.branches.Values() {
-		if taken && n.parent != nil && n.Parent == revert.Target && n.view.Cut.Index >= revert.Undoing.Before.Index {
+		inherited := n.parent != nil && n.Parent == revert.Target && holds(n.view.Cut)
+		if inherited || slices.ContainsFunc(s.receipts.of[n.ID][revert.Target], func(r receipt) bool { return holds(r.Cut) }) {
 			s.markReverted(w, n.ID)
 		}
 	}
