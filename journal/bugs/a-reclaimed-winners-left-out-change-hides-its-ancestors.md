@@ -13,3 +13,5 @@
 **Test.** `A-a-reclaimed-winners-excluded-change-hides-its-ancestors` and `A-a-reclaimed-winners-declined-change-hides-its-ancestors` in `test/bugs/merges`.
 
 **Cost.** A conflict at those keys, or over the whole merge if the ancestor is gone too after an exclusion.
+
+**Tried afterwards.** It held in the [same random histories](since-loses-an-ancestors-work-that-a-third-branch-has-copied.md), few of which wait for reclaim. No scripted history aimed at it.

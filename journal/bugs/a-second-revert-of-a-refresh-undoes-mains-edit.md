@@ -11,3 +11,5 @@
 **Test.** `TestRevertingWhatAMergeWroteItselfSparesMainsEdit`, "joined, and reverted twice".
 
 **Cost.** A few bytes in a receipt for each redo.
+
+**Tried afterwards.** Chains of four and five reverts held, for rows with a key and for objects. 489 random histories with 921 reverts, run on this build and on one from before these fixes, showed no new refusal.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/A-detach-discards-reverted-work-that-a-fork-of-main-inherited`. `A-detach-discards-what-main-reverted` has an earlier fork, which must not stop it.
 
 **Cost.** A revert looks at every branch's record.
+
+**Tried afterwards.** A grandchild and a snapshot's fork stop the detach, and forks from before the merge or after the revert do not. It missed [a source that was reclaimed before the revert](detach-discards-reverted-work-whose-source-was-reclaimed.md).

@@ -15,3 +15,5 @@ and for the files, or the objects, if the merge wrote over any that another bran
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** In those cases the child's own changes conflict too, as they did before that fix, and ours lands them. The revert lists the names that the other branches wrote meanwhile, within the same 5 s.
+
+**Tried afterwards.** Five scripted histories (two moves, a grandchild, a sibling's work, redos), on rows with and without a key and on objects, all ended in the conflict. 59 random webs of files with 953 reverts held.

@@ -13,3 +13,5 @@
 **Test.** The script of this name in `test/bugs/merges`. The model of `TestRandomTrees` now predicts the conflict.
 
 **Cost.** That conflict.
+
+**Tried afterwards.** Eleven scripted histories, on rows with and without a key and on objects, had new conflicts only on top of an excluded change. The model's change is as strict by reading, and the comparison is still exact. But seeds 1 to 4 also pass with the fix taken out, so only the script guards it.

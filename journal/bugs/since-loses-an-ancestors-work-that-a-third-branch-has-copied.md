@@ -13,3 +13,5 @@
 **Cost.** That conflict, even if the ancestor wrote nothing.
 
 **What was given up.** Landing the copies. Nothing has recorded whether the ancestor changed the schema. An owed gap from the first merge would record it, but would refuse the ancestor's own merge if it had.
+
+**Tried afterwards.** About 1,200 random histories on one node, with reverts, exclusions and reclaim, showed no new lost or doubled write. One met [the conflict where nothing is skipped](since-conflicts-over-a-refresh-that-brought-nothing.md). Not tried: faults, row hosts, PostgreSQL 15, data from 0.4.0.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** That conflict.
+
+**Tried afterwards.** It held in the [same random histories](since-loses-an-ancestors-work-that-a-third-branch-has-copied.md). No scripted history aimed at it.
