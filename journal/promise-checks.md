@@ -19,6 +19,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 12, all the work | `49fb307` | 71 | 12 | 303,774 | 33, of all 33 kinds | 79 to 153 | **Broken**: 15 `conflict`, 3 `hang`, 1 `rollouts`, and with the stricter rules 6 `join`. One `discard` and one `recovery` were the checker's own. |
 | 13, all the work, with `--real --stock-limits` | `49fb307` | 72 | 9 | | 1 | 113 | **Broken**: 27 `hang`, 1 `rollouts`, 4 `recovery`, 2 `join` |
 | 14, all the work | `55e04fb` | 73 | 12 | 363,444 | 35, of all 33 kinds | 93 to 214 | **Broken**: 10 `join`, 1 `time` |
+| 15, all the work | `e8e5a3a` | 74 | 12 | 555,458 | 39, of all 33 kinds | 37 to 77 | **Broken**: 1 `whole`, 3 `conflict`, 14 `join` |
 
 ## Breaches
 
@@ -60,6 +61,10 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 14 | `join` (P33) | Seven merges with `--combine` were refused at changes that do not meet. | `D-forks-that-have-both-taken-main-cannot-combine`, whose fix came after the run began. The merges of each web were replayed, with the writes to that one cell and no faults. `55e04fb` refuses all seven, and `82276d8` lands them. |
 | 14 | `join` (P33) | Three more, in two webs, are still refused when replayed on `82276d8`. | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md) |
 | 14 | `time` (P49) | One `tine fork` took 3.2 s as a node was restarted, at a load of 126. | Not traced. The node gave up its leaderships as it stopped. Other control calls of that moment took up to 5.8 s, retries included. |
+| 15 | `whole` (P12, P27) | One listing in a mount of main showed a directory under both its old name and its new one. It overlapped the merge that renamed it, just after a node's restart. | [A listing in a mount shows part of a merge](bugs/a-listing-in-a-mount-shows-part-of-a-merge.md), whose case needs no fault. It is not proved that this was the same. |
+| 15 | `join` (P33) | In twelve webs, thirteen merges with `--combine` were refused at changes that do not meet, since "each side has taken a merge that the other lacks". Twelve came after a merge with `--exclude`, and one after reverts. | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md), by those words and histories alone. Five had `--since`, for which [the fix](bugs/forks-that-have-both-taken-main-cannot-combine.md) looks for no shared cut, so they may have another cause. |
+| 15 | `join` (P33) | One was refused since "an earlier merge left out a change to this". Its source had just reverted two merges. | Not traced |
+| 15 | `conflict` (P29) | A fork took main twice, and its merge into its parent was then refused three times: "the source has rewritten this table, and an earlier merge left changes to it out". Before the first, its web had no exclusion, revert or choice. Every server was killed during the second refresh. | Not traced. It resembles the last `conflict` of run 11. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
