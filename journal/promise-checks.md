@@ -62,8 +62,9 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 14 | `join` (P33) | Three more, in two webs, are still refused when replayed on `82276d8`. | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md) |
 | 14 | `time` (P49) | One `tine fork` took 3.2 s as a node was restarted, at a load of 126. | Not traced. The node gave up its leaderships as it stopped. Other control calls of that moment took up to 5.8 s, retries included. |
 | 15 | `whole` (P12, P27) | One listing in a mount of main showed a directory under both its old name and its new one. It overlapped the merge that renamed it, just after a node's restart. | [A listing in a mount shows part of a merge](bugs/a-listing-in-a-mount-shows-part-of-a-merge.md), whose case needs no fault. It is not proved that this was the same. |
-| 15 | `join` (P33) | In twelve webs, thirteen merges with `--combine` were refused at changes that do not meet, since "each side has taken a merge that the other lacks". Twelve came after a merge with `--exclude`, and one after reverts. | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md), by those words and histories alone. Five had `--since`, for which [the fix](bugs/forks-that-have-both-taken-main-cannot-combine.md) looks for no shared cut, so they may have another cause. |
-| 15 | `join` (P33) | One was refused since "an earlier merge left out a change to this". Its source had just reverted two merges. | Not traced |
+| 15 | `join` (P33) | Six merges with `--combine` were refused at changes that do not meet, since "each side has taken a merge that the other lacks". | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md). Each is refused when replayed as for run 14, on `e8e5a3a`. Five land without their web's exclusions, and one without its reverts. |
+| 15 | `join` (P33) | Seven more were refused in those words. | Not traced to a case, though the words suggested that one. Six are still refused when replayed without exclusions. Five of them have `--since`, for which [the fix](bugs/forks-that-have-both-taken-main-cannot-combine.md) looks for no shared cut, and the sixth lands once no earlier merge has `--since` either. The seventh lands when replayed. |
+| 15 | `join` (P33) | One was refused since "an earlier merge left out a change to this". Its source had just reverted two merges. | Not traced to a case. It is refused when replayed, and lands without the reverts. |
 | 15 | `conflict` (P29) | A fork took main twice, and its merge into its parent was then refused three times: "the source has rewritten this table, and an earlier merge left changes to it out". Before the first, its web had no exclusion, revert or choice. Every server was killed during the second refresh. | Not traced. It resembles the last `conflict` of run 11. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
