@@ -14,3 +14,5 @@ Skipping busy rows would let a rehearsal trip over Tine's views if their holder 
 **Not covered.** Such a statement still waits for an open transaction that has altered another table. So two transactions that each alter a table and then run one can deadlock.
 
 **Tried afterwards.** Three sessions dropped schemas beside four that migrated, with no deadlock. But the drops [starved](dropping-a-schema-waits-for-as-long-as-other-migrations-overlap.md), which is mended. At `REPEATABLE READ` they failed with `40001`, as they did before.
+
+**Open again.** The race then met `40P01` once more, in a full run of the tests on `2611179`, which has that mend. The other party was not recorded, so the cause is not known. The case is unchanged, and is marked as open, though it passes in most runs.
