@@ -20,27 +20,31 @@ var claims sync.Map
 // Address returns a host:port that is free now, and that no running process has been given before.
 func Address() (address string, err error) {
 	for range 1000 {
-		address = fmt.Sprintf("127.0.0.1:%d", first+rand.IntN(count))
+		port := first + rand.IntN(count)
+		address = fmt.Sprintf("127.0.0.1:%d", port)
 		var claim net.Listener
 		claim, err = net.Listen("unix", "@tine-port-"+address)
 		if err != nil {
 			continue
 		}
 		claims.Store(address, claim)
-		if err = try(address); err == nil {
+		if err = try(port); err == nil {
 			return address, nil
 		}
 	}
 	return "", fmt.Errorf("no free loopback port: %w", err)
 }
 
-// try listens for a moment. A child that was started meanwhile would hold the port until it had run its program.
-func try(address string) error {
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	listener, err := net.Listen("tcp", address)
+// try binds the port as a server would, and does not listen. A child that starts meanwhile has a copy of
+// the socket for a moment, and one that listened would keep the real server out.
+func try(port int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer syscall.Close(socket)
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
 }
