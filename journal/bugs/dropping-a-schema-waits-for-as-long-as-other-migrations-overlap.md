@@ -10,4 +10,4 @@
 
 **Test.** The script of this name in `test/bugs/main`.
 
-**Cost.** None known. A migration that rolls back leaves the old rows, so a stream of overlapping ones that all roll back can still keep it waiting.
+**Cost.** None known. A migration that rolls back leaves the old rows, so a stream of overlapping ones that all roll back [could still keep it waiting](dropping-a-schema-waits-for-as-long-as-migrations-roll-back.md).

@@ -11,8 +11,15 @@ Skipping busy rows would let a rehearsal trip over Tine's views if their holder 
 
 **Test.** `test/bugs/main/C-dropping-two-unrelated-schemas-on-main-deadlocks`, which is a race, and `C-dropping-a-schema-deadlocks-with-a-migration-of-other-tables`, which is none.
 
-**Not covered.** Such a statement still waits for an open transaction that has altered another table. So two transactions that each alter a table and then run one can deadlock.
+**Not covered.** An `ALTER` of a type still waits for an open transaction that has altered another table. So two transactions that each alter a table and then run one can deadlock.
 
 **Tried afterwards.** Three sessions dropped schemas beside four that migrated, with no deadlock. But the drops [starved](dropping-a-schema-waits-for-as-long-as-other-migrations-overlap.md), which is mended. At `REPEATABLE READ` they failed with `40001`, as they did before.
 
-**Open again.** The race then met `40P01` once more, in a full run of the tests on `2611179`, which has that mend. The other party was not recorded, so the cause is not known. The case is unchanged, and is marked as open, though it passes in most runs.
+**Open again.** The race then met `40P01` once more, in a full run of the tests on `2611179`, which has that mend. The other party was not recorded.
+
+**Second cause.** With four sessions, 3 of 49 drops failed, each with the same report. One had the lock on eras, and waited for a row of `pg_depend`. The other, whose rehearsal had held that row and was over, waited for the lock.
+The first fix took the rows in a block of their own, so as to give them back. When that subtransaction ends well, PostgreSQL has whoever wants such a row wait for the top transaction, and the rehearsal's rollback does not wake it.
+
+**Second fix.** The rehearsal's own subtransaction takes the rows. If one is busy, `tine.rehearse_ddl` rolls back and begins again. None of 332 drops then failed. The original case has lost its mark.
+
+**Second test.** `C-dropping-a-schema-deadlocks-with-a-migration-that-has-changed-a-type`, which is no race.

@@ -284,7 +284,7 @@ BEGIN
     PERFORM tine.admit_ddl();
     PERFORM set_config('tine.plan', '', true), set_config('tine.findings', '', true);
     IF tine.rehearsing() THEN
-        PERFORM tine.loosen();
+        PERFORM tine.loosen(TG_TAG);
         RETURN;
     END IF;
     IF tine.passes_readers(TG_TAG) AND NOT starts_with(session_user, 'tine_branch') AND NOT tine.own_ddl() THEN

@@ -77,6 +77,7 @@ DECLARE
     step pg_catalog.jsonb;
     statement pg_catalog.text;
     finding pg_catalog.text;
+    again pg_catalog.jsonb;
     findings pg_catalog.jsonb := '[]';
 BEGIN
     IF pg_catalog.starts_with(plan, '[') IS NOT TRUE THEN
@@ -85,36 +86,63 @@ BEGIN
     PERFORM pg_catalog.set_config('tine.plan', '', true);
     FOR step IN SELECT pg_catalog.jsonb_array_elements(plan::pg_catalog.jsonb) LOOP
         statement := pg_catalog.jsonb_object_field_text(step, 'rehearsal');
-        BEGIN
-            IF statement IS NOT NULL THEN
-                PERFORM pg_catalog.set_config('tine.step', step::pg_catalog.text, true);
+        again := '{}';
+        WHILE statement IS NOT NULL LOOP
+            BEGIN
+                PERFORM pg_catalog.set_config('tine.step', pg_catalog.jsonb_concat(step, again)::pg_catalog.text, true);
                 EXECUTE statement;
                 RAISE SQLSTATE 'TN0R1' USING DETAIL = '{}';
-            END IF;
-        EXCEPTION WHEN SQLSTATE 'TN0R1' THEN
-            GET STACKED DIAGNOSTICS finding = PG_EXCEPTION_DETAIL;
-            step := pg_catalog.jsonb_concat(step, finding::pg_catalog.jsonb);
-        WHEN OTHERS THEN
-            IF pg_catalog.int4eq(pg_catalog.jsonb_array_length(plan::pg_catalog.jsonb), 1) THEN
-                RAISE; -- the statement's own error, with no mention of Tine's views
-            END IF;
-        END;
+            EXCEPTION WHEN SQLSTATE 'TN0R1' THEN
+                GET STACKED DIAGNOSTICS finding = PG_EXCEPTION_DETAIL;
+                step := pg_catalog.jsonb_concat(step, finding::pg_catalog.jsonb);
+                EXIT;
+            WHEN SQLSTATE 'TN0R2' THEN -- see tine.loosen
+                GET STACKED DIAGNOSTICS finding = PG_EXCEPTION_DETAIL;
+                again := finding::pg_catalog.jsonb;
+            WHEN OTHERS THEN
+                IF pg_catalog.jsonb_object_field_text(again, 'hasty')::pg_catalog.bool THEN
+                    again := pg_catalog.jsonb_concat(again, '{"hasty": false}');
+                ELSIF pg_catalog.int4eq(pg_catalog.jsonb_array_length(plan::pg_catalog.jsonb), 1) THEN
+                    RAISE; -- the statement's own error, with no mention of Tine's views
+                ELSE
+                    EXIT;
+                END IF;
+            END;
+        END LOOP;
         findings := pg_catalog.jsonb_concat(findings, step);
     END LOOP;
     PERFORM pg_catalog.set_config('tine.findings', findings::pg_catalog.text, true);
 END $$;
 
--- Lets a rehearsal ignore the live views, which it then neither trips over nor locks.
-CREATE OR REPLACE FUNCTION tine.loosen() RETURNS void
+DROP FUNCTION IF EXISTS tine.loosen();
+-- Lets a rehearsal ignore the live views, which it then neither trips over nor locks, by deleting their rows of pg_depend.
+--
+-- Unrelated DDL deletes some of the same rows, in its own order. So if one is busy the rehearsal is rolled back, and the next waits
+-- for it with none. No inner block may take them: once it had ended, whoever wanted one would wait for the whole transaction.
+-- Before it waits, a DROP is tried in haste without the busy rows. If it needs one, it meets their holder and fails.
+CREATE OR REPLACE FUNCTION tine.loosen(tag text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_tidscan = on AS $$
 DECLARE
-    named CONSTANT jsonb := nullif(current_setting('tine.step')::jsonb -> 'named', 'null');
+    step CONSTANT jsonb := current_setting('tine.step');
+    named CONSTANT jsonb := nullif(step -> 'named', 'null');
+    hasty CONSTANT bool := step @> '{"hasty": true}';
     target regclass;
     ties tid[];
-    first_ties tid[];
-    busy tid;
+    first_ties tid[] := step ->> 'first_ties';
+    busy tid := step ->> 'busy';
 BEGIN
     PERFORM set_config('deadlock_timeout', '10s', true); -- a cascade can lock a partition before its table: see tine.exclude_readers
+    IF hasty THEN
+        PERFORM set_config('lock_timeout', '100ms', true);
+    ELSIF busy IS NOT NULL THEN
+        PERFORM set_config('tine.step', (step - 'busy')::text, true); -- the user's event triggers may run DDL too
+        BEGIN
+            PERFORM FROM ONLY pg_depend WHERE ctid = busy FOR UPDATE;
+            RAISE SQLSTATE 'TN000';
+        EXCEPTION WHEN SQLSTATE 'TN000' THEN
+            PERFORM pg_sleep(pg_backend_pid() % 16 / 1000.0); -- lest two keep meeting
+        END;
+    END IF;
     -- The statement would wait for this lock anyway, while its holder replaced the view.
     FOR target IN SELECT relation FROM tine.tables JOIN pg_class c ON c.oid = relation WHERE named ? relation::text AND relkind <> 'm' ORDER BY id LOOP
         BEGIN
@@ -123,28 +151,17 @@ BEGIN
             NULL; -- it has been dropped or renamed, which the statement will find for itself
         END;
     END LOOP;
-    -- Unrelated DDL deletes some of the same rows, in its own order. So this takes all or none, and waits with none.
+    ties := CASE WHEN step -> 'retypes' = 'true' THEN tine.note_holds() END;
+    ties := ties || ARRAY(SELECT ctid FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
+        SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
+        WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text))));
+    DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT ctid FROM ONLY pg_depend WHERE ctid = ANY (ties) FOR UPDATE SKIP LOCKED));
     -- It waits only for the rows that it first found, since each migration leaves new ones for the next to hold.
-    LOOP
-        BEGIN
-            ties := CASE WHEN current_setting('tine.step')::jsonb -> 'retypes' = 'true' THEN tine.note_holds() END;
-            ties := ties || ARRAY(SELECT ctid FROM ONLY pg_depend WHERE classid = 'pg_rewrite'::regclass AND deptype = 'n' AND objid = ANY (ARRAY(
-                SELECT r.oid FROM tine.tables t JOIN pg_rewrite r ON ev_class = to_regclass('tine_rows.l' || t.id)
-                WHERE relation IS NOT NULL AND (named IS NULL OR named ? relation::text))));
-            DELETE FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT ctid FROM ONLY pg_depend WHERE ctid = ANY (ties) FOR UPDATE SKIP LOCKED));
-            first_ties := coalesce(first_ties, ties);
-            SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT unnest(ties) INTERSECT SELECT unnest(first_ties)));
-            EXIT WHEN NOT FOUND;
-            RAISE SQLSTATE 'TN000'; -- each block's rollback frees its rows
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN NULL;
-        END;
-        BEGIN
-            PERFORM FROM ONLY pg_depend WHERE ctid = busy FOR UPDATE;
-            RAISE SQLSTATE 'TN000';
-        EXCEPTION WHEN SQLSTATE 'TN000' THEN
-            PERFORM pg_sleep(pg_backend_pid() % 16 / 1000.0); -- lest two keep meeting
-        END;
-    END LOOP;
+    first_ties := coalesce(first_ties, ties);
+    SELECT ctid INTO busy FROM ONLY pg_depend WHERE ctid = ANY (ARRAY(SELECT unnest(ties) INTERSECT SELECT unnest(first_ties)));
+    IF FOUND AND NOT hasty THEN
+        RAISE SQLSTATE 'TN0R2' USING DETAIL = jsonb_build_object('busy', busy, 'first_ties', first_ties::text, 'hasty', tag ^@ 'DROP');
+    END IF;
 END $$;
 
 -- Ends a rehearsal, with what the catalogs now say of types, and of the tables that it has locked.
