@@ -59,20 +59,17 @@ func (f *Files) ReadDir(ctx context.Context, path string) ([]fs.FileInfo, error)
 	return infos, nil
 }
 
-func (f *Files) list(ctx context.Context, dir string) (files []*filewire.File, err error) {
+func (f *Files) list(ctx context.Context, dir string) ([]*filewire.File, error) {
 	if f.cache.usable() {
 		return f.cache.list(ctx, dir)
 	}
-	for request := (filewire.ListRequest{Dir: dir}); ; request.After = files[len(files)-1].Name {
-		page, err := filewire.Call(ctx, f.session, filewire.ListCall, request)
-		if err != nil {
-			return nil, err
-		}
-		files = append(files, page.Files...)
-		if !page.More {
-			return files, nil
-		}
+	all, err := filewire.ListAll(filewire.ListRequest{Dir: dir}, true, func(request filewire.ListRequest) (*filewire.ListReply, error) {
+		return filewire.Call(ctx, f.session, filewire.ListCall, request)
+	})
+	if err != nil {
+		return nil, err
 	}
+	return all.Files, nil
 }
 
 // ReadFile returns a file's contents.

@@ -155,7 +155,7 @@ func (d *Door) list(ctx context.Context, access branch.Access, request *filewire
 	if err != nil {
 		return nil, err
 	}
-	reply := &filewire.ListReply{Files: make([]*filewire.File, len(page.Items)), More: page.More, Inherited: page.Inherited}
+	reply := &filewire.ListReply{Files: make([]*filewire.File, len(page.Items)), More: page.More, Inherited: page.Inherited, Marks: page.Marks}
 	for i, item := range page.Items {
 		reply.Files[i] = d.sealer.file(item.Name, item.Entry)
 	}

@@ -24,7 +24,7 @@ const (
 type Listing struct {
 	Entries []Entry
 	Subdirs int
-	shared  bool // with other branches, so it must be copied before a change
+	shared  bool // with other branches or with a reader, so it must be copied before a change
 }
 
 // Entry is one name in a Listing.
@@ -44,6 +44,21 @@ func compareEntry(e Entry, cookie uint64, name string) int {
 
 func (l *Listing) search(cookie uint64, name string) (int, bool) {
 	return slices.BinarySearchFunc(l.Entries, cookie, func(e Entry, cookie uint64) int { return compareEntry(e, cookie, name) })
+}
+
+// Freeze keeps the listing as it is. The cache makes its changes in a copy.
+func (l *Listing) Freeze() {
+	if !l.shared { // or others may be reading the field
+		l.shared = true
+	}
+}
+
+// Digest is the same for listings of the same names.
+func (l *Listing) Digest() (sum uint64) {
+	for _, e := range l.Entries {
+		sum += e.Cookie
+	}
+	return sum
 }
 
 // After returns the entries whose cookies are greater.
@@ -158,25 +173,17 @@ func (c *Cache) List(ctx context.Context, dir string, whole bool) (*Listing, err
 
 // fetchListing asks a door, inside slowly, and shares the answer if that is inherited. Whole is as in List.
 func (c *Cache) fetchListing(ctx context.Context, request filewire.ListRequest, whole bool, slowly func(func())) (*Listing, error) {
-	l := &Listing{shared: c.Branch.Base.Parent != 0}
-	for more := true; more; {
-		var page *filewire.ListReply
-		var err error
+	all, err := filewire.ListAll(request, whole, func(request filewire.ListRequest) (page *filewire.ListReply, err error) {
 		slowly(func() { page, err = filewire.Call(ctx, c.Session, filewire.ListCall, request) })
-		if err != nil {
-			return nil, err
-		}
-		more = page.More
-		if more && !whole {
-			return nil, nil
-		}
-		l.shared = l.shared && page.Inherited
-		l.Entries = slices.Grow(l.Entries, len(page.Files))
-		for _, file := range page.Files {
-			l.Entries = append(l.Entries, Entry{cookieOf(file.Name), file})
-			l.Subdirs += subdirs(file)
-			request.After = file.Name
-		}
+		return page, err
+	})
+	if all == nil {
+		return nil, err
+	}
+	l := &Listing{Entries: make([]Entry, len(all.Files)), shared: c.Branch.Base.Parent != 0 && all.Inherited}
+	for i, file := range all.Files {
+		l.Entries[i] = Entry{cookieOf(file.Name), file}
+		l.Subdirs += subdirs(file)
 	}
 	slices.SortFunc(l.Entries, func(a, b Entry) int { return compareEntry(a, b.Cookie, b.File.Name) })
 	// Removing an empty directory changes no entry of its own, so main's history would not show it.

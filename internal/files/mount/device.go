@@ -54,7 +54,7 @@ var sharedOptions = fuse.MountOptions{
 	MaxBackground:        64,
 	EnableLocks:          true,
 	EnableSymlinkCaching: true,
-	ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_NO_OPENDIR_SUPPORT | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
+	ExtraCapabilities:    fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_READDIRPLUS_AUTO,
 	DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 }
 

@@ -44,6 +44,8 @@ type fileSystem struct {
 	opened map[*node]bool
 	edited map[*node]bool // those with a draft
 
+	readers *dirReaders
+
 	unsent    int64 // bytes in drafts
 	losses    losses
 	temporary bool // as in Request
@@ -84,7 +86,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), host: h, lastID: root.id, temporary: r.Temporary,
 		nodes: map[uint64]*node{root.id: root}, paths: map[string]*node{"": root}, inodes: map[uint64]*node{},
 		unborn: map[*node]bool{}, opened: map[*node]bool{}, edited: map[*node]bool{},
-		streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{},
+		streaks: map[uint32]*streak{}, gitIndexes: map[string]*gitIndex{}, readers: newDirReaders(),
 		claims: map[*locks]filewire.Claim{}, kernel: kernelCache{guards: map[*node]time.Time{}, stale: map[uint64][]*staleNames{}},
 	}
 	m.scan.at, m.scan.errands = r, map[*node]*errand{}

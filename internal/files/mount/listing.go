@@ -9,11 +9,6 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// OpenDir declines, after which the kernel opens directories by itself and caches their entries.
-func (*fileSystem) OpenDir(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
-	return fuse.ENOSYS
-}
-
 func (m *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return m.readDir(in, func(entry fuse.DirEntry, _ *filewire.File) bool { return out.AddDirEntry(entry) })
 }
@@ -21,8 +16,7 @@ func (m *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 // readDir passes add each entry from the offset on, until it has no more room. The dots have no file.
 func (m *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.File) bool) fuse.Status {
 	dir := m.nodes[in.NodeId]
-	dir.listed = true
-	l, err := m.listingToRead(dir, in.Offset == 0)
+	l, err := m.listingToRead(dir, m.readers.open[in.Fh], in.Offset == 0)
 	if err != nil {
 		return m.status(err)
 	}
@@ -32,12 +26,7 @@ func (m *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.
 			add(fuse.DirEntry{Name: ".."[:cookie], Mode: fuse.S_IFDIR, Ino: n.file.Inode, Off: cookie}, nil)
 		}
 	}
-	rest := l.After(in.Offset)
-	dir.listing = l
-	if len(rest) == 0 && in.Offset > 0 {
-		dir.listing = nil
-	}
-	for _, e := range rest {
+	for _, e := range l.After(in.Offset) {
 		if !add(fuse.DirEntry{Name: e.File.Name, Mode: unixMode(e.File.Mode), Ino: e.File.Inode, Off: e.Cookie}, e.File) {
 			break
 		}
@@ -45,18 +34,28 @@ func (m *fileSystem) readDir(in *fuse.ReadIn, add func(fuse.DirEntry, *filewire.
 	return fuse.OK
 }
 
-func (m *fileSystem) listingToRead(dir *node, fromStart bool) (*filecache.Listing, error) {
+func (m *fileSystem) listingToRead(dir *node, r *dirReader, fromStart bool) (*filecache.Listing, error) {
 	if fromStart {
+		m.readers.rewind(r)
 		_ = m.bearAll(dir) // their writers hear of a failure
 	}
-	if dir.nameless {
-		return &filecache.Listing{}, nil
+	if r.listing != nil {
+		return r.listing, nil
+	}
+	l, err := m.currentListing(dir)
+	if err != nil {
+		return nil, err
+	}
+	m.readers.drop(r) // two threads may have begun on one descriptor
+	return l, m.readers.hold(r, l)
+}
+
+func (m *fileSystem) currentListing(dir *node) (*filecache.Listing, error) {
+	if err := m.refresh(dir); err != nil || dir.nameless {
+		return &filecache.Listing{}, err
 	}
 	if l := m.cache.Cached(dir.path); l != nil {
 		return l, nil
-	}
-	if !fromStart && dir.listing != nil {
-		return dir.listing, nil
 	}
 	m.cache.BeginAsking()
 	defer m.cache.Wire.RUnlock()

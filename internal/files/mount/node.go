@@ -32,10 +32,9 @@ type node struct {
 	removed bool
 	scratch *os.File
 
-	listing         *filecache.Listing // that the kernel is part of the way through
-	links           uint32             // of a directory, counted when its Changed was counted
-	counted         int64
-	listed, scouted bool // at some time
+	links   uint32 // of a directory, counted when its Changed was counted
+	counted int64
+	scouted bool // at some time
 
 	// What the kernel has. Its pages are of version paged, or older.
 	version, paged uint64

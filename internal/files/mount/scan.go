@@ -59,11 +59,8 @@ func (m *fileSystem) scout(dir *node, name string) {
 		})
 		close(back)
 	}
-	at, path, size, listed := s.at, dir.path, (len(l.Entries)+2)*entryRoom, dir.listed
+	at, path, size := s.at, dir.path, (len(l.Entries)+2)*entryRoom
 	m.Unlocked(func() {
-		if listed { // or the kernel answers the scout itself
-			_ = m.device.forgetListing(dir.id)
-		}
 		if !m.host.scouts.send(listErrand, at, path, size, done) {
 			done(true)
 		}

@@ -53,7 +53,16 @@ type Item struct {
 type Page struct {
 	Items     []Item
 	More      bool
-	Inherited bool // the branch has changed nothing in it
+	Inherited bool           // the branch has changed nothing in it
+	Marks     filewire.Marks // if there are other pages
+}
+
+func marksOf(r index.Reader, dir string) filewire.Marks {
+	mark := func(key string) [2]uint64 {
+		stamp := r.Get(index.Files, key).Stamp
+		return [2]uint64{uint64(stamp.Branch), uint64(stamp.From)}
+	}
+	return filewire.Marks{Merged: mark(writtenKey), Named: mark(timesKey(dir))}
 }
 
 // List returns the entries of dir that come after a name, in byte order.
@@ -68,6 +77,9 @@ func (t *Tree) List(ctx context.Context, view *branch.View, dir, after string) (
 		}
 		// A scan does not show removals, but each sets the directory's times.
 		page = Page{Inherited: inherited(r.Get(index.Files, Key(dir))) && inherited(r.Get(index.Files, timesKey(dir)))}
+		if after != "" {
+			page.Marks = marksOf(r, dir)
+		}
 		from, to := entryRange(dir, after)
 		size := 0
 		for record := range r.Scan(index.Files, from, to) {
@@ -77,7 +89,7 @@ func (t *Tree) List(ctx context.Context, view *branch.View, dir, after string) (
 				last := &page.Items[len(page.Items)-1]
 				last.Entry = withTimes(last.Entry, record.Entry)
 			case size >= pageSize:
-				page.More = true
+				page.More, page.Marks = true, marksOf(r, dir)
 				return nil
 			default:
 				page.Items = append(page.Items, Item{name, record.Entry})

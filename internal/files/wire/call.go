@@ -73,7 +73,8 @@ type ListReply struct {
 	Files []*File `cbor:"1,keyasint,omitempty"`
 	More  bool    `cbor:"2,keyasint,omitempty"`
 	// Inherited means that the page is exactly as in the branch's Base.
-	Inherited bool `cbor:"3,keyasint,omitempty"`
+	Inherited bool  `cbor:"3,keyasint,omitempty"`
+	Marks     Marks `cbor:"4,keyasint,omitzero"` // of a directory that takes several pages
 }
 
 // ReadRequest asks for at most MaxWrite bytes of one extent of a File.

@@ -1,0 +1,39 @@
+package filewire
+
+import "github.com/tinedb/tine/internal/branch"
+
+// maxListings is how often a listing is begun before merges are taken to be too frequent for it.
+const maxListings = 10
+
+// Marks tell whether a merge can have changed a directory's names between two pages: both then differ.
+type Marks struct {
+	Merged [2]uint64 `cbor:"1,keyasint"` // changes with each merge of files
+	Named  [2]uint64 `cbor:"2,keyasint"` // changes with the directory's names
+}
+
+// ListAll joins the pages of a directory, and begins again if a merge comes between them.
+// Unless whole is set, it gives up on one that takes more than a page, and returns nil.
+func ListAll(request ListRequest, whole bool, call func(ListRequest) (*ListReply, error)) (*ListReply, error) {
+	for range maxListings {
+		all, err := call(request)
+		if err != nil || all.More && !whole {
+			return nil, err
+		}
+		for next := request; all.More; {
+			next.After = all.Files[len(all.Files)-1].Name
+			page, err := call(next)
+			if err != nil {
+				return nil, err
+			}
+			if page.Marks.Merged != all.Marks.Merged && page.Marks.Named != all.Marks.Named {
+				break
+			}
+			all.Files, all.More, all.Marks = append(all.Files, page.Files...), page.More, page.Marks
+			all.Inherited = all.Inherited && page.Inherited
+		}
+		if !all.More {
+			return all, nil
+		}
+	}
+	return nil, branch.ErrBusy.Withf("merges keep changing %q while it is listed; try again, or list it in a fork", request.Dir)
+}
