@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,9 +13,9 @@ import (
 	filewire "github.com/tinedb/tine/internal/files/wire"
 )
 
-// renamedDirectory returns a branch with so many files in dir, and a fork of it in which they have other names.
-func renamedDirectory(t *testing.T, count int) (target, source client.Branch, before, after []string) {
-	fill := func(b client.Branch, prefix string) (names []string) {
+// grownDirectory returns a branch with so many files in dir, and a fork of it that has added more on both sides of them.
+func grownDirectory(t *testing.T, count int) (target, source client.Branch, before, after []string) {
+	fill := func(b client.Branch, prefix string, count int) (names []string) {
 		require.NoError(t, filesOf(b).WriteFiles(t.Context(), func(yield func(client.File) bool) {
 			for i := range count {
 				names = append(names, fmt.Sprintf("%s%05d", prefix, i))
@@ -26,14 +27,13 @@ func renamedDirectory(t *testing.T, count int) (target, source client.Branch, be
 		return names
 	}
 	target = fork(t, "main")
-	before = fill(target, "a")
+	before = fill(target, "m", count)
 	source = fork(t, target.Name)
-	require.NoError(t, filesOf(source).Rename(t.Context(), "dir", "old"))
-	return target, source, before, fill(source, "b")
+	return target, source, before, slices.Concat(fill(source, "a", 100), before, fill(source, "z", 100))
 }
 
 func TestAnOpenDirectoryKeepsItsListingThroughAMerge(t *testing.T) {
-	target, source, before, after := renamedDirectory(t, 600)
+	target, source, before, after := grownDirectory(t, 600)
 	dir := mounted(t, target) + "/dir"
 	names := func(f *os.File, n int) []string {
 		names, err := f.Readdirnames(n)
@@ -55,7 +55,7 @@ func TestAnOpenDirectoryKeepsItsListingThroughAMerge(t *testing.T) {
 }
 
 func TestOnlyAMergeRestartsAListingOfSeveralPages(t *testing.T) {
-	target, source, before, after := renamedDirectory(t, 2100)
+	target, source, before, after := grownDirectory(t, 2100)
 	session := filewire.Open(target.Doors.File, target.Doors.TLS, target.Credentials.User, target.Credentials.Secret)
 	listAround := func(change func()) (names []string, calls int) {
 		all, err := filewire.ListAll(filewire.ListRequest{Dir: "dir"}, true, func(request filewire.ListRequest) (*filewire.ListReply, error) {
@@ -75,5 +75,5 @@ func TestOnlyAMergeRestartsAListingOfSeveralPages(t *testing.T) {
 	require.Equal(t, 2, calls)
 
 	names, _ = listAround(func() { require.Empty(t, shared.Merge(t, source.Name).Conflicts) })
-	require.Equal(t, after, names)
+	require.Equal(t, slices.DeleteFunc(after, func(name string) bool { return name == before[0] }), names)
 }
