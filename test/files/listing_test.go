@@ -59,7 +59,8 @@ func TestOnlyAMergeRestartsAListingOfSeveralPages(t *testing.T) {
 	session := filewire.Open(target.Doors.File, target.Doors.TLS, target.Credentials.User, target.Credentials.Secret)
 	listAround := func(change func()) (names []string, calls int) {
 		all, err := filewire.ListAll(filewire.ListRequest{Dir: "dir"}, true, func(request filewire.ListRequest) (*filewire.ListReply, error) {
-			if calls++; calls == 2 {
+			calls++
+			if calls == 2 {
 				change()
 			}
 			return filewire.Call(t.Context(), session, filewire.ListCall, request)

@@ -66,7 +66,8 @@ func (all *dirReaders) hold(r *dirReader, l *filecache.Listing) error {
 	}
 	l.Freeze()
 	r.listing, r.place = l, all.holding.PushBack(r)
-	if all.users[l]++; all.users[l] == 1 {
+	all.users[l]++
+	if all.users[l] == 1 {
 		all.held += len(l.Entries)
 	}
 	return nil
@@ -79,7 +80,8 @@ func (all *dirReaders) drop(r *dirReader) {
 	}
 	all.holding.Remove(r.place)
 	r.listing, r.place = nil, nil
-	if all.users[l]--; all.users[l] == 0 {
+	all.users[l]--
+	if all.users[l] == 0 {
 		delete(all.users, l)
 		all.held -= len(l.Entries)
 	}
