@@ -58,6 +58,7 @@ func nodeFlags(flags *pflag.FlagSet) (load func() (node.Config, error)) {
 	// See node.Config.Insecure for what this gains, and why it is off.
 	flags.BoolVar(&c.Insecure, "insecure", false, "listen beyond loopback without TLS")
 	flags.StringVar(&c.Restore, "restore", "", "found the cluster from this `file` of 'tine backup', if the directory is empty")
+	flags.BoolVar(&c.StandinsCopied, "standins-copied", false, "with --restore of a backup from before 0.5.0: the stand-ins are its copies, and not the live ones")
 	flags.StringVar(&c.LogFormat, "log-format", "", "text or json (default text)")
 	flags.StringVar(&c.LogLevel, "log-level", "", "debug, info, warn or error (default info)")
 	flags.StringVar(&c.Database, "database", "", "the PostgreSQL `URL`")

@@ -44,6 +44,8 @@ type Store struct {
 	Guard func(context.Context) error
 	// GuardDeletes is a Guard that relies on no earlier look.
 	GuardDeletes func(context.Context) error
+	// GuardPuts, if set before use, must let each blob be stored.
+	GuardPuts func(context.Context) error
 
 	driver  Driver
 	cache   *otter.Cache[span, []byte] // verified
@@ -154,6 +156,11 @@ func (s *Store) put(ctx context.Context, driver Driver, id ID, stored []byte) er
 	seal(id, stored)
 	if err := s.guard(ctx); err != nil {
 		return err
+	}
+	if s.GuardPuts != nil {
+		if err := s.GuardPuts(ctx); err != nil {
+			return err
+		}
 	}
 	if err := driver.Put(ctx, id, stored); err != nil {
 		return fmt.Errorf("storing blob %s: %w", id, err)

@@ -8,7 +8,7 @@ import (
 	"github.com/tinedb/tine/internal/consensus"
 )
 
-// LeftOutOfMain reports whether merges into main have left out something that a branch or its ancestors wrote, or reverts have taken it back. No later merge offers that.
+// LeftOutOfMain reports whether merges into main have left out something that a branch or its ancestors wrote or took, or reverts have taken it back. No later merge offers that.
 // It takes a merge that did not record what it left out for one that has.
 func (s *State) LeftOutOfMain(id branch.ID) bool {
 	for n := s.node(id); n != nil; n = n.parent {
@@ -19,6 +19,29 @@ func (s *State) LeftOutOfMain(id branch.ID) bool {
 			return true
 		}
 	}
+	n := s.node(id)
+	return n != nil && s.tookWhatMainLacks(now(&n.view).Cuts())
+}
+
+// tookWhatMainLacks reports whether main has a gap in some branch's work where a lineage that took that work has none like it.
+func (s *State) tookWhatMainLacks(layers []*branch.Cut) bool {
+	for _, layer := range layers[:len(layers)-1] {
+		for of := range s.receipts.of[layer.Branch] {
+			took, mains := s.receipts.latest(layers, of), s.receipts.of[branch.Main][of]
+			if took == nil || len(mains) == 0 {
+				continue
+			}
+			for _, gap := range mains[len(mains)-1].Gaps.Where(branch.Omission.Lost) {
+				part, taken := gap.Within(branch.Gap{To: took.Cut})
+				if taken && !slices.ContainsFunc(took.Gaps, func(own branch.Gap) bool {
+					_, overlaps := own.Within(part)
+					return overlaps && own.Of.Lost() && (own.Of.All || !gap.Of.All)
+				}) {
+					return true
+				}
+			}
+		}
+	}
 	return false
 }
 
@@ -27,8 +50,11 @@ func (s *State) noteReverted(w consensus.Writer, revert *Merge) {
 	// Main's receipt goes when the source is reclaimed, but all that main takes is a descendant's.
 	receipts, taken := s.receipts.of[revert.Target], revert.Target == branch.Main
 	for _, of := range slices.Sorted(maps.Keys(receipts)) {
-		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool { return r.At == revert.Undoing.Before.Index })
-		if !brought || of == revert.Target || !s.descends(of, revert.Target) {
+		brought := slices.ContainsFunc(receipts[of], func(r receipt) bool {
+			mayDescend := !s.isForeign(r) || !r.Sure && s.node(of) == nil // an earlier release did not record it
+			return r.At == revert.Undoing.Before.Index && mayDescend
+		})
+		if !brought || of == revert.Target {
 			continue
 		}
 		taken = true

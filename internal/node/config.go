@@ -35,6 +35,8 @@ type Config struct {
 	LogFormat string `toml:"log_format"` // text or json
 	LogLevel  string `toml:"log_level"`
 
+	StandinsCopied bool `toml:"standins_copied"` // they were copied with Restore, which one from before 0.5.0 cannot tell
+
 	Database string `toml:"database"` // a PostgreSQL URL
 	Files    string `toml:"files"`    // a drivers.Open URL
 	Objects  string `toml:"objects"`  // a drivers.Open URL

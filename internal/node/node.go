@@ -180,7 +180,7 @@ func (n *node) openStores(ctx context.Context) error {
 		n.onStop(func() { _ = store.Close() })
 		n.blobs[space], opened[space] = store, driver
 		if set, ok := driver.(*drivers.Replicas); ok {
-			standins = append(standins, guardStandins(store, set))
+			standins = append(standins, n.guardStandins(store, set, secret))
 		}
 	}
 	n.sizeCaches(1)
@@ -210,7 +210,7 @@ func (n *node) openStores(ctx context.Context) error {
 	if err := n.install(ctx); err != nil {
 		return err
 	}
-	return n.claimStandins(ctx, standins, secret) // only now, since a cluster that the database refuses must leave no mark
+	return n.claimStandins(ctx, standins) // only now, since a cluster that the database refuses must leave no mark
 }
 
 func (n *node) startProtocols(ctx context.Context) {

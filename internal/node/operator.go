@@ -76,7 +76,7 @@ func (n *node) restorer(ctx context.Context, specs []consensus.GroupSpec) func()
 		for _, spec := range specs {
 			groups = append(groups, spec.ID)
 		}
-		return backup.Open(ctx, n.config.Restore, groups, database, stores)
+		return backup.Open(ctx, n.config.Restore, groups, database, stores, n.config.StandinsCopied)
 	}
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** The [sign on the live stores](a-rehearsed-restore-takes-a-stopped-clusters-tree.md) is left by the release that makes the backup.
 
-**Fix.** Nothing tells such a copy from its original, so a restore refuses a tree or bucket with no owner record until the operator marks it as the copy. Stand-ins have no place for that mark, and are not asked.
+**Fix.** Nothing tells such a copy from its original, so a restore refuses a tree or bucket with no owner record until the operator marks it as the copy. Stand-ins have no place for that mark, and [take a flag](an-earlier-releases-backup-is-restored-on-the-live-stand-ins.md).
 
 **Test.** `TestBackupAndRestore`. The first case, which needs the program of 0.4.0, was run again by hand.
 

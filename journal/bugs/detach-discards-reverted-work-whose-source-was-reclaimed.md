@@ -8,7 +8,7 @@
 
 **Fix.** Every revert in main marks the forks whose cut holds the merge. So does it those with a receipt of such a cut.
 
-**Not covered.** By reading: a revert in another branch, of a merge whose source has been reclaimed.
+**Afterwards.** It missed [a revert in another branch](detach-discards-work-that-a-branch-reverted-once-its-source-is-reclaimed.md).
 
 **Test.** The script of this name in `test/bugs/operating`. It waits 8 s for reclaim, so on a slow machine it may pass without meeting the bug.
 

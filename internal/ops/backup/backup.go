@@ -44,7 +44,7 @@ func Step(ctx context.Context, host *consensus.Host, servers *router.Router, sto
 		}
 		if err = host.StepFreeze(ctx, r.ID, consensus.Freeze); err == nil {
 			markers, err = servers.Mark(ctx)
-			reply.Data = frame{Head: &head{format, r.ID, groups, markers[branch.MainHost]}, Hosts: markers}.encode()
+			reply.Data = frame{Head: &head{format, r.ID, groups, markers[branch.MainHost], true}, Hosts: markers}.encode()
 		}
 	case api.BackupRenew:
 		err = host.StepFreeze(ctx, r.ID, consensus.Renew)
@@ -97,8 +97,8 @@ func read(ctx context.Context, host *consensus.Host, groups []consensus.GroupID,
 }
 
 // Open checks a backup's file, that it has the given groups, and that the
-// stores are those that were backed up with it.
-func Open(ctx context.Context, path string, groups []consensus.GroupID, database *rowstore.Store, stores Stores) (backup consensus.Backup, err error) {
+// stores are those that were backed up with it. With copied, the operator has said that of the stand-ins.
+func Open(ctx context.Context, path string, groups []consensus.GroupID, database *rowstore.Store, stores Stores, copied bool) (backup consensus.Backup, err error) {
 	var first head
 	var thawed branch.RowCut
 	var from, to map[branch.HostID]branch.RowCut
@@ -123,7 +123,7 @@ func Open(ctx context.Context, path string, groups []consensus.GroupID, database
 	case passed:
 		return backup, branch.ErrInvalid.Withf("the database is newer than %s; %s", path, remedy)
 	}
-	if err := stores.checkCopies(ctx, first); err != nil {
+	if err := stores.checkCopies(ctx, first, copied); err != nil {
 		return backup, err
 	}
 	if err := database.AcceptRecovery(ctx); err != nil {

@@ -33,6 +33,7 @@ type head struct {
 	ID     string              `cbor:"2,keyasint"`
 	Groups []consensus.GroupID `cbor:"3,keyasint"`
 	Frozen branch.RowCut       `cbor:"4,keyasint"`
+	Signs  bool                `cbor:"5,keyasint,omitempty"` // the live stores, as backups do from 0.5.0 on
 }
 
 func (f frame) encode() []byte {

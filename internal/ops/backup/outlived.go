@@ -36,7 +36,7 @@ func (s Stores) outlive(ctx context.Context, id string, thawed branch.RowCut) er
 }
 
 // checkCopies refuses a store that has outlived the backup.
-func (s Stores) checkCopies(ctx context.Context, backup head) error {
+func (s Stores) checkCopies(ctx context.Context, backup head, copied bool) error {
 	for name, store := range s {
 		var outlived bool
 		var err error
@@ -44,7 +44,7 @@ func (s Stores) checkCopies(ctx context.Context, backup head) error {
 		case blob.Plain:
 			outlived, err = thawedSince(ctx, store, backup.Frozen)
 		case *drivers.Replicas:
-			outlived, err = store.Outlived(ctx, backup.ID)
+			outlived, err = standinsOutlived(ctx, store, backup, copied)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
@@ -53,6 +53,21 @@ func (s Stores) checkCopies(ctx context.Context, backup head) error {
 		}
 	}
 	return nil
+}
+
+var errUnvouched = branch.ErrInvalid.Withf("the backup is from before 0.5.0, so nothing tells the live stand-ins from their copies; " +
+	"if these are the copies that were made with it, add --standins-copied")
+
+func standinsOutlived(ctx context.Context, set *drivers.Replicas, backup head, copied bool) (bool, error) {
+	if !backup.Signs {
+		if !copied {
+			return false, errUnvouched
+		}
+		if err := set.OutliveIfClaimed(ctx, backup.ID); err != nil {
+			return false, err
+		}
+	}
+	return set.Outlived(ctx, backup.ID)
 }
 
 var errUnsigned = branch.ErrInvalid.Withf("the store has no owner record, so it is missing, or from before 0.5.0 and may be the live one; "+

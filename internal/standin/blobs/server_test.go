@@ -324,3 +324,33 @@ func TestOfClustersThatClaimASetAtOnceAtMostOneGetsIt(t *testing.T) {
 		require.GreaterOrEqual(t, refused, clusters-1)
 	})
 }
+
+func TestASetThatARestoreSharesGoesToTheFirstToUseIt(t *testing.T) {
+	eachKind(t, 3, never, func(t *testing.T, s *set) {
+		ctx := t.Context()
+		outlived := func(backup string) bool {
+			is, err := s.Outlived(ctx, backup)
+			require.NoError(t, err)
+			return is
+		}
+		require.NoError(t, s.Claim(ctx, "secret"))
+		require.NoError(t, s.Outlive(ctx, "backup"))
+		require.False(t, outlived("backup"))
+		require.NoError(t, s.Inherit(ctx, "backup", "restored"))
+		s.stop[0]()
+		require.NoError(t, s.Hold(ctx, "live"))
+		require.NoError(t, s.Inherit(ctx, "backup", "restored"), "as at a restart")
+		require.ErrorIs(t, s.Hold(ctx, "restored"), drivers.ErrHeld)
+		require.NoError(t, s.Hold(ctx, "live"))
+		require.NoError(t, s.Claim(ctx, "secret"))
+		require.True(t, outlived("backup"))
+
+		require.NoError(t, s.OutliveIfClaimed(ctx, "of an earlier release"))
+		require.True(t, outlived("of an earlier release"))
+
+		require.False(t, outlived("made with this copy"))
+		require.NoError(t, s.Inherit(ctx, "made with this copy", "heir"))
+		require.NoError(t, s.Hold(ctx, "heir"))
+		require.True(t, outlived("made with this copy"))
+	})
+}
