@@ -46,6 +46,8 @@ type Item struct {
 
 	// Nested says that an object's key, read as a path, lies above or below another's. Some servers cannot hold both.
 	Nested bool
+	// LastLook, if set, is called just before the request that puts an object in place, which its error stops.
+	LastLook func(context.Context) error
 
 	// Meta holds a file's extended attributes, or an object's headers under their
 	// lower-case names. Walk leaves an object's out.

@@ -228,7 +228,7 @@ func (n *node) startProtocols(ctx context.Context) {
 	var duties sync.WaitGroup
 	ctx, endDuties := context.WithCancel(ctx)
 	duties.Go(func() { n.keepPlain(ctx, endDuties) })
-	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom} {
+	for _, duty := range []func(context.Context){n.manifest.KeepTime, n.merger.Recover, n.reclaimer.Run, n.router.Usher, n.trimViews, n.keepRoom, n.rows.Reserve} {
 		duties.Go(func() { duty(ctx) })
 	}
 	n.onStop(duties.Wait)

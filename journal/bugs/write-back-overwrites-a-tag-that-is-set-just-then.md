@@ -17,6 +17,11 @@
 
 With versions nothing is destroyed: the tags stay on the replaced version. Tine could find them there afterwards, but could do no better with them. Copying them to the new version would mark contents that their author never saw, as with `scan=clean`. Deleting its own version would destroy tags set on that one meanwhile. Neither was built.
 
-**Narrowed.** The gap included the copying of the original, which can take minutes. Write-back now looks again after that (`TestWriteBackLeavesAnObjectThatIsRelabeledWhileItIsPreserved`), at the cost of one more `HEAD`. It still includes the upload.
+**Narrowed.** The gap included the copying of the original, which can take minutes. Write-back now looks again after that (`TestWriteBackLeavesAnObjectThatIsRelabeledWhileItIsPreserved`), at the cost of one more `HEAD`.
+It also included reading all the new contents for their digest, asking for the ACL, and the parts of an object over 5 GiB. Write-back now looks once more just before the one request that replaces the object
+(`TestWriteBackLeavesAnObjectThatIsRelabeledJustBeforeItsUpload`), for another `HEAD`. Only that request is left, and the case now sets its tag during it.
+Sending every object in parts would shorten it, but changes the object's ETag.
+
+**Checked again.** The request types of the SDK, and S3's guide to conditional writes, have no condition beyond those above.
 
 **Test.** `test/bugs/operating/A-write-back-overwrites-a-tag-that-is-set-just-then`

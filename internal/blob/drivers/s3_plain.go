@@ -161,6 +161,9 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		checksum = types.ChecksumAlgorithmCrc32
 	}
 	if item.Size <= b.maxWhole {
+		if err := lastLook(ctx, item); err != nil {
+			return "", err
+		}
 		out, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 			Bucket: b.name, Key: &item.Path, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
 			Body: blob.NewSection(contents, 0, item.Size), ContentLength: &item.Size, ChecksumAlgorithm: checksum,
@@ -177,6 +180,9 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	}
 	parts, err := b.uploadParts(ctx, item, upload.UploadId, checksum, contents)
 	if err == nil {
+		err = lastLook(ctx, item)
+	}
+	if err == nil {
 		var out *s3.CompleteMultipartUploadOutput
 		out, err = b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: b.name, Key: &item.Path, UploadId: upload.UploadId, IfMatch: ifMatch, IfNoneMatch: ifNoneMatch,
@@ -190,6 +196,13 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		Bucket: b.name, Key: &item.Path, UploadId: upload.UploadId,
 	})
 	return "", errors.Join(changed(item.Path, err), abortErr)
+}
+
+func lastLook(ctx context.Context, item blob.Item) error {
+	if item.LastLook == nil {
+		return nil
+	}
+	return item.LastLook(ctx)
 }
 
 func (b *s3Bucket) uploadParts(ctx context.Context, item blob.Item, upload *string, checksum types.ChecksumAlgorithm, contents io.ReaderAt) ([]types.CompletedPart, error) {

@@ -33,6 +33,7 @@ type fakeBucket struct {
 	objects   map[string]fakeObject
 	throttles func() bool
 	onPut     func(key string)
+	onACL     func(key string)
 	options   string // of its URL
 }
 
@@ -80,6 +81,9 @@ func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case query.Has("annotation") && object.header.Get("Annotated") != "":
 		fmt.Fprint(w, "<ListObjectAnnotationsOutput><Annotations><AnnotationEntry><AnnotationName>a</AnnotationName></AnnotationEntry></Annotations></ListObjectAnnotationsOutput>")
 	case query.Has("acl"):
+		if b.onACL != nil {
+			b.onACL(key)
+		}
 		const grant = "<Grant><Grantee>%s</Grantee><Permission>%s</Permission></Grant>"
 		fmt.Fprintf(w, "<AccessControlPolicy><Owner><ID>me</ID></Owner><AccessControlList>"+grant, "<ID>me</ID>", "FULL_CONTROL")
 		if object.header.Get("X-Amz-Grant-Read") != "" {
@@ -181,6 +185,29 @@ func TestWriteBackLeavesAnObjectThatIsRelabeledWhileItIsPreserved(t *testing.T) 
 	outer.Lock()
 	defer outer.Unlock()
 	for _, key := range copies {
+		require.Equal(t, "clean", outer.objects[key].header.Get("X-Amz-Meta-Scan"), key)
+	}
+}
+
+func TestWriteBackLeavesAnObjectThatIsRelabeledJustBeforeItsUpload(t *testing.T) {
+	outer := &fakeBucket{objects: map[string]fakeObject{"changed": {"old", http.Header{}}, "same": {"new", http.Header{}}}}
+	m, ctx := attachedBucket(t, outer), t.Context()
+	objects, keys := bucket.New(m.index, m.blobs), []string{"changed", "same"}
+	for _, key := range keys {
+		entry, err := objects.Store(ctx, mainView, strings.NewReader("new"))
+		require.NoError(t, err)
+		require.NoError(t, objects.Put(ctx, mainView, key, entry, nil))
+	}
+	outer.Lock()
+	outer.onACL = func(key string) { outer.objects[key].header.Set("X-Amz-Meta-Scan", "clean") }
+	outer.Unlock()
+	for range 2 {
+		require.NoError(t, m.follow(ctx))
+	}
+
+	outer.Lock()
+	defer outer.Unlock()
+	for _, key := range keys {
 		require.Equal(t, "clean", outer.objects[key].header.Get("X-Amz-Meta-Scan"), key)
 	}
 }

@@ -134,7 +134,7 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 	return *item, err
 }
 
-// sameTags looks at an object again. Preserving it can take minutes, and no condition of S3's covers tags or headers.
+// sameTags looks at an object again. Preserving it, or reading what replaces it, can take minutes, and no condition of S3's covers tags or headers.
 func (m *mirror) sameTags(ctx context.Context, item *blob.Item) error {
 	now, err := m.look(ctx, item.Path)
 	if err == nil && now != nil && now.Tag == item.Tag && !sameAttributes(m.sighting(item), m.sighting(now)) {
@@ -179,6 +179,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	case old.Tag == "":
 	case m.space == index.Objects:
 		item.Meta = blob.ProtectedAs(item.Meta, old.Meta)
+		item.LastLook = func(ctx context.Context) error { return m.sameTags(ctx, &old) }
 	case m.keepsAttributes(j):
 		item.Meta = old.Meta
 	case m.edits(j):
@@ -196,7 +197,9 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 		return err
 	}
 	item.LinkOf = m.linkTo(ctx, j.linkOf)
-	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); err != nil {
+	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); errors.Is(err, errRelabeled) {
+		return err // nothing was put, and to settle it could take those tags for Tine's own
+	} else if err != nil {
 		return m.failed(ctx, j, err)
 	}
 	// The store may not have let Tine set the owner, and adds attributes of its own.
