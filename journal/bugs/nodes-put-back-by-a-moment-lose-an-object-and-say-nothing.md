@@ -16,7 +16,11 @@ Refusing a directory whose inodes have changed would pass the script, which copi
 
 - The database is silent for two seconds in that moment. Waiting for it would break the promise that files and objects go on without it.
 - All the nodes of a larger cluster are put back together, against the assumption that one disk is lost at a time. The same witness would put a database commit into every write of a file or an object,
-  and would have to tell this from one old disk, which must catch up and not be refused. That was not built.
+  and would have to tell this from one old disk, which must catch up and not be refused. Nothing cheaper can be exact: a snapshot may fall just before any write, so each must reach a witness before its answer.
+
+**Tried for three nodes, and taken out.** The witness was turned on for clusters of every size. The open case passed three times of three, but only because it stops at the first refusal in any log.
+Only one node refused its disk, and the other two made a quorum and served the old object. With the database frozen for 12 s, two puts waited 2 s, where the slowest had taken 69 ms.
+To stop them all, each note would have to hold every node's count, and the nodes agree at each start on how many are behind. That was not built, since every cluster would pay those waits, and the object would still be lost.
 
 **Test.** `test/bugs/core/A-nodes-put-back-by-a-moment-lose-an-object-and-say-nothing`; `test/bugs/core/A-three-nodes-put-back-together-lose-an-object-and-say-nothing`, which is open
 
