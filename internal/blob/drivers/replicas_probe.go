@@ -33,7 +33,10 @@ func askEnough[T any](ctx context.Context, r *Replicas, action string, ask func(
 	for range r.members {
 		if got := <-answers; got.err != nil {
 			failures = append(failures, got.err)
-		} else if values = append(values, got.value); len(values) == needed {
+		} else {
+			values = append(values, got.value)
+		}
+		if len(values) == needed {
 			return values, nil
 		}
 	}
