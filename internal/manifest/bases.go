@@ -17,16 +17,24 @@ const maxBases = 2
 // untangle gives a tangled plan the latest cuts that both sides have, if those are fit to be its bases.
 func (s *State) untangle(plan *branch.Merge) {
 	bases := s.latestShared(plan)
-	if bases == nil || s.bothOverruled(plan, bases) || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
+	if bases == nil || plan.Since != nil && plan.Declined.Where(mayBeOfSince) != nil || s.bothOverruled(plan, bases) || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
 		return
 	}
 	plan.Agreed, plan.Base, plan.Tangled = bases, bases[0], false
 }
 
+// mayBeOfSince reports whether a gap may be an earlier Since's, which a later one treats in a way of its own.
+func mayBeOfSince(o branch.Omission) bool { return o.All || o.Over != nil }
+
+// sinceIsNews reports whether a plan's Since holds anything that the target has not received. If not, it moves no base.
+func sinceIsNews(plan *branch.Merge) bool {
+	return plan.Since != nil && slices.ContainsFunc(slices.Collect(maps.Values(plan.Received)), func(cut *branch.Cut) bool { return !plan.Had.Covers(cut) })
+}
+
 // latestShared returns the cuts that both sides of a tangled plan have, and that no other of them holds.
 // It is nil if there are too many, or if one can no longer be read.
 func (s *State) latestShared(plan *branch.Merge) (bases []branch.Instant) {
-	if !plan.Tangled || plan.Since != nil {
+	if !plan.Tangled || sinceIsNews(plan) {
 		return nil
 	}
 	var tips []tip

@@ -16,7 +16,7 @@
 
 - The cut has left out work that neither side has left out. Both sides may then have a change that it lacks, and one side's undoing of that change would be lost.
 - The third branch is discarded. Reclaim may already be removing its versions, and the base would then be an older one.
-- The merge has `--since`.
+- The merge has a `--since` that [leaves something out](since-a-branch-that-has-landed-keeps-a-merge-from-combining.md).
 
 **What failed.** The first try compared cuts with the target's present, which has no snapshot, and so turned down every base that had taken the target's work. The model showed that.
 

@@ -116,7 +116,8 @@ func (m merging) laterBases() (bases []*state) {
 			bases = append(bases, s)
 		}
 	}
-	if m.since.holds != nil || m.cautious || len(bases) > 2 || m.ours.overrules(bases) && m.theirs.overrules(bases) {
+	leavesOut := slices.ContainsFunc(slices.Collect(maps.Keys(m.since.holds)), func(s *state) bool { return !m.theirs.holds[s] })
+	if leavesOut || m.cautious || len(bases) > 2 || m.ours.overrules(bases) && m.theirs.overrules(bases) {
 		return nil
 	}
 	for _, base := range bases {
@@ -151,13 +152,13 @@ func (s *state) overrules(bases []*state) bool {
 }
 
 // doubtful reports whether a later base has left out something that the sides may not have. Receipts do not
-// say whether that held any write, so the merge may do without such bases even if it held none.
+// say whether that held any write, so the merge may do without such bases even if it held none. So may one with since, if its target has left anything out.
 func (m merging) doubtful() bool {
 	return slices.ContainsFunc(m.laterBases(), func(base *state) bool {
 		lacks := func(side *state) bool {
 			return slices.ContainsFunc(slices.Collect(maps.Keys(base.left)), func(l leaving) bool { return !side.left[l] })
 		}
-		return lacks(m.ours) && lacks(m.theirs)
+		return lacks(m.ours) && lacks(m.theirs) || m.since.holds != nil && len(m.theirs.left) > 0
 	})
 }
 
