@@ -62,6 +62,8 @@ type Omission struct {
 	Alone bool `cbor:"33,keyasint,omitempty"`
 	// Mixed is only in a revert's report. It has every key that both the revert and its plan's Foreign wrote, or is nil if those are not known.
 	Mixed *Omission `cbor:"31,keyasint,omitempty"`
+	// Overwritten is only in a revert's report too. It has the keys at which that replaced a version from after the merge that it undoes.
+	Overwritten *Omission `cbor:"42,keyasint,omitempty"`
 	// Made is set in the gap of a revert. The versions that the reverted merge wrote as its target's own, such as joins, are in the gap too.
 	// If that was a redo, so are those of the merges that it repeats.
 	Made []Made `cbor:"32,keyasint,omitempty"`
@@ -72,6 +74,8 @@ type Made struct {
 	Branch   ID      `cbor:"1,keyasint"`
 	Xid      uint64  `cbor:"2,keyasint,omitempty"` // zero if it wrote no rows
 	Revealed Version `cbor:"3,keyasint,omitempty"` // or no files and objects
+	// Later is what Branch wrote itself between the merge and its revert, at the keys where the revert replaced such a version.
+	Later *Gap `cbor:"4,keyasint,omitempty"`
 }
 
 // PartialTable has digests of the keys of those rows.

@@ -21,6 +21,7 @@ func (s *State) findGaps(plan *branch.Merge, source, target []*branch.Cut) {
 			plan.Declined = append(plan.Declined, r.Gaps...)
 		}
 	}
+	plan.Unseen, plan.Declined = withLater(plan.Unseen, plan.Known), withLater(plan.Declined, plan.Known)
 	s.findDoubts(plan, source, target)
 }
 
@@ -105,8 +106,8 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 }
 
 // receiptsForRevert returns new receipts for what a revert's merge took from the target's ancestors or cousins,
-// which have it still. The target has no longer seen that, or has again if it is a revert that is undone.
-func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []receipt) {
+// which have it still. The target has no longer seen that, or has again if it is a revert that is undone. The revert follows a cut of its target.
+func (s *State) receiptsForRevert(plan *branch.Merge, report Report, follows *branch.Cut) (given []receipt) {
 	undone := s.undone(plan)
 	if !slices.ContainsFunc(undone, func(r receipt) bool { return r.Undone || s.isForeign(r) }) {
 		return nil
@@ -114,6 +115,11 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 	made := branch.Made{Branch: plan.Target.Branch, Xid: plan.Undo.Rows.Xid, Revealed: plan.Undo.Revealed}
 	narrow := plan.Foreign != nil && report.Omitted.Mixed != nil && len(report.Omitted.Pieces) == 0 &&
 		!slices.ContainsFunc(undone, func(r receipt) bool { return r.Took == nil || len(r.Took.Of.Pieces) > 0 })
+	var later branch.Gaps
+	if over := report.Omitted.Overwritten; over != nil && !undone[0].Undone && (!narrow || !report.Omitted.Mixed.Empty()) {
+		made.Later = &branch.Gap{From: plan.Undo.Before, To: follows, Of: *over}
+		later = s.takenDuring(*made.Later)
+	}
 	for _, earlier := range undone {
 		of := earlier.Cut.Branch
 		list := s.receipts.of[plan.Target.Branch][of]
@@ -147,7 +153,7 @@ func (s *State) receiptsForRevert(plan *branch.Merge, report Report) (given []re
 		}
 		given = append(given, r)
 	}
-	return given
+	return s.withGaps(plan.Target.Branch, given, later)
 }
 
 // descends reports whether a branch, which may be forgotten, is known to descend from another.

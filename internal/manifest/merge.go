@@ -221,11 +221,12 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	s.Format = format
 	s.number(m)
 	plan := s.Plan(m.ID)
-	receiptsFor := s.receiptsFor
-	if plan.Undo != nil {
-		receiptsFor = s.receiptsForRevert
+	var given []receipt
+	if plan.Undo == nil {
+		given = s.receiptsFor(plan, d.Report)
+	} else { // a choice is void once its key changes, so the merge's own cut has every row that one replaces
+		given = s.receiptsForRevert(plan, d.Report, &branch.Cut{Branch: m.Target, Rows: m.Cut.Rows, Index: d.ClosedAt})
 	}
-	given := receiptsFor(plan, d.Report)
 	for _, r := range s.fill(plan, given, d.Report.Omitted.Filled) {
 		r.Target, r.At = m.Target, d.ClosedAt
 		if !d.Sure {

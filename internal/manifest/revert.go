@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -10,6 +11,9 @@ import (
 // A revert of a descendant's work is the target's verdict on it, and travels like any write. What it undoes of other branches' work is a gap.
 // If a merge brought both, a descendant's version may hold such work too. So the revert asks those branches which of its keys they wrote,
 // and leaves a gap in the descendants at just those. Where it cannot ask, that gap is whole.
+//
+// A later version that a revert replaces was built on what it undoes, and another branch may hold it, or one in between. So at
+// those keys all since the merge is a gap as well. A branch has no receipt for itself, so its own part goes with the revert's gap.
 
 // undone returns the receipts that a revert's merge gave.
 func (s *State) undone(plan *branch.Merge) (given []receipt) {
@@ -20,6 +24,45 @@ func (s *State) undone(plan *branch.Merge) (given []receipt) {
 		}
 	}
 	return given
+}
+
+// takenDuring returns a like gap in each branch of which a gap's own has taken more in that stretch.
+func (s *State) takenDuring(own branch.Gap) (gaps branch.Gaps) {
+	view := &s.node(own.To.Branch).view
+	had := s.receipts.memory(branch.Instant{View: view, Cut: own.From}.Cuts())
+	for _, id := range slices.Sorted(maps.Keys(s.receipts.of[view.Branch])) {
+		if r := s.receipts.latest([]*branch.Cut{own.To}, id); r != nil && !had.covers(r.Cut) {
+			gaps = append(gaps, branch.Gap{From: had(id), To: r.Cut, Of: own.Of})
+		}
+	}
+	return gaps
+}
+
+// withGaps adds some to the receipts that a target is given, or else to its own, which it restates.
+func (s *State) withGaps(target branch.ID, given []receipt, gaps branch.Gaps) []receipt {
+	for _, gap := range gaps {
+		i := slices.IndexFunc(given, func(r receipt) bool { return r.Cut.Branch == gap.To.Branch })
+		if i < 0 {
+			r := *s.receipts.latest(now(&s.node(target).view).Cuts(), gap.To.Branch)
+			r.Gaps, r.Took, r.Undone, r.Restated = slices.Clone(r.Gaps), nil, false, true
+			i, given = len(given), append(given, r)
+		}
+		given[i].addGap(gap)
+	}
+	return given
+}
+
+// withLater returns some gaps, and those that go with them in the branches of some knowledge.
+func withLater(gaps branch.Gaps, of branch.Knowledge) branch.Gaps {
+	var later branch.Gaps
+	for _, gap := range gaps {
+		for _, made := range gap.Of.Made {
+			if made.Later != nil && of[made.Branch] != nil && !slices.ContainsFunc(later, func(g branch.Gap) bool { return reflect.DeepEqual(g, *made.Later) }) {
+				later = append(later, *made.Later)
+			}
+		}
+	}
+	return append(gaps, later...)
 }
 
 // isForeign reports whether a receipt's branch is not known to descend from its target.

@@ -1,15 +1,15 @@
-# Ours in the revert of a refresh undoes main's edit
+# Ours in the revert of a refresh undid main's edit
 
-**Open.** `test/bugs/merges/A-ours-in-the-revert-of-a-refresh-undoes-mains-edit` is expected to fail.
-
-**Showed.** A fork takes main's edit of a row, edits another column and lands. It reverts the refresh, and takes ours for that row. Its next merge undoes main's edit, where [Merging](../../docs/merging.md#revert) promises a conflict.
-The revert's own conflict did show the later value, and ours chose to replace it in the fork. If the fork's edit had not landed, the merge is a conflict. `49fb307` does the same.
+**Showed.** A fork took main's edit of a row, edited another column and landed. It reverted the refresh, and took ours for that row. Its next merge undid main's edit, where [Merging](../../docs/merging.md#revert) promises a conflict.
 
 **Found by.** Whoever fixed [its relative](reverting-a-combined-refresh-that-has-landed-undoes-mains-edit.md), by reading. The tester of that fix made the case.
 
-**Cause.** Main holds its edit in a version that the fork wrote itself, after the refresh. No gap has that version, so the fork counts as having seen it.
+**Cause.** Main held its edit in a version from after the refresh. No gap had that version, so the fork counted as having seen it. Files and objects did the same, and so did a later version that was main's or a sibling's.
 
-**Considered, and not built, for lack of time.** Adding the version that ours replaces to `Omission.Made` misses an earlier edit, which may be the one that main holds.
-Leaving out all that the fork wrote between the refresh and the revert would conflict over unrelated rows that it has landed. A fix needs that stretch at just the chosen keys, and a revert has no cut of its own to end it with if it keeps none.
+**Fix.** A revert reports the keys at which it replaced a later version. At those, all that the branch wrote or took between the merge and the revert is a gap. Its own part goes with the revert's gap (`Made.Later`), and any other branch's is in the receipt for that branch.
 
-**Until then.** Take theirs in such a revert, or read `tine diff` before the next merge.
+**Not built.** Naming only the version that ours replaces misses an earlier one, which may be the one that main holds. An earlier try stopped at the lack of a cut to end the stretch with. But a revert does cut its target when it is queued, and a choice is void for any later version.
+
+**Test.** `TestOursInTheRevertOfARefreshSparesMainsEdit`, and the two scripts in `test/bugs/merges` whose names begin like this one.
+
+**Cost.** Two optional fields. A redo closes the branch's own part, but not the others: a version that it took from another branch in that stretch is still a conflict once. Past 256 rows, or with a key that is not of integers, text or UUIDs, the gap has the whole table.

@@ -16,4 +16,4 @@
 
 **Cost.** One optional field in a gap. If the fork edited the row again and landed that, and then took ours in the revert, its next merge still lands unasked.
 
-**Tried afterwards.** Work after a redo, or after theirs, lands as before. A [second revert](a-second-revert-of-a-refresh-undoes-mains-edit.md) still undid main's edit, and is fixed. The loss under Cost is real, and [has a case](ours-in-the-revert-of-a-refresh-undoes-mains-edit.md).
+**Tried afterwards.** Work after a redo, or after theirs, lands as before. A [second revert](a-second-revert-of-a-refresh-undoes-mains-edit.md) still undid main's edit, and is fixed. The loss under Cost was real, and [is fixed](ours-in-the-revert-of-a-refresh-undoes-mains-edit.md).

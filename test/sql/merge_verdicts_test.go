@@ -72,3 +72,57 @@ func TestRevertingWhatAMergeWroteItselfSparesMainsEdit(t *testing.T) {
 		})
 	}
 }
+
+// Main holds its own edit under a later one, which the fork's revert replaces by a choice. Only that row is then a conflict.
+func TestOursInTheRevertOfARefreshSparesMainsEdit(t *testing.T) {
+	const edit = `UPDATE t SET b = b || '+'`
+	for _, name := range []string{"the fork's", "the fork's earlier", "main's", "a sibling's", "through a sibling", "redone", "reverted twice"} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (id int PRIMARY KEY, a text, b text); INSERT INTO t VALUES (1, 'old', 'old'), (2, 'old', 'old')`)
+			main, fork, sibling := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			change(t, main, `UPDATE t SET a = 'mains' WHERE id = 1`)
+			request := api.RevertRequest{Merge: landsWith(t, main, fork, api.MergeRequest{}), KeepSeconds: new(3600.0)}
+			switch name {
+			case "main's":
+				change(t, main, edit)
+				landsIn(t, main, fork)
+			case "a sibling's":
+				landsIn(t, main, sibling)
+				change(t, sibling, edit)
+				landsIn(t, sibling, fork)
+				landsIn(t, sibling, main)
+			default:
+				change(t, fork, edit)
+				landsIn(t, fork, main)
+			}
+			if name == "the fork's earlier" {
+				change(t, fork, edit+` WHERE id = 1`)
+			}
+			revert := func() api.MergeReply {
+				reply, err := shared.Client.Revert(t.Context(), request)
+				require.NoError(t, err)
+				if reply.Landed {
+					request.Merge, request.Choices = reply.ID, nil
+				}
+				return reply
+			}
+			request.Choices = []api.Choice{{Conflict: revert().Conflicts[0].ID, Take: "ours"}}
+			require.True(t, revert().Landed)
+			change(t, fork, `UPDATE t SET a = 'forks' WHERE id = 2`)
+			choice := "theirs"
+			switch name {
+			case "through a sibling":
+				landsIn(t, fork, sibling)
+				fork = sibling
+			case "redone":
+				require.True(t, revert().Landed)
+				choice = ""
+			case "reverted twice":
+				require.True(t, revert().Landed)
+				require.True(t, revert().Landed)
+			}
+			require.True(t, settle(t, fork, main, choice).Landed)
+			requireRows(t, main, `TABLE t`, "(1,mains,old+) (2,forks,old+)")
+		})
+	}
+}

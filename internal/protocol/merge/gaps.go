@@ -77,6 +77,24 @@ func (s Space) partlyLanded(txn index.Txn, omitted map[string]*index.Entry, o ou
 	return names
 }
 
+// overwritten names the files and objects at which a revert replaces a later version than its merge's.
+func (s Space) overwritten(txn index.Txn, plan *branch.Merge, o outcome) (names []branch.Exclusion) {
+	if plan.Undo == nil {
+		return nil
+	}
+	for _, record := range o.landing {
+		theirs := txn.Get(s.id, record.Key)
+		isDir := theirs.Entry != nil && theirs.Entry.Mode.IsDir() && record.Entry != nil && record.Entry.Mode.IsDir()
+		if !isDir && theirs.Stamp != (index.Stamp{}) && !s.saw(plan, theirs) {
+			names = append(names, branch.Exclusion{Store: s.store, Name: s.name(record.Key)})
+		}
+	}
+	if len(names) > maxNames {
+		return []branch.Exclusion{{Store: s.store}}
+	}
+	return names
+}
+
 // owedConflicts reports the branches of a plan's Owed, unless it takes theirs for them.
 func (m *Merger) owedConflicts(plan *branch.Merge) (conflicts []branch.Conflict) {
 	const detail = "a merge with since took later changes without this branch's earlier ones, which the source has, and which this merge cannot land; " +

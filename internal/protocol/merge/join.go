@@ -68,6 +68,8 @@ type outcome struct {
 	unchanged map[string]bool // the keys that land with what the target has already
 	undoing   map[string]bool // those of them at which ours undoes a change that is left out
 	misfits   map[string]misfit
+
+	overwritten []branch.Exclusion
 }
 
 // settle takes from the outcome each conflict that is none, and with Combine each that can be joined.

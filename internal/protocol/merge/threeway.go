@@ -58,7 +58,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 		spaces[i] = space.remembering()
 	}
 	threeWay := func(txn index.Txn) error {
-		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan), Mixed: &mixed}}
+		report = manifest.Report{Counts: map[branch.Store]int{}, Omitted: branch.Omission{Names: omittedNames(plan), Mixed: &mixed, Overwritten: &branch.Omission{}}}
 		made := make([]map[string][]byte, len(m.Spaces))
 		for i, space := range spaces {
 			if space.id == index.Files && len(news[i]) > 0 {
@@ -72,6 +72,7 @@ func (m *Merger) stageIndex(ctx context.Context, plan *branch.Merge, ready func(
 			}
 			report.Counts[space.store], made[i] = staging.Changes, staging.made
 			report.Omitted.Names = append(report.Omitted.Names, staging.Omitted.Names...)
+			report.Omitted.Overwritten.Names = append(report.Omitted.Overwritten.Names, staging.overwritten...)
 			report.Joined = append(report.Joined, staging.Joined...)
 			report.Conflicts = append(report.Conflicts, staging.Conflicts[:min(len(staging.Conflicts), branch.MaxConflicts)]...)
 		}
@@ -161,6 +162,7 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 		return staging, err
 	}
 	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
+	staging.overwritten = space.overwritten(txn, plan, staging)
 	if space.id == index.Files && plan.Undo != nil {
 		renewTimes(txn, staging.landing)
 	}

@@ -183,13 +183,27 @@ func (st *staging) omissions() branch.Omission {
 			all.Tables, all.Partial = append(all.Tables, table.Serial()), append(all.Partial, st.landings[i].nameKeys(st.landings[i].joins.partial)...)
 		}
 	}
-	all.Mixed = st.omitted.Mixed
+	all.Mixed, all.Overwritten = st.omitted.Mixed, st.overwritten()
 	for _, l := range st.landings {
 		if len(l.Theirs.Key) == 0 && (len(l.Skipped)+len(l.overruled)+len(l.fired) > 0 || l.Theirs.HasRules) {
 			all.Chosen = append(all.Chosen, l.Ours.Serial())
 		}
 	}
 	return all
+}
+
+// overwritten returns the rows with a key at which a revert takes ours, or nil.
+func (st *staging) overwritten() *branch.Omission {
+	var rows branch.Omission
+	for _, l := range st.landings {
+		if st.plan.Undo != nil && len(l.Theirs.Key) > 0 && len(l.overruled) > 0 {
+			rows.Tables, rows.Partial = append(rows.Tables, l.Ours.Serial()), append(rows.Partial, l.nameKeys(l.overruled)...)
+		}
+	}
+	if rows.Empty() {
+		return nil
+	}
+	return &rows
 }
 
 // unseenOfTargets returns the source's gaps in branches of which the target has anything. No other can be in the base.
