@@ -30,6 +30,9 @@ func (st *staging) readCatalogs(ctx context.Context) (err error) {
 	if st.agreed == nil {
 		st.agreed, st.agreedAt = st.base, lineage.At(plan.Base)
 	}
+	if err == nil && agreed.inexact {
+		err = st.restoreUndone(ctx)
+	}
 	if err == nil {
 		err = st.findDoubts(ctx, agreed)
 	}

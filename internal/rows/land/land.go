@@ -30,6 +30,8 @@ type Lander struct {
 
 	// CatalogAt returns the schema of a whole lineage.
 	CatalogAt func(context.Context, lineage.Layers) (*schema.Catalog, error)
+	// CatalogOf returns one that a branch has had, by its generation.
+	CatalogOf func(context.Context, string) (*schema.Catalog, error)
 	// Inspect lends an empty copy of a schema.
 	Inspect func(context.Context, *schema.Catalog, func(*pgx.Conn) error) error
 	// Part returns some objects of a schema, to inspect.

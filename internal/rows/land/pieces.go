@@ -7,7 +7,9 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -36,6 +38,46 @@ func (st *staging) findDoubts(ctx context.Context, agreed common) error {
 		})
 	}
 	return err
+}
+
+// restoreUndone adds to an inexact agreed schema what the target has, and the source has had and undone. Without that, the undoing
+// would pass for no change. With it, it is a conflict, as is any change from such a base.
+func (st *staging) restoreUndone(ctx context.Context) error {
+	target, err := st.CatalogAt(ctx, st.target)
+	if err != nil {
+		return err
+	}
+	ours := ddl.Omissions(st.agreed, st.ours)
+	pieces := slices.DeleteFunc(ddl.Omissions(st.agreed, target), func(p branch.Piece) bool {
+		return p.Offered == "" || slices.ContainsFunc(ours, func(own branch.Piece) bool { return own.Key == p.Key })
+	})
+	if len(pieces) == 0 {
+		return nil
+	}
+	branches, snapshots := lineage.Of(st.plan.Source, st.plan.Layers[0]).Branches().Arrays()
+	generations, err := ask.All[string](ctx, st.Pool, `SELECT generation FROM unnest($1::int8[], $2::text[]::pg_snapshot[]) l (branch, snapshot)
+		JOIN tine.schemas USING (branch) WHERE pg_visible_in_snapshot(from_xid, snapshot)`, branches, snapshots)
+	if err != nil {
+		return err
+	}
+	var undone []branch.Piece
+	for _, generation := range generations {
+		past, err := st.CatalogOf(ctx, generation)
+		if err != nil {
+			return err
+		}
+		had := ddl.Omissions(st.ours, past)
+		for _, p := range pieces {
+			if offers(had, p) && !slices.Contains(undone, p) {
+				undone = append(undone, p)
+			}
+		}
+	}
+	if undone != nil {
+		st.agreed, _ = ddl.Graft(st.agreed, target, undone)
+		st.agreed.Generation = joinedGeneration
+	}
+	return nil
 }
 
 // mayHideUndoing reports whether a gap may hold both a change to a piece and its undoing, of which its Pieces say nothing.
