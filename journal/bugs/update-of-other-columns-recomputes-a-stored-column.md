@@ -10,7 +10,7 @@
 
 The first version failed its test on PostgreSQL 15, whose upserts and `MERGE` compute every stored column. A fork's now do so there too. That 16 and 17 follow 18 was not tried.
 
-**Still differs.** A merge into main sets all of a changed row's columns, so main computes the stored ones again. In `MERGE`, PostgreSQL counts the columns that any clause sets, and a fork those of the clause that acts.
+**Still differs.** A merge into main [computes some rows' again](a-merge-into-main-recomputes-a-stored-column.md). In `MERGE`, PostgreSQL counts the columns that any clause sets, and a fork those of the clause that acts.
 
 **Test.** `test/sql/testdata/scripts/stored.sql` and `test/bugs/sql/B-update-of-other-columns-recomputes-a-stored-column`.
 

@@ -100,6 +100,8 @@ func (st *staging) steps(l *landing, nested bool) []string {
 		return []string{"delete all", "insert all"}
 	case keyed && replace:
 		return []string{"delete", "replace", "insert"}
+	case keyed && nested:
+		return []string{"delete", "update all", "insert"}
 	case keyed:
 		return []string{"delete", "update", "insert"}
 	case replace:

@@ -51,6 +51,9 @@ type landing struct {
 	wide  *landing // this one without the source's gaps that name their keys, if there are any
 	named []string // the keys of ours that those name
 
+	stored  []storedColumn // see findStored
+	Sparing []sparing
+
 	joins    joins
 	greatest []string // as in branch.MergeOptions
 

@@ -275,6 +275,9 @@ func (st *staging) land(ctx context.Context) error {
 	if err := st.confirmInert(ctx); err != nil {
 		return err
 	}
+	if err := st.findStored(ctx); err != nil {
+		return st.report(branch.Rows, err)
+	}
 	if err := st.report(branch.Rows, st.apply(ctx)); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}

@@ -13,10 +13,29 @@ SELECT {{range $i, $c := .Writable}}{{if $i}}, {{end}}n.{{.Field}}{{end}}
 DELETE FROM {{template "real table" .}} tine_row USING ({{template "ours" .}} OFFSET 0) n WHERE n.tine_deleted AND {{template "real key" .}}
 {{end}}
 
-{{define "update"}}
-UPDATE {{template "real table" .}} tine_row SET {{range $i, $c := .Settable}}{{if $i}}, {{end}}{{quote .Name}} = n.{{.Field}}{{end}}
+{{define "assignments"}}{{range $i, $c := .}}{{if $i}}, {{end}}{{quote .Name}} = n.{{.Field}}{{end}}{{end}}
+
+{{define "update all"}}
+UPDATE {{template "real table" .}} tine_row SET {{template "assignments" .Settable}}
 FROM ({{template "ours" .}} OFFSET 0) n WHERE NOT n.tine_deleted AND {{template "real key" .}}
 {{end}}
+
+{{/* The rows that replace main's, and what each does to the stored columns. See stored.go. */}}
+{{define "stored states"}}
+SELECT o.*, {{.StoredStates}} AS tine_states FROM ({{template "ours" .}} OFFSET 0) o, LATERAL ({{template "their row" .}}) t WHERE NOT o.tine_deleted
+{{end}}
+
+{{/* The same, with some columns spared in some rows. */}}
+{{define "update"}}{{if not .Sparing}}{{template "update all" .}}{{else}}
+WITH n AS MATERIALIZED ({{template "stored states" .}}), tine_rest AS (
+    UPDATE {{template "real table" .}} tine_row SET {{template "assignments" .Settable}}
+    FROM n WHERE n.tine_states NOT IN ('' {{range .Sparing}}, '{{.States}}'{{end}}) AND {{template "real key" .}} RETURNING 1)
+{{- range $i, $group := .Sparing}}, tine_group{{$i}} AS (
+    UPDATE {{template "real table" $}} tine_row SET {{template "assignments" .Set}}
+    FROM n WHERE n.tine_states = '{{.States}}' AND {{template "real key" $}} RETURNING 1)
+{{- end}}
+TABLE tine_rest {{range $i, $group := .Sparing}} UNION ALL TABLE tine_group{{$i}}{{end}}
+{{end}}{{end}}
 
 {{define "insert"}}
 {{template "insert into main" .}} FROM ({{template "news" .}}) n WHERE NOT n.tine_deleted {{if .Theirs.Key}}AND NOT n.tine_existed{{end}}
