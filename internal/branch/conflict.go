@@ -100,4 +100,6 @@ type Staging struct {
 	Written   Written
 	Joined    []Joined
 	Omitted   Omission
+	// Idle says that the merge is known to bring no version and no change to the schema.
+	Idle bool
 }

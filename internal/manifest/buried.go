@@ -18,6 +18,19 @@ func joinedOver(plan *branch.Merge, report Report) []*branch.Cut {
 	return plan.Since.Cuts()
 }
 
+// declinedOver returns the cuts on which a snapshot's branch was built, if a merge since that snapshot leaves them for later.
+func declinedOver(plan *branch.Merge) (cuts []*branch.Cut) {
+	if plan.Since == nil {
+		return nil
+	}
+	for view, cut := range plan.Since.View.Ancestors() {
+		if !view.ReadOnly && !plan.Had.Covers(cut) {
+			cuts = append(cuts, cut)
+		}
+	}
+	return cuts
+}
+
 // findBuried sets a plan's Buried. One that can no longer be read counts as Owed.
 func (s *State) findBuried(plan *branch.Merge) {
 	for _, gap := range plan.Declined {

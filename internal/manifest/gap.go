@@ -84,7 +84,11 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			}
 		}
 		if declined := plan.Received[cut.Branch]; declined != nil {
-			r.addGap(branch.Gap{From: from, To: declined, Of: leftWhole(cut.Branch, separable), Owed: leavesForLater(plan, cut.Branch)})
+			gap := branch.Gap{From: from, To: declined, Of: leftWhole(cut.Branch, separable), Owed: leavesForLater(plan, cut.Branch)}
+			if !gap.Owed {
+				gap.Of.Over = declinedOver(plan)
+			}
+			r.addGap(gap)
 		}
 		for _, gap := range passedOver {
 			if gap, ok := gap.Within(branch.Gap{From: plan.Received[cut.Branch], To: cut}); ok {
@@ -92,6 +96,12 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 			}
 		}
 		r.addGap(branch.Gap{From: from, To: cut, Of: omitted})
+		if report.Idle && r.Gaps == nil {
+			r.Idle = &branch.Gap{From: from, To: cut}
+			if earlier := s.receipts.latest(target, cut.Branch); earlier != nil && earlier.Idle != nil {
+				r.Idle.From = earlier.Idle.From
+			}
+		}
 		r.Chosen = chosen(cut, report.Omitted.Chosen, s.receipts.latest(target, cut.Branch), s.receipts.latest(source, cut.Branch))
 		r.Overruled = slices.Concat(s.receipts.latest(target, cut.Branch).overruled(), s.receipts.latest(source, cut.Branch).overruled())
 		if report.Overruled {

@@ -74,6 +74,7 @@ type Report struct {
 	Joined    []branch.Joined      `cbor:"9,keyasint,omitempty"`
 	Omitted   branch.Omission      `cbor:"10,keyasint,omitempty"`
 	Overruled bool                 `cbor:"34,keyasint,omitempty"` // a choice took theirs
+	Idle      bool                 `cbor:"43,keyasint,omitempty"` // it found no version to bring, and left nothing out
 }
 
 // Decide gives a merge its verdict. The first to reach the log stands.

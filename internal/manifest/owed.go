@@ -124,7 +124,7 @@ func (s *State) stranded(plan *branch.Merge) (gaps branch.Gaps) {
 		}
 		for id := range s.receipts.of[layer.Branch] {
 			r := s.receipts.latest([]*branch.Cut{had}, id)
-			if r == nil || plan.Known[id] == nil || plan.Received.Covers(r.Cut) {
+			if r == nil || plan.Known[id] == nil || plan.Received.Covers(r.Cut) || r.Idle != nil && (r.Idle.From == nil || plan.Received.Covers(r.Idle.From)) {
 				continue
 			}
 			gap := branch.Gap{From: plan.Received[id], To: r.Cut, Of: branch.Omission{All: true}}

@@ -44,6 +44,8 @@ type receipt struct {
 	Ancestors []branch.ID `cbor:"32,keyasint,omitempty"`
 	// Overruled are the merges that chose against some of what they brought of the branch, on its way to the target.
 	Overruled []branch.MergeID `cbor:"34,keyasint,omitempty"`
+	// Idle is a stretch that ends with Cut, and in which merges found no version to bring. It holds no cut.
+	Idle *branch.Gap `cbor:"43,keyasint,omitempty"`
 }
 
 // overruled returns Overruled. The receipt may be nil.

@@ -8,7 +8,7 @@
 
 **Fix.** An exclusion under `--since` writes them too. For a snapshot, the receipt names the ancestors. Where the winner's cut of one has been reclaimed, the merge reads the source's later cut.
 
-**Not covered.** By reading: after a snapshot, if the ancestor has been reclaimed as well.
+**Not covered.** After a snapshot, if the ancestor has been reclaimed as well. That was [fixed later](a-declined-change-hides-its-reclaimed-ancestors.md).
 
 **Test.** `A-a-reclaimed-winners-excluded-change-hides-its-ancestors` and `A-a-reclaimed-winners-declined-change-hides-its-ancestors` in `test/bugs/merges`.
 

@@ -133,6 +133,7 @@ func (m *Merger) stage(ctx context.Context, plan *branch.Merge, before *marker) 
 	report.Omitted = staging.Omitted
 	report.Omitted.Alone = plan.Since != nil && len(plan.Options.Exclude)+len(plan.Options.Choices) == 0
 	report.Overruled = slices.ContainsFunc(plan.Options.Choices, func(c branch.Choice) bool { return c.Take == branch.Theirs })
+	report.Idle = staging.Idle && carried == nil && plan.Since == nil && len(plan.Options.Exclude)+len(plan.Options.Choices) == 0
 	report.Counts[branch.Rows] = staging.Changes
 	if staging.Schema > 0 {
 		report.Counts[branch.Schema] = staging.Schema

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -90,7 +91,7 @@ func (ld *Lander) stage(ctx context.Context, plan *branch.Merge, checkEra func()
 		return branch.Staging{}, err
 	} else if len(st.written) == 0 && len(st.set) == 0 && !st.altering() && st.regrants() == nil && !st.rightsUnknown() && (plan.Undo == nil || plan.Undo.Rows.Ledgers == nil) {
 		st.omitted.Separable = st.separable
-		return branch.Staging{Omitted: st.omitted}, nil
+		return branch.Staging{Omitted: st.omitted, Idle: true}, nil
 	}
 	st.checkEra = checkEra
 	carried, err := st.carried(ctx)
@@ -290,7 +291,24 @@ func (st *staging) land(ctx context.Context) error {
 	if err := st.disownEdits(ctx); err != nil {
 		return err
 	}
+	if err := st.findIdle(ctx); err != nil {
+		return err
+	}
 	return st.closeCells(ctx)
+}
+
+// findIdle sets Idle for a merge between two branches. One that changes no row may still bring versions.
+func (st *staging) findIdle(ctx context.Context) error {
+	if st.Changes > 0 || st.target.IsMainNow() || st.plan.MainHas != nil || st.altering() || len(st.set) > 0 || len(st.landings) < len(st.written) {
+		return nil
+	}
+	for _, l := range st.landings {
+		if some, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("versions", l)+")"); some || err != nil {
+			return err
+		}
+	}
+	st.Idle = true
+	return nil
 }
 
 // report adds err to the conflicts if it is the database's refusal of the merge, and returns it otherwise.

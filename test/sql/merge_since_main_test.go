@@ -1,0 +1,74 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
+)
+
+// A winner has taken main, which has taken its ancestor. It lands without that ancestor in a branch that has neither.
+func TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor(t *testing.T) {
+	for _, name := range []string{"theirs", "main first", "the ancestor first", "not in main", "removed again"} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE trail (name text)`)
+			main, prepared, release := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
+			want := "(mains) (prepared) (winners)"
+			change(t, prepared, `INSERT INTO trail VALUES ('prepared')`)
+			if name == "removed again" {
+				change(t, prepared, `DELETE FROM trail`)
+				want = "(mains) (winners)"
+			}
+			if name != "not in main" {
+				landsIn(t, prepared, main)
+			}
+			winner := shared.Fork(t, prepared.Name)
+			change(t, main, `INSERT INTO trail VALUES ('mains')`)
+			change(t, winner, `INSERT INTO trail VALUES ('winners')`)
+			landsIn(t, main, winner)
+			request := api.MergeRequest{Branch: winner.Name, Into: release.Name, Since: prepared.Name}
+			switch name {
+			case "main first":
+				landsIn(t, main, release)
+			case "the ancestor first":
+				landsIn(t, prepared, release)
+			case "theirs":
+				reply, err := shared.Client.Merge(t.Context(), request)
+				require.NoError(t, err)
+				require.Len(t, reply.Conflicts, 1)
+				request.Choices, want = []api.Choice{{Conflict: reply.Conflicts[0].ID, Take: "theirs"}}, "(prepared)"
+			}
+			landsWith(t, winner, release, request)
+			landsIn(t, prepared, release)
+			requireRows(t, release, `TABLE trail`, want)
+		})
+	}
+}
+
+// A winner refreshes from its ancestor, and a later winner lands its work. Its own merge is a conflict only if that refresh brought a version.
+func TestSinceAsksAboutARefreshOnlyIfItBroughtSomething(t *testing.T) {
+	for name, news := range map[string]string{"nothing": `SELECT`, "a row": `INSERT INTO t VALUES ('news')`, "a deletion": `INSERT INTO t VALUES ('news'); DELETE FROM t WHERE v = 'news'`} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE TABLE t (v text PRIMARY KEY)`)
+			main, prepared := shared.Branch(t, "main"), shared.Fork(t, "main")
+			change(t, prepared, `INSERT INTO t VALUES ('fixture')`)
+			first := shared.Fork(t, prepared.Name)
+			change(t, prepared, news)
+			landsIn(t, prepared, first)
+			landsIn(t, prepared, first)
+			second := shared.Fork(t, prepared.Name)
+			change(t, first, `INSERT INTO t VALUES ('early')`)
+			landsIn(t, first, second)
+			landsWith(t, second, main, api.MergeRequest{Since: prepared.Name})
+			change(t, first, `INSERT INTO t VALUES ('late')`)
+			reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: first.Name, Into: main.Name, Since: prepared.Name})
+			require.NoError(t, err)
+			require.Equal(t, name == "nothing", reply.Landed, "%s", reply.Conflicts)
+			landsIn(t, prepared, main)
+			landsIn(t, first, main)
+			requireRows(t, main, `SELECT v FROM t WHERE v <> 'news'`, "(early) (fixture) (late)")
+			requireRows(t, main, `SELECT count(*) = 4 FROM t`, map[bool]string{true: "(t)", false: "(f)"}[name == "a row"])
+		})
+	}
+}
