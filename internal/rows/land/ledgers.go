@@ -141,7 +141,8 @@ func (st *staging) checkBrought(ctx context.Context, l *landing) error {
 		"merge main into the target first, or take theirs to leave out all of the source's changes to its rows"
 	conflict := bareConflict(branch.Rows, branch.BothChanged, l.Theirs.Display(), "rows", detail)
 	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, detail)
-	if l.Declined = st.choices[conflict.ID] == branch.Theirs; !l.Declined {
+	l.Declined = st.choices[conflict.ID] == branch.Theirs
+	if !l.Declined {
 		st.Conflicts = append(st.Conflicts, conflict)
 	}
 	return nil
