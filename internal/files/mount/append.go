@@ -17,7 +17,7 @@ import (
 // land there too. So a draft is held back until the call that last appended to it is known to have ended.
 //
 // A call keeps the inode locked, so it has ended once another thread writes, or its own does anything else.
-// Failing that, /proc counts the writes that each thread has finished.
+// Failing that, /proc counts the writes that each thread has finished. For a thread with no number there, see append_lock.go.
 
 const (
 	// maxPiece is the most that one request writes. It fits in a request's pages however it is aligned.

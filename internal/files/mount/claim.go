@@ -30,7 +30,7 @@ func (m *fileSystem) claim(l *locks, shared bool) (taken bool, err error) {
 		m.flushAll()
 	}
 	if sharing || m.unborn[l.node] {
-		if err := m.flush(l.node); err != nil {
+		if err := m.flushWhole(l.node); err != nil {
 			return false, err
 		}
 	}

@@ -29,6 +29,7 @@ type draft struct {
 
 	unfinished *writeCall // that made its last append, if there may be a sequel
 	cut        bool       // and that is likely
+	probe      *probe     // that finds out when it has ended, if /proc cannot
 	due        bool       // somebody is waiting to commit it
 }
 

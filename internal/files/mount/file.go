@@ -190,7 +190,7 @@ func (m *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	var err error
 	if in.Fh&1 == writeHandle {
 		n.noteIdle(in.Pid)
-		err = m.flush(n)
+		err = m.flushWhole(n)
 		m.noteClose(in.Pid, n)
 	}
 	m.unlockAll(n, func(l lock) bool { return !l.flock && l.owner == in.LockOwner })

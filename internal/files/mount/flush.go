@@ -26,7 +26,7 @@ func (m *fileSystem) edit(n *node, suits func(*draft) bool) (*draft, error) {
 		case n.failed != nil:
 			return nil, n.failed
 		case n.draft == nil:
-			flush := func() { _ = m.flush(n) } // its writer hears of a failure
+			flush := func() { _ = m.flushWhole(n) } // its writer hears of a failure
 			n.draft = &draft{timer: time.AfterFunc(draftLife, func() { m.inBackground(flush) })}
 			m.edited[n] = true
 		case !suits(n.draft):
@@ -61,7 +61,7 @@ func (m *fileSystem) flush(n *node) error {
 // flushAll commits every draft that there is now. Their writers hear of a failure, and so does whoever next acknowledges.
 func (m *fileSystem) flushAll() {
 	for _, n := range slices.Collect(maps.Keys(m.edited)) {
-		_ = m.flush(n)
+		_ = m.flushWhole(n)
 	}
 }
 
@@ -88,7 +88,7 @@ func (m *fileSystem) makeRoom(writing *node) {
 		if largest == nil || largest.draft.charged == 0 || writing.draft != nil && writing.draft.held() && writing.draft.due {
 			return
 		}
-		_ = m.flush(largest) // its writer hears of a failure
+		_ = m.flushWhole(largest) // its writer hears of a failure
 	}
 }
 

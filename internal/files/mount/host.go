@@ -14,6 +14,7 @@ type Host struct {
 	noEpochs bool        // for tests of what must be done before Linux 6.16
 	owner    *fuse.Owner // of every file, unless the process is root's
 	scouts   scouts
+	probes   scouts // for errands that may wait long
 	heir     heir
 	caches   *filecache.Host
 }

@@ -90,7 +90,7 @@ func (m *fileSystem) revokeGuards() {
 func (m *fileSystem) Vacate() {
 	m.inBackground(func() {
 		for _, n := range m.reservations() {
-			_ = m.flush(n) // its writer hears of a failure
+			_ = m.flushWhole(n) // its writer hears of a failure
 		}
 		m.keep(m.exposed())
 		m.vacatePages()

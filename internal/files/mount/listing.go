@@ -65,7 +65,7 @@ func (m *fileSystem) currentListing(dir *node) (*filecache.Listing, error) {
 // bearAll commits the files in dir whose creation is still in their drafts.
 func (m *fileSystem) bearAll(dir *node) (err error) {
 	for n := m.unbornIn(dir.path); n != nil; n = m.unbornIn(dir.path) {
-		err = cmp.Or(m.flush(n), err)
+		err = cmp.Or(m.flushWhole(n), err)
 	}
 	return err
 }

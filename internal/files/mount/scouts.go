@@ -28,6 +28,8 @@ const (
 	maxErrandSize = errandHeader + 3*(unix.PathMax+1)
 	// A report is an errand's number and whether the mount was found; each thread's first is zero and its id.
 	reportSize = 2 * 8
+	// reachedFile stands in place of the second word while a lockErrand goes on.
+	reachedFile = 2
 )
 
 // errandKind says what to do at a directory.
@@ -37,6 +39,7 @@ const (
 	listErrand errandKind = iota
 	readErrand            // of the files whose names follow the path, each after a zero
 	syncErrand
+	lockErrand // at a file, and reported twice
 )
 
 // scouts is a helper process whose threads list directories of the host's mounts. The mount
@@ -48,12 +51,22 @@ type scouts struct {
 	broken  bool // it could not be started
 	threads map[uint32]bool
 	lastID  uint64
-	errands map[uint64]func(found bool)
+	errands map[uint64]errandWatch
+}
+
+// errandWatch is who hears of an errand. Only a lockErrand has reached.
+type errandWatch struct {
+	reached func()
+	done    func(found bool)
 }
 
 // send has an errand run, unless that cannot be done soon. If it returns true, done
 // is called once the kernel has finished with the first reply, or the process has ended.
 func (s *scouts) send(kind errandKind, at *handed, path string, size int, done func(found bool)) bool {
+	return s.sendWatched(kind, at, path, size, errandWatch{done: done})
+}
+
+func (s *scouts) sendWatched(kind errandKind, at *handed, path string, size int, watch errandWatch) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil && !s.broken {
@@ -72,7 +85,7 @@ func (s *scouts) send(kind errandKind, at *handed, path string, size int, done f
 	if _, err := s.conn.Write(append(errand, at.Dir+"\x00"+path...)); err != nil {
 		return false
 	}
-	s.errands[s.lastID] = done
+	s.errands[s.lastID] = watch
 	return true
 }
 
@@ -87,7 +100,7 @@ func (s *scouts) start() error {
 		return errors.Join(err, conn.Close())
 	}
 	_ = theirs.Close() // so that a read ends with the process
-	s.process, s.threads, s.errands = cmd.Process, map[uint32]bool{}, map[uint64]func(bool){}
+	s.process, s.threads, s.errands = cmd.Process, map[uint32]bool{}, map[uint64]errandWatch{}
 	for report := make([]byte, reportSize); len(s.threads) < scoutThreads; {
 		if _, err := conn.Read(report); err != nil {
 			return errors.Join(err, conn.Close(), cmd.Wait())
@@ -106,11 +119,15 @@ func (s *scouts) hear(conn net.Conn, cmd *exec.Cmd) {
 		}
 		id, value := binary.NativeEndian.Uint64(report), binary.NativeEndian.Uint64(report[8:])
 		s.mu.Lock()
-		done := s.errands[id]
-		delete(s.errands, id)
+		watch, known := s.errands[id]
+		if value != reachedFile {
+			delete(s.errands, id)
+		}
 		s.mu.Unlock()
-		if done != nil {
-			done(value != 0)
+		if known && value == reachedFile {
+			watch.reached()
+		} else if known {
+			watch.done(value != 0)
 		}
 	}
 	s.kill()
@@ -120,8 +137,8 @@ func (s *scouts) hear(conn net.Conn, cmd *exec.Cmd) {
 	unfinished := s.errands
 	s.conn, s.errands, s.threads = nil, nil, nil
 	s.mu.Unlock()
-	for _, done := range unfinished {
-		done(true)
+	for _, watch := range unfinished {
+		watch.done(true)
 	}
 }
 
@@ -178,9 +195,13 @@ func runErrands(conn int) error {
 		word := func(i int) uint64 { return binary.NativeEndian.Uint64(errand[8*i:]) }
 		root, path, _ := strings.Cut(string(errand[errandHeader:n]), "\x00")
 		path, names, _ := strings.Cut(path, "\x00")
-		dir, found := openInMount(root, word(1), path)
+		kind, flags := errandKind(word(3)), uint64(unix.O_RDONLY|unix.O_DIRECTORY)
+		if kind == lockErrand {
+			flags = unix.O_PATH
+		}
+		dir, found := openInMount(root, word(1), path, flags)
 		back := func() { err = report(word(0), found) }
-		switch errandKind(word(3)) {
+		switch kind {
 		case listErrand:
 			listFiles(dir, entries[:min(word(2), maxTransfer)], back)
 		case readErrand:
@@ -190,6 +211,11 @@ func runErrands(conn int) error {
 			// Syncfs only queues the writes. Requests begin in order, so the answer to another shows that they have arrived.
 			if unix.Syncfs(dir) != nil || unix.Fstatfs(dir, new(unix.Statfs_t)) != nil {
 				found = 0
+			}
+			back()
+		case lockErrand:
+			if dir >= 0 && report(word(0), reachedFile) == nil {
+				lockFile(dir)
 			}
 			back()
 		}
@@ -211,8 +237,8 @@ func listFiles(dir int, buf []byte, back func()) {
 	_ = unix.Fstat(dir, new(unix.Stat_t)) // listing has voided the attributes, which opendir asks for
 }
 
-// openInMount opens a directory, or returns -1. It also returns 1 if the file system is at root, as this process sees it.
-func openInMount(root string, device uint64, path string) (dir int, found uint64) {
+// openInMount opens a path, or returns -1. It also returns 1 if the file system is at root, as this process sees it.
+func openInMount(root string, device uint64, path string, flags uint64) (dir int, found uint64) {
 	top, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, 0
@@ -222,7 +248,7 @@ func openInMount(root string, device uint64, path string) (dir int, found uint64
 		return -1, 0
 	}
 	dir, err = unix.Openat2(top, "./"+path, &unix.OpenHow{
-		Flags: unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
+		Flags: flags | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS | unix.RESOLVE_NO_XDEV,
 	})
 	if err != nil {
 		return -1, 1

@@ -70,6 +70,9 @@ func (m *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name strin
 }
 
 func (m *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	if d := m.nodes[in.NodeId].draft; d != nil && d.probe != nil && name == idleAttribute {
+		d.unfinished = nil
+	}
 	return m.changeXattr(in, &filewire.Xattr{Name: name, Remove: true})
 }
 
