@@ -20,6 +20,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 13, all the work, with `--real --stock-limits` | `49fb307` | 72 | 9 | | 1 | 113 | **Broken**: 27 `hang`, 1 `rollouts`, 4 `recovery`, 2 `join` |
 | 14, all the work | `55e04fb` | 73 | 12 | 363,444 | 35, of all 33 kinds | 93 to 214 | **Broken**: 10 `join`, 1 `time` |
 | 15, all the work | `e8e5a3a` | 74 | 12 | 555,458 | 39, of all 33 kinds | 37 to 77 | **Broken**: 1 `whole`, 3 `conflict`, 14 `join` |
+| 16, all the work | `0d3a708` | 81 | 12 | 201,402 | 27, of 27 kinds | 99 to 379 | **Broken**: 1 `join`, 2 `hang`, 3 `time` |
+| 17, all the work, with `--real --stock-limits` | `0d3a708` | 82 | 12 | 302,570 | 31, of 31 kinds | 110 to 266 | **Broken**: 15 `join`, 2 `time`. The 2,798 real files and 2,418 real objects ended as main has them. |
 
 ## Breaches
 
@@ -66,6 +68,13 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 15 | `join` (P33) | Seven more were refused in those words. | Not traced to a case, though the words suggested that one. Six are still refused when replayed without exclusions. Five of them have `--since`, for which [the fix](bugs/forks-that-have-both-taken-main-cannot-combine.md) looks for no shared cut, and the sixth lands once no earlier merge has `--since` either. The seventh lands when replayed. |
 | 15 | `join` (P33) | One was refused since "an earlier merge left out a change to this". Its source had just reverted two merges. | Not traced to a case. It is refused when replayed, and lands without the reverts. |
 | 15 | `conflict` (P29) | A fork took main twice, and its merge into its parent was then refused three times: "the source has rewritten this table, and an earlier merge left changes to it out". Before the first, its web had no exclusion, revert or choice. Every server was killed during the second refresh. | Not traced. It resembles the last `conflict` of run 11. |
+| 16 | `join` (P33) | One merge with `--combine` was refused, since "an earlier merge left out a change to this". Its source had reverted a sibling's merge that carried the target's edit of that row, and the target had then edited another column. | A script of those steps is refused alike. The join would undo the target's first edit, which [Merging](../docs/merging.md#leaving-things-out) calls a conflict. So the judge seems to be wrong here. It is left as it was. |
+| 16 | `hang` | Two refreshes from main took 77 and 87 s, retries included, at a load of 228 to 379. | Not proved. The first carried 33,149 rows. Staging such a merge took 10 to 20 s, and nodes were failing meanwhile. |
+| 16 | `time` (P49) | Control calls waited 6.8 s after `restart`, at a load of 280. Mounts waited 3.1 s after `empty-disk` at 360, and 4.9 s after `kill` at 365, when objects were just over the bound too. | Not traced |
+| 17 | `join` (P33) | In three webs, seven merges with `--combine` were refused, since "an earlier merge left out a change to this". | The first of each web was replayed as for run 14. Each is refused, and lands without its web's reverts. Not reduced further, so some may be the judge's mistake, as in run 16. |
+| 17 | `join` (P33) | In one web, three were refused since "each side has taken a merge that the other lacks". | The first lands when replayed, and is refused if a branch that both sides took is discarded before it. That branch had gone out of use; the record has no discards. [Combining](../docs/combining.md) names this limit. |
+| 17 | `join` (P33) | In three webs, five more were refused in those words. | The first of each is refused when replayed. One, in a web with three, lands without the exclusions, like `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something`. The other two have `--since`, and land only with neither that nor exclusions. |
+| 17 | `time` (P49) | 3.2 s for objects and 3.6 s for SQL after `ambush`, at a load of 248; 3.7 s for control calls after `no-database`, at 241 | Not traced |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
