@@ -12,6 +12,6 @@
 
 **Cost.** A refresh can leave a gap in main's numbers, as a fork's own draws do.
 
-**Still open.** A fork that is further ahead, or ahead in a sequence that cycles, keeps its own copy: `B-fork-that-is-far-ahead-repeats-mains-numbers`. Only `setval` could move main's that far in bounded time, and it takes the sequence back if others get there first. A row host cannot call it.
+**Not covered.** [A fork that is further ahead](fork-that-is-far-ahead-repeats-mains-numbers.md).
 
 **Tried afterwards.** It held with two row hosts: in three random histories of five forks and main, with a cache and a negative increment, none of 1,527 numbers was repeated, against 508 before. It also held through a dry run and a revert of the refresh, and its test passes on PostgreSQL 15.

@@ -17,9 +17,6 @@ func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]ui
 	return ask.All[uint32](ctx, ld.Pool, `SELECT DISTINCT sequence FROM tine.positions WHERE branch = ANY ($1)`, branches)
 }
 
-// maxLead is the most keys that a merge into a branch draws from main's copy of a sequence, to take it past the branch's.
-const maxLead = 100_000
-
 // rejoined returns the sequences of the target, a branch, with main's in place of each that a branch made and main has since
 // been given, if the source has that. One stays the target's own while it is further ahead than a branch may draw from main's.
 func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
@@ -47,14 +44,16 @@ type lead struct {
 	value  *int64
 	called *bool
 	keys   *float64
+	most   float64 // that a merge may draw, to take main's copy past it
 }
 
 func (st *staging) leadOf(ctx context.Context, own, mains *schema.Sequence) (l lead, err error) {
 	targets, cuts := st.target.Arrays()
 	err = st.conn.QueryRow(ctx, `
-		SELECT own.last_value, own.is_called, ((own.last_value::numeric - mains.last_value) / $1::int8 + own.is_called::int - mains.is_called::int)::float8
+		SELECT own.last_value, own.is_called, ((own.last_value::numeric - mains.last_value) / $1::int8 + own.is_called::int - mains.is_called::int)::float8,
+			tine.most_skipped()
 		FROM tine.sequence_state($2) mains, tine.state_in(tine.position($3, $4, $5::text[]::pg_snapshot[]), tine.own_readings($6), $7) own`,
-		own.Shape().Increment, mains.OID, own.OID, targets, cuts, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target))).Scan(&l.value, &l.called, &l.keys)
+		own.Shape().Increment, mains.OID, own.OID, targets, cuts, st.plan.Target.Branch, []uint64(lineage.MarkersOf(st.plan.Target))).Scan(&l.value, &l.called, &l.keys, &l.most)
 	return l, err
 }
 
@@ -68,7 +67,7 @@ func (l lead) allowed(shape schema.Shape) bool {
 		end = shape.Min
 	}
 	left := ((float64(shape.Start)+float64(end))/2 - float64(*l.value)) / float64(shape.Increment)
-	return !shape.Cycle && left > 0 && *l.keys <= min(max(left/64, 1000), maxLead)
+	return !shape.Cycle && left > 0 && *l.keys <= min(max(left/64, 1000), l.most)
 }
 
 // passOwn takes main's copy of a sequence past the keys that the target drew from its own, which it has just given up.
@@ -77,10 +76,14 @@ func (st *staging) passOwn(ctx context.Context, own, mains *schema.Sequence) err
 	if err != nil || l.keys == nil || own.Shape().Cycle {
 		return err
 	}
+	keys := int64(max(0, min(*l.keys, l.most)))
+	if _, err := st.conn.Exec(ctx, `SELECT tine.skip_keys($1, $2)`, mains.OID, keys-1); err != nil {
+		return err
+	}
 	// The last key that it draws is the last that the target has used, or a later one.
 	_, err = st.conn.Exec(ctx, `SELECT tine.note_use($1, $2, 0, $3, $4, tine.next_order()),
 		CASE WHEN $6::int8 > 0 THEN tine.draw_beyond($2, $5, $3::int8::numeric - $5::int8 * (NOT $4)::int - sign($5::int8::numeric), $6) END`,
-		st.plan.Target.Branch, mains.OID, l.value, l.called, own.Shape().Increment, int64(max(0, min(*l.keys, maxLead))))
+		st.plan.Target.Branch, mains.OID, l.value, l.called, own.Shape().Increment, keys)
 	return err
 }
 

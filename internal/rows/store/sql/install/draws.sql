@@ -37,6 +37,19 @@ BEGIN
     RETURN value;
 END $$;
 
+-- Does the bulk of that work, at far less cost. setval would take the sequence back if others got there first. A row host has its own.
+CREATE OR REPLACE FUNCTION tine.skip_keys(sequence oid, count int8) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    local CONSTANT regclass := tine.local_sequence(sequence);
+BEGIN
+    PERFORM max(nextval(local)) FROM (SELECT generate_series(1, count)) keys;
+END $$;
+
+-- How many keys those two draw in some seconds. It is all that a branch may draw from a sequence of type integer. A row host has its own.
+CREATE OR REPLACE FUNCTION tine.most_skipped() RETURNS float8
+LANGUAGE plpgsql AS $$ BEGIN RETURN 2 ^ 24; END $$;
+
 -- The readings of some sequences, by OID. The caller's snapshot may precede a restart, which makes one null.
 -- Before PostgreSQL 18, only a query reads a sequence that has not been called.
 DO $$ BEGIN

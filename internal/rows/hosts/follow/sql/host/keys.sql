@@ -288,3 +288,10 @@ BEGIN
 EXCEPTION WHEN lock_not_available THEN
     NULL;
 END $$;
+
+-- Keys come a block at a time, so tine.draw_beyond is left to draw them all.
+CREATE OR REPLACE FUNCTION tine.skip_keys(sequence oid, count int8) RETURNS void
+LANGUAGE plpgsql AS $$ BEGIN END $$;
+
+CREATE OR REPLACE FUNCTION tine.most_skipped() RETURNS float8
+LANGUAGE plpgsql AS $$ BEGIN RETURN 2 ^ 20; END $$;
