@@ -30,6 +30,7 @@ func ByKey(in *analysis.Statement, s *pg.SelectStmt) {
 	if len(s.GroupClause) == 0 {
 		return
 	}
+	plainStars(in, s)
 	if slices.ContainsFunc(s.GroupClause, hasNumber) {
 		spellOut(in, s, func(*pg.Node) bool { return true })
 	}

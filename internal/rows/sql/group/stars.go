@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -24,6 +25,30 @@ func (c column) reference() *pg.Node {
 		return syntax.Column(c.of, c.name)
 	}
 	return nil
+}
+
+// plainStars writes t.* for a result that is (t).* or (t.*).*, where t is surely an item of FROM. PostgreSQL takes them for the same.
+func plainStars(in *analysis.Statement, s *pg.SelectStmt) {
+	for _, n := range s.TargetList {
+		result := n.GetResTarget()
+		fields := result.Val.GetAIndirection()
+		if len(fields.GetIndirection()) != 1 || !syntax.IsStar(result.Val) {
+			continue
+		}
+		parts, row := syntax.NameParts(fields.Arg.GetColumnRef().GetFields()), in.Bound.Of(fields.Arg)
+		switch {
+		case row.Fields == nil:
+		case len(parts) == 2 && parts[1] == "":
+			result.Val = fields.Arg
+		case len(parts) == 1 && row.From == parts[0] && !row.Outer && slices.ContainsFunc(syntax.Leaves(s.FromClause...), func(item *pg.Node) bool {
+			names, known := in.ItemColumns(item)
+			return syntax.NameOf(item) == row.From && known && !slices.Contains(names, row.From)
+		}):
+			ref := fields.Arg.GetColumnRef()
+			ref.Fields = append(ref.Fields, pg.MakeAStarNode())
+			result.Val = fields.Arg
+		}
+	}
 }
 
 // starred returns the columns that a result stands for, and false if it is no star or they are not known.

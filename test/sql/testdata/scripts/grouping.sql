@@ -29,3 +29,12 @@ SELECT s.*, c.n, c.id FROM (SELECT 1 AS a, 2 AS b) s, counts c GROUP BY 1, 2, 3 
 SELECT s.*, c.n, c.id FROM (SELECT 1 AS a, 2 AS b, 3 AS d) s, counts c GROUP BY 1, 2, 3, 5 ORDER BY 5;
 SELECT * FROM (SELECT 1, 2 + 2, 3) s, counts c GROUP BY 1, 2, 3, 4 ORDER BY 4;
 SELECT * FROM (SELECT 1 AS id, 2 AS b) s, counts c GROUP BY 1, 2;
+SELECT (counts).* FROM counts GROUP BY 1 ORDER BY 1;
+SELECT (d).*, (c.*).*, count(*) FROM docs d JOIN counts c ON c.id = d.id GROUP BY 1, 5 ORDER BY 1;
+SELECT (d).* FROM docs d GROUP BY id ORDER BY 1;
+SELECT (c).* FROM counts c GROUP BY 2;
+SELECT (c).* FROM counts c GROUP BY c ORDER BY 1;
+SELECT (c).* FROM counts c GROUP BY ROLLUP (1, 2) ORDER BY 1, 2;
+SELECT (r).n, (r).* IS NULL FROM docs r GROUP BY id ORDER BY id;
+SELECT (r).* FROM docs r GROUP BY id ORDER BY id;
+SELECT (s).*, c.id, c.n FROM (SELECT 1 AS a, 2 AS b) s, counts c GROUP BY 1, 2, 3 ORDER BY 3;
