@@ -10,7 +10,7 @@
 
 That alone left the case failing, since its view is newer than the door's reading of main's code. So a session that has met a later setting takes [the schema's stamp](new-code-of-main-leaves-a-setting-to-another-session.md) with each connection.
 
-**Still possible.** For 10 s, a view or default that a direct client makes while such a session keeps its connection, as in an open transaction.
+That missed [a session that keeps its connection](an-open-transaction-reads-a-later-setting-through-a-new-view.md).
 
 **Test.** `TestAnIndirectReadOfALaterSettingEndsItsSession` and `test/bugs/sql/B-a-later-setting-is-read-through-a-view-or-an-arguments-default`.
 

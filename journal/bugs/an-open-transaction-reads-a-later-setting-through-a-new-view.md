@@ -1,11 +1,15 @@
-# An open transaction reads a later setting through a new view (open)
+# An open transaction read a later setting through a new view
 
 **Showed.** The database was given a custom setting after a session of main began. During that session's transaction, a direct client made a view that reads it. The session found empty text there, and not NULL.
 
 **Found by.** Whoever fixed [the same between transactions](a-later-setting-is-read-through-a-view-or-an-arguments-default.md), by reading.
 
-**Cause.** The door takes the schema's stamp when a session gets a connection. One that keeps its connection is judged by code that may be ten seconds old.
+**Cause.** The door took the schema's stamp when a session got a connection. One that kept its connection was judged by code that may be ten seconds old.
 
-**Not fixed.** None was tried. Test the setting with `nullif`.
+**Fix.** A session that has met a later setting has the stamp taken before each statement. That is done on another connection, since its own snapshot may be older than the view.
 
-**Test.** `test/bugs/sql/B-an-open-transaction-reads-a-later-setting-through-a-new-view`, marked as open.
+**Test.** `TestAnOpenTransactionIsJudgedByCodeThatIsNewerThanItself`, and the script of this name in `test/bugs/sql`.
+
+**Cost.** One more round trip for each statement of such a session, where it was one for each transaction.
+
+**Not covered.** Code that is committed between the stamp and the statement, or that the same transaction has made.

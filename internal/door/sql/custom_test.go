@@ -128,6 +128,25 @@ func TestAnIndirectReadOfALaterSettingEndsItsSession(t *testing.T) {
 	}
 }
 
+func TestAnOpenTransactionIsJudgedByCodeThatIsNewerThanItself(t *testing.T) {
+	direct := connect(t, behind.URL())
+	for _, level := range []string{"READ COMMITTED", "REPEATABLE READ"} {
+		t.Run(level, func(t *testing.T) {
+			exec(t, direct, "CREATE SCHEMA ways")
+			defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+			door := startDoor(t, Config{})
+			old, holder := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, holder, "BEGIN; SELECT") // on the only connection that lacks it
+			exec(t, direct, "ALTER DATABASE app SET by.late = 1")
+			defer exec(t, direct, "ALTER DATABASE app RESET by.late")
+			exec(t, old, "BEGIN ISOLATION LEVEL "+level+"; SELECT")
+			exec(t, direct, "CREATE VIEW ways.plain AS SELECT 1; CREATE VIEW ways.shown AS SELECT current_setting('by.late', true)")
+			exec(t, old, "TABLE ways.plain")
+			refused(t, old, sqlstate.AdminShutdown, "TABLE ways.shown")
+		})
+	}
+}
+
 func TestCodeThatTheDoorHasNotReadLeavesNoSettingToAnotherSession(t *testing.T) {
 	const put, insert = "set_config('by.' || lower('WAY'), 'x', true)", "INSERT INTO ways.login VALUES ('way')"
 	const trigger = "CREATE TRIGGER noted BEFORE INSERT ON ways.login FOR EACH ROW EXECUTE FUNCTION ways.noted()"

@@ -122,6 +122,18 @@ func (f *functions) noticeSchema(stamp string) {
 	f.schema = stamp
 }
 
+// lookAtSchema takes that stamp outside any session. If the database does not answer, the code is read again.
+func (f *functions) lookAtSchema(h *Home) {
+	ctx, cancel := context.WithTimeout(h.ctx, readTimeout)
+	defer cancel()
+	var stamp string
+	if err := h.Store.Pool().QueryRow(ctx, schemaStampSQL).Scan(&stamp); err != nil {
+		f.expire()
+		return
+	}
+	f.noticeSchema(stamp)
+}
+
 func (f *functions) restamp(stamp string) {
 	if stamp != f.stamp {
 		f.stamp, f.loaded = stamp, 0

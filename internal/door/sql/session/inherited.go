@@ -43,6 +43,9 @@ func (s *state) checkStrange(st *statement) {
 	if st.Kind == sqltext.Set {
 		s.strange = slices.DeleteFunc(s.strange, func(name string) bool { return slices.Contains(st.Settings, name) })
 	}
+	if st.Kind != sqltext.Set && !st.Kind.Controls() { // the session's own snapshot may be older than the code that it will run
+		s.pipe.home.functions.lookAtSchema(s.pipe.home)
+	}
 	read := s.mayRead(st)
 	for _, name := range s.strange {
 		if slices.Contains(read, "") || slices.Contains(read, name) {

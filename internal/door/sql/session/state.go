@@ -219,18 +219,17 @@ func (s *state) adopt() bool {
 	soiled := b.SoiledBy != nil && b.SoiledBy != p
 	misplanned := soiled && p.branch == nil || b.Plans.Of != p && (b.Plans.Of != nil || b.Plans.Kept && b.Plans.Settings != s.settings.parsing)
 	inherits := soiled && b.JudgedBy != ""
-	looks := inherits || len(s.strange) > 0 // checkStrange must know all the code that there is
 	var stamp [][]string
-	if soiled || misplanned || looks || b.Settings != s.settings.encoded {
+	if soiled || misplanned || b.Settings != s.settings.encoded {
 		p.adopting = true
-		if looks { // a serializable look would conflict with migrations
+		if inherits { // a serializable look would conflict with migrations
 			p.own("SET transaction_isolation = 'read committed'")
 		}
 		p.own("RESET ALL")
-		if soiled || looks {
+		if soiled {
 			s.wipe()
 		}
-		if looks { // as the login itself, since its default role may have no right to
+		if inherits { // as the login itself, since its default role may have no right to
 			p.own("SET ROLE NONE")
 			p.ownInto(&stamp, schemaStampSQL)
 			p.own("RESET ROLE")
@@ -244,7 +243,7 @@ func (s *state) adopt() bool {
 	}
 	if stamp != nil && !p.failed() {
 		p.home.functions.noticeSchema(stamp[0][0])
-		if inherits && stamp[0][0] != b.JudgedBy {
+		if stamp[0][0] != b.JudgedBy {
 			return false
 		}
 	}
