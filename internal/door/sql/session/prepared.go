@@ -25,6 +25,9 @@ func (pl *planner) keyOf(c *call) pool.Key {
 	return pool.Key{SQL: c.plan.SQL, Types: c.statement.types, Settings: pl.state.settings.parsing, Args: len(c.args)}
 }
 
+// borrowsColumns reports whether its results are those of a cursor or prepared statement of the session's, and so do not follow from its text.
+func (st *statement) borrowsColumns() bool { return st.Fetches || st.Kind == sqltext.Execute }
+
 // prepare returns a statement on the backend that can run c.
 func (pl *planner) prepare(c *call) *pool.Prepared {
 	p, st := pl.pipe, c.statement
@@ -37,7 +40,7 @@ func (pl *planner) prepare(c *call) *pool.Prepared {
 	}
 	// Only a branch's text names its schema generation. Main's tables can change
 	// under the same text, and a client's Parse must then see the change.
-	reusable := p.branch != nil && key.Private == nil && p.status != aborted
+	reusable := p.branch != nil && key.Private == nil && p.status != aborted && !st.borrowsColumns()
 	prepared := p.backend.Find(key)
 	switch {
 	case st.alias != "" && c.parse != nil:
@@ -81,7 +84,7 @@ func (pl *planner) prepareAgain(c *call, key pool.Key) *pool.Prepared {
 	case prepared.Types != st.origin.Types && st.types != st.origin.Types:
 		st.types, key.Types = st.origin.Types, st.origin.Types
 		return pl.prepareAgain(c, key)
-	case prepared.Columns != st.origin.Columns:
+	case prepared.Columns != st.origin.Columns && !st.borrowsColumns():
 		p.fail(errResultChanged)
 	}
 	return prepared

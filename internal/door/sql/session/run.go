@@ -23,6 +23,7 @@ const maxHeld = 4 << 20
 // for a row or was rewritten for an outdated schema, is also waited for.
 func (s *Session) run(c *call) {
 	p := &s.pipe
+	s.transaction.startAfresh(c)
 	if c.statement.Kind == sqltext.Copy {
 		c.last = c.last && c.simple // the backend would ignore a Sync sent ahead of the data
 	}

@@ -21,6 +21,7 @@ type transaction struct {
 
 	wrote     bool
 	direct    bool       // its one statement has taken the commit lock
+	prepares  bool       // the client has only parsed and described in it; see startAfresh
 	announced bool       // see announce
 	bound     string     // the branch's token, once the backend has it
 	opening   string     // the BEGIN, until another statement follows it
@@ -29,6 +30,26 @@ type transaction struct {
 	portals   kept[call] // those that the client may execute again
 	unnamed   *call      // that bound the unnamed portal
 	runsClock bool       // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
+}
+
+// startAfresh ends a batch that has only prepared statements, as if the client had sent Sync, before a command runs.
+// PostgreSQL counts that one as the first of its transaction, which it must be to commit by itself, or to be a VACUUM.
+func (t *transaction) startAfresh(c *call) {
+	p := t.pipe
+	if c.values == nil && !c.execute {
+		t.prepares = t.prepares || p.betweenTransactions()
+		return
+	}
+	if kind := c.statement.Kind; t.prepares && p.status == idle && !p.synced && (kind == sqltext.Other || kind == sqltext.Database) {
+		t.queueSync()
+		if p.drain() {
+			t.settle(true)
+		}
+		if p.backend != nil {
+			p.backend.AllowCancel(p)
+		}
+	}
+	t.prepares = false
 }
 
 func (t *transaction) openImplicit() {

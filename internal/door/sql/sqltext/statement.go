@@ -59,6 +59,7 @@ type Statement struct {
 	Text     string
 	Offset   int // of Text in the whole, in bytes
 	Kind     Kind
+	Fetches  bool // from a cursor
 	Effect   Effect
 	Name     string   // the prepared statement, savepoint or channel, with "" for all; for Listen, the command
 	NameSpan [2]int   // where Name is spelled in Text
@@ -303,6 +304,7 @@ func (s *Statement) classify(l *lexer) {
 		s.Kind = Copy
 		s.Effect |= Writes | Draws
 	case first.is("fetch"), first.is("move"), first.is("close"), first.is("declare"):
+		s.Fetches = first.is("fetch")
 	case first.is("create"), first.is("alter"): // the server tries out the SET of a function, a role or a database
 		s.Effect |= Writes
 		s.Settings = append(s.Settings, customSettings(s.Text)...)
