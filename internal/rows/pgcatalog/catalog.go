@@ -113,15 +113,15 @@ func exists(ctx context.Context, conn *pgx.Conn, name string) (found bool, err e
 
 // copyFor returns the copy for a statement's generation and search path. The store drops it with the generation's other schemas.
 func (c *Catalogs) copyFor(t *rewrite.Translation) (*stack, error) {
-	const note = "catalogs"
+	note := "catalogs" + t.PathTag()
 	found, ok := t.Notes().Load(note)
 	if !ok {
 		if err := c.install(t.Context); err != nil {
 			return nil, err
 		}
 		var err error
-		found, err, _ = c.making.Do(t.Space(), func() (any, error) {
-			return (&stacker{Catalogs: c, path: t.SpacePath(), spaceOf: t.SpaceOf}).stackFor(t.Context, t.Catalog)
+		found, err, _ = c.making.Do(t.Space()+t.PathTag(), func() (any, error) {
+			return (&stacker{Catalogs: c, path: t.RunningPath(), tag: t.PathTag(), spaceOf: t.SpaceOf}).stackFor(t.Context, t.Catalog)
 		})
 		if err != nil {
 			return nil, err

@@ -30,6 +30,7 @@ const (
 type stacker struct {
 	*Catalogs
 	path    []string
+	tag     string // of a path that a function has set, and that is not the space's
 	spaceOf func(generation string) string
 }
 
@@ -52,14 +53,14 @@ func (k *stacker) stackFor(ctx context.Context, catalog *schema.Catalog) (*stack
 		next, err = k.whole(ctx, catalog)
 	}
 	if err == nil {
-		k.latest.Set(shared, next)
+		k.latest.Set(shared+k.tag, next)
 	}
 	return next, err
 }
 
 // earlier returns nil if there is no stack worth extending.
 func (k *stacker) earlier(ctx context.Context, catalog *schema.Catalog, shared string) (*stack, error) {
-	if latest, ok := k.latest.GetIfPresent(shared); ok {
+	if latest, ok := k.latest.GetIfPresent(shared + k.tag); ok {
 		var found bool
 		if err := k.store.Pool().QueryRow(ctx, `SELECT to_regnamespace($1) IS NOT NULL`, latest.base).Scan(&found); err != nil || found {
 			return latest, err
@@ -88,6 +89,9 @@ func (k *stacker) whole(ctx context.Context, catalog *schema.Catalog) (*stack, e
 }
 
 func (k *stacker) baseName(catalog *schema.Catalog) string {
+	if k.tag != "" { // a name has only 63 bytes
+		return k.spaceOf(catalog.Generation) + "_c" + format + k.tag
+	}
 	return k.spaceOf(catalog.Generation) + "_catalog" + format
 }
 

@@ -75,6 +75,9 @@ type Translator interface {
 // with the errors of its Translator.
 type Builder struct {
 	*Space
+	// Path is the search path that a function has set for what is being translated, or nil if that runs under the space's.
+	// It holds for all that the function calls or fires, so those have objects of their own.
+	Path       []string
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body
@@ -96,8 +99,29 @@ func (s *Space) Builder(translator Translator) *Builder {
 func (b *Builder) Role() string { return Role(b.runtime.store) }
 
 // Require makes sure that a relation or function will exist, calling define for
-// its DDL unless it is known to.
+// its DDL unless it is known to. It is the same under any Path.
 func (b *Builder) Require(name schema.Name, define func() string) {
+	defer b.Under(nil)()
+	b.RequireTagged(name, define)
+}
+
+// Under sets Path until the result is called.
+func (b *Builder) Under(path []string) (restore func()) {
+	before := b.Path
+	b.Path = path
+	return func() { b.Path = before }
+}
+
+// PathTag tells apart the names of objects that depend on Path. It is empty under the space's own.
+func (b *Builder) PathTag() string {
+	if b.Path == nil {
+		return ""
+	}
+	return "_" + digest(b.Path)
+}
+
+// RequireTagged is Require for an object whose name takes account of PathTag.
+func (b *Builder) RequireTagged(name schema.Name, define func() string) {
 	b.require(name, func(o *object) { o.definition = define() })
 }
 
@@ -132,11 +156,12 @@ func (b *Builder) require(name schema.Name, define func(*object)) schema.Name {
 // that uses itself must have its name before that, and so is named for the generation.
 func (b *Builder) share(stem, identity string, t *schema.Table, define func(self string) string) schema.Name {
 	name := schema.Name{Schema: b.Shared, Name: stem}
+	identity += b.PathTag()
 	if b.Catalog.Series.First == "" {
 		if identity != "" {
 			name.Name += "_" + digest(identity)
 		}
-		b.Require(name, func() string { return define(name.Schema + "." + name.Name) })
+		b.RequireTagged(name, func() string { return define(name.Schema + "." + name.Name) })
 		return name
 	}
 	name.Name += "_" + digest(identity, b.Catalog.Generation)

@@ -60,6 +60,9 @@ func (b *Builder) Echo(t *schema.Table, xmax bool) schema.Name {
 type identified interface{ identity() string }
 
 func (t table) require(kind string, arg identified) schema.Name {
+	if kind == "rows" { // a table has one row type
+		defer t.b.Under(nil)()
+	}
 	var identity string
 	if arg != nil {
 		identity = "of " + arg.identity()

@@ -279,6 +279,9 @@ func (g trigger) CallAs(row string) string {
 }
 
 func (g trigger) function(row string) string {
+	if g.Deferred { // it runs after any function has ended
+		defer g.t.b.Under(nil)()
+	}
 	if g.Stock() != "" {
 		return g.t.Need("stock trigger", g)
 	}

@@ -3,12 +3,14 @@ package rewrite
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -33,8 +35,30 @@ func (t *Translation) Space() string { return t.builder.Name }
 // SharedSpace returns the schema of the tables' generated objects.
 func (t *Translation) SharedSpace() string { return t.builder.Shared }
 
-// SpacePath returns the search path of Space, which is the session's. Path is another within a definition.
-func (t *Translation) SpacePath() []string { return t.space.path }
+// RunningPath returns the search path under which the translation will run: the session's, or one that a function has set.
+// Path is another within a definition.
+func (t *Translation) RunningPath() []string {
+	if t.builder.Path != nil {
+		return t.builder.Path
+	}
+	return t.space.path
+}
+
+// PathTag ends the name of whatever depends on that. It is empty for the session's.
+func (t *Translation) PathTag() string { return t.builder.PathTag() }
+
+// setPath makes a path the running one, until the result is called. One with the same schemas as the session's counts as that.
+func (t *Translation) setPath(path []string) (restore func()) {
+	users := func(path []string) []string {
+		return slices.DeleteFunc(slices.Clone(path), func(name string) bool {
+			return !slices.ContainsFunc(t.Catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
+		})
+	}
+	if slices.Equal(users(path), users(t.space.path)) {
+		return t.builder.Under(nil)
+	}
+	return t.builder.Under(slices.DeleteFunc(append([]string{}, path...), control.Reserved))
+}
 
 // SpaceOf returns what Space would be for another generation.
 func (t *Translation) SpaceOf(generation string) string { return t.builder.NameFor(generation) }
@@ -72,7 +96,7 @@ func (t *Translation) Query(sql string) (translated string, err error) {
 	err = attempt(func() {
 		translated = t.nested(t.Path).statementText(sql)
 		if t.Routine { // whose variables must not meet the names inside it
-			translated = "TABLE " + t.Require(fmt.Sprintf("query_%.8x", sha256.Sum256([]byte(sql))), func(self schema.Name, role string) string {
+			translated = "TABLE " + t.requireUnderPath(fmt.Sprintf("query_%.8x", sha256.Sum256([]byte(sql))), func(self schema.Name, role string) string {
 				return fmt.Sprintf("CREATE VIEW %[1]s WITH (security_invoker) AS %s; GRANT SELECT ON %[1]s TO %[3]s", self.SQL(), translated, role)
 			}).SQL()
 		}
@@ -85,6 +109,13 @@ func (t *Translation) Query(sql string) (translated string, err error) {
 func (t *Translation) Require(name string, define func(self schema.Name, role string) string) schema.Name {
 	self := schema.Name{Schema: t.builder.Name, Name: name}
 	t.builder.Require(self, func() string { return define(self, t.builder.Role()) })
+	return self
+}
+
+// requireUnderPath is Require for an object that may differ with RunningPath.
+func (t *Translation) requireUnderPath(name string, define func(self schema.Name, role string) string) schema.Name {
+	self := schema.Name{Schema: t.builder.Name, Name: name + t.PathTag()}
+	t.builder.RequireTagged(self, func() string { return define(self, t.builder.Role()) })
 	return self
 }
 

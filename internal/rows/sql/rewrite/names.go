@@ -106,6 +106,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	case relation.Table != nil:
 		real = t.builder.Rows(relation.Table)
 	case relation.View != nil && relation.View.Kind == "v":
+		defer t.builder.Under(nil)() // a routine's signature and its caller must name the same type
 		real = t.view(relation.View)
 	default:
 		written := n.Names

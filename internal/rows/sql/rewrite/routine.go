@@ -24,7 +24,7 @@ import (
 
 // copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
 func (t *Translation) copyName(name schema.Name, kind ...any) schema.Name {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q", kind))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q%s", kind, t.PathTag()))
 	return schema.Name{Schema: fmt.Sprintf("%s_%s%x", t.builder.Name, homeTag(name.Schema), sum[:5]), Name: name.Name}
 }
 
@@ -36,7 +36,7 @@ func (t *Translation) routines(candidates []*schema.Function, overloads bool) sc
 		schemas = append(schemas, f.Schema)
 	}
 	self := t.copyName(candidates[0].Name, slices.Compact(schemas), overloads, t.alters)
-	t.builder.Require(self, func() string {
+	t.builder.RequireTagged(self, func() string {
 		var definitions, signatures []string
 		for _, f := range candidates {
 			if analysis.Copyable(f) && !slices.Contains(signatures, f.Arguments) {
@@ -66,7 +66,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	for _, parameter := range s.Parameters {
 		plpgsql.CheckVariable(parameter.GetFunctionParameter().Name)
 	}
-	path, body := t.space.path, ""
+	path, body := t.RunningPath(), ""
 	s.Options = slices.DeleteFunc(s.Options, func(n *pg.Node) bool {
 		switch option := n.GetDefElem(); option.Defname {
 		case "as":
@@ -95,6 +95,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		return true
 	})
 
+	defer t.setPath(path)()
 	inner := t.nested(path)
 	inner.Enter(analysis.Body)
 	inner.transitions, inner.alters, inner.written = tables, t.alters, body
@@ -203,7 +204,7 @@ func (x translator) Expression(sql string, of *schema.Table, column func(referen
 
 func (x translator) Call(sql string) string {
 	e := expression(sql)
-	x.t.nested(x.t.Path).stored(e)
+	x.t.nested(x.t.RunningPath()).stored(e)
 	return deparseExpression(e)
 }
 
@@ -268,7 +269,7 @@ func refusal(err error) string {
 func (x translator) TriggerFunction(name schema.Name, row string, tables views.Transitions) string {
 	t := x.t.nested(x.t.Path)
 	self := t.copyName(name, name.Schema, row, tables)
-	t.builder.Require(self, func() string {
+	t.builder.RequireTagged(self, func() string {
 		header := fmt.Sprintf("CREATE FUNCTION %s(%s) RETURNS %s LANGUAGE plpgsql AS ", self.SQL(), fmt.Sprintf(views.TriggerParameters, row), row)
 		var definition *pg.Node
 		err := attempt(func() {

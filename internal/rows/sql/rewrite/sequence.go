@@ -54,7 +54,7 @@ func (t *Translation) bindLate(call *pg.FuncCall) error {
 	}
 	path := t.Path
 	if len(path) == 0 {
-		path = t.SpacePath()
+		path = t.RunningPath()
 	}
 	return attempt(func() {
 		relation, _ := t.inside(t.Site, path).sequence(pg.MakeAConstStrNode(text, -1))

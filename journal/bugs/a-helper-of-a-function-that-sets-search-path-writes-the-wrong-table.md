@@ -1,0 +1,18 @@
+# A helper of a function that sets search_path wrote the wrong table
+
+**Showed.** A function had `SET search_path = tenant`. In a fork, its helper and the trigger that it fired wrote `public.log`, where main's wrote `tenant.log`.
+Inside such a function a `regclass` was printed and looked up by the session's path too, so `EXECUTE format('DELETE FROM %s', target)` emptied another table.
+
+**Found by.** The tester of clients.
+
+**Cause.** Only the function's own body was translated under its path. Helpers, writers and the copy of the catalogs were the session's.
+
+**Fix.** The builder carries the path under which its objects will run. If that has other schemas than the session's, the functions, writers and catalogs that the body needs are copies of their own, and so are views that call a helper or read names.
+A trigger that is `INITIALLY DEFERRED` keeps the session's path. Translating the body in the other path's space was rejected: each space has its own row types, so rows could not be passed in.
+
+**Test.** `test/sql/testdata/scripts/function_paths.sql`, the script of this name in `test/bugs/sql`, and `B-a-function-that-sets-search-path-looks-names-up-by-its-callers`.
+
+**Cost.** More generated objects, and a copy of the catalogs for each such path that needs one. Under it, the whole row of a view that has its own copy cannot be passed to a function of the view's type.
+
+**Not covered.** A trigger that `SET CONSTRAINTS` defers or brings forward keeps the path of its declared timing. A temporary table's trigger keeps the session's.
+A path that only moves `pg_temp` or `pg_catalog` counts as the session's, and `pg_typeof` prints by the session's.
