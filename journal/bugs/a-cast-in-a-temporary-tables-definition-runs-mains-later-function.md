@@ -1,11 +1,16 @@
-# A cast in a temporary table's definition runs main's later function (open)
+# A cast in a temporary table's definition ran main's later function
 
 **Showed.** Main replaced a cast's function. An earlier fork made a temporary table whose generated column has that cast, and got the new function's value.
 
 **Found by.** Whoever fixed [other explicit casts](an-explicit-cast-of-an-untyped-operand-runs-mains-later-function.md), by reading.
 
-**Cause.** Casts in a temporary table's definition are not checked against main's later function.
+**Cause.** Casts in a temporary table's definition were not checked. The usual check is `STABLE`, and putting it there had made valid generated columns, indexes and `ON CONFLICT` fail.
 
-**Not fixed.** Putting the check there made valid generated columns, indexes and `ON CONFLICT` fail, so it was taken out. Cast in the statement that writes the table.
+**Fix.** A generated column, index or partition key holds an `IMMUTABLE` check (`prepared_unchanged`). PostgreSQL evaluates it whenever it prepares the expression, and folds it away, so `ON CONFLICT` still finds the index.
+Defaults and `CHECK`s hold the usual one. The unwritten cast of a default or generated value to its column's type is checked too, and so is what `LIKE` copies.
 
-**Test.** `test/bugs/guards/B-a-cast-in-a-temporary-tables-definition-runs-mains-later-function`, marked as open.
+**Test.** `TestATemporaryTablesDefinitionNeverRunsMainsLaterFunction`, and the script of this name in `test/bugs/guards`.
+
+**Cost.** If you have a cast of your own to that type, the catalogs show the check in the definition.
+
+**Not covered.** PostgreSQL keeps an index's expression and a partition key once it has prepared them. So these may run a function that main replaces while the table exists. Nor is the cast of `ALTER COLUMN … TYPE` or `SET DEFAULT` checked unless it is written.

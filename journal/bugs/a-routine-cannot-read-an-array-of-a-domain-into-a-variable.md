@@ -1,11 +1,13 @@
-# A routine cannot read an array of a domain into a variable
+# A routine could not read an array of a domain into a variable
 
 **Showed.** A domain's check read a table as a definer. In a fork, `SELECT codes INTO v`, for a `v item.codes%TYPE`, failed with `0A000`. So did a `FOR` loop over that column, and a trigger's `NEW.codes := COALESCE(NEW.codes, OLD.codes)`.
 
 **Found by.** Whoever tried to break the fix to [a trigger's array of a domain](a-triggers-array-of-a-domain-is-checked-against-mains-later-rows.md), which caused it.
 
-**Cause.** `BeforeConverting` spares only `NULL` and a plain copy of a field. Other values that already have the type would not be checked either, but it does not know their types.
+**Cause.** The refusal spared only `NULL` and a plain copy of a field. It did not know the types of other values.
 
-**Open.** No fix was tried. The fix that caused it stays, since it ended a wrong answer. A variable that is an array of the base type works.
+**Fix.** The value's query is bound, as for [a whole row](a-triggers-whole-row-is-checked-against-mains-later-rows.md). A column or variable of the same type passes, and so does a `COALESCE`, `CASE` or subquery of those.
 
-**Test.** `test/bugs/guards/D-a-routine-cannot-read-an-array-of-a-domain-into-a-variable`, marked as open.
+**Test.** `TestNoValueIsCheckedAgainstMainsRows`, and the script of this name in `test/bugs/guards`.
+
+**Cost.** None. What comes from `EXECUTE`, `FETCH` or a call is still refused.

@@ -12,6 +12,6 @@
 
 **Cost.** Those assignments fail with `0A000`, and so does a `SELECT` of the column `INTO` such a target.
 
-**Still open.** A whole row that PL/pgSQL converts, as in `NEW := ROW(…)`. Nothing tells that from `SELECT * INTO` a row of the same type, which is common and checks nothing. `test/bugs/guards/B-a-triggers-whole-row-is-checked-against-mains-later-rows` shows it.
+**Not covered.** [A whole row](a-triggers-whole-row-is-checked-against-mains-later-rows.md), as in `NEW := ROW(…)`.
 
-**Tried afterwards.** Assignments to fields and variables of the same name and other types held. Values that already have the type [are now refused](a-routine-cannot-read-an-array-of-a-domain-into-a-variable.md).
+**Tried afterwards.** Assignments to fields and variables of the same name and other types held. Values that already have the type [were refused too](a-routine-cannot-read-an-array-of-a-domain-into-a-variable.md).

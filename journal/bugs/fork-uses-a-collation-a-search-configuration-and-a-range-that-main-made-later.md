@@ -13,7 +13,7 @@ A check against the fork's cut, as for operators, would have refused them for go
 
 **Cost.** One query when a statement that names a built-in collation or configuration is first translated.
 
-**Not covered.** A fork's DDL can still name them: `B-forks-new-column-takes-a-collation-that-main-made-later`, which is open. DDL runs in a scratch database that is given main's latest, and shared between forks.
+**Not covered.** A fork's DDL [could still name them](forks-new-column-takes-a-collation-that-main-made-later.md).
 Nor are these refused: a name that is computed or a parameter, one that the fork has in another schema, an extension's, a routine that was translated earlier, and anything in a fork's new database or a fork from before 0.5.0.
 
 **Tried afterwards.** Nothing valid was refused after a refresh, a merge from a refreshed parent or a later sibling, a revert and its undoing, or main's renames. Forks of 0.4.0, row hosts and `--since` were not tried.

@@ -156,7 +156,6 @@ func (r *Result) Include(other *Result) {
 // Bind takes a statement of any kind, or an expression.
 func Bind(n *pg.Node, scope Scope) *Result {
 	b := &binder{Scope: scope, result: newResult(scope), parameters: map[int32]*parameter{}}
-	b.defines = n.GetCreateStmt() != nil || n.GetIndexStmt() != nil || n.GetAlterTableStmt() != nil
 	b.walk(n, nil)
 	if b.markFickle() {
 		b.result = newResult(scope)
@@ -172,7 +171,7 @@ type binder struct {
 	declared   []Value // by PREPARE
 	reach      int     // the outermost level that the current query has named
 	printed    bool    // the query is a view's, whose aliases it may pad
-	defines    bool    // the statement defines a table or an index, whose columns are not known and whose expressions must stay immutable
+	infers     bool    // the expression is of ON CONFLICT, and only names an index
 }
 
 // at returns the entry of a node.

@@ -87,7 +87,24 @@ func (b *binder) value(n *pg.Node, e *Expression, in *level) Value {
 	} else {
 		syntax.EachChild(inside, func(child proto.Message) { b.walk(child, in) })
 	}
+	b.defineColumn(n.GetColumnDef())
 	return Value{}
+}
+
+// defineColumn notes the user's casts by which a default or a generated value may go into its column.
+func (b *binder) defineColumn(column *pg.ColumnDef) {
+	for _, n := range column.GetConstraints() {
+		c := n.GetConstraint()
+		if column.TypeName == nil || c.GetContype() != pg.ConstrType_CONSTR_DEFAULT && c.GetContype() != pg.ConstrType_CONSTR_GENERATED {
+			continue
+		}
+		value, to := b.at(c.RawExpr), b.Type(column.TypeName)
+		casts := b.castsOf(value.Value, to.Type)
+		if value.Opaque() {
+			casts = b.usersCastsTo(to)
+		}
+		b.addCasts(value, slices.DeleteFunc(slices.Clone(casts), func(f *Function) bool { return !f.Users }))
+	}
 }
 
 func (b *binder) conditions(in *level, list ...*pg.Node) {
@@ -193,7 +210,7 @@ func (b *binder) cast(c *pg.TypeCast, e *Expression, in *level) Value {
 		e.Runs = union(e.Runs, Print)
 	case from.Opaque():
 		e.Runs = union(e.Runs, append(b.castsOf(from, to.Type), Unknown)...)
-		if !b.defines {
+		if !b.infers {
 			e.Runs = union(e.Runs, b.usersCastsTo(to)...)
 		}
 	default:

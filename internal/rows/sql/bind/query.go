@@ -332,10 +332,9 @@ func (b *binder) insert(s *pg.InsertStmt, outer *level) []Column {
 		}
 	}
 	if conflict := s.OnConflictClause; conflict != nil {
-		defines := b.defines
-		b.defines = true // they must match the index's
+		b.infers = true
 		b.walkAll(in, conflict.Infer.GetIndexElems(), []*pg.Node{conflict.Infer.GetWhereClause()})
-		b.defines = defines
+		b.infers = false
 		both := in.showing([]*item{target, {name: "excluded", row: target.row}})
 		b.assignments(conflict.TargetList, target, both)
 		b.conditions(both, conflict.WhereClause)

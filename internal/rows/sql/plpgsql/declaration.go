@@ -1,6 +1,10 @@
 package plpgsql
 
-import "github.com/tinedb/tine/internal/rows/schema"
+import (
+	"fmt"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+)
 
 func (p *program) declaration() {
 	name, kind := p.name(0, 1)[0], p.peek(1)+map[string]string{"[": "[]"}[p.peek(2)]
@@ -46,7 +50,14 @@ func (p *program) declaration() {
 		if err := p.Assigns([]string{name}); err != nil && !p.at(";") {
 			panic(err)
 		}
+		var condition string
+		if !p.at(";") {
+			condition = p.Converting([]string{name}, p.valueAt(0))
+		}
 		p.value([]string{name})
+		if condition != "" { // it names the variable, so it has to follow
+			p.write(fmt.Sprintf("; tine_converted%d pg_catalog.bool := %s", p.out.Len(), condition))
+		}
 	}
 	p.keep(1)
 }

@@ -25,8 +25,8 @@ type Translator interface {
 	Assigns(target []string) error
 	// BeforeAssigning returns any statements that must come before one that assigns it.
 	BeforeAssigning(target []string) string
-	// BeforeConverting returns more of those, unless the value is NULL. source is given if the value is simply a field.
-	BeforeConverting(target, source []string) string
+	// Converting returns any condition that must be tested if it is given a value. It fails, or is not true.
+	Converting(target []string, from Source) string
 	// AfterAssigning returns any that must follow.
 	AfterAssigning(target []string) string
 	// Guard returns any condition that must be tested before the pieces that have been translated since it was last called. It fails, or is not true.
@@ -57,6 +57,13 @@ type Translator interface {
 
 	// Added returns the statements to put in at a place.
 	Added(Place) string
+}
+
+// A Source is where a target's value comes from.
+type Source struct {
+	Query      string // as the user wrote it, or empty if it is not known
+	Column     int    // of its results, from 0. A row takes them all,
+	Expression bool   // unless the query stands for an expression
 }
 
 // A Place is where a Translator can add statements.

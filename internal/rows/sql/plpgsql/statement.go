@@ -26,8 +26,8 @@ func (p *program) value(target []string) {
 	}
 }
 
-// targets checks the list of variables and fields that starts so many tokens ahead.
-func (p *program) targets(start int) {
+// targets checks the list of variables and fields that starts so many tokens ahead. from is nil if they are given nothing of the user's types.
+func (p *program) targets(start int, from *Source) {
 	if p.peek(start) == "strict" {
 		start++
 	}
@@ -36,49 +36,68 @@ func (p *program) targets(start int) {
 		for p.peek(end) == "." {
 			end += 2
 		}
-		if err := p.Assigns(p.name(start, end)); err != nil {
+		target := p.name(start, end)
+		if err := p.Assigns(target); err != nil {
 			p.writeBefore(p.Refused(err) + ";")
 		} else {
-			p.writeBefore(p.BeforeAssigning(p.name(start, end)) + p.beforeConverting(start, end))
-			p.checks += p.AfterAssigning(p.name(start, end))
+			before := p.BeforeAssigning(target)
+			if from != nil {
+				if condition := p.Converting(target, *from); condition != "" {
+					before += " IF " + condition + " THEN END IF;"
+				}
+				from.Column++
+			}
+			p.writeBefore(before)
+			p.checks += p.AfterAssigning(target)
 		}
 		start, more = end+1, p.peek(end) == ","
 	}
 }
 
-// beforeConverting takes the tokens of a target.
-func (p *program) beforeConverting(start, end int) string {
-	var source []string
-	if start == 0 && (p.peek(end) == ":=" || p.peek(end) == "=") {
-		switch last := p.find(); {
-		case last == end+2 && p.peek(end+1) == "null":
-			return ""
-		case last == end+4 && p.peek(end+2) == ".":
-			source = p.name(end+1, last)
-		}
-	}
-	return p.BeforeConverting(p.name(start, end), source)
+// valueAt returns the source that is the rest of the statement, from so many tokens ahead.
+func (p *program) valueAt(start int) Source {
+	return Source{Query: "SELECT " + p.between(start, p.find()), Expression: true}
 }
 
 // assigned checks all that a statement gives values to. A refusal comes before the statement.
 func (p *program) assigned() {
 	end := p.find("loop")
 	switch {
-	case p.at("for", "foreach"):
-		p.targets(1)
+	case p.at("foreach"):
+		p.targets(1, &Source{})
+	case p.at("for"):
+		var from *Source // a loop over a cursor or over numbers has a variable of its own
+		if start := p.find("in") + 1; slices.Contains(queryStarts, p.peek(start)) {
+			from = &Source{Query: p.between(start, end)}
+		}
+		p.targets(1, from)
 	case p.at("get"):
 		for i := range end {
 			if p.peek(i) == "diagnostics" || p.peek(i) == "," {
-				p.targets(i + 1)
+				p.targets(i+1, &Source{})
 			}
 		}
 	case !p.at("if", "elsif", "elseif", "else", "when", "while", "case", "loop", "exception", "create"):
 		for i := 1; i < end; i++ {
 			if p.peek(i) == "into" && p.peek(i-1) != "insert" && p.peek(i-1) != "merge" {
-				p.targets(i + 1)
+				p.targets(i+1, &Source{Query: p.between(0, i) + " " + p.between(p.afterInto(i), p.find())})
 			}
 		}
 	}
+}
+
+var queryStarts = []string{"(", "select", "with", "values", "table", "insert", "update", "delete", "merge", "execute", "explain", "show"}
+
+// afterInto returns where the INTO clause ends that starts so many tokens ahead.
+func (p *program) afterInto(start int) int {
+	end := start + 2
+	if p.peek(start+1) == "strict" {
+		end++
+	}
+	for p.peek(end) == "," || p.peek(end) == "." {
+		end += 2
+	}
+	return end
 }
 
 func (p *program) statement() {
@@ -117,7 +136,11 @@ func (p *program) statement() {
 
 func (p *program) assignment() {
 	p.prints = slices.Contains(p.texts, p.peek(0))
-	p.targets(0)
+	var from Source
+	if sign := p.find(":=", "=", "["); p.peek(sign) != "[" {
+		from = p.valueAt(sign + 1)
+	}
+	p.targets(0, &from)
 	target := p.name(0, p.find(":=", "="))
 	for end := len(p.tokens) - p.find(":=", "="); len(p.tokens) > end; {
 		if p.at("[") {
@@ -311,7 +334,7 @@ func (p *program) forLoop() {
 		for more := true; more; more = p.keepIf("..", "by") {
 			p.expression("..", "by", "loop")
 		}
-	case p.at("(", "select", "with", "values", "table", "insert", "update", "delete", "merge", "execute", "explain", "show"):
+	case p.at(queryStarts...):
 		p.rows("loop")
 	default:
 		cursor := p.name(0, 1)[0]
@@ -334,14 +357,7 @@ func (p *program) embedded() {
 		start := p.tokens[0].start
 		text = p.text[start:p.tokens[i].start]
 		p.take(i)
-		n := 2
-		if p.peek(1) == "strict" {
-			n++
-		}
-		for p.peek(n) == "," || p.peek(n) == "." {
-			n += 2
-		}
-		into = p.take(min(n, end-i))
+		into = p.take(min(p.afterInto(0), end-i))
 		if len(p.tokens) > 0 { // PostgreSQL blanks it out
 			text += strings.Repeat(" ", p.tokens[0].start-start-len(text))
 		}

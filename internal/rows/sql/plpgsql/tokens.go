@@ -97,13 +97,18 @@ func (p *program) find(words ...string) int {
 	return len(p.tokens)
 }
 
+// between returns the text of some of the next tokens.
+func (p *program) between(from, to int) string {
+	if to = min(to, len(p.tokens)); from >= to {
+		return ""
+	}
+	return p.text[p.tokens[from].start:p.tokens[to-1].end]
+}
+
 // take removes n tokens, and returns their text.
 func (p *program) take(n int) string {
 	n = min(n, len(p.tokens))
-	if n == 0 {
-		return ""
-	}
-	text := p.text[p.tokens[0].start:p.tokens[n-1].end]
+	text := p.between(0, n)
 	p.tokens = p.tokens[n:]
 	return text
 }

@@ -31,7 +31,8 @@ type Shared struct {
 	// NamesTypes is set once a check names one of the user's types.
 	NamesTypes bool
 
-	checks *[]string // for the WHERE of the query being walked
+	checks    *[]string // for the WHERE of the query being walked
+	immutable bool      // the walk is in a part of a temporary table's definition that must be
 }
 
 // Apart runs a walk of a copy, whose original makes the checks.
@@ -60,6 +61,10 @@ func (c *Shared) Gather(s *pg.SelectStmt) (end func()) {
 
 // Check returns what makes a node, once translated, fail if main has changed something that it shares.
 func (c *Shared) Check(n *pg.Node) (finish func()) {
+	if !c.immutable && mustBeImmutable(n) {
+		c.immutable = true
+		return func() { c.immutable = false }
+	}
 	checks := c.sharedBy(n)
 	if len(checks) == 0 {
 		return func() {}
@@ -74,7 +79,7 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 		return func() {}
 	}
 	for _, f := range c.Bound.Of(n).Casts {
-		if !f.Users {
+		if !f.Users || c.immutable {
 			continue
 		}
 		for _, name := range c.reachedFrom(f) {
@@ -82,6 +87,7 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 		}
 	}
 	keepsType := c.Bound.Of(holder).Own || holder.GetColumnRef() != nil
+	keepsType = keepsType || c.immutable && holder.GetTypeCast().GetArg().GetColumnRef() != nil // an index is named after the ELSE
 	return func() {
 		// The ELSE is never reached. Without it the result would lose its domain, but with it nested checks double in size.
 		otherwise := syntax.Expression("NULL")
@@ -90,6 +96,11 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 		}
 		holder.Node = syntax.Expression("CASE WHEN "+strings.Join(checks, " AND ")+" THEN $1 ELSE $2 END", &pg.Node{Node: holder.Node}, otherwise).Node
 	}
+}
+
+func mustBeImmutable(n *pg.Node) bool {
+	kind := n.GetConstraint().GetContype()
+	return n.GetIndexStmt() != nil || n.GetPartitionElem() != nil || kind == pg.ConstrType_CONSTR_GENERATED || kind == pg.ConstrType_CONSTR_EXCLUSION
 }
 
 func plannedUnchanged(name schema.Name) string {
@@ -167,7 +178,13 @@ func (c *Shared) sharedBy(n *pg.Node) (checks []string) {
 		}
 	}
 	for _, f := range implied {
-		if f.Users {
+		switch {
+		case !f.Users:
+		case c.immutable:
+			for _, name := range c.reachedFrom(f) {
+				checks = append(checks, fmt.Sprintf("tine_run.prepared_unchanged(%s, %s)", schema.Literal(name.Schema), schema.Literal(name.Name)))
+			}
+		default:
 			unaltered("caller", schema.Literal(f.Name.Name))
 			for _, name := range c.reachedFrom(f) {
 				unchanged("function", name)
@@ -188,7 +205,7 @@ func (c *Shared) sharedBy(n *pg.Node) (checks []string) {
 	}
 	if cast := n.GetTypeCast(); cast != nil {
 		for _, f := range e.Runs { // a body that ignores its argument can take an aggregate with it, and so the WHERE
-			if f.Users {
+			if f.Users && !c.immutable {
 				checks = append(checks, plannedUnchanged(f.Name))
 			}
 		}

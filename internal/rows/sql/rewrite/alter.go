@@ -59,6 +59,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	} else if alone != "" && !t.session.Idle {
 		panic(sqlstate.Errorf(sqlstate.ActiveTransaction, "%s cannot run inside a transaction block", alone))
 	}
+	t.refuseLaterInDefinition(statement)
 	request := ddl.Request{Branch: b.view.Branch, Catalog: t.Catalog, Own: b.generation, SQL: t.SQL, Fresh: b.view.Database != nil, Path: t.Path, Settings: map[string]string{}}
 	request.Temporary = temporary.Sources(&t.Statement, statement, t.Ask)
 	dropsTemp := temporary.SplitDrop(&t.Statement, statement)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/policy"
-	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
@@ -163,40 +162,6 @@ func (t *Translation) admitColumn(c *schema.Column) {
 	}
 }
 
-// BeforeConverting is admitColumn for a routine's field or variable, whose type only shows as it runs.
-func (p *program) BeforeConverting(target, source []string) (checks string) {
-	t := p.t
-	if len(t.Catalog.Types) == 0 {
-		return ""
-	}
-	variable := t.objects.Variables.Named(target)
-	likeColumn := variable != nil && (variable.Own || variable.Element != nil) || variable == nil && len(target) == 1 && t.objects.Variables.IsUntyped(target)
-	for _, table := range t.Catalog.Tables {
-		for i := range table.Columns {
-			c, holder := &table.Columns[i], target
-			if place := slices.Index(target[1:], c.Name); place >= 0 {
-				holder = target[:place+2]
-			} else if !likeColumn {
-				continue
-			}
-			err := attempt(func() { t.admitColumn(c) })
-			if err == nil {
-				continue
-			}
-			t.ties.types = true
-			hasType := func(name []string, operator string) string {
-				return "pg_catalog.pg_typeof(" + deparseExpression(syntax.Column(name...)) + ") OPERATOR(pg_catalog." + operator + ") pg_catalog.pg_typeof(NULL::" + c.Stored + ")"
-			}
-			condition := hasType(holder, "=")
-			if source != nil && len(holder) == len(target) {
-				condition += " AND " + hasType(source, "<>")
-			}
-			checks += " IF " + condition + " THEN " + p.Refused(err) + "; END IF;"
-		}
-	}
-	return checks
-}
-
 // admitValue is admitColumn for a value, which may be unknown. One that already has the column's type is not checked again.
 func (t *Translation) admitValue(c *schema.Column, value *pg.Node) {
 	if c == nil || !strings.Contains(c.Stored, ".") || value.GetAConst().GetIsnull() || value.GetSetToDefault() != nil {
@@ -258,12 +223,13 @@ func (t *Translation) admitUpdated(s *pg.UpdateStmt, table *schema.Table) {
 	}
 }
 
-// admitCompared refuses a statement in which a literal or parameter may be read as such a column's type, to be compared with it.
+// admitCompared refuses a statement in which a literal or parameter may be read as such a column's type, to be compared with it or to make a row.
 func (t *Translation) admitCompared(statement *pg.Node) {
 	if len(t.Catalog.Types) == 0 {
 		return
 	}
 	inspect(statement, func(n *pg.Node) bool {
+		t.admitRow(n)
 		operands := slices.Concat(n.GetFuncCall().GetArgs(), n.GetCoalesceExpr().GetArgs())
 		if e := n.GetAExpr(); e != nil && e.Kind != pg.A_Expr_Kind_AEXPR_OP_ANY && e.Kind != pg.A_Expr_Kind_AEXPR_OP_ALL { // those compare elements
 			operands = append([]*pg.Node{e.Lexpr, e.Rexpr}, e.Rexpr.GetList().GetItems()...)

@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,33 +68,87 @@ func TestAnExplicitCastOfAnyOperandNeverRunsMainsLaterFunction(t *testing.T) {
 	s.must(block(`x := length(v::text) - 2`))
 }
 
+func TestATemporaryTablesDefinitionNeverRunsMainsLaterFunction(t *testing.T) {
+	const score = `CREATE OR REPLACE FUNCTION score(mood) RETURNS int LANGUAGE sql IMMUTABLE AS `
+	w := newWorld(t, `CREATE TYPE mood AS ENUM ('low');`+score+`'SELECT 1'; CREATE CAST (mood AS int) WITH FUNCTION score AS ASSIGNMENT;
+		CREATE TABLE t (m mood, n int GENERATED ALWAYS AS (m::int) STORED)`, Options{})
+	s, changer := w.open(w.fork(w.root)), w.open(w.fork(w.root))
+	changer.must(score + `'SELECT 3'`)
+	definitions := []string{
+		`(m mood, n int GENERATED ALWAYS AS (m::int) STORED)`, `(m mood, n int GENERATED ALWAYS AS (m) STORED)`, `(m mood CHECK (m::int = 1))`,
+		`(m mood, n int DEFAULT 'low'::mood)`, `(LIKE t INCLUDING ALL)`,
+	}
+	for i, definition := range definitions {
+		s.must(fmt.Sprintf(`CREATE TEMP TABLE t%d %s`, i, definition))
+		s.scope.Temp = append(s.scope.Temp, fmt.Sprint("t", i))
+		s.must(fmt.Sprintf(`INSERT INTO t%d VALUES ('low')`, i))
+		require.Equal(t, sqlstate.Unsupported, changer.outcome(`CREATE TEMP TABLE mine `+definition), definition)
+	}
+	s.must(`CREATE UNIQUE INDEX ON t0 ((m::int)) WHERE m::int > 0`)
+	s.must(`INSERT INTO t0 VALUES ('low') ON CONFLICT ((m::int)) WHERE m::int > 0 DO NOTHING`)
+	require.Equal(t, "1", s.must(`SELECT n FROM t0`))
+	s.scope.Temp = append(s.scope.Temp, "t0_m_idx")
+	s.must(`DROP INDEX t0_m_idx`)
+	s.must(`CREATE TEMP TABLE parts (m mood, EXCLUDE ((m::int) WITH =))`)
+	s.must(`CREATE TEMP TABLE parted (m mood, n int) PARTITION BY LIST ((m::int + n))`)
+
+	w.main.script(score + `'SELECT 2'`)
+	for i, definition := range definitions {
+		require.Equal(t, sqlstate.Unsupported, s.outcome(fmt.Sprintf(`INSERT INTO t%d VALUES ('low')`, i)), definition)
+	}
+	require.Equal(t, sqlstate.Unsupported, s.outcome(`CREATE INDEX ON t1 ((m::int))`))
+	require.Equal(t, "1", s.must(`SELECT n FROM t0`))
+	s.must(`CREATE TEMP TABLE plain (a text, b int DEFAULT 1, c text GENERATED ALWAYS AS (b::text) STORED)`)
+	s.scope.Temp = append(s.scope.Temp, "plain")
+	s.must(`INSERT INTO plain VALUES ('a')`)
+}
+
 func TestNoValueIsCheckedAgainstMainsRows(t *testing.T) {
 	w := newWorld(t, `CREATE TABLE allowed (v text PRIMARY KEY); INSERT INTO allowed VALUES ('a');
 		CREATE FUNCTION is_allowed(text) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT $1 IS NULL OR EXISTS (SELECT FROM public.allowed WHERE v = $1)';
 		CREATE DOMAIN code AS text CHECK (is_allowed(VALUE)); CREATE TYPE coded AS (c code);
-		CREATE TABLE t (id int PRIMARY KEY, codes code[], one coded, n int); INSERT INTO t VALUES (1, '{a}', '(a)'); CREATE VIEW v AS TABLE t`, Options{})
+		CREATE TABLE t (id int PRIMARY KEY, codes code[], one coded, n int); INSERT INTO t VALUES (1, '{a}', '(a)'); CREATE VIEW v AS TABLE t;
+		CREATE FUNCTION first_row() RETURNS t LANGUAGE sql AS 'TABLE t LIMIT 1'`, Options{})
 	s := w.open(w.fork(w.root))
 	w.main.script(`INSERT INTO allowed VALUES ('later')`)
 	for _, sql := range []string{
 		`INSERT INTO t VALUES (2, '{later}')`, `INSERT INTO t (one, id) SELECT ROW('later'), 2`, `INSERT INTO v VALUES (2, ARRAY['later'])`, `UPDATE t SET codes[1] = 'later'`,
 		`INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET one.c = 'later'`, `MERGE INTO t USING allowed ON true WHEN MATCHED THEN UPDATE SET codes = ARRAY[v]`,
 		`SELECT id FROM t WHERE codes @> '{later}'`, `SELECT array_cat(codes, '{later}') FROM t`,
+		`SELECT '(1,{later},,)'::t`, `SELECT ROW(1, '{later}', NULL, 1)::t`, `SELECT * FROM jsonb_populate_record(NULL::t, '{"codes": ["later"]}')`, `SELECT '{"(1,{later},,)"}'::t[]`,
 	} {
 		require.Equal(t, sqlstate.Unsupported, s.outcome(sql), sql)
 	}
 	for _, sql := range []string{
 		`INSERT INTO t VALUES (2)`, `INSERT INTO t VALUES (3, NULL, DEFAULT, 1)`, `UPDATE t SET n = 2`, `INSERT INTO t SELECT 4, codes, one, n FROM t WHERE id = 1`,
-		`ALTER TABLE t ADD luck float8 DEFAULT random()`,
+		`SELECT NULL::t, t::t, ROW(t.*)::t, ROW(id, codes, NULL, '1')::t, '{}'::t[], ARRAY[t]::t[] FROM t`, `ALTER TABLE t ADD luck float8 DEFAULT random()`,
 	} {
 		s.must(sql)
 	}
 	block := func(statement string) string {
 		return `DO $$ DECLARE r t; o record; v t.codes%TYPE; raw text := '{later}'; BEGIN SELECT * INTO r FROM t WHERE id = 1; SELECT raw AS codes INTO o; ` + statement + `; END $$`
 	}
-	for _, statement := range []string{`r.codes := raw`, `r.codes := o.codes`, `r.codes[1] := 'later'`, `SELECT raw INTO r.codes`, `r.one := '(later)'`, `v := raw`} {
+	for _, statement := range []string{
+		`r.codes := raw`, `r.codes := o.codes`, `r.codes[1] := 'later'`, `SELECT raw INTO r.codes`, `r.one := '(later)'`, `v := raw`,
+		`r := ROW(1, raw)`, `r := (1, o.codes, NULL)`, `SELECT 1, raw INTO r`, `SELECT 1, raw INTO o; r := o`, `FOR r IN SELECT 1, raw LOOP END LOOP`, `r := '(1,{later},,,)'`,
+		`EXECUTE 'SELECT 1, $1' INTO r USING raw`, `SELECT * INTO r FROM (SELECT 1, raw) q`, `SELECT 1, ARRAY['later'] INTO r`, `SELECT 1, raw INTO o; SELECT o.* INTO r`,
+		`DECLARE w t := ROW(1, raw); BEGIN END`, `DECLARE w t.codes%TYPE := raw; BEGIN END`, `v := coalesce(r.codes, '{later}')`, `SELECT codes, raw INTO r.codes, v FROM t`,
+		`v := CASE WHEN false THEN v ELSE '{later}' END`, `v := (SELECT raw)`, `DECLARE w t.one%TYPE; BEGIN SELECT 'later' INTO w; END`,
+		`r := ROW(1, raw, NULL, NULL, NULL)::t`, `r := jsonb_populate_record(r, '{"codes": ["later"]}')`, `r := '(1,{later},,,)'::t`,
+	} {
 		require.Equal(t, sqlstate.Unsupported, s.outcome(block(statement)), statement)
 	}
 	s.must(block(`r.n := 1; o.codes := raw; v := r.codes; r.codes := r.codes; r.codes := NULL; r := r`))
+	for _, statement := range []string{
+		`SELECT codes INTO v FROM t`, `FOR v IN SELECT codes FROM t LOOP END LOOP`, `SELECT n, codes INTO STRICT r.n, r.codes FROM t WHERE id = 1`, `SELECT codes INTO v FROM public.v`,
+		`r.codes := coalesce(r.codes, v)`, `v := CASE WHEN r.id = 1 THEN r.codes END`, `v := (SELECT codes FROM t WHERE id = 1)`, `DECLARE w t.codes%TYPE := r.codes; x t := r; BEGIN END`,
+		`r := ROW(r.id, r.codes, r.one, '5')`, `r := NULL`, `r := ROW(r.*)`, `SELECT r.* INTO r`, `SELECT 1 INTO r`, `SELECT * INTO r FROM public.v`, `FOR r IN SELECT t.* FROM t LOOP END LOOP`,
+		`UPDATE t SET n = 3 WHERE id = 1 RETURNING * INTO r`, `WITH q AS (TABLE t) SELECT * INTO r FROM q`, `r := (SELECT t FROM t WHERE id = 1)`, `r := first_row()`,
+		`SELECT * INTO r FROM first_row()`, `SELECT * INTO o FROM t; SELECT 1, raw INTO o`, `DECLARE c CURSOR FOR TABLE t; BEGIN FOR r IN c LOOP END LOOP; END`,
+		`DECLARE a allowed; BEGIN EXECUTE 'TABLE allowed' INTO a; a := ROW(raw); END`, `r.one := r.one`, `r := ROW(r.id, r.codes, NULL, 1, 1)::t`, `r := r::t`,
+	} {
+		s.must(block(statement))
+	}
 	require.Equal(t, "1; 4", s.must(`SELECT id FROM t WHERE 'a' = ANY (codes) ORDER BY id`))
 }
 

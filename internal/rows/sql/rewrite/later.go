@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
@@ -65,4 +66,31 @@ func (t *Translation) refuseLaterSearch(typ string, constant *pg.Node) {
 			t.refuseLater(kind, schema.Name{Name: parts[len(parts)-1]})
 		}
 	}
+}
+
+// refuseLaterInDefinition does all that for a change of the schema, which is tried where main's latest are.
+func (t *Translation) refuseLaterInDefinition(statement *pg.Node) {
+	if t.Catalog.Named == nil || statement.GetDropStmt() != nil {
+		return
+	}
+	t.Bind(statement)
+	var look func(m proto.Message)
+	look = func(m proto.Message) {
+		switch v := m.(type) {
+		case *pg.Node:
+			t.refuseLaterIn(v)
+		case *pg.CollateClause:
+			t.refuseLater("collation", qualified(v.Collname))
+		case interface{ GetCollation() []*pg.Node }: // a part of an index or of a partition key
+			if names := v.GetCollation(); len(names) > 0 {
+				t.refuseLater("collation", qualified(names))
+			}
+		case *pg.TypeName:
+			if kind := t.Type(v).Type; !v.PctType && (kind == nil || !kind.Own && kind.Schema != "pg_catalog") {
+				t.refuseLater("range type", qualified(v.Names))
+			}
+		}
+		eachChild(m, look)
+	}
+	look(statement)
 }

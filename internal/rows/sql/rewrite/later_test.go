@@ -1,6 +1,7 @@
 package rewrite
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +87,25 @@ func TestAnOldSnapshotNeverRunsMainsLaterCode(t *testing.T) {
 		require.Equal(t, sqlstate.Serialization, old.outcome(use), use)
 		require.Equal(t, sqlstate.Unsupported, fresh.outcome(use), use)
 	}
+}
+
+func TestADefinitionNeverNamesWhatMainMadeLater(t *testing.T) {
+	objects := func(name string) string {
+		return strings.ReplaceAll(`CREATE COLLATION @ (locale = 'C'); CREATE TYPE @_range AS RANGE (subtype = int2);
+			CREATE TEXT SEARCH CONFIGURATION @ (COPY = simple); CREATE TEXT SEARCH DICTIONARY @ (TEMPLATE = simple);`, "@", name)
+	}
+	w := newWorld(t, objects("early")+`CREATE TABLE t (id int2 PRIMARY KEY, word text)`, Options{})
+	s := w.open(w.fork(w.root))
+	w.main.script(objects("late"))
+	for _, sql := range []string{
+		`CREATE TABLE u (word text COLLATE @)`, `ALTER TABLE t ADD other text COLLATE public.@`, `CREATE INDEX ON t (word COLLATE @)`,
+		`CREATE DOMAIN d AS text COLLATE @`, `CREATE VIEW v AS SELECT word COLLATE @ FROM t`, `CREATE TABLE p (word text) PARTITION BY RANGE (word COLLATE @)`,
+		`ALTER TABLE t ADD span @_range`, `CREATE TYPE spans AS (each @_multirange[])`, `ALTER TABLE t ADD CHECK (NOT isempty(@_range(0::int2, id)))`,
+		`CREATE INDEX ON t USING gin (to_tsvector('@', word))`, `ALTER TABLE t ADD found tsvector GENERATED ALWAYS AS (to_tsvector('@', word)) STORED`,
+		`CREATE VIEW stems AS SELECT ts_lexize('@', word) FROM t`, `DO 'BEGIN CREATE TABLE inside (word text COLLATE @); END'`,
+	} {
+		require.Equal(t, sqlstate.Unsupported, s.outcome(strings.ReplaceAll(sql, "@", "late")), sql)
+		s.must(strings.ReplaceAll(sql, "@", "early"))
+	}
+	s.must(`CREATE TABLE late (id serial, late early_range, word text COLLATE "C" DEFAULT 'late')`)
 }

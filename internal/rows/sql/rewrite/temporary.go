@@ -98,6 +98,11 @@ func (t *Translation) createTempTable(n *pg.Node) {
 	}
 	elements, indexes := temporary.ExpandLike(&t.Statement, s.TableElts, t.view)
 	t.Temp = append(slices.Clip(t.Temp), s.Relation.Relname)
+	for _, n := range slices.Concat(elements, indexes) {
+		if !slices.Contains(s.TableElts, n) {
+			t.admitCopied(n)
+		}
+	}
 	s.TableElts = slices.DeleteFunc(slices.Clone(elements), func(n *pg.Node) bool { return n.GetTableLikeClause() != nil }) // which are translated
 	eachChild(s, t.walk)
 	s.TableElts = elements
@@ -113,6 +118,16 @@ func (t *Translation) createTempTable(n *pg.Node) {
 		statements = append(statements, deparse(index))
 	}
 	t.block(n, "CREATE TABLE", statements)
+}
+
+// admitCopied has the user's casts and operators checked, in what LIKE has brought.
+func (t *Translation) admitCopied(n *pg.Node) {
+	inner := t.nested(nil)
+	inner.Bind(n)
+	if len(impliedIn(inner)) > 0 {
+		inner.admit()
+		t.Bound.Include(inner.Bound)
+	}
 }
 
 func (t *Translation) alterTemp(n *pg.Node) bool {

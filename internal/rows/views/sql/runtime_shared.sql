@@ -76,6 +76,27 @@ BEGIN
     RETURN tine_run.sees_definitions();
 END $$;
 
+-- Both checks of the function of a cast or operator, for a temporary table's generated column, index or partition key. PostgreSQL makes
+-- them when it prepares the expression. A statement with no context writes nothing, and only loads an index's expression to plan with it.
+CREATE OR REPLACE FUNCTION tine_run.prepared_unchanged(schema text, name text) RETURNS bool
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('tine.context', true) <> '' THEN
+        RETURN tine_run.unaltered('caller', name) AND tine_run.unchanged('function', schema, name);
+    END IF;
+    RETURN true;
+END $$;
+
+-- The places, from 1, of a row type's fields that have a type, or with NULL of all.
+CREATE OR REPLACE FUNCTION tine_run.fields_of(whole regtype, part regtype) RETURNS int[]
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ARRAY(SELECT place FROM (
+        SELECT atttypid, row_number() OVER (ORDER BY attnum)::int AS place FROM pg_attribute
+        WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = whole) AND attnum > 0 AND NOT attisdropped) fields
+        WHERE (atttypid = part) IS NOT FALSE);
+END $$;
+
 -- Returns a value of an enum, or an array of them, unless main has added one of its labels since the branch's cut.
 CREATE OR REPLACE FUNCTION tine_run.known_labels(value anyelement, enum text, labels text[], many bool) RETURNS anyelement
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE SET search_path = pg_catalog, pg_temp AS $$
