@@ -99,7 +99,8 @@ func (p *program) find(words ...string) int {
 
 // between returns the text of some of the next tokens.
 func (p *program) between(from, to int) string {
-	if to = min(to, len(p.tokens)); from >= to {
+	to = min(to, len(p.tokens))
+	if from >= to {
 		return ""
 	}
 	return p.text[p.tokens[from].start:p.tokens[to-1].end]

@@ -208,7 +208,8 @@ func (t *Translation) admitRow(n *pg.Node) {
 	} else if len(call.GetArgs()) > 1 && slices.Contains(populates, qualified(call.Funcname).Name) {
 		made = t.Bound.Of(call.Args[0]).Type
 	}
-	if made = cmp.Or(made.Elements(), made); made == nil || made.Fields == nil {
+	made = cmp.Or(made.Elements(), made)
+	if made == nil || made.Fields == nil {
 		return
 	}
 	table := t.Find(made.Name).Table
