@@ -28,12 +28,6 @@ var replacedRelations = strings.Fields(`row_security_active pg_partition_tree pg
 // readsNames matches the other functions that would look any object up in the real catalogs.
 var readsNames = regexp.MustCompile(`^(reg(class|type|proc|procedure|namespace)(in|out)|pg_filenode_relation)$`)
 
-// privileges gives the number of arguments with which each function asks about the current role.
-var privileges = map[string]int{
-	"has_table_privilege": 2, "has_any_column_privilege": 2, "has_column_privilege": 3, "has_sequence_privilege": 2,
-	"has_schema_privilege": 2, "has_function_privilege": 2, "has_type_privilege": 2,
-}
-
 // Expression is the hook for calls and casts.
 func (c *Catalogs) Expression(t *rewrite.Translation, node *pg.Node) (bool, error) {
 	replacement, err := statement{c, t}.expression(node)
@@ -103,31 +97,6 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 	}
 	return nil, nil
 }
-
-// privilege answers only about a relation that the branch has. It owns all that it sees.
-func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
-	answer, ofRole := function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1)), len(args)-privileges[name]
-	switch ofRole {
-	case 0:
-	case 1:
-		answer = function("pg_catalog", name, args...)
-	default:
-		return nil, nil
-	}
-	object := args[ofRole]
-	bound := s.Bound.Of(object)
-	byName := bound.Untyped && object.GetAConst() != nil || bound.Type.Is("text", "varchar", "name")
-	if !asksOfRelation.MatchString(name) || ofRole == 0 && !byName { // the system's views ask by OID, of each row that they have found
-		return answer, nil
-	}
-	relation, err := s.call("regclass", syntax.Clone(object))
-	if err != nil {
-		return nil, err
-	}
-	return ifFound(relation, answer), nil
-}
-
-var asksOfRelation = regexp.MustCompile(`(table|column|sequence)_privilege$`)
 
 // ifFound gives a value if a lookup among the branch's objects succeeds.
 func ifFound(lookup, value *pg.Node) *pg.Node {

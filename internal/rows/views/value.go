@@ -59,7 +59,14 @@ func (t table) sends(c *schema.Column) bool {
 }
 
 // Same is true if two rows of a table are one: they have the same key or, without one, the same values.
-func (b *Builder) Same(t *schema.Table, one, other string) string { return b.table(t).same(one, other) }
+// If the key has an index, its form keeps PostgreSQL from hashing, so that it looks one up for each other in turn.
+func (b *Builder) Same(t *schema.Table, one, other string) string {
+	key := t.KeyColumns()
+	if len(key) == 0 || t.Private || slices.ContainsFunc(key, func(c *schema.Column) bool { return c.Extra || strings.HasSuffix(c.Stored, "]") }) {
+		return b.table(t).same(one, other)
+	}
+	return each(key, one+".@name @equal ANY (ARRAY["+other+".@name])", " AND ")
+}
 
 func (t table) same(a, b string) string {
 	if len(t.Key) > 0 {

@@ -79,6 +79,12 @@ func (a *Statement) Bind(tree *pg.Node) {
 	a.Guards = guard.New(a.Bound, a.Fresh)
 }
 
+// BindOver parses a key or condition of an index, and binds it by itself, over just its table.
+func (a *Statement) BindOver(table *schema.Table, expression string) (*pg.Node, *bind.Result) {
+	query := syntax.Parse("SELECT " + expression + " FROM " + table.SQL())
+	return query.GetSelectStmt().TargetList[0].GetResTarget().Val, bind.Bind(query, bind.Scope{Names: a.Names})
+}
+
 // Fresh returns a name that nothing else in the statement has.
 func (a *Statement) Fresh(stem string) string {
 	a.Spend(100) // what is named must be parsed and planned too

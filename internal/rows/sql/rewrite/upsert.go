@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"fmt"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -24,7 +25,11 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	}
 	proposed, numbered, updated := t.Fresh("proposed"), t.Fresh("numbered"), t.Fresh("updated")
 	self, rowType := schema.Quote(alias), t.builder.Rows(table).SQL()
-	row := fmt.Sprintf("ROW(%s)::%s", quoteAll(analysis.ColumnNames(table)), rowType)
+	var columns []string // qualified, since a function may have variables of their names
+	for _, name := range analysis.ColumnNames(table) {
+		columns = append(columns, "tine_new."+schema.Quote(name))
+	}
+	row := fmt.Sprintf("ROW(%s)::%s", strings.Join(columns, ", "), rowType)
 
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
 	t.probed[update.Relation] = true
@@ -40,6 +45,7 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	insert := &pg.InsertStmt{Relation: s.Relation, Cols: s.Cols, SelectStmt: s.SelectStmt, Override: s.Override}
 	variant.Upsert = true
 	t.pointAtWriter(insert.Relation, relation, "INSERT", variant)
+	insert.Relation.Alias = &pg.Alias{Aliasname: "tine_new"}
 	// A rival that the statement's snapshot lacks would escape the UPDATE. Claiming it finds that out.
 	insert.ReturningList = results(`%s AS tine_row, tine_existing AS tine_rival, CASE WHEN tine_existing IS DISTINCT FROM NULL AND %s(tine_existing, 3, 'w') IS NULL
 		THEN tine_run.refuse('21000', 'ON CONFLICT DO UPDATE command cannot affect row a second time') END`, row, t.builder.Claim(table).SQL())
@@ -56,8 +62,10 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 	}
 	s.Relation = &pg.RangeVar{Schemaname: echo.Schema, Relname: echo.Name, Inh: true, Relpersistence: "p", Alias: &pg.Alias{Aliasname: alias}}
 	s.Cols, s.WithClause = nil, nil
+	// The first row starts the INSERT. Then the UPDATE draws the rest, one at a time if it looks their rivals up.
 	s.SelectStmt = parse(fmt.Sprintf(`SELECT (tine_row).* %s FROM (
-		SELECT tine_number, tine_row, false AS tine_updated FROM %s WHERE tine_rival IS NOT DISTINCT FROM NULL
-		UNION ALL SELECT *, true FROM %s) tine_written ORDER BY tine_number`, extra, numbered, updated))
+		SELECT tine_number, tine_row, false AS tine_updated FROM (TABLE %[2]s LIMIT 1) tine_first WHERE tine_rival IS NOT DISTINCT FROM NULL
+		UNION ALL SELECT *, true FROM %[3]s
+		UNION ALL SELECT tine_number, tine_row, false FROM %[2]s WHERE tine_number > 1 AND tine_rival IS NOT DISTINCT FROM NULL) tine_written ORDER BY tine_number`, extra, numbered, updated))
 	return helpers
 }

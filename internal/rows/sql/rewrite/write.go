@@ -112,7 +112,7 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 	case relation.Temp:
 		t.walk(conflict)
 	default:
-		variant.Arbiters, s.OnConflictClause = rules.Arbiters(conflict, relation), nil
+		variant.Arbiters, s.OnConflictClause = rules.Arbiters(&t.Statement, conflict, relation), nil
 		if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
 			return t.upsert(s, conflict, relation, variant)
 		}

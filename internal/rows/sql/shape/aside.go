@@ -76,19 +76,14 @@ func (p *planner) serves(src *analysis.Source, key schema.IndexKey, term *pg.Nod
 	if e == nil || syntax.Qualified(e.Name).Name == "<>" || p.Guards.Volatile(term) {
 		return false
 	}
-	expression, bound := p.bindKey(src.Table, key)
+	expression, bound := p.BindOver(src.Table, key.Expression)
 	return p.Guards.Compares(term, expression, bound)
-}
-
-func (p *planner) bindKey(table *schema.Table, key schema.IndexKey) (*pg.Node, *bind.Result) {
-	query := syntax.Parse("SELECT " + key.Expression + " FROM " + table.SQL())
-	return query.GetSelectStmt().TargetList[0].GetResTarget().Val, bind.Bind(query, bind.Scope{Names: p.Names})
 }
 
 // sideIndex reports false for an index of a column that main lacks, or one that would run the user's code with Tine's rights.
 func (p *planner) sideIndex(table *schema.Table, index schema.Index) (side views.SideIndex, ok bool) {
 	for _, key := range index.Keys {
-		expression, bound := p.bindKey(table, key)
+		expression, bound := p.BindOver(table, key.Expression)
 		if policy.Functions(bound) != nil || slices.ContainsFunc(slices.Concat(bound.Named, bound.Implied), func(f *bind.Function) bool { return f.Users }) ||
 			syntax.Contains(expression, func(n *pg.Node) bool {
 				known := bound.Of(n)

@@ -22,7 +22,7 @@ func (p *planner) searches(src *analysis.Source, where *pg.Node) (found []views.
 			if key.Column != "" || index.Predicate != "" {
 				continue
 			}
-			expression, bound := p.bindKey(src.Table, key)
+			expression, bound := p.BindOver(src.Table, key.Expression)
 			for _, term := range syntax.Conjuncts(where) {
 				if slices.Contains(src.Terms, term) && p.Guards.Searches(term, expression, bound) {
 					found = append(found, p.search(src, term, key)...)

@@ -12,6 +12,9 @@ CREATE SEQUENCE IF NOT EXISTS tine_run.last_function;
 CREATE OR REPLACE FUNCTION tine_run.note_later() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    IF TG_TAG = 'ALTER SCHEMA' AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE object_identity ~ '^"?tine_g_') THEN
+        RETURN; -- Tine puts a branch's own schema out of use
+    END IF;
     IF TG_TAG NOT LIKE '%FUNCTION' THEN
         PERFORM tine.note_writer('tine_run.last_caller');
         PERFORM tine.note_writer('tine_run.last_usual_caller') WHERE TG_TAG NOT LIKE '%OPERATOR' OR EXISTS (

@@ -1,0 +1,55 @@
+package pgcatalog
+
+import (
+	"regexp"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
+)
+
+// privileges gives the number of arguments with which each function asks about the current role.
+var privileges = map[string]int{
+	"has_table_privilege": 2, "has_any_column_privilege": 2, "has_column_privilege": 3, "has_sequence_privilege": 2,
+	"has_schema_privilege": 2, "has_function_privilege": 2, "has_type_privilege": 2, "has_database_privilege": 2,
+}
+
+var asksOfRelation = regexp.MustCompile(`(table|column|sequence)_privilege$`)
+
+// privilege answers only about a relation that the branch has. It owns all that it sees.
+func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
+	ofRole := len(args) - privileges[name]
+	if ofRole != 0 && ofRole != 1 {
+		return nil, nil
+	}
+	object := args[ofRole]
+	byName := s.Bound.Of(object).Untyped || s.Bound.Of(object).Type.Is("text", "varchar", "name")
+	var owned []*pg.Node
+	for i, arg := range args {
+		if arg.GetParamRef() != nil && s.Bound.Of(arg).Untyped { // the server needs a use of it, to know its type
+			arg.Node = syntax.Expression("$1::pg_catalog.text", &pg.Node{Node: arg.Node}).Node
+		}
+		if i >= ofRole && syntax.CountParams(arg) > 0 {
+			owned = append(owned, syntax.Expression("$1 IS NOT NULL", syntax.Clone(arg)))
+		}
+	}
+	if ofRole == 1 {
+		owned = append(owned, syntax.Expression(`$1::pg_catalog.text OPERATOR(pg_catalog.=) ANY (ARRAY[CURRENT_USER::pg_catalog.text, tine_run.login()::pg_catalog.text,
+			pg_catalog.to_regrole(CURRENT_USER::pg_catalog.text)::pg_catalog.oid::pg_catalog.text])`, syntax.Clone(args[0])))
+	}
+	if name == "has_database_privilege" {
+		owned = append(owned, syntax.Expression("$1::pg_catalog.text OPERATOR(pg_catalog.=) tine_run.current_database()::pg_catalog.text", syntax.Clone(object)))
+	}
+	answer := function("pg_catalog", "bool", pg.MakeAConstIntNode(1, -1))
+	if owned != nil {
+		answer = function("pg_catalog", "bool", syntax.Expression("CASE WHEN $1 THEN true ELSE $2 END", syntax.And(owned...), function("pg_catalog", name, args...)))
+	}
+	if !asksOfRelation.MatchString(name) || ofRole == 0 && !byName { // the system's views ask by OID, of each row that they have found
+		return answer, nil
+	}
+	relation, err := s.call("regclass", syntax.Clone(object))
+	if err != nil {
+		return nil, err
+	}
+	return ifFound(relation, answer), nil
+}
