@@ -40,3 +40,36 @@ func TestAMergeKeepsStoredColumns(t *testing.T) {
 		})
 	}
 }
+
+// A branch reverts the merge that dropped a column's expression. No row may then disagree with it, whoever wrote that.
+func TestAColumnThatIsGeneratedAgainAgreesWithItsRows(t *testing.T) {
+	for name, c := range map[string]struct {
+		expression, later string
+		lands             bool
+	}{
+		"another value":       {"a * 2", `UPDATE t SET c = 77 WHERE id = 2`, false},
+		"another input":       {"a * 2", `UPDATE t SET a = 77 WHERE id = 2`, false},
+		"another column":      {"a * 2", `UPDATE t SET note = 'x' WHERE id = 2`, true},
+		"a function":          {"twice(a)", `UPDATE t SET c = 77 WHERE id = 2`, false},
+		"a function, no rows": {"twice(a)", `SELECT`, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			prepare(t, `CREATE FUNCTION twice(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN $1 * 2; END';
+				CREATE TABLE t (id int PRIMARY KEY, a int, note text, c int GENERATED ALWAYS AS (`+c.expression+`) STORED); INSERT INTO t VALUES (1, 1), (2, NULL)`)
+			work := shared.Fork(t, "main")
+			child := shared.Fork(t, work.Name)
+			change(t, child, `ALTER TABLE t ALTER c DROP EXPRESSION; UPDATE t SET c = 5 WHERE id = 1`)
+			merge := landsWith(t, child, work, api.MergeRequest{})
+			change(t, work, c.later)
+			reply, err := shared.Client.Revert(t.Context(), api.RevertRequest{Merge: merge})
+			require.NoError(t, err)
+			require.Equal(t, c.lands, reply.Landed, "%s", reply.Conflicts)
+			if name != "another column" {
+				return
+			}
+			change(t, child, `INSERT INTO t VALUES (3, 3, '', 6), (4, 4, '', 77)`)
+			require.True(t, settle(t, child, work, "theirs").Landed)
+			requireRows(t, work, `SELECT id, c FROM t`, "(1,2) (2,) (3,6)")
+		})
+	}
+}

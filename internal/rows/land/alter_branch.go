@@ -47,6 +47,10 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if err := st.checkBroughtTriggers(ctx, merged); err != nil {
 		return err
 	}
+	regenerated, err := st.findRegenerated(ctx, merged)
+	if err != nil {
+		return err
+	}
 	var overtaken, restored []schema.Move
 	if st.plan.Undo != nil {
 		overtaken = ddl.Unrestored(st.agreed, st.ours, st.found, merged)
@@ -69,7 +73,10 @@ func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema
 	if err := land(); err != nil || len(st.Conflicts) > 0 {
 		return err
 	}
-	return st.validateBranch(ctx)
+	if err := st.validateBranch(ctx); err != nil || len(st.Conflicts) > 0 {
+		return err
+	}
+	return st.checkRegenerated(ctx, regenerated)
 }
 
 // tryOut makes an empty copy of what either side has changed, and of what that touches.

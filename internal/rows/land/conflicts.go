@@ -60,6 +60,9 @@ func (st *staging) checkKeys(ctx context.Context) error {
 // our row out, which may break another that had held.
 func (st *staging) checkConstraints(ctx context.Context) error {
 	contested, rules := len(st.Conflicts), st.rules()
+	for _, l := range st.landings {
+		rules = append(rules, regeneratedRules(l)...)
+	}
 	if hold, err := st.allHold(ctx, rules); hold || err != nil {
 		return err
 	}
