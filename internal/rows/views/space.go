@@ -75,9 +75,7 @@ type Translator interface {
 // with the errors of its Translator.
 type Builder struct {
 	*Space
-	// Path is the search path that a function has set for what is being translated, or nil if that runs under the space's.
-	// It holds for all that the function calls or fires, so those have objects of their own.
-	Path       []string
+	Lookup     Lookup // for what is being translated
 	translator Translator
 	started    map[schema.Name]*object // by the name under which each was required
 	objects    []*object               // each after those that it names outside a function body
@@ -98,29 +96,36 @@ func (s *Space) Builder(translator Translator) *Builder {
 // Role names the role that must be granted what a statement uses.
 func (b *Builder) Role() string { return Role(b.runtime.store) }
 
+// A Lookup is how names are found where that differs from a Space's own way. It holds for all
+// that a statement calls or fires, so those have objects of their own.
+type Lookup struct {
+	Path   []string // that a function has set, or nil
+	Hiding []string // the session's temporary relations that have the names of others, sorted
+}
+
+// Tag ends the names of objects that depend on it. It is empty for the zero Lookup.
+func (l Lookup) Tag() string {
+	if l.Path == nil && l.Hiding == nil {
+		return ""
+	}
+	return "_" + digest(l)
+}
+
+// Under sets Lookup until the result is called.
+func (b *Builder) Under(l Lookup) (restore func()) {
+	before := b.Lookup
+	b.Lookup = l
+	return func() { b.Lookup = before }
+}
+
 // Require makes sure that a relation or function will exist, calling define for
-// its DDL unless it is known to. It is the same under any Path.
+// its DDL unless it is known to. It is the same under any Lookup.
 func (b *Builder) Require(name schema.Name, define func() string) {
-	defer b.Under(nil)()
+	defer b.Under(Lookup{})()
 	b.RequireTagged(name, define)
 }
 
-// Under sets Path until the result is called.
-func (b *Builder) Under(path []string) (restore func()) {
-	before := b.Path
-	b.Path = path
-	return func() { b.Path = before }
-}
-
-// PathTag tells apart the names of objects that depend on Path. It is empty under the space's own.
-func (b *Builder) PathTag() string {
-	if b.Path == nil {
-		return ""
-	}
-	return "_" + digest(b.Path)
-}
-
-// RequireTagged is Require for an object whose name takes account of PathTag.
+// RequireTagged is Require for an object whose name takes account of Lookup.Tag.
 func (b *Builder) RequireTagged(name schema.Name, define func() string) {
 	b.require(name, func(o *object) { o.definition = define() })
 }
@@ -156,7 +161,7 @@ func (b *Builder) require(name schema.Name, define func(*object)) schema.Name {
 // that uses itself must have its name before that, and so is named for the generation.
 func (b *Builder) share(stem, identity string, t *schema.Table, define func(self string) string) schema.Name {
 	name := schema.Name{Schema: b.Shared, Name: stem}
-	identity += b.PathTag()
+	identity += b.Lookup.Tag()
 	if b.Catalog.Series.First == "" {
 		if identity != "" {
 			name.Name += "_" + digest(identity)

@@ -61,7 +61,7 @@ type identified interface{ identity() string }
 
 func (t table) require(kind string, arg identified) schema.Name {
 	if kind == "rows" { // a table has one row type
-		defer t.b.Under(nil)()
+		defer t.b.Under(Lookup{})()
 	}
 	var identity string
 	if arg != nil {

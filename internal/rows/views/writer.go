@@ -94,7 +94,7 @@ func (b *Builder) Defaults(view *schema.View, copied schema.Name) (sql string) {
 
 // InsteadOf names a view of rows, which is a copy of view, with view's triggers.
 func (b *Builder) InsteadOf(view *schema.View, rows schema.Name) schema.Name {
-	name := schema.Name{Schema: b.Name, Name: fmt.Sprint("instead", view.OID, b.PathTag())}
+	name := schema.Name{Schema: b.Name, Name: fmt.Sprint("instead", view.OID, b.Lookup.Tag())}
 	b.RequireTagged(name, func() string {
 		t := b.table(&schema.Table{Object: view.Object, Triggers: view.Triggers})
 		return render("instead", map[string]any{"Self": name.Schema + "." + name.Name, "Row": rows.SQL(), "Role": b.Role(), "Triggers": t.triggers(), "Defaults": b.Defaults(view, name)})

@@ -122,6 +122,8 @@ func (t *Translation) executed(source string) (key, translated string) {
 		u.Temp = append(u.Temp, known.temp...)
 		defer func() { known.temp = append(known.temp, u.result.CreatesTemp...) }()
 	}
+	u.builder.Lookup.Hiding = u.hiding(u.Temp)
+	u.setPath(wanted.Path) // again, since pg_temp may now count
 	var texts []string
 	refused := attempt(func() {
 		for _, statement := range parseAll(wanted.Text) {

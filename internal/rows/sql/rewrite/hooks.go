@@ -3,15 +3,14 @@ package rewrite
 import (
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/schema"
-	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // Hooks extend the rewriter. What they return is trusted, and any may be nil.
@@ -38,27 +37,14 @@ func (t *Translation) SharedSpace() string { return t.builder.Shared }
 // RunningPath returns the search path under which the translation will run: the session's, or one that a function has set.
 // Path is another within a definition.
 func (t *Translation) RunningPath() []string {
-	if t.builder.Path != nil {
-		return t.builder.Path
+	if t.builder.Lookup.Path != nil {
+		return t.builder.Lookup.Path
 	}
 	return t.space.path
 }
 
 // PathTag ends the name of whatever depends on that. It is empty for the session's.
-func (t *Translation) PathTag() string { return t.builder.PathTag() }
-
-// setPath makes a path the running one, until the result is called. One with the same schemas as the session's counts as that.
-func (t *Translation) setPath(path []string) (restore func()) {
-	users := func(path []string) []string {
-		return slices.DeleteFunc(slices.Clone(path), func(name string) bool {
-			return !slices.ContainsFunc(t.Catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
-		})
-	}
-	if slices.Equal(users(path), users(t.space.path)) {
-		return t.builder.Under(nil)
-	}
-	return t.builder.Under(slices.DeleteFunc(append([]string{}, path...), control.Reserved))
-}
+func (t *Translation) PathTag() string { return views.Lookup{Path: t.builder.Lookup.Path}.Tag() }
 
 // SpaceOf returns what Space would be for another generation.
 func (t *Translation) SpaceOf(generation string) string { return t.builder.NameFor(generation) }
@@ -96,7 +82,7 @@ func (t *Translation) Query(sql string) (translated string, err error) {
 	err = attempt(func() {
 		translated = t.nested(t.Path).statementText(sql)
 		if t.Routine { // whose variables must not meet the names inside it
-			translated = "TABLE " + t.requireUnderPath(fmt.Sprintf("query_%.8x", sha256.Sum256([]byte(sql))), func(self schema.Name, role string) string {
+			translated = "TABLE " + t.requireTagged(fmt.Sprintf("query_%.8x", sha256.Sum256([]byte(sql))), func(self schema.Name, role string) string {
 				return fmt.Sprintf("CREATE VIEW %[1]s WITH (security_invoker) AS %s; GRANT SELECT ON %[1]s TO %[3]s", self.SQL(), translated, role)
 			}).SQL()
 		}
@@ -112,9 +98,9 @@ func (t *Translation) Require(name string, define func(self schema.Name, role st
 	return self
 }
 
-// requireUnderPath is Require for an object that may differ with RunningPath.
-func (t *Translation) requireUnderPath(name string, define func(self schema.Name, role string) string) schema.Name {
-	self := schema.Name{Schema: t.builder.Name, Name: name + t.PathTag()}
+// requireTagged is Require for an object that may differ with the builder's Lookup.
+func (t *Translation) requireTagged(name string, define func(self schema.Name, role string) string) schema.Name {
+	self := schema.Name{Schema: t.builder.Name, Name: name + t.builder.Lookup.Tag()}
 	t.builder.RequireTagged(self, func() string { return define(self, t.builder.Role()) })
 	return self
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/control"
 	"github.com/tinedb/tine/internal/rows/sql/lift"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // A Relation is what a name in a statement stands for.
@@ -106,7 +107,7 @@ func (t *Translation) typeName(n *pg.TypeName) {
 	case relation.Table != nil:
 		real = t.builder.Rows(relation.Table)
 	case relation.View != nil && relation.View.Kind == "v":
-		defer t.builder.Under(nil)() // a routine's signature and its caller must name the same type
+		defer t.builder.Under(views.Lookup{})() // a routine's signature and its caller must name the same type
 		real = t.view(relation.View)
 	default:
 		written := n.Names

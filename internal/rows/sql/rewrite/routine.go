@@ -24,7 +24,7 @@ import (
 
 // copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
 func (t *Translation) copyName(name schema.Name, kind ...any) schema.Name {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q%s", kind, t.PathTag()))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q%s", kind, t.builder.Lookup.Tag()))
 	return schema.Name{Schema: fmt.Sprintf("%s_%s%x", t.builder.Name, homeTag(name.Schema), sum[:5]), Name: name.Name}
 }
 
@@ -98,7 +98,7 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 	defer t.setPath(path)()
 	inner := t.nested(path)
 	inner.Enter(analysis.Body)
-	inner.transitions, inner.alters, inner.written = tables, t.alters, body
+	inner.transitions, inner.alters, inner.written, inner.Temp = tables, t.alters, body, t.builder.Lookup.Hiding
 	inner.objects.Variables = alias.NewVariables()
 	inner.objects.Variables.Result = t.nested(nil).Type(s.ReturnType).Type
 	var results []*bind.Type

@@ -95,7 +95,7 @@ func (t *Translation) createTempTrigger(s *pg.CreateTrigStmt) {
 		panic(unsupported("a temporary table's trigger with transition tables"))
 	case i >= 0:
 		self := t.copyName(name, candidates[i].Schema, "trigger")
-		t.builder.Require(self, func() string { return deparse(t.routine(candidates[i], self, views.Transitions{})) })
+		t.builder.RequireTagged(self, func() string { return deparse(t.routine(candidates[i], self, views.Transitions{})) })
 		s.Funcname, t.ties.copies = nameNodes(self.Schema, self.Name), true
 	case slices.Contains(nativeTriggers, name.Name):
 		s.Funcname = nameNodes("pg_catalog", name.Name)

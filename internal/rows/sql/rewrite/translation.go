@@ -115,6 +115,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 		t.TempColumns = func(name string) [][]string { return t.Ask(tempColumnsSQL, name) }
 	}
 	t.builder = b.space.Builder(translator{t})
+	t.builder.Lookup.Hiding = t.hiding(scope.Temp)
 	return t
 }
 

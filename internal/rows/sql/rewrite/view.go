@@ -3,7 +3,6 @@ package rewrite
 import (
 	"crypto/sha256"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -28,11 +27,11 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	case view.Kind != "v":
 		panic(sqlstate.Hinted(unsupported("reading %s", view.Name.Name), "Tine does not version foreign tables or extensions' tables."))
 	}
-	t.uses.code, t.result.Retryable = true, true                            // see checkLater
-	if t.builder.Path != nil && !t.followsPath(view, new([]*schema.View)) { // with one copy, it has one row type
-		defer t.builder.Under(nil)()
+	t.uses.code, t.result.Retryable = true, true                                         // see checkLater
+	if t.builder.Lookup.Tag() != "" && !t.followsLookup(view, map[*schema.View]bool{}) { // with one copy, it has one row type
+		defer t.builder.Under(views.Lookup{})()
 	}
-	return t.requireUnderPath(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
+	return t.requireTagged(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
 		query := t.ViewQuery(view)
 		inner := t.forView(query)
 		inner.prepare(query)
@@ -41,23 +40,6 @@ func (t *Translation) view(view *schema.View) schema.Name {
 		return inner.underPath(createView(self, view, query, "SELECT", role))
 	})
 }
-
-// followsPath reports whether a view may look names up as it runs: by a function that sets no search path, or by the catalogs.
-func (t *Translation) followsPath(view *schema.View, seen *[]*schema.View) bool {
-	*seen = append(*seen, view)
-	query := definition(view)
-	return namesByPath.MatchString(view.Definition) ||
-		slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), func(f *schema.Function) bool { return !strings.Contains(f.Definition, "\n SET search_path TO ") }) ||
-		contains(query, func(n *pg.Node) bool {
-			if n.GetRangeVar() == nil {
-				return false
-			}
-			below := t.Find(schema.Name{Schema: n.GetRangeVar().Schemaname, Name: n.GetRangeVar().Relname}).View
-			return below != nil && below.Kind == "v" && !slices.Contains(*seen, below) && t.followsPath(below, seen)
-		})
-}
-
-var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_is_visible`)
 
 var definition = bind.Definition
 
@@ -147,7 +129,7 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 		}
 	}
 	sum := sha256.Sum256(fmt.Append(nil, command, variant))
-	return t.requireUnderPath(fmt.Sprintf("writer%d_%x", view.OID, sum[:6]), func(self schema.Name, role string) string {
+	return t.requireTagged(fmt.Sprintf("writer%d_%x", view.OID, sum[:6]), func(self schema.Name, role string) string {
 		inner := t.forView(selectNode(s))
 		inner.prepare(selectNode(s))
 		// A guard would make it a join, which cannot be written through.

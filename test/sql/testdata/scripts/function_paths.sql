@@ -35,6 +35,7 @@ CREATE FUNCTION bare(target regclass) RETURNS int8 LANGUAGE plpgsql SET search_p
 DECLARE n int8;
 BEGIN EXECUTE format('SELECT count(*) FROM %s', target) INTO n; RETURN n; END $$;
 CREATE VIEW logs AS SELECT 'public' AS home, what FROM log UNION ALL SELECT 'app', what FROM app.log;
+CREATE FUNCTION rows_of() RETURNS text LANGUAGE plpgsql AS 'DECLARE r log%ROWTYPE; BEGIN SELECT * INTO r FROM log ORDER BY 1; RETURN r::text; END';
 -- fork
 SELECT app.label(o) FROM place(1) o;
 INSERT INTO app.orders VALUES (2);
@@ -54,4 +55,20 @@ SELECT look('app.orders', 'numbers'), 'app.orders'::regclass;
 SET search_path = app, public;
 SELECT * FROM place(7);
 SELECT back(), look('log', 'numbers');
+TABLE logs ORDER BY 1, 2;
+RESET search_path;
+-- A temporary table hides another from functions too, unless their path puts it last.
+CREATE FUNCTION safe() RETURNS text LANGUAGE plpgsql SET search_path = public, pg_temp AS $$ BEGIN EXECUTE 'SELECT app.note(''executed'')'; RETURN app.note('safe'); END $$;
+CREATE FUNCTION fixed() RETURNS int8 LANGUAGE sql RETURN (SELECT count(*) FROM log);
+CREATE TEMP TABLE log (what text, more int DEFAULT 1);
+INSERT INTO app.orders VALUES (8);
+SELECT * FROM place(9);
+SELECT app.note('direct'), safe(), back(), run('INSERT INTO log VALUES (''run'')'), run('SELECT note(''run'')');
+SELECT app.logged(), (TABLE app.above) AS n, rows_of(), fixed();
+UPDATE app.orders SET note = 'changed' WHERE id = 8;
+SELECT /* @b */ app.note('other'), app.logged();
+TABLE log ORDER BY 1;
+DROP TABLE log;
+SELECT app.note('real');
+INSERT INTO app.orders VALUES (10);
 TABLE logs ORDER BY 1, 2;

@@ -1,0 +1,59 @@
+package rewrite
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/control"
+)
+
+// PostgreSQL finds a function's names as it runs: by its caller's search path, and among the session's temporary relations first.
+// A copy is translated beforehand, so there is one for each views.Lookup.
+
+// setPath makes a path the running one, until the result is called. One that finds the same as the session's counts as that.
+func (t *Translation) setPath(path []string) (restore func()) {
+	lookup := t.builder.Lookup
+	deciding := func(path []string) []string {
+		return slices.DeleteFunc(slices.Clone(path), func(name string) bool {
+			return (name != "pg_temp" || lookup.Hiding == nil) && !slices.ContainsFunc(t.Catalog.Schemas, func(s *schema.Namespace) bool { return s.Name == name })
+		})
+	}
+	lookup.Path = nil
+	if !slices.Equal(deciding(path), deciding(t.space.path)) {
+		lookup.Path = slices.DeleteFunc(append([]string{}, path...), control.Reserved)
+	}
+	return t.builder.Under(lookup)
+}
+
+// hiding returns those of some temporary relations that have the name of one of the branch's, or nil.
+func (t *Translation) hiding(temporary []string) (names []string) {
+	for _, name := range temporary {
+		for _, in := range t.Catalog.Schemas {
+			if _, found := t.Relations[schema.Name{Schema: in.Name, Name: name}]; found {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_is_visible`)
+
+// followsLookup reports whether a view may find names as it runs, by a function or by the catalogs.
+func (t *Translation) followsLookup(view *schema.View, seen map[*schema.View]bool) bool {
+	seen[view] = true
+	query := definition(view)
+	follows := func(f *schema.Function) bool {
+		return t.builder.Lookup.Hiding != nil || !strings.Contains(f.Definition, "\n SET search_path TO ")
+	}
+	return namesByPath.MatchString(view.Definition) || slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), follows) ||
+		contains(query, func(n *pg.Node) bool {
+			below := t.Relations[schema.Name{Schema: n.GetRangeVar().GetSchemaname(), Name: n.GetRangeVar().GetRelname()}].View
+			return below != nil && below.Kind == "v" && !seen[below] && t.followsLookup(below, seen)
+		})
+}
