@@ -9,6 +9,6 @@
 **Fix.** Before a command runs, the door ends a batch that has only prepared statements. Queries and writes are left as they were.
 The first try did so only in a fork. Its test showed that main failed too, on a connection that another client had written through.
 
-**Test.** `TestProtocol`, the script of this name in `test/bugs/sql`, and `D-asyncpg-cannot-build-an-index-concurrently-or-call-a-procedure-that-commits`.
+**Test.** `TestProtocol`, the script of this name in `test/bugs/sql`, `D-asyncpg-cannot-build-an-index-concurrently-or-call-a-procedure-that-commits` and `main/D-asyncpg-cannot-build-an-index-concurrently-on-main-after-another-client-has-written`.
 
 **Cost.** One round trip for a command that is prepared that way.

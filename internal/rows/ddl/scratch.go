@@ -207,6 +207,9 @@ func (p *Planner) use(ctx context.Context, h *holding, l loan, fn func(*holding)
 	if err := p.allowReplica(ctx, h.conn, l.Catalog); err != nil {
 		return err
 	}
+	if err := p.allowCustom(ctx, h.conn, l.Catalog); err != nil {
+		return err
+	}
 	if err := h.load(ctx, l.selection); err != nil {
 		return err
 	}

@@ -13,7 +13,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
 //go:embed sql/scratch.sql
@@ -100,6 +102,38 @@ func (p *Planner) allowReplica(ctx context.Context, conn *pgx.Conn, catalog *sch
 		return nil
 	}
 	_, err := p.Admin.Exec(ctx, "LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE; GRANT SET ON PARAMETER session_replication_role TO "+conn.Config().User)
+	return err
+}
+
+// allowCustom does the same for the application's own settings, which only a superuser may otherwise put in a function.
+// It passes over an extension's, whose rights cannot be known until its library is loaded.
+func (p *Planner) allowCustom(ctx context.Context, conn *pgx.Conn, catalog *schema.Catalog) error {
+	var names []string
+	for _, f := range catalog.Functions {
+		if !strings.Contains(f.Definition, "\n SET \"") {
+			continue
+		}
+		_ = syntax.Attempt(func() { // its body may have the same words
+			for _, option := range syntax.Parse(f.Definition).GetCreateFunctionStmt().GetOptions() {
+				if name := option.GetDefElem().GetArg().GetVariableSetStmt().GetName(); strings.Contains(name, ".") {
+					names = append(names, strings.ToLower(name))
+				}
+			}
+		})
+	}
+	if names == nil {
+		return nil
+	}
+	role := conn.Config().User
+	lacked, err := ask.All[string](ctx, p.Admin, `
+		SELECT DISTINCT quote_ident(custom) FROM unnest($1::text[]) custom, split_part(custom, '.', 1) prefix
+		WHERE NOT has_parameter_privilege($2::name, custom, 'SET') AND prefix NOT IN ('tine', 'auto_explain') AND octet_length(custom) < 64
+		  AND NOT EXISTS (SELECT FROM pg_settings WHERE split_part(name, '.', 1) = prefix)
+		  AND NOT EXISTS (SELECT FROM pg_available_extensions WHERE name = prefix)`, names, role)
+	if err != nil || len(lacked) == 0 {
+		return err
+	}
+	_, err = p.Admin.Exec(ctx, "LOCK pg_parameter_acl IN SHARE ROW EXCLUSIVE MODE; GRANT SET ON PARAMETER "+strings.Join(lacked, ", ")+" TO "+role)
 	return err
 }
 
