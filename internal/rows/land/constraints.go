@@ -69,7 +69,7 @@ func (e foreignKeyEnd) IsBranchsKey() bool {
 // rules returns the target's constraints that the merge could break.
 func (st *staging) rules() (rules []rule) {
 	for _, l := range st.landings {
-		rules = append(rules, checkRules(l)...)
+		rules = append(append(rules, checkRules(l)...), st.aliasRules(l)...)
 		for _, part := range l.Theirs.Parts() {
 			for _, index := range part.Indexes {
 				rules = append(rules, indexRules(l, part, index)...)

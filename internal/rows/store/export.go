@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -114,7 +115,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 	lift, restore := unvalidatedChecks(catalog)
 	write(slices.Concat(extensions, migration.Before, lift)...)
 	for _, table := range catalog.Tables {
-		if err := exportRows(ctx, tx, lineage.Table{Table: table, Layers: layers}, table.SQL(), out); err != nil {
+		if err := exportRows(ctx, tx, catalog, lineage.Table{Table: table, Layers: layers}, table.SQL(), out); err != nil {
 			return err
 		}
 	}
@@ -135,7 +136,7 @@ func export(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers line
 			return branch.ErrUnsupported.Withf("the release that made this branch kept no rows of materialized view %s; refresh it in the branch, or drop it", view.Display())
 		}
 		write("CREATE TEMP TABLE tine_view_rows (LIKE " + view.SQL() + ")")
-		if err := exportRows(ctx, tx, lineage.Table{Table: view.Rows, Layers: layers}, "pg_temp.tine_view_rows", out); err != nil {
+		if err := exportRows(ctx, tx, catalog, lineage.Table{Table: view.Rows, Layers: layers}, "pg_temp.tine_view_rows", out); err != nil {
 			return err
 		}
 		write("DO "+schema.Literal(render("fill view", map[string]string{"SQL": view.SQL(), "Literal": schema.Literal(view.SQL())})), "DROP TABLE pg_temp.tine_view_rows")
@@ -160,16 +161,55 @@ func unvalidatedChecks(catalog *schema.Catalog) (lift, restore []string) {
 }
 
 // exportRows writes a COPY of a table's rows into target.
-func exportRows(ctx context.Context, tx pgx.Tx, table lineage.Table, target string, out *bufio.Writer) error {
+func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table lineage.Table, target string, out *bufio.Writer) error {
 	columns := slices.DeleteFunc(lineage.Columns(table.Table), func(c *schema.Column) bool { return c.Generated != "" })
 	if len(columns) > 0 {
 		target += " (" + lineage.Names(columns) + ")"
 	}
 	fmt.Fprintf(out, "COPY %s FROM stdin;\n", target)
-	query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", lineage.Names(columns), render("plain rows", table))
+	values := make([]string, len(columns))
+	for i, column := range columns {
+		values[i] = spelled(catalog, column)
+		if madeUp := column.NamesMadeUp("t"); madeUp != "" {
+			found, err := ask.One[bool](ctx, tx, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) t WHERE %s)", render("plain rows", table), madeUp))
+			if err != nil {
+				return err
+			} else if found {
+				return branch.ErrUnsupported.Withf("column %q of %s holds the OID of an object that the branch has made, which an export cannot name; change the column to text", column.Name, table.Display())
+			}
+		}
+	}
+	query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", strings.Join(values, ", "), render("plain rows", table))
 	if _, err := tx.Conn().PgConn().CopyTo(ctx, out, query); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintln(out, `\.`)
 	return err
+}
+
+// spelled is SQL for a column's value. PostgreSQL would print a regclass, or the like, by main's present names and not the branch's.
+func spelled(catalog *schema.Catalog, column *schema.Column) string {
+	value, names := schema.Quote(column.Name), map[uint32]string{}
+	kind, isArray := strings.CutSuffix(column.Stored, "[]")
+	for _, object := range catalog.Numbered(kind) {
+		names[object.OID] = strings.TrimPrefix(object.SQL(), `"".`) // a schema is in none
+	}
+	if len(names) == 0 || kind == "regprocedure" { // no description has a signature in the form that this reads
+		return value
+	}
+	byOID, _ := json.Marshal(names)
+	var byHome strings.Builder
+	for _, t := range catalog.Types {
+		if kind == "regtype" && t.Real != nil {
+			fmt.Fprintf(&byHome, " WHEN %s THEN %s", t.HomeOID(), schema.Literal(t.SQL()))
+		}
+	}
+	spell := func(one string) string {
+		return fmt.Sprintf("CASE %s::oid WHEN 0 THEN '-'%s ELSE coalesce(%s::jsonb ->> %[1]s::oid::text, %[1]s::text) END", one, &byHome, schema.Literal(string(byOID)))
+	}
+	if !isArray {
+		return spell(value)
+	}
+	return fmt.Sprintf("CASE WHEN array_ndims(%s) = 1 AND array_lower(%[1]s, 1) = 1 THEN ARRAY(SELECT %s FROM unnest(t.%[1]s) tine_element) ELSE %[1]s::text[] END",
+		value, spell("tine_element"))
 }
