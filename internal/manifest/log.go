@@ -27,6 +27,7 @@ type Entry struct {
 	Carries    []string             `cbor:"8,keyasint,omitempty"`
 	Reverts    branch.MergeID       `cbor:"9,keyasint,omitempty"`
 	RevertedBy branch.MergeID       `cbor:"10,keyasint,omitempty"`
+	Noted      bool                 `cbor:"30,keyasint,omitempty"` // it is a revert that noteReverted has seen, as none before 0.5.0 is
 }
 
 // Kept is a merge that can still be reverted.
@@ -47,7 +48,7 @@ func (s *State) log(w consensus.Writer, m *Merge) {
 	id := m.Logged()
 	put(w, entryKey(m.Target, id), Entry{
 		ID: id, Time: m.Ended, Source: m.SourceName, Since: m.SinceName, Actor: m.Actor, Labels: m.Labels,
-		Counts: m.Report.Counts, Carries: m.Report.Carries, Reverts: m.Reverts,
+		Counts: m.Report.Counts, Carries: m.Report.Carries, Reverts: m.Reverts, Noted: m.Reverts != 0,
 	})
 	target := s.node(m.Target)
 	target.LastMerge = max(target.LastMerge, id)

@@ -110,8 +110,9 @@ func (n *node) awaitTransactions(ctx context.Context) error {
 func (n *node) checkMerged(ctx context.Context, names []string) error {
 	const most = 10
 	var unmerged []string
+	reverts := earlyReverts{n.manifest, map[branch.ID]int64{}}
 	for _, name := range names {
-		holds, err := n.holdsMore(ctx, name)
+		holds, err := n.holdsMore(ctx, name, reverts)
 		if err != nil && !errors.Is(err, branch.ErrNotFound) && !errors.Is(err, branch.ErrDiscarded) {
 			return fmt.Errorf("comparing %s with main: %w", name, err)
 		}
@@ -130,18 +131,53 @@ func (n *node) checkMerged(ctx context.Context, names []string) error {
 }
 
 // holdsMore reports whether a branch has another database, work that a merge left out, or anything to merge into main.
-func (n *node) holdsMore(ctx context.Context, name string) (bool, error) {
+func (n *node) holdsMore(ctx context.Context, name string, reverts earlyReverts) (bool, error) {
 	var unmergeable bool
+	var lineage []manifest.Branch
 	err := n.readManifest(ctx, func(s *manifest.State) error {
 		held, err := s.Named(name)
 		unmergeable = len(s.Databases(held.ID)) > 0 || s.LeftOutOfMain(held.ID)
+		for b := held; err == nil && b.ID != branch.Main; b = s.Branch(b.Parent) {
+			lineage = append(lineage, b)
+		}
 		return err
 	})
+	if err == nil && !unmergeable {
+		unmergeable, err = reverts.followedAny(ctx, lineage)
+	}
 	if err != nil || unmergeable {
 		return err == nil, err
 	}
 	report, err := n.Merge(ctx, api.MergeRequest{Branch: name, Into: branch.MainName, DryRun: true})
 	return len(report.Conflicts)+total(report.Counts) > 0, err
+}
+
+// earlyReverts are those of releases before 0.5.0, which did not mark the branches that kept what they took back.
+type earlyReverts struct {
+	manifest *manifest.Manifest
+	latest   map[branch.ID]int64 // the time of each branch's last, or zero
+}
+
+// followedAny reports whether one of the branches has had such a revert in its parent since it was forked.
+func (r earlyReverts) followedAny(ctx context.Context, branches []manifest.Branch) (bool, error) {
+	for _, b := range branches {
+		if _, known := r.latest[b.Parent]; !known {
+			var latest int64
+			if err := r.manifest.Log(ctx, b.Parent, 0, func(e manifest.Entry) bool {
+				if e.Reverts != 0 && !e.Noted {
+					latest = e.Time
+				}
+				return latest == 0
+			}); err != nil {
+				return false, err
+			}
+			r.latest[b.Parent] = latest
+		}
+		if r.latest[b.Parent] >= b.Created {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func total(counts map[branch.Store]int) (sum int) {

@@ -365,6 +365,7 @@ BEGIN
     )
     SELECT unnest(ARRAY[object, pg_partition_root(object),
         (SELECT reltype FROM pg_class WHERE oid = object AND relkind = 'c')]) FROM family
+    UNION SELECT object FROM named -- a function or schema can have an index's OID, as after pg_upgrade
     UNION SELECT inhparent FROM family JOIN pg_inherits ON inhrelid = object
     UNION SELECT refobjid FROM family JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = object
         AND refclassid = 'pg_class'::regclass AND deptype = 'a';
