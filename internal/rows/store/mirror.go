@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -111,13 +113,54 @@ func (m *mirroring) copySchema(ctx context.Context, s *Store) error {
 	if err != nil {
 		return err
 	}
-	statements, err := ask.All[string](ctx, m.home.exports, script("mirror_schema"), m.view.Branch, m.cut.Rows.Snapshot.String(), owners, have)
+	statements, err := m.definitions(ctx, have)
 	for _, statement := range statements {
 		if _, err := m.tx.Exec(ctx, statement); err != nil {
 			return err
 		}
 	}
 	return err
+}
+
+// eraPatience is how long a mirror waits for a row host to follow main's latest change of a type.
+const eraPatience = 3 * time.Second
+
+// definitions returns the statements that copy a schema. Those of tables and types name other types as the home's era
+// does, so they are returned only once this server is in the same one, and then it stays there.
+func (m *mirroring) definitions(ctx context.Context, have []string) ([]string, error) {
+	namesTypes := func(statement string) bool {
+		return strings.HasPrefix(statement, "SELECT tine.receive('table'") || strings.HasPrefix(statement, "SELECT tine.receive('annex'")
+	}
+	for began := time.Now(); time.Since(began) < eraPatience; time.Sleep(eraPatience / 30) {
+		var statements []string
+		var before, after int64
+		var batch pgx.Batch
+		batch.Queue(`SELECT tine.era()`).QueryRow(func(row pgx.Row) error { return row.Scan(&before) })
+		batch.Queue(script("mirror_schema"), m.view.Branch, m.cut.Rows.Snapshot.String(), m.owners, have).Query(func(result pgx.Rows) (err error) {
+			statements, err = pgx.CollectRows(result, pgx.RowTo[string])
+			return err
+		})
+		batch.Queue(`SELECT tine.era()`).QueryRow(func(row pgx.Row) error { return row.Scan(&after) })
+		if err := m.home.exports.SendBatch(ctx, &batch).Close(); err != nil {
+			return nil, err
+		} else if !slices.ContainsFunc(statements, namesTypes) {
+			return statements, nil
+		}
+		// To stay in an earlier era would keep this server from following.
+		here, err := ask.One[int64](ctx, m.tx, `SELECT tine.era() FROM pg_relation_size('pg_seclabel')`) // a new lock brings news of the catalogs
+		if err != nil {
+			return nil, err
+		} else if here != before || here != after {
+			continue
+		}
+		if stays, err := ask.One[bool](ctx, m.tx, `SELECT tine.stay_in($1)`, here); err != nil {
+			return nil, err
+		} else if stays {
+			return statements, nil
+		}
+		break
+	}
+	return nil, branch.ErrBusy.Withf("a row host has yet to follow main's change of a type; try again")
 }
 
 // shipment is one table's part in a mirroring, and the argument of its templates.
