@@ -82,8 +82,10 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 	m.checkStorage(merged)
 	m.checkTrimmings(current)
 	m.checkNames(m.Ours, merged)
+	m.checkValues(m.Ours, merged)
 	if m.ToBranch { // main's own definitions follow a rename
 		m.checkNames(m.Theirs, merged)
+		m.checkValues(m.Theirs, merged)
 	}
 	m.checkUnfinished()
 	m.grants(merged)

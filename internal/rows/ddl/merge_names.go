@@ -9,8 +9,8 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
-// Definitions are text, and name what they use. A name may mean one table or
-// column to the side that wrote it, and another once both sides are merged.
+// Definitions are text, and name what they use. A name may mean one
+// thing to the side that wrote it, and another once both sides are merged.
 
 // columnIDs tells apart two tables that have one definition.
 func columnIDs(t *schema.Table) (ids string) {
@@ -46,6 +46,7 @@ func Displaced(earlier *schema.Table, c *schema.Catalog) bool {
 type reference struct {
 	owner       uint32 // the serial of the object that holds it
 	label, text string
+	ofColumns   bool // it can name columns
 }
 
 // references lists those of a catalog's objects, other than the ones that it shares with another.
@@ -56,20 +57,32 @@ func references(c, other *schema.Catalog) map[reference]bool {
 		if shared[serial] == o {
 			continue
 		}
+		note := func(label, text string, ofColumns bool) { found[reference{serial, label, text, ofColumns}] = true }
 		for _, p := range partsOf(o) {
-			found[reference{serial, p.kind + " " + p.name, p.body}] = true
+			note(p.kind+" "+p.name, p.body, true)
 		}
 		switch o := o.(type) {
 		case *schema.Table:
 			for _, column := range o.Columns {
-				if column.Generated != "" {
-					found[reference{serial, "column " + column.Name, column.Default}] = true
+				note("column "+column.Name, declared(&column), false)
+				if column.Default != "" && !column.DomainDefault {
+					note("column "+column.Name, column.Default, column.Generated != "")
+				}
+			}
+			for _, p := range o.Parts() {
+				note("table "+p.Name.Display(), p.PartitionBy, false)
+				for _, column := range p.Own {
+					note("column "+column.Name, plainDefault(&column), false)
 				}
 			}
 		case *schema.View:
-			found[reference{serial, "view " + o.Display(), o.Definition}] = true
+			note("view "+o.Display(), o.Definition, true)
 		case *schema.Function:
-			found[reference{serial, "function " + o.Display(), withoutBody(o)}] = true
+			note("function "+o.Display(), withoutBody(o), true)
+		case *schema.Type:
+			note("type "+o.Display(), o.Definition, false)
+		case *schema.Sequence:
+			note("sequence "+o.Display(), sequenceOwner(o), true)
 		}
 	}
 	return found
@@ -78,14 +91,18 @@ func references(c, other *schema.Catalog) map[reference]bool {
 // checkNames reports the definitions that one side made, if the merge would bind one of their names to something else.
 func (m *Merge) checkNames(side, merged *schema.Catalog) {
 	made, inherited, kept := references(side, m.Base), references(m.Base, side), references(merged, m.Base)
-	objects := bySerial(side)
+	objects, passed, relabelled := bySerial(side), passedNames(side, merged), changedTypes(side, merged, movesLabel)
 	sorted := slices.SortedFunc(maps.Keys(made), compareText)
 	for _, r := range sorted {
 		if inherited[r] || !kept[r] {
 			continue
 		}
 		home, _ := objects[r.owner].(*schema.Table)
-		if name := rebound(r.text, home, side, merged); name != "" {
+		name := rebound(r, home, side, merged, passed)
+		if enum := relabelled.in(r.text); enum != "" && strings.Contains(r.text, "'::") { // it has a literal
+			name = "a label of " + enum
+		}
+		if name != "" {
 			var table string
 			if home != nil {
 				table = home.Display()
@@ -99,17 +116,57 @@ func compareText(a, b reference) int {
 	return slices.Compare([]string{a.label, a.text}, []string{b.label, b.text})
 }
 
-// rebound returns a table or column that text, a definition in table home if any, names in side and not in merged.
-func rebound(text string, home *schema.Table, side, merged *schema.Catalog) string {
+// passedNames returns the names that mean one type, function, sequence or view in side, and something else in merged.
+// What has been dropped and made again counts as replaced, unless it is a type that may hold other values.
+func passedNames(side, merged *schema.Catalog) map[schema.Name]bool {
+	before, after, takers := bySerial(side), bySerial(merged), map[schema.Name][]object{}
+	for serial, o := range after {
+		if was := before[serial]; was == nil || was.Head().Name != o.Head().Name {
+			takers[o.Head().Name] = append(takers[o.Head().Name], o)
+		}
+	}
+	passed := map[schema.Name]bool{}
+	differs := func(meant, taker object) bool {
+		_, isTable := meant.(*schema.Table)
+		_, isFunction := meant.(*schema.Function)
+		if _, byFunction := taker.(*schema.Function); isTable || isFunction != byFunction {
+			return false
+		} else if still := after[meant.Head().Serial()]; still != nil {
+			return still.Head().Name != meant.Head().Name
+		}
+		was, isType := meant.(*schema.Type)
+		now, byType := taker.(*schema.Type)
+		return isType && (!byType || (was.Kind != "e" || now.Kind != "e") &&
+			(was.Definition != now.Definition || slices.ContainsFunc(mentions(was.Definition), func(part schema.Name) bool { return passed[part] })))
+	}
+	for known := -1; known < len(passed); { // a type can be made of another
+		known = len(passed)
+		for _, meant := range before {
+			if name := meant.Head().Name; slices.ContainsFunc(takers[name], func(taker object) bool { return differs(meant, taker) }) {
+				passed[name] = true
+			}
+		}
+	}
+	return passed
+}
+
+// rebound returns something that a definition, in table home if any, names in side and not in merged.
+func rebound(r reference, home *schema.Table, side, merged *schema.Catalog, passed map[schema.Name]bool) string {
 	tables := []*schema.Table{home}
-	for _, name := range mentions(text) {
+	for _, name := range mentions(r.text) {
+		if passed[name] {
+			return name.Display()
+		}
 		meant, other := side.Table(name), merged.Table(name)
 		if meant != nil && other != nil && meant.Serial() != other.Serial() {
 			return "table " + name.Display()
 		}
 		tables = append(tables, meant)
 	}
-	words := wordsOf(text)
+	if !r.ofColumns {
+		return ""
+	}
+	words := wordsOf(r.text)
 	for _, meant := range tables {
 		if meant == nil {
 			continue
