@@ -65,9 +65,9 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 14 | `time` (P49) | One `tine fork` took 3.2 s as a node was restarted, at a load of 126. | Not traced. The node gave up its leaderships as it stopped. Other control calls of that moment took up to 5.8 s, retries included. |
 | 15 | `whole` (P12, P27) | One listing in a mount of main showed a directory under both its old name and its new one. It overlapped the merge that renamed it, just after a node's restart. | [A listing in a mount shows part of a merge](bugs/a-listing-in-a-mount-shows-part-of-a-merge.md), whose case needs no fault. It is not proved that this was the same. |
 | 15 | `join` (P33) | Six merges with `--combine` were refused at changes that do not meet, since "each side has taken a merge that the other lacks". | [A branch that both sides took had left something out](bugs/forks-cannot-combine-once-a-branch-that-both-took-has-left-something-out.md). Each is refused when replayed as for run 14, on `e8e5a3a`. Five land without their web's exclusions, and one without its reverts. |
-| 15 | `join` (P33) | Seven more were refused in those words. | Not traced to a case, though the words suggested that one. Six are still refused when replayed without exclusions. Five of them have `--since`, for which [the fix](bugs/forks-that-have-both-taken-main-cannot-combine.md) looks for no shared cut, and the sixth lands once no earlier merge has `--since` either. The seventh lands when replayed. |
-| 15 | `join` (P33) | One was refused since "an earlier merge left out a change to this". Its source had just reverted two merges. | Not traced to a case. It is refused when replayed, and lands without the reverts. |
-| 15 | `conflict` (P29) | A fork took main twice, and its merge into its parent was then refused three times: "the source has rewritten this table, and an earlier merge left changes to it out". Before the first, its web had no exclusion, revert or choice. Every server was killed during the second refresh. | Not traced. It resembles the last `conflict` of run 11. |
+| 15 | `join` (P33) | Seven more were refused in those words. | Not traced to a case, though the words suggested that one. Six are still refused when replayed without exclusions. Five of them have `--since`, for which [the fix](bugs/forks-that-have-both-taken-main-cannot-combine.md) looks for no shared cut, and the sixth lands once no earlier merge has `--since` either. The seventh lands when replayed. Traced later: in the five, [`--since` left nothing out](bugs/since-a-branch-that-has-landed-keeps-a-merge-from-combining.md). The sixth's shared cut is turned down by `isExact`, as in the row above. In the seventh both sides had [chosen against the bases](bugs/combine-loses-a-value-that-both-sides-had-chosen-against.md), at other keys, which the first replay left out. |
+| 15 | `join` (P33) | One was refused since "an earlier merge left out a change to this". Its source had just reverted two merges. | It is refused when replayed, and lands without the reverts. Traced later, by reading the record: the source's change was a revert's undoing of the target's own edit, for which [merging](../docs/merging.md#revert) promises a conflict. So the judge asked too much. It has not been changed. |
+| 15 | `conflict` (P29) | A fork took main twice, and its merge into its parent was then refused three times: "the source has rewritten this table, and an earlier merge left changes to it out". Before the first, its web had no exclusion, revert or choice. Every server was killed during the second refresh. | Traced later: the parent had inherited [another web's owed gap](bugs/a-rewritten-table-conflicts-in-the-merge-that-lands-what-since-passed-over.md). |
 | 16 | `join` (P33) | One merge with `--combine` was refused, since "an earlier merge left out a change to this". Its source had reverted a sibling's merge that carried the target's edit of that row, and the target had then edited another column. | A script of those steps is refused alike. The join would undo the target's first edit, which [Merging](../docs/merging.md#leaving-things-out) calls a conflict. So the judge seems to be wrong here. It is left as it was. |
 | 16 | `hang` | Two refreshes from main took 77 and 87 s, retries included, at a load of 228 to 379. | Not proved. The first carried 33,149 rows. Staging such a merge took 10 to 20 s, and nodes were failing meanwhile. |
 | 16 | `time` (P49) | Control calls waited 6.8 s after `restart`, at a load of 280. Mounts waited 3.1 s after `empty-disk` at 360, and 4.9 s after `kill` at 365, when objects were just over the bound too. | Not traced |

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`. The model demands the refusal.
 
 **Cost.** Receipts and reports have one more field, and a receipt grows by a number for each such merge. It does not say which keys were chosen. So once both forks have taken theirs against main, none of their keys join from a cut of main.
+
+**Still open.** A receipt does not say at which keys a choice fell, so every key is refused. `D-forks-cannot-combine-once-both-have-chosen-at-another-key` is marked as open.

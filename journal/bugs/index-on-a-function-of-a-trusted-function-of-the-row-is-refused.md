@@ -8,4 +8,7 @@
 
 **Open.** No fix was tried. Closing the inner body would do, but only where the index would otherwise be refused, since a function that is not inlined matches other indexes. `ALTER FUNCTION f_unaccent SET search_path = public` does that by hand.
 
+That was thought through again, and not done. `tine.close_bodies` leaves a mark that no dump or description carries. For an untrusted function that is harmless, since the judge counts on its being closed again.
+A trusted one would be open after a restore or on a row host, where the index would then be refused, or a domain's check be planned unguarded. And any role that can make an index could change how a superuser's function is planned.
+
 **Test.** `test/bugs/main/D-index-on-a-function-of-a-trusted-function-of-the-row-is-refused`, marked as open.

@@ -246,6 +246,15 @@ func (st *staging) sourceSaw(gap branch.Gap) bool {
 	return maySee(st.plan.Known, st.plan.Unseen, gap)
 }
 
+// bringsAlong reports whether a table that lands whole may hold writes that lie in a gap of the target's, and are not to land now.
+func (st *staging) bringsAlong(gap branch.Gap) bool {
+	had := gap
+	if cut := st.plan.Known[gap.To.Branch]; cut != nil {
+		had, _ = gap.Within(branch.Gap{To: cut})
+	}
+	return st.sourceSaw(gap) && (!gap.Postponed() || !st.plan.Reopened.Hide(had))
+}
+
 // checkGaps reports the tables that would bring along, or lose, what an earlier merge left out.
 func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error {
 	for _, ours := range st.ours.Tables {
@@ -253,7 +262,7 @@ func (st *staging) checkGaps(ctx context.Context, merged *schema.Catalog) error 
 		unseen, declined := st.plan.Unseen.InTable(ours.Serial()), st.plan.Declined.InTable(ours.Serial())
 		theirs := schema.Counterpart(st.found.Tables, ours)
 		switch {
-		case whole && theirs != nil && ours.Private && slices.ContainsFunc(declined, st.sourceSaw):
+		case whole && theirs != nil && ours.Private && slices.ContainsFunc(declined, st.bringsAlong):
 			st.tableConflict(ours, "the source has rewritten this table, and an earlier merge left changes to it out", "", branch.Ours)
 		case whole && theirs != nil && theirs.Private && st.hasSeenMore(ours.Serial()):
 			st.tableConflict(ours, "the target has rewritten this table, and an earlier merge left that out", fmt.Sprint(theirs.Family), branch.Ours)
