@@ -70,7 +70,7 @@ func references(c, other *schema.Catalog) map[reference]bool {
 				}
 			}
 			for _, p := range o.Parts() {
-				note("table "+p.Name.Display(), p.PartitionBy, false)
+				note("table "+p.Display(), p.PartitionBy, false)
 				for _, column := range p.Own {
 					note("column "+column.Name, plainDefault(&column), false)
 				}
