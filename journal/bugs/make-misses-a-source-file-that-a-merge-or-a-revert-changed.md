@@ -12,6 +12,11 @@
 
 **Test.** `test/bugs/files/B-make-misses-a-source-file-that-a-revert-changed`. `B-make-misses-a-source-file-that-a-merge-changed` is expected to fail. `B-a-built-file-that-lands-hides-a-later-change-from-make` and `D-git-takes-a-merged-file-for-changed-until-its-index-is-refreshed` failed under the undone fix.
 
-**Cost.** After a revert, git's plumbing takes the reverted files for changed until `git status` has run.
+**Cost.** After a revert that does not restore git's index, or restores one that is split, sparse or of SHA-256, git's plumbing takes the reverted files for changed until `git status` has run.
 
-**Tried afterwards.** Hard links kept one time and one inode number through reverts. Under the first version write-back gave the real file main's time. The two faults that reverts keep are regressions, and are expected to fail: `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make` and `D-git-takes-a-reverted-file-for-changed-until-its-index-is-refreshed`.
+**Tried afterwards.** Hard links kept one time and one inode number through reverts. Under the first version write-back gave the real file main's time. Reverts then had two regressions.
+
+**Git's index.** A revert that restores `.git/index` now writes the files' new times into it, and changes nothing else (`gitrepo/retime.go`). The index stays older than they are, so git still compares their contents. `D-git-takes-a-reverted-file-for-changed-until-its-index-is-refreshed` shows it. Keeping the old times where the target has written nothing since was weighed, and is wrong: a fork, or a directory outside the tree, may have built from the merged file.
+
+**Why `make` stays open.** Let a fork write `x`, and main then write `y`. If `y` is built from `x`, the merge must leave `x` the newer. If `x` is built from `y`, it must leave `y` the newer. The two histories differ only in the text of the makefile, so any rule of times fails one.
+For a revert, let the merge have written `p` and then `q`, and main then `y`. These three makefiles need `y` < `q`, `p` < `q`, and `q` < `p` or `q` < `y`: `y` is built from `q`; `p` is built from `q`, and was stale before the merge; `q` is built from `p` and `y`. No order gives all three. Reversing the restored files' order would pass the open case by failing the second, so it was not built. The case that is expected to fail is `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make`.

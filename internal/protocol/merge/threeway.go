@@ -164,7 +164,9 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
 	staging.overwritten = space.overwritten(txn, plan, staging)
 	if space.id == index.Files && plan.Undo != nil {
-		renewTimes(txn, staging.landing)
+		if err := space.retimeIndexes(ctx, &staging, renewTimes(txn, staging.landing)); err != nil {
+			return staging, err
+		}
 	}
 	for _, conflict := range space.land(txn, staging.landing) {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
