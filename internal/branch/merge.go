@@ -49,6 +49,9 @@ type Merge struct {
 	Agreed  []Instant
 	Base    Instant // the first of them, unless reclaim has taken it
 	Tangled bool    // both sides also have writes that none of them holds
+	// Alike are the ancestors of a third branch in Agreed that Known leaves out, because both sides inherit them as received. AlikeGaps are either side's in those.
+	Alike     Knowledge
+	AlikeGaps Gaps
 	// Common is the schema that both sides have, if that may not be the first of Agreed's.
 	Common *Common
 

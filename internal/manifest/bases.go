@@ -21,6 +21,22 @@ func (s *State) untangle(plan *branch.Merge) {
 		return
 	}
 	plan.Agreed, plan.Base, plan.Tangled = bases, bases[0], false
+	s.findAlike(plan)
+}
+
+// findAlike sets a plan's Alike and its gaps.
+func (s *State) findAlike(plan *branch.Merge) {
+	plan.Alike = branch.Knowledge{}
+	source, target := sourceCuts(plan), now(plan.Target).Cuts()
+	for _, base := range plan.Agreed {
+		for _, cut := range base.Cuts() {
+			ours, theirs := s.receipts.latest(source, cut.Branch), s.receipts.latest(target, cut.Branch)
+			if plan.Known[cut.Branch] == nil && ours != nil && theirs != nil && ours.Sure && theirs.Sure && ours.Cut.Covers(cut) && theirs.Cut.Covers(cut) {
+				plan.Alike.Learn(cut)
+				plan.AlikeGaps = slices.Concat(plan.AlikeGaps, ours.Gaps, theirs.Gaps)
+			}
+		}
+	}
 }
 
 // mayBeOfSince reports whether a gap may be an earlier Since's, which a later one treats in a way of its own.
@@ -38,20 +54,28 @@ func (s *State) latestShared(plan *branch.Merge) (bases []branch.Instant) {
 		return nil
 	}
 	var tips []tip
-	for _, id := range slices.Sorted(maps.Keys(plan.Received)) { // main comes first, and holds most
-		cut := plan.Received[id]
-		if cut.Covers(plan.Known[id]) {
-			cut = plan.Known[id]
+	// A cut need not hold all that those in it do, since a merge with Since leaves ancestors out. So one that
+	// gave way to a tip may be needed again when that tip gives way in turn. Each round settles at least one more for good.
+	for round, settled := 0, false; !settled; round++ {
+		if round > len(plan.Received) {
+			return nil
 		}
-		if n := s.node(id); n != nil && n.ReadOnly || slices.ContainsFunc(tips, func(t tip) bool { return t.instant != nil && t.holds.covers(cut) }) {
-			continue
+		settled = true
+		for _, id := range slices.Sorted(maps.Keys(plan.Received)) { // main comes first, and holds most
+			cut := plan.Received[id]
+			if cut.Covers(plan.Known[id]) {
+				cut = plan.Known[id]
+			}
+			if n := s.node(id); n != nil && n.ReadOnly || slices.ContainsFunc(tips, func(t tip) bool { return t.cut == cut || t.instant != nil && t.holds.covers(cut) }) {
+				continue
+			}
+			next := tip{cut: cut, instant: s.instant(cut)}
+			if next.instant != nil {
+				next.holds = s.receipts.memory(next.instant.Cuts())
+				tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
+			}
+			tips, settled = append(tips, next), false
 		}
-		next := tip{cut: cut, instant: s.instant(cut)}
-		if next.instant != nil {
-			next.holds = s.receipts.memory(next.instant.Cuts())
-			tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
-		}
-		tips = append(tips, next)
 	}
 	for _, t := range tips {
 		if t.instant == nil || len(tips) > maxBases {

@@ -41,7 +41,8 @@ func lies(stamp index.Stamp, gap branch.Gap) bool {
 
 // shared reports whether a version at one of the plan's bases is one that both sides started from.
 func (s Space) shared(plan *branch.Merge, base index.Record) bool {
-	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || s.saw(plan, base) && s.seenBy(plan.Received, plan.Declined.Where(plan.BarsJoins), base)
+	return plan.Undo != nil || base.Stamp == (index.Stamp{}) || plan.Alike[base.Stamp.Branch] != nil && base.Origin == (index.Stamp{}) && s.seenBy(plan.Alike, plan.AlikeGaps, base) ||
+		s.saw(plan, base) && s.seenBy(plan.Received, plan.Declined.Where(plan.BarsJoins), base)
 }
 
 // undoes reports whether the target's version may look like the base only because it undoes a change that was left out. See partlyLanded.
