@@ -22,4 +22,4 @@
 
 **Tried afterwards.** It lost an edit where both sides had chosen against the cut, which is now refused: see "Combining lost a value that both sides had chosen against". Where both had reverted it, the merge was refused. The third branch was discarded while the merge stood still for 9 s at each of three steps: before the plan it was refused, and after that it joined rightly, an undone change included. Row hosts were not tried.
 
-A second reader found the model looser than it need be. The product's rule is fixed, so one outcome could be predicted. And `left` marks all that any merge with `--since` or an exclusion brings, whether or not that leaves a gap, so a needless refusal there would pass. It accepts no wrong contents, since each of the two outcomes is checked in full.
+A second reader found the model looser than it need be. The product's rule is fixed, so one outcome could be predicted. And `left` marks all that any merge with `--since` or an exclusion brings, whether or not that leaves a gap, so a needless refusal there would pass. It accepts no wrong contents, since each of the two outcomes is checked in full. It [predicts one now](the-model-of-random-trees-ignored-the-other-seeds.md).

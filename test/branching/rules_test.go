@@ -2,9 +2,11 @@ package branching_test
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
@@ -39,6 +41,7 @@ type state struct {
 	left  map[leaving]bool  // those of them that a merge did not bring whole
 	alone map[*write]*state // of some unseen writes, the since without which they were joined
 	owner *model            // of an instant
+	age   int64             // which is higher for a later one
 
 	overruled map[overruling]bool
 }
@@ -49,11 +52,18 @@ type overruling struct {
 	merge *state
 }
 
-// leaving is an instant, and the cut of the merge that left some of it out.
-type leaving struct{ instant, merge *state }
+// leaving is an instant, and what a merge left out of it: a store, the places that landed in part, or everything.
+type leaving struct {
+	instant *state
+	what    string
+}
+
+const everything = "everything"
+
+var instants atomic.Int64
 
 func (s *state) clone() *state {
-	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner, maps.Clone(s.overruled)}
+	return &state{maps.Clone(s.current), maps.Clone(s.seen), maps.Clone(s.unseen), slices.Clone(s.lineage), maps.Clone(s.holds), maps.Clone(s.left), maps.Clone(s.alone), s.owner, instants.Add(1), maps.Clone(s.overruled)}
 }
 
 func (s *state) saw(w *write) bool { return s.seen[w] && !s.unseen[w] }
@@ -103,7 +113,7 @@ func (m merging) bases() []*state {
 	return bases
 }
 
-// laterBases returns the instants that both sides have and that no other of them holds, or none if one of them is unfit.
+// laterBases returns the instants that both sides have and that no later base holds, or none if one of them is unfit.
 func (m merging) laterBases() (bases []*state) {
 	var common []*state
 	for s := range m.ours.holds {
@@ -111,13 +121,15 @@ func (m merging) laterBases() (bases []*state) {
 			common = append(common, s)
 		}
 	}
+	// An instant need not hold all that those in it do, so only a base makes another needless.
+	slices.SortFunc(common, func(a, b *state) int { return cmp.Compare(b.age, a.age) })
 	for _, s := range common {
-		if !slices.ContainsFunc(common, func(other *state) bool { return other != s && other.holds[s] }) {
+		if !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] }) {
 			bases = append(bases, s)
 		}
 	}
 	leavesOut := slices.ContainsFunc(slices.Collect(maps.Keys(m.since.holds)), func(s *state) bool { return !m.theirs.holds[s] })
-	if leavesOut || m.cautious || len(bases) > 2 || m.ours.overrules(bases) && m.theirs.overrules(bases) {
+	if leavesOut || m.cautious || len(bases) > 2 || slices.ContainsFunc(bases, m.doubts) || m.ours.overrules(bases) && m.theirs.overrules(bases) {
 		return nil
 	}
 	for _, base := range bases {
@@ -151,15 +163,40 @@ func (s *state) overrules(bases []*state) bool {
 	return false
 }
 
-// doubtful reports whether a later base has left out something that the sides may not have. Receipts do not
-// say whether that held any write, so the merge may do without such bases even if it held none. So may one with since, if its target has left anything out.
-func (m merging) doubtful() bool {
-	return slices.ContainsFunc(m.laterBases(), func(base *state) bool {
-		lacks := func(side *state) bool {
-			return slices.ContainsFunc(slices.Collect(maps.Keys(base.left)), func(l leaving) bool { return !side.left[l] })
+// doubts reports whether a later base has left out something that neither side has. Receipts do not
+// say whether that held any write, so the merge does without such a base even if it held none.
+func (m merging) doubts(base *state) bool {
+	for l := range base.left {
+		if all := (leaving{l.instant, everything}); !m.ours.left[l] && !m.theirs.left[l] && !m.ours.left[all] && !m.theirs.left[all] {
+			return true
 		}
-		return lacks(m.ours) && lacks(m.theirs) || m.since.holds != nil && len(m.theirs.left) > 0
-	})
+	}
+	return false
+}
+
+// doubtful reports whether the merge may do without its later bases for a reason that the model cannot see. Other seeds share
+// main, so a side that has a later main than the bases may have their choices too. And a since does without them after any earlier one.
+func (m merging) doubtful() bool {
+	bases, crowded := m.laterBases(), *seeds > 1
+	ahead := func(side *state) bool {
+		return crowded && (side.owner.parent == nil || slices.ContainsFunc(slices.Collect(maps.Keys(side.holds)), func(s *state) bool {
+			return s.owner.parent == nil && !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] })
+		}))
+	}
+	return bases != nil && (ahead(m.ours) && m.theirs.overrules(bases) || ahead(m.theirs) && m.ours.overrules(bases) ||
+		m.since.holds != nil && (crowded || len(m.theirs.left) > 0))
+}
+
+// omission names what a merge leaves out of all that it brings, or is "".
+func (m merging) omission(partial map[place]bool) string {
+	var names []string
+	for p, left := range partial {
+		if left {
+			names = append(names, fmt.Sprint(p))
+		}
+	}
+	slices.Sort(names)
+	return string(m.excluded) + strings.Join(names, "")
 }
 
 // outcome returns the writes that land, and the places in conflict.
@@ -305,7 +342,14 @@ func (m merging) land(landing map[place]*write) {
 	for _, w := range landing {
 		m.theirs.seen[w] = true
 	}
+	brought := map[*model]bool{}
 	for s := range m.ours.holds {
+		brought[s.owner] = brought[s.owner] || !m.theirs.holds[s] && !m.since.holds[s]
+	}
+	for s := range m.ours.holds {
+		if !m.theirs.holds[s] && m.since.holds[s] && brought[s.owner] { // a receipt cannot skip it
+			m.theirs.left[leaving{s, everything}] = true
+		}
 		if !m.theirs.holds[s] && !m.since.holds[s] {
 			for o := range m.ours.overruled {
 				if o.of == s.owner {
@@ -316,8 +360,8 @@ func (m merging) land(landing map[place]*write) {
 				m.theirs.overruled[overruling{s.owner, cut}] = true
 			}
 		}
-		if !m.theirs.holds[s] && !m.since.holds[s] && (m.excluded != "" || m.since.holds != nil) {
-			m.theirs.left[leaving{s, cut}] = true
+		if !m.theirs.holds[s] && !m.since.holds[s] && m.omission(partial) != "" {
+			m.theirs.left[leaving{s, m.omission(partial)}] = true
 		}
 		if !m.since.holds[s] {
 			m.theirs.holds[s] = true
