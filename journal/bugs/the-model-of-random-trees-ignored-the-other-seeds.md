@@ -6,7 +6,7 @@
 
 **Cause.** Seeds run side by side on one main. A side that has a later main than the bases also has the other seeds' choices of theirs, and a merge does without a later base if both sides have such a choice. That is what refused seed 18, and seed 11's log fits it. Seed 7 no longer fails, so it was not traced; its message was that of [a false refusal](combine-refuses-a-file-that-a-third-branchs-merged-parent-wrote.md) which seed 21 showed.
 
-**Fix.** The model accepts either outcome there, if several seeds run. In return it now predicts one outcome for a base that has left something out, where it had accepted two: it records the gaps that a merge really leaves. With `-seeds 1` two outcomes remain only for a `--since` into a target that has a gap.
+**Fix.** The model accepts either outcome there, if several seeds run. In return it now predicts one outcome for a base that has left something out, where it had accepted two: it records the gaps that a merge really leaves. With `-seeds 1` two outcomes remain only for a `--since` into a target that has a gap, and after an exclusion of rows that held none back, which may or may not leave one.
 
 **Wrong guess.** That the time of reclaim decided it.
 

@@ -58,7 +58,8 @@ type leaving struct {
 	what    string
 }
 
-const everything = "everything"
+// An exclusion of rows leaves no gap if the source has not touched the table. One that brings no row cannot tell the model that.
+const everything, perhapsRows = "everything", "perhaps rows"
 
 var instants atomic.Int64
 
@@ -129,7 +130,7 @@ func (m merging) laterBases() (bases []*state) {
 		}
 	}
 	leavesOut := slices.ContainsFunc(slices.Collect(maps.Keys(m.since.holds)), func(s *state) bool { return !m.theirs.holds[s] })
-	if leavesOut || m.cautious || len(bases) > 2 || slices.ContainsFunc(bases, m.doubts) || m.ours.overrules(bases) && m.theirs.overrules(bases) {
+	if leavesOut || m.cautious || len(bases) > 2 || m.doubts(bases, false) || m.ours.overrules(bases) && m.theirs.overrules(bases) {
 		return nil
 	}
 	for _, base := range bases {
@@ -165,10 +166,13 @@ func (s *state) overrules(bases []*state) bool {
 
 // doubts reports whether a later base has left out something that neither side has. Receipts do not
 // say whether that held any write, so the merge does without such a base even if it held none.
-func (m merging) doubts(base *state) bool {
-	for l := range base.left {
-		if all := (leaving{l.instant, everything}); !m.ours.left[l] && !m.theirs.left[l] && !m.ours.left[all] && !m.theirs.left[all] {
-			return true
+func (m merging) doubts(bases []*state, perhaps bool) bool {
+	for _, base := range bases {
+		for l := range base.left {
+			all := leaving{l.instant, everything}
+			if (l.what == perhapsRows) == perhaps && !m.ours.left[l] && !m.theirs.left[l] && !m.ours.left[all] && !m.theirs.left[all] {
+				return true
+			}
 		}
 	}
 	return false
@@ -183,12 +187,17 @@ func (m merging) doubtful() bool {
 			return s.owner.parent == nil && !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] })
 		}))
 	}
-	return bases != nil && (ahead(m.ours) && m.theirs.overrules(bases) || ahead(m.theirs) && m.ours.overrules(bases) ||
+	return bases != nil && (ahead(m.ours) && m.theirs.overrules(bases) || ahead(m.theirs) && m.ours.overrules(bases) || m.doubts(bases, true) ||
 		m.since.holds != nil && (crowded || len(m.theirs.left) > 0))
 }
 
 // omission names what a merge leaves out of all that it brings, or is "".
 func (m merging) omission(partial map[place]bool) string {
+	if m.excluded == branch.Rows && !slices.ContainsFunc(slices.Collect(maps.Values(m.ours.current)), func(w *write) bool {
+		return w.place.store == branch.Rows && !m.theirs.seen[w]
+	}) {
+		return perhapsRows
+	}
 	var names []string
 	for p, left := range partial {
 		if left {
@@ -322,7 +331,7 @@ func (m merging) joins(landing map[place]*write) bool {
 // land carries the merge out.
 func (m merging) land(landing map[place]*write) {
 	partial := m.partlyLanded(landing)
-	cut := m.ours.cut()
+	cut, omitted := m.ours.cut(), m.omission(partial)
 	for l := range m.ours.left {
 		if !m.theirs.holds[l.instant] && !m.since.holds[l.instant] {
 			m.theirs.left[l] = true
@@ -360,8 +369,8 @@ func (m merging) land(landing map[place]*write) {
 				m.theirs.overruled[overruling{s.owner, cut}] = true
 			}
 		}
-		if !m.theirs.holds[s] && !m.since.holds[s] && m.omission(partial) != "" {
-			m.theirs.left[leaving{s, m.omission(partial)}] = true
+		if !m.theirs.holds[s] && !m.since.holds[s] && omitted != "" {
+			m.theirs.left[leaving{s, omitted}] = true
 		}
 		if !m.since.holds[s] {
 			m.theirs.holds[s] = true
