@@ -107,10 +107,11 @@ var varcharLength = regexp.MustCompile(`^(character varying)\(\d+\)`)
 // Value is SQL for a shared column's value in the source's version v.
 func (l *landing) Value(c *schema.Column) string { return l.convert(c, l.source[c].FromVersion("v")) }
 
-// Found is SQL for it in the source's row r, which was looked up by the key of o.
+// Found is SQL for it in the source's row r, which was looked up by the key of o. That key is equal to the row's,
+// but may be spelled in another way, so it stands in only if there is no row.
 func (l *landing) Found(c *schema.Column) string {
 	if slices.Contains(l.Ours.Key, l.source[c].Name) {
-		return l.convert(c, "o."+l.source[c].Field)
+		return "coalesce(" + l.Copied(c) + ", " + l.convert(c, "o."+l.source[c].Field) + ")"
 	}
 	return l.Copied(c)
 }
