@@ -116,7 +116,10 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 		return err
 	}
 	if m.ToBranch && len(st.Conflicts) == 0 {
-		return st.alterBranch(ctx, m, merged, land)
+		if err := st.alterBranch(ctx, m, merged, land); err != nil || len(st.Conflicts) > 0 {
+			return err
+		}
+		return st.validateViews(ctx)
 	}
 	if err := st.vacate(ctx, merged); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
@@ -88,4 +89,54 @@ func rowsID(view *schema.View) int64 {
 		return 0
 	}
 	return view.Rows.ID
+}
+
+// validateViews holds the rows of each materialized view, which are all one side's, to the unique indexes that only the other side had.
+func (st *staging) validateViews(ctx context.Context) error {
+	for _, view := range st.theirs.Views {
+		ours, theirs := schema.Counterpart(st.ours.Views, view), schema.Counterpart(st.found.Views, view)
+		if view.Rows == nil || view.Layout == nil || view.Unfilled || ours == nil || theirs == nil || ours.Layout == nil || theirs.Layout == nil {
+			continue
+		}
+		filler := theirs
+		if rowsID(view) != rowsID(theirs) {
+			filler = ours
+		}
+		if err := st.validateView(ctx, view, filler.Layout.Indexes, rowsID(ours) == rowsID(theirs) && filler == theirs); err != nil {
+			return st.report(branch.Schema, err)
+		}
+	}
+	return nil
+}
+
+// validateView does that for one, whose rows have passed some indexes. If shared, both sides keep them in the same side tables.
+func (st *staging) validateView(ctx context.Context, view *schema.View, passed []schema.Index, shared bool) error {
+	before := *view.Layout
+	before.Indexes = passed
+	rows := "(" + render("plain rows", lineage.Table{Table: view.Rows, Layers: st.target}) + ")"
+	queries := ddl.Validations(st.theirs, &before, view.Layout, func(schema.Name) string { return rows })
+	if len(queries) == 0 {
+		return nil
+	}
+	if shared {
+		if differs, err := st.anyDiffers(ctx, map[*schema.Table]bool{view.Rows: true}); err != nil || !differs {
+			return err
+		}
+	}
+	for i, step := range ddl.Validations(st.theirs, &before, view.Layout, schema.Name.SQL) {
+		if step.Fail == nil {
+			continue
+		}
+		if pure, err := ddl.Pure(ctx, st.conn, st.theirs, step.SQL); err != nil {
+			return err
+		} else if !pure {
+			return branch.ErrUnsupported.Withf("the branches differ in the rows of %s, and a unique index on it calls a function that a merge between branches cannot run; drop the index, and make it again after the merge", view.Display())
+		}
+		if broken, err := st.evaluate(ctx, "SELECT '', '', NULL::json WHERE EXISTS ("+ddl.Realize(st.theirs, queries[i].SQL)+")"); err != nil {
+			return err
+		} else if len(broken) > 0 {
+			return step.Fail
+		}
+	}
+	return nil
 }
