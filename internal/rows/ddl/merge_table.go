@@ -99,8 +99,29 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 	}), func(t *schema.Table) []schema.Partition { return t.Partitions })
 	if m.ToBranch {
 		m.routing(&merged, base, ours, theirs)
+		requireKey(&merged, current, ours)
 	}
 	return &merged, true
+}
+
+// requireKey keeps the NOT NULL of each column in one side's new primary key, although the other side has dropped it.
+func requireKey(merged *schema.Table, sides ...*schema.Table) {
+	for _, side := range sides {
+		for _, index := range side.Indexes {
+			if index.Constraint != "p" || !slices.ContainsFunc(merged.Indexes, func(i schema.Index) bool { return i.Name == index.Name && i.Definition == index.Definition }) {
+				continue
+			}
+			for _, key := range index.Keys {
+				own := side.Column(key.Column)
+				if own == nil {
+					continue
+				}
+				if c := merged.ColumnByID(side.ColumnID(own)); c != nil && !c.NotNull {
+					c.NotNull, c.Required = true, own.Required
+				}
+			}
+		}
+	}
 }
 
 // routing merges what decides each row's partition, which no piece's definition shows. Main works that out for itself.

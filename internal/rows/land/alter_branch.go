@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
@@ -131,6 +132,23 @@ func (st *staging) checkDomains(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
+		if st.altering() && (ddl.Unchecked(columnsBeyond(table, st.found), st.ours, st.theirs) || ddl.Unchecked(columnsBeyond(table, st.ours), st.found, st.theirs)) {
+			return branch.ErrUnsupported.Withf("one branch has changed a domain, and the other has given %s a column of it; merge into main, or leave the table out", table.Display())
+		}
 	}
 	return nil
+}
+
+// columnsBeyond returns a table with just the columns that one side, which has that table, lacks or has with another type.
+func columnsBeyond(table *schema.Table, side *schema.Catalog) *schema.Table {
+	beyond, other := &schema.Table{}, schema.Counterpart(side.Tables, table)
+	if other == nil {
+		return beyond
+	}
+	for _, c := range lineage.Columns(table) {
+		if had := other.ColumnByID(table.ColumnID(c)); had == nil || cmp.Or(had.Declared, had.Type) != cmp.Or(c.Declared, c.Type) {
+			beyond.Columns = append(beyond.Columns, *c)
+		}
+	}
+	return beyond
 }

@@ -36,6 +36,7 @@ func (r rule) owner() string { return cmp.Or(r.landing, r.parent).owner }
 type checkQuery struct {
 	Landing           *landing
 	Scope, Expression string
+	unproven          bool // NOT VALID
 }
 
 type indexQuery struct {
@@ -97,9 +98,17 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 			add(schema.Partition{}, "num_nulls("+schema.Quote(column.Name)+") = 0", fmt.Sprintf("column %q must not be null", column.Name))
 		}
 	}
+	for _, part := range table.Partitions {
+		for _, own := range part.Own {
+			if own.NotNull && !table.Column(own.Name).NotNull {
+				add(part, "num_nulls("+schema.Quote(own.Name)+") = 0", fmt.Sprintf("column %q must not be null in %s", own.Name, part.Display()))
+			}
+		}
+	}
 	for _, part := range table.Parts() {
 		for _, check := range part.Checks {
 			add(part, check.Expression, fmt.Sprintf("violates check constraint %q", check.Name))
+			conditions[len(conditions)-1].unproven = strings.HasSuffix(check.Definition, " NOT VALID")
 		}
 		for _, key := range part.ForeignKeys {
 			if key.MatchFull {
@@ -111,9 +120,27 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 	return conditions, details
 }
 
+// enforced returns the conditions that the source has held the landing's rows to. One that is NOT VALID counts
+// as valid only if it is older than those. None counts if a column's name has passed to another.
+func (l *landing) enforced() (all []checkQuery) {
+	if slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return l.source[c].Name != c.Name && l.Ours.Column(c.Name) != nil }) {
+		return nil
+	}
+	own, _ := checks(l.Ours.Table)
+	older, _ := checks(cmp.Or(l.Base.Table, &schema.Table{}))
+	for _, condition := range own {
+		all = append(all, condition)
+		if !condition.unproven || slices.Contains(older, condition) {
+			condition.unproven = !condition.unproven
+			all = append(all, condition)
+		}
+	}
+	return all
+}
+
 // checkRules leaves out the conditions that the source has enforced itself, on the very rows that land.
 func checkRules(l *landing) (rules []rule) {
-	enforced, _ := checks(l.Ours.Table)
+	enforced := l.enforced()
 	conditions, details := checks(l.Theirs.Table)
 	for i, condition := range conditions {
 		if len(l.Added) > 0 || l.Joining() || !slices.Contains(enforced, condition) {

@@ -1,6 +1,7 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -44,11 +45,12 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 		read[st.theirs.Table(name)] = true
 		return st.mergedRows(name)
 	})
-	if needed, err := st.anyDiffers(ctx, read); err != nil || !needed {
+	needed, err := st.anyDiffers(ctx, read)
+	if err != nil {
 		return err
 	}
 	for i, step := range validations(schema.Name.SQL) {
-		if step.Fail == nil {
+		if step.Fail == nil || !needed && !st.sourceLacksKey(step) {
 			continue
 		}
 		if pure, err := ddl.Pure(ctx, st.conn, st.theirs, step.SQL); err != nil {
@@ -68,6 +70,25 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 		}
 	}
 	return nil
+}
+
+// sourceLacksKey reports whether a step is for a foreign key that the source's rows have not been held to.
+func (st *staging) sourceLacksKey(step ddl.Step) bool {
+	if step.Fail.Code != sqlstate.ForeignKeyViolation {
+		return false
+	}
+	definitions := func(table *schema.Table) (all []string) {
+		for _, part := range cmp.Or(table, &schema.Table{}).Parts() {
+			for _, key := range part.ForeignKeys {
+				if key.Name == step.Fail.ConstraintName {
+					all = append(all, key.Definition)
+				}
+			}
+		}
+		return all
+	}
+	child := st.theirs.Table(schema.Name{Schema: step.Fail.SchemaName, Name: step.Fail.TableName})
+	return !slices.Equal(definitions(child), definitions(schema.Counterpart(st.ours.Tables, child)))
 }
 
 // mergedRows is SQL for those of one of the target's tables or partitions.

@@ -26,12 +26,14 @@ FROM (SELECT *, sum(tine_weight) OVER (PARTITION BY {{numbered "k" (len .Index.K
 WHERE CASE WHEN tine_weight > 0 AND tine_change > 0 THEN tine_change + (SELECT coalesce(sum(tine_weight), 0) {{template "holders" .}}) > 1 END
 {{end}}
 
+{{/* The row itself is among those that are counted, unless an operator such as <> does not match it. */}}
 {{define "exclusion"}}
 WITH tine_keys AS ({{template "index keys" .}})
 SELECT tine_key, '', NULL::json FROM tine_keys tine_new
 WHERE CASE WHEN tine_weight > 0 THEN (SELECT coalesce(sum(tine_weight), 0) {{template "holders" .}}) + (
     SELECT coalesce(sum(other.tine_weight), 0) FROM tine_keys other
-    WHERE true {{range $i, $k := .Index.Keys}} AND other.k{{$i}} {{.Operator}} tine_new.k{{$i}}{{end}}) > 1 END
+    WHERE true {{range $i, $k := .Index.Keys}} AND other.k{{$i}} {{.Operator}} tine_new.k{{$i}}{{end}})
+    > (true {{- if .Index.Excludes}}{{range $i, $k := .Index.Keys}} AND tine_new.k{{$i}} {{.Operator}} tine_new.k{{$i}}{{end}}{{end}})::int END
 {{end}}
 
 {{/* The values of one end of a foreign key that the merge adds or removes. */}}
