@@ -41,8 +41,9 @@ type Disk struct {
 	dir   *os.File
 	large blob.Driver
 
-	removing sync.Mutex // held by Delete and Compact; taken first
-	writing  sync.Mutex // held by whoever commits a batch; guards the next three
+	putting  sync.RWMutex // shared by puts, so that Close waits for them
+	removing sync.Mutex   // held by Delete and Compact; taken first
+	writing  sync.Mutex   // held by whoever commits a batch; guards the next three
 	active   *segment
 	tail     *durable.File // active's
 	closed   bool
@@ -138,6 +139,11 @@ func (d *Disk) Put(ctx context.Context, id blob.ID, stored []byte) error {
 
 // PutAll stores whole blobs. The small ones share one write.
 func (d *Disk) PutAll(ctx context.Context, blobs []drivers.Piece) error {
+	d.putting.RLock()
+	defer d.putting.RUnlock()
+	if d.closed {
+		return os.ErrClosed
+	}
 	small := make([]drivers.Piece, 0, len(blobs))
 	for _, b := range blobs {
 		if int64(len(b.Stored)) != b.ID.StoredSize() {
@@ -298,6 +304,8 @@ func (d *Disk) getLarge(ctx context.Context, id blob.ID, off, n int64) ([]byte, 
 func (d *Disk) Close() error {
 	d.removing.Lock()
 	defer d.removing.Unlock()
+	d.putting.Lock()
+	defer d.putting.Unlock()
 	d.writing.Lock()
 	defer d.writing.Unlock()
 	d.endSegment()

@@ -45,6 +45,32 @@ func TestOneProcessOwnsADisk(t *testing.T) {
 	require.ErrorContains(t, err, "another stand-in")
 }
 
+// The next stand-in may own the directory by then.
+func TestAClosedDiskChangesNoFile(t *testing.T) {
+	dir := t.TempDir()
+	disk := open(t, dir)
+	id := blobtest.WriteMany(t, disk, 1, 300_000)[0]
+	stored := get(t, disk, id)
+	require.NoError(t, disk.Close())
+	require.Error(t, disk.Delete(t.Context(), []blob.ID{id}))
+
+	disk = open(t, dir)
+	require.Equal(t, stored, get(t, disk, id))
+	var puts errgroup.Group
+	for range 4 {
+		puts.Go(func() (err error) {
+			for i := 0; i < 200 && err == nil; i++ {
+				err = disk.Put(t.Context(), id, stored)
+			}
+			return err
+		})
+	}
+	require.NoError(t, disk.Close())
+	require.NoError(t, os.RemoveAll(dir))
+	require.ErrorIs(t, puts.Wait(), os.ErrClosed)
+	require.NoDirExists(t, dir)
+}
+
 func TestRestartsAndCompactionsKeepExactlyWhatIsLive(t *testing.T) {
 	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	disk := open(t, dir)

@@ -19,6 +19,9 @@ const moveStep = 64
 func (d *Disk) Delete(ctx context.Context, ids []blob.ID) error {
 	d.removing.Lock()
 	defer d.removing.Unlock()
+	if d.closed {
+		return os.ErrClosed
+	}
 	large := slices.DeleteFunc(slices.Clone(ids), func(id blob.ID) bool { return id.StoredSize() <= maxPacked })
 	if err := d.large.Delete(ctx, large); err != nil {
 		return err
