@@ -53,7 +53,22 @@ END $$
 {{end}}
 
 {{define "action"}}{{$a := .Arg}}{{$f := .Arg.Key}}
-    {{with $a.SQL}}{{.}};{{end}}
+    {{- with $a.SQL}}
+    {{.}};
+    {{- else}}
+    DECLARE {{/* Whoever holds a child may be about to remove it. */}}
+        tine_child {{$f.Child.Row}};
+        tine_locked int8;
+    BEGIN
+        LOOP
+            tine_child := {{fresh $f.Child.Row $f.ChildOfParent "tine_old" "NULL"}};
+            EXIT WHEN tine_child IS NOT DISTINCT FROM NULL OR tine_locked = {{$f.Child.Hash "tine_child"}}
+            {{- if ne $a.Kind "r"}} OR {{$f.Successor}}(tine_old, NULL) IS DISTINCT FROM NULL{{end}};
+            tine_locked := {{$f.Child.Hash "tine_child"}};
+            PERFORM tine_run.lock_row({{$f.Child.ID}}, tine_locked, 1, 'w');
+        END LOOP;
+    END;
+    {{- end}}
     IF {{fresh $f.Child.Row $f.ChildOfParent "tine_old" "NULL"}} IS DISTINCT FROM NULL
     {{- if ne $a.Kind "r"}} AND {{$f.Successor}}(tine_old, NULL) IS NOT DISTINCT FROM NULL{{end}} THEN
     {{- if $a.SQL}}

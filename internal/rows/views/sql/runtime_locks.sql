@@ -143,6 +143,15 @@ BEGIN
        AND (strength IN (2, 3) OR tine_run.lock(tbl, ~hash, strength = 4, wait));
 END $$;
 
+-- Whether surely no other transaction holds a row to write it: not by its own lock, a spilled one, or its table's.
+CREATE OR REPLACE FUNCTION tine_run.row_vacant(tbl int8, hash int8) RETURNS bool
+LANGUAGE plpgsql AS $$
+DECLARE
+    crowded int8 := tine_run.table_key(tine_run.branch(), tbl, 0);
+BEGIN
+    RETURN tine_run.vacant(tine_run.row_key(crowded, hash), false) AND tine_run.vacant(crowded, true) AND tine_run.vacant(crowded # (2::int8 << 32), false);
+END $$;
+
 -- Takes both locks or neither. An insert cannot be told not to wait, only how long.
 CREATE OR REPLACE FUNCTION tine_run.try_row(tbl int8, hash int8, strength int) RETURNS bool
 LANGUAGE plpgsql SET lock_timeout = 1 AS $$

@@ -1,6 +1,7 @@
 {{/* The row, other than tine_old, that a unique or exclusion constraint will not
 have beside tine_new. Until the transaction ends, nobody else can add one.
-With tine_glance, a row that is there already is returned without a lock. */}}
+With tine_glance, a row that is there already is returned without a lock, once whoever is writing it has ended.
+A write that is undone at once waits for just those, and not for one who has only locked it. A ledger cannot tell them apart. */}}
 {{define "rival"}}{{$u := .Arg}}
 CREATE FUNCTION {{.Self}}(tine_new {{.Row}}, tine_old {{.Row}}, tine_glance bool) RETURNS {{.Row}} LANGUAGE plpgsql AS $$
 DECLARE
@@ -10,6 +11,16 @@ BEGIN
         RETURN NULL;
     ELSIF tine_glance THEN
         tine_found := {{$u.Probe}};
+        IF tine_found IS DISTINCT FROM NULL THEN
+            IF NOT tine_run.row_vacant({{.ID}}, {{.Hash "tine_found"}}) AND tine_run.held() <> '' THEN
+                BEGIN
+                    PERFORM {{if .Key}}{{.Need "store"}}(tine_found, false){{else}}tine_run.lock_row({{.ID}}, {{.Hash "tine_found"}}, 2, 'w'){{end}};
+                    RAISE SQLSTATE 'TN000';
+                EXCEPTION WHEN SQLSTATE 'TN000' OR SQLSTATE 'TN001' OR serialization_failure THEN
+                END;
+            END IF;
+            tine_found := {{$u.Probe}};
+        END IF;
     END IF;
     IF tine_found IS NOT DISTINCT FROM NULL AND tine_run.lock({{.ID}}, {{$u.Hash}}, true, 'w') THEN
         tine_found := {{$u.Probe}};
@@ -19,6 +30,9 @@ BEGIN
             tine_found := {{$u.Probe}};
         END IF;
     {{- end}}
+    END IF;
+    IF tine_glance AND tine_found IS DISTINCT FROM NULL AND NOT tine_run.read_committed() THEN
+        PERFORM tine_run.lost_race() WHERE {{$u.Seen}} IS NOT DISTINCT FROM NULL;
     END IF;
     RETURN tine_found;
 END $$

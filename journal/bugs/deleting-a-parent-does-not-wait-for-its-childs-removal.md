@@ -1,0 +1,13 @@
+# Deleting a parent did not wait for its child's removal
+
+**Showed.** A false `23503` while another transaction had deleted the last child and not yet committed.
+
+**Found by.** The tester of the clients and connectors.
+
+**Cause.** The check took no lock on the child.
+
+**Fix.** It takes `KEY SHARE`, as PostgreSQL does, and looks again.
+
+**Test.** The script of this name in `test/bugs`.
+
+**Cost.** None.
