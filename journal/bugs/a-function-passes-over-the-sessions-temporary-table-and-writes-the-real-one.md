@@ -13,3 +13,5 @@
 **Cost.** Such a session has generated objects of its own, which it shares with those that hide the same names.
 
 **Not covered.** The functions of a temporary view or trigger keep to the temporary tables that there were when it was made.
+
+**Tried afterwards.** A tester found that a function which drops the temporary table and then reads the real one now fails with `42P01`. Its names are settled when its statement begins. The fix stays, since it ended a write to the wrong table. `test/bugs/sql/D-a-function-that-drops-a-temporary-table-cannot-read-the-one-that-it-hid` is open.

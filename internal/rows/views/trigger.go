@@ -279,7 +279,7 @@ func (g trigger) CallAs(row string) string {
 }
 
 func (g trigger) function(row string) string {
-	if g.Deferred { // it runs after any function has ended
+	if g.Deferrable { // it may run after any function has ended
 		defer g.t.b.Under(Lookup{Hiding: g.t.b.Lookup.Hiding})()
 	}
 	if g.Stock() != "" {

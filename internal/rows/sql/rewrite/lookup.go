@@ -44,14 +44,36 @@ func (t *Translation) hiding(temporary []string) (names []string) {
 
 var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_is_visible`)
 
-// followsLookup reports whether a view may find names as it runs, by a function or by the catalogs.
+var bareNames = regexp.MustCompile(`(\.)?("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)`)
+
+// findsOther reports whether a word of a function may name something that it would not under the space's own lookup.
+func (t *Translation) findsOther(f *schema.Function) bool {
+	_, body, _ := strings.Cut(f.Definition, "\nAS ")
+	body = strings.ReplaceAll(body, "$function", " ") // its quote could be part of a name
+	ownPath := strings.Contains(f.Definition, "\n SET search_path TO ")
+	home := func(path []string, word string) string {
+		for _, in := range path {
+			name := schema.Name{Schema: in, Name: word}
+			if _, found := t.Relations[name]; found || t.Routines[name] != nil || t.Types[name] != nil {
+				return in
+			}
+		}
+		return ""
+	}
+	lookup := t.builder.Lookup
+	return lookup.Path != nil && !ownPath && namesByPath.MatchString(body) ||
+		slices.ContainsFunc(bareNames.FindAllStringSubmatch(body, -1), func(match []string) bool {
+			word := append(identifiers(match[2]), "")[0]
+			found := home(lookup.Path, word)
+			return match[1] == "" && (slices.Contains(lookup.Hiding, word) || !ownPath && found != "" && found != home(t.space.path, word))
+		})
+}
+
+// followsLookup reports whether a view may find other names as it runs, by a function or by the catalogs.
 func (t *Translation) followsLookup(view *schema.View, seen map[*schema.View]bool) bool {
 	seen[view] = true
 	query := definition(view)
-	follows := func(f *schema.Function) bool {
-		return t.builder.Lookup.Hiding != nil || !strings.Contains(f.Definition, "\n SET search_path TO ")
-	}
-	return namesByPath.MatchString(view.Definition) || slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), follows) ||
+	return t.builder.Lookup.Path != nil && namesByPath.MatchString(view.Definition) || slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), t.findsOther) ||
 		contains(query, func(n *pg.Node) bool {
 			below := t.Relations[schema.Name{Schema: n.GetRangeVar().GetSchemaname(), Name: n.GetRangeVar().GetRelname()}].View
 			return below != nil && below.Kind == "v" && !seen[below] && t.followsLookup(below, seen)

@@ -72,3 +72,15 @@ DROP TABLE log;
 SELECT app.note('real');
 INSERT INTO app.orders VALUES (10);
 TABLE logs ORDER BY 1, 2;
+-- A view keeps its row type if its helpers find the same names, and a trigger that is deferred late has the session's path.
+CREATE FUNCTION shout(text) RETURNS text LANGUAGE sql AS 'SELECT upper($1) FROM public.log LIMIT 1';
+CREATE VIEW loud AS SELECT id, shout(note) AS note FROM app.orders;
+CREATE FUNCTION said(l loud) RETURNS text LANGUAGE sql AS 'SELECT l.note';
+CREATE FUNCTION louder() RETURNS SETOF loud LANGUAGE sql SET search_path = '' AS 'SELECT l FROM public.loud l WHERE public.said(l) IS NOT NULL';
+CREATE TABLE later (id int);
+CREATE CONSTRAINT TRIGGER told AFTER INSERT ON later DEFERRABLE FOR EACH ROW EXECUTE FUNCTION app.audit();
+CREATE FUNCTION put() RETURNS void LANGUAGE sql SET search_path = '' AS 'INSERT INTO public.later VALUES (1)';
+BEGIN; SET CONSTRAINTS told DEFERRED; SELECT put(); COMMIT;
+CREATE TEMP TABLE log (what text);
+SELECT said(l) FROM loud l ORDER BY 1;
+SELECT * FROM louder() ORDER BY 1;
