@@ -21,6 +21,8 @@ type Merge struct {
 	// Joining says that the result is only the base of another merge. It keeps both things of one name, and one side's
 	// version of what both have changed, whose key it adds to Contested.
 	Joining bool
+	// Reverting says that Ours is what the target once had, which nobody can change any more.
+	Reverting bool
 	Doubts
 
 	Changes   []branch.Change

@@ -42,6 +42,10 @@ func changedTypes(side, merged *schema.Catalog, differ func(had, now *schema.Typ
 // checkValues reports the columns to which one side has given such a type.
 func (m *Merge) checkValues(side, merged *schema.Catalog) {
 	changed := changedTypes(side, merged, func(had, now *schema.Type) bool { return movesLabel(had, now) || !m.ToBranch && mayMisread(had, now) })
+	remedy, byText := "give it another type first", m.Reverting && side == m.Ours
+	if byText {
+		remedy = "take ours to bring them back by their text, or leave the table out"
+	}
 	for _, table := range side.Tables {
 		for _, c := range table.Columns {
 			name := changed.in(declared(&c))
@@ -50,8 +54,8 @@ func (m *Merge) checkValues(side, merged *schema.Catalog) {
 			}
 			id := table.ColumnID(&c)
 			if was := counterColumn(m.Base, table, id); counterColumn(merged, table, id) != nil && (was == nil || declared(was) != declared(&c)) {
-				m.conflict(table.Display(), "column "+c.Name, fmt.Sprintf("the other side has changed the labels or attributes of %s, so its values could change too; give it another type first", name),
-					"", defineColumn(&c), "", false, false)
+				m.conflict(table.Display(), "column "+c.Name, fmt.Sprintf("the other side has changed the labels or attributes of %s, so its values could change too; %s", name, remedy),
+					"", defineColumn(&c), "", false, byText)
 			}
 		}
 	}

@@ -60,6 +60,7 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 	}
 	m := &ddl.Merge{Base: st.agreed, Ours: st.ours, Theirs: st.found, Choices: st.choices, ToBranch: !st.target.IsMainNow(), Doubts: st.doubts}
 	if st.plan.Undo != nil {
+		m.Reverting = true
 		var err error
 		if m.Ours, err = st.restoring(ctx); err != nil {
 			return err
