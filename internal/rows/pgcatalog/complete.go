@@ -75,6 +75,9 @@ func (d *dump) graft(other *dump, tables []table) {
 	}
 	for _, t := range withFacts(tables) {
 		result := d.tables[t.Name]
+		if len(result.FieldDescriptions) == 0 { // as it has no rows
+			result.FieldDescriptions = other.tables[t.Name].FieldDescriptions
+		}
 		key := fieldOf(result, t.Key)
 		result.Rows = append(result.Rows, slices.DeleteFunc(other.tables[t.Name].Rows, func(row [][]byte) bool { return !grafted[string(row[key])] })...)
 	}

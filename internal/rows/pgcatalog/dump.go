@@ -63,21 +63,21 @@ func (c *Catalogs) dumpAll(ctx context.Context, conn *pgx.Conn, path []string) (
 // Names are spelled for the session's search path, where the user's functions
 // could stand in for ours. So every query is planned, as a cursor, before that path is set.
 func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, objects []object, path []string) (*dump, error) {
-	var oids []string
+	var oids, catalogs []string
 	for _, o := range objects {
 		if _, real := uncopied[o.Catalog]; !real {
-			oids = append(oids, fmt.Sprint(o.OID))
+			oids, catalogs = append(oids, fmt.Sprint(o.OID)), append(catalogs, o.Catalog)
 		}
 	}
-	known := [][]byte{[]byte("{" + strings.Join(oids, ",") + "}")}
+	known := [][]byte{[]byte("{" + strings.Join(oids, ",") + "}"), []byte("{" + strings.Join(catalogs, ",") + "}")}
 
 	var batch pgconn.Batch
 	names := []string{"facts"}
 	batch.ExecParams("DECLARE facts CURSOR FOR "+render("facts", nil), known, nil, nil, nil)
 	for _, t := range c.tables {
 		names = append(names, t.Name)
-		batch.ExecParams(fmt.Sprintf("DECLARE %[1]s CURSOR FOR SELECT %[2]s FROM %[1]s WHERE %[3]s IN (SELECT unnest($1::oid[]))",
-			t.Name, t.dumped(c.roleOID), t.Key), known, nil, nil, nil)
+		batch.ExecParams(fmt.Sprintf("DECLARE %[1]s CURSOR FOR SELECT %[2]s FROM %[1]s WHERE %[3]s",
+			t.Name, t.dumped(c.roleOID), t.isKnown()), known, nil, nil, nil)
 	}
 	quoted := make([]string, len(path))
 	for i, name := range path {

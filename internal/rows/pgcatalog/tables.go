@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"fmt"
@@ -25,6 +26,7 @@ type table struct {
 	Key     string // the column that says whose row it is
 	index   string // a second column that queries look up
 	Class   string // the column that says which catalog Key is of, if it may be any
+	partOf  string // or that catalog, if it is always one other
 	of      string // the relation that its expressions refer to
 	columns []column
 }
@@ -34,22 +36,22 @@ type column struct{ Name, Type string }
 var copied = []table{
 	{Name: "pg_namespace", Key: "oid"},
 	{Name: "pg_class", Key: "oid", index: "relname", of: "oid"},
-	{Name: "pg_attribute", Key: "attrelid"},
+	{Name: "pg_attribute", Key: "attrelid", partOf: "pg_class"},
 	{Name: "pg_attrdef", Key: "oid", index: "adrelid", of: "adrelid"},
-	{Name: "pg_index", Key: "indexrelid", index: "indrelid", of: "indrelid"},
+	{Name: "pg_index", Key: "indexrelid", partOf: "pg_class", index: "indrelid", of: "indrelid"},
 	{Name: "pg_constraint", Key: "oid", index: "conrelid", of: "conrelid"},
 	{Name: "pg_trigger", Key: "oid", index: "tgrelid"},
 	{Name: "pg_rewrite", Key: "oid"},
 	{Name: "pg_policy", Key: "oid", of: "polrelid"},
-	{Name: "pg_inherits", Key: "inhrelid"},
-	{Name: "pg_partitioned_table", Key: "partrelid", of: "partrelid"},
-	{Name: "pg_sequence", Key: "seqrelid"},
+	{Name: "pg_inherits", Key: "inhrelid", partOf: "pg_class"},
+	{Name: "pg_partitioned_table", Key: "partrelid", partOf: "pg_class", of: "partrelid"},
+	{Name: "pg_sequence", Key: "seqrelid", partOf: "pg_class"},
 	{Name: "pg_statistic_ext", Key: "oid"},
 	{Name: "pg_type", Key: "oid", of: "0"},
-	{Name: "pg_enum", Key: "enumtypid"},
-	{Name: "pg_range", Key: "rngtypid"},
+	{Name: "pg_enum", Key: "enumtypid", partOf: "pg_type"},
+	{Name: "pg_range", Key: "rngtypid", partOf: "pg_type"},
 	{Name: "pg_proc", Key: "oid", of: "0"},
-	{Name: "pg_aggregate", Key: "aggfnoid"},
+	{Name: "pg_aggregate", Key: "aggfnoid", partOf: "pg_proc"},
 	{Name: "pg_extension", Key: "oid"},
 	{Name: "pg_description", Key: "objoid", Class: "classoid"},
 	{Name: "pg_depend", Key: "objid", Class: "classid", index: "refobjid"},
@@ -76,6 +78,15 @@ func describeTables(ctx context.Context, conn *pgx.Conn) ([]table, error) {
 		tables[i] = t
 	}
 	return tables, nil
+}
+
+// isKnown is SQL for whether a row is of one of the objects $1, whose catalogs are $2. After pg_upgrade, an OID alone can name several.
+func (t table) isKnown() string {
+	const known = "FROM unnest($1::oid[], $2::regclass[]) known (object, catalog)"
+	if t.Class != "" {
+		return fmt.Sprintf("(%s, %s) IN (SELECT catalog::oid, object %s)", t.Class, t.Key, known)
+	}
+	return fmt.Sprintf("%s IN (SELECT object %s WHERE catalog = '%s'::regclass)", t.Key, known, cmp.Or(t.partOf, t.Name))
 }
 
 // Shown is the select list of a catalog, with text in place of the types that cannot be copied.

@@ -1,20 +1,20 @@
--- What PostgreSQL's functions answer about the objects in $1, under the search path of the moment.
+-- What PostgreSQL's functions answer about the objects in $1, whose catalogs are in $2, under the search path of the moment.
 -- On a row host, relations have main's OIDs and the rest the host's, so no two catalogs share a question that both can be asked.
-WITH RECURSIVE known (oid) AS (SELECT unnest($1::oid[])),
+WITH RECURSIVE known (oid, catalog) AS (SELECT * FROM unnest($1::oid[], $2::regclass[])),
 styles (pretty) AS (VALUES (false), (true)),
-relations AS (SELECT pg_class.* FROM pg_class JOIN known USING (oid)),
+relations AS (SELECT pg_class.* FROM pg_class JOIN (SELECT oid FROM known WHERE catalog = 'pg_class'::regclass) own USING (oid)),
 -- A branch cannot write these, and a scratch database cannot be asked about them.
 remote (oid) AS (
     SELECT ftrelid FROM pg_foreign_table
     UNION SELECT ev_class FROM remote JOIN pg_depend ON refclassid = 'pg_class'::regclass AND refobjid = remote.oid
     JOIN pg_rewrite r ON classid = 'pg_rewrite'::regclass AND r.oid = objid
 ),
-functions AS (SELECT pg_proc.* FROM pg_proc JOIN known USING (oid)),
+functions AS (SELECT pg_proc.* FROM pg_proc JOIN (SELECT oid FROM known WHERE catalog = 'pg_proc'::regclass) own USING (oid)),
 expressions (tree, relation) AS (
-    SELECT adbin, adrelid FROM pg_attrdef JOIN known USING (oid)
-    UNION ALL SELECT conbin, conrelid FROM pg_constraint JOIN known USING (oid)
-    UNION ALL SELECT indexprs, indrelid FROM pg_index JOIN known ON oid = indexrelid
-    UNION ALL SELECT indpred, indrelid FROM pg_index JOIN known ON oid = indexrelid
+    SELECT adbin, adrelid FROM pg_attrdef JOIN (SELECT oid FROM known WHERE catalog = 'pg_attrdef'::regclass) own USING (oid)
+    UNION ALL SELECT conbin, conrelid FROM pg_constraint JOIN (SELECT oid FROM known WHERE catalog = 'pg_constraint'::regclass) own USING (oid)
+    UNION ALL SELECT indexprs, indrelid FROM pg_index JOIN known ON oid = indexrelid AND catalog = 'pg_class'::regclass
+    UNION ALL SELECT indpred, indrelid FROM pg_index JOIN known ON oid = indexrelid AND catalog = 'pg_class'::regclass
 ),
 facts (object, question, answer) AS (
     SELECT oid, question, answer FROM relations, LATERAL (VALUES
@@ -37,13 +37,13 @@ facts (object, question, answer) AS (
     FROM relations JOIN pg_attribute ON attrelid = oid WHERE relkind IN ('r', 'p') AND NOT attisdropped AND attnum > 0 AND EXISTS (
         SELECT FROM pg_depend WHERE (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, attrelid, attnum, 'pg_class'::regclass))
     UNION ALL
-    SELECT oid, 'definition ' || pretty, pg_get_constraintdef(oid, pretty) FROM pg_constraint JOIN known USING (oid), styles
+    SELECT oid, 'definition ' || pretty, pg_get_constraintdef(oid, pretty) FROM pg_constraint JOIN (SELECT oid FROM known WHERE catalog = 'pg_constraint'::regclass) own USING (oid), styles
     UNION ALL
-    SELECT oid, 'definition ' || pretty, pg_get_triggerdef(oid, pretty) FROM pg_trigger JOIN known USING (oid), styles
+    SELECT oid, 'definition ' || pretty, pg_get_triggerdef(oid, pretty) FROM pg_trigger JOIN (SELECT oid FROM known WHERE catalog = 'pg_trigger'::regclass) own USING (oid), styles
     UNION ALL
-    SELECT oid, 'definition ' || pretty, pg_get_ruledef(oid, pretty) FROM pg_rewrite JOIN known USING (oid), styles
+    SELECT oid, 'definition ' || pretty, pg_get_ruledef(oid, pretty) FROM pg_rewrite JOIN (SELECT oid FROM known WHERE catalog = 'pg_rewrite'::regclass) own USING (oid), styles
     UNION ALL
-    SELECT oid, question, answer FROM pg_statistic_ext JOIN known USING (oid), LATERAL (VALUES
+    SELECT oid, question, answer FROM pg_statistic_ext JOIN (SELECT oid FROM known WHERE catalog = 'pg_statistic_ext'::regclass) own USING (oid), LATERAL (VALUES
         ('definition', pg_get_statisticsobjdef(oid)), ('columns', pg_get_statisticsobjdef_columns(oid))) f (question, answer)
     UNION ALL
     SELECT oid, question, answer FROM functions, LATERAL (VALUES
@@ -59,10 +59,10 @@ facts (object, question, answer) AS (
     SELECT oid, 'default ' || n, pg_get_function_arg_default(oid, n)
     FROM functions, generate_series(1, coalesce(cardinality(proallargtypes), pronargs)) n WHERE pronargdefaults > 0
     UNION ALL
-    SELECT oid, question, answer FROM pg_type JOIN known USING (oid), LATERAL (VALUES
+    SELECT oid, question, answer FROM pg_type JOIN (SELECT oid FROM known WHERE catalog = 'pg_type'::regclass) own USING (oid), LATERAL (VALUES
         ('type name', oid::regtype::text), ('type visible', pg_type_is_visible(oid)::text)) f (question, answer)
     UNION ALL
-    SELECT oid, 'schema name', oid::regnamespace::text FROM pg_namespace JOIN known USING (oid)
+    SELECT oid, 'schema name', oid::regnamespace::text FROM pg_namespace JOIN (SELECT oid FROM known WHERE catalog = 'pg_namespace'::regclass) own USING (oid)
     UNION ALL
     SELECT 0, 'schemas', current_schemas(false)::text
     UNION ALL
