@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -54,15 +55,20 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 		catalog.Series = schema.Series{Owner: uint64(owner), From: parent.Generation, First: catalog.Generation}
 	}
 
-	fresh, kept := map[object]bool{}, map[uint32]bool{}
+	fresh, kept := map[object]bool{}, map[uint32][]object{} // in an earlier release's cut, a function can have another object's number
 	for _, o := range objectsOf(catalog) {
-		fresh[o], kept[o.Head().OID] = true, true
+		fresh[o], kept[o.Head().OID] = true, append(kept[o.Head().OID], o)
 	}
 	delta := Delta{Withdrawn: grantsSince(catalog, parent), Overtaken: overtaken, Restored: restored}
 	for _, o := range objectsOf(parent) {
 		delete(fresh, o)
-		if !kept[o.Head().OID] {
+		if !slices.ContainsFunc(kept[o.Head().OID], func(other object) bool { return reflect.TypeOf(other) == reflect.TypeOf(o) }) {
 			delta.Dropped = append(delta.Dropped, o.Head().OID)
+		}
+	}
+	for _, oid := range delta.Dropped {
+		for _, o := range kept[oid] {
+			fresh[o] = true
 		}
 	}
 	delta.Changed = schema.Catalog{

@@ -105,6 +105,20 @@ BEGIN
     RETURN description;
 END $$;
 
+-- The number by which branches are to know a function: its OID, unless a relation or type has that too, as after pg_upgrade.
+CREATE OR REPLACE FUNCTION tine.number_function(function oid) RETURNS int8
+LANGUAGE plpgsql AS $$
+DECLARE
+    number oid := function;
+BEGIN
+    WHILE EXISTS (SELECT FROM pg_class WHERE oid = number) OR EXISTS (SELECT FROM pg_type WHERE oid = number)
+        OR number <> function AND EXISTS (SELECT FROM pg_proc WHERE oid = number)
+    LOOP
+        number := tine.new_oid();
+    END LOOP;
+    RETURN number;
+END $$;
+
 -- Makes description the current version of an object. NULL drops it.
 CREATE OR REPLACE FUNCTION tine.put_object(kind text, object int8, description jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -114,6 +128,9 @@ DECLARE
 BEGIN
     SELECT * INTO current FROM tine.objects o WHERE (o.kind, o.object, o.to_xid) = (kind, object, '9223372036854775807');
     description := tine.following_on(current, description);
+    IF kind = 'function' AND current.id IS NULL AND description IS NOT NULL THEN
+        description := description || jsonb_build_object('oid', tine.number_function((description ->> 'oid')::oid));
+    END IF;
     IF current.description = description THEN
         RETURN;
     ELSIF current.from_xid = pg_current_xact_id() THEN
@@ -534,5 +551,18 @@ END $$;
 -- An earlier release gave materialized views no side tables.
 SELECT tine.refresh('view', oid) FROM tine.objects JOIN pg_class ON oid = object::oid
 WHERE (to_xid, kind, relkind) = ('9223372036854775807', 'view', 'm') AND NOT EXISTS (SELECT FROM tine.tables WHERE relation = oid);
+
+-- An earlier release let a function share its number with another object.
+DO $$
+DECLARE
+    f tine.objects;
+BEGIN
+    FOR f IN SELECT * FROM tine.objects WHERE (to_xid, kind) = ('9223372036854775807', 'function') AND to_regclass('tine.following') IS NULL
+        AND description -> 'oid' IN (SELECT description -> 'oid' FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'sequence', 'type'))
+    LOOP
+        PERFORM tine.put_object(f.kind, f.object, NULL);
+        PERFORM tine.put_object(f.kind, f.object, f.description);
+    END LOOP;
+END $$;
 
 SELECT tine.note_shared() WHERE to_regclass('tine.following') IS NULL; -- a row host takes main's
