@@ -11,7 +11,7 @@ Defaults and `CHECK`s hold the usual one. The unwritten cast of a default or gen
 
 **Test.** `TestATemporaryTablesDefinitionNeverRunsMainsLaterFunction`, and the script of this name in `test/bugs/guards`.
 
-**Cost.** If you have a cast of your own to a type, any cast of a column to it holds the check, since the binder does not know a temporary table's columns. Showing that definition, or copying it to a permanent table, is then refused.
-A tester found that, and `test/bugs/sql/D-a-cast-of-ones-own-hides-a-temporary-tables-definition` is open. Binding the definition over its columns would narrow it, and was not tried.
+**Cost.** A definition that holds the check cannot be shown, or copied to a permanent table. At first that was any cast to a type to which you have a cast of your own, as a tester found (`test/bugs/sql/D-a-cast-of-ones-own-hides-a-temporary-tables-definition`).
+Now a column of a built-in type gets it only if its own cast is yours. Other operands of unknown type still do.
 
 **Not covered.** PostgreSQL keeps an index's expression and a partition key once it has prepared them. So these may run a function that main replaces while the table exists. Nor is the cast of `ALTER COLUMN … TYPE` or `SET DEFAULT` checked unless it is written.

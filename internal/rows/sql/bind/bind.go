@@ -156,6 +156,7 @@ func (r *Result) Include(other *Result) {
 // Bind takes a statement of any kind, or an expression.
 func Bind(n *pg.Node, scope Scope) *Result {
 	b := &binder{Scope: scope, result: newResult(scope), parameters: map[int32]*parameter{}}
+	b.noteDefined(n)
 	b.walk(n, nil)
 	if b.markFickle() {
 		b.result = newResult(scope)
@@ -168,10 +169,11 @@ type binder struct {
 	Scope
 	result     *Result
 	parameters map[int32]*parameter
-	declared   []Value // by PREPARE
-	reach      int     // the outermost level that the current query has named
-	printed    bool    // the query is a view's, whose aliases it may pad
-	infers     bool    // the expression is of ON CONFLICT, and only names an index
+	declared   []Value  // by PREPARE
+	reach      int      // the outermost level that the current query has named
+	printed    bool     // the query is a view's, whose aliases it may pad
+	defining   []Column // see noteDefined
+	infers     bool     // the expression is of ON CONFLICT, and only names an index
 }
 
 // at returns the entry of a node.

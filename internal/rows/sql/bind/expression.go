@@ -101,7 +101,7 @@ func (b *binder) defineColumn(column *pg.ColumnDef) {
 		value, to := b.at(c.RawExpr), b.Type(column.TypeName)
 		casts := b.castsOf(value.Value, to.Type)
 		if value.Opaque() {
-			casts = b.usersCastsTo(to)
+			casts = b.usersCastsOf(c.RawExpr, to)
 		}
 		b.addCasts(value, slices.DeleteFunc(slices.Clone(casts), func(f *Function) bool { return !f.Users }))
 	}
@@ -211,7 +211,7 @@ func (b *binder) cast(c *pg.TypeCast, e *Expression, in *level) Value {
 	case from.Opaque():
 		e.Runs = union(e.Runs, append(b.castsOf(from, to.Type), Unknown)...)
 		if !b.infers {
-			e.Runs = union(e.Runs, b.usersCastsTo(to)...)
+			e.Runs = union(e.Runs, b.usersCastsOf(c.Arg, to)...)
 		}
 	default:
 		e.Runs = union(e.Runs, b.castsOf(from, to.Type)...)

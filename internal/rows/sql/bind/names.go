@@ -78,8 +78,10 @@ type Scope struct {
 	Path []string // the schemas of the search path
 	Temp []string // the session's temporary relations
 	// TempColumns returns the name and type of each column of one of those. It may be nil, or return nil.
-	TempColumns   func(name string) [][]string
-	TempFunctions func(name string) []*schema.Function
+	TempColumns func(name string) [][]string
+	// DefinedColumns is the same, for a statement that adds to the definition of a temporary table. It may be nil.
+	DefinedColumns func(name string) [][]string
+	TempFunctions  func(name string) []*schema.Function
 	// Params are the OIDs of the types that the client has declared, or zero.
 	Params []uint32
 	// Given is the table whose row is $1, in a statement of Tine's own.

@@ -103,6 +103,18 @@ func TestATemporaryTablesDefinitionNeverRunsMainsLaterFunction(t *testing.T) {
 	s.must(`INSERT INTO plain VALUES ('a')`)
 }
 
+func TestATemporaryColumnsTypeChoosesAmongTheUsersCasts(t *testing.T) {
+	const spell = `CREATE OR REPLACE FUNCTION spell(point) RETURNS text LANGUAGE sql IMMUTABLE RETURN `
+	w := newWorld(t, spell+`'p'; CREATE CAST (point AS text) WITH FUNCTION spell`, Options{})
+	s := w.open(w.fork(w.root))
+	w.main.script(spell + `'q'`)
+	s.must(`CREATE TEMP TABLE mine (n int, p point, spelled text GENERATED ALWAYS AS (n::text) STORED)`)
+	require.Equal(t, sqlstate.Unsupported, s.outcome(`CREATE TEMP TABLE other (p point, spelled text GENERATED ALWAYS AS (p::text) STORED)`))
+	s.scope.Temp = []string{"mine"}
+	s.must(`CREATE INDEX ON mine ((n::text))`)
+	require.Equal(t, sqlstate.Unsupported, s.outcome(`CREATE INDEX ON mine ((p::text))`))
+}
+
 func TestNoValueIsCheckedAgainstMainsRows(t *testing.T) {
 	w := newWorld(t, `CREATE TABLE allowed (v text PRIMARY KEY); INSERT INTO allowed VALUES ('a');
 		CREATE FUNCTION is_allowed(text) RETURNS bool LANGUAGE sql STABLE SECURITY DEFINER AS 'SELECT $1 IS NULL OR EXISTS (SELECT FROM public.allowed WHERE v = $1)';

@@ -111,6 +111,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 	for types := scope.Types; len(types) >= 4; types = types[4:] {
 		t.Params = append(t.Params, binary.BigEndian.Uint32([]byte(types[:4])))
 	}
+	t.DefinedColumns = func(name string) [][]string { return t.Ask(tempColumnsSQL, name) }
 	if scope.tempOIDs { // which is worth a question, and a translation that no other session can share
 		t.TempColumns = func(name string) [][]string { return t.Ask(tempColumnsSQL, name) }
 	}
