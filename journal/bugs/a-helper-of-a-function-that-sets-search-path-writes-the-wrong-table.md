@@ -8,14 +8,15 @@ Inside such a function a `regclass` was printed and looked up by the session's p
 **Cause.** Only the function's own body was translated under its path. Helpers, writers and the copy of the catalogs were the session's.
 
 **Fix.** The builder carries the path under which its objects will run. If that has other schemas than the session's, the functions, writers and catalogs that the body needs are copies of their own, and so are views whose helpers would find other names.
-A trigger that is `DEFERRABLE` keeps the session's path. Translating the body in the other path's space was rejected: each space has its own row types, so rows could not be passed in.
+A `DEFERRABLE` trigger has a copy for each, and chooses by the path in force when it fires. Translating the body in the other path's space was rejected: each space has its own row types, so rows could not be passed in.
 
 **Test.** `test/sql/testdata/scripts/function_paths.sql`, the script of this name in `test/bugs/sql`, and `B-a-function-that-sets-search-path-looks-names-up-by-its-callers`.
 
 **Cost.** More generated objects, and a copy of the catalogs for each such path that needs one. Under it, the whole row of a view that has its own copy cannot be passed to a function of the view's type.
 
-**Not covered.** A `DEFERRABLE` trigger that fires at once should have the function's path. Either fixed choice is wrong under some `SET CONSTRAINTS`, so `B-a-deferrable-trigger-that-fires-at-once-misses-a-functions-search-path` is open. A temporary table's trigger keeps the session's.
+**Not covered.** A temporary table's trigger keeps the session's path, and so does a `DEFERRABLE` one under a path that has `$user`.
 A path that only moves `pg_temp` or `pg_catalog` counts as the session's, and `pg_typeof` prints by the session's.
 
 **Tried afterwards.** A tester found that the first fix broke two things, which are mended. A view with any helper had its own copy, and so another row type. And a trigger that `SET CONSTRAINTS` deferred ran under the function's path.
 Their cases are `D-a-function-that-sets-search-path-cannot-use-a-views-row` and `B-a-trigger-that-set-constraints-defers-keeps-a-functions-search-path`.
+Giving every `DEFERRABLE` trigger the session's path was tried next, and failed `B-a-deferrable-trigger-that-fires-at-once-misses-a-functions-search-path`.

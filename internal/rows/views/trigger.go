@@ -272,16 +272,21 @@ func (g trigger) CallAs(row string) string {
 		}
 		arguments = schema.Literal(fmt.Sprintf("[0:%d]={%s}", len(quoted)-1, strings.Join(quoted, ",")))
 	}
-	return fmt.Sprintf("%s(%s, %s, tine_op, %s, '%s', '%s', %s, %s, %s, %[9]s, %d, %s)",
-		g.function(row), g.t.asTriggersSee("tine_new"), g.t.asTriggersSee("tine_old"), schema.Literal(g.Name), g.Timing, level,
+	given := fmt.Sprintf("(%s, %s, tine_op, %s, '%s', '%s', %s, %s, %s, %[8]s, %d, %s)",
+		g.t.asTriggersSee("tine_new"), g.t.asTriggersSee("tine_old"), schema.Literal(g.Name), g.Timing, level,
 		about("oid", partitionOID), about("text", func(p schema.Partition) string { return schema.Literal(p.Schema) }), about("text", partitionName),
 		len(g.Arguments), arguments)
+	call, lookup := g.function(row)+given, g.t.b.Lookup
+	if !g.Deferrable || lookup.Path == nil {
+		return call
+	}
+	// It may run after the function that set the path has ended.
+	defer g.t.b.Under(Lookup{Hiding: lookup.Hiding})()
+	return fmt.Sprintf(`CASE WHEN pg_catalog.translate(pg_catalog.current_setting('search_path'), '" ', '') OPERATOR(pg_catalog.=) pg_catalog.translate(%s, '" ', '') THEN %s ELSE %s END`,
+		schema.Literal(strings.Join(lookup.Path, ",")), call, g.function(row)+given)
 }
 
 func (g trigger) function(row string) string {
-	if g.Deferrable { // it may run after any function has ended
-		defer g.t.b.Under(Lookup{Hiding: g.t.b.Lookup.Hiding})()
-	}
 	if g.Stock() != "" {
 		return g.t.Need("stock trigger", g)
 	}
