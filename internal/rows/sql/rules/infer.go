@@ -17,7 +17,8 @@ import (
 func infers(a *analysis.Statement, infer *pg.InferClause, table *schema.Table, index schema.Index) bool {
 	var keys []outline
 	for _, key := range index.Keys {
-		keys = append(keys, outlineOf(a.BindOver(table, key.Expression)))
+		expression, bound := a.BindOver(table, key.Expression)
+		keys = append(keys, outlineOf(expression, bound, table))
 	}
 	met := make([]bool, len(keys))
 	for _, n := range infer.IndexElems {
@@ -25,7 +26,7 @@ func infers(a *analysis.Statement, infer *pg.InferClause, table *schema.Table, i
 		if len(element.Opclass) > 0 {
 			panic(syntax.Unsupported("an operator class in ON CONFLICT"))
 		}
-		given, found := outlineOf(cmp.Or(element.Expr, syntax.Column(element.Name)), a.Bound), false
+		given, found := outlineOf(cmp.Or(element.Expr, syntax.Column(element.Name)), a.Bound, table), false
 		for i, key := range keys {
 			if given.means(key) {
 				met[i], found = true, found || collates(element, index.Keys[i])
@@ -43,8 +44,8 @@ func infers(a *analysis.Statement, infer *pg.InferClause, table *schema.Table, i
 	}
 	predicate, bound := a.BindOver(table, index.Predicate)
 	return !slices.ContainsFunc(syntax.Conjuncts(predicate), func(term *pg.Node) bool {
-		needed := outlineOf(term, bound)
-		return !slices.ContainsFunc(syntax.Conjuncts(infer.WhereClause), func(given *pg.Node) bool { return outlineOf(given, a.Bound).means(needed) })
+		needed := outlineOf(term, bound, table)
+		return !slices.ContainsFunc(syntax.Conjuncts(infer.WhereClause), func(given *pg.Node) bool { return outlineOf(given, a.Bound, table).means(needed) })
 	})
 }
 
@@ -93,11 +94,14 @@ func (c conversion) implies(casts []string) bool {
 	return len(casts) > 0 && slices.Equal(casts[1:], c.casts) && (c.wanted == nil || c.wanted.Name.Name == casts[0])
 }
 
-func outlineOf(e *pg.Node, bound *bind.Result) (o outline) {
+func outlineOf(e *pg.Node, bound *bind.Result, table *schema.Table) (o outline) {
 	e = bound.Clone(e)
+	if e.GetAArrayExpr() != nil { // so that its first element is not taken for the whole
+		o.parts = []conversion{{}}
+	}
 	syntax.Inspect(e, func(n *pg.Node) bool {
 		plainTruth(n)
-		if c := uncast(n, bound); !syntax.Constant(n) && n.GetList() == nil && n.GetAArrayExpr() == nil {
+		if c := uncast(n, bound, table); !syntax.Constant(n) && n.GetList() == nil && n.GetAArrayExpr() == nil {
 			o.parts = append(o.parts, c)
 		}
 		switch v := n.Node.(type) {
@@ -126,7 +130,7 @@ func outlineOf(e *pg.Node, bound *bind.Result) (o outline) {
 }
 
 // uncast takes the casts off a node, and gives a literal one spelling.
-func uncast(n *pg.Node, bound *bind.Result) conversion {
+func uncast(n *pg.Node, bound *bind.Result, table *schema.Table) conversion {
 	c := conversion{wanted: bound.Of(n).Wanted}
 	read := c.wanted
 	for cast := n.GetTypeCast(); cast != nil; cast = n.GetTypeCast() {
@@ -137,10 +141,8 @@ func uncast(n *pg.Node, bound *bind.Result) conversion {
 		} else if cast.TypeName.ArrayBounds != nil {
 			name = "_" + name
 		}
-		for _, modifier := range cast.TypeName.Typmods {
-			name += " " + syntax.DeparseExpression(modifier)
-		}
-		if from.Type == nil || from.Type != to.Type || to.Own && !from.Own || cast.TypeName.Typmods != nil {
+		name += modifiers(cast.TypeName)
+		if from.Type == nil || from.Type != to.Type || to.Own && !from.Own || cast.TypeName.Typmods != nil && !keepsModifiers(cast, table) {
 			c.casts = append(c.casts, name)
 		}
 		n.Node, read, c.unsure = cast.Arg.Node, to.Type, from.Type == nil
@@ -152,6 +154,19 @@ func uncast(n *pg.Node, bound *bind.Result) conversion {
 		literal.GetSval().Sval = strings.TrimSuffix(literal.GetSval().Sval, " 00:00:00")
 	}
 	return c
+}
+
+func modifiers(of *pg.TypeName) (spelled string) {
+	for _, modifier := range of.Typmods {
+		spelled += " " + syntax.DeparseExpression(modifier)
+	}
+	return spelled
+}
+
+// keepsModifiers reports whether a cast gives a column the length or precision that it has.
+func keepsModifiers(cast *pg.TypeCast, table *schema.Table) bool {
+	column := table.Column(syntax.Qualified(cast.Arg.GetColumnRef().GetFields()).Name)
+	return column != nil && modifiers(syntax.Expression("NULL::"+column.Type).GetTypeCast().TypeName) == modifiers(cast.TypeName)
 }
 
 // plainTruth spells x = true as x, and x = false as NOT x.
