@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`.
 
 **Cost.** None.
+
+**Tried afterwards.** Names, OIDs, NULLs and parameters held. [A set of privileges](a-privilege-function-cannot-take-a-set.md) did not.

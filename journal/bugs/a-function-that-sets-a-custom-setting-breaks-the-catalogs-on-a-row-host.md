@@ -13,3 +13,5 @@
 **Cost.** A row of `pg_parameter_acl` for each such name, and one query for each trial in such a schema.
 
 **Not covered.** A branch cannot bring in a new name, since it could then grant itself any. Nor are an extension's settings granted.
+
+**Tried afterwards.** Names with capitals, accents and three parts held on a row host.

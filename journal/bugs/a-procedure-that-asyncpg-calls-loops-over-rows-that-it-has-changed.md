@@ -12,3 +12,5 @@ The first try did so only in a fork. Its test showed that main failed too, on a 
 **Test.** `TestProtocol`, the script of this name in `test/bugs/sql`, `D-asyncpg-cannot-build-an-index-concurrently-or-call-a-procedure-that-commits` and `main/D-asyncpg-cannot-build-an-index-concurrently-on-main-after-another-client-has-written`.
 
 **Cost.** One round trip for a command that is prepared that way.
+
+**Tried afterwards.** With asyncpg, `VACUUM`, a concurrent index, procedures, failing batches, timeouts, settings and advisory locks held, on main and in a fork.

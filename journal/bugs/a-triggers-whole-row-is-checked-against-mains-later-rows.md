@@ -14,3 +14,5 @@ Trying it showed that `'(…)'::t`, `ROW(…)::t` and `jsonb_populate_record(NUL
 **Cost.** A row with such a column cannot be filled by `EXECUTE`, `FETCH` or `FOREACH`, or from an anonymous record, since Tine does not see their fields. Use a `record`. Other rows are not affected.
 
 **Not covered.** In a plain statement, a cast to the row type from a variable, or from a value whose type Tine does not know.
+
+**Tried afterwards.** Rows of other tables held under `EXECUTE`, `FETCH` and `FOREACH`. For the checked table, `SELECT * INTO` and `NEW := OLD` held. Besides the cost above, a row from a `record` variable and `jsonb_populate_record` of other fields are refused, and worked before.

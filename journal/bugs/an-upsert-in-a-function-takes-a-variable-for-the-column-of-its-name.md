@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`.
 
 **Cost.** None.
+
+**Tried afterwards.** Arguments, results and variables with a column's name held, in SQL and PL/pgSQL.

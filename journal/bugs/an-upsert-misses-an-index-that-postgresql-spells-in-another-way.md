@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`, and `TestScripts/arbiters`.
 
 **Cost.** None.
+
+**Tried afterwards.** Of 147 indexes, six are missed as before: `CASE` with no `ELSE`, `BETWEEN`, two with a column in the list of `IN`, and two comparisons of `citext`.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`, and `sql/B-an-upsert-of-many-rows-inserts-before-it-updates`.
 
 **Cost.** None seen: 10,000 rows took 1.5 to 2.4 s, before and after, in single runs.
+
+**Tried afterwards.** Keys of 22 types, freed unique values, row triggers and concurrent upserts held. The statement's `AFTER UPDATE` trigger fires in another place than on main, as before.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`, and `TestScripts/arbiters`, which compares 62 pairs with PostgreSQL.
 
 **Cost.** None.
+
+**Tried afterwards.** 147 indexes were compared with PostgreSQL. Three that had been found [were missed](an-upsert-misses-an-index-on-an-array-or-a-needless-cast.md).

@@ -11,3 +11,5 @@
 **Test.** `TestProtocol`, and the script of this name in `test/bugs/sql`.
 
 **Cost.** The server parses each such statement.
+
+**Tried afterwards.** asyncpg got PostgreSQL's answers when a cursor or a prepared statement was made again with other columns, on main and in a fork.

@@ -17,3 +17,5 @@
 - Passing the share lets any fork use up main's sequence with no merge into main.
 - `setval` takes the sequence back if others get there first, and a row host cannot call it.
 - Refusing the refresh stops a fork that has loaded its own table and must take main before it can land.
+
+**Tried afterwards.** On a row host, a lead of 120,000 held for `integer`, a cache, and steps of 7 and -3.

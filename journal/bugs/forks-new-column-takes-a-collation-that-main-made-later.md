@@ -11,3 +11,5 @@
 **Test.** `TestADefinitionNeverNamesWhatMainMadeLater`, and the script of this name in `test/bugs/guards`.
 
 **Cost.** Such DDL fails with `0A000` until the fork takes main. DDL that names a built-in collation, or a type such as `serial`, takes one more query.
+
+**Tried afterwards.** Columns, indexes, domains, views and partition keys that name earlier collations, ranges and search configurations were not refused.

@@ -11,3 +11,5 @@
 **Test.** `test/sql/testdata/scripts/grouping.sql`, and the script of this name in `test/bugs/sql`.
 
 **Cost.** None.
+
+**Tried afterwards.** Positions, renamed columns, outer joins, `ROLLUP`, subqueries and functions in `FROM` held.
