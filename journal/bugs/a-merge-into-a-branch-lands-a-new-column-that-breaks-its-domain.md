@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** That refusal, even if the values would pass. Merge into main, which checks them.
+
+**Tried afterwards.** A new column of another type lands. As first written, it also refused a refresh in which main had changed only the domain's default.

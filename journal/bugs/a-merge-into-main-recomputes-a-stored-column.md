@@ -14,3 +14,5 @@ No statement can write a stored column, and nothing says which removal belongs t
 **Test.** `TestAMergeKeepsStoredColumns`, and the script of this name in `test/bugs/merges`. `B-a-merge-into-main-recomputes-a-keyless-rows-stored-column` is marked as open.
 
 **Cost.** One more query for each written table that has a stored column, and a second if that depends on your function. A trigger `UPDATE OF` an input that is not set does not fire in the merge.
+
+**Tried afterwards.** About twenty merges of tables with stored columns: with columns added, dropped, renamed and swapped on either side, partitions, triggers, `--combine` and reverts. All held. Four were also run on a row host and on PostgreSQL 15.

@@ -15,3 +15,5 @@ A revert in a branch left the new spelling. The same went for `1.0` and `1.00`, 
 
 **Tried afterwards.** Seven kinds of key, among them a nondeterministic collation, a domain and an array, through refreshes, reverts, deletions, siblings and `--combine`, with and without a row host. No spelling was lost.
 `--combine` does not join the target's new spelling with the source's edit of another column: that is a conflict.
+
+**Tried afterwards.** A refresh and its revert with a numeric key, and keys of a domain, an enum, `char` and a collation, held.

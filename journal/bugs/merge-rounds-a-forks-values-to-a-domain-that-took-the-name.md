@@ -13,3 +13,5 @@ Dropping and making again is how many migrations replace things, so that still l
 **Test.** The script of this name in `test/bugs/migrations`, and `B-merge-binds-a-view-and-a-trigger-to-functions-that-took-the-names`.
 
 **Cost.** Overloads are not told apart, so the conflict also meets a definition that calls another function of that name. So does a new column of an enum that main has replaced, until main drops the old one.
+
+**Tried afterwards.** Both sides making the same types, functions and sequences, an enum that is replaced under its name, and a table that is swapped with its sequence merge as before. One false conflict: a view that calls one overload of a function, if main renames another and adds a third.

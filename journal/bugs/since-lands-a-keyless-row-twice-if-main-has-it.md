@@ -13,3 +13,5 @@
 **Test.** The script of this name in `test/bugs/merges`, and `TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor`.
 
 **Cost.** That conflict, even if main left those rows out. A `--since` merge that brings main's writes to a branch makes one more query for each table without a key.
+
+**Tried afterwards.** With the prepared branch landed or not, into main, a fresh fork and an older one: each row landed once. Only the older fork met the conflict, and taking main first settled it.
