@@ -1,0 +1,11 @@
+# A refresh lets nulls into a partition's own primary key (open)
+
+**Showed.** A fork made a `NOT NULL` column the primary key of one partition, and main dropped that `NOT NULL` from the parent. After a refresh the partition took two rows with a null key. Without main's change it refused them.
+
+**Found by.** Whoever fixed [the same for a table](a-refresh-lets-nulls-into-the-forks-own-primary-key.md), by reading. The tester of the known issues made it happen.
+
+**Cause.** By reading: the merge keeps the columns of a table's primary key `NOT NULL`, and not those of a partition's own.
+
+**Not fixed.** No fix was tried.
+
+**Test.** The script of this name in `test/bugs/merges`, marked as open.
