@@ -114,21 +114,27 @@ func (f *commonFinder) isPlain(cut *branch.Cut) bool {
 	})
 }
 
+// tips returns cuts that between them hold all of a memory. One that gave way to a tip may be needed again when
+// that gives way in turn, as in latestShared.
 func (f *commonFinder) tips(shared memory) (tips []tip) {
-	for i, id := range f.branches {
-		cut := shared(id)
-		if cut == nil || slices.ContainsFunc(tips, func(t tip) bool { return t.holds.covers(cut) }) {
-			continue
+	for round, settled := 0, false; !settled && round < len(f.branches); round++ {
+		settled = true
+		for i, id := range f.branches {
+			cut := shared(id)
+			if cut == nil || slices.ContainsFunc(tips, func(t tip) bool { return t.cut == cut || t.holds.covers(cut) }) {
+				continue
+			}
+			if i >= f.likely && f.isPlain(cut) {
+				continue
+			}
+			next, before := tip{cut: cut, instant: f.instant(cut), holds: f.receipts.memory([]*branch.Cut{cut})}, len(tips)
+			if next.instant != nil {
+				next.holds, f.lineages = f.receipts.memory(next.instant.Cuts()), append(f.lineages, next.instant.Cuts())
+				tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
+			}
+			settled = settled && len(tips) == before
+			tips = append(tips, next)
 		}
-		if i >= f.likely && f.isPlain(cut) {
-			continue
-		}
-		next := tip{cut: cut, instant: f.instant(cut), holds: f.receipts.memory([]*branch.Cut{cut})}
-		if next.instant != nil {
-			next.holds, f.lineages = f.receipts.memory(next.instant.Cuts()), append(f.lineages, next.instant.Cuts())
-			tips = slices.DeleteFunc(tips, func(t tip) bool { return next.holds.covers(t.cut) })
-		}
-		tips = append(tips, next)
 	}
 	return tips
 }
