@@ -21,6 +21,7 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 	if st.found.Generation == st.agreed.Generation && !st.altering() {
 		return nil
 	}
+	st.checkMovedDrops(merged)
 	for _, theirs := range st.found.Tables {
 		table := schema.Counterpart(merged.Tables, theirs)
 		if _, whole := st.whole[theirs.Serial()]; table == nil || whole || dropsPartition(theirs, table) {
@@ -47,6 +48,41 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 		}
 		if err := st.checkColumns(ctx, agreed, ours, theirs, table); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkMovedDrops reports what the source drops and the target has attached or detached. To the merge of the schemas, both have dropped that.
+func (st *staging) checkMovedDrops(merged *schema.Catalog) {
+	kept := map[schema.Name]bool{}
+	for _, table := range st.ours.Tables {
+		for _, part := range table.Parts() {
+			kept[part.Name] = true
+		}
+	}
+	for _, was := range st.agreed.Tables {
+		for _, part := range was.Parts() {
+			oids := []uint32{part.OID}
+			if part.Name == was.Name {
+				oids = append(oids, was.Serial())
+			}
+			if kept[part.Name] || holderOf(st.ours, oids) != nil {
+				continue
+			}
+			if now := holderOf(merged, oids); now != nil && now.Serial() != was.Serial() {
+				st.schemaConflict(was, "table "+part.Display(), "the source drops this table, and the target has attached or detached it", "", branch.Theirs)
+			}
+		}
+	}
+}
+
+// holderOf returns the table that has one of some OIDs, or whose partition has.
+func holderOf(catalog *schema.Catalog, oids []uint32) *schema.Table {
+	matches := func(p schema.Partition) bool { return p.OID != 0 && slices.Contains(oids, p.OID) }
+	for _, table := range catalog.Tables {
+		if slices.Contains(oids, table.OID) || slices.Contains(oids, table.Serial()) || slices.ContainsFunc(table.Partitions, matches) {
+			return table
 		}
 	}
 	return nil

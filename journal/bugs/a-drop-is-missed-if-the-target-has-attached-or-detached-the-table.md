@@ -1,0 +1,13 @@
+# A drop was missed if the target had attached or detached the table
+
+**Showed.** A merge made a table, and main then attached it as a partition. The revert exited 0 and changed nothing. So did that of a partition which main had since detached, and the merge of a fork that had dropped either.
+
+**Found by.** The tester of merges and reverts. The ordinary merge showed while the revert was traced.
+
+**Cause.** To the merge of schemas, an attached table is a dropped one and a new partition, and a detached partition the reverse. So both sides seemed to have dropped it.
+
+**Fix.** It is a conflict if what the source drops lives on in the target as part of another table, or as its own (`checkMovedDrops` in `land/losses.go`). Theirs keeps it.
+
+**Test.** The script of this name in `test/bugs/merges`. `TARGET=work` runs it in a branch.
+
+**Cost.** One more conflict, which ours cannot settle: drop the table in the target. The table is recognised by its OID, so by reading the drop can still be missed where the two sides number it differently, as when the source made it and an earlier merge landed it.
