@@ -104,6 +104,49 @@ func (m *mirror) sameFile(r index.Reader, anyName, tag, but string) (names []*pa
 	return names
 }
 
+// noteMoved finds the files, among some paths, that only part of their names still hold, and gives join one of those names.
+// The ledger has none for a file that write-back made, and renaming a directory moves no tag, so the others are not adopted again.
+func (m *mirror) noteMoved(ctx context.Context, names []string) error {
+	var files []*path
+	err := m.index.Read(ctx, mainView, func(r index.Reader) error {
+		files = nil
+		for _, name := range names {
+			if entry := r.Get(m.space, m.mainKey(name)).Entry; entry != nil && len(entry.Links) > 0 && entry.Links[0] == name {
+				files = append(files, m.load(r, name))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, p := range files {
+		if p.placed.Entry == nil || !p.written() {
+			continue
+		}
+		identity := blob.Identity(p.placed.Entry.ETag)
+		var holders []*blob.Item
+		for _, name := range p.main.Entry.Links {
+			if item, err := m.look(ctx, name); err != nil {
+				return err
+			} else if item != nil && blob.Identity(item.Tag) == identity {
+				holders = append(holders, item)
+			}
+		}
+		if len(holders) == 0 || len(holders) == len(p.main.Entry.Links) || holders[0].Links < 2 {
+			continue
+		}
+		err := m.update(ctx, func(txn index.Txn) error {
+			txn.Put(m.space.Ledger(), string(linked)+identity, &index.Entry{Target: holders[0].Path, Inode: holders[0].Device})
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // join links an entry that is about to be put to the names that its real file already has in main.
 func (m *mirror) join(txn index.Txn, item *blob.Item, entry, record *index.Entry) {
 	if item.Links < 2 || item.Mode.IsDir() {

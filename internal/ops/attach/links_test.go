@@ -90,3 +90,23 @@ func TestAttributesChangedThroughTineAreWrittenBack(t *testing.T) {
 		require.Equal(t, map[string]string{"user.kept": "old", "user.new": "new"}, blob.UserAttributes(item.Meta))
 	}
 }
+
+func TestRescanKeepsWrittenLinksInARenamedDirectory(t *testing.T) {
+	for _, to := range []string{"b", "z"} { // before the old name and the other link, and after them
+		s := newSite(t, contents{"f": "one", "d": "dir"})
+		s.linkOutside("f", "d/g")
+		require.NoError(t, s.adoptAll(t.Context()))
+		s.apply(writeOp("f", "two"))
+		require.NoError(t, s.follow(t.Context()))
+		require.NoError(t, os.Rename(filepath.Join(s.root, "d"), filepath.Join(s.root, to)))
+		require.Empty(t, s.rescan(false).Snapshots)
+		names := slices.Sorted(slices.Values([]string{"f", to + "/g"}))
+		s.oneFile(names...)
+		s.agrees(contents{"f": "two", to: "dir", to + "/g": "two"})
+
+		s.apply(writeOp("f", "three"))
+		require.NoError(t, s.follow(t.Context()))
+		s.agrees(contents{"f": "three", to: "dir", to + "/g": "three"})
+		s.oneFile(names...)
+	}
+}

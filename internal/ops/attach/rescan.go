@@ -45,6 +45,11 @@ func (s *Stores) Rescan(ctx context.Context, dryRun bool, snapshot Snapshot) (ap
 	}
 	r := rescan{dryRun: dryRun, snapshot: snapshot, reply: &reply}
 	for _, r.mirror = range s.mirrors {
+		if r.space != index.Objects && !dryRun {
+			if err := r.eachPage(ctx, placed, func(names []string) error { return r.noteMoved(ctx, names) }); err != nil {
+				return reply, err
+			}
+		}
 		// A directory that has gone comes last, once its entries have, so that no commit is large.
 		// The listing of a bucket shows no change of tags.
 		var directories []string
