@@ -37,4 +37,25 @@ WHERE oprnamespace IN (TABLE users) AND oprcode <> 0 AND NOT tine.in_extension(o
 UNION ALL
 SELECT format('the moving, combining and sorting parts of AGGREGATE %s', p.oid::regprocedure) FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid
 WHERE pronamespace IN (TABLE users) AND NOT tine.in_extension(p.tableoid, p.oid) AND (aggmtransfn <> 0 OR aggcombinefn <> 0 OR aggsortop <> 0)
+UNION ALL
+SELECT format('PARALLEL of AGGREGATE %s', p.oid::regprocedure) FROM pg_proc p
+WHERE prokind = 'a' AND proparallel <> 'u' AND pronamespace IN (TABLE users) AND NOT tine.in_extension(p.tableoid, p.oid)
+UNION ALL
+SELECT format('%s INDEX %s.%I', what, i.relnamespace::regnamespace, i.relname)
+FROM relations r JOIN pg_index ON indrelid = r.oid JOIN pg_class i ON i.oid = indexrelid, LATERAL (VALUES
+    ('the options of', i.reloptions IS NOT NULL AND EXISTS (SELECT FROM pg_constraint WHERE conindid = i.oid AND contype IN ('p', 'u'))),
+    ('the unfinished', i.relkind = 'I' AND NOT indisvalid)
+) parts (what, present) WHERE present
+UNION ALL
+SELECT format('the comment on %s %s', o.type, o.identity) FROM pg_description d, pg_identify_object(classoid, objoid, objsubid) o
+WHERE objoid >= 16384 AND (classoid, objoid) IN (
+    SELECT tableoid, oid FROM pg_constraint WHERE contypid <> 0 AND connamespace IN (TABLE users) AND NOT tine.in_extension('pg_type'::regclass, contypid)
+    UNION ALL SELECT tableoid, oid FROM pg_class WHERE relkind = 'c' AND relnamespace IN (TABLE users) AND NOT tine.in_extension('pg_type'::regclass, reltype)
+    UNION ALL SELECT tableoid, oid FROM pg_proc WHERE prokind = 'a' AND pronamespace IN (TABLE users) AND NOT tine.in_extension(tableoid, oid))
+UNION ALL
+SELECT format('OPERATOR CLASS %s.%I', opcnamespace::regnamespace, opcname) FROM pg_opclass c
+WHERE opcnamespace IN (TABLE users) AND NOT tine.in_extension(c.tableoid, c.oid)
+UNION ALL
+SELECT format('base TYPE %s.%I', typnamespace::regnamespace, typname) FROM pg_type t
+WHERE typtype = 'b' AND typinput <> 'array_in'::regproc AND typnamespace IN (TABLE users) AND NOT tine.in_extension(t.tableoid, t.oid)
 ORDER BY 1
