@@ -87,6 +87,20 @@ CREATE FUNCTION {{$s}}.to_regnamespace(jsonb, text) RETURNS regnamespace LANGUAG
     WHERE nspname = (pg_catalog.parse_ident($2))[1]
 $$;
 
+-- Gives a list the dimensions and bounds of an array.
+CREATE FUNCTION {{$s}}.shaped(shape anyarray, list text[]) RETURNS text[] LANGUAGE plpgsql IMMUTABLE STRICT AS $$
+DECLARE
+    dimensions CONSTANT int := pg_catalog.array_ndims(shape);
+BEGIN
+    IF dimensions IS NULL OR dimensions = 1 AND pg_catalog.array_lower(shape, 1) = 1 THEN
+        RETURN list;
+    END IF;
+    RETURN pg_catalog.format(
+        (SELECT pg_catalog.array_fill('%s'::text, pg_catalog.array_agg(pg_catalog.array_length(shape, n)), pg_catalog.array_agg(pg_catalog.array_lower(shape, n)))::text
+         FROM pg_catalog.generate_series(1, dimensions) n),
+        VARIADIC ARRAY(SELECT pg_catalog.left(pg_catalog.substr(ARRAY[element]::text, 2), -1) FROM pg_catalog.unnest(list) element));
+END $$;
+
 -- The casts to each alias of oid, and from it to text. Others' objects become 0, which has no name.
 {{range .Aliases}}
 CREATE FUNCTION {{$s}}.{{.Type}}(jsonb, oid) RETURNS {{.Type}} LANGUAGE sql STABLE STRICT AS $$
@@ -105,9 +119,9 @@ CREATE FUNCTION {{$s}}.spell(jsonb, {{.Type}}) RETURNS text LANGUAGE sql STABLE 
     SELECT coalesce({{$s}}.fact($1, $2, '{{.Question}}'), CASE WHEN {{$common}}.common($2) THEN $2::text ELSE $2::oid::text END)
 $$;
 CREATE FUNCTION {{$s}}.{{.Type}}_array(jsonb, text[]) RETURNS {{.Type}}[] LANGUAGE sql STABLE STRICT AS
-$$ SELECT ARRAY(SELECT {{$s}}.{{.Type}}($1, name) FROM pg_catalog.unnest($2) name) $$;
+$$ SELECT {{$s}}.shaped($2, ARRAY(SELECT {{$s}}.{{.Type}}($1, name)::oid::text FROM pg_catalog.unnest($2) name))::oid[]::{{.Type}}[] $$;
 CREATE FUNCTION {{$s}}.spell(jsonb, {{.Type}}[]) RETURNS text[] LANGUAGE sql STABLE STRICT AS
-$$ SELECT ARRAY(SELECT {{$s}}.spell($1, object) FROM pg_catalog.unnest($2) object) $$;
+$$ SELECT {{$s}}.shaped($2, ARRAY(SELECT {{$s}}.spell($1, object) FROM pg_catalog.unnest($2) object)) $$;
 {{end}}
 
 -- Types that can be cast to an alias need a function of their own.
