@@ -114,6 +114,23 @@ func (k *stacker) extend(ctx context.Context, earlier *stack, catalog *schema.Ca
 	return flat, k.ensure(ctx, flat.base, func(conn *pgx.Conn) (*dump, error) { return k.flatten(ctx, conn, next) })
 }
 
+// mainsFunctions returns main's counterparts of the functions that have no OID yet. A row that a refresh brings may name one.
+func (d *dump) mainsFunctions(ctx context.Context, main *pgx.Conn, given *numbering) ([]object, error) {
+	var names, identities []string
+	for _, o := range d.objects {
+		if o.Catalog == "pg_proc" && given.of(o.key()) == 0 {
+			names, identities = append(names, o.Name), append(identities, o.Identity)
+		}
+	}
+	if names == nil {
+		return nil, nil
+	}
+	result, _ := main.Query(ctx, `SELECT p.oid AS "OID", 'pg_proc' AS catalog, identity
+		FROM pg_catalog.pg_proc p, pg_catalog.pg_identify_object(p.tableoid, p.oid, 0) WHERE proname = ANY ($1) AND identity = ANY ($2)`, names, identities)
+	mains, err := pgx.CollectRows(result, pgx.RowToStructByNameLax[object])
+	return slices.DeleteFunc(mains, func(o object) bool { return given.has(o.OID) }), err
+}
+
 func (k *stacker) dumpPieces(ctx context.Context, earlier *stack, catalog *schema.Catalog, names []schema.Name) (map[owner]piece, error) {
 	pieces := map[owner]piece{}
 	for _, name := range names {
@@ -130,7 +147,13 @@ func (k *stacker) dumpPieces(ctx context.Context, earlier *stack, catalog *schem
 	if err != nil {
 		return nil, err
 	}
-	err = k.store.Pool().AcquireFunc(ctx, func(main *pgxpool.Conn) error { return d.renumber(ctx, main.Conn(), catalog, nil, given) })
+	err = k.store.Pool().AcquireFunc(ctx, func(main *pgxpool.Conn) error {
+		mains, err := d.mainsFunctions(ctx, main.Conn(), given)
+		if err != nil {
+			return err
+		}
+		return d.renumber(ctx, main.Conn(), catalog, mains, given)
+	})
 	if err != nil {
 		return nil, err
 	}

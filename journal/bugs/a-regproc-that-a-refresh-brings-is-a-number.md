@@ -1,0 +1,17 @@
+# A `regproc` that a refresh brought was a number
+
+**Showed.** Main made a function and named it in a row. A fork that took main read a number there, which did not equal the function's name cast to `regproc`.
+
+**Found by.** Whoever tried to break [the fix for `regclass`](a-regclass-that-names-a-forks-new-table-lands-as-a-number.md).
+
+**Cause.** A whole copy of the catalogs gives a function main's OID. A piece that is added to a copy gave it a hash of its name.
+
+**Fix.** A piece asks main for the OIDs of its new functions.
+
+**Wrong guess.** That it turned on what the query named. The first script passed because main had also made a schema, after which the catalogs are copied whole.
+
+**Not covered.** By reading: a function that main has renamed, whose OID the earlier copy has under the old name.
+
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** One query for each piece with a new function.
