@@ -13,3 +13,5 @@
 **Test.** `TestRandomTrees`.
 
 **Cost.** None.
+
+**Tried afterwards.** A second reader counted the 484 merges of the usual seeds: in one the model now took two outcomes where it had demanded one. So a seed that needs that excuse is now run again alone, and must do without it.

@@ -63,22 +63,34 @@ type world struct {
 	merges  []landedMerge   // into main, not reverted
 	brought map[*write]bool // by those
 
+	crowded bool // other seeds are running
+	excused bool // a refusal has been put down to their choices
+
 	landed, refused, joined int
 }
 
 func TestRandomTrees(t *testing.T) {
 	var running sync.WaitGroup
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-		running.Go(func() { t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { growTree(t, seed) }) })
+	excused := make([]bool, *seeds)
+	for i := range *seeds {
+		seed := *firstSeed + i
+		running.Go(func() {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { excused[i] = growTree(t, seed, *seeds > 1) })
+		})
 	}
 	running.Wait()
+	for i := range *seeds {
+		if seed := *firstSeed + i; excused[i] { // so it must do without that excuse
+			t.Run(fmt.Sprint("seed=", seed, ",alone"), func(t *testing.T) { growTree(t, seed, false) })
+		}
+	}
 }
 
-func growTree(t *testing.T, seed uint64) {
+func growTree(t *testing.T, seed uint64, crowded bool) (excused bool) {
 	main := &model{site: newSite(t), state: &state{current: map[place]*write{}, seen: map[*write]bool{}, unseen: map[*write]bool{}, holds: map[*state]bool{}}}
 	main.left, main.alone, main.owner = map[leaving]bool{}, map[*write]*state{}, main
 	main.overruled = map[overruling]bool{}
-	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}}
+	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), live: []*model{main}, reverts: seed%2 == 0, brought: map[*write]bool{}, crowded: crowded}
 	main.exec("CREATE TABLE %s_trail (entry int)")
 	for step := 1; step <= *steps; step++ {
 		m := w.live[w.rand.IntN(len(w.live))]
@@ -107,6 +119,7 @@ func growTree(t *testing.T, seed uint64) {
 	require.NotZero(t, w.landed, "no merge landed")
 	require.NotZero(t, w.refused, "no merge was refused")
 	t.Logf("%d merges landed, which joined %d places; %d were refused", w.landed, w.joined, w.refused)
+	return w.excused
 }
 
 func (w *world) check(m *model) {
@@ -242,7 +255,8 @@ func (w *world) merge(m *model) {
 	w.t.Logf("%s merges into %s, since %q, without %q, combining %t, conflicts %v", m.Name, target.Name, request.Since, rules.excluded, request.Combine, conflicts)
 
 	reply := m.merge(request)
-	if rules.doubtful() && len(m.contested(reply)) > len(conflicts) {
+	if rules.doubtful(w.crowded) && len(m.contested(reply)) > len(conflicts) {
+		w.excused = w.excused || !rules.doubtful(false)
 		rules.cautious = true
 		landing, conflicts = rules.outcome()
 	}

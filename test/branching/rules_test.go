@@ -180,15 +180,15 @@ func (m merging) doubts(bases []*state, perhaps bool) bool {
 
 // doubtful reports whether the merge may do without its later bases for a reason that the model cannot see. Other seeds share
 // main, so a side that has a later main than the bases may have their choices too. And a since does without them after any earlier one.
-func (m merging) doubtful() bool {
-	bases, crowded := m.laterBases(), *seeds > 1
+func (m merging) doubtful(crowded bool) bool {
+	bases := m.laterBases()
 	ahead := func(side *state) bool {
 		return crowded && (side.owner.parent == nil || slices.ContainsFunc(slices.Collect(maps.Keys(side.holds)), func(s *state) bool {
 			return s.owner.parent == nil && !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] })
 		}))
 	}
 	return bases != nil && (ahead(m.ours) && m.theirs.overrules(bases) || ahead(m.theirs) && m.ours.overrules(bases) || m.doubts(bases, true) ||
-		m.since.holds != nil && (crowded || len(m.theirs.left) > 0))
+		m.since.holds != nil && (*seeds > 1 || len(m.theirs.left) > 0))
 }
 
 // omission names what a merge leaves out of all that it brings, or is "".
