@@ -14,3 +14,5 @@
 
 **Cost.** Each listing in a default mount takes at least four requests, where a warm one took none. A warm `find` over 1,035 directories and 10,000 files went from 24 to 180 ms (medians of 15, at a load of 240 on 32 cores).
 A mount keeps about a million names for its open directories. Past that the oldest reader gives its listing up, and fails with `ESTALE` if the names then differ. Local mounts are unchanged.
+
+**Tried afterwards.** Removing while listing 3,000 names, changes from this mount and another in mid-listing, rewinding, and `flock` and `fsync` of a directory. All held.

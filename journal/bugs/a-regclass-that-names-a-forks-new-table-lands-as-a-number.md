@@ -19,3 +19,5 @@ Translating the values was not built: they can be keys, and main makes some obje
 **Cost.** One more query for each such column of a table that lands. The row has to be written again in the target.
 
 **Tried afterwards.** Rows that name tables, views, sequences, partitions and types which the fork has altered, in merges, refreshes and second merges, met no false conflict. A row that names a view which the merge makes again still lands as a number. On a row host, a row that named a materialized view of main once landed as an internal name, and a merge of a hundred such rows did not end in 30 s, before this fix too.
+
+In a second trial, rows that name a renamed or rewritten table, a replaced view or a replaced function landed rightly. Both conflicts that it met stood where a wrong name used to land. It missed [a refresh's `regproc`](a-regproc-that-a-refresh-brings-is-a-number.md).

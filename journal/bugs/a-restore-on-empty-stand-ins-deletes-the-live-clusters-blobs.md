@@ -19,3 +19,5 @@ A restore refuses a set that has outlived the backup and is held. On a true copy
 
 **Cost.** A node's first blob waits for a list of marks, and a cluster's first for two puts more. If a rehearsal stores a blob first, it is the live cluster that needs a new, empty set.
 A set that has been used and is empty again is now refused to a restore.
+
+**Tried afterwards.** With three nodes: a restore of rows alone on the live set, first puts with a stand-in of each set paused, restores of restores with blobs, a restart with a wiped node, and an older backup again. All held, and a used live set was refused.

@@ -11,3 +11,5 @@
 **Test.** `TestAClosedDiskChangesNoFile`
 
 **Cost.** None.
+
+**Tried afterwards.** Only its test, twenty times, which passed.

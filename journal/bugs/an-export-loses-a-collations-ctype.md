@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/operating`.
 
 **Cost.** None.
+
+**Tried afterwards.** ICU, builtin and libc collations loaded with the same properties.

@@ -13,3 +13,5 @@
 **Test.** The script of this name in `test/bugs/operating`.
 
 **Cost.** An export reads a table once more for each such column.
+
+**Tried afterwards.** Quoted names, NULLs, zeros, a domain, and arrays of other shapes loaded as written. The fork itself [misread those arrays](a-fork-flattens-an-array-of-regclass.md).

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`, and `sql/B-do-nothing-waits-for-a-writer-and-no-other`.
 
 **Cost.** A second probe for each skipped row; not measured. In a table without a key, it waits for `FOR UPDATE` too.
+
+**Tried afterwards.** Scripted interleavings against main, on PostgreSQL 18 and on a row host with 15, with inherited, own, partitioned and keyless tables; and six sessions inserting, updating and deleting four keys. No row was lost or doubled. Without a key it can now [deadlock](do-nothing-deadlocks-over-locked-rows-of-a-table-without-a-key.md).

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`.
 
 **Cost.** None.
+
+**Tried afterwards.** Deferred and `RESTRICT` keys, partitioned and keyless children, and two removers at once gave main's outcomes. Six sessions' load left no orphan and met no deadlock. A keyless child's uncommitted update makes it wait, where main refuses at once.

@@ -17,3 +17,5 @@ and detach looked for such gaps only in the work of a branch and its ancestors.
 **Test.** The script of this name in `test/bugs/operating`, which also has five kinds of branch that must not stop a detach.
 
 **Cost.** None.
+
+**Tried afterwards.** Twelve branches around a revert, a revert's revert and an exclusion. It stopped for all four that had rows which main lacked, one of them only since this fix. It also stopped for four that had none, having taken the revert or seen it undone, as it did before.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`.
 
 **Cost.** A further probe for each skipped row, at those levels.
+
+**Tried afterwards.** Duplicates within a statement, a `WITH` or a function, and an exclusion constraint, at both levels: no false `40001`. It held under six sessions' load too.

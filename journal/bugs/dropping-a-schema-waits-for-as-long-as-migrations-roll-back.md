@@ -13,3 +13,5 @@
 **Test.** The script of this name in `test/bugs/main`.
 
 **Cost.** Beside an open migration, the user's event triggers can fire more than twice for a `DROP`. All but the last are rolled back.
+
+**Tried afterwards.** Drops of schemas, types and functions beside related and unrelated open migrations that commit or roll back, also under `REPEATABLE READ` and with an event trigger. They waited only for related ones, left `lock_timeout` alone, and earlier forks read as before.

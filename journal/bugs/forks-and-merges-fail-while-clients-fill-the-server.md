@@ -17,3 +17,5 @@ A kept connection is still replaced once an hour, and after a restart of the ser
 **Test.** `test/bugs/core/D-forks-and-merges-fail-while-clients-fill-the-server`
 
 **Cost.** Up to five idle connections for each node, each pinged every five seconds.
+
+**Tried afterwards.** Three nodes, with the server full for over a minute: eleven forks and merges at once, a refresh, a revert and a merge of a new table all succeeded.

@@ -20,3 +20,5 @@
 
 **Why `make` stays open.** Let a fork write `x`, and main then write `y`. If `y` is built from `x`, the merge must leave `x` the newer. If `x` is built from `y`, it must leave `y` the newer. The two histories differ only in the text of the makefile, so any rule of times fails one.
 For a revert, let the merge have written `p` and then `q`, and main then `y`. These three makefiles need `y` < `q`, `p` < `q`, and `q` < `p` or `q` < `y`: `y` is built from `q`; `p` is built from `q`, and was stale before the merge; `q` is built from `p` and `y`. No order gives all three. Reversing the restored files' order would pass the open case by failing the second, so it was not built. The case that is expected to fail is `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make`.
+
+**Tried afterwards.** `git diff-files` was clean after a revert with a plain index, one of version 4, an untracked cache or an intent to add. With an `--assume-unchanged` entry it still needs a refresh; `git status` was right.

@@ -25,3 +25,5 @@ Sending every object in parts would shorten it, but changes the object's ETag.
 **Checked again.** The request types of the SDK, and S3's guide to conditional writes, have no condition beyond those above.
 
 **Test.** `test/bugs/operating/A-write-back-overwrites-a-tag-that-is-set-just-then`
+
+**Tried afterwards.** The tests of the moments that are fixed passed twenty times, and the case still shows the one that is not.
