@@ -10,4 +10,4 @@
 
 **Test.** The script of this name in `test/bugs/merges`. `TARGET=work` runs it in a branch.
 
-**Cost.** One more conflict, which ours cannot settle: drop the table in the target. The table is recognised by its OID, so by reading the drop can still be missed where the two sides number it differently, as when the source made it and an earlier merge landed it.
+**Cost.** One more conflict, which ours cannot settle: drop the table in the target. The first fix went by OIDs alone, and missed a table that the source had made and landed earlier. Such a one is recognised by its name. So it is missed if the target has renamed it too, and a new partition with a dropped table's name conflicts.

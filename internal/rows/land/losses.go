@@ -70,7 +70,12 @@ func (st *staging) checkMovedDrops(merged *schema.Catalog) {
 			if kept[part.Name] || holderOf(st.ours, oids) != nil {
 				continue
 			}
-			if now := holderOf(merged, oids); now != nil && now.Serial() != was.Serial() {
+			now := holderOf(merged, oids)
+			// What a merge has made on main has another OID there, so only its name can tell.
+			if named := merged.Table(part.Name); now == nil && named != nil && (named.Name == part.Name) != (was.Name == part.Name) {
+				now = named
+			}
+			if now != nil && now.Serial() != was.Serial() {
 				st.schemaConflict(was, "table "+part.Display(), "the source drops this table, and the target has attached or detached it", "", branch.Theirs)
 			}
 		}
