@@ -1,11 +1,11 @@
 # An export spells a regprocedure by main's names (open)
 
-**Showed.** After a fork, main swapped two functions' names. The fork's export loaded, and its `regprocedure` value named the other function. An index in a `regclass` and a row type in a `regtype` were written by main's later names too.
+**Showed.** After a fork, main swapped two functions' names. The fork's export loaded, and its `regprocedure` value named the other function. An index in a `regclass`, a row type in a `regtype`, a `regconfig` and a `regclass` in a composite type were written by main's later names too.
 
 **Found by.** Whoever fixed [the same for tables](an-export-spells-a-regclass-by-mains-names.md), by reading. The tester of the known issues made it happen.
 
 **Cause.** `COPY` prints these values from the real catalogs. A description has no signature in the form that `regprocedure` reads, and no OID of an index or a row type.
 
-**Not fixed.** No fix was tried. `regconfig` and the fields of a composite type were not tried.
+**Not fixed.** No fix was tried.
 
 **Test.** The script of this name in `test/bugs/operating`, marked as open.
