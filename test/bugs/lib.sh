@@ -6,10 +6,29 @@ short() { echo "$*"; exit 1; }
 expect() { [ "$2" = "$3" ] || short "$1: got '$2', want '$3'"; }
 cleanup() { :; } # a case that starts or mounts something else redefines this
 
+# The number of a process that has ended may soon be another's. So once a case is over, kill ends only what that case has started.
+export CASE_SHELL=$$
+_started_here() {
+  local pid=$1
+  jobs -pr | grep -qx "$pid" && return 0
+  while [ "${pid:-0}" -gt 1 ]; do
+    [ "$pid" = $$ ] || grep -qszx "CASE_SHELL=$$" "/proc/$pid/environ" && return 0
+    pid=$(awk '$1 == "PPid:" { print $2 }' "/proc/$pid/status" 2>/dev/null)
+  done
+  false
+}
+_spare_others() {
+  kill() {
+    local word kept=()
+    for word; do if [[ $1 = -CONT || ! $word =~ ^[0-9]+$ ]] || _started_here "$word"; then kept+=("$word"); fi; done
+    builtin kill "${kept[@]}" 2>/dev/null
+  }
+}
+
 WORKDIR=$(mktemp -d); chmod 755 "$WORKDIR"
 tine dev --dir "$WORKDIR/dev" ${DEV_FLAGS:-} >"$WORKDIR/dev.log" 2>&1 &
 DEV=$!
-trap 'cleanup; kill $DEV 2>/dev/null; wait $DEV; rm -rf --one-file-system "$WORKDIR"' EXIT
+trap '_spare_others; cleanup; kill $DEV 2>/dev/null; wait $DEV; rm -rf --one-file-system "$WORKDIR"' EXIT
 for _ in $(seq 480); do [ -s "$WORKDIR/dev/env" ] && break; sleep 0.25; done
 [ -s "$WORKDIR/dev/env" ] || { echo "tine dev did not become ready: $(tail -1 "$WORKDIR/dev.log")"; exit 2; }
 . "$WORKDIR/dev/env"
