@@ -17,7 +17,7 @@ const maxBases = 2
 // untangle gives a tangled plan the latest cuts that both sides have, if those are fit to be its bases.
 func (s *State) untangle(plan *branch.Merge) {
 	bases := s.latestShared(plan)
-	if bases == nil || plan.Since != nil && plan.Declined.Where(mayBeOfSince) != nil || s.bothOverruled(plan, bases) || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
+	if bases == nil || s.sinceMeetsGap(plan) || s.bothOverruled(plan, bases) || slices.ContainsFunc(bases, func(base branch.Instant) bool { return !s.lasts(plan, base.View) || !s.isExact(plan, base) }) {
 		return
 	}
 	plan.Agreed, plan.Base, plan.Tangled = bases, bases[0], false
@@ -41,6 +41,19 @@ func (s *State) findAlike(plan *branch.Merge) {
 
 // mayBeOfSince reports whether a gap may be an earlier Since's, which a later one treats in a way of its own.
 func mayBeOfSince(o branch.Omission) bool { return o.All || o.Over != nil }
+
+// sinceMeetsGap reports whether a plan's Since may hold what the target has left out. From a base
+// that lacks it too, that would look like the source's own change, and land.
+func (s *State) sinceMeetsGap(plan *branch.Merge) bool {
+	if plan.Since == nil {
+		return false
+	}
+	holds := s.receipts.memory(plan.Since.Cuts())
+	return slices.ContainsFunc(plan.Declined, func(gap branch.Gap) bool {
+		cut := holds(gap.To.Branch)
+		return mayBeOfSince(gap.Of) || cut != nil && (gap.From == nil || !gap.From.Covers(cut))
+	})
+}
 
 // sinceIsNews reports whether a plan's Since holds anything that the target has not received. If not, it moves no base.
 func sinceIsNews(plan *branch.Merge) bool {

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** None.
+
+**Tried afterwards.** Valid rows on both sides, with empty ranges, nulls and equal values under `<>`, were refreshed and merged with no false conflict.

@@ -6,10 +6,11 @@
 
 **Cause.** A change to a domain was refused only beside written rows. A new column gives every row a value, and writes none.
 
-**Fix.** It is refused too if the other side has added a column of that domain, or given one that type.
+**Fix.** It is refused too if the domain has gained a constraint, and the other side has added a column of it, or given one that type.
 
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** That refusal, even if the values would pass. Merge into main, which checks them.
 
-**Tried afterwards.** A new column of another type lands. As first written, it also refused a refresh in which main had changed only the domain's default.
+**Tried afterwards.** A new column of another type lands.
+It also refused a domain that had only lost a check or gained a default, which [is mended](a-refresh-is-refused-beside-a-looser-domain-or-a-renamed-column.md).

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** One more query for each that the source lacks.
+
+**Tried afterwards.** Nulls in another partition landed, as did refreshes of forks that had added a column, or renamed or dropped that one.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`.
 
 **Cost.** Main's change of a type waits for a mirror that is bringing new tables. Such a fork cannot land while its host is stalled behind that change. A mirror that is already wrong is not mended.
+
+**Tried afterwards.** With two row hosts, forks with new tables were merged across hosts and into main just after a rename, beside an open migration of a type, and beside a fork's open transaction. Nine more were merged while main altered a table and a type 25 times. All landed. No host was stopped.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** Those conditions are now evaluated. If one calls your function, the merge into a branch is refused.
+
+**Tried afterwards.** Rows from before a `NOT VALID` check still landed with it, in refreshes and between branches. The guard for passed names refused a valid refresh, which [is mended](a-refresh-is-refused-beside-a-looser-domain-or-a-renamed-column.md).

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`, which tries all three.
 
 **Cost.** One scan of the view for each such index. If the index calls a function that a merge between branches cannot run, and the sides' rows differ, the merge is refused, as it is for a table.
+
+**Tried afterwards.** A concurrent refresh with a duplicate was a conflict, and landed beside a partial index that allows it. Renames of the view, its columns and an index on a function were not refused, nor was the filling of an empty view, or a merge between siblings and its revert. Row hosts were not tried.

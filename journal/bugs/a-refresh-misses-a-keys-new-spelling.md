@@ -17,3 +17,4 @@ A revert in a branch left the new spelling. The same went for `1.0` and `1.00`, 
 `--combine` does not join the target's new spelling with the source's edit of another column: that is a conflict.
 
 **Tried afterwards.** A refresh and its revert with a numeric key, and keys of a domain, an enum, `char` and a collation, held.
+A key of a `NOT NULL` domain, an enum, a composite type, an array, a number and `citext` was deleted, changed and respelled, then refreshed and reverted. A respelled parent cascaded beside a fork's new child. All held.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** Such a refresh reads both tables.
+
+**Tried afterwards.** Rewrites that keep the parents landed beside a fork's `NOT VALID` key, its new child table, and a `citext` key.

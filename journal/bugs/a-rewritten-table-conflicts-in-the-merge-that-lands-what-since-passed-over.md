@@ -12,3 +12,5 @@
 **Test.** The script of this name in `test/bugs/merges`. The web itself was not replayed.
 
 **Cost.** None.
+
+**Tried afterwards.** Whether main or the child had rewritten the table, each row landed once, also when the fork and the prepared branch were merged into main afterwards.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/operating`. It shows the wrong rows. The panic was traced by reading, and has no test.
 
 **Cost.** None.
+
+**Tried afterwards.** A fork that changed a table or function with a shared OID still had wrong catalogs, which [is mended](a-forks-functions-vanish-from-its-catalogs-in-a-database-that-was-once-upgraded.md).

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/operating`.
 
 **Cost.** None that was measured.
+
+**Tried afterwards.** In a database that was upgraded before it was attached, main replaced fifty functions, two with an index's OID. A refreshed fork ran all the new ones.

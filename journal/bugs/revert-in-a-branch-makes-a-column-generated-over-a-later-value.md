@@ -17,3 +17,4 @@
 **Cost.** That revert reads the table. If the expression calls your function, which a merge into a branch cannot run, any later write is a conflict. No choice settles it: leave the table out.
 
 **Tried afterwards.** Later rows that agree with expressions of rounded and padded types, and merges between siblings of which one dropped the expression, met no false conflict.
+The revert landed over later rows that agree with a rounded number and a `varchar`, nulls included.

@@ -13,3 +13,5 @@
 **What failed.** At first such a fork could not land once it had taken main. Its stored changes named what was dropped by number alone, so it kept the function twice.
 
 **Cost.** To a fork from before, main seems to have dropped that function and made it again. So the fork's own change to it is a conflict. Stray functions that a merge has made stay.
+
+**Tried afterwards.** Fifty functions, some with a relation's or type's OID, were replaced, renamed, merged, refreshed and reverted, and gave the right answers. The drop of such a relation was a false conflict, which [is mended](a-forks-functions-vanish-from-its-catalogs-in-a-database-that-was-once-upgraded.md). Row hosts and forks from before the fix were not tried.

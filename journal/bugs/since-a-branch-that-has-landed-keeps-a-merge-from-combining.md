@@ -14,3 +14,5 @@
 Comparing both results might do, but what is recorded of a change that was joined alone assumes one base. That was not tried. `D-since-keeps-a-winner-that-has-taken-main-from-combining` is marked as open.
 
 **Cost.** None.
+
+**Tried afterwards.** The join was right after the prepared branch had landed whole, or been reverted. After an exclusion it landed the excluded value, which [is mended](since-and-combine-land-a-change-that-main-has-excluded.md).

@@ -112,9 +112,23 @@ func withDomainDefaults(table *schema.Table, catalog *schema.Catalog) *schema.Ta
 
 // Unchecked reports whether rows that were written under one catalog may break the domains that the table has under another.
 func Unchecked(table *schema.Table, written, now *schema.Catalog) bool {
+	return usesDomain(table, written, now, func(_, _ *schema.Domain) bool { return true })
+}
+
+// Tightened is like Unchecked, but counts only a domain that has gained a constraint.
+func Tightened(table *schema.Table, written, now *schema.Catalog) bool {
+	return usesDomain(table, written, now, func(was, is *schema.Domain) bool {
+		return was == nil || is == nil || is.NotNull && !was.NotNull || slices.ContainsFunc(is.Checks, func(check schema.Check) bool {
+			return !slices.ContainsFunc(was.Checks, func(had schema.Check) bool { return had.Definition == check.Definition })
+		})
+	})
+}
+
+// usesDomain reports whether a table has a column of a domain that has changed in a way that counts.
+func usesDomain(table *schema.Table, written, now *schema.Catalog, counts func(was, is *schema.Domain) bool) bool {
 	return slices.ContainsFunc(now.Types, func(t *schema.Type) bool {
 		was := schema.Counterpart(written.Types, t)
-		return t.Kind == "d" && was != nil && was.Name == t.Name && was.Definition != t.Definition &&
+		return t.Kind == "d" && was != nil && was.Name == t.Name && was.Definition != t.Definition && counts(was.Domain, t.Domain) &&
 			slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return slices.Contains(mentions(declared(&c)), t.Name) })
 	})
 }

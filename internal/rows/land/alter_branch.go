@@ -132,7 +132,7 @@ func (st *staging) checkDomains(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if st.altering() && (ddl.Unchecked(columnsBeyond(table, st.found), st.ours, st.theirs) || ddl.Unchecked(columnsBeyond(table, st.ours), st.found, st.theirs)) {
+		if st.altering() && (ddl.Tightened(columnsBeyond(table, st.found), st.ours, st.theirs) || ddl.Tightened(columnsBeyond(table, st.ours), st.found, st.theirs)) {
 			return branch.ErrUnsupported.Withf("one branch has changed a domain, and the other has given %s a column of it; merge into main, or leave the table out", table.Display())
 		}
 	}

@@ -148,15 +148,15 @@ func (st *staging) alterMain(ctx context.Context, m *ddl.Merge, merged *schema.C
 }
 
 // listed returns the merge's diff as checkInventory takes it, with what it makes again.
-func (st *staging) listed(m *ddl.Merge) map[uint32][]branch.Change {
-	changes := map[uint32][]branch.Change{}
+func (st *staging) listed(m *ddl.Merge) map[int64][]branch.Change {
+	changes := map[int64][]branch.Change{}
 	for _, c := range m.Changes {
 		if c.Table == "" {
 			changes[0] = append(changes[0], c)
 		}
 	}
 	for _, theirs := range st.found.Tables {
-		ours, own := schema.Counterpart(m.Ours.Tables, theirs), changes[theirs.OID]
+		ours, own := schema.Counterpart(m.Ours.Tables, theirs), changes[int64(theirs.OID)]
 		for _, c := range m.Changes {
 			if ours != nil && c.Table == ours.Display() {
 				own = append(own, c)
@@ -168,7 +168,7 @@ func (st *staging) listed(m *ddl.Merge) map[uint32][]branch.Change {
 		for _, id := range st.remade[theirs.Serial()] {
 			own = append(own, branch.Change{Op: branch.Modified, Key: "column " + theirs.ColumnByID(id).Name})
 		}
-		changes[theirs.OID] = own
+		changes[int64(theirs.OID)] = own
 	}
 	return changes
 }

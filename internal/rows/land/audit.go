@@ -17,10 +17,10 @@ import (
 
 // A fact is an object, or something that one has.
 type fact struct {
-	Holder     uint32 // the object's OID
+	Holder     int64 // the object's OID. After pg_upgrade several can have one, so all but a relation have their catalog's in the upper half.
 	Kind, Name string
-	ID         uint32 // the OID of a part or of a file. For an object, that of the table which it belongs to.
-	Column     int    // the number of the one that it is about
+	ID         int64 // the OID of a part or of a file. For an object, that of the table which it belongs to.
+	Column     int   // the number of the one that it is about
 }
 
 func (f fact) isObject() bool {
@@ -31,7 +31,7 @@ func (f fact) isObject() bool {
 type inventory struct {
 	facts   []fact
 	known   map[fact]bool // under each of their identities
-	objects map[uint32]fact
+	objects map[int64]fact
 	columns map[fact]string
 }
 
@@ -55,7 +55,7 @@ func (f fact) column() fact { return fact{Holder: f.Holder, Kind: "column", Colu
 func (st *staging) takeInventory(ctx context.Context) (*inventory, error) {
 	result, _ := st.conn.Query(ctx, script("audit"))
 	facts, err := pgx.CollectRows(result, pgx.RowToStructByPos[fact])
-	in := &inventory{facts, map[fact]bool{}, map[uint32]fact{}, map[fact]string{}}
+	in := &inventory{facts, map[fact]bool{}, map[int64]fact{}, map[fact]string{}}
 	for _, f := range facts {
 		for _, identity := range f.identities() {
 			in.known[identity] = true
@@ -72,20 +72,20 @@ func (st *staging) takeInventory(ctx context.Context) (*inventory, error) {
 // An audit holds two inventories against a diff.
 type audit struct {
 	before, after *inventory
-	changes       map[uint32][]branch.Change // by the OID of their table, and under zero those to whole objects
+	changes       map[int64][]branch.Change // by the OID of their table, and under zero those to whole objects
 }
 
 // refilled stands in a diff for the rows of a table that lands whole.
 const refilled = "all rows"
 
 // checkInventory reports what main has lost since before, and changes do not list.
-func (st *staging) checkInventory(ctx context.Context, before *inventory, changes map[uint32][]branch.Change) error {
+func (st *staging) checkInventory(ctx context.Context, before *inventory, changes map[int64][]branch.Change) error {
 	after, err := st.takeInventory(ctx)
 	if err != nil {
 		return err
 	}
 	// What the merge has not locked as DDL does, someone else has changed.
-	locked, err := ask.All[uint32](ctx, st.conn, `SELECT DISTINCT coalesce(relation, objid) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype IN ('relation', 'object')
+	locked, err := ask.All[int64](ctx, st.conn, `SELECT DISTINCT coalesce(relation::int8, (classid::int8 << 32) + objid::int8) FROM pg_locks WHERE pid = pg_backend_pid() AND locktype IN ('relation', 'object')
 		AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')`)
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (a audit) explains(f fact) bool {
 
 // replaces reports whether the diff drops or redefines an object, or a table of which it is a partition.
 func (a audit) replaces(o fact) bool {
-	table := uint32(0)
+	table := int64(0)
 	if o.Kind == "partition" {
 		if a.replaces(a.before.objects[o.ID]) {
 			return true

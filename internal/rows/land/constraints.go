@@ -121,14 +121,16 @@ func checks(table *schema.Table) (conditions []checkQuery, details []string) {
 }
 
 // enforced returns the conditions that the source has held the landing's rows to. One that is NOT VALID counts
-// as valid only if it is older than those. None counts if a column's name has passed to another.
+// as valid only if it is older than those. None counts that may name a column whose name has passed to another.
 func (l *landing) enforced() (all []checkQuery) {
-	if slices.ContainsFunc(l.Shared, func(c *schema.Column) bool { return l.source[c].Name != c.Name && l.Ours.Column(c.Name) != nil }) {
-		return nil
-	}
 	own, _ := checks(l.Ours.Table)
 	older, _ := checks(cmp.Or(l.Base.Table, &schema.Table{}))
 	for _, condition := range own {
+		if slices.ContainsFunc(l.Shared, func(c *schema.Column) bool {
+			return l.source[c].Name != c.Name && l.Ours.Column(c.Name) != nil && strings.Contains(condition.Scope+condition.Expression, strings.ReplaceAll(c.Name, `"`, `""`))
+		}) {
+			continue
+		}
 		all = append(all, condition)
 		if !condition.unproven || slices.Contains(older, condition) {
 			condition.unproven = !condition.unproven

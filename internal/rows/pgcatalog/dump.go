@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -25,6 +26,7 @@ type dump struct {
 
 type object struct {
 	OID      uint32
+	Class    uint32 // its catalog's
 	Catalog  string
 	Identity string // qualified, and quoted where needed
 	Schema   string // of a relation, function or type
@@ -99,20 +101,34 @@ func (c *Catalogs) takeDump(ctx context.Context, conn *pgx.Conn, objects []objec
 	return d, nil
 }
 
-// attribute lists the dump's objects as its members, and ends each row with its owner.
+// attribute lists the dump's objects as its members, and ends each row with its owner. After pg_upgrade, objects
+// in different catalogs can have one OID. So each fact comes with its object's catalog, whose place the owner takes.
 func (d *dump) attribute(tables []table) {
+	type address struct{ catalog, oid string }
 	members := &pgconn.Result{FieldDescriptions: []pgconn.FieldDescription{{Name: "object", DataTypeOID: pgtype.OIDOID}, {Name: "identity"}}}
-	owners := map[string][]byte{}
+	owners := map[address][]byte{{"pg_namespace", "0"}: []byte(nobody), {"pg_class", "0"}: []byte(nobody)}
 	for _, o := range d.objects {
-		oid := fmt.Sprint(o.OID)
-		owners[oid], members.Rows = []byte(o.owner()), append(members.Rows, [][]byte{[]byte(oid), []byte(o.key())})
+		oid, owner := fmt.Sprint(o.OID), []byte(o.owner())
+		owners[address{o.Catalog, oid}], owners[address{fmt.Sprint(o.Class), oid}] = owner, owner
+		members.Rows = append(members.Rows, [][]byte{[]byte(oid), []byte(o.key()), owner})
 	}
-	owners["0"], d.tables["members"] = []byte(nobody), members
-	for _, t := range withFacts(tables) {
+	d.tables["members"] = members
+	facts := d.tables["facts"]
+	if last := fieldOf(facts, "catalog"); last >= 0 {
+		facts.FieldDescriptions = facts.FieldDescriptions[:last]
+		for _, row := range facts.Rows {
+			row[last] = owners[address{string(row[last]), string(row[0])}]
+		}
+	}
+	for _, t := range tables {
 		result := d.tables[t.Name]
-		key := fieldOf(result, t.Key)
+		key, class := fieldOf(result, t.Key), fieldOf(result, t.Class)
 		for i, row := range result.Rows {
-			result.Rows[i] = append(slices.Clip(row), owners[string(row[key])])
+			catalog := cmp.Or(t.partOf, t.Name)
+			if t.Class != "" {
+				catalog = string(row[class])
+			}
+			result.Rows[i] = append(slices.Clip(row), owners[address{catalog, string(row[key])}])
 		}
 	}
 }

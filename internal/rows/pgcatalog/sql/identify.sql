@@ -1,4 +1,4 @@
-SELECT o.oid, o.catalog::regclass::text, identity, coalesce(nspname, ''), coalesce(relname, proname, typname, ''),
+SELECT o.oid, o.catalog::oid, o.catalog::regclass::text, identity, coalesce(nspname, ''), coalesce(relname, proname, typname, ''),
     o.catalog = 'pg_extension'::regclass OR NOT tine.in_extension(o.catalog, o.oid) AND coalesce(
         relkind = 'f', lanname NOT IN ('sql', 'plpgsql'), typtype IN ('b', 'r', 'm') AND typelem = 0, false),
     coalesce(owner.name, ARRAY['', ''])
