@@ -3,6 +3,7 @@ package rowstore
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -169,6 +170,35 @@ type shipment struct {
 	Fields       []string
 	Branch       int64
 	Since, Until branch.Snapshot
+	byName       []string // the OIDs, at home, of the relations that each server numbers for itself
+}
+
+// Value is SQL for what is sent of a field. A regclass holds the OID that the branch's schema gives its relation, on
+// any server. So it goes as that number: its text would name whatever the home happens to have under it.
+func (s shipment) Value(field string) string {
+	for _, c := range s.Table.Columns {
+		if c.Field == field && isRegclass(c) {
+			return fmt.Sprintf("CASE WHEN ARRAY[v.%[1]s]::oid[] && '{%[2]s}' THEN v.%[1]s::text ELSE v.%[1]s::oid%[3]s::text END",
+				field, strings.Join(s.byName, ","), strings.TrimPrefix(c.Stored, "regclass"))
+		}
+	}
+	return "v." + field
+}
+
+func isRegclass(c schema.Column) bool { return strings.TrimSuffix(c.Stored, "[]") == "regclass" }
+
+// extensionRelations returns the OIDs that extensions' relations have at home, which a host's copy of main's rows may hold.
+// It leaves out those that mean another relation to the branch.
+func (m *mirroring) extensionRelations(ctx context.Context) ([]string, error) {
+	catalog, err := m.home.catalogAt(ctx, lineage.Of(m.view, m.cut))
+	if err != nil {
+		return nil, err
+	}
+	described := []uint32{}
+	for _, relation := range catalog.Numbered("regclass") {
+		described = append(described, relation.OID)
+	}
+	return ask.All[string](ctx, m.home.exports, `SELECT objid::text FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND objid <> ALL ($1)`, described)
 }
 
 // Replaces reports whether the mirror may have versions of the keys that arrive.
@@ -189,6 +219,11 @@ func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
 		return err
 	}
 	s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields, field) })
+	if slices.ContainsFunc(s.Table.Columns, isRegclass) {
+		if s.byName, err = m.extensionRelations(ctx); err != nil {
+			return err
+		}
+	}
 	receive := render("receive versions", s)
 	out := &chunks{send: func(rows *bytes.Buffer) error {
 		_, err := m.tx.Conn().PgConn().CopyFrom(ctx, rows, receive)

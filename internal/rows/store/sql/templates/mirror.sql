@@ -4,7 +4,7 @@
      pruned the very version whose end the mirror has yet to hear of, but never its successor. */}}
 {{define "ship versions"}}
 COPY (
-    SELECT {{.Into}}, tine.end_in(tine_to, '{{.Until}}') {{range .Fields}}, v.{{.}}{{end}} FROM
+    SELECT {{.Into}}, tine.end_in(tine_to, '{{.Until}}') {{range .Fields}}, {{$.Value .}}{{end}} FROM
     {{- if .Replaces}} (SELECT DISTINCT {{range $i, $c := .Table.KeyColumns}}{{if $i}}, {{end}}{{.Field}}{{end}} FROM {{template "written between" .}}) changed,
     LATERAL (
         SELECT * FROM {{.Table.Versions}} v
