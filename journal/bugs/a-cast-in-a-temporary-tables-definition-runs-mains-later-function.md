@@ -15,3 +15,6 @@ Defaults and `CHECK`s hold the usual one. The unwritten cast of a default or gen
 Now a column of a built-in type gets it only if its own cast is yours. Other operands of unknown type still do.
 
 **Not covered.** PostgreSQL keeps an index's expression and a partition key once it has prepared them. So these may run a function that main replaces while the table exists. Nor is the cast of `ALTER COLUMN … TYPE` or `SET DEFAULT` checked unless it is written.
+
+**Tried afterwards.** Main replaced a cast's function, and none of 14 temporary definitions ran the later one. They had domains, arrays, unwritten casts, and a table made again with another type, in one message or in a block. Those that cast an `int` were accepted, except inside a routine.
+[An upsert on such an index](an-upsert-misses-a-temporary-tables-index-on-your-operator-and-cast.md) is open.

@@ -9,8 +9,11 @@ The revert was a conflict that no choice settled, and its advice, to give the co
 
 **Fix.** It stays a conflict, since the earlier code brought values back under swapped labels without a word. In a revert, ours now settles it, and the values come back by their text.
 
-**Not covered.** As before, a revert is refused if a value's label no longer exists. Give the label its old name for the time of the revert (not tried).
+**Not covered.** As before, a revert is refused if a value's label no longer exists. Give the label its old name for the time of the revert.
 
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** None.
+
+**Tried afterwards.** Nine reverts on main, with an enum as a key, in an array and under a domain, left the same rows as the code from before the fixes to merges. Theirs changes nothing. Giving a label its old name did let the revert land.
+[A composite type with more or fewer attributes](a-dropped-table-cannot-come-back-once-its-composite-type-has-grown.md) is open.

@@ -15,3 +15,5 @@
 **Not covered.** The functions of a temporary view or trigger keep to the temporary tables that there were when it was made.
 
 **Tried afterwards.** A tester found that a function which drops the temporary table and then reads the real one now fails with `42P01`. Its names are settled when its statement begins. The fix stays, since it ended a write to the wrong table. `test/bugs/sql/D-a-function-that-drops-a-temporary-table-cannot-read-the-one-that-it-hid` is open.
+
+**Tried again.** Views' helpers, their own helpers and deferrable triggers found the temporary table as in PostgreSQL. [A helper that builds its query](a-views-helper-that-builds-its-query-reads-the-wrong-table.md) did not, and [a temporary view](a-temporary-view-fails-once-a-table-that-hid-another-is-dropped.md) now fails once the table is dropped. Both are open.

@@ -20,3 +20,6 @@ A path that only moves `pg_temp` or `pg_catalog` counts as the session's, and `p
 **Tried afterwards.** A tester found that the first fix broke two things, which are mended. A view with any helper had its own copy, and so another row type. And a trigger that `SET CONSTRAINTS` deferred ran under the function's path.
 Their cases are `D-a-function-that-sets-search-path-cannot-use-a-views-row` and `B-a-trigger-that-set-constraints-defers-keeps-a-functions-search-path`.
 Giving every `DEFERRABLE` trigger the session's path was tried next, and failed `B-a-deferrable-trigger-that-fires-at-once-misses-a-functions-search-path`.
+
+**Tried again.** The mends were compared with PostgreSQL for deferrable triggers and 13 views, and a row host gave the same answers as main's server. Triggers held with quoted and missing schemas, definers, savepoints, partitions and `MERGE`.
+Three gaps are open, all older than the fix: [a trigger that fires under a third path](a-deferred-trigger-misses-the-search-path-under-which-it-fires.md), [a view's helper that builds its query](a-views-helper-that-builds-its-query-reads-the-wrong-table.md), and [an overload](a-views-helper-misses-an-overload-on-a-functions-search-path.md).

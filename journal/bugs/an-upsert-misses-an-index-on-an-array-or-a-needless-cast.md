@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/sql`. Other lengths and other elements were still refused, as by PostgreSQL.
 
 **Cost.** None.
+
+**Tried afterwards.** Some 300 pairs of index and clause were compared with PostgreSQL, over lengths, precisions, intervals and arrays. Two kinds differed, and are open: [`numeric(10)` is missed](an-upsert-misses-an-index-on-a-numeric-with-no-scale.md), and [a cast that drops a length is accepted](an-upsert-takes-a-cast-that-drops-a-length-for-the-column.md).

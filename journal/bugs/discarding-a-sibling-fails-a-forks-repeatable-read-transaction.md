@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`.
 
 **Cost.** None.
+
+**Tried afterwards.** Three siblings with 25 tables, enums, functions and views each were discarded, and a fourth renamed a schema of its own. A `SERIALIZABLE` transaction went on firing triggers and committed, and on a row host so did a `REPEATABLE READ` one. On main's server, the code from before failed at both levels.
