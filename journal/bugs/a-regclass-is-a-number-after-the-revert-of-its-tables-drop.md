@@ -6,6 +6,6 @@
 
 **Cause.** The revert makes the table again under another OID. The row is in neither merge, so nothing looks at it.
 
-**Not fixed.** No fix was tried.
+**Not fixed.** Two ways were weighed, and neither was built. `aliasRules` sees only the rows that land, so it cannot find this one. A conflict over any row that holds the old OID would keep a dropped table's data from coming back, for the sake of a reference. Rewriting such rows needs a scan of every table with such a column, and writes that the merge never made, to keys among others.
 
 **Test.** The script of this name in `test/bugs/merges`, marked as open.

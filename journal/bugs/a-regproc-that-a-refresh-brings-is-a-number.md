@@ -10,7 +10,7 @@
 
 **Wrong guess.** That it turned on what the query named. The first script passed because main had also made a schema, after which the catalogs are copied whole.
 
-**Not covered.** By reading: a function that main has renamed, whose OID the earlier copy has under the old name.
+**Not covered.** A function that the fork made and landed keeps its hash in the fork's copy. A row of main's that names it reads as a number there, until the catalogs are next copied whole.
 
 **Test.** The script of this name in `test/bugs/merges`.
 

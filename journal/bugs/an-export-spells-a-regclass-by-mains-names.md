@@ -8,7 +8,7 @@
 
 **Fix.** The export spells relations, types, functions and schemas from the branch's description, in arrays too. It is refused if a value has an OID that only the branch's catalogs know, such as its own function's.
 
-**Not covered.** These still go by main's present names: `regprocedure`, `regconfig` and the others, an index or a row type, a field of a composite type, and an array that has several dimensions or does not begin at 1.
+**Not covered.** These still go by main's present names: `regconfig` and the others, an index or a row type, a field of a composite type, and an array that has several dimensions or does not begin at 1.
 
 **Test.** The script of this name in `test/bugs/operating`.
 

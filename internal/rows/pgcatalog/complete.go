@@ -24,7 +24,11 @@ func (c *Catalogs) complete(ctx context.Context, d *dump, main *pgx.Conn, users 
 	}
 	compiled := slices.DeleteFunc(slices.Clone(mains), func(o object) bool { return !o.Compiled || !d.uses(users, o) })
 	d.omit(compiled, c.tables)
-	if err := d.renumber(ctx, main, users, mains, nil); err != nil {
+	kept, err := c.keptFunctions(ctx, d, main, users)
+	if err != nil {
+		return err
+	}
+	if err := d.renumber(ctx, main, users, mains, kept, nil); err != nil {
 		return err
 	}
 	d.populate(users)

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -33,6 +34,8 @@ type object struct {
 	Name     string
 	Compiled bool     // a description does not hold all of it: it is a function in C, an aggregate, an extension or the like
 	Owner    []string // the schema and name of the described object that it is a part of; empty if there is none
+
+	Arguments string // of a function, as in its description
 }
 
 func (o object) owner() owner { return ownerOf(schema.Name{Schema: o.Owner[0], Name: o.Owner[1]}) }
@@ -134,9 +137,9 @@ func (d *dump) attribute(tables []table) {
 }
 
 // renumber gives the objects of a scratch database OIDs that last. A type gets the one that it has in results,
-// and a relation the one in the user's schema. What uncopied catalogs may refer to gets main's, and anything else
+// a relation the one in the user's schema, and a function the one in kept. What uncopied catalogs may refer to gets main's, and anything else
 // the one that it was given before, or else a hash of its name.
-func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog, mains []object, given *numbering) error {
+func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catalog, mains []object, kept map[signature]uint32, given *numbering) error {
 	numbers, err := d.realTypes(ctx, main, users)
 	if err != nil {
 		return err
@@ -151,13 +154,23 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 			shared[o.key()] = o.OID
 		}
 	}
+	holders := map[uint32]schema.Name{}
+	for function, oid := range kept {
+		holders[oid] = function.name
+	}
 	slices.SortFunc(d.objects, func(a, b object) int { return strings.Compare(a.Identity, b.Identity) })
 	for _, o := range d.objects {
+		free := func(oid uint32) bool { // and not that of a function which once had this name, or has it on main
+			holder, held := holders[oid]
+			return oid != 0 && (o.Catalog != "pg_proc" || !held || holder == o.name())
+		}
 		if oid := relations[o.name()]; oid != 0 && o.Catalog == "pg_class" {
 			numbers[o.OID] = oid
-		} else if oid := shared[o.key()]; oid != 0 {
+		} else if oid := kept[signature{o.name(), o.Arguments}]; oid != 0 && o.Catalog == "pg_proc" && (given.has(oid) || !free(given.of(o.key()))) {
+			numbers[o.OID] = oid // but an earlier copy's other number stands, since its triggers refer to that
+		} else if oid := shared[o.key()]; free(oid) {
 			numbers[o.OID] = oid
-		} else if oid := given.of(o.key()); oid != 0 && (o.Catalog != "pg_type" || numbers[o.OID] == 0 || !described(users, o)) {
+		} else if oid := given.of(o.key()); free(oid) && (o.Catalog != "pg_type" || numbers[o.OID] == 0 || !described(users, o)) {
 			numbers[o.OID] = oid
 		}
 		for hash := crc32.ChecksumIEEE([]byte(o.key())); numbers[o.OID] == 0; hash++ {
@@ -176,6 +189,35 @@ func (d *dump) renumber(ctx context.Context, main *pgx.Conn, users *schema.Catal
 		}
 	}
 	return nil
+}
+
+type signature struct {
+	name      schema.Name
+	arguments string
+}
+
+// keptFunctions returns the OIDs of a branch's functions that main still has, whatever either now calls them.
+// A regproc in a row holds these. A row host numbers its functions itself, so it has none.
+func (c *Catalogs) keptFunctions(ctx context.Context, d *dump, main *pgx.Conn, users *schema.Catalog) (map[signature]uint32, error) {
+	signatures, kept := map[uint32]signature{}, map[signature]uint32{}
+	for _, f := range users.Functions {
+		if f.Interpreted() {
+			signatures[f.OID] = signature{f.Name, f.Arguments}
+		}
+	}
+	if c.store.Host() != branch.MainHost || !slices.ContainsFunc(d.objects, func(o object) bool { return o.Catalog == "pg_proc" }) {
+		return nil, nil
+	}
+	var described, oid uint32 // which differ after pg_upgrade
+	result, _ := main.Query(ctx, `SELECT (description ->> 'oid')::oid, object::oid FROM tine.objects
+		WHERE to_xid = '9223372036854775807' AND kind = 'function' AND object > 0 AND description ->> 'language' IN ('sql', 'plpgsql')`)
+	_, err := pgx.ForEachRow(result, []any{&described, &oid}, func() error {
+		if function, found := signatures[described]; found {
+			kept[function] = oid
+		}
+		return nil
+	})
+	return kept, err
 }
 
 // described reports whether a type is one of the user's enums, domains or composite types, or an array of one.

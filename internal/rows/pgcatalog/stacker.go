@@ -152,7 +152,11 @@ func (k *stacker) dumpPieces(ctx context.Context, earlier *stack, catalog *schem
 		if err != nil {
 			return err
 		}
-		return d.renumber(ctx, main.Conn(), catalog, mains, given)
+		kept, err := k.keptFunctions(ctx, d, main.Conn(), catalog)
+		if err != nil {
+			return err
+		}
+		return d.renumber(ctx, main.Conn(), catalog, mains, kept, given)
 	})
 	if err != nil {
 		return nil, err

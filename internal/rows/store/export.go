@@ -187,6 +187,12 @@ func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table l
 	return err
 }
 
+// procedureName is SQL for the signature of a function that main still has, given names by the OIDs in descriptions.
+// Those are not the real ones after pg_upgrade, or on a row host.
+const procedureName = `(SELECT (%s::jsonb ->> (o.description ->> 'oid')) || '(' || oidvectortypes(p.proargtypes) || ')'
+	FROM pg_catalog.pg_proc p JOIN tine.objects o ON o.to_xid = '9223372036854775807' AND o.kind = 'function' AND o.object = p.oid::int8
+	WHERE p.oid = %s::oid AND o.description ->> 'name' = p.proname)`
+
 // spelled is SQL for a column's value. PostgreSQL would print a regclass, or the like, by main's present names and not the branch's.
 func spelled(catalog *schema.Catalog, column *schema.Column) string {
 	value, names := schema.Quote(column.Name), map[uint32]string{}
@@ -194,7 +200,7 @@ func spelled(catalog *schema.Catalog, column *schema.Column) string {
 	for _, object := range catalog.Numbered(kind) {
 		names[object.OID] = strings.TrimPrefix(object.SQL(), `"".`) // a schema is in none
 	}
-	if len(names) == 0 || kind == "regprocedure" { // no description has a signature in the form that this reads
+	if len(names) == 0 {
 		return value
 	}
 	byOID, _ := json.Marshal(names)
@@ -205,10 +211,14 @@ func spelled(catalog *schema.Catalog, column *schema.Column) string {
 		}
 	}
 	spell := func(one string) string {
-		return fmt.Sprintf("CASE %s::oid WHEN 0 THEN '-'%s ELSE coalesce(%s::jsonb ->> %[1]s::oid::text, %[1]s::text) END", one, &byHome, schema.Literal(string(byOID)))
+		name := fmt.Sprintf("(%s::jsonb ->> %s::oid::text)", schema.Literal(string(byOID)), one)
+		if kind == "regprocedure" { // no description has the arguments in the form that this reads, but a function's never change
+			name = fmt.Sprintf(procedureName, schema.Literal(string(byOID)), one)
+		}
+		return fmt.Sprintf("CASE %s::oid WHEN 0 THEN '-'%s ELSE coalesce(%s, %[1]s::text) END", one, &byHome, name)
 	}
 	if !isArray {
-		return spell(value)
+		return spell("t." + value)
 	}
 	return fmt.Sprintf("CASE WHEN array_ndims(%s) = 1 AND array_lower(%[1]s, 1) = 1 THEN ARRAY(SELECT %s FROM unnest(t.%[1]s) tine_element) ELSE %[1]s::text[] END",
 		value, spell("tine_element"))

@@ -1,7 +1,7 @@
 SELECT o.oid, o.catalog::oid, o.catalog::regclass::text, identity, coalesce(nspname, ''), coalesce(relname, proname, typname, ''),
     o.catalog = 'pg_extension'::regclass OR NOT tine.in_extension(o.catalog, o.oid) AND coalesce(
         relkind = 'f', lanname NOT IN ('sql', 'plpgsql'), typtype IN ('b', 'r', 'm') AND typelem = 0, false),
-    coalesce(owner.name, ARRAY['', ''])
+    coalesce(owner.name, ARRAY['', '']), coalesce(pg_get_function_identity_arguments(p.oid), '')
 FROM (
     ({{template "objects.sql" .Schemas}})
     UNION SELECT tableoid, oid FROM pg_extension WHERE oid >= 16384
