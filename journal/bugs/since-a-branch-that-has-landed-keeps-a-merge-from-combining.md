@@ -8,7 +8,7 @@
 
 **Fix.** Such a merge gets the bases of a plain one, unless its target has a gap that an earlier `--since` may have made. All five land when replayed.
 
-**Test.** The script of this name in `test/bugs/merges`, and the model of `TestRandomTrees`.
+**Test.** The script of this name in `test/bugs/merges`. `TestRandomTrees` never makes such a merge.
 
 **Still open.** If `--since` does leave something out, the true base is a merge of that cut and the shared one, which no branch ever held. Joining from either alone would land what was left out, or miss an undoing.
 Comparing both results might do, but what is recorded of a change that was joined alone assumes one base. That was not tried. `D-since-keeps-a-winner-that-has-taken-main-from-combining` is marked as open.

@@ -4,7 +4,7 @@
 
 **Found by.** The tester of that fix.
 
-**Cause.** Main had received all of the prepared branch, so `--since` was taken to leave nothing out, and the join started from main's shared cut. That cut lacks the excluded value, which then looked like the winner's own change. The model of random trees accepts either outcome after a gap, so it could not notice.
+**Cause.** Main had received all of the prepared branch, so `--since` was taken to leave nothing out, and the join started from main's shared cut. That cut lacks the excluded value, which then looked like the winner's own change. The test of random trees never makes such a merge, so it could not notice.
 
 **Fix.** A `--since` does without a shared cut if it may hold any write in a gap of the target's.
 

@@ -129,8 +129,7 @@ func (m merging) laterBases() (bases []*state) {
 			bases = append(bases, s)
 		}
 	}
-	leavesOut := slices.ContainsFunc(slices.Collect(maps.Keys(m.since.holds)), func(s *state) bool { return !m.theirs.holds[s] })
-	if leavesOut || m.cautious || len(bases) > 2 || m.doubts(bases, false) || m.ours.overrules(bases) && m.theirs.overrules(bases) {
+	if m.sinceLeavesOut() || m.cautious || len(bases) > 2 || m.doubts(bases, false) || m.ours.overrules(bases) && m.theirs.overrules(bases) {
 		return nil
 	}
 	for _, base := range bases {
@@ -149,6 +148,12 @@ func (m merging) laterBases() (bases []*state) {
 		}
 	}
 	return bases
+}
+
+// sinceLeavesOut reports whether since holds an instant that the target has not taken whole.
+func (m merging) sinceLeavesOut() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(m.since.holds)), func(s *state) bool { return !m.theirs.holds[s] }) ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(m.theirs.left)), func(l leaving) bool { return m.since.holds[l.instant] })
 }
 
 // overrules reports whether s has a choice against a branch that some bases hold, which none of them has.
@@ -179,7 +184,7 @@ func (m merging) doubts(bases []*state, perhaps bool) bool {
 }
 
 // doubtful reports whether the merge may do without its later bases for a reason that the model cannot see. Other seeds share
-// main, so a side that has a later main than the bases may have their choices too. And a since does without them after any earlier one.
+// main, so a side that has a later main than the bases may have their choices too.
 func (m merging) doubtful(crowded bool) bool {
 	bases := m.laterBases()
 	ahead := func(side *state) bool {
@@ -187,8 +192,7 @@ func (m merging) doubtful(crowded bool) bool {
 			return s.owner.parent == nil && !slices.ContainsFunc(bases, func(base *state) bool { return base.holds[s] })
 		}))
 	}
-	return bases != nil && (ahead(m.ours) && m.theirs.overrules(bases) || ahead(m.theirs) && m.ours.overrules(bases) || m.doubts(bases, true) ||
-		m.since.holds != nil && (*seeds > 1 || len(m.theirs.left) > 0))
+	return bases != nil && (ahead(m.ours) && m.theirs.overrules(bases) || ahead(m.theirs) && m.ours.overrules(bases) || m.doubts(bases, true))
 }
 
 // omission names what a merge leaves out of all that it brings, or is "".
