@@ -1,4 +1,4 @@
-# A temporary table's index runs main's later function (open)
+# A temporary table's index runs main's later function
 
 **Showed.** A fork's temporary table had a unique index on a cast. Main replaced the cast's function, and the index took the same value twice. It refused it if the new function gave the same answer. A partition key ran the new function too, and found no partition for its row.
 
@@ -6,6 +6,10 @@
 
 **Cause.** [The check](a-cast-in-a-temporary-tables-definition-runs-mains-later-function.md) runs when PostgreSQL prepares the expression, and it keeps an index's expression once prepared.
 
-**Not fixed.** No fix was tried.
+**Fix.** A session that has made such an index or key repeats its checks before each statement that writes the table, itself or by a function that it names. A check for each row was set aside: the index would no longer match `ON CONFLICT`.
 
-**Test.** The script of this name in `test/bugs/guards`, marked as open.
+**Not covered.** Main's commit between the check and the end of the write; a write by `EXECUTE`, from a trigger, or through a parent or partition; an index that a function made.
+
+**Cost.** Two round trips for each such write.
+
+**Test.** The script of this name in `test/bugs/guards`.

@@ -1,4 +1,4 @@
-# A temporary table's trigger ignores a function's search path (open)
+# A temporary table's trigger ignores a function's search path
 
 **Showed.** A function with `SET search_path = tenant, public` wrote a temporary table. In a fork its trigger wrote `public.log`, where main's wrote `tenant.log`. A permanent table's trigger was right.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The trigger's function is translated under the session's path. Only permanent tables have [writers for each path](a-helper-of-a-function-that-sets-search-path-writes-the-wrong-table.md).
 
-**Not fixed.** No fix was tried.
+**Fix.** A refusal. The session notes the path and the functions with which a temporary trigger was made. A statement fails with `0A000` if it writes the table, itself or by a function that it names, under a path by which a word of those functions names something else.
 
-**Test.** The script of this name in `test/bugs/sql`, marked as open.
+**Not covered.** It goes by the texts, so it misses a write by `EXECUTE` or from another trigger, and a trigger that a function made.
+
+**Cost.** Such a write is refused, where main runs it.
+
+**Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.

@@ -1,4 +1,4 @@
-# A temporary view's function passes over a later temporary table (open)
+# A temporary view's function passes over a later temporary table
 
 **Showed.** A temporary view called a function that counts `orders`, and the session then made a temporary `orders`. In a fork the view counted the real table, and on main the temporary one. A permanent view was right.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The view's functions keep to [the temporary tables](a-function-passes-over-the-sessions-temporary-table-and-writes-the-real-one.md) that there were when it was made.
 
-**Not fixed.** No fix was tried.
+**Fix.** A refusal. The session notes the path and the hiding tables with which a temporary view was made. A statement that reads the view fails with `0A000` if a word of its functions now names something else. Making the view again mends it.
 
-**Test.** The script of this name in `test/bugs/sql`, marked as open.
+**Not covered.** A read from a function, or through another temporary view.
+
+**Cost.** Such a read is refused, where main runs it.
+
+**Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.

@@ -90,7 +90,7 @@ func (s speller) columns(query *pg.SelectStmt) (names, types []string) {
 	for _, n := range query.GetTargetList() {
 		result := n.GetResTarget()
 		if !syntax.IsStar(result.Val) {
-			names, types = append(names, cmp.Or(result.Name, syntax.ColumnName(result.Val))), append(types, s.typeOf(result.Val))
+			names, types = append(names, cmp.Or(result.Name, syntax.ColumnNameBy(result.Val, s.firstColumn))), append(types, s.typeOf(result.Val))
 			continue
 		}
 		starred, known := s.Among(outer).ResultColumns(&pg.SelectStmt{TargetList: []*pg.Node{n}, FromClause: query.FromClause})
@@ -108,6 +108,14 @@ func (s speller) columns(query *pg.SelectStmt) (names, types []string) {
 		}
 	}
 	return names, types
+}
+
+// firstColumn names that of a subquery, if the binder knows it.
+func (s speller) firstColumn(query *pg.SelectStmt) string {
+	if s.Bound == nil || len(s.Bound.Columns(query)) == 0 {
+		return ""
+	}
+	return s.Bound.Columns(query)[0].Name
 }
 
 func spelledType(name *pg.TypeName) string {

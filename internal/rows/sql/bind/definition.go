@@ -31,6 +31,36 @@ func (b *binder) noteDefined(n *pg.Node) {
 	}
 }
 
+// NoteRetyped notes and returns the user's casts by which ALTER TABLE may convert a temporary table's columns, and that it does not write.
+func (r *Result) NoteRetyped(s *pg.AlterTableStmt) (casts []*Function) {
+	b := &binder{Scope: r.Scope, result: r}
+	for _, n := range s.GetCmds() {
+		command := n.GetAlterTableCmd()
+		if command.GetSubtype() != pg.AlterTableType_AT_AlterColumnType || len(b.usersCasts) == 0 {
+			continue
+		}
+		column := command.Def.GetColumnDef()
+		from, to := r.Of(column.RawDefault).Value, b.Type(column.TypeName)
+		if column.RawDefault == nil && b.DefinedColumns != nil {
+			for _, c := range b.DefinedColumns(s.Relation.Relname) {
+				if c[0] == command.Name {
+					from = b.Type(syntax.Expression("NULL::" + c[1]).GetTypeCast().TypeName)
+				}
+			}
+		}
+		switch {
+		case from.Untyped, from.Type != nil && from.Type == to.Type:
+		case from.Type != nil && from.Type.Schema == "pg_catalog" && from.Type.Element == nil && to.Type != nil && to.Type.Schema == "pg_catalog":
+			casts = union(casts, b.castsOf(from, to.Type)...)
+		default:
+			casts = union(casts, b.usersCastsTo(to)...)
+		}
+	}
+	casts = slices.DeleteFunc(casts, func(f *Function) bool { return !f.Users })
+	r.Implied = union(r.Implied, casts...)
+	return casts
+}
+
 func retypes(command *pg.Node) bool {
 	kind := command.GetAlterTableCmd().GetSubtype()
 	return kind == pg.AlterTableType_AT_AlterColumnType || kind == pg.AlterTableType_AT_DropColumn

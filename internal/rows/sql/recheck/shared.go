@@ -98,6 +98,21 @@ func (c *Shared) Check(n *pg.Node) (finish func()) {
 	}
 }
 
+// Unwritten returns the checks of casts that have no expression to hold them.
+func (c *Shared) Unwritten(casts []*bind.Function) (checks []string) {
+	for _, f := range casts {
+		for _, name := range c.reachedFrom(f) {
+			checks, c.Used = append(checks, Unreplaced(name)), true
+		}
+	}
+	return checks
+}
+
+// Unreplaced spells both checks of the function of a cast or operator.
+func Unreplaced(name schema.Name) string {
+	return fmt.Sprintf("tine_run.unaltered('caller', %[2]s) AND tine_run.unchanged('function', %[1]s, %[2]s)", schema.Literal(name.Schema), schema.Literal(name.Name))
+}
+
 func mustBeImmutable(n *pg.Node) bool {
 	kind := n.GetConstraint().GetContype()
 	return n.GetIndexStmt() != nil || n.GetPartitionElem() != nil || kind == pg.ConstrType_CONSTR_GENERATED || kind == pg.ConstrType_CONSTR_EXCLUSION

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/control"
+	"github.com/tinedb/tine/internal/rows/views"
 )
 
 // PostgreSQL finds a function's names as it runs: by its caller's search path, and among the session's temporary relations first.
@@ -48,9 +49,20 @@ var bareNames = regexp.MustCompile(`(\.)?("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)`)
 
 // findsOther reports whether a word of a function may name something that it would not under the space's own lookup.
 func (t *Translation) findsOther(f *schema.Function) bool {
-	_, body, _ := strings.Cut(f.Definition, "\nAS ")
-	body = strings.ReplaceAll(body, "$function", " ") // its quote could be part of a name
-	ownPath := strings.Contains(f.Definition, "\n SET search_path TO ")
+	body, ownPath := bodyOf(f)
+	return t.builder.Lookup.Path != nil && !ownPath && namesByPath.MatchString(body) || t.namesOther(f, t.builder.Lookup, t.space.path)
+}
+
+const setsPath = "\n SET search_path TO "
+
+func bodyOf(f *schema.Function) (body string, ownPath bool) {
+	_, body, _ = strings.Cut(f.Definition, "\nAS ")
+	return strings.ReplaceAll(body, "$function", " "), strings.Contains(f.Definition, setsPath) // its quote could be part of a name
+}
+
+// namesOther reports whether a word of a function names something under a lookup that it does not by a path.
+func (t *Translation) namesOther(f *schema.Function, lookup views.Lookup, usual []string) bool {
+	body, ownPath := bodyOf(f)
 	home := func(path []string, word string) string {
 		for _, in := range path {
 			name := schema.Name{Schema: in, Name: word}
@@ -60,13 +72,11 @@ func (t *Translation) findsOther(f *schema.Function) bool {
 		}
 		return ""
 	}
-	lookup := t.builder.Lookup
-	return lookup.Path != nil && !ownPath && namesByPath.MatchString(body) ||
-		slices.ContainsFunc(bareNames.FindAllStringSubmatch(body, -1), func(match []string) bool {
-			word := append(identifiers(match[2]), "")[0]
-			found := home(lookup.Path, word)
-			return match[1] == "" && (slices.Contains(lookup.Hiding, word) || !ownPath && found != "" && found != home(t.space.path, word))
-		})
+	return slices.ContainsFunc(bareNames.FindAllStringSubmatch(body, -1), func(match []string) bool {
+		word := append(identifiers(match[2]), "")[0]
+		found := home(lookup.Path, word)
+		return match[1] == "" && (slices.Contains(lookup.Hiding, word) || !ownPath && found != "" && found != home(usual, word))
+	})
 }
 
 // followsLookup reports whether a view may find other names as it runs, by a function or by the catalogs.

@@ -259,6 +259,7 @@ type Statement struct {
 	tempOIDs   bool // it may make a temporary table that holds OIDs
 	readsTable bool
 	writesTemp bool
+	prepares   bool     // it defines an expression of a temporary table that runs one of main's functions
 	namesRole  bool     // of replication
 	schemaless bool     // it is the same under any schema
 	final      bool     // it cannot be run again, so the schema must be confirmed first

@@ -2,6 +2,7 @@ package rewrite
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -42,8 +43,9 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		if !isTemp(v.CreateTrigStmt.Relation) {
 			return false
 		}
+		runs := reachedIn(t.Catalog, []string{qualified(v.CreateTrigStmt.Funcname).Name})
 		t.createTempTrigger(v.CreateTrigStmt)
-		t.noteTempUser(tempUser{v.CreateTrigStmt.Relation.Relname, v.CreateTrigStmt.Trigname})
+		t.noteTempUser(tempUser{v.CreateTrigStmt.Relation.Relname, v.CreateTrigStmt.Trigname}, runs)
 		return t.alterTemp(n)
 	case *pg.Node_AlterSeqStmt:
 		return isTemp(v.AlterSeqStmt.Sequence) && t.alterTemp(n)
@@ -70,12 +72,21 @@ func (t *Translation) temporary(n *pg.Node) bool {
 		}
 		// A guard would show in the view's definition, and make it a join, which cannot be written through.
 		t.surveyed.versioned = t.surveyed.versioned && (t.Routine || contains(v.ViewStmt.Query, t.mayBeVersioned))
+		runs := t.runBy(v.ViewStmt.Query, map[*schema.View]bool{})
 		t.selection(v.ViewStmt.Query.GetSelectStmt(), true)
-		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname})
+		t.noteTempUser(tempUser{relation: v.ViewStmt.View.Relname}, runs)
 	case *pg.Node_IndexStmt:
 		return isTemp(v.IndexStmt.Relation) && t.alterTemp(n)
 	case *pg.Node_AlterTableStmt:
-		return isTemp(v.AlterTableStmt.Relation) && t.alterTemp(n)
+		if !isTemp(v.AlterTableStmt.Relation) {
+			return false
+		}
+		checks := t.sharing.Unwritten(t.Bound.NoteRetyped(v.AlterTableStmt))
+		t.alterTemp(n)
+		if checks != nil { // afterwards too, since main may commit in between
+			check := "PERFORM " + strings.Join(checks, " AND ")
+			t.block(n, "ALTER TABLE", []string{check, deparse(n), check})
+		}
 	case *pg.Node_RenameStmt:
 		if !isTemp(v.RenameStmt.Relation) {
 			return false

@@ -165,6 +165,7 @@ func (t *Translation) finished(sql string) *Statement {
 	result.Calls, result.RunsCode = t.ties.copies, t.uses.code || t.ties.copies
 	result.original, result.tempOIDs = sql, (len(result.CreatesTemp) > 0 || t.uses.code && t.space.keepsState.Load()) &&
 		(alias.MayMake.MatchString(sql) || len(t.space.names.spelled) > 0)
+	result.prepares = t.sharing.Used && strings.Contains(result.SQL, "prepared_unchanged(")
 	result.namesRole = strings.Contains(strings.ToLower(sql), ReplicationRole)
 	result.Opaque = result.Opaque || t.uses.code && t.space.keepsState.Load()
 	result.Bakes, result.CodeClock = t.uses.code && t.space.bakes.Load(), t.uses.code && t.space.codeClock.Load()

@@ -44,11 +44,16 @@ func Joins(from ...*pg.Node) []*pg.Node {
 
 // ColumnName is the name that PostgreSQL gives a result column with no AS.
 func ColumnName(e *pg.Node) string {
-	name, _ := figureName(e)
+	return ColumnNameBy(e, func(*pg.SelectStmt) string { return "" })
+}
+
+// ColumnNameBy is ColumnName for a caller that may know the first column of a subquery that selects a star.
+func ColumnNameBy(e *pg.Node, first func(*pg.SelectStmt) string) string {
+	name, _ := figureName(e, first)
 	return cmp.Or(name, "?column?")
 }
 
-func figureName(e *pg.Node) (name string, firm bool) {
+func figureName(e *pg.Node, first func(*pg.SelectStmt) string) (name string, firm bool) {
 	lastField := func(fields []*pg.Node) string {
 		parts := NameParts(fields)
 		slices.Reverse(parts)
@@ -61,21 +66,21 @@ func figureName(e *pg.Node) (name string, firm bool) {
 		if name := lastField(v.AIndirection.Indirection); name != "" {
 			return name, true
 		}
-		return figureName(v.AIndirection.Arg)
+		return figureName(v.AIndirection.Arg, first)
 	case *pg.Node_FuncCall:
 		if lastField(v.FuncCall.Funcname) == Spell && len(v.FuncCall.Args) == 1 {
-			return figureName(v.FuncCall.Args[0])
+			return figureName(v.FuncCall.Args[0], first)
 		}
 		return lastField(v.FuncCall.Funcname), true
 	case *pg.Node_TypeCast:
-		if name, firm := figureName(v.TypeCast.Arg); firm {
+		if name, firm := figureName(v.TypeCast.Arg, first); firm {
 			return name, true
 		}
 		return lastField(v.TypeCast.TypeName.Names), false
 	case *pg.Node_CollateClause:
-		return figureName(v.CollateClause.Arg)
+		return figureName(v.CollateClause.Arg, first)
 	case *pg.Node_CaseExpr:
-		if name, firm := figureName(v.CaseExpr.Defresult); firm {
+		if name, firm := figureName(v.CaseExpr.Defresult, first); firm {
 			return name, true
 		}
 		return "case", false
@@ -87,7 +92,11 @@ func figureName(e *pg.Node) (name string, firm bool) {
 		if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.ValuesLists) > 0 {
 			return "column1", true
 		} else if v.SubLink.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && len(s.TargetList) > 0 {
-			return cmp.Or(s.TargetList[0].GetResTarget().Name, ColumnName(s.TargetList[0].GetResTarget().Val)), true
+			result := s.TargetList[0].GetResTarget()
+			if IsStar(result.Val) {
+				name = first(s)
+			}
+			return cmp.Or(result.Name, name, ColumnNameBy(result.Val, first)), true
 		}
 		name = map[pg.SubLinkType]string{pg.SubLinkType_EXISTS_SUBLINK: "exists", pg.SubLinkType_ARRAY_SUBLINK: "array"}[v.SubLink.SubLinkType]
 	case *pg.Node_AExpr:

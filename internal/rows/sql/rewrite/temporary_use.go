@@ -1,0 +1,129 @@
+package rewrite
+
+import (
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sql/control"
+	"github.com/tinedb/tine/internal/rows/sql/recheck"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
+	"github.com/tinedb/tine/internal/rows/views"
+)
+
+// The functions of a temporary view, trigger or index are settled when it is made. These checks come before a statement that uses one.
+
+// runBy returns the functions that a query may come to call, also through views.
+func (t *Translation) runBy(query *pg.Node, seen map[*schema.View]bool) []*schema.Function {
+	runs := reachedIn(t.Catalog, calledIn(query))
+	inspect(query, func(n *pg.Node) bool {
+		if r := n.GetRangeVar(); r != nil {
+			if below := t.Find(schema.Name{Schema: r.Schemaname, Name: r.Relname}).View; below != nil && below.Kind == "v" && !seen[below] {
+				seen[below] = true
+				runs = append(runs, t.runBy(definition(below), seen)...)
+			}
+		}
+		return true
+	})
+	return runs
+}
+
+// checkTempLookups refuses a statement in which the functions of a temporary view or trigger should find other names than they were translated with.
+func (b *Branch) checkTempLookups(ctx context.Context, sql string, statement *Statement, scope Scope) error {
+	t := b.translation(ctx, scope, confirmed)
+	for user, made := range b.tempUsers {
+		later := slices.DeleteFunc(slices.Clone(t.builder.Lookup.Hiding), func(name string) bool { return slices.Contains(made.hiding, name) })
+		differs := func(path []string) bool {
+			return (len(later) > 0 || !slices.Equal(path, made.path)) &&
+				slices.ContainsFunc(made.runs, func(f *schema.Function) bool {
+					return t.namesOther(f, views.Lookup{Path: path, Hiding: later}, made.path)
+				})
+		}
+		fires := func(text string) bool { return user.trigger != "" && writesTo(anyWrite, text, user.relation) }
+		reads := func(n *pg.Node) bool { return n.GetRangeVar().GetRelname() == user.relation }
+		wrong := differs(t.space.path) && (fires(sql) || user.trigger == "" && contains(parse(sql), reads) && parse(sql).GetViewStmt() == nil)
+		if user.trigger != "" && statement.RunsCode {
+			for _, f := range b.calledBy(sql) {
+				if path := t.ownPath(f); path != nil && differs(path) {
+					wrong = wrong || slices.ContainsFunc(reachedIn(b.catalog, []string{f.Name.Name}), func(g *schema.Function) bool { return fires(g.Definition) })
+				}
+			}
+		}
+		if wrong {
+			return sqlstate.Hinted(unsupported("using a temporary view or trigger of %s where its functions would find other names than when it was made", user.relation),
+				"Create it again, under this search path and after the temporary tables that it should find.")
+		}
+	}
+	return nil
+}
+
+// ownPath returns the search path that a function sets, or nil.
+func (t *Translation) ownPath(f *schema.Function) (path []string) {
+	if !strings.Contains(f.Definition, setsPath) {
+		return nil
+	}
+	var definition *pg.Node
+	_ = attempt(func() { definition = parse(f.Definition) }) // one that cannot be parsed is not run
+	for _, n := range definition.GetCreateFunctionStmt().GetOptions() {
+		if set := n.GetDefElem().GetArg().GetVariableSetStmt(); strings.EqualFold(set.GetName(), "search_path") {
+			path = control.Values(set)
+		}
+	}
+	if i := slices.Index(path, "$user"); i >= 0 {
+		path[i] = t.User
+	}
+	return path
+}
+
+// calledBy returns the functions that a text may come to call.
+func (b *Branch) calledBy(sql string) []*schema.Function {
+	var names []string
+	for _, call := range called.FindAllStringSubmatch(sql, -1) {
+		names = append(names, identifiers(call[1])...)
+	}
+	return reachedIn(b.catalog, names)
+}
+
+const writtenName = `\s+(?:ONLY\s+)?(?:"?pg_temp"?\.)?("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)`
+
+var (
+	newRows  = regexp.MustCompile(`(?i)\b(?:INTO|UPDATE|COPY)` + writtenName)
+	anyWrite = regexp.MustCompile(`(?i)\b(?:INTO|UPDATE|COPY|DELETE\s+FROM|TRUNCATE(?:\s+TABLE)?)` + writtenName)
+)
+
+func writesTo(write *regexp.Regexp, text, relation string) bool {
+	return slices.ContainsFunc(write.FindAllStringSubmatch(text, -1), func(match []string) bool { return slices.Contains(identifiers(match[1]), relation) })
+}
+
+// preparedSQL lists each temporary table with the functions that its indexes and its partition key have checks of.
+const preparedSQL = `SELECT DISTINCT t.relname, pg_catalog.replace(m[1], '''''', ''''), pg_catalog.replace(m[2], '''''', '''')
+	FROM pg_catalog.pg_class t LEFT JOIN pg_catalog.pg_index i ON i.indrelid OPERATOR(pg_catalog.=) t.oid,
+		pg_catalog.regexp_matches(pg_catalog.concat(pg_catalog.pg_get_indexdef(i.indexrelid), pg_catalog.pg_get_partkeydef(t.oid)),
+			$$prepared_unchanged\('((?:[^']|'')*)'::text, '((?:[^']|'')*)'::text\)$$, 'g') m
+	WHERE t.relnamespace OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()`
+
+// checkTempIndexes repeats those checks before a write. PostgreSQL makes them only once, and keeps the expression without them.
+func (b *Branch) checkTempIndexes(sql string, scope Scope) error {
+	texts := sql
+	for _, f := range b.calledBy(sql) {
+		texts += "\n" + f.Definition
+	}
+	if !slices.ContainsFunc(scope.Temp, func(name string) bool { return writesTo(newRows, texts, name) }) {
+		return nil
+	}
+	var checks []string
+	for _, row := range scope.Ask(preparedSQL) {
+		if writesTo(newRows, texts, row[0]) {
+			checks = append(checks, recheck.Unreplaced(schema.Name{Schema: row[1], Name: row[2]}))
+		}
+	}
+	if checks != nil && len(scope.Ask(`SELECT CASE WHEN pg_catalog.set_config('tine.context', pg_catalog.split_part($1, E'\n', 1), true) IS NOT NULL
+		THEN `+strings.Join(checks, " AND ")+` END`, b.Token)) == 0 { // the session has the server's own error
+		return unsupported("writing a temporary table whose index or partition key runs a function that main has changed")
+	}
+	return nil
+}
