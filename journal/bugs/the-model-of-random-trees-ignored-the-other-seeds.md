@@ -17,7 +17,7 @@
 **Tried afterwards.** A second reader counted the 484 merges of the usual seeds: in one the model now took two outcomes where it had demanded one. So a seed that needs that excuse is now run again alone, and must do without it.
 
 **One outcome for `--since`.** For a time the model also accepted two for a tangled merge with `--since`, beside other seeds or into a target with a gap. That clause is gone: it does without later bases unless the target has taken all of the since whole.
-Two readers took the clause for a lost check, and a first try copied the product's rule for gaps into the model. But the test gives `--since` only to a source that has taken no merge, and such a merge is never tangled. A count over 24 seeds found none.
+Two readers took the clause for a lost check, and a first try copied the product's rule for gaps into the model. But the test gives `--since` only to a source that has taken no merge, and such a merge is never tangled. A count over 20 seeds found none that could have had later bases.
 So the clause hid nothing, and this test has never checked that join or its refusal. Only the scripts in `test/bugs/merges` do. The usual seeds passed 7 times of 7 afterwards.
 
 **The run alone, read by another.** It only adds a check: a failure of the first run still fails the test. Seed 17 repeats its steps up to the excused merge, and there meets just the predicted conflicts.
@@ -25,5 +25,5 @@ It does not restore all that the model demanded before the excuse. A wrong refus
 
 **Still open.** Two other seeds have failed, at merges that have nothing to do with that clause. Both are refusals, which change nothing.
 
-- Seed 49, alone too. With `--since`, a file is rewritten unchanged over a version that the target has declined. The model expects the target's file to stay, and the product reports a conflict, as the manual says of a change on top of one that was left out. The model is the one that is wrong.
+- Seed 49, alone too, and also with the product and model from before these changes. With `--since`, a file is rewritten unchanged over a version that the target has declined. The model expects the target's file to stay, and the product reports a conflict, as the manual says of a change on top of one that was left out. The model is the one that is wrong.
 - Seed 25, once. A merge was repeated with a choice for each conflict, and was refused at a row that the target had deleted, under a new ID, though nobody had written it. The model is right to expect it to land. The cause was not traced.
