@@ -10,4 +10,4 @@
 
 **Test.** The script of this name in `test/bugs/merges`. `TARGET=work` runs it in a branch.
 
-**Cost.** One more conflict, which ours cannot settle: drop the table in the target. The first fix went by OIDs alone, and missed a table that the source had made and landed earlier. Such a one is recognised by its name. So it is missed if the target has renamed it too, and a new partition with a dropped table's name conflicts.
+**Cost.** One more conflict, which ours cannot settle: drop the table in the target. The first fix went by OIDs alone, and missed a table that the source had made and landed earlier. Such a one is recognised by its name. So it [was missed](a-drop-is-missed-if-main-attached-and-renamed-the-forks-table.md) if the target had renamed it too, and a new partition with a dropped table's name conflicts.

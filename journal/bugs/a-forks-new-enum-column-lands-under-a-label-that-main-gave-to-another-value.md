@@ -12,8 +12,6 @@ Into main it is also one if main has changed a composite type's attributes, or b
 
 **Test.** The script of this name in `test/bugs/migrations`, and `A-merge-rounds-a-forks-values-to-a-changed-composite-type`.
 
-**Not covered.** A literal in a new view or check still lands by its text if main has renamed that label and added another of its name.
-
 **Cost.** These used to land rightly, and are now conflicts: a new column of a composite type whose attribute main renamed, or of an enum of which main renamed one label and added another, or whose labels a sibling swapped.
 
 **Tried afterwards.** It also refused, for good, [the revert of a drop](a-dropped-table-cannot-come-back-once-main-has-changed-its-type.md). Added labels, a refresh after the rename, and a fork's own renames of columns and tables met no new conflict.

@@ -4,10 +4,14 @@
 
 **Found by.** The tester of merges and reverts.
 
-**Cause.** `indexRules` in `land/constraints.go` evaluates only unique indexes and exclusion constraints. The first guess was that only merges miss it, but the branch's own `INSERT` of such a row passes too. By reading, `validateTable` likewise skips the step that evaluates a new index of the source's over the target's rows.
+**Cause.** `indexRules` in `land/constraints.go` evaluated only unique indexes and exclusion constraints. The first guess was that only merges missed it, but the branch's own `INSERT` of such a row passed too. And `validateTable` skipped the step that evaluates a new index of the source's over the target's rows.
 
-**Fix.** None: this is open, and no change was tried. A rule in the merge alone would refuse rows that the branch itself accepts, and could not evaluate an index that calls a user's function. The branch's writes have to evaluate such indexes first.
+**Fix.** A branch's writes compute the expressions of its other indexes, after its checks. A merge into a branch computes each side's new ones over the other's rows, and a failure is a conflict.
 
-**Test.** The script of this name in `test/bugs/merges`. It is marked as open.
+**What failed.** The first rule broke every refresh of a database with an index of a whole row, which the rule's query cannot name. It now passes over those, and over indexes that the source has too.
 
-**Cost.** A branch can hold a row that PostgreSQL would have refused.
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Still open.** Writes pass over an index that calls a function or operator which is not built in, and merges over one that calls the user's. A branch cannot run every such function, so computing them would refuse writes that work today. `B-a-branch-takes-a-row-on-which-an-index-of-your-function-fails` shows it. An index's predicate is not computed if all its keys are columns.
+
+**Cost.** Each write to a branch computes those expressions, as on main. This was not timed.

@@ -92,6 +92,7 @@ func references(c, other *schema.Catalog) map[reference]bool {
 func (m *Merge) checkNames(side, merged *schema.Catalog) {
 	made, inherited, kept := references(side, m.Base), references(m.Base, side), references(merged, m.Base)
 	objects, passed, relabelled := bySerial(side), passedNames(side, merged), changedTypes(side, merged, movesLabel)
+	unsure := changedTypes(side, merged, func(had, now *schema.Type) bool { return had.Kind == "e" && now.Inherited() && mayMisread(had, now) })
 	sorted := slices.SortedFunc(maps.Keys(made), compareText)
 	for _, r := range sorted {
 		if inherited[r] || !kept[r] {
@@ -99,15 +100,20 @@ func (m *Merge) checkNames(side, merged *schema.Catalog) {
 		}
 		home, _ := objects[r.owner].(*schema.Table)
 		name := rebound(r, home, side, merged, passed)
-		if enum := relabelled.in(r.text); enum != "" && strings.Contains(r.text, "'::") { // it has a literal
-			name = "a label of " + enum
+		why := "the other side has given that name to another"
+		if strings.Contains(r.text, "'::") { // it has a literal
+			if enum := relabelled.in(r.text); enum != "" {
+				name = "a label of " + enum
+			} else if enum := unsure.in(r.text); enum != "" && name == "" {
+				name, why = "a label of "+enum, "main has both renamed and added labels, so it may mean another value; drop it, merge main into that branch, and make it again"
+			}
 		}
 		if name != "" {
 			var table string
 			if home != nil {
 				table = home.Display()
 			}
-			m.conflict(table, r.label, fmt.Sprintf("it uses %s, and the other side has given that name to another", name), "", r.text, "", false, false)
+			m.conflict(table, r.label, fmt.Sprintf("it uses %s, and %s", name, why), "", r.text, "", false, false)
 		}
 	}
 }

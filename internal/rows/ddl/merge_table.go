@@ -107,19 +107,41 @@ func (m *Merge) table(base, ours, theirs, current *schema.Table) (*schema.Table,
 // requireKey keeps the NOT NULL of each column in one side's new primary key, although the other side has dropped it.
 func requireKey(merged *schema.Table, sides ...*schema.Table) {
 	for _, side := range sides {
-		for _, index := range side.Indexes {
-			if index.Constraint != "p" || !slices.ContainsFunc(merged.Indexes, func(i schema.Index) bool { return i.Name == index.Name && i.Definition == index.Definition }) {
-				continue
+		for _, part := range side.Parts() {
+			indexes := merged.Indexes
+			if part.Name != side.Name {
+				indexes = cmp.Or(merged.Partition(part.Name), &schema.Partition{}).Indexes
 			}
-			for _, key := range index.Keys {
-				own := side.Column(key.Column)
-				if own == nil {
+			for _, index := range part.Indexes {
+				if index.Constraint != "p" || !slices.ContainsFunc(indexes, func(i schema.Index) bool { return i.Name == index.Name && i.Definition == index.Definition }) {
 					continue
 				}
-				if c := merged.ColumnByID(side.ColumnID(own)); c != nil && !c.NotNull {
-					c.NotNull, c.Required = true, own.Required
+				for _, key := range index.Keys {
+					own := side.Column(key.Column)
+					if own == nil {
+						continue
+					}
+					switch c := merged.ColumnByID(side.ColumnID(own)); {
+					case c == nil || c.NotNull:
+					case part.Name == side.Name:
+						c.NotNull, c.Required = true, own.Required
+					default:
+						requireIn(merged, part.Name, c, own.Required)
+					}
 				}
 			}
+		}
+	}
+}
+
+// requireIn makes a column NOT NULL in one partition, and all below it.
+func requireIn(t *schema.Table, partition schema.Name, c *schema.Column, required schema.Requirement) {
+	for _, part := range t.Subtree(partition) {
+		p := t.Partition(part.Name)
+		if had := c.In(p); !had.NotNull {
+			p.Own = append(slices.DeleteFunc(slices.Clone(p.Own), func(own schema.Column) bool { return own.Name == c.Name }), schema.Column{
+				Name: c.Name, Default: had.Default, DomainDefault: had.DomainDefault, Identity: had.Identity, NotNull: true, Required: required,
+			})
 		}
 	}
 }

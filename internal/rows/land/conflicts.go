@@ -68,7 +68,13 @@ func (st *staging) checkConstraints(ctx context.Context) error {
 	}
 	for _, r := range rules {
 		if r.expression != "" && !st.target.IsMainNow() {
-			needed, err := st.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
+			var needed bool
+			var err error
+			if r.optional {
+				needed, err = ddl.Pure(ctx, st.conn, st.theirs, r.expression)
+			} else {
+				needed, err = st.mustEvaluate(ctx, r.landing.Theirs.Table, r.expression)
+			}
 			if err != nil {
 				return err
 			} else if !needed {

@@ -21,6 +21,7 @@ type rule struct {
 	query      string
 	expression string   // the user's, if the query evaluates any
 	computes   bool     // it evaluates more of the user's text than the names of columns
+	optional   bool     // it is passed over if it calls a function that the merge cannot run
 	landing    *landing // whose keys the query lists
 	parent     *landing // or, for a foreign key, those that it marks as a parent's
 }
@@ -173,6 +174,15 @@ func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 		return []rule{{kind: branch.Constraint, detail: detail, query: render("exclusion", query), expression: expression, computes: true, landing: l}}
 	case index.Unique && !isKey:
 		return []rule{{kind: branch.Unique, detail: detail, query: render("unique", query), expression: expression, computes: computes, landing: l}}
+	case index.Computable() != "" && !l.Theirs.Layers.IsMainNow(): // it finds nothing, but may fail
+		shared := slices.ContainsFunc(l.Ours.Parts(), func(own schema.Partition) bool {
+			return slices.ContainsFunc(own.Indexes, func(i schema.Index) bool { return i.Definition == index.Definition })
+		})
+		if shared && len(l.Added) == 0 && !l.Joining() || strings.Contains(expression, ".*") { // the source has computed it, or it may take the whole row
+			return nil
+		}
+		check := checkQuery{Landing: l, Scope: "true", Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), index.Computable())}
+		return []rule{{kind: branch.Constraint, query: render("check", check), expression: expression, computes: true, optional: true, landing: l}}
 	}
 	return nil
 }

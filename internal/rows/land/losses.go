@@ -21,7 +21,9 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 	if st.found.Generation == st.agreed.Generation && !st.altering() {
 		return nil
 	}
-	st.checkMovedDrops(merged)
+	if err := st.checkMovedDrops(ctx, merged); err != nil {
+		return err
+	}
 	for _, theirs := range st.found.Tables {
 		table := schema.Counterpart(merged.Tables, theirs)
 		if _, whole := st.whole[theirs.Serial()]; table == nil || whole || dropsPartition(theirs, table) {
@@ -54,7 +56,7 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 }
 
 // checkMovedDrops reports what the source drops and the target has attached or detached. To the merge of the schemas, both have dropped that.
-func (st *staging) checkMovedDrops(merged *schema.Catalog) {
+func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) error {
 	kept := map[schema.Name]bool{}
 	for _, table := range st.ours.Tables {
 		for _, part := range table.Parts() {
@@ -71,7 +73,15 @@ func (st *staging) checkMovedDrops(merged *schema.Catalog) {
 				continue
 			}
 			now := holderOf(merged, oids)
-			// What a merge has made on main has another OID there, so only its name can tell.
+			// What a merge has made on main has another OID there. Main's earlier descriptions tell which, while they last, or else its name.
+			if now == nil && part.Name == was.Name && was.Private && schema.Counterpart(st.found.Tables, was) == nil {
+				landed, err := ask.All[uint32](ctx, st.conn, `SELECT DISTINCT (description ->> 'oid')::oid FROM tine.objects
+					WHERE kind = 'table' AND description #> '{origin,oid}' = to_jsonb($1::int8)`, was.Serial())
+				if err != nil {
+					return err
+				}
+				now = holderOf(merged, landed)
+			}
 			if named := merged.Table(part.Name); now == nil && named != nil && (named.Name == part.Name) != (was.Name == part.Name) {
 				now = named
 			}
@@ -80,6 +90,7 @@ func (st *staging) checkMovedDrops(merged *schema.Catalog) {
 			}
 		}
 	}
+	return nil
 }
 
 // holderOf returns the table that has one of some OIDs, or whose partition has.

@@ -50,6 +50,11 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 		return err
 	}
 	for i, step := range validations(schema.Name.SQL) {
+		if step.Fail == nil && needed {
+			if err := st.compute(ctx, step.SQL, queries[i].SQL); err != nil {
+				return err
+			}
+		}
 		if step.Fail == nil || !needed && !st.sourceLacksKey(step) {
 			continue
 		}
@@ -70,6 +75,15 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 		}
 	}
 	return nil
+}
+
+// compute runs the query that counts the nulls of an index's expressions, to see whether one fails. It passes over the user's functions.
+func (st *staging) compute(ctx context.Context, plain, query string) error {
+	pure, err := ddl.Pure(ctx, st.conn, st.theirs, plain)
+	if err == nil && pure {
+		_, err = st.evaluate(ctx, "SELECT '', '', NULL::json FROM ("+ddl.Realize(st.theirs, query)+") counted (nulls) WHERE nulls < 0")
+	}
+	return err
 }
 
 // sourceLacksKey reports whether a step is for a foreign key that the source's rows have not been held to.

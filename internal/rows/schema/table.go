@@ -270,6 +270,21 @@ type Index struct {
 // Excludes reports whether the index is an exclusion constraint, as a key WITHOUT OVERLAPS is too.
 func (i Index) Excludes() bool { return i.Constraint == "x" || i.Unique && i.Method != "btree" }
 
+// Computable returns a condition that no row makes false, but that fails wherever the index's expressions do.
+// It is empty if there are none, or if they are evaluated anyway to find collisions.
+func (i Index) Computable() string {
+	var expressions []string
+	for _, key := range i.Keys {
+		if key.Column == "" {
+			expressions = append(expressions, key.Expression)
+		}
+	}
+	if i.Unique || i.Excludes() || expressions == nil {
+		return ""
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN num_nulls(%s) >= 0 END", cmp.Or(i.Predicate, "true"), strings.Join(expressions, ", "))
+}
+
 // Peculiar reports whether a unique index tells values apart otherwise than GROUP BY does.
 func (i Index) Peculiar() bool {
 	return i.Unique && slices.ContainsFunc(i.Keys, func(k IndexKey) bool { return k.As != "" || !strings.HasSuffix(k.Operator, ".=)") })

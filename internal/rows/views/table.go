@@ -3,6 +3,7 @@ package views
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -214,7 +215,10 @@ func (t table) holderBy(translate func(sql string) string, kind string, value fu
 	return holder + " END)"
 }
 
-// Conditions are the check constraints, in the order in which PostgreSQL tests them.
+// qualifiedCall matches the use of a function or operator that is not built in. A branch may be unable to run it, and must still write.
+var qualifiedCall = regexp.MustCompile(`\.(\w+|"[^"]*")\(|OPERATOR\(`)
+
+// Conditions are the check constraints, in the order in which PostgreSQL tests them, and then the expressions of indexes, which may fail.
 func (t table) Conditions() []schema.Check {
 	var checks []schema.Check
 	for _, part := range t.Parts() {
@@ -226,6 +230,13 @@ func (t table) Conditions() []schema.Check {
 		}
 	}
 	slices.SortStableFunc(checks, func(a, b schema.Check) int { return cmp.Compare(a.Name, b.Name) })
+	for _, part := range t.Parts() {
+		for _, index := range part.Indexes {
+			if condition := index.Computable(); condition != "" && !qualifiedCall.MatchString(condition) {
+				checks = append(checks, schema.Check{Name: index.Name, Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), condition)})
+			}
+		}
+	}
 	return checks
 }
 
