@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`. `TARGET=work` runs it in a branch.
 
 **Cost.** One more conflict, which ours cannot settle: drop the table in the target. The first fix went by OIDs alone, and missed a table that the source had made and landed earlier. Such a one is recognised by its name. So it [was missed](a-drop-is-missed-if-main-attached-and-renamed-the-forks-table.md) if the target had renamed it too, and a new partition with a dropped table's name conflicts.
+
+**Tried afterwards.** Its case passes in a branch on a row host. Among sixteen other pairs of changes, each as a merge and a refresh, it made [one needless conflict](a-drop-on-both-sides-conflicts-with-a-new-partition-of-that-name.md). A table that the source had dropped and made again was lost if main had attached the old one, as before this fix.

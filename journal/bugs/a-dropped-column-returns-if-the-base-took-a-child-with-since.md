@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** Such a merge reads one more schema for its base.
+
+**Tried afterwards.** It held in eight variants: either order of the two merges into main, either side dropping the column, and a merge or a refresh.

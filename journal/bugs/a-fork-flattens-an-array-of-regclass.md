@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/sql`.
 
 **Cost.** One more call for each such array.
+
+**Tried afterwards.** On row hosts, arrays of `regclass`, `regproc` and `regtype` with two dimensions, other bounds and nulls kept their shape in the fork and after its merge.

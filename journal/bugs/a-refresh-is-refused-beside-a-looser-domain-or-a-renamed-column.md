@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** None.
+
+**Tried afterwards.** A new check or `NOT NULL` on the domain is still refused, and four refreshes with a constraint on a reused name were conflicts. [A domain over the checked one](a-refresh-lands-a-check-on-the-base-of-a-new-columns-domain.md) is missed, and [a name within another](a-refresh-is-refused-if-a-reused-columns-name-is-part-of-a-checks-text.md) is still refused.

@@ -15,3 +15,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** One query for each piece with a new function.
+
+**Tried afterwards.** It held in a fork on a row host.

@@ -11,3 +11,5 @@
 **Test.** `TestRescanKeepsWrittenLinksInARenamedDirectory`, and the script of this name in `test/bugs/operating`.
 
 **Cost.** A rescan reads the tree's ledger once more, and looks once more at each name of a file that has several.
+
+**Tried afterwards.** Nine kinds of outside change in one rescan: two to four names, both directories renamed, one removed, the file also written, and the old name reused for a directory, a file or a symbolic link. Main matched the real tree, link counts included, before and after a write to each file.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** That conflict, as before, even if the gap is in another table.
+
+**Tried afterwards.** It stayed a conflict when `--since` named a child of the excluded branch, and when a third branch made the exclusion and then landed.
