@@ -80,6 +80,7 @@ func (m *Merge) Run(current *schema.Catalog) *schema.Catalog {
 			merged.Tables[i] = withDomainDefaults(rebind(table, m.Base, merged), merged)
 		}
 	}
+	m.checkPartitionNames(merged)
 	m.checkLabels(merged)
 	m.checkStorage(merged)
 	m.checkTrimmings(current)

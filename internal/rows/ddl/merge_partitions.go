@@ -45,6 +45,37 @@ func moved(was *schema.Partition, base *schema.Table, merged *schema.Catalog) bo
 	return false
 }
 
+// checkPartitionNames reports a name that one side has given to a partition, and the other to a table or another table's partition.
+// To the rest of a merge, that would be one table that is being attached.
+func (m *Merge) checkPartitionNames(merged *schema.Catalog) {
+	if m.Joining {
+		return
+	}
+	taken := map[schema.Name]bool{}
+	for _, table := range merged.Tables {
+		for _, part := range table.Parts() {
+			if taken[part.Name] {
+				if ours := oidOf(m.Ours, part.Name); ours == 0 || ours != oidOf(m.Theirs, part.Name) {
+					m.conflict("", "table "+part.Display(), "both sides use this name", "", "", "", false, false)
+				}
+			}
+			taken[part.Name] = true
+		}
+	}
+}
+
+// oidOf returns the OID of the table or partition of a name, or 0.
+func oidOf(catalog *schema.Catalog, name schema.Name) uint32 {
+	table := catalog.Table(name)
+	switch {
+	case table == nil:
+		return 0
+	case table.Name == name:
+		return table.OID
+	}
+	return table.Partition(name).OID
+}
+
 // withAttached returns to, with a table for each partition that is still a table in from. It has the columns that fit.
 func withAttached(from, to *schema.Catalog) *schema.Catalog {
 	more := *to

@@ -187,9 +187,9 @@ func (s shipment) Value(field string) string {
 
 func isRegclass(c schema.Column) bool { return strings.TrimSuffix(c.Stored, "[]") == "regclass" }
 
-// extensionRelations returns the OIDs that extensions' relations have at home, which a host's copy of main's rows may hold.
+// locallyNumbered returns the OIDs that composite types and extensions' relations have at home, which a host's copy of main's rows may hold.
 // It leaves out those that mean another relation to the branch.
-func (m *mirroring) extensionRelations(ctx context.Context) ([]string, error) {
+func (m *mirroring) locallyNumbered(ctx context.Context) ([]string, error) {
 	catalog, err := m.home.catalogAt(ctx, lineage.Of(m.view, m.cut))
 	if err != nil {
 		return nil, err
@@ -198,7 +198,8 @@ func (m *mirroring) extensionRelations(ctx context.Context) ([]string, error) {
 	for _, relation := range catalog.Numbered("regclass") {
 		described = append(described, relation.OID)
 	}
-	return ask.All[string](ctx, m.home.exports, `SELECT objid::text FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND objid <> ALL ($1)`, described)
+	return ask.All[string](ctx, m.home.exports, `SELECT objid::text FROM (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e'
+		UNION SELECT oid FROM pg_class WHERE relkind = 'c') own WHERE objid <> ALL ($1)`, described)
 }
 
 // Replaces reports whether the mirror may have versions of the keys that arrive.
@@ -220,7 +221,7 @@ func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
 	}
 	s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields, field) })
 	if slices.ContainsFunc(s.Table.Columns, isRegclass) {
-		if s.byName, err = m.extensionRelations(ctx); err != nil {
+		if s.byName, err = m.locallyNumbered(ctx); err != nil {
 			return err
 		}
 	}
