@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs`.
 
 **Cost.** None.
+
+**Tried afterwards.** It is a conflict in merges and refreshes, also for a table that was dropped and made again or renamed, and for partitions of two parents. An attach, and a table that takes the name of a dropped partition, still land.

@@ -15,3 +15,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** One more query for each mirrored table that has such a column.
+
+**Tried afterwards.** Arrays, a domain, a table with no key and a table that the fork made landed rightly. A value that names a composite type [did not](a-regclass-of-a-composite-type-lands-as-a-row-hosts-number.md), and [one inside a composite](a-regclass-in-a-composite-from-a-row-host-lands-as-another-relation.md) still does not.

@@ -11,3 +11,5 @@
 **Not covered.** A function that the fork itself has made is numbered by a hash of its name, so a value does not follow its rename.
 
 **Test.** The script of this name in `test/bugs/sql`.
+
+**Tried afterwards.** Seven chains of renames, drops and replacements matched main after each step and after the merge, but for one step: a function that the fork dropped and made again is taken for the old one. [On a row host](a-regproc-on-a-row-host-does-not-follow-a-renamed-function.md) the bug remains.

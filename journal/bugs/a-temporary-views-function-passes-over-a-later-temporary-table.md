@@ -13,3 +13,5 @@
 **Cost.** Such a read is refused, where main runs it.
 
 **Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.
+
+**Tried afterwards.** Ordinary use of temporary views, triggers and indexes matched main. [A view over the view](a-temporary-view-over-another-passes-over-a-later-temporary-table.md) is missed, and a `WITH` query that has the name of such a view is refused needlessly.
