@@ -22,6 +22,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 15, all the work | `e8e5a3a` | 74 | 12 | 555,458 | 39, of all 33 kinds | 37 to 77 | **Broken**: 1 `whole`, 3 `conflict`, 14 `join` |
 | 16, all the work | `0d3a708` | 81 | 12 | 201,402 | 27, of 27 kinds | 99 to 379 | **Broken**: 1 `join`, 2 `hang`, 3 `time` |
 | 17, all the work, with `--real --stock-limits` | `0d3a708` | 82 | 12 | 302,570 | 31, of 31 kinds | 110 to 266 | **Broken**: 15 `join`, 2 `time`. The 2,798 real files and 2,418 real objects ended as main has them. |
+| 18, all the work | `7885a81` | 83 | 12 | 613,826 | 37, of all 33 kinds | 26 to 164 | **Broken**: 1 `partial`, 1 `git`, 3 `conflict`, 9 `join` |
 
 ## Breaches
 
@@ -75,6 +76,11 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 17 | `join` (P33) | In one web, three were refused since "each side has taken a merge that the other lacks". | The first lands when replayed, and is refused if a branch that both sides took is discarded before it. That branch had gone out of use; the record has no discards. [Combining](../docs/combining.md) names this limit. |
 | 17 | `join` (P33) | In three webs, five more were refused in those words. | The first of each is refused when replayed. One, in a web with three, lands without the exclusions, like `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something`. The other two have `--since`, and land only with neither that nor exclusions. |
 | 17 | `time` (P49) | 3.2 s for objects and 3.6 s for SQL after `ambush`, at a load of 248; 3.7 s for control calls after `no-database`, at 241 | Not traced |
+| 18 | `partial` (P28, P33) | A target had taken one version of a row by a choice, and then edited a third column. A merge with `--combine` kept that edit, and replaced the two chosen columns with the source's. The judge wanted the row unchanged. | Not traced. The source had come by its values through the opposite choice, and had then merged the target's chosen version, with no conflict and no change to the row. So the result is the join from that version, and the judge may be wrong. It had objected to a refusal at the same row just before. It is left as it was. |
+| 18 | `git` (P34) | One merge with `--combine` was refused with `tree_shape`: a directory in `.git/objects` "would be removed, but would still hold" an object. A node was down, and the call had been repeated. | Not traced or replayed. The work runs `git gc`, which removes such directories. [The bug that was fixed](bugs/fork-that-ran-git-gc-can-never-take-main-again.md) had the same kind of conflict. |
+| 18 | `conflict` (P29) | In one web, after two merges with `--since`, a merge was refused three times over earlier changes that "this merge cannot land". | The first is refused when replayed with the writes to rows and no faults. The web changed no schema, so it is not `D-what-since-passed-over-cannot-land-with-a-change-to-the-schema`. Not reduced. |
+| 18 | `join` (P33) | Three merges with `--combine` were refused, since "an earlier merge left out a change to this". | Each is refused when replayed as for run 14, and lands without its web's reverts. Not reduced, so some may be the judge's mistake, as in run 16. |
+| 18 | `join` (P33) | Six were refused since "each side has taken a merge that the other lacks". | Two land when replayed without exclusions, like `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something`. One is refused when replayed, and has the shape of `D-since-keeps-a-winner-that-has-taken-main-from-combining`. Three are not traced: one, which followed a `--since`, is refused without exclusions too, and two land when replayed, which leaves out discards and choices at other keys. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
