@@ -124,8 +124,8 @@ func TestUploadsAreNotInherited(t *testing.T) {
 }
 
 // A view too large for one reply arrives in pages, here while it is being written.
+// It runs alone, as does any test of large commands: under the race detector they stall the whole process.
 func TestLargeViewLoadsWhole(t *testing.T) {
-	t.Parallel()
 	c, ctx := indextest.Start(t, 3, index.Config{}), t.Context()
 	view, want := c.Fork(c.Main), files{}
 	for i := range 10 {

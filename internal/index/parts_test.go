@@ -13,7 +13,6 @@ import (
 )
 
 func TestAMergeLargerThanAnEntryOfTheLogLandsWholeOrNotAtAll(t *testing.T) {
-	t.Parallel()
 	c, ctx := indextest.Start(t, 1, index.Config{}), t.Context()
 	x, large := c.Index(0), files{}
 	for n := range 40 {
