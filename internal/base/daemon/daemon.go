@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -33,8 +35,24 @@ func Start(addr *net.UnixAddr, env []string, program string, args ...string) err
 	return command(socket, env, program, append([]string{OrphanCommand}, args...)).Run()
 }
 
+// pooled lists the limits that a process's callers would use up together.
+var pooled = []int{unix.RLIMIT_CPU, unix.RLIMIT_AS, unix.RLIMIT_DATA}
+
 // Orphan starts this program again with the socket that Start passed, and does not wait for it.
+// It passes on neither the first caller's other descriptors nor its soft limits.
 func Orphan(args []string) error {
+	open, _ := os.ReadDir("/proc/self/fd") // as far as /proc shows them
+	for _, entry := range open {
+		if fd, err := strconv.Atoi(entry.Name()); err == nil && fd > 3 {
+			unix.CloseOnExec(fd)
+		}
+	}
+	for _, resource := range append([]int{unix.RLIMIT_FSIZE}, pooled...) {
+		hard := hardLimit(resource)
+		if err := unix.Setrlimit(resource, &unix.Rlimit{Cur: hard, Max: hard}); err != nil {
+			return err
+		}
+	}
 	return command(os.NewFile(3, "socket"), os.Environ(), os.Args[0], args).Start()
 }
 
@@ -45,7 +63,14 @@ func command(socket *os.File, env []string, program string, args []string) *exec
 	return cmd
 }
 
-// Sandbox describes the namespaces and control groups whose end would be this process's too, as far as /proc shows them.
+func hardLimit(resource int) uint64 {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(resource, &limit) // it fails only for a resource that does not exist
+	return limit.Max
+}
+
+// Sandbox describes the namespaces and control groups whose end would be this process's too, as far as /proc shows them,
+// and its hard limits. A process with a pooled limit is a sandbox of its own.
 func Sandbox() string {
 	groups, _ := os.ReadFile("/proc/self/cgroup")
 	sandbox := string(groups)
@@ -53,7 +78,10 @@ func Sandbox() string {
 		namespace, _ := os.Readlink("/proc/self/ns/" + kind)
 		sandbox += namespace
 	}
-	return sandbox
+	if slices.ContainsFunc(pooled, func(resource int) bool { return hardLimit(resource) != unix.RLIM_INFINITY }) {
+		sandbox += fmt.Sprint(" process ", os.Getpid())
+	}
+	return fmt.Sprint(sandbox, " file size ", hardLimit(unix.RLIMIT_FSIZE))
 }
 
 // CheckPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.

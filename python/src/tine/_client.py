@@ -21,6 +21,20 @@ Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
 
 
+def _in_tree(command: Sequence[str], shell: bool, executable: str | None, cwd: str | os.PathLike[str] | None) -> list[str]:
+    """Folds into a command the options of `subprocess.run` that would otherwise apply to `tine`."""
+    words = [command] if isinstance(command, str | bytes | os.PathLike) else list(command)
+    if shell:
+        words = ["/bin/sh", "-c", *words]
+    if executable is not None:
+        words = [executable, *words[1:]]
+    if cwd is not None:
+        if os.path.isabs(cwd):
+            raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
+        words = ["/bin/sh", "-c", 'cd -P "$0" || exit 126; exec "$@"', f"./{os.fsdecode(cwd)}", *words]
+    return [os.fsdecode(word) for word in words]
+
+
 def _seconds(ttl: Duration | None) -> float | None:
     return ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
 
@@ -228,8 +242,9 @@ class Branch:
     ) -> "subprocess.CompletedProcess[Any]":
         """Runs a command in the mounted tree, with the branch's environment and no admin token.
 
-        `local` is as for `mount`, and `options` are those of `subprocess.run`.
+        `local` is as for `mount`, and `options` are those of `subprocess.run`. `cwd` starts at the tree's root.
         """
+        command = _in_tree(command, options.pop("shell", False), options.pop("executable", None), options.pop("cwd", None))
         environment = {**(os.environ if env is None else env), **self._client._admin}
         arguments = [self._client._program, "run", *(["--local"] if local else []), self.name, "--", *command]
         return subprocess.run(arguments, env=environment, **options)  # noqa: PLW1510

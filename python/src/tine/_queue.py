@@ -7,6 +7,7 @@ So a winner lands on exactly the merges that it was checked with.
 
 import contextlib
 import functools
+import inspect
 import threading
 import uuid
 from collections.abc import Callable, Iterable, Mapping
@@ -138,6 +139,8 @@ class Queue:
             trial = self._make_trial(own)
             with trial.branch:
                 passed = trial.took.landed and check(trial.branch)
+            if inspect.isawaitable(passed):
+                raise TypeError("the check has to be awaited; use AsyncQueue")
             if not passed:
                 leaving.close()  # those behind need not wait to learn that
             if not trial.foreseen():

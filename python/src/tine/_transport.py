@@ -13,6 +13,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Sequence
+from decimal import Decimal
 from urllib.parse import urlsplit
 
 from ._errors import Busy, TineError, Unavailable, from_reply
@@ -24,6 +25,12 @@ _CHECK_AFTER = 0.5  # a call this slow has its node checked, and again each time
 _CHECK_TIMEOUT = 5.0
 _HEAD_START = 0.3  # that a node's check has over its rivals'
 _SHUN = 5.0  # for which a node that failed is tried last
+
+
+def _number(text: str) -> float | Decimal:
+    """Gives a float, unless that would print as another number."""
+    exact, rounded = Decimal(text), float(text)
+    return rounded if Decimal(repr(rounded)) == exact else exact
 
 
 class _Node:
@@ -153,7 +160,7 @@ class Transport:
         except (OSError, http.client.HTTPException) as error:
             raise Unavailable(f"{node.url.netloc}: {error}; check that the cluster is running and TINE_URL is right") from error
         try:
-            reply: Json = json.loads(answer)
+            reply: Json = json.loads(answer, parse_float=_number)
             if status != http.client.OK:
                 raise from_reply(reply["code"], reply["message"])
         except (ValueError, KeyError, TypeError):

@@ -22,7 +22,8 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.schema_owner(relations oid[]) RETURNS name
 LANGUAGE sql STABLE RETURN pg_get_userbyid(coalesce(
     (SELECT relowner FROM pg_class c JOIN pg_roles r ON r.oid = relowner WHERE c.oid = ANY (relations) ORDER BY rolsuper, array_position(relations, c.oid) LIMIT 1),
-    (SELECT mode() WITHIN GROUP (ORDER BY relowner) FROM tine.tables JOIN pg_class c ON c.oid = relation),
+    (SELECT mode() WITHIN GROUP (ORDER BY relowner) FROM tine.tables JOIN pg_class c ON c.oid = relation
+     WHERE pg_get_userbyid(relowner) !~ '^(tine|former)_branch'), -- which a branch's dump names
     (SELECT datdba FROM pg_database WHERE datname = current_database())));
 
 -- Refuses DDL that a cell's statement runs in turn. It could plant code where Tine would run it.
