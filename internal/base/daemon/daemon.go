@@ -35,8 +35,11 @@ func Start(addr *net.UnixAddr, env []string, program string, args ...string) err
 	return command(socket, env, program, append([]string{OrphanCommand}, args...)).Run()
 }
 
-// pooled lists the limits that a process's callers would use up together.
-var pooled = []int{unix.RLIMIT_CPU, unix.RLIMIT_AS, unix.RLIMIT_DATA}
+// The limits that are meant for one caller, and would harm a process that serves several.
+var (
+	pooled    = []int{unix.RLIMIT_CPU, unix.RLIMIT_AS, unix.RLIMIT_DATA}
+	inherited = append([]int{unix.RLIMIT_FSIZE}, pooled...)
+)
 
 // Orphan starts this program again with the socket that Start passed, and does not wait for it.
 // It passes on neither the first caller's other descriptors nor its soft limits.
@@ -47,7 +50,7 @@ func Orphan(args []string) error {
 			unix.CloseOnExec(fd)
 		}
 	}
-	for _, resource := range append([]int{unix.RLIMIT_FSIZE}, pooled...) {
+	for _, resource := range inherited {
 		hard := hardLimit(resource)
 		if err := unix.Setrlimit(resource, &unix.Rlimit{Cur: hard, Max: hard}); err != nil {
 			return err
@@ -70,7 +73,7 @@ func hardLimit(resource int) uint64 {
 }
 
 // Sandbox describes the namespaces and control groups whose end would be this process's too, as far as /proc shows them,
-// and its hard limits. A process with a pooled limit is a sandbox of its own.
+// and its hard limits.
 func Sandbox() string {
 	groups, _ := os.ReadFile("/proc/self/cgroup")
 	sandbox := string(groups)
@@ -78,10 +81,15 @@ func Sandbox() string {
 		namespace, _ := os.Readlink("/proc/self/ns/" + kind)
 		sandbox += namespace
 	}
-	if slices.ContainsFunc(pooled, func(resource int) bool { return hardLimit(resource) != unix.RLIM_INFINITY }) {
-		sandbox += fmt.Sprint(" process ", os.Getpid())
+	for _, resource := range inherited {
+		sandbox += fmt.Sprint(" ", hardLimit(resource))
 	}
-	return fmt.Sprint(sandbox, " file size ", hardLimit(unix.RLIMIT_FSIZE))
+	return sandbox
+}
+
+// Rationed reports whether a process that this one starts has a limit which several callers would use up together.
+func Rationed() bool {
+	return slices.ContainsFunc(pooled, func(resource int) bool { return hardLimit(resource) != unix.RLIM_INFINITY })
 }
 
 // CheckPeer makes sure that the other end is this user's, since anyone can bind or reach an abstract socket.

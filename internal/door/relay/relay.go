@@ -2,7 +2,7 @@
 //
 // A machine that dies closes no connection, and most drivers take one address and set no timeout.
 // So a process on the clients' own machine listens on loopback, passes each connection to a door that
-// answers, and cuts it when that door falls silent. It reads nothing of what it passes, and repeats
+// answers, and cuts it when that door falls silent. It reads only how a connection begins, and repeats
 // nothing: a client sees a broken connection, as after a restart, and its retry reaches another node.
 package relay
 
@@ -224,6 +224,10 @@ func (r *Relay) pass(client net.Conn, doors []*door) error {
 	read, err := doors[0].protocol.greet(client)
 	if err != nil {
 		return nil // the client has gone
+	}
+	if isCancel(read) {
+		r.cancel(client, read, doors)
+		return nil
 	}
 	d, conn, err := r.connect(doors)
 	if err != nil {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,9 +30,9 @@ type reply struct {
 	Error     string
 }
 
-// The name has the version of the messages, since the process outlives an upgrade.
+// The name has the version of the messages, since the process outlives an upgrade. Only those who would be killed with it share it.
 func socket() *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: fmt.Sprint("@tine-relay1-", os.Geteuid())}
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@tine-relay1-%d-%.8x", os.Geteuid(), sha256.Sum256([]byte(daemon.Sandbox())))}
 }
 
 // Ask returns a local address for each route, from this user's relay process.

@@ -79,6 +79,14 @@ func (m *localFS) abandon() {
 	m.device.close()
 }
 
+// leave sends every change and gives the branch up, while the mount may still be in use.
+func (m *localFS) leave() {
+	m.WriteBack()
+	m.tree.Lock()
+	defer m.tree.Unlock()
+	_ = m.tree.Leave() // Close tries again
+}
+
 // Away implements local.Kernel.
 func (m *localFS) Away(slow func()) { m.device.away(slow) }
 

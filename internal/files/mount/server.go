@@ -130,6 +130,7 @@ func (s *server) serveHanded(ctx context.Context, conn *net.UnixConn, full bool)
 	}
 	defer context.AfterFunc(ctx, func() { _ = mishap.Run(m.abandon) })()
 	if t.Temporary {
+		t.mount = m
 		defer s.tenants.add(t)()
 	}
 	if err := m.serve(ctx); err != nil {

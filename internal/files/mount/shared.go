@@ -100,7 +100,11 @@ func socketOf(program string, r Request) (*net.UnixAddr, error) {
 	if r.Doors.TLS {
 		authority, _ = os.ReadFile(os.Getenv("SSL_CERT_FILE")) // it need not be set
 	}
-	sum := sha256.Sum256(fmt.Append(authority, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, daemon.Sandbox()))
+	sandbox := daemon.Sandbox()
+	if daemon.Rationed() {
+		sandbox += fmt.Sprint(" for ", os.Getpid())
+	}
+	sum := sha256.Sum256(fmt.Append(authority, info.Size(), info.ModTime().UnixNano(), r.Doors.Cluster, r.Doors.TLS, sandbox))
 	return &net.UnixAddr{Net: socketType, Name: fmt.Sprintf("@tine-mount-%d-%x", os.Geteuid(), sum[:8])}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tinedb/tine/internal/base/mishap"
 	"github.com/tinedb/tine/internal/base/retry"
 )
 
@@ -16,7 +17,8 @@ const tenantPoll = 250 * time.Millisecond
 // tenant is a temporary mount, and the process whose death ends it.
 type tenant struct {
 	handed
-	pid int // zero if it is in a namespace that this process cannot see
+	pid   int // zero if it is in a namespace that this process cannot see
+	mount served
 }
 
 // tenants polls their processes, since waiting for one would take a descriptor.
@@ -34,7 +36,7 @@ func (ts *tenants) watch(ctx context.Context) {
 		for key := range ts.all.Range {
 			if t := key.(*tenant); errors.Is(unix.Kill(t.pid, 0), unix.ESRCH) {
 				ts.all.Delete(t)
-				go t.evict()
+				go func() { _ = mishap.Run(t.evict) }()
 			}
 		}
 	}
@@ -42,6 +44,9 @@ func (ts *tenants) watch(ctx context.Context) {
 
 // evict leaves the directory alone if the tenant unmounted it, and something else is there now.
 func (t *tenant) evict() {
+	if m, ok := t.mount.(*localFS); ok {
+		m.leave() // what its command left running may keep the mount for ever
+	}
 	if deviceAt(unix.AT_FDCWD, t.Dir) == t.Device && detach(t.Dir) == nil {
 		_ = unix.Rmdir(t.Dir)
 	}
