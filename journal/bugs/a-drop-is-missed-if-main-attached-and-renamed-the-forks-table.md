@@ -12,6 +12,6 @@
 
 **Test.** The script of this name in `test/bugs/merges`.
 
-**Not covered.** By reading: once no kept cut sees that description it is reclaimed, and only the name is left. The same goes for a partition that the fork made, and main detached and renamed. Both need a partition's description to record its origin.
+**Not covered.** [The same after reclaim, and a partition that main has detached and renamed](a-drop-is-missed-once-an-attached-tables-description-is-reclaimed.md).
 
 **Cost.** One query for each table that the source made, landed and dropped, if the target no longer has it as a table.

@@ -12,8 +12,8 @@
 
 **Test.** The script of this name in `test/bugs/merges`.
 
-**Still open.** Writes pass over an index that calls a function or operator which is not built in, and merges over one that calls the user's. A branch cannot run every such function, so computing them would refuse writes that work today. `B-a-branch-takes-a-row-on-which-an-index-of-your-function-fails` shows it. An index's predicate is not computed if all its keys are columns.
+**Not covered.** [An index of the user's function, and a partial index's condition](a-branch-takes-a-row-on-which-an-index-of-your-function-fails.md).
 
 **Cost.** Each write to a branch computes those expressions, as on main. This was not timed.
 
-**Tried afterwards.** Nineteen refreshes with indexes on expressions: partial, on subpartitions, on renamed and added columns, and with contrib types. Valid rows landed and failing keys were conflicts, but [an index on the whole row](a-refresh-cannot-bring-an-index-on-the-whole-row.md) is now refused. A failing predicate over plain keys still lands.
+**Tried afterwards.** Nineteen refreshes with indexes on expressions: partial, on subpartitions, on renamed and added columns, and with contrib types. Valid rows landed and failing keys were conflicts, but [an index on the whole row](a-refresh-cannot-bring-an-index-on-the-whole-row.md) was refused, and a failing predicate over plain keys landed.

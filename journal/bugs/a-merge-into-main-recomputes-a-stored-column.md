@@ -8,10 +8,9 @@
 
 **Fix.** Where the source has a stored column and its inputs as main has them, the merge does not set those inputs. Rows are grouped by which stored columns they keep, and one statement updates all the groups (`land/stored.go`). Tables whose expressions use only PostgreSQL's own functions are written as before.
 
-**Still open.** A row that lands as a removal and an addition is computed again: in a table without a key, after a change of key, or where rows trade unique values. So is any row of a table with rules, which takes no update inside `WITH`.
-No statement can write a stored column, and nothing says which removal belongs to which addition. A conflict wherever main computes another value would also refuse every fork that is older than the function.
+**Not covered.** [A row that lands as a removal and an addition](a-merge-into-main-recomputes-a-keyless-rows-stored-column.md).
 
-**Test.** `TestAMergeKeepsStoredColumns`, and the script of this name in `test/bugs/merges`. `B-a-merge-into-main-recomputes-a-keyless-rows-stored-column` is marked as open.
+**Test.** `TestAMergeKeepsStoredColumns`, and the script of this name in `test/bugs/merges`.
 
 **Cost.** One more query for each written table that has a stored column, and a second if that depends on your function. A trigger `UPDATE OF` an input that is not set does not fire in the merge.
 

@@ -1,4 +1,4 @@
-# A refresh cannot bring an index on the whole row (open)
+# A refresh cannot bring an index on the whole row
 
 **Showed.** Main made an index on `(t.*)`, and a fork had written to the table. The refresh was a conflict: `column "k0" does not exist`. It landed before merges computed the expressions of indexes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `compute` in `land/validate.go` runs a query that selects `t.* AS k0`, and PostgreSQL expands the star. The rule for arriving rows passes over such an index, but this does not.
 
-**Not fixed.** No fix was tried.
+**Fix.** That query now counts the condition which a write computes, where the row is an argument and is not expanded. A branch's own `CREATE INDEX` on the whole row failed in the same way, and works too.
 
-**Test.** The script of this name in `test/bugs/merges`, marked as open.
+**Test.** The script of this name in `test/bugs/merges`.

@@ -1,4 +1,4 @@
-# A refresh lands a check on the base of a new column's domain (open)
+# A refresh lands a check on the base of a new column's domain
 
 **Showed.** A fork added a column whose domain is over another, with the value -1. Main gave that other `CHECK (VALUE > 0)`. The refresh landed, and the fork kept a value that its domain refuses.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `usesDomain` in `ddl/domain.go` looks only at the types that a column declares, and not at their bases.
 
-**Not fixed.** No fix was tried.
+**Fix.** Where a domain has gained a constraint, it also looks at the domains and composite types that hold it, at any depth. The merge is then refused, as for the domain itself. That also ends a relative: a refresh kept a fork's row that broke the new check in an old column of such a type.
 
-**Test.** The script of this name in `test/bugs/merges`, marked as open.
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** Such a merge is refused even if the values would pass. A base that only gains a default or loses a check refuses nothing more.

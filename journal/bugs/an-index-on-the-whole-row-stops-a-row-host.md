@@ -1,11 +1,11 @@
-# An index on the whole row stops a row host (open)
+# An index on the whole row stops a row host
 
 **Showed.** Main made an index on `(t.*)`. The host stopped following, with `missing FROM-clause entry for table "fields"`, and a new fork could not be used, for any table.
 
 **Found by.** The tester of the fix that computes indexes in merges. It fails before that fix too.
 
-**Cause.** Not traced. The host reports the error while copying side tables.
+**Cause.** A host gets each of main's indexes spelled against `tine.fields`, whose columns are named as the copy's are. The whole row came out as `fields.*`, which names nothing on the host.
 
-**Not fixed.** No fix was tried.
+**Fix.** `follow/sql/main/layouts.sql` leaves out an index whose keys or condition take the whole row. The copy's row is not the user's, so no query could use it.
 
-**Test.** The script of this name in `test/bugs/operating`, marked as open.
+**Test.** The script of this name in `test/bugs/operating`.

@@ -12,10 +12,6 @@
 
 **Cost.** On a busy machine, a refresh took 6 s to pass 16,000,000 keys, and 7 s to pass 300,000 from a row host.
 
-**Still open.** A fork keeps its own copy if it is ahead by more than that, by more than its share of main's sequence, or in a sequence that cycles: `B-fork-that-is-beyond-its-share-repeats-mains-numbers`. Three ways were weighed and left:
-
-- Passing the share lets any fork use up main's sequence with no merge into main.
-- `setval` takes the sequence back if others get there first, and a row host cannot call it.
-- Refusing the refresh stops a fork that has loaded its own table and must take main before it can land.
+**Not covered.** [A fork that is further ahead still, or a sequence that cycles](fork-that-is-beyond-its-share-repeats-mains-numbers.md).
 
 **Tried afterwards.** On a row host, a lead of 120,000 held for `integer`, a cache, and steps of 7 and -3.

@@ -117,20 +117,44 @@ func Unchecked(table *schema.Table, written, now *schema.Catalog) bool {
 
 // Tightened is like Unchecked, but counts only a domain that has gained a constraint.
 func Tightened(table *schema.Table, written, now *schema.Catalog) bool {
-	return usesDomain(table, written, now, func(was, is *schema.Domain) bool {
-		return was == nil || is == nil || is.NotNull && !was.NotNull || slices.ContainsFunc(is.Checks, func(check schema.Check) bool {
-			return !slices.ContainsFunc(was.Checks, func(had schema.Check) bool { return had.Definition == check.Definition })
+	return usesDomain(table, written, now, tightens)
+}
+
+func tightens(was, is *schema.Domain) bool {
+	return was == nil || is == nil || is.NotNull && !was.NotNull || slices.ContainsFunc(is.Checks, func(check schema.Check) bool {
+		return !slices.ContainsFunc(was.Checks, func(had schema.Check) bool { return had.Definition == check.Definition })
+	})
+}
+
+// usesDomain reports whether a table has a column of a domain that has changed in a way that counts,
+// or of a type that is made from one which has gained a constraint.
+func usesDomain(table *schema.Table, written, now *schema.Catalog, counts func(was, is *schema.Domain) bool) bool {
+	return slices.ContainsFunc(now.Types, func(t *schema.Type) bool {
+		was := schema.Counterpart(written.Types, t)
+		if t.Kind != "d" || was == nil || was.Name != t.Name || was.Definition == t.Definition || !counts(was.Domain, t.Domain) {
+			return false
+		}
+		names := []schema.Name{t.Name}
+		if tightens(was.Domain, t.Domain) {
+			names = madeFrom(now.Types, t.Name)
+		}
+		return slices.ContainsFunc(table.Columns, func(c schema.Column) bool {
+			return slices.ContainsFunc(mentions(declared(&c)), func(name schema.Name) bool { return slices.Contains(names, name) })
 		})
 	})
 }
 
-// usesDomain reports whether a table has a column of a domain that has changed in a way that counts.
-func usesDomain(table *schema.Table, written, now *schema.Catalog, counts func(was, is *schema.Domain) bool) bool {
-	return slices.ContainsFunc(now.Types, func(t *schema.Type) bool {
-		was := schema.Counterpart(written.Types, t)
-		return t.Kind == "d" && was != nil && was.Name == t.Name && was.Definition != t.Definition && counts(was.Domain, t.Domain) &&
-			slices.ContainsFunc(table.Columns, func(c schema.Column) bool { return slices.Contains(mentions(declared(&c)), t.Name) })
-	})
+// madeFrom returns a type's name, and those of the domains and composite types that hold it at any depth.
+func madeFrom(types []*schema.Type, name schema.Name) []schema.Name {
+	names := []schema.Name{name}
+	for i := 0; i < len(names); i++ {
+		for _, t := range types {
+			if t.Kind != "e" && !slices.Contains(names, t.Name) && slices.Contains(mentions(t.Definition), names[i]) {
+				names = append(names, t.Name)
+			}
+		}
+	}
+	return names
 }
 
 var domainConstraint = regexp.MustCompile(` CONSTRAINT ` + identifier + ` CHECK `)

@@ -164,7 +164,7 @@ func (v *validator) index(p part) {
 	case p.index.Unique:
 		v.expectNone(p.on, p.name, failure(codeUnique, "could not create unique index %q", p.name),
 			"SELECT FROM (%s) keys WHERE %t OR num_nulls(%s) = 0 GROUP BY %[3]s HAVING count(*) > 1", keys, p.index.NullsNotDistinct, list)
-	case slices.ContainsFunc(p.index.Keys, func(k schema.IndexKey) bool { return k.Column == "" }):
-		v.steps = append(v.steps, Step{SQL: fmt.Sprintf("SELECT sum(num_nulls(%s)) FROM (%s) keys", list, keys)}) // an expression may fail
+	case p.index.Computable() != "": // which may fail
+		v.steps = append(v.steps, Step{SQL: fmt.Sprintf("SELECT count(%s) FROM %s %s", p.index.Computable(), v.rows(p.on), schema.Quote(p.on.Name))})
 	}
 }

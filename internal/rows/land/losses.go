@@ -73,7 +73,7 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 				continue
 			}
 			now := holderOf(merged, oids)
-			// What a merge has made on main has another OID there. Main's earlier descriptions tell which, while they last, or else its name.
+			// What a merge has made on main has another OID there. Main's earlier descriptions tell which, or else its name.
 			if now == nil && part.Name == was.Name && was.Private && schema.Counterpart(st.found.Tables, was) == nil {
 				landed, err := ask.All[uint32](ctx, st.conn, `SELECT DISTINCT (description ->> 'oid')::oid FROM tine.objects
 					WHERE kind = 'table' AND description #> '{origin,oid}' = to_jsonb($1::int8)`, was.Serial())

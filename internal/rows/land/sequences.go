@@ -18,7 +18,7 @@ func (ld *Lander) setSequences(ctx context.Context, layers lineage.Layers) ([]ui
 }
 
 // rejoined returns the sequences of the target, a branch, with main's in place of each that a branch made and main has since
-// been given, if the source has that. One stays the target's own while it is further ahead than a branch may draw from main's.
+// been given, if the source has that. It refuses if one is further ahead than a branch may draw from main's, since both would go on to draw the same.
 func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) ([]*schema.Sequence, error) {
 	sequences = slices.Clone(sequences)
 	for i, own := range sequences {
@@ -34,6 +34,9 @@ func (st *staging) rejoined(ctx context.Context, sequences []*schema.Sequence) (
 			return nil, err
 		} else if lead.allowed(own.Shape()) {
 			sequences[i] = own.DrawingFrom(mains)
+		} else if lead.keys != nil {
+			return nil, branch.ErrUnsupported.Withf("the target is at %d in sequence %s, too far ahead to share main's copy; merge it into main first, or move main's there with setval",
+				*lead.value, own.Display())
 		}
 	}
 	return sequences, nil
@@ -61,19 +64,21 @@ func (st *staging) leadOf(ctx context.Context, own, mains *schema.Sequence) (l l
 func (l lead) allowed(shape schema.Shape) bool {
 	if l.keys == nil || *l.keys <= 0 {
 		return l.keys != nil
+	} else if shape.Cycle { // which nobody can use up
+		return *l.keys <= l.most
 	}
 	end := shape.Max
 	if shape.Increment < 0 {
 		end = shape.Min
 	}
 	left := ((float64(shape.Start)+float64(end))/2 - float64(*l.value)) / float64(shape.Increment)
-	return !shape.Cycle && left > 0 && *l.keys <= min(max(left/64, 1000), l.most)
+	return left > 0 && *l.keys <= min(max(left/64, 1000), l.most)
 }
 
 // passOwn takes main's copy of a sequence past the keys that the target drew from its own, which it has just given up.
 func (st *staging) passOwn(ctx context.Context, own, mains *schema.Sequence) error {
 	l, err := st.leadOf(ctx, own, mains)
-	if err != nil || l.keys == nil || own.Shape().Cycle {
+	if err != nil || l.keys == nil || own.Shape().Cycle && *l.keys <= 0 {
 		return err
 	}
 	keys := int64(max(0, min(*l.keys, l.most)))

@@ -1,12 +1,15 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sqlfile"
 )
@@ -17,7 +20,8 @@ import (
 // storedColumn is one whose expression depends on something that can be replaced.
 type storedColumn struct {
 	column *schema.Column
-	inputs []*schema.Column
+	inputs []*schema.Column // that an update may set
+	reads  []*schema.Column // all of them
 }
 
 // What one of the source's rows has done to such a column.
@@ -37,12 +41,15 @@ type sparing struct {
 func (st *staging) findStored(ctx context.Context) error {
 	for _, l := range st.landings {
 		stores := slices.ContainsFunc(l.Theirs.Columns, func(c schema.Column) bool { return c.Generated == "s" })
-		if !stores || !st.target.IsMainNow() || l.whole || l.Theirs.HasRules || !slices.Contains(st.steps(l, false), "update") {
+		if !stores || !st.target.IsMainNow() || l.whole {
 			continue
 		}
+		spares := !l.Theirs.HasRules && slices.Contains(st.steps(l, false), "update")
 		if err := st.readStored(ctx, l); err != nil {
 			return err
-		} else if l.stored == nil {
+		} else if err := st.checkKept(ctx, l, spares); err != nil {
+			return err
+		} else if l.stored == nil || !spares {
 			continue
 		}
 		findings, err := st.find(ctx, l.owner, "SELECT DISTINCT ON (tine_states) tine_states, '', NULL::json FROM ("+render("stored states", l)+") n")
@@ -53,6 +60,37 @@ func (st *staging) findStored(ctx context.Context) error {
 			if set := l.toSet(found.Key); len(set) > 0 && len(set) < len(l.Settable()) {
 				l.Sparing = append(l.Sparing, sparing{found.Key, set})
 			}
+		}
+	}
+	return nil
+}
+
+// keptQuery is the argument of the template "recomputed".
+type keptQuery struct {
+	Landing *landing
+	Spares  bool             // a row that keeps its key is not computed again
+	Values  []*schema.Column // a stored column and its inputs
+	Agrees  string           // true of a row whose value main would compute
+}
+
+// checkKept refuses a landing that takes a row out and puts one in with the same stored value and inputs, if main would compute another value.
+// A revert goes ahead, since nobody can change the rows that it brings.
+func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error {
+	for _, s := range l.stored {
+		if st.plan.Undo != nil || !slices.Contains(l.Shared, s.column) {
+			continue
+		}
+		agrees := agreesWithExpression(s.column)
+		for _, p := range l.Theirs.Partitions {
+			if own := s.column.In(&p); p.PartitionBy == "" && own.Default != s.column.Default {
+				agrees = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", cmp.Or(p.Constraint, "true"), agreesWithExpression(&own), agrees)
+			}
+		}
+		if found, err := st.find(ctx, l.owner, render("recomputed", keptQuery{l, spares, append(slices.Clone(s.reads), s.column), agrees})); err != nil {
+			return err
+		} else if len(found) > 0 {
+			return branch.ErrUnsupported.Withf("main would compute column %q of %s again in rows that the branch has changed, and its function now gives other values; "+
+				"take main and set an input of that column to itself in those rows, or leave the table out", s.column.Name, l.Theirs.Display())
 		}
 	}
 	return nil
@@ -71,7 +109,8 @@ func (st *staging) readStored(ctx context.Context, l *landing) error {
 		GROUP BY 1 HAVING bool_or(d.refclassid <> 'pg_class'::regclass)`, l.Theirs.SQL())
 	_, err := pgx.ForEachRow(result, []any{&name, &inputs}, func() error {
 		if column := l.Theirs.Column(name); column != nil {
-			l.stored = append(l.stored, storedColumn{column, slices.DeleteFunc(l.Settable(), func(c *schema.Column) bool { return !slices.Contains(inputs, c.Name) })})
+			other := func(c *schema.Column) bool { return !slices.Contains(inputs, c.Name) }
+			l.stored = append(l.stored, storedColumn{column, slices.DeleteFunc(l.Settable(), other), slices.DeleteFunc(lineage.Columns(l.Theirs.Table), other)})
 		}
 		return nil
 	})

@@ -77,11 +77,11 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 	return nil
 }
 
-// compute runs the query that counts the nulls of an index's expressions, to see whether one fails. It passes over the user's functions.
+// compute runs the query that counts the rows of an index on expressions, to see whether one fails. It passes over the user's functions.
 func (st *staging) compute(ctx context.Context, plain, query string) error {
 	pure, err := ddl.Pure(ctx, st.conn, st.theirs, plain)
 	if err == nil && pure {
-		_, err = st.evaluate(ctx, "SELECT '', '', NULL::json FROM ("+ddl.Realize(st.theirs, query)+") counted (nulls) WHERE nulls < 0")
+		_, err = st.evaluate(ctx, "SELECT '', '', NULL::json FROM ("+ddl.Realize(st.theirs, query)+") counted (n) WHERE n < 0")
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -270,8 +271,14 @@ type Index struct {
 // Excludes reports whether the index is an exclusion constraint, as a key WITHOUT OVERLAPS is too.
 func (i Index) Excludes() bool { return i.Constraint == "x" || i.Unique && i.Method != "btree" }
 
-// Computable returns a condition that no row makes false, but that fails wherever the index's expressions do.
-// It is empty if there are none, or if they are evaluated anyway to find collisions.
+// Once constants, quoted names and casts to text are taken out of a deparsed condition, only a call, a cast or an operator that does not compare can fail.
+var (
+	inertText = regexp.MustCompile(`'[^']*'(::[\w."]+)?|"[^"]*"|::text\b`)
+	mayFail   = regexp.MustCompile(`[-+*/%^~|&@#:]|\w\(`)
+)
+
+// Computable returns a condition that no row makes false, but that fails wherever the index's expressions or its predicate do.
+// It is empty if none can, or if they are evaluated anyway to find collisions.
 func (i Index) Computable() string {
 	var expressions []string
 	for _, key := range i.Keys {
@@ -279,8 +286,10 @@ func (i Index) Computable() string {
 			expressions = append(expressions, key.Expression)
 		}
 	}
-	if i.Unique || i.Excludes() || expressions == nil {
+	if i.Unique || i.Excludes() || expressions == nil && !mayFail.MatchString(inertText.ReplaceAllString(i.Predicate, "x")) {
 		return ""
+	} else if expressions == nil {
+		return fmt.Sprintf("CASE WHEN %s THEN true END", i.Predicate)
 	}
 	return fmt.Sprintf("CASE WHEN %s THEN num_nulls(%s) >= 0 END", cmp.Or(i.Predicate, "true"), strings.Join(expressions, ", "))
 }

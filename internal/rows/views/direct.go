@@ -168,5 +168,8 @@ func (t table) Breaches() (breaches []string) {
 	for _, check := range t.Conditions() {
 		breaches = append(breaches, "NOT ("+t.Expression(check.Expression, "tine_new")+")")
 	}
+	for _, trial := range t.Trials() {
+		breaches = append(breaches, "NOT ("+trial+")")
+	}
 	return breaches
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tinedb/tine/internal/rows/schema"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // table is what the templates know of a table, while they define the object Self.
@@ -230,14 +231,36 @@ func (t table) Conditions() []schema.Check {
 		}
 	}
 	slices.SortStableFunc(checks, func(a, b schema.Check) int { return cmp.Compare(a.Name, b.Name) })
+	return append(checks, t.computables(false)...)
+}
+
+// computables are the conditions of the indexes that use what is not built in, or of the others.
+func (t table) computables(qualified bool) (checks []schema.Check) {
 	for _, part := range t.Parts() {
 		for _, index := range part.Indexes {
-			if condition := index.Computable(); condition != "" && !qualifiedCall.MatchString(condition) {
+			if condition := index.Computable(); condition != "" && qualifiedCall.MatchString(condition) == qualified {
 				checks = append(checks, schema.Check{Name: index.Name, Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), condition)})
 			}
 		}
 	}
 	return checks
+}
+
+// Trials are those of the first kind, on tine_new, less any that a branch is known not to run.
+func (t table) Trials() (trials []string) {
+	for _, check := range t.computables(true) {
+		func() {
+			defer func() {
+				if caught := recover(); caught != nil {
+					if err, _ := caught.(error); sqlstate.Of(err) == "" {
+						panic(caught)
+					}
+				}
+			}()
+			trials = append(trials, t.Expression(check.Expression, "tine_new"))
+		}()
+	}
+	return trials
 }
 
 // probe is a query for a row, given a row of type Parameter as $1 and one of the table's own as $2.

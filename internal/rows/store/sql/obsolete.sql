@@ -8,7 +8,10 @@ WITH epochs AS (
 )
 SELECT format('SELECT tine.drop_generation(%L)', generation) FROM tine.generations WHERE branch = 1 AND objects && ARRAY(TABLE gone)
 UNION ALL
-SELECT format('DELETE FROM tine.objects WHERE id = ANY (%L)', array_agg(id)) FROM gone HAVING count(*) > 0
+-- A table that becomes a partition loses its origin. So the last description that has it stays for as long as the table: see checkMovedDrops.
+SELECT format('DELETE FROM tine.objects WHERE id = ANY (%L)', array_agg(id)) FROM gone
+WHERE id NOT IN (SELECT max(id) FROM tine.objects JOIN pg_class ON pg_class.oid::int8 = object WHERE kind = 'table' AND description ? 'origin' GROUP BY object)
+HAVING count(*) > 0
 UNION ALL
 SELECT format('SELECT tine.%s_column(%s, %L)', CASE WHEN dropped THEN 'release' ELSE 'forget' END, id, field) FROM tine.kept, epochs
 WHERE NOT dropped OR epoch[width_bucket(made, starts)] = 0

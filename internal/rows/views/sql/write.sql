@@ -174,6 +174,15 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
             USING ERRCODE = 'check_violation', CONSTRAINT = {{literal .Name}}, {{template "failing row" $}};
         END IF;
 {{- end}}
+{{- range .Trials}}
+        BEGIN
+            tine_done := {{.}};
+        EXCEPTION WHEN OTHERS THEN -- only an error about the row counts, since the branch may be unable to run the function
+            IF pg_catalog.left(SQLSTATE, 2) IN ('22', '23', 'P0') THEN
+                RAISE;
+            END IF;
+        END;
+{{- end}}
 {{- range .Unverifiable}}
         tine_done := CASE WHEN {{.}} THEN {{refusal "a foreign key to or from an extension's table"}} END;
 {{- end}}

@@ -25,7 +25,16 @@ FROM ({{template "ours" .}} OFFSET 0) n WHERE NOT n.tine_deleted AND {{template 
 SELECT o.*, {{.StoredStates}} AS tine_states FROM ({{template "ours" .}} OFFSET 0) o, LATERAL ({{template "their row" .}}) t WHERE NOT o.tine_deleted
 {{end}}
 
-{{/* The same, with some columns spared in some rows. */}}
+{{/* A row, if one goes and one comes with the same stored value and inputs, which main would not compute. */}}
+{{define "recomputed"}}
+SELECT '', '', NULL::json FROM (
+    SELECT *, min(tine_weight) OVER (PARTITION BY ROW({{range $i, $c := .Values}}{{if $i}}, {{end}}{{.Field}}{{end}})::text) AS tine_least
+    FROM (SELECT *, sum(tine_weight) OVER (PARTITION BY tine_key) AS tine_net FROM ({{template "delta" .Landing}}) d) d
+    {{if .Spares}}WHERE tine_net <> 0{{end}}) d
+WHERE CASE WHEN tine_weight > 0 AND tine_least < 0 THEN (SELECT NOT ({{.Agrees}}) FROM ({{named (columns .Landing.Theirs.Table) "d"}}) tine_row) END LIMIT 1
+{{end}}
+
+{{/* An update of all, with some columns spared in some rows. */}}
 {{define "update"}}{{if not .Sparing}}{{template "update all" .}}{{else}}
 WITH n AS MATERIALIZED ({{template "stored states" .}}), tine_rest AS (
     UPDATE {{template "real table" .}} tine_row SET {{template "assignments" .Settable}}
