@@ -12,22 +12,63 @@ import (
 // that takes them by a merge outlives it, and becomes their owner. Any other target may not,
 // so it borrows them: the source keeps its record for as long as the borrower is needed.
 
-// borrowed returns the branches from which those of some cuts borrow.
-func (s *State) borrowed(cuts []*branch.Cut) (lenders []branch.ID) {
-	for _, cut := range cuts {
-		lenders = append(lenders, s.node(cut.Branch).Borrows...)
+// inherits returns the branches from which a branch's parent borrowed before it was forked.
+func (n *node) inherits() []branch.ID {
+	if n.parent == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(n.parent.Borrows), func(id branch.ID) bool { return n.ID < n.parent.BorrowsFrom[id] })
+}
+
+// borrowed returns the branches from which a merge's layers borrow.
+func (s *State) borrowed(layers []*branch.Cut) (lenders []branch.ID) {
+	for i, cut := range layers {
+		if i > 0 && s.node(layers[i-1].Branch).Parent == cut.Branch {
+			lenders = append(lenders, s.node(layers[i-1].Branch).inherits()...)
+		} else {
+			lenders = append(lenders, s.node(cut.Branch).Borrows...)
+		}
 	}
 	return lenders
 }
 
-// borrow records that a plan's target has taken on the schema of its source.
-func (s *State) borrow(w consensus.Writer, plan *branch.Merge) {
+// lenders returns the branches from which a plan's target would borrow by taking on the schema of its source.
+func (s *State) lenders(plan *branch.Merge) []branch.ID {
 	lenders := s.borrowed(plan.Layers)
 	if !plan.Upward() && plan.Undo == nil {
 		lenders = append(lenders, plan.Source.Branch)
 	}
-	target := s.node(plan.Target.Branch)
+	return lenders
+}
+
+// borrow records that it has. The loans are not dated for a decision of an earlier release, whose log must have the same outcome as then.
+func (s *State) borrow(w consensus.Writer, plan *branch.Merge, dated bool) {
+	target, lenders := s.node(plan.Target.Branch), s.lenders(plan)
+	from := map[branch.ID]branch.ID{}
+	for _, id := range lenders {
+		if dated && target.ID != branch.Main && !slices.Contains(target.Borrows, id) {
+			from[id] = s.NextBranch
+		}
+	}
+	if len(from) > 0 {
+		maps.Copy(from, target.BorrowsFrom)
+		target.BorrowsFrom = from
+	}
 	s.lend(w, target, &target.Borrows, lenders...)
+}
+
+// borrowsFromDeparting reports whether a plan's target would come to need a row host that is being removed.
+func (s *State) borrowsFromDeparting(plan *branch.Merge) bool {
+	departing := s.departing()
+	return plan.Target.Branch != branch.Main && slices.ContainsFunc(s.lenders(plan), func(id branch.ID) bool { return departing[s.node(id)] })
+}
+
+// departing returns the branches that need a row host that is being removed.
+func (s *State) departing() map[*node]bool {
+	if !slices.ContainsFunc(s.hosts.Values(), (*Host).Departing) {
+		return nil
+	}
+	return s.needing(func(id branch.HostID) bool { h := s.Host(id); return h.Departing() })
 }
 
 // keepBases is for a merge that gives some receipts. Where a branch's changes to the schema have now gone by two routes,
@@ -74,21 +115,31 @@ func (s *State) lend(w consensus.Writer, target *node, list *[]branch.ID, lender
 // spareLenders takes out of unneeded each branch that a needed one borrows from, and its ancestors.
 // Two discarded branches may borrow from each other, which a count could not free.
 func (s *State) spareLenders(unneeded map[*node]bool) {
-	departing := map[*node]bool{}
-	if slices.ContainsFunc(s.hosts.Values(), (*Host).Departing) {
-		departing = s.needing(func(id branch.HostID) bool { h := s.Host(id); return h.Departing() })
-	}
+	departing := s.departing()
+	// Once nothing reads what needs a departing host, only those are left whose earlier forks do not.
+	over := len(departing) > 0 && !s.inUse(departing)
 	for spared := true; spared; {
 		spared = false
 		for _, borrower := range s.borrowers {
 			bases := slices.DeleteFunc(slices.Clone(borrower.Bases), func(id branch.ID) bool { return departing[s.node(id)] })
-			for _, id := range append(bases, borrower.Borrows...) {
+			borrows := slices.DeleteFunc(slices.Clone(borrower.Borrows), func(id branch.ID) bool { return over && departing[s.node(id)] })
+			for _, id := range append(bases, borrows...) {
 				for n := s.node(id); !unneeded[borrower] && unneeded[n]; n = n.parent {
 					unneeded[n], spared = false, true
 				}
 			}
 		}
 	}
+}
+
+// inUse reports whether any of some branches is still served, or is named by a merge.
+func (s *State) inUse(branches map[*node]bool) bool {
+	for n := range branches {
+		if n.Phase != Retired {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.merges.Values(), func(m *Merge) bool { return branches[s.node(m.Cut.Branch)] || branches[s.node(m.Target)] })
 }
 
 // Owners returns the branches that may own what a branch's schema uses: itself, those that it or an

@@ -48,6 +48,8 @@ type Branch struct {
 	Borrows   []branch.ID    `cbor:"17,keyasint,omitempty"` // see borrow.go
 	Bases     []branch.ID    `cbor:"18,keyasint,omitempty"` // see keepBases
 	Reverted  bool           `cbor:"31,keyasint,omitempty"` // see noteReverted
+	// BorrowsFrom gives, for those of Borrows where it is known, the first id that a child can have and inherit the loan.
+	BorrowsFrom map[branch.ID]branch.ID `cbor:"32,keyasint,omitempty"`
 }
 
 // node is a branch in memory.

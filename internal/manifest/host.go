@@ -181,13 +181,17 @@ func (s *State) dependingOn(id branch.HostID) (live []*node) {
 	return live
 }
 
-// needing returns the branches that are on some hosts, and those that descend or borrow from any such branch.
+// needing returns the branches that are on some hosts, those that borrow from any such branch, and the forks that have inherited either.
 func (s *State) needing(hosts func(branch.HostID) bool) map[*node]bool {
-	depends := map[*node]bool{}
+	depends, born := map[*node]bool{}, map[*node]bool{} // born: from the start, and so at every cut
+	lends := func(id branch.ID) bool { return depends[s.node(id)] }
 	for grew := true; grew; {
 		grew = false
 		for _, n := range s.branches.Values() {
-			if !depends[n] && (hosts(n.Host) || depends[n.parent] || slices.ContainsFunc(n.Borrows, func(id branch.ID) bool { return depends[s.node(id)] })) {
+			if !born[n] && (hosts(n.Host) || born[n.parent] || slices.ContainsFunc(n.inherits(), lends)) {
+				born[n], grew = true, true
+			}
+			if !depends[n] && (born[n] || slices.ContainsFunc(n.Borrows, lends)) {
 				depends[n], grew = true, true
 			}
 		}

@@ -204,7 +204,7 @@ func (s *State) decide(w consensus.Writer, d *Decide) Outcome {
 	if d.Before != nil { // a merge that is to be kept does not land without its cut
 		_, err = s.admit(d.Before)
 	}
-	if err != nil {
+	if err != nil || d.Sure && m.Verdict == Committed && d.Report.Written.Generation != "" && s.borrowsFromDeparting(s.Plan(m.ID)) {
 		m.Verdict, m.Report = Aborted, Report{}
 	}
 	if m.Verdict == Committed {
@@ -237,7 +237,7 @@ func (s *State) commit(w consensus.Writer, m *Merge, d *Decide) {
 	}
 	m.Report.Omitted = branch.Omission{} // the receipts have it now
 	if d.Report.Written.Generation != "" {
-		s.borrow(w, plan)
+		s.borrow(w, plan, d.Sure)
 	}
 	if d.Sure && plan.Undo == nil {
 		s.keepBases(w, plan, given)

@@ -50,3 +50,10 @@ func (c *conn) gather(space []byte) {
 	}
 	c.gathered = space
 }
+
+// Abandoned reports whether ctx is that of a request to such a server, whose client has hung up.
+// The context ends then too, but only once net/http has come to read the connection.
+func Abandoned(ctx context.Context) bool {
+	c, ok := ctx.Value(connKey{}).(net.Conn)
+	return ok && HungUp(c)
+}

@@ -14,6 +14,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
+	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
@@ -50,8 +51,14 @@ func CheckWrite(view *branch.View, key string) error {
 	return nil
 }
 
+// update does not commit for a client that has left. While this node was paused, it may have repeated the write elsewhere and gone on.
 func (b *Bucket) update(ctx context.Context, view *branch.View, fn func(index.Txn) error) error {
-	return b.index.Update(ctx, view, index.WriteOptions{}, fn)
+	return b.index.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
+		if err := fn(txn); err != nil || !socket.Abandoned(ctx) {
+			return err
+		}
+		return context.Canceled
+	})
 }
 
 // Get returns the key's version. Its Entry is nil if there is no such object.

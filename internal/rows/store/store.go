@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -122,6 +123,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	base, err := pgxpool.ParseConfig(config.URL)
 	if err != nil {
 		return nil, branch.ErrInvalid.Withf("the database URL is not valid: %v", err)
+	}
+	for own := range settings { // the server ignores case, and would take whichever spelling came last
+		maps.DeleteFunc(base.ConnConfig.RuntimeParams, func(name, _ string) bool { return strings.EqualFold(name, own) })
 	}
 	maps.Copy(base.ConnConfig.RuntimeParams, settings)
 	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
