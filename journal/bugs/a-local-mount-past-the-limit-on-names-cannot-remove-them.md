@@ -14,6 +14,6 @@ An owner's commits may pass the limit by an eighth, which pays for removals and 
 **Cost.** A new call, `file/1/room`. Writers wait for a commit about every 90,000 new files, and more often near the limit.
 
 **What is left, or did not work.** Admitting removals was not enough, since they queue behind the refused batch. Joining batches would pass the limit on one commit.
-Objects that take the room meanwhile can still stall the mount, until they are removed.
+Objects that took the room meanwhile [still stalled the mount](objects-that-take-the-room-stall-a-local-mount.md).
 
 **Tried afterwards.** Four writers filled a mount to the limit. Every accepted file read back, a refused overwrite left the old contents, and a mapped write, a sync, a fork, removals and the merge worked. At the limit, appends and `chmod` are refused too, until files are removed.

@@ -24,14 +24,15 @@ type room struct {
 	spare   int64 // how much further removals can take it
 }
 
-// learn takes in what the branch had left, once it had the changes on which so much was spent.
-func (r *room) learn(spent int64, told *filewire.Room) {
+// learn takes in what the branch had left, once it had the changes on which so much was spent. The next change needs so much.
+func (r *room) learn(spent, need int64, told *filewire.Room) {
 	if told == nil {
 		r.allowed = math.MaxInt64 / 2
 		return
 	}
-	// Removals get half of the overdraft. The rest is for what could not be foreseen, such as objects.
-	r.allowed, r.spare = spent+told.Left, told.Overdraft/2
+	// Removals get half of the overdraft. Objects may take all that is left at any time, so other changes count on no more than the other half.
+	r.spare = told.Overdraft / 2
+	r.allowed = spent + min(told.Left, max(need, 0)+r.spare)
 }
 
 // lacks reports whether a change that needs so many bytes might not fit.
@@ -57,7 +58,7 @@ func (t *Tree) findRoom(need int64) error {
 	if err != nil {
 		return err
 	}
-	t.room.learn(spent, told)
+	t.room.learn(spent, need, told)
 	if told.Left < need {
 		return errNoRoom
 	}

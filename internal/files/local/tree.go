@@ -88,7 +88,7 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 		return nil, err
 	}
 	t.pristine, t.root = taken.Pristine, t.newNode(taken.Root)
-	t.room.learn(0, taken.Room)
+	t.room.learn(0, 0, taken.Room)
 	t.root.lookups, t.known = 1, map[uint64]*Node{RootID: t.root}
 	return t, nil
 }
