@@ -19,6 +19,14 @@
 **Git's index.** A revert that restores `.git/index` now writes the files' new times into it, and changes nothing else (`gitrepo/retime.go`). The index stays older than they are, so git still compares their contents. `D-git-takes-a-reverted-file-for-changed-until-its-index-is-refreshed` shows it. Keeping the old times where the target has written nothing since was weighed, and is wrong: a fork, or a directory outside the tree, may have built from the merged file.
 
 **Why `make` stays open.** Let a fork write `x`, and main then write `y`. If `y` is built from `x`, the merge must leave `x` the newer. If `x` is built from `y`, it must leave `y` the newer. The two histories differ only in the text of the makefile, so any rule of times fails one.
-For a revert, let the merge have written `p` and then `q`, and main then `y`. These three makefiles need `y` < `q`, `p` < `q`, and `q` < `p` or `q` < `y`: `y` is built from `q`; `p` is built from `q`, and was stale before the merge; `q` is built from `p` and `y`. No order gives all three. Reversing the restored files' order would pass the open case by failing the second, so it was not built. The case that is expected to fail is `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make`.
+For a revert, let the merge have written `p` and then `q`, and main then `y`. These three makefiles need `y` < `q`, `p` < `q`, and `q` < `p` or `q` < `y`: `y` is built from `q`; `p` is built from `q`, and was stale before the merge; `q` is built from `p` and `y`. No order gives all three. The case that is expected to fail is `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make`.
+Every order, ties included, was then put to `make -q`. Of the merge's 3, none served both makefiles, and of the revert's 13, none served more than two.
+
+**A rule that passes the cases.** Giving replaced files the time of landing in reverse order, in merges and reverts, was built. It passed both open cases and the three fixed ones above. But it broke two histories that are right today, so it was taken out:
+
+- A fork edits `src`, builds, and edits it again. After the merge, `make` kept the build of the first edit.
+- Main edits `src` and does not build. A fork edits and builds, and is merged and reverted. `make` kept main's old build.
+
+No refusal is narrow either. Times cannot tell these histories from any other in which both sides have written a file.
 
 **Tried afterwards.** `git diff-files` was clean after a revert with a plain index, one of version 4, an untracked cache or an intent to add. With an `--assume-unchanged` entry it still needs a refresh; `git status` was right.

@@ -10,6 +10,7 @@
 
 **Open.** A connection that is already open still waits for as long as its node is frozen, and libpq has no option for that. The relay would end it, but was not made the default:
 the package would need the `tine` program, and a URL that a trainer hands to another machine, as 0.4.0 allows, would lead nowhere.
+Keepalives each second and `tcp_user_timeout=2000` in the URL were tried, and the case still hung: a stopped process's kernel answers them.
 
 **Test.** `test/bugs/core/C-the-python-clients-url-hangs-on-a-frozen-node`. `C-an-open-connection-of-the-python-client-hangs-on-a-frozen-node` is expected to fail.
 
