@@ -1,11 +1,20 @@
-# A stalled append tears if the mount process cannot see its mount (open)
+# A stalled append tore if the mount process could not see its mount
 
 **Showed.** The mount process was in a PID namespace of its own. Its mount was bound elsewhere, and removed from its first path. A `writev` of 3 MiB that stalled landed in two pieces, with another mount's line between. With the first path left in place it was whole.
 
 **Found by.** Whoever fixed [the same for a mount in its place](an-append-from-another-pid-namespace-tears-when-it-stalls.md), by reading. The tester of the known issues made it happen.
 
-**Cause.** The helper that learns when a write has ended must reach the file by the mount's path. If it cannot, the draft is committed after 250 ms.
+**Cause.** The helper that learns when a write has ended had to reach the file by the mount's path. If it could not, the draft was committed after 250 ms.
 
-**Not fixed.** That page says what was tried. Nothing more was.
+**Fix.** From Linux 5.15 on, a FUSE device that is in use can be mounted again (`fuse_get_tree`). If the helper does not find the mount, the mount process makes one that is in no namespace, sends the helper there, and closes it (`mount/append_lock.go`). So a plain `umount` still works.
 
-**Test.** The script of this name in `test/bugs/files`, marked as open.
+**What did not work.** These were weighed, and not built:
+
+- A notice of a removal takes the file's lock, and needs no path. But it first drops the name, which detaches what is bound there, and so works only once.
+- If the helper were sent the device, a copy could wait in its socket, and keep a killed mount process's requests from failing.
+
+**Test.** `test/bugs/files/B-a-stalled-append-tears-if-the-mount-process-cannot-see-its-mount`. Six threads also appended beside listings and renames in such a mount. No descriptor was left, and the process ended at a plain `umount` just after a `close`.
+
+**Cost.** None seen. Such a `close` went from 260 to 10 ms.
+
+**Still open.** A mount process that is not root's may not call `fsopen`, and an older kernel refuses. There the limit is still 250 ms: `B-a-stalled-append-tears-if-the-mount-process-can-neither-see-nor-make-a-mount` is expected to fail.

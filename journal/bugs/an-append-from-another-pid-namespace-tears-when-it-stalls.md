@@ -19,6 +19,6 @@ A request that may itself hold the lock, such as `fsync`, never waits for the he
 
 **Cost.** One more process, from the first such append. Its `close` went from 280 to 10 ms.
 
-**Still open.** With `RWF_DSYNC` each piece must be durable before it is answered, since no `FSYNC` follows and any piece may be the last: `B-an-append-with-rwf-dsync-from-another-pid-namespace-tears` is expected to fail. The page cache would send that `FSYNC`, but cuts every append into more pieces, which is worse wherever the helper cannot reach the mount. There the limit is still 250 ms. So it is when a write through a mapping, or an `open` with `O_TRUNC`, comes during the stall.
+**Still open.** The limit is still 250 ms where the helper [cannot reach the mount](a-stalled-append-tears-if-the-mount-process-cannot-see-its-mount.md). So it is when a write through a mapping, or an `open` with `O_TRUNC`, comes during the stall. `RWF_DSYNC` has [its own page](an-append-with-rwf-dsync-from-another-pid-namespace-tears.md).
 
 **Tried afterwards.** Twelve threads made 72 appends of up to 2 MiB beside renames, listings and removals, and a plain `umount` followed a close. None tore or hung. No append was made to stall.

@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
+	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -43,12 +46,38 @@ func (p *probe) awaited() bool {
 func (m *fileSystem) sendProbe(n *node, d *draft) {
 	p, at, path := &probe{sent: time.Now()}, m.scan.at, n.path
 	d.probe = p
-	heard := errandWatch{reached: func() { p.reached.Store(true) }, done: func(bool) { p.ended.Store(true) }}
-	m.Unlocked(func() {
-		if at == nil || !m.host.probes.sendWatched(lockErrand, at, path, 0, heard) {
-			p.ended.Store(true)
+	run := func(at *handed) (found bool) {
+		done := make(chan bool, 1)
+		heard := errandWatch{reached: func() { p.reached.Store(true) }, done: func(found bool) { done <- found }}
+		return !m.host.probes.sendWatched(lockErrand, at, path, 0, heard) || <-done
+	}
+	go func() {
+		defer p.ended.Store(true)
+		if run(at) {
+			return
 		}
-	})
+		// The mount has moved, or is in another mount namespace.
+		self, _ := os.Readlink("/proc/self") // which need not be this namespace's number
+		if root, err := m.device.mountAgain(); err == nil {
+			defer unix.Close(root)
+			run(&handed{Request{Dir: fmt.Sprintf("/proc/%s/fd/%d", self, root)}, at.Device})
+		}
+	}()
+}
+
+// mountAgain returns the root of another mount of the file system, which is in no namespace and ends when it is closed. It takes root, and Linux 5.15.
+func (q *queue) mountAgain() (root int, err error) {
+	config, err := unix.Fsopen("fuse", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(config)
+	if err := q.slowly(func(fd int) error {
+		return cmp.Or(unix.FsconfigSetString(config, "fd", strconv.Itoa(fd)), unix.FsconfigCreate(config))
+	}); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV|unix.MOUNT_ATTR_NOATIME)
 }
 
 // lockFile returns once it has had a file locked. The call fails either way.

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -154,6 +155,11 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 	fault.Point("mount.write")
 	m.makeRoom(n)
 	appending := in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0
+	durable := in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 // by RWF_DSYNC, and no FSYNC follows
+	if appending && durable && in.Size > maxDurablePiece {
+		slog.Error("an append of over 512 KiB with RWF_DSYNC cannot be kept whole; open the file with O_DSYNC, or call fdatasync", "user", m.cache.Session.User, "path", n.path)
+		return 0, fuse.ENOTSUP
+	}
 	var unfinished *writeCall
 	if appending {
 		unfinished = n.beginAppend(in)
@@ -177,7 +183,7 @@ func (m *fileSystem) Writev(_ <-chan struct{}, in *fuse.WriteIn, data [][]byte) 
 		off += int64(len(part))
 	}
 	m.charge(d, max(int64(d.bytes)-d.charged, 0))
-	if in.Fh&uncachedHandle != 0 && in.Flags&syscall.O_DSYNC != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 { // by RWF_DSYNC, and no FSYNC follows
+	if durable {
 		d.unfinished = nil
 		err = m.flush(n)
 	}

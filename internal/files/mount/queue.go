@@ -77,7 +77,17 @@ func (q *queue) write(message []byte) error {
 }
 
 // writeSlowly sends a notice that may wait in the kernel. It may be waiting for a request that sends another, so they must not take turns, as they would in file.Write.
-func (q *queue) writeSlowly(message []byte) (err error) {
+func (q *queue) writeSlowly(message []byte) error {
+	return q.slowly(func(fd int) (err error) {
+		for err = unix.EINTR; err == unix.EINTR; {
+			_, err = unix.Write(fd, message)
+		}
+		return err
+	})
+}
+
+// slowly is control for a call that may wait in the kernel for a request to be answered.
+func (q *queue) slowly(call func(fd int) error) (err error) {
 	if q.heir != nil {
 		_ = q.control(func(fd int) error { q.heir.bequeath(q, fd); return nil }) // or it is closed, and the write fails
 	}
@@ -85,11 +95,7 @@ func (q *queue) writeSlowly(message []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	closed := raw.Control(func(fd uintptr) {
-		for err = unix.EINTR; err == unix.EINTR; {
-			_, err = unix.Write(int(fd), message)
-		}
-	})
+	closed := raw.Control(func(fd uintptr) { err = call(int(fd)) })
 	return errors.Join(closed, err)
 }
 
