@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -124,10 +123,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err != nil {
 		return nil, branch.ErrInvalid.Withf("the database URL is not valid: %v", err)
 	}
-	for own := range settings { // the server ignores case, and would take whichever spelling came last
-		maps.DeleteFunc(base.ConnConfig.RuntimeParams, func(name, _ string) bool { return strings.EqualFold(name, own) })
-	}
-	maps.Copy(base.ConnConfig.RuntimeParams, settings)
+	settle(base.ConnConfig.RuntimeParams)
 	base.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
 	base.ConnConfig.OnNotice = noteWarning
 	follower := primary.Follow(&base.ConnConfig.Config)

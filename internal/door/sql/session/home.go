@@ -51,6 +51,8 @@ type Home struct {
 
 	measured  clock.Instant // see measureTemporary
 	measuring atomic.Bool
+
+	watched, woke clock.Mark // see wasFrozen
 	running   sync.WaitGroup
 }
 

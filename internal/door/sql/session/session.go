@@ -145,7 +145,7 @@ func (s *Session) handle(kind byte, body []byte) {
 		s.asked = clock.Now()
 	}
 	switch {
-	case kind == 'X':
+	case kind == 'X', p.home.wasFrozen() && p.client.HungUp():
 		p.end(ErrClientGone)
 	case s.planner.database.IsGone():
 		p.end(ErrDiscarded)

@@ -21,10 +21,16 @@ const (
 	// A session that rests for parkAfter with nothing but advisory locks parks, however empty the pool.
 	parkAfter    = time.Second
 	measureEvery = time.Second
+	// A node that misses its watch for frozenAfter has been paused. Its sessions have wakeFor to read what came meanwhile.
+	frozenAfter, wakeFor = time.Second, time.Minute
 )
 
 // Watch enforces every limit on the sessions that hold backends. It polls, so that a statement costs no timer.
 func (h *Home) Watch() {
+	if h.watched.Age() > frozenAfter {
+		h.woke.Start()
+	}
+	h.watched.Start()
 	var temporary []*pipe
 	for _, holder := range h.pool.Holders() {
 		p := holder.(*pipe)
@@ -38,6 +44,12 @@ func (h *Home) Watch() {
 		h.findBlocked()
 		h.measureTemporary(temporary)
 	}
+}
+
+// wasFrozen reports whether the node has lately been paused. A client may then have given up on a statement that
+// still waits in its socket, and repeated it elsewhere.
+func (h *Home) wasFrozen() bool {
+	return h.watched.Age() > frozenAfter || h.woke.Get() != 0 && h.woke.Age() < wakeFor
 }
 
 func (h *Home) police(p *pipe) {

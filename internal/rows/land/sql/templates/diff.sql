@@ -1,6 +1,6 @@
 {{/* The rows of a query like "diff", without any text that is longer than $2 by itself, and whether each has lost one. */}}
 {{define "bounded changes"}}
-SELECT CASE WHEN octet_length(key) > $2 THEN left(key, 1024) || '…' ELSE key END,
+SELECT CASE WHEN octet_length(key) > $2 THEN left(key, 1024) || '...' ELSE key END,
     CASE WHEN octet_length(before::text) > $2 THEN '{}' ELSE before END, CASE WHEN octet_length(after::text) > $2 THEN '{}' ELSE after END,
     greatest(octet_length(key), octet_length(before::text), octet_length(after::text)) > $2, total
 FROM ({{.}}) changes (key, before, after, total)
