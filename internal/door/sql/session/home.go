@@ -53,7 +53,7 @@ type Home struct {
 	measuring atomic.Bool
 
 	watched, woke clock.Mark // see wasFrozen
-	running   sync.WaitGroup
+	running       sync.WaitGroup
 }
 
 // mainCommitLockSQL spells out tine.lock_commit, which a session that has set another role may not call.
