@@ -78,10 +78,21 @@ func (j *joiner) guardObjects(ctx context.Context) error {
 	return nil
 }
 
+// occupied reports whether anything stays below a key. After a join the target has loose objects that the source has only packed.
+func (r repository) occupied(key string) (occupied bool) {
+	if isDir(r.theirs(key)) {
+		tree.Walk(r.txn, tree.Path(key), func(below index.Record) bool {
+			occupied = occupied || r.merged(below.Key) != nil
+			return !occupied
+		})
+	}
+	return occupied
+}
+
 func (r repository) guard(ctx context.Context) error {
 	apart := r.apart()
 	for _, key := range r.written {
-		if apart && r.landing[key].Entry == nil && r.theirs(key) != nil {
+		if r.landing[key].Entry == nil && r.theirs(key) != nil && (apart || r.occupied(key)) {
 			delete(r.landing, key)
 		}
 	}
