@@ -23,7 +23,7 @@ So the clause hid nothing, and this test has never checked that join or its refu
 **The run alone, read by another.** It only adds a check: a failure of the first run still fails the test. Seed 17 repeats its steps up to the excused merge, and there meets just the predicted conflicts.
 It does not restore all that the model demanded before the excuse. A wrong refusal passes if it happens only beside other seeds, and is exactly that of a merge without later bases. And the two runs part at the first excused merge, so a second one is not repeated. Neither can pass a wrong value. The usual seeds needed no excuse.
 
-**Still open.** Two other seeds have failed, at merges that have nothing to do with that clause. Both are refusals, which change nothing.
+**Two more.** Two other seeds have failed, at merges that have nothing to do with that clause. Both are refusals, which change nothing.
 
-- Seed 49, alone too, and also with the product and model from before these changes. With `--since`, a file is rewritten unchanged over a version that the target has declined. The model expects the target's file to stay, and the product reports a conflict, as the manual says of a change on top of one that was left out. The model is the one that is wrong.
-- Seed 25, once. A merge was repeated with a choice for each conflict, and was refused at a row that the target had deleted, under a new ID, though nobody had written it. The model is right to expect it to land. The cause was not traced.
+- Seed 49, alone too, and also with the product and model from before these changes. With `--since`, a file is rewritten unchanged over a version that the target has declined. The model expects the target's file to stay, and the product reports a conflict, as the manual says of a change on top of one that was left out. The model was the one that was wrong. It no longer takes such a version for a shared base, and still predicts one outcome. Seed 49 and the usual seeds pass.
+- Seed 25, once. A merge was repeated with a choice for each conflict, and was refused at a row that the target had deleted, under a new ID, though nobody had written it. The model is right to expect it to land. [Reclaim had pruned the record that named the conflict](reclaim-voids-a-choice-at-a-row-that-a-fork-inherited.md), which is still open.

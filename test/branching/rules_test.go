@@ -264,7 +264,7 @@ func (m merging) settle(p place) (lands *write, settled bool) {
 	for _, base := range m.bases() {
 		was := base.current[p]
 		again := m.combine && m.theirs.alone[was] == m.since
-		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.saw(was) || again || m.since.seen[was]))
+		bases, shared = append(bases, valueOf(was)), shared && (was == nil || m.ours.saw(was) && (m.theirs.saw(was) || again || m.since.seen[was] && !m.theirs.unseen[was]))
 	}
 	untouched := func(value string) bool {
 		return value != "" && !slices.ContainsFunc(bases, func(base string) bool { return base != value })
