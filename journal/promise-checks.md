@@ -76,11 +76,11 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 17 | `join` (P33) | In one web, three were refused since "each side has taken a merge that the other lacks". | The first lands when replayed, and is refused if a branch that both sides took is discarded before it. That branch had gone out of use; the record has no discards. [Combining](../docs/combining.md) names this limit. |
 | 17 | `join` (P33) | In three webs, five more were refused in those words. | The first of each is refused when replayed. One, in a web with three, lands without the exclusions, like `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something`. The other two have `--since`, and land only with neither that nor exclusions. |
 | 17 | `time` (P49) | 3.2 s for objects and 3.6 s for SQL after `ambush`, at a load of 248; 3.7 s for control calls after `no-database`, at 241 | Not traced |
-| 18 | `partial` (P28, P33) | A target had taken one version of a row by a choice, and then edited a third column. A merge with `--combine` kept that edit, and replaced the two chosen columns with the source's. The judge wanted the row unchanged. | Not traced. The source had come by its values through the opposite choice, and had then merged the target's chosen version, with no conflict and no change to the row. So the result is the join from that version, and the judge may be wrong. It had objected to a refusal at the same row just before. It is left as it was. |
-| 18 | `git` (P34) | One merge with `--combine` was refused with `tree_shape`: a directory in `.git/objects` "would be removed, but would still hold" an object. A node was down, and the call had been repeated. | Not traced or replayed. The work runs `git gc`, which removes such directories. [The bug that was fixed](bugs/fork-that-ran-git-gc-can-never-take-main-again.md) had the same kind of conflict. |
-| 18 | `conflict` (P29) | In one web, after two merges with `--since`, a merge was refused three times over earlier changes that "this merge cannot land". | The first is refused when replayed with the writes to rows and no faults. The web changed no schema, so it is not `D-what-since-passed-over-cannot-land-with-a-change-to-the-schema`. Not reduced. |
-| 18 | `join` (P33) | Three merges with `--combine` were refused, since "an earlier merge left out a change to this". | Each is refused when replayed as for run 14, and lands without its web's reverts. Not reduced, so some may be the judge's mistake, as in run 16. |
-| 18 | `join` (P33) | Six were refused since "each side has taken a merge that the other lacks". | Two land when replayed without exclusions, like `D-forks-cannot-combine-once-a-branch-that-both-took-has-excluded-something`. One is refused when replayed, and has the shape of `D-since-keeps-a-winner-that-has-taken-main-from-combining`. Three are not traced: one, which followed a `--since`, is refused without exclusions too, and two land when replayed, which leaves out discards and choices at other keys. |
+| 18 | `partial` (P28, P33) | A target had taken one version of a row by a choice, and then edited a third column. A merge with `--combine` kept that edit, and replaced the two chosen columns with the source's. The judge wanted the row unchanged. | The judge's mistake: see [a choice in a web that leaves things out](#a-choice-in-a-web-that-leaves-things-out). |
+| 18 | `git` (P34) | One merge with `--combine` was refused with `tree_shape`: a directory in `.git/objects` "would be removed, but would still hold" an object. A node was down, and the call had been repeated. | [`git gc` removed a directory in which the target kept a loose object](bugs/git-gc-conflicts-over-a-directory-of-objects-after-a-join.md). Fixed. |
+| 18 | `conflict` (P29) | In one web, after two merges with `--since`, a merge was refused three times over earlier changes that "this merge cannot land". | [A third branch had taken only what the target had](bugs/since-conflicts-over-a-third-branch-that-took-only-what-the-target-has.md). Open. |
+| 18 | `join` (P33) | Three merges with `--combine` were refused, since "an earlier merge left out a change to this". | In each, the source had reverted a merge from a branch that does not descend from it, and the target had written on top of what that merge brought. [Merging](../docs/merging.md#leaving-things-out) says that `--combine` does not join that, and a script of three steps gets the same refusal. The judge excuses it only while the target still shows the reverted version itself. It was left as it is, so it still objects. |
+| 18 | `join` (P33) | Six were refused since "each side has taken a merge that the other lacks". | Four were reduced, by dropping steps while the refusal stayed, to limits that [Combining](../docs/combining.md) names. In one, both sides had taken a branch that had excluded something. In one, [that branch had merged with `--since`](bugs/branches-cannot-combine-once-both-took-one-that-merged-with-since.md). In two, the target had not taken the `--since` whole. The other two are not traced: a replay of that row's writes joins it. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
@@ -147,6 +147,17 @@ Whoever [fixed that bug](bugs/reverting-a-combined-refresh-that-has-landed-undoe
 A second reader refused it. In a web written by hand it allowed a false conflict, and forbade the landing, at a join with a child's row that no other branch had written. The narrower rule is that reader's.
 On the webs of three recorded runs, with 361 reverts, all three judges report the same.
 Another reader confirmed that the planted web passes the old judge and fails the new. On 299,000 outcomes of random one-row webs the two never differed, so those webs seldom reach the rule.
+
+### A choice in a web that leaves things out
+
+In run 18 two branches made opposite choices at one row. The target kept Q over its own X, and the source kept another write of X's values over Q. The source then took the target, which changed nothing, since it had received Q.
+The target edited a third column, and took the source with `--combine`. Tine joined from Q, which is what the target showed when it was merged, so the source's values landed beside the edit.
+
+That is right. The source has seen Q, and the target has never received the source's write. Without the edit, a plain merge replaces Q with it, as one did earlier in the same web with no objection. A script of those steps gives both results.
+The judge took the target's X for a base too, found the source's values equal to it, and so demanded that the source's write be dropped.
+
+"A choice moves the base", above, already says otherwise, but only plain webs recorded what a source showed. Now webs with `--since` and `--exclude` do too, for cells of which nothing is left out. One landing is demanded in place of another.
+The one that was demanded is planted as `choice_is_lost_in_a_join`: the old judge passes it, and the new one catches it, as the rules for plain webs do. On 314 such webs of nine records, the two judges differ only in this breach.
 
 ## That the new checks can fail
 

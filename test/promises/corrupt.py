@@ -19,7 +19,8 @@ def planted(*steps, family='part'):
         add(kind, on, id=len(events), dry=False, landed=bool(row), conflicts=[{'cell': 'r0', 'kind': 'both_changed', 'said': ''}] * (not row), **rest)
         if row:
             add('read', on, got={'r0': row})
-    def merge(name, row, since=None, combine=True, into='target'): land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, **{'from': name})
+    def merge(name, row, since=None, combine=True, into='target', take=None):
+        land('merge', into, row, since=since, of_snapshot=since == 'snapshot', combine=combine, choices=take and {'r0': take}, **{'from': name})
     def revert(row): land('revert', 'target', row, merge=next(e['id'] for e in events if 'id' in e))
     def again(row): land('revert', 'target', row, merge=max(e['id'] for e in events if e['k'].endswith('revert')))
     start = [('fork', 'root', 'main'), ('write', 'root', '0|-|-|-'), ('fork', 'target', 'root'), ('fork', 'prepared', 'root'), ('write', 'prepared', '0|a|-|-'),
@@ -38,6 +39,9 @@ PLANTED = [
     ('what_was_passed_over_lands', planted(('fork', 'sibling', 'prepared'), ('fork', 'snapshot', 'sibling'), ('merge', 'sibling', '0|-|-|-', 'snapshot'),
                                            ('merge', 'winner', '0|a|b|-', 'prepared')), 'partial'),
     ('undone_change_comes_back', planted(('write', 'winner', '0|-|-|-'), ('merge', 'winner', '0|-|-|-', 'prepared'), ('merge', 'prepared', '0|a|-|-')), 'partial'),
+    ('choice_is_lost_in_a_join', planted(('fork', 'other', 'root'), ('write', 'other', '0|x|-|-'), ('write', 'target', '0|x|-|-'),
+                                         ('merge', 'prepared', '0|a|-|-', None, False, 'target', 'ours'), ('merge', 'prepared', '0|x|-|-', None, False, 'other', 'theirs'),
+                                         ('merge', 'target', '0|x|-|-', None, False, 'other'), ('write', 'target', '0|a|-|c'), ('merge', 'other', '0|a|-|c')), 'partial'),
     ('later_change_is_not_joined', planted(('merge', 'winner', None, 'prepared')), 'join'),
     ('next_change_is_not_joined', planted(ALONE, ('write', 'winner', '0|a|b|c'), ('merge', 'winner', None, 'prepared')), 'join'),
     ('columns_are_not_joined', planted(('write', 'target', '0|-|-|c'), ('merge', 'winner', None), family='web'), 'join'),

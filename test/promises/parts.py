@@ -101,6 +101,7 @@ class Part(Web):
         self.excused[e['on']] |= self.excused[e['from']]
         for cell in news.keys() - left:
             target.received[cell] |= source.received[cell]
+            self.offered[cell, source.received[cell]].add(source.now[cell].value)
         self.merged_in[e['on']] |= self.merged_in[e['from']] | {b for b in self.branches.values() if source.descends_from(b)}
         target.late |= source.late
         target.cuts |= self.cut(source) - (base.cuts if base else set())
