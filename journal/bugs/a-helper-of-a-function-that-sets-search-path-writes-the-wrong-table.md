@@ -22,4 +22,4 @@ Their cases are `D-a-function-that-sets-search-path-cannot-use-a-views-row` and 
 Giving every `DEFERRABLE` trigger the session's path was tried next, and failed `B-a-deferrable-trigger-that-fires-at-once-misses-a-functions-search-path`.
 
 **Tried again.** The mends were compared with PostgreSQL for deferrable triggers and 13 views, and a row host gave the same answers as main's server. Triggers held with quoted and missing schemas, definers, savepoints, partitions and `MERGE`.
-Three gaps are open, all older than the fix: [a trigger that fires under a third path](a-deferred-trigger-misses-the-search-path-under-which-it-fires.md), [a view's helper that builds its query](a-views-helper-that-builds-its-query-reads-the-wrong-table.md), and [an overload](a-views-helper-misses-an-overload-on-a-functions-search-path.md).
+Three gaps were left, all older than the fix: [a trigger that fires under a third path](a-deferred-trigger-misses-the-search-path-under-which-it-fires.md), [a view's helper that builds its query](a-views-helper-that-builds-its-query-reads-the-wrong-table.md), and [an overload](a-views-helper-misses-an-overload-on-a-functions-search-path.md).

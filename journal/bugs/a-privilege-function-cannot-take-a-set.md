@@ -14,4 +14,4 @@
 
 **Not covered.** A set of roles or of objects is refused, and so is any set with a role and a relation.
 
-**Tried afterwards.** A role with a literal set of privileges answered as in PostgreSQL, for schemas, databases and functions, with nulls and an empty set. [A set from a parameter, or of schemas](a-privilege-function-cannot-take-a-role-and-a-set-of-schemas.md), still fails, and [a call with no role gives one row](a-privilege-function-gives-one-row-for-a-set.md). Both are open.
+**Tried afterwards.** A role with a literal set of privileges answered as in PostgreSQL, for schemas, databases and functions, with nulls and an empty set. [A set from a parameter, or of schemas](a-privilege-function-cannot-take-a-role-and-a-set-of-schemas.md), still fails, and [a call with no role gave one row](a-privilege-function-gives-one-row-for-a-set.md). The first is open.

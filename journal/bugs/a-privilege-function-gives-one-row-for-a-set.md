@@ -1,4 +1,4 @@
-# A privilege function gives one row for a set (open)
+# A privilege function gave one row for a set
 
 **Showed.** In a fork, `SELECT has_table_privilege('t', unnest(ARRAY['SELECT', 'INSERT']))` gave one row, and not two. So did the functions for columns and schemas. It is not a regression.
 
@@ -6,6 +6,8 @@
 
 **Cause.** With no role named, the call becomes a constant, and the set goes with its arguments (`pgcatalog/privilege.go`).
 
-**Not fixed.** None was tried. Put the set in `FROM`.
+**Fix.** If an argument has a call, the answer is computed from all the arguments, outside any `CASE`. It is null for a null member. A set of tables' names, which failed, works too.
 
-**Test.** `test/bugs/sql/B-a-privilege-function-gives-one-row-for-a-set`, marked as open.
+**Test.** `test/sql/testdata/scripts/late_paths.sql`, and the script of this name in `test/bugs/sql`.
+
+**Cost.** None.

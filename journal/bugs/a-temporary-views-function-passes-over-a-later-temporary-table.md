@@ -8,10 +8,10 @@
 
 **Fix.** A refusal. The session notes the path and the hiding tables with which a temporary view was made. A statement that reads the view fails with `0A000` if a word of its functions now names something else. Making the view again mends it.
 
-**Not covered.** A read from a function, or through another temporary view.
+**Not covered.** A read from a function.
 
 **Cost.** Such a read is refused, where main runs it.
 
 **Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.
 
-**Tried afterwards.** Ordinary use of temporary views, triggers and indexes matched main. [A view over the view](a-temporary-view-over-another-passes-over-a-later-temporary-table.md) is missed, and a `WITH` query that has the name of such a view is refused needlessly.
+**Tried afterwards.** Ordinary use of temporary views, triggers and indexes matched main. [A view over the view](a-temporary-view-over-another-passes-over-a-later-temporary-table.md) was missed, and a `WITH` query that has the name of such a view is refused needlessly.

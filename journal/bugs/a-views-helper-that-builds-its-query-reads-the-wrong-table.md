@@ -1,4 +1,4 @@
-# A view's helper that builds its query reads the wrong table (open)
+# A view's helper that builds its query read the wrong table
 
 **Showed.** A view called a function that runs `EXECUTE format('… %I', name)`. In a fork it read the table of the session's path, though the view was read under a function's `SET search_path`, or a temporary table hid that table. It did so before the fix too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A view gets a copy for another lookup only if a word of its helper's body names something else there (`findsOther` in `rewrite/lookup.go`). A name that is passed in, put together, or written after `\n` in an `E''` string is no such word.
 
-**Not fixed.** None was tried. Call the helper without the view, or give the table's schema. Counting every `EXECUTE` as finding other names may do.
+**Fix.** A helper with an `EXECUTE` counts as finding other names.
 
-**Test.** `test/bugs/sql/B-a-views-helper-that-builds-its-query-reads-the-wrong-table`, marked as open.
+**Test.** `test/sql/testdata/scripts/late_paths.sql`, and the script of this name in `test/bugs/sql`.
+
+**Cost.** Under such a lookup the view has another row type, so [its whole row cannot be passed on](a-function-that-sets-search-path-cannot-pass-the-row-of-a-view-that-builds-a-query.md).

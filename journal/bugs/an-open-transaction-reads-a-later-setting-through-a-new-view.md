@@ -12,6 +12,6 @@
 
 **Cost.** One more round trip for each statement of such a session, where it was one for each transaction.
 
-**Not covered.** Code that is committed between the stamp and the statement, or that the same transaction has made.
+**Not covered.** Code that is committed between the stamp and the statement.
 
 **Tried afterwards.** It held for a view, a view of a view, an argument's default, a column's default and after a savepoint, and for a view under `SERIALIZABLE`: each ended the session. A new view that reads no setting did not.

@@ -1,4 +1,4 @@
-# An open transaction reads a later setting through its own view (open)
+# An open transaction read a later setting through its own view
 
 **Showed.** The database was given a custom setting after a session of main began. In one transaction the session made a view that reads it, and found empty text there, not NULL. With a setting of another name it found NULL.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The door reads main's code [on another connection](an-open-transaction-reads-a-later-setting-through-a-new-view.md), which cannot see a view that is not committed.
 
-**Not fixed.** No fix was tried.
+**Fix.** Such a session notes the settings that may be read by the views, functions, policies and triggers that its transaction declares. If one is the later setting, the next statement that runs anything ends the session with `57P01`.
+It need not name the new code, which older views can reach once a function is replaced.
 
-**Test.** The script of this name in `test/bugs/sql`, marked as open.
+**Test.** `TestAnOpenTransactionIsJudgedByItsOwnCode`, and the script of this name in `test/bugs/sql`.
+
+**Cost.** A session that has met a later setting can be ended in a migration that declares such code, or code with an `EXECUTE`. It passes after reconnecting.

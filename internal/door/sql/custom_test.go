@@ -147,6 +147,31 @@ func TestAnOpenTransactionIsJudgedByCodeThatIsNewerThanItself(t *testing.T) {
 	}
 }
 
+func TestAnOpenTransactionIsJudgedByItsOwnCode(t *testing.T) {
+	direct := connect(t, behind.URL())
+	exec(t, direct, `CREATE SCHEMA ways; CREATE FUNCTION ways.get() RETURNS text RETURN current_setting('by.late', true);
+		CREATE FUNCTION ways.plain() RETURNS text RETURN ''; CREATE VIEW ways.above AS SELECT ways.plain(); CREATE TABLE ways.t ()`)
+	defer exec(t, direct, "DROP SCHEMA ways CASCADE")
+	for declared, read := range map[string]string{
+		"CREATE VIEW ways.shown AS SELECT current_setting('by.late', true)":                          "TABLE ways.shown",
+		"CREATE VIEW ways.shown AS SELECT ways.get()":                                                "TABLE ways.shown",
+		"CREATE OR REPLACE FUNCTION ways.plain() RETURNS text LANGUAGE sql AS $$SELECT ways.get()$$": "TABLE ways.above",
+	} {
+		t.Run(declared, func(t *testing.T) {
+			door := startDoor(t, Config{})
+			old, holder := door.connect(t, branch.Main), door.connect(t, branch.Main)
+			exec(t, holder, "BEGIN; SELECT") // on the only connection that lacks it
+			exec(t, direct, "ALTER DATABASE app SET by.late = 1")
+			defer exec(t, direct, "ALTER DATABASE app RESET by.late")
+			for _, harmless := range []string{"BEGIN", declared, "ROLLBACK", "BEGIN", "CREATE VIEW ways.other AS SELECT current_setting('by.other', true)", "TABLE ways.other",
+				"CREATE TRIGGER g BEFORE UPDATE ON ways.t FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()", "TABLE ways.above", declared} {
+				exec(t, old, harmless)
+			}
+			refused(t, old, sqlstate.AdminShutdown, read)
+		})
+	}
+}
+
 func TestCodeThatTheDoorHasNotReadLeavesNoSettingToAnotherSession(t *testing.T) {
 	const put, insert = "set_config('by.' || lower('WAY'), 'x', true)", "INSERT INTO ways.login VALUES ('way')"
 	const trigger = "CREATE TRIGGER noted BEFORE INSERT ON ways.login FOR EACH ROW EXECUTE FUNCTION ways.noted()"

@@ -2,9 +2,11 @@ package pgcatalog
 
 import (
 	"regexp"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -33,6 +35,9 @@ func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 			owned = append(owned, syntax.Expression("$1 IS NOT NULL", syntax.Clone(arg)))
 		}
 	}
+	if ofRole == 0 && name != "has_database_privilege" && slices.ContainsFunc(args, s.hasCall) {
+		return s.owns(args, byName && asksOfRelation.MatchString(name))
+	}
 	if ofRole == 1 {
 		owned = append(owned, syntax.Expression(`$1::pg_catalog.text OPERATOR(pg_catalog.=) ANY (ARRAY[CURRENT_USER::pg_catalog.text, tine_run.login()::pg_catalog.text,
 			pg_catalog.to_regrole(CURRENT_USER::pg_catalog.text)::pg_catalog.oid::pg_catalog.text])`, syntax.Clone(args[0])))
@@ -54,4 +59,19 @@ func (s statement) privilege(name string, args []*pg.Node) (*pg.Node, error) {
 		return nil, err
 	}
 	return ifFound(relation, answer), nil
+}
+
+func (s statement) hasCall(arg *pg.Node) bool {
+	return s.Calls(arg, func(bind.Traits) bool { return true })
+}
+
+// owns is true, or null if an argument is. It evaluates each once and in no CASE, since a call among them may give a set.
+func (s statement) owns(args []*pg.Node, namesRelation bool) (_ *pg.Node, err error) {
+	args = slices.Clone(args)
+	if namesRelation {
+		if args[0], err = s.call("regclass", args[0]); err != nil {
+			return nil, err
+		}
+	}
+	return syntax.Expression("pg_catalog.bool(pg_catalog.array_position(ARRAY[0], $1))", function("pg_catalog", "num_nulls", args...)), nil
 }

@@ -43,10 +43,16 @@ func (s *state) checkStrange(st *statement) {
 	if st.Kind == sqltext.Set {
 		s.strange = slices.DeleteFunc(s.strange, func(name string) bool { return slices.Contains(st.Settings, name) })
 	}
-	if st.Kind != sqltext.Set && !st.Kind.Controls() { // the session's own snapshot may be older than the code that it will run
+	runs := st.Kind != sqltext.Set && !st.Kind.Controls()
+	if runs { // the session's own snapshot may be older than the code that it will run
 		s.pipe.home.functions.lookAtSchema(s.pipe.home)
 	}
 	read := s.mayRead(st)
+	if text := sqltext.Uncommented(st.Text); onlyDeclares.MatchString(text) {
+		s.declared = slices.Concat(s.declared, s.declaredReads(st, text))
+	} else if runs {
+		read = slices.Concat(read, s.declared)
+	}
 	for _, name := range s.strange {
 		if slices.Contains(read, "") || slices.Contains(read, name) {
 			s.pipe.end(errStrangeSetting(name))
@@ -56,6 +62,21 @@ func (s *state) checkStrange(st *statement) {
 
 // onlyDeclares matches a statement that keeps code for later, and runs none of it.
 var onlyDeclares = regexp.MustCompile(`(?i)^CREATE\s+(OR\s+REPLACE\s+)?(FUNCTION|PROCEDURE|VIEW|POLICY|TRIGGER)\s`)
+
+// declaredReads returns the settings that the code which such a statement keeps may read.
+func (s *state) declaredReads(st *statement, text string) []string {
+	t := s.tracesFor(st)
+	read := sqltext.Reads(text)
+	if effect, _ := sqltext.Code(executesFunction.ReplaceAllString(text, "")); (effect|s.reached(st))&sqltext.RunsText != 0 {
+		read = append(read, "")
+	}
+	return slices.Concat(read, t.readsOf(quotes.ReplaceAllString(text, " "), false))
+}
+
+var executesFunction = regexp.MustCompile(`(?i)\bEXECUTE\s+(FUNCTION|PROCEDURE)\b`)
+
+// quotes matches those that would hide a body's names.
+var quotes = regexp.MustCompile(`'|\$\w*\$`)
 
 var isBlock = regexp.MustCompile(`(?i)^DO\b`)
 

@@ -34,6 +34,7 @@ type state struct {
 	login             *pool.Login // on main, of a backend that started when the session did
 	custom            []string    // custom settings that the client may have changed, and settings lacks
 	strange           []string    // on main, custom settings that its login lacked, and a later backend's had
+	declared          []string    // what may be read by code that its open transaction has made since, which no other connection can see
 	reset             []string    // those of its login that it may have reset, which blanks them, where followReset cannot tell
 	judgedBy          string      // on main, the stamp of the traces by which its transaction's first statement was judged
 	scope             rewrite.Scope
@@ -289,7 +290,7 @@ func (s *state) markCustom() {
 func (s *state) settle() {
 	p := s.pipe
 	fit := true
-	s.reworded = false
+	s.reworded, s.declared = false, nil
 	if s.defining {
 		p.home.functions.expire()
 		s.defining = false

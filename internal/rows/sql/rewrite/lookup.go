@@ -47,10 +47,43 @@ var namesByPath = regexp.MustCompile(`(?i)reg(class|type|proc)|current_schema|_i
 
 var bareNames = regexp.MustCompile(`(\.)?("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)`)
 
+// readNames matches a word that stands where a query names a relation, and the dot that would make it a schema's.
+var readNames = regexp.MustCompile(`(?i)\b(?:FROM|JOIN|TABLE)\s+("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)(\s*\.)?`)
+
+// buildsQuery matches a body that may use a name that is none of its words.
+var buildsQuery = regexp.MustCompile(`(?i)\bEXECUTE\b`)
+
 // findsOther reports whether a word of a function may name something that it would not under the space's own lookup.
 func (t *Translation) findsOther(f *schema.Function) bool {
 	body, ownPath := bodyOf(f)
-	return t.builder.Lookup.Path != nil && !ownPath && namesByPath.MatchString(body) || t.namesOther(f, t.builder.Lookup, t.space.path)
+	lookup := t.builder.Lookup
+	lacked := func(match []string) bool {
+		word := append(identifiers(match[1]), "")[0]
+		return match[2] == "" && t.home(lookup.Path, word) == "" && t.home(t.space.path, word) != ""
+	}
+	return lookup.Hiding != nil && buildsQuery.MatchString(body) || t.namesOther(f, lookup, t.space.path) || lookup.Path != nil && !ownPath &&
+		(namesByPath.MatchString(body) || buildsQuery.MatchString(body) || slices.ContainsFunc(readNames.FindAllStringSubmatch(body, -1), lacked))
+}
+
+// home returns the first schema of a path that has something of a name, or "".
+func (t *Translation) home(path []string, word string) string {
+	for _, in := range path {
+		name := schema.Name{Schema: in, Name: word}
+		if _, found := t.Relations[name]; found || t.Routines[name] != nil || t.Types[name] != nil {
+			return in
+		}
+	}
+	return ""
+}
+
+// overloading returns all the schemas of a path that have functions of a name.
+func (t *Translation) overloading(path []string, word string) (homes []string) {
+	for _, in := range path {
+		if t.Routines[schema.Name{Schema: in, Name: word}] != nil && !slices.Contains(homes, in) {
+			homes = append(homes, in)
+		}
+	}
+	return homes
 }
 
 const setsPath = "\n SET search_path TO "
@@ -63,19 +96,11 @@ func bodyOf(f *schema.Function) (body string, ownPath bool) {
 // namesOther reports whether a word of a function names something under a lookup that it does not by a path.
 func (t *Translation) namesOther(f *schema.Function, lookup views.Lookup, usual []string) bool {
 	body, ownPath := bodyOf(f)
-	home := func(path []string, word string) string {
-		for _, in := range path {
-			name := schema.Name{Schema: in, Name: word}
-			if _, found := t.Relations[name]; found || t.Routines[name] != nil || t.Types[name] != nil {
-				return in
-			}
-		}
-		return ""
-	}
 	return slices.ContainsFunc(bareNames.FindAllStringSubmatch(body, -1), func(match []string) bool {
 		word := append(identifiers(match[2]), "")[0]
-		found := home(lookup.Path, word)
-		return match[1] == "" && (slices.Contains(lookup.Hiding, word) || !ownPath && found != "" && found != home(usual, word))
+		found := t.home(lookup.Path, word)
+		return match[1] == "" && (slices.Contains(lookup.Hiding, word) || !ownPath && found != "" &&
+			(found != t.home(usual, word) || !slices.Equal(t.overloading(lookup.Path, word), t.overloading(usual, word))))
 	})
 }
 

@@ -44,8 +44,7 @@ func (b *Branch) checkTempLookups(ctx context.Context, sql string, statement *St
 				})
 		}
 		fires := func(text string) bool { return user.trigger != "" && writesTo(anyWrite, text, user.relation) }
-		reads := func(n *pg.Node) bool { return n.GetRangeVar().GetRelname() == user.relation }
-		wrong := differs(t.space.path) && (fires(sql) || user.trigger == "" && contains(parse(sql), reads) && parse(sql).GetViewStmt() == nil)
+		wrong := differs(t.space.path) && (fires(sql) || user.trigger == "" && readsTempView(parse(sql), user.relation, scope))
 		if user.trigger != "" && statement.RunsCode {
 			for _, f := range b.calledBy(sql) {
 				if path := t.ownPath(f); path != nil && differs(path) {
@@ -59,6 +58,23 @@ func (b *Branch) checkTempLookups(ctx context.Context, sql string, statement *St
 		}
 	}
 	return nil
+}
+
+// viewsOverSQL lists the temporary views that read one, at any depth.
+const viewsOverSQL = `WITH RECURSIVE above (id) AS (
+		SELECT pg_catalog.to_regclass(pg_catalog.concat('pg_temp.', pg_catalog.quote_ident($1)))::pg_catalog.oid
+		UNION SELECT r.ev_class FROM above, pg_catalog.pg_depend d, pg_catalog.pg_rewrite r
+		WHERE d.refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_class'::pg_catalog.regclass AND d.refobjid OPERATOR(pg_catalog.=) above.id
+			AND d.classid OPERATOR(pg_catalog.=) 'pg_catalog.pg_rewrite'::pg_catalog.regclass AND r.oid OPERATOR(pg_catalog.=) d.objid)
+	SELECT c.relname FROM above, pg_catalog.pg_class c WHERE c.oid OPERATOR(pg_catalog.=) above.id`
+
+// readsTempView reports whether a statement reads a temporary view, perhaps through others.
+func readsTempView(statement *pg.Node, view string, scope Scope) bool {
+	names := func(name string) bool {
+		return contains(statement, func(n *pg.Node) bool { return n.GetRangeVar().GetRelname() == name })
+	}
+	return statement.GetViewStmt() == nil && (names(view) ||
+		slices.ContainsFunc(scope.Temp, names) && slices.ContainsFunc(scope.Ask(viewsOverSQL, view), func(row []string) bool { return names(row[0]) }))
 }
 
 // ownPath returns the search path that a function sets, or nil.
