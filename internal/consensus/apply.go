@@ -77,6 +77,9 @@ func (g *Group) apply(entries []*pb.Entry) {
 	b := w.finish()
 	setRecord(b, g.ID(), tagPosition, at)
 	g.advance(at, func() { check(b.Commit(pebble.NoSync)) })
+	if g.ID() == registryGroup { // a node that starts asks those in its registry to vouch for it, before it replays its log
+		check(g.host.state.db.Flush())
+	}
 	g.announce(at)
 	check(b.Close())
 	for _, o := range outcomes {

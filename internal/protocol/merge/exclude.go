@@ -4,6 +4,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
 
@@ -47,6 +48,9 @@ func (s Space) excluder(exclusion string) func(key string) bool {
 func (s Space) checkIdle(records []index.Record, exclusion string) error {
 	if !doublestar.ValidatePattern(exclusion) {
 		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s, and is not a valid glob", exclusion, s.store)
+	}
+	if strings.ContainsRune(exclusion, utf8.RuneError) && slices.ContainsFunc(records, func(r index.Record) bool { return !utf8.ValidString(s.name(r.Key)) }) {
+		return branch.ErrInvalid.Withf("the exclusion %q names no changed %s; write ? for each byte of a name that is not UTF-8", exclusion, s.store)
 	}
 	bare := strings.TrimSuffix(exclusion, "/")
 	if strings.Contains(bare, "/") {

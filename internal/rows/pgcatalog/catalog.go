@@ -135,30 +135,45 @@ func (c *Catalogs) copyFor(t *rewrite.Translation) (*stack, error) {
 	return s, nil
 }
 
-// ensure makes a base from the dump that take returns, unless it exists.
-func (c *Catalogs) ensure(ctx context.Context, name string, take func(*pgx.Conn) (*dump, error)) error {
+// ensure makes a base from the dump that take returns, unless it exists. While take runs, it holds one of the Store's connections.
+// So only apart may need others, or as many callers as the Store has would wait for each other. It runs if take returns errMainDiffers,
+// and then take runs again.
+func (c *Catalogs) ensure(ctx context.Context, name string, take func(*pgx.Conn) (*dump, error), apart func() error) error {
+	attempt := func(pooled *pgxpool.Conn) error {
+		conn := pooled.Conn()
+		if found, err := exists(ctx, conn, name); err != nil || found {
+			return err
+		}
+		d, err := take(conn)
+		if err != nil {
+			return err
+		}
+		return createOnce(ctx, conn, ddl.Making, name, func() error { return c.load(ctx, conn, name, d) })
+	}
 	_, err, _ := c.making.Do("base "+name, func() (any, error) {
-		return nil, c.store.Pool().AcquireFunc(ctx, func(pooled *pgxpool.Conn) error {
-			conn := pooled.Conn()
-			if found, err := exists(ctx, conn, name); err != nil || found {
-				return err
-			}
-			d, err := take(conn)
-			if err != nil {
-				return err
-			}
-			return createOnce(ctx, conn, ddl.Making, name, func() error { return c.load(ctx, conn, name, d) })
-		})
+		if err := c.store.Pool().AcquireFunc(ctx, attempt); !errors.Is(err, errMainDiffers) {
+			return nil, err
+		}
+		if err := apart(); err != nil {
+			return nil, err
+		}
+		return nil, c.store.Pool().AcquireFunc(ctx, attempt)
 	})
 	return err
 }
 
-func (c *Catalogs) dumpWhole(ctx context.Context, conn *pgx.Conn, users *schema.Catalog, path []string) (*dump, error) {
-	d, err := c.dumpMain(ctx, conn, users, path)
-	if errors.Is(err, errMainDiffers) {
-		return c.dumpScratch(ctx, conn, users, path)
-	}
-	return d, err
+// ensureWhole makes a base from main's catalogs, or else from those of a scratch database.
+func (c *Catalogs) ensureWhole(ctx context.Context, name string, users *schema.Catalog, path []string) error {
+	var scratch *dump
+	return c.ensure(ctx, name, func(conn *pgx.Conn) (*dump, error) {
+		if scratch == nil {
+			return c.dumpMain(ctx, conn, users, path)
+		}
+		return scratch, c.complete(ctx, scratch, conn, users, path)
+	}, func() (err error) {
+		scratch, err = c.dumpScratch(ctx, users, path)
+		return err
+	})
 }
 
 var errMainDiffers = errors.New("main has another schema")
@@ -191,15 +206,12 @@ func (c *Catalogs) dumpMain(ctx context.Context, conn *pgx.Conn, users *schema.C
 	return d, cmp.Or(undone, check(), err)
 }
 
-func (c *Catalogs) dumpScratch(ctx context.Context, main *pgx.Conn, users *schema.Catalog, path []string) (d *dump, err error) {
+func (c *Catalogs) dumpScratch(ctx context.Context, users *schema.Catalog, path []string) (d *dump, err error) {
 	err = c.store.Inspect(ctx, users, func(conn *pgx.Conn) (err error) {
 		d, err = c.dumpAll(ctx, conn, path)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return d, c.complete(ctx, d, main, users, path)
+	return d, err
 }
 
 var copyEscapes = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)

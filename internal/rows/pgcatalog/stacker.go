@@ -85,7 +85,7 @@ func (k *stacker) whole(ctx context.Context, catalog *schema.Catalog) (*stack, e
 		}
 		name += fmt.Sprintf("_%.4x", sha256.Sum256(fmt.Append(nil, extensions)))
 	}
-	return &stack{catalog: catalog, base: name}, k.ensure(ctx, name, func(conn *pgx.Conn) (*dump, error) { return k.dumpWhole(ctx, conn, catalog, k.path) })
+	return &stack{catalog: catalog, base: name}, k.ensureWhole(ctx, name, catalog, k.path)
 }
 
 func (k *stacker) baseName(catalog *schema.Catalog) string {
@@ -111,7 +111,7 @@ func (k *stacker) extend(ctx context.Context, earlier *stack, catalog *schema.Ca
 		return next, nil
 	}
 	flat := &stack{catalog: catalog, base: k.baseName(catalog)}
-	return flat, k.ensure(ctx, flat.base, func(conn *pgx.Conn) (*dump, error) { return k.flatten(ctx, conn, next) })
+	return flat, k.ensure(ctx, flat.base, func(conn *pgx.Conn) (*dump, error) { return k.flatten(ctx, conn, next) }, nil)
 }
 
 // mainsFunctions returns main's counterparts of the functions that have no OID yet. A row that a refresh brings may name one.
