@@ -1,4 +1,4 @@
-# `MERGE` takes its rows clause by clause (open)
+# `MERGE` takes its rows clause by clause
 
 **Showed.** With an ordered source, a row cannot use a unique value that an earlier row freed under a later clause, and triggers fire in another order. By reading, an upsert into a table that has no key, or that the fork made, can do the same; one of 600 rows did not.
 
@@ -6,8 +6,15 @@
 
 **Cause.** `MERGE` becomes one write for each clause, and PostgreSQL runs each to its end. Such an upsert may be hashed.
 
-**Fix.** None. The upsert's [fix](an-upsert-of-several-rows-inserts-before-it-updates.md) was tried on these tables and made them quadratic. It cannot serve `MERGE`, since only one write can draw the rows. That needs a writer which takes the old row and the new as values.
+**Fix.** A refusal. PostgreSQL promises no order unless the source asks for one. So a `MERGE` of several actions is refused if its source has `ORDER BY`, and the table has a row trigger of the user's for one of them,
+or a unique index in which one action may free a value that another takes. A trigger that only stamps its row with the time does not count. `sql/D-a-merge-statement-with-an-ordered-source-is-refused` asks for it to run, and is open.
+[Statement triggers](an-upsert-fires-its-statement-triggers-in-another-order.md) now fire in PostgreSQL's order.
 
-**Test.** The script of this name in `test/bugs`.
+**What failed.** The upsert's [fix](an-upsert-of-several-rows-inserts-before-it-updates.md) was tried on these tables and made them quadratic. It cannot serve `MERGE`, since only one write can draw the rows. That needs a writer which takes the old row and the new as values.
 
-**Cost.** None.
+**Still open.** An `ORDER BY` with `LIMIT`, `OFFSET` or `DISTINCT ON` is not refused. It is there to choose the rows, and ordinary batch jobs write that: `sql/B-a-merge-statement-from-a-limited-source-takes-its-rows-clause-by-clause`.
+By reading, nor is an order that comes from a view or a deeper subquery, a `MERGE` into a view, or one whose order shows only in the numbers that several clauses draw from a sequence.
+
+**Test.** The script of this name in `test/bugs/sql`, and `merge_order.sql` in `TestScripts`.
+
+**Cost.** Such a statement is refused even if its order did not matter.

@@ -1,11 +1,13 @@
-# A `regclass` in a composite from a row host lands as another relation (open)
+# A `regclass` in a composite from a row host lands as another relation
 
 **Showed.** A fork on a row host entered two of main's tables in a `regclass` field of a composite value. One landed naming a table of Tine's own. With ten tables the merge did not end in the 8 s that it was given.
 
 **Found by.** Whoever fixed [a plain `regclass`](a-regclass-from-a-row-host-lands-as-another-relation.md), by reading. The tester of that fix made it happen.
 
-**Cause.** By reading: `shipment.Value` in `store/mirror.go` sends numbers only for a column that is itself a `regclass` or an array of them. A composite goes as text, which the host spells by its own `pg_class`.
+**Cause.** A mirror sent numbers only for a column that is itself a `regclass` or an array of them. A composite went as text, which the host spelled by its own `pg_class`.
 
-**Not fixed.** No fix was tried.
+**Fix.** The mirror reads what a table's types are made of, and writes the text of such a value itself, with a number for each `regclass` at any depth. Arrays keep their bounds.
 
-**Test.** The script of this name in `test/bugs/merges`, marked as open. It takes either outcome as the bug, and has shown the merge that does not end. It waits only 4 s, which is too short for a case that must pass.
+**Test.** The script of this name in `test/bugs/merges`. It used to wait 4 s for the merge, which suits only a case that must fail; it now waits 30 s, and checks nested values too.
+
+**Cost.** One more query for each mirrored table that has a column of a type that is not built in.

@@ -1,4 +1,4 @@
-# A regclass is a number after the revert of its table's drop (open)
+# A regclass is a number after the revert of its table's drop
 
 **Showed.** A fork dropped a table that a `regclass` value named, and landed. The revert brought the table back, and the value read as a number. The revert of another table's drop left it alone.
 
@@ -6,6 +6,13 @@
 
 **Cause.** The revert makes the table again under another OID. The row is in neither merge, so nothing looks at it.
 
-**Not fixed.** Two ways were weighed, and neither was built. `aliasRules` sees only the rows that land, so it cannot find this one. A conflict over any row that holds the old OID would keep a dropped table's data from coming back, for the sake of a reference. Rewriting such rows needs a scan of every table with such a column, and writes that the merge never made, to keys among others.
+**Fix.** Such a revert on main is a conflict, at each column whose values named, before the merge, an object that comes back. Ours goes on, so the dropped table's data can always be had, and the values are then written again by hand.
+The same goes for `regtype`, `regproc`, `regprocedure` and `regnamespace`.
 
-**Test.** The script of this name in `test/bugs/merges`, marked as open.
+**Not built.** Rewriting the rows, since that needs writes that the merge never made, to keys among others. `merges/D-a-revert-cannot-give-a-regclass-its-table-back` asks for it, and is open.
+
+**Not covered.** A value inside a composite, or one that names an index or a row type. A row that has been removed since the merge still makes the conflict.
+
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** A revert that brings an object back to main reads each table that has a column for its kind.

@@ -1,4 +1,4 @@
-# A row host misreads a `regclass` of an extension's relation (open)
+# A row host misreads a `regclass` of an extension's relation
 
 **Showed.** A row of main's named `pg_buffercache`. A fork on a row host read a number there, and an array of such values did not equal the same names. The row still landed with the right name after an update.
 
@@ -6,6 +6,13 @@
 
 **Cause.** The host's copy of main's rows holds the host's OID for the relation, while the fork's catalogs give it main's.
 
-**Not fixed.** No fix was tried.
+**Fix.** The host refuses such a table, as it does one whose `regclass` names the user's tables. It checks the rows of each copy and each pull.
 
-**Test.** The script of this name in `test/bugs/sql`, marked as open.
+**Not built.** Sending main's numbers. A table with no key is followed by a digest of its rows' text, which the two servers would have to spell alike. The host's OID cannot go into the fork's catalogs either, since it may be that of one of main's tables.
+`sql/D-a-row-host-refuses-a-regclass-of-an-extensions-relation` asks for the table to be read, and is open.
+
+**Not covered.** By reading: a value inside a composite, the constant default of a new column, and rows that a host copied under an earlier release.
+
+**Test.** The script of this name in `test/bugs/sql`. It takes the right name or the refusal.
+
+**Cost.** A host makes one call for each `regclass` column of each row that it copies or pulls.

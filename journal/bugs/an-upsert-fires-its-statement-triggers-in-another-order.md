@@ -1,11 +1,14 @@
-# An upsert fires its statement triggers in another order (open)
+# An upsert fires its statement triggers in another order
 
 **Showed.** After an upsert, PostgreSQL fires the statement triggers of `UPDATE` and then those of `INSERT`. A fork fired those of `INSERT` first. It is not a regression.
 
 **Found by.** Whoever tried to break the fixes to upserts.
 
-**Cause.** Not traced.
+**Cause.** An upsert becomes an `INSERT` and an `UPDATE`, and each fired its own statement triggers as it began and ended. So `BEFORE UPDATE` came after the first row, too. `MERGE` fired them in the order of its clauses,
+and each clause counted only its own columns for `UPDATE OF`, where PostgreSQL counts those of all.
 
-**Not fixed.** None was tried. Do not let one depend on the other.
+**Fix.** The writers are told all of the statement's commands and columns. The first to begin fires every `BEFORE` statement trigger, and the first to end every `AFTER` one, in PostgreSQL's order.
 
-**Test.** `test/bugs/sql/B-an-upsert-fires-its-statement-triggers-in-another-order`, marked as open.
+**Test.** The script of this name in `test/bugs/sql`, and `merge_order.sql` in `TestScripts`.
+
+**Cost.** None.

@@ -1,12 +1,16 @@
 package land
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
@@ -31,6 +35,38 @@ func (st *staging) aliasRules(l *landing) (rules []rule) {
 		}
 	}
 	return rules
+}
+
+// checkNamed reports the columns in which a regclass, or the like, named an object that a revert makes again on main, under another OID.
+func (st *staging) checkNamed(ctx context.Context, merged *schema.Catalog) error {
+	for _, table := range st.ours.Tables {
+		for _, column := range table.Columns {
+			returning := map[uint32]bool{}
+			for _, object := range merged.Numbered(column.Stored) {
+				returning[object.OID] = true
+			}
+			for _, object := range st.found.Numbered(column.Stored) {
+				delete(returning, object.OID)
+			}
+			if len(returning) == 0 || schema.Counterpart(merged.Tables, table) == nil {
+				continue
+			}
+			before := lineage.Table{Table: table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}
+			named, err := ask.One[bool](ctx, st.conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) r WHERE ARRAY[r.%s]::pg_catalog.oid[] && $1 GROUP BY r.%[2]s HAVING sum(tine_weight) > 0)",
+				render("rows", before), column.Field), slices.Collect(maps.Keys(returning)))
+			if err != nil {
+				return err
+			}
+			part := fmt.Sprintf("column %q of %s", column.Name, table.Display())
+			conflict := bareConflict(branch.Schema, branch.Constraint, table.Display(), part,
+				"its values name objects that come back under new OIDs, and would read as numbers; take ours, and write them again")
+			conflict.ID = branch.ConflictID(branch.Schema, table.Display(), part+": "+conflict.Detail, "")
+			if named && st.choices[conflict.ID] != branch.Ours {
+				st.Conflicts = append(st.Conflicts, conflict)
+			}
+		}
+	}
+	return nil
 }
 
 // renumbered returns SQL for the source's OIDs, for a type's values, of the objects that the target has under others. Main gives its own to all that it is brought.

@@ -96,6 +96,11 @@ func (st *staging) alter(ctx context.Context, land func() error) error {
 			return err
 		}
 	}
+	if !m.ToBranch && m.Reverting {
+		if err := st.checkNamed(ctx, merged); err != nil {
+			return err
+		}
+	}
 	if !m.ToBranch && st.plan.ID != 0 && len(st.Conflicts) == 0 {
 		if err := st.copyDropped(ctx, merged); err != nil || len(st.Conflicts) > 0 {
 			return err

@@ -2,8 +2,8 @@ package rowstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -170,37 +170,11 @@ type shipment struct {
 	Fields       []string
 	Branch       int64
 	Since, Until branch.Snapshot
-	byName       []string // the OIDs, at home, of the relations that each server numbers for itself
+	numbered     map[string]string // see numberFields
 }
 
-// Value is SQL for what is sent of a field. A regclass holds the OID that the branch's schema gives its relation, on
-// any server. So it goes as that number: its text would name whatever the home happens to have under it.
-func (s shipment) Value(field string) string {
-	for _, c := range s.Table.Columns {
-		if c.Field == field && isRegclass(c) {
-			return fmt.Sprintf("CASE WHEN ARRAY[v.%[1]s]::oid[] && '{%[2]s}' THEN v.%[1]s::text ELSE v.%[1]s::oid%[3]s::text END",
-				field, strings.Join(s.byName, ","), strings.TrimPrefix(c.Stored, "regclass"))
-		}
-	}
-	return "v." + field
-}
-
-func isRegclass(c schema.Column) bool { return strings.TrimSuffix(c.Stored, "[]") == "regclass" }
-
-// locallyNumbered returns the OIDs that composite types and extensions' relations have at home, which a host's copy of main's rows may hold.
-// It leaves out those that mean another relation to the branch.
-func (m *mirroring) locallyNumbered(ctx context.Context) ([]string, error) {
-	catalog, err := m.home.catalogAt(ctx, lineage.Of(m.view, m.cut))
-	if err != nil {
-		return nil, err
-	}
-	described := []uint32{}
-	for _, relation := range catalog.Numbered("regclass") {
-		described = append(described, relation.OID)
-	}
-	return ask.All[string](ctx, m.home.exports, `SELECT objid::text FROM (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e'
-		UNION SELECT oid FROM pg_class WHERE relkind = 'c') own WHERE objid <> ALL ($1)`, described)
-}
+// Value is SQL for what is sent of a field.
+func (s shipment) Value(field string) string { return cmp.Or(s.numbered[field], "v."+field) }
 
 // Replaces reports whether the mirror may have versions of the keys that arrive.
 func (s shipment) Replaces() bool { return len(s.Table.Key) > 0 && s.Since.Xmax > 1 }
@@ -220,10 +194,8 @@ func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
 		return err
 	}
 	s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields, field) })
-	if slices.ContainsFunc(s.Table.Columns, isRegclass) {
-		if s.byName, err = m.locallyNumbered(ctx); err != nil {
-			return err
-		}
+	if s.numbered, err = m.numberFields(ctx, s.Table); err != nil {
+		return err
 	}
 	receive := render("receive versions", s)
 	out := &chunks{send: func(rows *bytes.Buffer) error {

@@ -12,6 +12,9 @@ type Variant struct {
 	Partition *schema.Partition // the one that the statement names, if any
 	Set       []string          // the columns that an UPDATE assigns
 	Repeat    Repeat
+	// Commands are all those of a statement that has several, in the order of their BEFORE statement triggers.
+	// The first writer to run fires those of all, and the first to end the AFTER triggers, in reverse.
+	Commands []string
 	// Arbiters name the indexes on which ON CONFLICT acts. A row that conflicts is
 	// left out or, with Upsert, returned with its rival in the column tine_existing.
 	Arbiters []string
@@ -37,7 +40,7 @@ const (
 )
 
 func (v Variant) identity() string {
-	return fmt.Sprintf("%q %q %q %q %t %t %t %t %t %t %s", v.relation(), v.Set, v.Repeat, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace)
+	return fmt.Sprintf("%q %q %q %q %q %t %t %t %t %t %t %s", v.relation(), v.Set, v.Repeat, v.Commands, v.Arbiters, v.Upsert, v.Bare, v.Placed, v.Probed, v.Barrier, v.Cascade, v.InPlace)
 }
 
 func (v Variant) relation() schema.Name {
@@ -71,6 +74,9 @@ func (b *Builder) Writer(t *schema.Table, v Variant) schema.Name {
 		watched = append(watched, b.table(t).storedInputs()...)
 	}
 	slices.Sort(watched)
+	if !b.table(t).HasStatementTriggers(v) {
+		v.Commands = nil
+	}
 	updated := b.table(t).updated(v.Set)
 	v.Set = slices.DeleteFunc(slices.Compact(watched), func(name string) bool { return !slices.Contains(updated, name) })
 	return b.table(t).require("writer", v)

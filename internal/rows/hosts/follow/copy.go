@@ -139,6 +139,9 @@ func (t *turn) copy(ctx context.Context, id int64, altered *bool) error {
 			return err
 		}
 	}
+	if _, err := t.host.Exec(ctx, render("vet copy", &table)); err != nil {
+		return asUnreadable(err)
+	}
 	_, err = t.host.Exec(ctx, fmt.Sprintf(`%s; SELECT tine.accept_copy(%[4]d); UPDATE tine.copies SET snapshot = '%[2]s', announced = %[3]t WHERE id = %[4]d; COMMIT`,
 		render("finish copy", &table), snapshot, announced, id))
 	return err

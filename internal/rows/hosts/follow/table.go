@@ -23,7 +23,18 @@ type table struct {
 	statements map[string]string
 }
 
-type field struct{ Name, Equal string }
+type field struct{ Name, Type, Equal string }
+
+// Vetted is a condition that fails for a row which names an extension's relation, and otherwise holds. See tine.names_alike.
+func (t *table) Vetted(row string) string {
+	condition := "true"
+	for _, f := range t.Live {
+		if strings.TrimSuffix(f.Type, "[]") == "regclass" {
+			condition += fmt.Sprintf(" AND tine.names_alike(ARRAY[%s.%s]::oid[])", row, f.Name)
+		}
+	}
+	return condition
+}
 
 // SameKey compares the keys of two rows.
 func (t *table) SameKey(a, b string) string {

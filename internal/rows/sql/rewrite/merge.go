@@ -22,7 +22,8 @@ type merging struct {
 	*Translation
 	*pg.MergeStmt
 	helpers *pg.WithClause
-	source  *pg.Node // what each write reads, untranslated
+	source  *pg.Node      // what each write reads, untranslated
+	variant views.Variant // of every write
 }
 
 func (t *Translation) merge(n *pg.Node) *pg.WithClause {
@@ -32,6 +33,8 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	if name := aliasOf(m.Relation); name == nameOf(m.SourceRelation) {
 		panic(sqlstate.Errorf("42712", `name "%s" specified more than once`, name))
 	}
+	m.refuseOrder()
+	m.surveyClauses()
 	m.readSource()
 	var arms []*pg.Node
 	earlier := map[pg.MergeMatchKind][]*pg.Node{}
@@ -204,11 +207,11 @@ func (m *merging) write(when *pg.MergeWhenClause, from []*pg.Node, where *pg.Nod
 	switch when.CommandType {
 	case pg.CmdType_CMD_UPDATE:
 		s := &pg.UpdateStmt{Relation: into, TargetList: when.TargetList, FromClause: from, WhereClause: where, ReturningList: returning}
-		m.update(s, views.RepeatMerge)
+		m.update(s, m.variant)
 		return &pg.Node{Node: &pg.Node_UpdateStmt{UpdateStmt: s}}
 	case pg.CmdType_CMD_DELETE:
 		s := &pg.DeleteStmt{Relation: into, UsingClause: from, WhereClause: where, ReturningList: returning}
-		m.delete(s, views.RepeatMerge)
+		m.delete(s, m.variant)
 		return &pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: s}}
 	}
 	into.Inh = true
@@ -231,7 +234,7 @@ func (m *merging) write(when *pg.MergeWhenClause, from []*pg.Node, where *pg.Nod
 	}
 	s.Cols = append(s.Cols, columns[min(len(when.Values), len(columns)):]...)
 	n := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: s}}
-	m.insert(n, views.Variant{})
+	m.insert(n, views.Variant{Set: m.variant.Set, Commands: m.variant.Commands})
 	return n
 }
 

@@ -33,7 +33,8 @@ func (t *Translation) upsert(s *pg.InsertStmt, conflict *pg.OnConflictClause, re
 
 	update := &pg.UpdateStmt{Relation: clone(s.Relation), TargetList: conflict.TargetList, WhereClause: conflict.WhereClause}
 	t.probed[update.Relation] = true
-	t.update(update, views.RepeatUpsert)
+	variant.Set, variant.Commands = targetNames(update.TargetList), []string{"INSERT", "UPDATE"}
+	t.update(update, views.Variant{Set: variant.Set, Repeat: views.RepeatUpsert})
 	update.FromClause = append(update.FromClause, fromItem("%s tine_p", numbered), fromItem("LATERAL (SELECT (tine_p.tine_row).*) excluded"))
 	same := t.builder.Same(table, self, "(tine_p.tine_rival)")
 	if update.WhereClause != nil { // which is tested only on the rivals

@@ -18,10 +18,10 @@ func (t *Translation) write(n *pg.Node) (helpers *pg.WithClause) {
 		return t.insert(n, views.Variant{})
 	case *pg.Node_UpdateStmt:
 		defer t.with(v.UpdateStmt.WithClause)()
-		t.update(v.UpdateStmt, t.repeat(v.UpdateStmt.FromClause))
+		t.update(v.UpdateStmt, views.Variant{Set: targetNames(v.UpdateStmt.TargetList), Repeat: t.repeat(v.UpdateStmt.FromClause)})
 	case *pg.Node_DeleteStmt:
 		defer t.with(v.DeleteStmt.WithClause)()
-		t.delete(v.DeleteStmt, t.repeat(v.DeleteStmt.UsingClause))
+		t.delete(v.DeleteStmt, views.Variant{Repeat: t.repeat(v.DeleteStmt.UsingClause)})
 	case *pg.Node_MergeStmt:
 		defer t.with(v.MergeStmt.WithClause)()
 		return t.merge(n)
@@ -121,7 +121,7 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 	return nil
 }
 
-func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
+func (t *Translation) update(s *pg.UpdateStmt, variant views.Variant) {
 	relation := t.target(s.Relation, "UPDATE")
 	table := t.writtenColumns(relation, "UPDATE")
 	t.admitUpdated(s, table)
@@ -131,15 +131,15 @@ func (t *Translation) update(s *pg.UpdateStmt, repeat views.Repeat) {
 	}
 	s.FromClause = t.Guards.From(s.FromClause, s.WhereClause)
 	t.walkAll(s.FromClause, s.TargetList, s.ReturningList, []*pg.Node{s.WhereClause})
-	t.pointAtWriter(s.Relation, relation, "UPDATE", views.Variant{Set: targetNames(s.TargetList), Repeat: repeat})
+	t.pointAtWriter(s.Relation, relation, "UPDATE", variant)
 }
 
-func (t *Translation) delete(s *pg.DeleteStmt, repeat views.Repeat) {
+func (t *Translation) delete(s *pg.DeleteStmt, variant views.Variant) {
 	relation := t.target(s.Relation, "DELETE")
 	if t.placed[s.Relation] {
 		rules.RefuseWholeVersions(&t.Statement, s.ReturningList)
 	}
 	s.UsingClause = t.Guards.From(s.UsingClause, s.WhereClause)
 	t.walkAll(s.UsingClause, s.ReturningList, []*pg.Node{s.WhereClause})
-	t.pointAtWriter(s.Relation, relation, "DELETE", views.Variant{Repeat: repeat})
+	t.pointAtWriter(s.Relation, relation, "DELETE", variant)
 }

@@ -4,13 +4,19 @@ CREATE FUNCTION {{.Self}}_statement() RETURNS trigger LANGUAGE plpgsql STABLE AS
 DECLARE
     tine_level int := {{.Level}};
     tine_floor int8 := {{if $v.Cascade}}current_setting('tine.floor_' || tine_level){{else}}tine_run.floor(){{end}};
-    tine_subject text := '{{.Subject $v}} ' || TG_OP;
+    tine_ops text[] := {{with $v.Commands}}'{ {{- join . "," -}} }'{{else}}ARRAY[TG_OP]{{end}};
 BEGIN
     IF TG_WHEN = 'AFTER' THEN
-        PERFORM tine_run.queue_statement(tine_level, tine_floor, tine_subject, '{{.Self}}_after', {{$v.Cascade}});
-    ELSIF tine_run.open_statement(tine_level, tine_floor, tine_subject, '{{.Self}}_after') THEN
-        PERFORM {{.Self}}_fire(TG_WHEN, TG_OP);
+        FOR tine_i IN REVERSE {{or (len $v.Commands) 1}}..1 LOOP
+            PERFORM tine_run.queue_statement(tine_level, tine_floor, '{{.Subject $v}} ' || tine_ops[tine_i], '{{.Self}}_after', {{$v.Cascade}});
+        END LOOP;
+        RETURN NULL;
     END IF;
+    FOR tine_i IN 1..{{or (len $v.Commands) 1}} LOOP
+        IF tine_run.open_statement(tine_level, tine_floor, '{{.Subject $v}} ' || tine_ops[tine_i], '{{.Self}}_after') THEN
+            PERFORM {{.Self}}_fire(TG_WHEN, tine_ops[tine_i]);
+        END IF;
+    END LOOP;
     RETURN NULL;
 END $$;
 CREATE TRIGGER "0 before" BEFORE INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE FUNCTION {{.Self}}_statement();

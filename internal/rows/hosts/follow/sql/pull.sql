@@ -33,7 +33,7 @@ FROM {{template "new history" .}}
 WITH pulled AS MATERIALIZED (
     SELECT past::tine_rows.h{{.ID}} AS h, now::tine_main.t{{.ID}} AS t, now IS NULL AS gone FROM unnest($1::text[], $2::text[]) u (past, now)
 ), history AS (
-    INSERT INTO tine_rows.h{{.ID}} SELECT (h).* FROM pulled
+    INSERT INTO tine_rows.h{{.ID}} SELECT (h).* FROM pulled WHERE {{.Vetted "(h)"}} AND {{.Vetted "(t)"}}
 ), deleted AS (
     DELETE FROM tine_main.t{{.ID}} WHERE ctid = ANY (ARRAY(
         SELECT found.ctid FROM pulled p, LATERAL (SELECT ctid FROM tine_main.t{{.ID}} l WHERE {{.SameKey "l" "(p.h)"}} OFFSET 0) found WHERE gone))
@@ -63,7 +63,7 @@ SELECT {{template "history row" .}}, NULL FROM {{template "new history" .}} WHER
 
 {{define "add to ledger"}}
 WITH h AS (INSERT INTO tine_rows.h{{.ID}} SELECT * FROM unnest($1::text[]::tine_rows.h{{.ID}}[]) RETURNING *)
-INSERT INTO tine_main.t{{.ID}} SELECT {{template "digest" (list .Live "h.@")}} {{each .Live ", h.@"}} FROM h
+INSERT INTO tine_main.t{{.ID}} SELECT {{template "digest" (list .Live "h.@")}} {{each .Live ", h.@"}} FROM h WHERE {{.Vetted "h"}}
 {{end}}
 
 {{define "remove from ledger"}}
@@ -81,6 +81,13 @@ COPY ({{template "live rows" .}} {{if .Lost}}WHERE false{{end}}) TO STDOUT
 
 {{define "copy range"}}
 COPY ({{template "live rows" .Table}} WHERE tine_ctid >= '({{.First}},0)' AND tine_ctid < '({{.End}},0)') TO STDOUT
+{{end}}
+
+{{define "vet copy"}}
+{{- if ne (.Vetted "r") "true"}}
+SELECT count(*) FROM tine_main.t{{.ID}} r WHERE {{.Vetted "r"}};
+SELECT count(*) FROM tine_rows.h{{.ID}} r WHERE {{.Vetted "r"}}
+{{- end}}
 {{end}}
 
 {{define "finish copy"}}

@@ -43,6 +43,18 @@ BEGIN
         (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
 END $$;
 
+-- Fails as for one of the user's tables if a value names an extension's relation. A branch knows that by main's OID, and not by the host's.
+CREATE OR REPLACE FUNCTION tine.names_alike(relations oid[]) RETURNS bool
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    named CONSTANT regclass := (SELECT one FROM unnest(relations) one WHERE one >= 16384 AND tine.in_extension('pg_class', one) LIMIT 1);
+BEGIN
+    IF named IS NOT NULL THEN
+        RAISE undefined_table USING MESSAGE = format('a regclass names %s, which is an extension''s', named);
+    END IF;
+    RETURN true;
+END $$;
+
 -- Has every read of a table fail, until a change to it on main brings on another copy. It counts as copied meanwhile.
 CREATE OR REPLACE FUNCTION tine.refuse_copy(id int8, reason text) RETURNS void
 LANGUAGE plpgsql AS $$
