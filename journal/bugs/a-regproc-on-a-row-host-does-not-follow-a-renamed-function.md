@@ -6,9 +6,7 @@
 
 **Cause.** `keptFunctions` in `pgcatalog/dump.go` returned nothing on a row host, so functions were numbered by name there.
 
-**Fix.** A function that has a name which main never gave it takes the host's OID for the same function of main's. The others still go by name, as the host's own functions do.
-
-**Not covered.** [Main's own renames](a-regproc-on-a-row-host-does-not-follow-mains-exchange-of-names.md), and so a fork that gives a function a name that it once had on main.
+**Fix.** A function takes the host's OID for the same function of main's, whatever the fork calls it. That is right only since [the host follows main's renames](a-regproc-on-a-row-host-does-not-follow-mains-exchange-of-names.md).
 
 **Test.** The script of this name in `test/bugs/sql`.
 

@@ -197,7 +197,7 @@ type signature struct {
 }
 
 // keptFunctions returns the OIDs of a branch's functions that main still has, whatever either now calls them.
-// A regproc in a row holds these. A row host numbers its functions by their names, which serve unless the branch has changed them.
+// A regproc in a row holds these. On a row host they are the host's own.
 func (c *Catalogs) keptFunctions(ctx context.Context, d *dump, main *pgx.Conn, users *schema.Catalog) (map[signature]uint32, error) {
 	signatures, kept := map[uint32]signature{}, map[signature]uint32{}
 	for _, f := range users.Functions {
@@ -208,16 +208,15 @@ func (c *Catalogs) keptFunctions(ctx context.Context, d *dump, main *pgx.Conn, u
 	if !slices.ContainsFunc(d.objects, func(o object) bool { return o.Catalog == "pg_proc" }) {
 		return nil, nil
 	}
-	query := `SELECT (description ->> 'oid')::oid, object::oid, NULL::jsonb FROM tine.objects
+	query := `SELECT (description ->> 'oid')::oid, object::oid FROM tine.objects
 		WHERE to_xid = '9223372036854775807' AND kind = 'function' AND object > 0 AND description ->> 'language' IN ('sql', 'plpgsql')`
 	if c.store.Host() != branch.MainHost {
 		query = render("host_functions", nil)
 	}
 	var described, oid uint32 // which differ after pg_upgrade
-	var mains []schema.Name
 	result, _ := main.Query(ctx, query)
-	_, err := pgx.ForEachRow(result, []any{&described, &oid, &mains}, func() error {
-		if function, found := signatures[described]; found && !slices.Contains(mains, function.name) {
+	_, err := pgx.ForEachRow(result, []any{&described, &oid}, func() error {
+		if function, found := signatures[described]; found {
 			kept[function] = oid
 		}
 		return nil

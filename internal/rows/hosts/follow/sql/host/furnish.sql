@@ -62,6 +62,34 @@ BEGIN
     END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION tine.alter_routine(routine regprocedure, change text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    was CONSTANT text := (pg_identify_object('pg_proc'::regclass, routine, 0)).identity;
+BEGIN
+    EXECUTE format('ALTER FUNCTION %s %s', was, change);
+    UPDATE tine.furniture f SET identity = now.identity, removal = format('DROP function %s CASCADE', now.identity)
+    FROM pg_identify_object('pg_proc'::regclass, routine, 0) now WHERE (kind, f.identity) = ('function', was);
+END $$;
+
+-- Renames the functions that main's changed descriptions name otherwise. Rows hold their OIDs, which must not pass to a namesake.
+CREATE OR REPLACE FUNCTION tine.follow_renames(changed jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+    renames CONSTANT jsonb := (
+        SELECT jsonb_object_agg(p.oid, now.description)
+        FROM jsonb_populate_recordset(NULL::tine.objects, changed) now JOIN tine.objects was USING (kind, to_xid)
+        JOIN pg_namespace n ON nspname = was.description ->> 'schema' JOIN pg_proc p ON pronamespace = n.oid AND proname = was.description ->> 'name'
+        WHERE (kind, to_xid) = ('function', '9223372036854775807') AND now.description -> 'oid' = was.description -> 'oid' AND prokind = 'f'
+          AND (now.description ->> 'schema', now.description ->> 'name') <> (nspname, proname) AND pg_get_function_identity_arguments(p.oid) = was.description ->> 'arguments');
+BEGIN
+    PERFORM tine.alter_routine(key::oid, format('RENAME TO tine_renamed_%s', key)) FROM jsonb_each(renames);
+    PERFORM tine.alter_routine(key::oid, format('SET SCHEMA %I', value ->> 'schema')) FROM jsonb_each(renames);
+    PERFORM tine.alter_routine(key::oid, format('RENAME TO %I', value ->> 'name')) FROM jsonb_each(renames);
+EXCEPTION WHEN duplicate_function OR invalid_schema_name OR unique_violation THEN
+    NULL; -- tine.furnish drops the ones whose names are gone, and the rows are then copied again
+END $$;
+
 -- Makes what it can, and says whether that was anything, and what stopped the rest. Objects
 -- need each other, and a new label of an enum needs a commit, so the caller comes again.
 CREATE OR REPLACE FUNCTION tine.furnish(wanted jsonb, OUT progress bool, OUT problem text)

@@ -170,6 +170,7 @@ END $$;
 CREATE OR REPLACE FUNCTION tine.take_objects(changed jsonb, kept int8[]) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
+    PERFORM tine.follow_renames(changed);
     DELETE FROM tine.objects WHERE id NOT IN (SELECT unnest(kept)) OR id IN (SELECT (o ->> 'id')::int8 FROM jsonb_array_elements(changed) o);
     INSERT INTO tine.objects OVERRIDING SYSTEM VALUE SELECT * FROM jsonb_populate_recordset(NULL::tine.objects, changed);
     PERFORM tine.note_redefinition() FROM jsonb_populate_recordset(NULL::tine.objects, changed)
