@@ -1,6 +1,6 @@
 # A `regproc` on a row host did not follow main's exchange of names
 
-**Showed.** Main exchanged two functions' names. In later forks on a row host, a row that named one read as the other.
+**Showed.** Main exchanged two functions' names. In later forks on a row host, a row that named one read as the other. If an operator used one of them, the rows were copied again, and it was the earlier forks that misread.
 
 **Found by.** Whoever fixed [the same for a fork's own renames](a-regproc-on-a-row-host-does-not-follow-a-renamed-function.md), by reading, and then with a case.
 
