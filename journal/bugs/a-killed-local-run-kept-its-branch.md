@@ -8,6 +8,6 @@
 
 **Fix.** It sends the changes and gives the branch up first. The survivors' calls then fail.
 
-**Test.** `test/bugs/files/C-a-killed-local-run-keeps-its-branch-while-a-child-lives`.
+**Test.** `test/bugs/files/C-a-killed-local-run-keeps-its-branch-while-a-child-lives`, and `C-a-killed-run-keeps-its-branch-if-the-mount-process-began-in-another-namespace`, where the mount process cannot see the mount to detach it.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The state is flushed whenever the registry or its voters change, before the change is acknowledged.
 
-**Test.** `test/bugs/operating/A-a-node-that-is-killed-after-the-others-were-removed-never-starts`.
+**Test.** `test/bugs/operating/A-a-node-that-is-killed-after-the-others-were-removed-never-starts`, and `C-a-node-that-is-killed-after-its-peers-were-replaced-never-rejoins`.
 
 **Cost.** A flush for each such change. They come only when nodes join, leave, fail or move.

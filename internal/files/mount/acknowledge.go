@@ -38,9 +38,11 @@ func Unmount(dir string) error {
 		return fmt.Errorf("nothing is mounted on %s", dir)
 	}
 	err := ask(dir, askLeave)
-	// A default mount whose process has died had acknowledged every file that was closed.
-	if errors.Is(err, branch.ErrDiscarded) || errors.Is(err, errNotMounted) || errors.Is(err, unix.ENOTCONN) && kindAt(dir) != localKind {
+	switch {
+	case errors.Is(err, branch.ErrDiscarded) || errors.Is(err, errNotMounted):
 		err = nil
+	case errors.Is(err, unix.ENOTCONN) && kindAt(dir) != localKind:
+		err = fmt.Errorf("the mount process of %s has died, so writes to files that were open then may be lost; it is unmounted all the same", dir)
 	}
 	return errors.Join(err, detach(dir))
 }

@@ -137,8 +137,14 @@ class Queue:
         with contextlib.ExitStack() as leaving:
             leaving.callback(self._settle, own, None)
             trial = self._make_trial(own)
-            with trial.branch:
-                passed = trial.took.landed and check(trial.branch)
+            try:
+                with trial.branch:
+                    passed = trial.took.landed and check(trial.branch)
+            except Exception:
+                leaving.close()
+                if own.cancelled.is_set() or trial.foreseen():
+                    raise
+                return None  # a winner ahead may have been the cause
             if inspect.isawaitable(passed):
                 raise TypeError("the check has to be awaited; use AsyncQueue")
             if not passed:

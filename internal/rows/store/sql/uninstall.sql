@@ -1,7 +1,7 @@
 -- Statements that remove Tine, each in a transaction of its own.
 WITH roles AS (
     SELECT DISTINCT r.oid, rolname FROM pg_roles r JOIN pg_shdepend ON refobjid = r.oid, pg_database d
-    WHERE starts_with(rolname, 'tine_branch') AND rolname !~ '_indexes$'
+    WHERE rolname ~ '^tine_branch_([0-9a-f]{12}|scratch_\d+)$'
       AND (d.datname = current_database() OR starts_with(d.datname, format('tine_scratch_%s_', (SELECT oid FROM pg_database WHERE datname = current_database()))))
       AND d.oid IN (dbid, objid)
     UNION -- an interrupted removal may have dropped its databases

@@ -1,0 +1,13 @@
+# A failed tine env left the shell on main
+
+**How it showed.** `eval "$(tine env work)" && psql` went on when the branch was gone, and its `DELETE` reached the branch of the previous `eval`.
+
+**Found by.** The tester of the clients and connectors.
+
+**Cause.** The command printed nothing, and `eval` of nothing succeeds.
+
+**Fix.** Without `--json`, it prints `false`.
+
+**Test.** `test/bugs/assorted/D-a-failed-tine-env-leaves-the-shell-on-main`.
+
+**Cost.** None.

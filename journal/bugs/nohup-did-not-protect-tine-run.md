@@ -1,0 +1,13 @@
+# nohup did not protect the command of tine run
+
+**How it showed.** The job died at a hangup.
+
+**Found by.** The tester of the clients and connectors.
+
+**Cause.** Listening for the signal undid its being ignored.
+
+**Fix.** `tine run` leaves it ignored.
+
+**Test.** `test/bugs/assorted/D-nohup-does-not-protect-the-command-of-tine-run`.
+
+**Cost.** None.
