@@ -9,3 +9,5 @@
 **Fix.** That query now counts the condition which a write computes, where the row is an argument and is not expanded. A branch's own `CREATE INDEX` on the whole row failed in the same way, and works too.
 
 **Test.** The script of this name in `test/bugs/merges`.
+
+**Tried afterwards.** A refresh brought such an index beside partial ones, and the fork wrote and landed. A unique index on the whole row still fails a branch's inserts, as it did before.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** Such a merge is refused even if the values would pass. A base that only gains a default or loses a check refuses nothing more.
+
+**Tried afterwards.** A refresh of a fork that wrote to another table went through, a valid row landed on main, and an invalid one did not. A fork that wrote a valid row to the nested domain's table is now refused its refresh too.

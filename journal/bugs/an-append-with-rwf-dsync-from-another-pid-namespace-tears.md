@@ -15,3 +15,5 @@
 **Cost.** The call is refused even if nobody else appends. One with over 64 buffers may be written short.
 
 **Still open.** A call with many small buffers is cut sooner. Its first piece is the same request as a whole call with one buffer, of any size from 256 bytes, so refusing it would refuse nearly all of these calls. `B-an-append-of-many-buffers-with-rwf-dsync-from-another-pid-namespace-tears` is expected to fail.
+
+**Tried afterwards.** A second reader found the changed case as strict about split appends, and it fails without the fix.

@@ -9,3 +9,5 @@
 **Fix.** `follow/sql/main/layouts.sql` leaves out an index whose keys or condition take the whole row. The copy's row is not the user's, so no query could use it.
 
 **Test.** The script of this name in `test/bugs/operating`.
+
+**Tried afterwards.** A host went on following with the whole row in a key, in a function's argument, in a condition and in a unique index.

@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/migrations`. It also passes on a row host.
 
 **Still open.** The refresh should land: `D-fork-that-is-beyond-its-share-cannot-take-main`. Passing the share would let any fork use up main's sequence with no merge into main. `setval` takes the sequence back if others get there first, and a row host cannot call it.
+
+**Tried afterwards.** Small, restarted, descending and cycling sequences were tried, also on a row host. The refusal came only for a lead beyond the share. If the fork's draws were all rolled back, merging into main does not lift it, although the message says so. A second reader found the changed case as strict about repeated numbers, and it fails without the fix.

@@ -20,3 +20,5 @@ Leaving objects out of the owner's limit was weighed, and would have let one bra
 | Removing them | 5.5 s | 8.6 s |
 
 **What is left.** A rename of a directory that needs more than the sixteenth is checked just before it is accepted. Objects could still take its room in the moment before it is sent. That was not made to happen.
+
+**Tried afterwards.** A directory of 20,000 files was renamed six times beside four writers. Nothing stalled or was lost. A rename took about 1 s, against 0.02 s before, on a busy machine.
