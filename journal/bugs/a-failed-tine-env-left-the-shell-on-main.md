@@ -8,6 +8,6 @@
 
 **Fix.** Without `--json`, it prints `false`.
 
-**Test.** `test/bugs/assorted/D-a-failed-tine-env-leaves-the-shell-on-main`.
+**Test.** `test/bugs/assorted/D-a-failed-tine-env-leaves-the-shell-on-main`. `TestBadInputIsRefusedAndChangesNothing` demanded no output from any command that fails, which for this one is the bug. It now demands that line of it.
 
 **Cost.** None.

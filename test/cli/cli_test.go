@@ -151,7 +151,11 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		result := tine(t, c.args...)
 		require.Equal(t, 1, result.Status, c.args)
 		require.Contains(t, result.Stderr, c.want, c.args)
-		require.Empty(t, result.Stdout, c.args)
+		if c.args[0] == "env" {
+			require.Regexp(t, `^false #.*\n$`, result.Stdout, "what eval is given")
+		} else {
+			require.Empty(t, result.Stdout, c.args)
+		}
 	}
 	require.Len(t, asJSON[api.ListReply](t, "list").Branches, len(before.Branches))
 }

@@ -72,19 +72,24 @@ func hardLimit(resource int) uint64 {
 	return limit.Max
 }
 
-// Sandbox describes the namespaces and control groups whose end would be this process's too, as far as /proc shows them,
-// and its hard limits.
+func namespace(kind string) string {
+	name, _ := os.Readlink("/proc/self/ns/" + kind) // as far as /proc shows it
+	return name
+}
+
+// Confines describes what is sure to end a process that this one starts: its PID namespace, and its hard limits.
+func Confines() string {
+	confines := namespace("pid")
+	for _, resource := range inherited {
+		confines += fmt.Sprint(" ", hardLimit(resource))
+	}
+	return confines
+}
+
+// Sandbox adds the control groups and namespaces whose end may be that process's too.
 func Sandbox() string {
 	groups, _ := os.ReadFile("/proc/self/cgroup")
-	sandbox := string(groups)
-	for _, kind := range []string{"pid", "cgroup", "user"} {
-		namespace, _ := os.Readlink("/proc/self/ns/" + kind)
-		sandbox += namespace
-	}
-	for _, resource := range inherited {
-		sandbox += fmt.Sprint(" ", hardLimit(resource))
-	}
-	return sandbox
+	return Confines() + string(groups) + namespace("cgroup") + namespace("user")
 }
 
 // Rationed reports whether a process that this one starts has a limit which several callers would use up together.

@@ -189,15 +189,16 @@ func (r *Relay) door(route Route, address string) (*door, error) {
 	return d, nil
 }
 
-func listen(door string) (listener net.Listener, err error) {
+// listen takes any port once the door's own are all in use, as by the relays of other sandboxes.
+func listen(door string) (net.Listener, error) {
 	start := crc32.ChecksumIEEE([]byte(door)) % ports
 	for try := range uint32(portTries) {
-		listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+(start+try)%ports))
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", firstPort+(start+try)%ports))
 		if !errors.Is(err, syscall.EADDRINUSE) {
-			break
+			return listener, err
 		}
 	}
-	return listener, err
+	return net.Listen("tcp", "127.0.0.1:0")
 }
 
 func (r *Relay) accept(e *entrance) {

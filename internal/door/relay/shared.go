@@ -32,7 +32,7 @@ type reply struct {
 
 // The name has the version of the messages, since the process outlives an upgrade. Only those who would be killed with it share it.
 func socket() *net.UnixAddr {
-	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@tine-relay1-%d-%.8x", os.Geteuid(), sha256.Sum256([]byte(daemon.Sandbox())))}
+	return &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@tine-relay1-%d-%.8x", os.Geteuid(), sha256.Sum256([]byte(daemon.Confines())))}
 }
 
 // Ask returns a local address for each route, from this user's relay process.
