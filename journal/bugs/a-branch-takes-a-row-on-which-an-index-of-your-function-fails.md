@@ -14,7 +14,7 @@
 
 **Tried afterwards.** Inserts, updates, upserts, renames and refreshes of a table with fifteen indexes gave the same results as before. They called `unaccent` through SQL and C, `EXECUTE`, a definer, a function of the whole row, `hstore`, `citext` and `ll_to_earth`.
 
-**Still open.** A merge between branches cannot run the user's functions, so it can bring such an index to a row that fails, or the reverse: `B-a-refresh-brings-an-index-of-your-function-that-fails-on-a-forks-row`. Main refuses the row when it comes there. The merge could be refused, as it is for a unique index. That was not built: each fork that had written the table could then not take main, whatever its rows.
+**Not covered.** [Merges between branches](a-refresh-brings-an-index-of-your-function-that-fails-on-a-forks-row.md).
 A function that raises a code of another class is not noticed either.
 
 **Tried afterwards.** About 60 statements were compared with main, on PostgreSQL 18 and 15 and on a row host: extensions' functions, partitions, partial indexes, `COPY`, `MERGE` and renames. Three things that worked now fail with an error. An upsert that finds its row fails if an index would fail on the row that it proposed, as it already did for built-in expressions. An update of a column in no index fails if the function now fails on the old row. A branch cannot make a partial index whose function uses `EXECUTE`. The rest held.

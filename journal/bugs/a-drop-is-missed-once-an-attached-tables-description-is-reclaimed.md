@@ -12,5 +12,5 @@
 
 **Cost.** One row for each table that a merge made and main attached.
 
-**Still open.** A partition that the fork made, and main detached and renamed: `B-a-drop-is-missed-if-main-detached-and-renamed-the-forks-partition`. Main keeps the table, and nothing is lost. No description ever holds a partition's origin, so there is none to keep. Keeping the parent's old descriptions, to find it by name, would keep a list of all partitions for each one ever detached. That was not built.
+**Not covered.** [A partition that the fork made, and main detached and renamed](a-drop-is-missed-if-main-detached-and-renamed-the-forks-partition.md).
 A row host has no such table, so by reading a merge into a branch there still goes by the name.

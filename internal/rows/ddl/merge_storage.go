@@ -158,6 +158,8 @@ func (m *Merge) checkStorage(merged *schema.Catalog) {
 		if m.ToBranch {
 			m.checkRelabelled(merged, enum, m.Ours)
 			m.checkRelabelled(merged, enum, m.Theirs)
+			m.checkContainers(merged, enum, m.Ours, m.Theirs)
+			m.checkContainers(merged, enum, m.Theirs, m.Ours)
 		}
 	}
 	for _, table := range merged.Tables {
@@ -193,6 +195,42 @@ func (m *Merge) checkRelabelled(merged *schema.Catalog, enum *schema.Type, side 
 			}
 		}
 	}
+}
+
+// checkContainers reports the domains and composite types that one side has made out of a type which the other has changed.
+// A change gives a branch another real type, and theirs would go on holding the old one.
+func (m *Merge) checkContainers(merged *schema.Catalog, part *schema.Type, side, other *schema.Catalog) {
+	had := schema.Counterpart(side.Types, part)
+	if m.Joining || had == nil || had.Home() == part.Home() || had.Definition == part.Definition || part.Kind == "e" && slices.Equal(had.Labels, part.Labels) {
+		return
+	}
+	names := madeFrom(side.Types, had.Name)[1:]
+	for _, made := range side.Types {
+		if !slices.Contains(names, made.Name) || schema.Counterpart(other.Types, made) != nil {
+			continue
+		}
+		if now := schema.Counterpart(merged.Types, made); now != nil && now.Home() == made.Home() {
+			detail := "it contains type " + part.Display() + ", which the other side has changed; make it on a fork that has that change"
+			m.conflict("", "type "+made.Display(), detail, "", define(made), define(part), false, false)
+		}
+	}
+}
+
+// HasComputed reports whether one side's table has an index that computes what an index of merged does, beyond the names of columns and functions.
+func HasComputed(side, merged *schema.Catalog, table *schema.Table, index schema.Index) bool {
+	spell := func(c *schema.Catalog, t *schema.Table, index schema.Index) string {
+		return withColumnIDs(t, replaceNames(index.Computable(), func(text string) string {
+			name, _ := schema.SplitName(text)
+			if i := slices.IndexFunc(c.Functions, func(f *schema.Function) bool { return f.Name == name }); i >= 0 {
+				return cmp.Or(schema.Counterpart(merged.Functions, c.Functions[i]), c.Functions[i]).SQL()
+			}
+			return text
+		}))
+	}
+	had, text := schema.Counterpart(side.Tables, table), spell(merged, table, index)
+	return had != nil && slices.ContainsFunc(had.Parts(), func(part schema.Partition) bool {
+		return slices.ContainsFunc(part.Indexes, func(own schema.Index) bool { return spell(side, had, own) == text })
+	})
 }
 
 // counterColumn finds a column of a table in another catalog, or returns nil.

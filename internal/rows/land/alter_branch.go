@@ -31,7 +31,7 @@ func (st *staging) mustEvaluate(ctx context.Context, table *schema.Table, expres
 }
 
 func cannotEvaluate(table *schema.Table) error {
-	return branch.ErrUnsupported.Withf("the branches differ in %s, and a constraint on it calls a function that a merge between branches cannot run; merge into main, or leave the table out", table.Display())
+	return branch.ErrUnsupported.Withf("the branches differ in %s, and an index or a constraint on it calls a function that a merge between branches cannot run; merge into main, or leave the table out", table.Display())
 }
 
 func (st *staging) alterBranch(ctx context.Context, m *ddl.Merge, merged *schema.Catalog, land func() error) error {

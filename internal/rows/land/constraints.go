@@ -74,7 +74,7 @@ func (st *staging) rules() (rules []rule) {
 		rules = append(append(rules, checkRules(l)...), st.aliasRules(l)...)
 		for _, part := range l.Theirs.Parts() {
 			for _, index := range part.Indexes {
-				rules = append(rules, indexRules(l, part, index)...)
+				rules = append(rules, st.indexRules(l, part, index)...)
 			}
 		}
 	}
@@ -158,7 +158,7 @@ func checkRules(l *landing) (rules []rule) {
 	return rules
 }
 
-func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
+func (st *staging) indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 	query := indexQuery{l, fmt.Sprintf("(%s) AND (%s)", cmp.Or(part.Constraint, "true"), cmp.Or(index.Predicate, "true")), index}
 	isKey := len(l.Theirs.Key) > 0 && slices.EqualFunc(index.Keys, l.Theirs.KeyColumns(), func(key schema.IndexKey, c *schema.Column) bool {
 		return key.Column == c.Name && key.Collation == c.Collation && key.Operator == c.Equal && key.As == ""
@@ -182,7 +182,8 @@ func indexRules(l *landing, part schema.Partition, index schema.Index) []rule {
 			return nil
 		}
 		check := checkQuery{Landing: l, Scope: "true", Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), index.Computable())}
-		return []rule{{kind: branch.Constraint, query: render("check", check), expression: expression, computes: true, optional: true, landing: l}}
+		known := ddl.HasComputed(st.ours, st.theirs, l.Theirs.Table, index)
+		return []rule{{kind: branch.Constraint, query: render("check", check), expression: expression, computes: true, optional: known, landing: l}}
 	}
 	return nil
 }

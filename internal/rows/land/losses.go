@@ -87,6 +87,34 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 			}
 			if now != nil && now.Serial() != was.Serial() {
 				st.schemaConflict(was, "table "+part.Display(), "the source drops this table, and the target has attached or detached it", "", branch.Theirs)
+			} else if now == nil && part.Name != was.Name && st.found.Table(part.Name) == nil && holderOf(st.left, oids) == nil {
+				if like := st.lookalike(was, part); like != nil {
+					detail := fmt.Sprintf("the source drops this partition, which the target may have kept as %s", like.Display())
+					st.schemaConflict(was, "table "+part.Display(), detail, "", branch.Theirs)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// lookalike returns a table or partition of the target's that may be a partition of was under a new name. Nothing records what a merge
+// has made of a branch's partition on main. So it is one that the source does not know, with those bounds or else over half of those columns.
+func (st *staging) lookalike(was *schema.Table, gone schema.Partition) *schema.Name {
+	for _, table := range st.found.Tables {
+		shared := 0
+		for _, c := range was.Columns {
+			if table.Column(c.Name) != nil {
+				shared++
+			}
+		}
+		for _, part := range table.Parts() {
+			alike := part.Bound == gone.Bound && (table.Serial() == was.Serial() || 2*shared > len(was.Columns))
+			if part.Name == table.Name {
+				alike = schema.Counterpart(st.agreed.Tables, table) == nil && 2*shared > len(was.Columns)
+			}
+			if alike && st.agreed.Table(part.Name) == nil && holderOf(st.left, []uint32{part.OID}) == nil {
+				return &part.Name
 			}
 		}
 	}

@@ -49,6 +49,11 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 	if err != nil {
 		return err
 	}
+	if needed && was != nil {
+		if err := st.checkNewIndexes(ctx, table); err != nil {
+			return err
+		}
+	}
 	for i, step := range validations(schema.Name.SQL) {
 		if step.Fail == nil && needed {
 			if err := st.compute(ctx, step.SQL, queries[i].SQL); err != nil {
@@ -72,6 +77,27 @@ func (st *staging) validateTable(ctx context.Context, table *schema.Table) error
 			return err
 		} else if len(broken) > 0 {
 			return step.Fail
+		}
+	}
+	return nil
+}
+
+// checkNewIndexes refuses to bring an index of the user's function to rows on which nobody has computed it.
+func (st *staging) checkNewIndexes(ctx context.Context, table *schema.Table) error {
+	for _, part := range table.Parts() {
+		for _, index := range part.Indexes {
+			if index.Computable() == "" || ddl.HasComputed(st.found, st.theirs, table, index) {
+				continue
+			}
+			if pure, err := ddl.Pure(ctx, st.conn, st.theirs, index.Computable()); err != nil {
+				return err
+			} else if pure {
+				continue
+			}
+			if wrote, err := st.targetWrote(ctx, table); err != nil || !wrote {
+				return err
+			}
+			return cannotEvaluate(table)
 		}
 	}
 	return nil

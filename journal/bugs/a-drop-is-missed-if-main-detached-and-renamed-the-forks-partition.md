@@ -1,0 +1,15 @@
+# A drop was missed if main had detached and renamed the fork's partition
+
+**Showed.** A fork made a partition and landed. Main detached and renamed it, and the fork dropped it. The next merge landed with no change and no conflict. So it did if main only renamed it.
+
+**Found by.** Whoever fixed [the same for an attached table](a-drop-is-missed-once-an-attached-tables-description-is-reclaimed.md), by reading.
+
+**Cause.** The partition has another OID on main, and nothing records which. Under a new name it looked as if both sides had dropped it.
+
+**Fix.** `lookalike` in `land/losses.go` looks for what it may have become: a partition that the source does not know with the same bounds, or such a table with over half of its columns' names. That is a conflict, and theirs keeps it.
+
+**Test.** The script of this name in `test/bugs/merges`.
+
+**Cost.** If both sides did drop such a partition, and main has made a table like it, there is a needless conflict. Taking theirs settles it.
+
+**Not covered.** Main has also renamed or dropped half of the columns, or attached it again with other bounds. Main then keeps the table with no conflict, as before.
