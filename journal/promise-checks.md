@@ -158,6 +158,7 @@ The judge took the target's X for a base too, found the source's values equal to
 
 "A choice moves the base", above, already says otherwise, but only plain webs recorded what a source showed. Now webs with `--since` and `--exclude` do too, for cells of which nothing is left out. One landing is demanded in place of another.
 The one that was demanded is planted as `choice_is_lost_in_a_join`: the old judge passes it, and the new one catches it, as the rules for plain webs do. On 314 such webs of nine records, the two judges differ only in this breach.
+A second reader found the line to be the plain webs' rule, and no less strict, by reading alone.
 
 ## That the new checks can fail
 

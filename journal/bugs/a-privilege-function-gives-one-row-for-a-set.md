@@ -11,3 +11,5 @@
 **Test.** `test/sql/testdata/scripts/late_paths.sql`, and the script of this name in `test/bugs/sql`.
 
 **Cost.** None.
+
+**Tried afterwards.** Thirteen queries with calls, aggregates, bound parameters, nulls and a missing table among the arguments answered as on main, on PostgreSQL 18, and on 15 with a row host. `pg_dump -s` still ran.

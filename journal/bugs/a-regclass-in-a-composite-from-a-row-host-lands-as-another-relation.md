@@ -11,3 +11,5 @@
 **Test.** The script of this name in `test/bugs/merges`. It used to wait 4 s for the merge, which suits only a case that must fail; it now waits 30 s, and checks nested values too.
 
 **Cost.** One more query for each mirrored table that has a column of a type that is not built in.
+
+**Tried afterwards.** The case as it first stood, with its limit of 4 s, passed once too. Rows with `citext`, `hstore`, a domain and an enum still landed from a row host.

@@ -16,3 +16,5 @@ The same goes for `regtype`, `regproc`, `regprocedure` and `regnamespace`.
 **Test.** The script of this name in `test/bugs/merges`.
 
 **Cost.** A revert that brings an object back to main reads each table that has a column for its kind.
+
+**Tried afterwards.** Five reverts of drops that no value named landed with no conflict, beside `regclass` columns that the merge had added, renamed, retyped or dropped. The changed case fails on the earlier build.

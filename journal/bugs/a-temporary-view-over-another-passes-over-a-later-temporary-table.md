@@ -13,3 +13,5 @@
 **Cost.** Such a read is refused until the lowest view is made again, as in `D-a-temporary-view-is-refused-once-a-temporary-table-hides-its-functions-table`. While a view is outdated, a statement that names a temporary relation takes one more round trip.
 
 **Not covered.** A read from a function.
+
+**Tried afterwards.** Two temporary views over a view whose helper has an `EXECUTE` still gave main's answer after an unrelated temporary table was dropped, and under a tenant's path.

@@ -11,3 +11,5 @@
 **Test.** `test/sql/testdata/scripts/late_paths.sql`, and the script of this name in `test/bugs/sql`.
 
 **Cost.** Under such a lookup the view has another row type, so [its whole row cannot be passed on](a-function-that-sets-search-path-cannot-pass-the-row-of-a-view-that-builds-a-query.md).
+
+**Tried afterwards.** Under an empty path, `SELECT *`, `%ROWTYPE`, `RETURN NEXT`, `jsonb_agg` and an update of such a view gave main's answers. The lost row type costs more than was listed. Returning the whole row or an array of them fails, as does a cast to that array in a session whose temporary table hides another. So does a helper with `EXTRACT(year FROM day)`, if a table has that name. All worked before.

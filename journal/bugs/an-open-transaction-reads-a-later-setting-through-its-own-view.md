@@ -12,3 +12,5 @@ It need not name the new code, which older views can reach once a function is re
 **Test.** `TestAnOpenTransactionIsJudgedByItsOwnCode`, and the script of this name in `test/bugs/sql`.
 
 **Cost.** A session that has met a later setting can be ended in a migration that declares such code, or code with an `EXECUTE`. It passes after reconnecting.
+
+**Tried afterwards.** Six migrations ran in sessions older than a setting, with a busy pool, which does not ensure that each met it. Five committed. One was ended, at the statement after a function whose `RAISE` message had the word "execute".

@@ -12,3 +12,5 @@ and each clause counted only its own columns for `UPDATE OF`, where PostgreSQL c
 **Test.** The script of this name in `test/bugs/sql`, and `merge_order.sql` in `TestScripts`.
 
 **Cost.** None.
+
+**Tried afterwards.** Eight upserts and five `MERGE`s, with transition tables, cascades, partitions, a loop and a `WITH`, fired their triggers in main's order. Two differences are older than the fix. A row that `MERGE` moves between partitions is in the update's transition table, where main has it in the deletion's and the insertion's. And on PostgreSQL 15 main's upsert fires `UPDATE OF` a generated column whose inputs it does not assign, and a fork's does not.

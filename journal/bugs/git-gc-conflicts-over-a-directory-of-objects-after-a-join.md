@@ -14,3 +14,5 @@ The source had by then seen all of the target's writes, so its files landed as t
 **Test.** `test/bugs/merges/D-git-gc-conflicts-over-a-directory-of-objects-after-a-join`.
 
 **Cost.** None. It changes only merges that were refused.
+
+**Tried afterwards.** Eight merges went both ways between a fork and main, with `git gc` on each side and split commit graphs. All landed, and `git fsck` and `git commit-graph verify` passed on both. The case fails on the earlier build.

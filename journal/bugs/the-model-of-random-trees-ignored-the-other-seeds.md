@@ -25,5 +25,5 @@ It does not restore all that the model demanded before the excuse. A wrong refus
 
 **Two more.** Two other seeds have failed, at merges that have nothing to do with that clause. Both are refusals, which change nothing.
 
-- Seed 49, alone too, and also with the product and model from before these changes. With `--since`, a file is rewritten unchanged over a version that the target has declined. The model expects the target's file to stay, and the product reports a conflict, as the manual says of a change on top of one that was left out. The model was the one that was wrong. It no longer takes such a version for a shared base, and still predicts one outcome. Seed 49 and the usual seeds pass.
+- Seed 49, alone too, and also with the product and model from before these changes. With `--since`, a file is rewritten unchanged over a version that the target has declined. The model expects the target's file to stay, and the product reports a conflict, as the manual says of a change on top of one that was left out. The model was the one that was wrong. It no longer takes such a version for a shared base, and still predicts one outcome. Seed 49 and the usual seeds pass. A second reader found that as strict, and what the manual says, by reading alone.
 - Seed 25, once. A merge was repeated with a choice for each conflict, and was refused at a row that the target had deleted, under a new ID, though nobody had written it. The model is right to expect it to land. [Reclaim had pruned the record that named the conflict](reclaim-voids-a-choice-at-a-row-that-a-fork-inherited.md), which is still open.
