@@ -63,7 +63,7 @@ func (s *State) borrowsFromDeparting(plan *branch.Merge) bool {
 	return plan.Target.Branch != branch.Main && slices.ContainsFunc(s.lenders(plan), func(id branch.ID) bool { return departing[s.node(id)] })
 }
 
-// departing returns the branches that need a row host that is being removed.
+// departing is needing, for the row hosts that are being removed.
 func (s *State) departing() map[*node]bool {
 	if !slices.ContainsFunc(s.hosts.Values(), (*Host).Departing) {
 		return nil
@@ -121,7 +121,7 @@ func (s *State) spareLenders(unneeded map[*node]bool) {
 	for spared := true; spared; {
 		spared = false
 		for _, borrower := range s.borrowers {
-			bases := slices.DeleteFunc(slices.Clone(borrower.Bases), func(id branch.ID) bool { return departing[s.node(id)] })
+			bases := slices.DeleteFunc(slices.Clone(borrower.Bases), func(id branch.ID) bool { _, needs := departing[s.node(id)]; return needs })
 			borrows := slices.DeleteFunc(slices.Clone(borrower.Borrows), func(id branch.ID) bool { return over && departing[s.node(id)] })
 			for _, id := range append(bases, borrows...) {
 				for n := s.node(id); !unneeded[borrower] && unneeded[n]; n = n.parent {
@@ -139,7 +139,11 @@ func (s *State) inUse(branches map[*node]bool) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.merges.Values(), func(m *Merge) bool { return branches[s.node(m.Cut.Branch)] || branches[s.node(m.Target)] })
+	return slices.ContainsFunc(s.merges.Values(), func(m *Merge) bool {
+		_, source := branches[s.node(m.Cut.Branch)]
+		_, target := branches[s.node(m.Target)]
+		return source || target
+	})
 }
 
 // Owners returns the branches that may own what a branch's schema uses: itself, those that it or an

@@ -174,29 +174,32 @@ func (s *State) moveHost(w consensus.Writer, m *MoveHost) Outcome {
 func (s *State) dependingOn(id branch.HostID) (live []*node) {
 	depends := s.needing(func(home branch.HostID) bool { return home == id })
 	for _, n := range s.branches.Values() {
-		if depends[n] && n.Phase == Live && n.Database == nil {
+		if _, needs := depends[n]; needs && n.Phase == Live && n.Database == nil {
 			live = append(live, n)
 		}
 	}
 	return live
 }
 
-// needing returns the branches that are on some hosts, those that borrow from any such branch, and the forks that have inherited either.
+// needing returns the branches that need some hosts: true for those that have from the start, by their home or their parent,
+// and false for those that have since borrowed from such a one. Whoever takes a loan takes its lender's earlier loans too.
 func (s *State) needing(hosts func(branch.HostID) bool) map[*node]bool {
-	depends, born := map[*node]bool{}, map[*node]bool{} // born: from the start, and so at every cut
-	lends := func(id branch.ID) bool { return depends[s.node(id)] }
+	born := map[*node]bool{}
+	lends := func(id branch.ID) bool { return born[s.node(id)] }
 	for grew := true; grew; {
 		grew = false
 		for _, n := range s.branches.Values() {
 			if !born[n] && (hosts(n.Host) || born[n.parent] || slices.ContainsFunc(n.inherits(), lends)) {
 				born[n], grew = true, true
 			}
-			if !depends[n] && (born[n] || slices.ContainsFunc(n.Borrows, lends)) {
-				depends[n], grew = true, true
-			}
 		}
 	}
-	return depends
+	for _, n := range s.borrowers {
+		if !born[n] && slices.ContainsFunc(n.Borrows, lends) {
+			born[n] = false
+		}
+	}
+	return born
 }
 
 // count adds to the tallies of a branch's home.
