@@ -186,6 +186,16 @@ func (s *State) underWay(request *Request) Outcome {
 	return Outcome{Err: branch.ErrBusy.Withf("the request has no outcome yet")}
 }
 
+// refuse answers a request with err, unless a merge that may still land has its id.
+func (s *State) refuse(request *Request, err *branch.Error) Outcome {
+	for _, m := range s.merges.Values() {
+		if m.Request != nil && m.Request.ID == request.ID {
+			return s.underWay(request)
+		}
+	}
+	return Outcome{Err: err}
+}
+
 func (n *node) descendsFrom(ancestor *node) bool {
 	return n.parent != nil && (n.parent == ancestor || n.parent.descendsFrom(ancestor))
 }

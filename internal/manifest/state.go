@@ -110,6 +110,7 @@ type Command struct {
 
 	Skip     *Skip          `cbor:"60,keyasint,omitempty"`
 	Withdraw branch.MergeID `cbor:"61,keyasint,omitempty"`
+	Refusal  *branch.Error  `cbor:"62,keyasint,omitempty"` // the Request's outcome, unless it has one or is under way
 
 	CreateToken *Token `cbor:"31,keyasint,omitempty"`
 	RevokeToken string `cbor:"32,keyasint,omitempty"` // its name or its secret
@@ -193,6 +194,8 @@ func (s *State) run(w consensus.Writer, c *Command) Outcome {
 		s.noteHealth(w, c.HostHealth)
 	case c.MoveHost != nil:
 		return s.moveHost(w, c.MoveHost)
+	case c.Refusal != nil:
+		return s.refuse(c.Request, c.Refusal)
 	default:
 		return s.underWay(c.Request)
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/branch"
@@ -54,14 +53,12 @@ func (n *node) moveHost(ctx context.Context, r api.HostRequest, to manifest.Host
 	var host manifest.Host
 	var unknown *branch.Error
 	n.manifest.Read(func(s *manifest.State) { host, unknown = s.NamedHost(r.Name) })
-	command := manifest.Command{Request: manifest.NewRequest(r.RequestID, r)}
-	if unknown == nil {
-		command.MoveHost = &manifest.MoveHost{ID: host.ID, To: to, Discard: r.Discard}
+	request := manifest.NewRequest(r.RequestID, r)
+	if unknown != nil { // unless this is a retry of a removal that has finished
+		_, err := n.manifest.Earlier(ctx, request, unknown)
+		return 0, err
 	}
-	_, err := n.manifest.Do(ctx, command)
-	if unknown != nil && errors.Is(err, branch.ErrBusy) { // so this is no retry of a removal that has finished
-		return 0, unknown
-	}
+	_, err := n.manifest.Do(ctx, manifest.Command{Request: request, MoveHost: &manifest.MoveHost{ID: host.ID, To: to, Discard: r.Discard}})
 	return host.ID, err
 }
 

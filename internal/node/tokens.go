@@ -19,12 +19,15 @@ func (n *node) CreateToken(ctx context.Context, r api.TokenRequest) (reply api.T
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	request := manifest.NewRequest(r.RequestID, r)
+	var outcome manifest.Outcome
 	under, err := n.manifest.Lookup(ctx, cmp.Or(r.Under, branch.MainName))
-	if err != nil {
-		return reply, err
+	if err == nil {
+		token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Branch, Created: time.Now().UnixMilli()}
+		outcome, err = n.manifest.Do(ctx, manifest.Command{Request: request, CreateToken: &token})
+	} else {
+		outcome, err = n.manifest.Earlier(ctx, request, err)
 	}
-	token := manifest.Token{Name: r.Name, Can: slices.Compact(slices.Sorted(slices.Values(r.Can))), Under: under.Branch, Created: time.Now().UnixMilli()}
-	outcome, err := n.manifest.Do(ctx, manifest.Command{Request: manifest.NewRequest(r.RequestID, r), CreateToken: &token})
 	if err != nil {
 		return reply, err
 	}

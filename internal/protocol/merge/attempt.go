@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -97,11 +98,23 @@ func (m *Merger) attempt(call context.Context, r Request, do work) (*manifest.Me
 	case err != nil:
 		return nil, branch.ErrUnavailable.Withf("the merge's outcome is not known yet; repeat the call with the same request id (%v)", err)
 	case failure != nil:
-		return nil, failure
+		return m.fail(call, r.ID, failure)
 	case record == nil || record.Verdict == manifest.Aborted:
 		return nil, errInterrupted // another node ended it, and the next attempt learns how
 	}
 	return record, nil
+}
+
+// fail answers for an attempt that has been aborted. Another copy of the call may have begun its own since.
+func (m *Merger) fail(ctx context.Context, request *manifest.Request, failure error) (*manifest.Merge, error) {
+	if request == nil || errors.Is(failure, branch.ErrBusy) {
+		return nil, failure
+	}
+	outcome, err := m.Manifest.Earlier(ctx, request, failure)
+	if err != nil {
+		return nil, err
+	}
+	return m.follow(ctx, request, outcome.Merge)
 }
 
 // watchSteps returns a way to say that a step begins. One that is slow is logged when it ends, or the attempt does.
@@ -127,7 +140,8 @@ func (m *Merger) intend(ctx context.Context, r Request, name string) (*manifest.
 	var outcome manifest.Outcome
 	if err == nil {
 		outcome, err = m.Manifest.Do(ctx, manifest.Command{Request: r.ID, Intend: record})
-	} else {
+	}
+	if err != nil {
 		outcome, err = m.Manifest.Earlier(ctx, r.ID, err)
 	}
 	return outcome.Merge, err

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -104,7 +103,11 @@ func (e *episode) inDoubt(branch string) bool {
 	})
 }
 
+// passing are the refusals whose cause may go away.
+var passing = []error{client.ErrOwned, client.ErrLimit, client.ErrUnsupported, client.ErrReadOnly, client.ErrInvalid}
+
 // control repeats a call under one request id until it has an answer, and records it as one operation.
+// A refusal is its id's outcome, so the next try has another.
 func (e *episode) control(op *h.Op, call func(ctx context.Context, id string) error) error {
 	op.Door = "control"
 	id := fmt.Sprint(e.area, "#", e.named.Add(1))
@@ -120,6 +123,9 @@ func (e *episode) control(op *h.Op, call func(ctx context.Context, id string) er
 			}
 			if err != nil {
 				op.Note = err.Error()
+			}
+			if slices.ContainsFunc(passing, func(kind error) bool { return errors.Is(err, kind) }) {
+				id += "+"
 			}
 			return err
 		})
@@ -141,7 +147,9 @@ func (e *episode) fork(from client.Branch, snapshot bool) (*session, error) {
 	request := api.ForkRequest{Name: op.Other, From: from.Name, Snapshot: snapshot, Host: e.pickHost()}
 	var fork client.Branch
 	err := e.control(&op, func(ctx context.Context, id string) (err error) {
-		request.RequestID = cmp.Or(request.RequestID, id)
+		if !strings.HasPrefix(request.RequestID, id) { // branchOff may have added to it
+			request.RequestID = id
+		}
 		fork, err = e.branchOff(ctx, &request)
 		op.Host = fork.Host
 		return err
