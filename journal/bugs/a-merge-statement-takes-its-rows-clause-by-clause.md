@@ -15,6 +15,12 @@ or a unique index in which one action may free a value that another takes. A tri
 **Still open.** An `ORDER BY` with `LIMIT`, `OFFSET` or `DISTINCT ON` is not refused. It is there to choose the rows, and ordinary batch jobs write that: `sql/B-a-merge-statement-from-a-limited-source-takes-its-rows-clause-by-clause`.
 By reading, nor is an order that comes from a view or a deeper subquery, a `MERGE` into a view, or one whose order shows only in the numbers that several clauses draw from a sequence.
 
+**What failed for a limited source.** Two changes were built and run beside main, and neither was kept.
+- Refusing every `ORDER BY` ends the wrong answers that were tried. It also refuses an ordinary batch, `USING (… ORDER BY 1 LIMIT 100)`, that updates or inserts users with a unique `email`, and which a fork runs without error today.
+  It refuses such a batch on a table with an audit trigger too. Whether one row takes a value that another frees is in the data, which the translation does not see.
+- Running the `DELETE` clauses first makes the case pass, but only swaps one wrong order for another. With `ORDER BY 1 DESC` the fork then accepts a statement that main rejects as a duplicate key.
+  An `INSERT` clause still cannot take a value that a later `UPDATE` clause frees. An audit trigger logs rows 2, 1, 3, where main logs 1, 2, 3. No order of clauses can give that, since one clause has rows 1 and 3.
+
 **Test.** The script of this name in `test/bugs/sql`, and `merge_order.sql` in `TestScripts`.
 
 **Cost.** Such a statement is refused even if its order did not matter.
