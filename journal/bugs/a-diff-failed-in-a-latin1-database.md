@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/D-a-diff-fails-in-a-latin1-database`.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/C-a-killed-local-run-keeps-its-branch-while-a-child-lives`, and `C-a-killed-run-keeps-its-branch-if-the-mount-process-began-in-another-namespace`, where the mount process cannot see the mount to detach it.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

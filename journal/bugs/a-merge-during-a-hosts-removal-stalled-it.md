@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/C-a-merge-that-lands-during-a-hosts-removal-stalls-it`.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed in three of four runs before the fix, and passed with it on a busy machine. A merge between two forks that did not need the host, begun a second after its removal, landed.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/A-a-node-that-is-killed-after-the-others-were-removed-never-starts`, and `C-a-node-that-is-killed-after-its-peers-were-replaced-never-rejoins`.
 
 **Cost.** A flush for each such change. They come only when nodes join, leave, fail or move.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/B-a-put-that-boto3-repeated-lands-again-when-its-node-wakes`. Without the fix it fails in most runs, not all.
 
 **Cost.** One system call for each write of an object.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

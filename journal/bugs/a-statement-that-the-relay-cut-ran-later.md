@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/B-a-statement-that-the-relay-cut-runs-when-its-node-wakes`.
 
 **Cost.** A system call for each message, during that minute.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

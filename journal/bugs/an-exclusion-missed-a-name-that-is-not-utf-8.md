@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-an-exclusion-misses-a-file-whose-name-is-not-utf-8`.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

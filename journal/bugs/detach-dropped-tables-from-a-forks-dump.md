@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/A-detach-drops-tables-that-came-from-a-forks-dump`.
 
 **Cost.** A role is left behind in that case.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. With the dump loaded into a second database too, the detach fails because it cannot drop the role, and both tables keep their rows.

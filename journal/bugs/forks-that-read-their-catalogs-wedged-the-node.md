@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/C-forks-that-read-their-catalogs-at-once-wedge-the-node`.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. It also passed three times on PostgreSQL 15, where the readers took at most 4 of their 40 seconds.

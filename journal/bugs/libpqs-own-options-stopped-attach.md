@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/D-libpqs-own-options-in-the-database-url-stop-attach`; `D-hostaddr-in-the-database-url-stops-attach` is open.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/A-one-rollouts-cpu-limit-kills-every-other-mount`.
 
 **Cost.** A mount process for each such caller.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Under hard limits on CPU and memory, a local mount, its sync and its unmount worked.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-python-run-ignores-cwd-and-works-at-the-trees-root`.
 
 **Cost.** A program that passed an absolute `cwd`, which had no effect, must leave it out.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. A `Path`, spaces, a leading dash and a missing directory held. With `cwd`, the shell in between drops variables whose names it cannot hold, such as `a.b`.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-python-run-with-a-shell-runs-nothing-and-succeeds`.
 
 **Cost.** With `executable`, the command's own name is that of the executable.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. `executable`, a list with `shell`, and words given as bytes or paths held.

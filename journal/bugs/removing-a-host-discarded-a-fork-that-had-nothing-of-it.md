@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/A-removing-a-host-discards-a-fork-that-has-nothing-of-it`.
 
 **Cost.** One more field in a branch's record, in format 5 of the manifest.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Earlier forks on two other hosts, a snapshot and their forks kept their tables, rows and sequences through a removal, also with `--lost`, a node's restart, merges, a revert and an export. A later fork, and one that had merged the parent since, were discarded. It missed a relative: a branch that merged a sibling before that sibling borrowed from the host was still discarded.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-settings-in-the-database-url-outrank-tines-own-at-random`.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/C-the-first-sandboxs-end-takes-every-other-branchs-relay`, and `C-a-hundred-sandboxes-use-up-the-relays-ports`.
 
 **Cost.** A relay for each sandbox, on other ports.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. As first written, the fix caused a new bug: all relays tried the same 100 ports, so the hundredth sandbox on a machine got no environment. Relays started in user namespaces also outlived their callers, one for each.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/C-the-mount-process-keeps-its-first-callers-locks-and-pipes`.
 
 **Cost.** None.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-python-client-rounds-the-numbers-of-a-conflict`.
 
 **Cost.** `json.dumps` of such a row needs a `default`.
+
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. A key of 21 digits came exactly, and 0.1 and 1e300 stayed floats.
