@@ -30,8 +30,10 @@ func scan(dir string) (seen []string) {
 	return seen
 }
 
+// scoutOf returns a mount process's one scout. Its first recall gives it another child, the heir.
 func scoutOf(t *testing.T, pid int) int {
-	scout, err := strconv.Atoi(strings.TrimSpace(sh(t, "/", fmt.Sprintf("cat /proc/%d/task/*/children", pid))))
+	find := `for child in $(cat /proc/%d/task/*/children); do if grep -qa mount-scout /proc/$child/cmdline; then echo $child; fi; done`
+	scout, err := strconv.Atoi(strings.TrimSpace(sh(t, "/", fmt.Sprintf(find, pid))))
 	require.NoError(t, err)
 	return scout
 }

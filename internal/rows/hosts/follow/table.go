@@ -25,7 +25,7 @@ type table struct {
 
 type field struct{ Name, Type, Equal string }
 
-// Vetted is a condition that fails for a row which names an extension's relation, and otherwise holds. See tine.names_alike.
+// Vetted is a condition that fails for a row which names a relation by the wrong OID, and otherwise holds. See tine.names_alike.
 func (t *table) Vetted(row string) string {
 	condition := "true"
 	for _, f := range t.Live {

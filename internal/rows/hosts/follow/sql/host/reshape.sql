@@ -43,14 +43,18 @@ BEGIN
         (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
 END $$;
 
--- Fails as for one of the user's tables if a value names an extension's relation. A branch knows that by main's OID, and not by the host's.
+-- Fails as for most of the user's tables if a value names an extension's relation, or a table for whose row type the host has a composite.
+-- A branch knows those by main's OIDs, and not by the host's.
 CREATE OR REPLACE FUNCTION tine.names_alike(relations oid[]) RETURNS bool
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
-    named CONSTANT regclass := (SELECT one FROM unnest(relations) one WHERE one >= 16384 AND tine.in_extension('pg_class', one) LIMIT 1);
+    named CONSTANT regclass := (SELECT one FROM unnest(relations) one WHERE one >= 16384 AND (tine.in_extension('pg_class', one) OR EXISTS (
+        SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, tine.objects o
+        WHERE c.oid = one AND o.to_xid = '9223372036854775807' AND o.kind IN ('table', 'view')
+          AND (description ->> 'schema', description ->> 'name') = (nspname::text, relname::text))) LIMIT 1);
 BEGIN
     IF named IS NOT NULL THEN
-        RAISE undefined_table USING MESSAGE = format('a regclass names %s, which is an extension''s', named);
+        RAISE undefined_table USING MESSAGE = format('a regclass names %s, which is a table, a view or an extension''s', named);
     END IF;
     RETURN true;
 END $$;

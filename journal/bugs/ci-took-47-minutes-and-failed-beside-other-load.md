@@ -1,0 +1,17 @@
+# CI took 47 minutes, and failed beside other load
+
+**How it showed.** `test/sql` came close to its 20-minute limit in one run, and the cases took 23 minutes. `TestLargeViewLoadsWhole` timed out twice.
+A later run, at a load of up to 240 on 32 cores, failed three more tests.
+
+**Found by.** Whoever ran CI.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test/sql` | Its tests take turns on one cluster. Why one run was so much slower than another is not known. | Three processes share them. |
+| The cases | They ran on a quarter as many jobs as cores, and mostly wait. | Half as many. |
+| `TestLargeViewLoadsWhole` | Under the race detector it took 12 s alone, and 61 s beside its package's other tests, though the machine was less busy. | It runs alone, and so does the test of a 40 MB merge. |
+| `TestStalledScoutHoldsUpNoWriterAndHidesNoWrite` | It took the mount process's only child for the scout, and there were two. The other was probably the heir, which a recall starts. | It picks the scout by its command line, and still demands just one. |
+| `TestOnlyAStandbyWithEveryAcknowledgedCommitIsServed` | A leader changed during its backup, which was refused, as documented. Another package's cluster lost its leaders in the same second, so the machine had stalled. | None. |
+| `TestASilentServerHoldsUpNoCall` | A healthy stand-in lost its connection while the other was silent. By inference, the same overload outlasted the 2 s for a connection. | None. |
+
+No test's workload, seed or limit changed. The last two can fail again on a machine with a load of several times its cores.
