@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/A-removing-a-host-discards-an-earlier-borrower-that-has-nothing-of-it`.
 
 **Cost.** None.
+
+**Tried afterwards.** In one run, the earlier borrower and its fork kept their table, type and sequence through the removal and a restart, and landed in main. A branch that had merged the sibling again, and one that had merged that branch, were discarded.
