@@ -19,8 +19,15 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 )
 
+// mostExports run at once. Each holds a connection of the admin pool and needs others for a moment, so some must stay free.
+const mostExports = 4
+
 // Export writes a branch's schema and rows as a script that psql loads into an empty database.
 func (s *Store) Export(ctx context.Context, view *branch.View, w io.Writer) error {
+	if err := s.exporting.Acquire(ctx, 1); err != nil {
+		return classify("exporting the database", err)
+	}
+	defer s.exporting.Release(1)
 	out := bufio.NewWriter(w)
 	err := s.admin.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		if err := outliveCrash(ctx, conn); err != nil {

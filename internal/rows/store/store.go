@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/maypok86/otter/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/branch"
@@ -61,6 +62,8 @@ type Store struct {
 	// Each kind of work has connections of its own, so that none can starve
 	// another. Decisions never queue behind the merges that wait for their locks.
 	admin, cuts, merges, decisions, reclaim, imports, exports, witnesses *pgxpool.Pool
+
+	exporting *semaphore.Weighted // see mostExports
 
 	witness  witness
 	follower *primary.Follower
@@ -131,6 +134,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
 	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, closed: ctx.Done()}
 	s.witness.record, s.horizon, s.decide = config.Record, config.Horizon, config.Committed
+	s.exporting = semaphore.NewWeighted(mostExports)
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
 	if config.Watches != nil {
 		base.MaxConnIdleTime, base.HealthCheckPeriod = 20*time.Second, 10*time.Second
