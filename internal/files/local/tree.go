@@ -79,11 +79,8 @@ func Own(ctx context.Context, caches *filecache.Host, session filewire.Session, 
 	t := &Tree{cache: cache, owner: filewire.Owner(filewire.NewSecret()), linked: map[uint64]*Node{}}
 	life, cancel := context.WithCancel(context.Background())
 	t.ctx, t.cancel, t.changed = life, func() { cancel(); stop() }, sync.NewCond(t)
-	taken, err := filewire.Call(ctx, session, filewire.TakeCall, filewire.TakeRequest{Owner: t.owner, Where: where})
+	taken, err := session.Take(ctx, filewire.TakeRequest{Owner: t.owner, Where: where})
 	if err != nil {
-		if errors.Is(err, branch.ErrUnavailable) {
-			_ = t.disown() // in case it was taken after all
-		}
 		t.cancel()
 		return nil, err
 	}

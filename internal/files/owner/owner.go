@@ -12,7 +12,6 @@ package owner
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -80,7 +79,7 @@ func Take(ctx context.Context, ix *index.Index, view *branch.View, request *file
 		return branch.ErrInvalid.Withf("an owner needs a number, and a description of at most %d bytes", maxWhere)
 	}
 	var once index.WriteOptions // or a copy that a node had delayed could follow the owner's leaving
-	binary.BigEndian.PutUint64(once.ID[:], uint64(request.Owner))
+	once.ID = request.ID()
 	err := WhenFree(ctx, ix, view, func() error {
 		return ix.Update(ctx, view, once, func(txn index.Txn) error {
 			if err := Admit(txn, 0); err != nil {
@@ -92,8 +91,8 @@ func Take(ctx context.Context, ix *index.Index, view *branch.View, request *file
 			return nil
 		})
 	})
-	if errors.Is(err, index.ErrApplied) {
-		return nil
+	if errors.Is(err, index.ErrApplied) { // by an earlier copy, or by the client's giving up
+		return Check(ctx, ix, view, request.Owner)
 	}
 	return err
 }
