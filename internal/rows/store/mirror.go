@@ -51,6 +51,19 @@ func (s *Store) Mirror(ctx context.Context, home *Store, view *branch.View, cut 
 	return classify("copying a branch between servers", err)
 }
 
+// Mirrored reports whether a cut of a branch is durably readable here already. Its home is not asked.
+func (s *Store) Mirrored(ctx context.Context, id branch.ID, cut *branch.Cut) bool {
+	var through string
+	err := durably(ctx, s.imports, func(conn *pgxpool.Conn) error { // a write, so that the copy's own commit is confirmed with it
+		return conn.QueryRow(ctx, `UPDATE tine.mirrors SET through = through WHERE branch = $1 RETURNING through::text`, id).Scan(&through)
+	})
+	if err != nil {
+		return false
+	}
+	held, err := branch.ParseSnapshot(through)
+	return err == nil && held.Covers(cut.Rows.Snapshot)
+}
+
 func (m *mirroring) run(ctx context.Context, s *Store) error {
 	through, err := ask.One[string](ctx, m.tx, `SELECT tine.open_mirror($1)`, m.view.Branch)
 	if err != nil {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -75,7 +76,18 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 			})
 		})
 	}
-	err := mishap.Contain(func() error { return r.on(r.ctx, view.Host, send) })
+	err := mishap.Contain(func() error {
+		err := r.on(r.ctx, view.Host, send)
+		if !errors.Is(err, branch.ErrUnavailable) {
+			return err
+		}
+		return to.while(r.ctx, func(ctx context.Context) error { // another node may have made the copy before its home went down
+			if to.Mirrored(ctx, view.Branch, cut) {
+				return nil
+			}
+			return err
+		})
+	})
 	if err == nil && r.severed(view.Host) {
 		err = branch.ErrDiscarded
 	}
