@@ -55,7 +55,9 @@ DECLARE
     annex name;
 BEGIN
     SELECT a.name INTO annex FROM tine.annexes a
-    WHERE branch = owner AND a.name LIKE '%s' AND to_regclass(format('%I.%I', a.name, name)) IS NULL LIMIT 1 FOR UPDATE SKIP LOCKED;
+    WHERE branch = owner AND a.name LIKE '%s' AND to_regclass(format('%I.%I', a.name, name)) IS NULL
+      AND to_regclass(format('%I."tine lodged"', a.name)) IS NULL -- main's server has an annex of that name, which may have another owner
+    LIMIT 1 FOR UPDATE SKIP LOCKED;
     IF annex IS NULL THEN
         annex := 'tine_a_' || tine.new_oid() || 's';
         INSERT INTO tine.annexes VALUES (annex, owner);

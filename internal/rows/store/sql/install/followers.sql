@@ -178,7 +178,10 @@ BEGIN
     IF FOUND THEN
         EXECUTE format('CREATE SCHEMA %I', annex);
     END IF;
-    IF to_regclass(local) IS NULL THEN
+    IF NOT EXISTS (SELECT FROM tine.sequences s WHERE s.sequence = lodge_sequence.sequence) THEN
+        IF to_regclass(local) IS NOT NULL THEN -- the annex's heir has made one of that name
+            local := format('%I."tine sequence %s"', annex, sequence);
+        END IF;
         EXECUTE format('CREATE SEQUENCE %s %s', local, tine.sequence_clauses(shape, start));
         INSERT INTO tine.sequences VALUES (sequence, local::regclass);
         PERFORM setval(local, value, is_called);

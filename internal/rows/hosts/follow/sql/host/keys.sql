@@ -9,16 +9,34 @@ CREATE OR REPLACE FUNCTION tine.block(part text, sequence oid, increment int8) R
 LANGUAGE sql STABLE RETURN format('tine_main."%s %s by %s"', part, sequence, increment);
 
 -- What exists once a sequence that a branch made here has moved to main's server. See Follower.Surrender.
-CREATE OR REPLACE FUNCTION tine.flag(local regclass) RETURNS text
-LANGUAGE sql STABLE RETURN format('%I."tine surrendered"', (parse_ident(local::text))[1]);
+CREATE OR REPLACE FUNCTION tine.flag(sequence oid, local regclass) RETURNS text
+LANGUAGE sql STABLE RETURN format('%I."tine surrendered %s"', (parse_ident(local::text))[1], sequence);
+
+-- Up to 0.4.0 one flag stood for a whole annex.
+DO $$
+DECLARE
+    old text;
+    flag text;
+BEGIN
+    FOR flag IN SELECT tine.flag(sequence, local) FROM tine.sequences JOIN pg_class own ON own.oid = local
+        JOIN pg_class f ON f.relname = 'tine surrendered' AND f.relnamespace = own.relnamespace
+        WHERE owner IS NULL OR sequence IN (SELECT sequence FROM tine.borrowed) LOOP
+        EXECUTE 'CREATE SEQUENCE IF NOT EXISTS ' || flag;
+    END LOOP;
+    FOR old IN SELECT format('%I."tine surrendered"', name) FROM tine.annexes WHERE to_regclass(format('%I."tine surrendered"', name)) IS NOT NULL LOOP
+        EXECUTE format('ALTER SEQUENCE %s RENAME TO "tine lodged"', old);
+    END LOOP;
+END $$;
+DROP FUNCTION IF EXISTS tine.flag(regclass);
 
 CREATE OR REPLACE FUNCTION tine.raise_flags(sequences oid[]) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$
 DECLARE
-    local regclass;
+    moved tine.sequences;
 BEGIN
-    FOR local IN UPDATE tine.sequences s SET owner = NULL WHERE sequence = ANY (sequences) RETURNING s.local LOOP
-        EXECUTE 'CREATE SEQUENCE IF NOT EXISTS ' || tine.flag(local);
+    FOR moved IN UPDATE tine.sequences s SET owner = NULL WHERE sequence = ANY (sequences) RETURNING s.* LOOP
+        EXECUTE 'CREATE SEQUENCE IF NOT EXISTS ' || tine.flag(moved.sequence, moved.local);
+        EXECUTE format('CREATE SEQUENCE IF NOT EXISTS %I."tine lodged"', (parse_ident(moved.local::text))[1]); -- see tine.annex_sequence
     END LOOP;
 END $$;
 
@@ -46,9 +64,9 @@ BEGIN
         local := tine.annexed(sequence);
     END IF;
     IF local IS NOT NULL THEN
-        key := CASE WHEN to_regclass(tine.flag(local)) IS NULL THEN nextval(local) END;
+        key := CASE WHEN to_regclass(tine.flag(sequence, local)) IS NULL THEN nextval(local) END;
         PERFORM pg_relation_size('tine.furniture'); -- as below
-        IF to_regclass(tine.flag(local)) IS NULL THEN
+        IF to_regclass(tine.flag(sequence, local)) IS NULL THEN
             RETURN key;
         END IF;
         increment := (tine.sequence_options(sequence)).seqincrement;
