@@ -6,7 +6,7 @@
 
 **Cause.** Each held one of the eight connections of Tine's own pool, and needed a second to read the schema. It is the second of its kind, after [forks that read their catalogs](forks-that-read-their-catalogs-wedged-the-node.md).
 
-**Fix.** A node runs four exports at a time from each database, so half of the pool stays free.
+**Fix.** A node runs four exports at a time from each database, so half of the pool stays free. A build that reported each connection taken while another was held, run under ten cases, showed two more: a row host's follower, and the check of a restore, which holds one for each host. They were left, as neither is driven by clients. By reading, `restoreUndone` and `readCommon` in `land` were not ruled out.
 
 **Test.** `test/bugs/operating/C-exports-at-the-same-time-wait-for-each-other-for-ever`.
 
