@@ -20,13 +20,13 @@ const (
 // heapLimit leaves room for what is outside Go's heap: Pebble's cache and the SQL parser's
 // heap, and the program and the memtables, which no budget shrinks.
 func heapLimit(budget int64) int64 {
-	const fixed = 80 << 20
+	const fixed = 128 << 20
 	return max(budget/2, budget*3/4-fixed)
 }
 
 // nameLimit is for one lineage's names, which no cache can evict. A small budget is mostly taken by what every node needs.
 func nameLimit(budget int64) int64 {
-	const needed = 256 << 20
+	const needed = 320 << 20
 	return max(budget/16, (budget-needed)/4)
 }
 

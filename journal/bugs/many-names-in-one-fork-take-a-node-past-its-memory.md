@@ -15,3 +15,7 @@
 **What did not work:** a plain quarter of the budget, with which that node peaked at 537 MiB. It now peaks at 482 to 488. Writes that race can each pass the limit by their own size, and several full lineages that are in use at once are not counted together.
 
 **Tried afterwards.** At the limit, a default mount could append to, replace and remove the branch's files, but not rename one or overwrite a byte in its middle. A local mount that had passed the limit refused removals too, and its branch could not be merged.
+
+**It came back.** The case failed in a run of CI, at 525 MiB. Eight more runs on a busy machine peaked at 509 to 518, with or without the latest fixes, so it had passed by luck or by a quiet machine.
+The program's own pages take 69 MiB, which with the memtables is more than the 80 that the heap's limit left for them. Leaving 128 gave peaks of 445 to 502 in 14 runs.
+Taking 64 MiB more off the budget before the names' quarter gave 420 to 455 in eight, at a load of 220. The case is unchanged. By default the heap's limit falls by 3%, and the names' to 432 MiB, or about 870,000.
