@@ -15,3 +15,5 @@
 **Tried afterwards.** Eleven refreshes. Main's added label or changed default, main's own containers, and types that the fork had landed gave the same results as before.
 
 **Not covered.** Two copies of an enum with the same labels pass. By reading, comparing a value of one with a value of the other is then an error.
+
+**Tried afterwards.** On a row host and on PostgreSQL 15, a fork's new domain over an enum to which main had added a label merged both ways.

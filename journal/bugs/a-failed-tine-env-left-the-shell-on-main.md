@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/D-a-failed-tine-env-leaves-the-shell-on-main`. `TestBadInputIsRefusedAndChangesNothing` demanded no output from any command that fails, which for this one is the bug. It now demands that line of it.
 
 **Cost.** None.
+
+**Tried afterwards.** An unknown branch and a bad `--doors` stopped the shell. An empty or missing name, or an unknown flag, did not.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/sql/B-a-row-host-misreads-a-regclass-of-a-table-whose-row-type-is-used`.
 
 **Cost.** Forks on a row host cannot read that table.
+
+**Tried afterwards.** A view, a materialized view, an array and a row written later were refused too. A partition whose row type is used, and a composite type, were still misread.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/D-nohup-does-not-protect-the-command-of-tine-run`.
 
 **Cost.** None.
+
+**Tried afterwards.** Under `nohup`, a hangup of both `tine run` and its command ended neither, and the write was kept. Without it, the signal was passed on.

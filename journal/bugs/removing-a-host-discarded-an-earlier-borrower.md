@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried afterwards.** In one run, the earlier borrower and its fork kept their table, type and sequence through the removal and a restart, and landed in main. A branch that had merged the sibling again, and one that had merged that branch, were discarded.
+
+**Tried afterwards.** After the loan, the lender gave its tables columns of the departing host's enum. The earlier borrower and its fork kept their tables and rows, and the borrower merged into main. Branches that took the change again, through a refreshed fork or through a child's merge, were discarded.
