@@ -54,13 +54,14 @@ func (x translator) Misled(function schema.Name) string {
 func (t *Translation) foundByPath(function schema.Name) func(word string) bool {
 	words, every := map[string]bool{}, false
 	for _, f := range reachedIn(t.Catalog, []string{function.Name}) {
-		body, ownPath := bodyOf(f)
+		_, ownPath := bodyOf(f)
 		switch {
 		case ownPath && f.Name == function && f.Result == "trigger":
 			return func(string) bool { return false }
 		case ownPath, f.Name != function && f.Result == "trigger":
 			continue
 		}
+		body := namingText(f)
 		every = every || buildsQuery.MatchString(body)
 		for _, match := range bareNames.FindAllStringSubmatch(body, -1) {
 			if match[1] == "" {

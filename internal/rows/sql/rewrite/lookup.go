@@ -56,13 +56,13 @@ var buildsQuery = regexp.MustCompile(`(?i)\bEXECUTE\b`)
 // findsOther reports whether a word of a function may name something that it would not under the space's own lookup.
 func (t *Translation) findsOther(f *schema.Function) bool {
 	body, ownPath := bodyOf(f)
-	lookup := t.builder.Lookup
+	lookup, text := t.builder.Lookup, namingText(f)
 	lacked := func(match []string) bool {
 		word := append(identifiers(match[1]), "")[0]
 		return match[2] == "" && t.home(lookup.Path, word) == "" && t.home(t.space.path, word) != ""
 	}
-	return lookup.Hiding != nil && buildsQuery.MatchString(body) || t.namesOther(f, lookup, t.space.path) || lookup.Path != nil && !ownPath &&
-		(namesByPath.MatchString(body) || buildsQuery.MatchString(body) || slices.ContainsFunc(readNames.FindAllStringSubmatch(body, -1), lacked))
+	return lookup.Hiding != nil && buildsQuery.MatchString(text) || t.namesOther(f, lookup, t.space.path) || lookup.Path != nil && !ownPath &&
+		(namesByPath.MatchString(body) || buildsQuery.MatchString(text) || slices.ContainsFunc(readNames.FindAllStringSubmatch(text, -1), lacked))
 }
 
 // home returns the first schema of a path that has something of a name, or "".
