@@ -19,12 +19,7 @@ func init() {
 		Example:           `  eval "$(tine env main)" && psql`,
 		Args:              arguments(1, 1),
 		ValidArgsFunction: completeBranches,
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			defer func() {
-				if asJSON, _ := cmd.Flags().GetBool("json"); err != nil && !asJSON {
-					fmt.Fprintln(cmd.OutOrStdout(), "false # so that eval fails, and the shell does not go on with another branch")
-				}
-			}()
+		RunE: func(cmd *cobra.Command, args []string) error {
 			b, err := openBranch(cmd.Context(), args[0])
 			if err != nil {
 				return err

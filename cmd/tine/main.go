@@ -45,11 +45,14 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	err := root.ExecuteContext(ctx)
+	cmd, err := root.ExecuteContextC(ctx)
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		os.Exit(int(status))
 	}
 	if err != nil {
+		if asJSON, _ := cmd.Flags().GetBool("json"); cmd.CommandPath() == "tine env" && !asJSON {
+			fmt.Println("false # so that eval fails, and the shell does not go on with another branch")
+		}
 		fmt.Fprintln(os.Stderr, "tine:", err)
 		os.Exit(1)
 	}
