@@ -23,6 +23,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 16, all the work | `0d3a708` | 81 | 12 | 201,402 | 27, of 27 kinds | 99 to 379 | **Broken**: 1 `join`, 2 `hang`, 3 `time` |
 | 17, all the work, with `--real --stock-limits` | `0d3a708` | 82 | 12 | 302,570 | 31, of 31 kinds | 110 to 266 | **Broken**: 15 `join`, 2 `time`. The 2,798 real files and 2,418 real objects ended as main has them. |
 | 18, all the work | `7885a81` | 83 | 12 | 613,826 | 37, of all 33 kinds | 26 to 164 | **Broken**: 1 `partial`, 1 `git`, 3 `conflict`, 9 `join` |
+| 19, all the work | `4041017` | 91 | 12 | 219,927 | 29, of 29 kinds | 87 to 153 | **Broken**: 1 `join`, 1 `hang` |
 
 ## Breaches
 
@@ -81,6 +82,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 18 | `conflict` (P29) | In one web, after two merges with `--since`, a merge was refused three times over earlier changes that "this merge cannot land". | [A third branch had taken only what the target had](bugs/since-conflicts-over-a-third-branch-that-took-only-what-the-target-has.md). Open. |
 | 18 | `join` (P33) | Three merges with `--combine` were refused, since "an earlier merge left out a change to this". | In each, the source had reverted a merge from a branch that does not descend from it, and the target had written on top of what that merge brought. [Merging](../docs/merging.md#leaving-things-out) says that `--combine` does not join that, and a script of three steps gets the same refusal. The judge excuses it only while the target still shows the reverted version itself. It was left as it is, so it still objects. |
 | 18 | `join` (P33) | Six were refused since "each side has taken a merge that the other lacks". | Four were reduced, by dropping steps while the refusal stayed, to limits that [Combining](../docs/combining.md) names. In one, both sides had taken a branch that had excluded something. In one, [that branch had merged with `--since`](bugs/branches-cannot-combine-once-both-took-one-that-merged-with-since.md). In two, the target had not taken the `--since` whole. The other two are not traced: a replay of that row's writes joins it. |
+| 19 | `join` (P33) | One merge with `--combine` and `--since` was refused, since "each side has taken a merge that the other lacks". | It is refused when replayed with no fault, and lands without `--since`, or without the writes and choices at other keys. It resembles `D-forks-cannot-combine-once-both-have-chosen-at-another-key`, but was not reduced. |
+| 19 | `hang` | One merge into main took 67 s, and then landed. | The wait spanned an `ambush` of main, 16 other merges into main, and the killing of every server. Why it did not land in the six seconds before that killing was not traced. |
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
