@@ -1,13 +1,15 @@
-# Detach never finishes once a fork's dump is in another database (open)
+# Detach never finished once a fork's dump was in another database
 
-**How it showed.** Each `tine detach` exits 1 at its last step, since the branches' role owns tables in another database of the server. Nothing is lost.
+**How it showed.** Each `tine detach` exited 1 at its last step, since the branches' role owned tables in another database of the server. Nothing was lost.
 
 **Found by.** The tester of the operator's tools.
 
 **Cause.** A fork's dump names that role as the owner.
 
-**Fix.** None. The role could stay, with no login. But a copy of an attached database depends on the role in the same way, and from inside one database the two cannot be told apart. `REASSIGN OWNED` in the other database should let it finish.
+**Fix.** The role stays as `former_branch_N`, with no login, as it does when it owns something in main's database. That holds only if it has been granted nothing in another database. A copy of an attached database always has such grants, and may need the role under its name, so there the detach fails as before.
 
-**Test.** `test/bugs/operating/D-detach-never-finishes-once-a-forks-dump-is-in-another-database`, marked as open.
+**Test.** `test/bugs/operating/D-detach-never-finishes-once-a-forks-dump-is-in-another-database`.
 
-**Cost.** None.
+**Cost.** A role is left behind in that case.
+
+**Wrong guess.** That a dump and a copy cannot be told apart from inside one database. `pg_shdepend` has the kind of each dependency.

@@ -45,8 +45,10 @@ SELECT statement FROM (
     SELECT 9, format('DROP OWNED BY %1$I; DROP ROLE %1$I', rolname || '_indexes') FROM roles WHERE to_regrole(rolname || '_indexes') IS NOT NULL
     UNION ALL
     -- A branch's dump names the role as the owner, so what it still owns is the user's. Any other owner could give a definer more rights.
+    -- Another database in which it has been granted something may be attached, and need it.
     SELECT 10, format('DO %L', format($sql$BEGIN
-        IF (SELECT bool_and(dbid IN (0, d.oid)) AND bool_or(CASE WHEN dbid = d.oid AND deptype = 'o' AND classid <> 'pg_default_acl'::regclass
+        IF (SELECT bool_and(dbid IN (0, d.oid) OR deptype = 'o') AND bool_or(CASE WHEN dbid NOT IN (0, d.oid) THEN true
+                WHEN dbid = d.oid AND deptype = 'o' AND classid <> 'pg_default_acl'::regclass
                 THEN coalesce((pg_identify_object(classid, objid, 0)).schema, '') !~ '^pg_(toast_)?temp' END)
             FROM pg_shdepend, pg_database d WHERE datname = current_database() AND refclassid = 'pg_authid'::regclass AND refobjid = %2$s) THEN
             ALTER ROLE %1$I NOLOGIN PASSWORD NULL;
