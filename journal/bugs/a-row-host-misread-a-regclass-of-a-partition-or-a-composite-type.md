@@ -1,4 +1,4 @@
-# A row host misread a regclass of a partition or a composite type (open)
+# A row host misread a regclass of a partition or a composite type (open for a type)
 
 **How it showed.** In a fork on a row host, a `regclass` that named a composite type, or a partition whose row a function takes, read as a number or as another relation.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The host has a composite of that name under an OID of its own, and the check looked only for tables and views.
 
-**Fix.** None. Refusing a value that names any of the host's composites passed this case, but also refused the table that a fork updates in `merges/B-a-regclass-of-a-composite-type-lands-as-a-row-hosts-number`, so it was taken back. Refusing only partitions was not tried.
+**Fix.** The host refuses a table whose value names such a partition, as it does for any other partition. There is none for a composite type. Refusing a value that names any of the host's composites passed this case, but also refused the table that a fork updates in `merges/B-a-regclass-of-a-composite-type-lands-as-a-row-hosts-number`, so it was taken back. Copying main's number instead was given up on reading: a table with no key is followed by the text of its rows, which each server would spell differently.
 
-**Test.** `test/bugs/sql/B-a-row-host-misreads-a-regclass-of-a-partition-or-a-composite-type`, marked as open.
+**Test.** `test/bugs/sql/B-a-row-host-misreads-a-regclass-of-a-partition`, and `test/bugs/sql/B-a-row-host-misreads-a-regclass-of-a-partition-or-a-composite-type`, marked as open.
 
-**Cost.** None.
+**Cost.** Forks on a row host cannot read a table that names such a partition.
