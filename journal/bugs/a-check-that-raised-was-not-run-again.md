@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/D-a-check-that-raises-over-another-winner-is-not-run-again`.
 
 **Cost.** Such an exception waits for the winners ahead.
+
+**Tried afterwards.** Two rounds of six winners at once, whose checks passed, failed or raised by what the trial held, landed exactly the good ones, and raised only for those at fault. In `AsyncQueue`, cancelling a winner whose exception was waiting returned at once, and the one behind it was checked again and landed. No trial was left.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried afterwards.** An unknown branch and a bad `--doors` stopped the shell. An empty or missing name, or an unknown flag, did not.
+
+**Tried afterwards.** A wrong token, a malformed URL and no URL all made `eval` fail. With `--json`, an unknown branch printed nothing.

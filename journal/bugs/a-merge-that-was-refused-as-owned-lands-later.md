@@ -13,3 +13,5 @@ The proposal is a new field of the command, so entries of earlier releases repla
 **Test.** The script of this name in `test/bugs/core`, which sends the delayed copies itself.
 
 **Cost.** A refused merge costs one more entry in the log. Whoever tries again after a refusal needs a new request id. Both clients give each call its own; the fault tests' workload did not, and now does.
+
+**Tried afterwards.** A tester sent seven copies each of 115 forks, merges and tokens to three nodes, while the refusal's cause went and nodes were paused. All copies of a call agreed with each other and with what happened, and gave the same code after a restart. So did copies of a host's removal, without the pauses or the restart. Through 38 kills, pauses and crashes of PostgreSQL, 924 calls that were repeated under one id all succeeded, so no passing fault was remembered as a refusal. The fault tests' flood repeats its calls in that way.

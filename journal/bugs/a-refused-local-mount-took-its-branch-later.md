@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/C-a-refused-local-mount-takes-its-branch-later`.
 
 **Cost.** Two or three more calls after such a failure. If no door answers them, or the request is delayed for over five minutes, it can still take the branch, and `tine release` frees that.
+
+**Tried afterwards.** A tester delayed the request, its reply or both by two to six seconds, in 20 runs: beside an owner that was writing and then left or stayed, on a free branch, and with the mount interrupted as it asked. Each branch was free at the end, and had as many files as its owner had written.

@@ -19,3 +19,5 @@
 **It came back.** The case failed in a run of CI, at 525 MiB. Eight more runs on a busy machine peaked at 509 to 518, with or without the latest fixes, so it had passed by luck or by a quiet machine.
 The program's own pages take 69 MiB, which with the memtables is more than the 80 that the heap's limit left for them. Leaving 128 gave peaks of 445 to 502 in 14 runs.
 Taking 64 MiB more off the budget before the names' quarter gave 420 to 455 in eight, at a load of 220. The case is unchanged. By default the heap's limit falls by 3%, and the names' to 432 MiB, or about 870,000.
+
+**Tried afterwards.** With the lower limits and a budget of 512 MiB, a fork took 38,000 long names, and the node peaked at 424 MiB. A fork that had been filled to the earlier limit, and so was now about a third past it, could be read and forked, and an object deleted. It refused a new object, an append and a local mount. Its merge was refused too, by the limit on one merge's names.

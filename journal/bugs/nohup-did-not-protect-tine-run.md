@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried afterwards.** Under `nohup`, a hangup of both `tine run` and its command ended neither, and the write was kept. Without it, the signal was passed on.
+
+**Tried afterwards.** Under `nohup`, a hangup of the whole process group left the command and its writes whole, in both kinds of mount. Without it the command ended with 129, and `SIGTERM` was still passed on. An ignored `SIGINT` or `SIGQUIT` is still not inherited, as before the fix.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/A-unmount-succeeds-after-a-dead-mount-process-dropped-a-write`.
 
 **Cost.** It also fails when nothing was lost, since it cannot tell.
+
+**Tried afterwards.** It failed and unmounted after `SIGKILL` and `SIGTERM`, for two directories at once, for a local mount, and for a discarded branch. But if the process died while the command was waiting for it, the command said that nothing was mounted, and left the mount for a second try to remove. It did so before the fix too.
