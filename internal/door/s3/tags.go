@@ -14,14 +14,13 @@ import (
 )
 
 const (
-	maxTags     = 10
 	maxTagKey   = 128
 	maxTagValue = 256
 )
 
 func setTags(meta map[string]string, tags url.Values) error {
 	for key, values := range tags {
-		if len(tags) > maxTags || len(values) > 1 || key == "" || !utf8.ValidString(key) || !utf8.ValidString(values[0]) ||
+		if len(tags) > bucket.MaxTags || len(values) > 1 || key == "" || !utf8.ValidString(key) || !utf8.ValidString(values[0]) ||
 			utf8.RuneCountInString(key) > maxTagKey || utf8.RuneCountInString(values[0]) > maxTagValue {
 			return s3wire.InvalidTag
 		}

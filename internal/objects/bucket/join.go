@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"maps"
+	"net/url"
 	"time"
 
 	"github.com/tinedb/tine/internal/blob"
@@ -15,21 +16,19 @@ import (
 func (b *Bucket) Blobs() *blob.Store { return b.blobs }
 
 // Join returns the entry of an object that has the given contents and both sides' changes
-// to its headers and tags, or nil if those meet. It is as if put in one part.
+// to its headers and tags, or nil if those meet or are too many. It is as if put in one part.
 func Join(base, ours, theirs *index.Entry, contents []byte) *index.Entry {
 	was, our, meta := Described(base.Meta), Described(ours.Meta), Described(theirs.Meta)
-	names := maps.Clone(was)
-	maps.Copy(names, our)
-	for name := range names {
-		switch value, kept := our[name]; {
-		case value == was[name]:
-		case meta[name] != was[name] && meta[name] != value:
-			return nil
-		case kept:
-			meta[name] = value
-		default:
-			delete(meta, name)
+	wasTags, ourTags, tags := takeTags(was), takeTags(our), takeTags(meta)
+	if !applyChanges(meta, was, our) || !applyChanges(tags, wasTags, ourTags) || len(tags) > MaxTags {
+		return nil
+	}
+	if len(tags) > 0 {
+		query := url.Values{}
+		for name, value := range tags {
+			query.Set(name, value)
 		}
+		meta[blob.TagsMeta] = query.Encode()
 	}
 	if encryption := theirs.Meta[metaEncryption]; encryption != "" {
 		meta[metaEncryption] = encryption
@@ -42,4 +41,38 @@ func Join(base, ours, theirs *index.Entry, contents []byte) *index.Entry {
 		SetChecksum(joined, Checksum{algorithm, base64.StdEncoding.EncodeToString(sum.Sum(nil)), true})
 	}
 	return joined
+}
+
+// takeTags removes the tags from meta, and returns them.
+func takeTags(meta map[string]string) map[string]string {
+	query, _ := url.ParseQuery(meta[blob.TagsMeta]) // Encode wrote it
+	delete(meta, blob.TagsMeta)
+	tags := map[string]string{}
+	for name := range query {
+		tags[name] = query.Get(name)
+	}
+	return tags
+}
+
+// applyChanges gives theirs the changes from base to ours, and reports whether none met one of its own. An empty value is a value.
+func applyChanges(theirs, base, ours map[string]string) bool {
+	names := maps.Clone(base)
+	maps.Copy(names, ours)
+	for name := range names {
+		agree := func(a, b map[string]string) bool {
+			x, inA := a[name]
+			y, inB := b[name]
+			return x == y && inA == inB
+		}
+		switch value, kept := ours[name]; {
+		case agree(ours, base):
+		case !agree(theirs, base) && !agree(theirs, ours):
+			return false
+		case kept:
+			theirs[name] = value
+		default:
+			delete(theirs, name)
+		}
+	}
+	return true
 }

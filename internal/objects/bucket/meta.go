@@ -27,6 +27,9 @@ const (
 // DefaultContentType is that of an object whose Meta has none.
 const DefaultContentType = "binary/octet-stream"
 
+// MaxTags is how many tags S3 lets an object have.
+const MaxTags = 10
+
 // Described returns a copy of the part of meta that the object's writer chose: headers and tags.
 func Described(meta map[string]string) map[string]string {
 	out := map[string]string{}
