@@ -48,13 +48,29 @@ func (r *Router) mirror(ctx context.Context, to *server, view *branch.View, cut 
 
 		select {
 		case <-c.done:
-			if c.err != nil {
+			if errors.Is(c.err, branch.ErrUnavailable) && m.holds(ctx, to, view.Branch, cut) {
+				return nil
+			} else if c.err != nil {
 				return c.err
 			}
 		case <-ctx.Done():
 			return branch.ErrUnavailable.Withf("still copying what the branch inherits to its server: %v", context.Cause(ctx))
 		}
 	}
+}
+
+// holds asks the server whether it has a cut already: another node may have made the copy before the branch's home went down.
+func (m *mirror) holds(ctx context.Context, to *server, id branch.ID, cut *branch.Cut) (held bool) {
+	_ = to.while(ctx, func(ctx context.Context) error { // one that does not answer holds nothing
+		held = to.Mirrored(ctx, id, cut)
+		return nil
+	})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if held && (m.through == nil || cut.Rows.Snapshot.Covers(m.through.Rows.Snapshot)) {
+		m.through = cut
+	}
+	return held
 }
 
 // copy outlives its callers, so that a branch too large for their patience still arrives.
@@ -76,18 +92,7 @@ func (r *Router) copy(to *server, view *branch.View, m *mirror, cut *branch.Cut)
 			})
 		})
 	}
-	err := mishap.Contain(func() error {
-		err := r.on(r.ctx, view.Host, send)
-		if !errors.Is(err, branch.ErrUnavailable) {
-			return err
-		}
-		return to.while(r.ctx, func(ctx context.Context) error { // another node may have made the copy before its home went down
-			if to.Mirrored(ctx, view.Branch, cut) {
-				return nil
-			}
-			return err
-		})
-	})
+	err := mishap.Contain(func() error { return r.on(r.ctx, view.Host, send) })
 	if err == nil && r.severed(view.Host) {
 		err = branch.ErrDiscarded
 	}

@@ -1,0 +1,13 @@
+# A fork with its mirror failed once a later fork had missed it
+
+**How it showed.** While its parent's host was down, a fork whose own host had all that it inherits was refused by a node through which a later fork of that parent had been tried.
+
+**Found by.** The tester of [the fix that asks the fork's own host](a-fork-with-its-mirror-failed-while-its-parents-host-was-down.md).
+
+**Cause.** Callers share one copy, which goes to the latest cut that any has wanted. When it failed, the host was asked only about that cut.
+
+**Fix.** Each caller asks about its own.
+
+**Test.** `test/bugs/core/D-a-fork-with-its-mirror-fails-once-a-later-fork-has-missed-it`.
+
+**Cost.** While a home is down, one statement for each caller that waited, in place of one for all.
