@@ -11,8 +11,9 @@ A later run, at a load of up to 240 on 32 cores, failed three more tests.
 | The cases | They ran on a quarter as many jobs as cores, and mostly wait. | Half as many. |
 | `TestLargeViewLoadsWhole` | Under the race detector it took 12 s alone, and 61 s beside its package's other tests, though the machine was less busy. | It runs alone, and so does the test of a 40 MB merge. |
 | `TestStalledScoutHoldsUpNoWriterAndHidesNoWrite` | It took the mount process's only child for the scout, and there were two. The other was probably the heir, which a recall starts. | It picks the scout by its command line, and still demands just one. |
-| `TestOnlyAStandbyWithEveryAcknowledgedCommitIsServed` | A leader changed during its backup, which was refused, as documented. Another package's cluster lost its leaders in the same second, so the machine had stalled. It failed so again in the next run, at a load of over 300. | `test/operate` runs after the other packages. Leaving it as it was, in the belief that this was rare, was wrong. |
+| `TestOnlyAStandbyWithEveryAcknowledgedCommitIsServed` | A leader changed during its backup, which was refused, as documented. Another package's cluster lost its leaders in the same second, so the machine had stalled. It failed so again in the next run, at a load of over 300. | `test/operate` and the packages under the race detector run after the others, beside only the tests on PostgreSQL 15. Leaving it as it was, in the belief that this was rare, was wrong. |
 | `TestRelayedClientsLeaveAFrozenNode` | In that next run, in the same seconds, its cluster lost its leaders and its first connection was cut, before the test had frozen anything. | The same. |
+| `TestBackupAndRestore`, `TestAChangeOfLeaderSpoilsAFreeze` | In that run too, the first used up its minute before it had frozen anything, and in the second the node that had stepped down led again. | The same. |
 | `TestASilentServerHoldsUpNoCall` | A healthy stand-in lost its connection while the other was silent. By inference, the same overload outlasted the 2 s for a connection. | None. |
 
 The machine's wait was for the CPU, and hardly for the disk. By inference, the kernel's `autogroup` makes it worse: each PostgreSQL backend calls `setsid` and so has a full share, and all tests and their nodes have one between them.
