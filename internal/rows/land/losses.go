@@ -87,14 +87,52 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 			}
 			if now != nil && now.Serial() != was.Serial() {
 				st.schemaConflict(was, "table "+part.Display(), "the source drops this table, and the target has attached or detached it", "", branch.Theirs)
-			} else if now == nil && part.Name != was.Name && st.found.Table(part.Name) == nil && holderOf(st.left, oids) == nil {
-				if like := st.lookalike(was, part); like != nil {
-					detail := fmt.Sprintf("the source drops this partition, which the target may have kept as %s", like.Display())
-					st.schemaConflict(was, "table "+part.Display(), detail, "", branch.Theirs)
+			} else if part.Name != was.Name {
+				if err := st.checkDroppedPartition(ctx, merged, was, part); err != nil {
+					return err
 				}
 			}
 		}
 	}
+	return nil
+}
+
+// checkDroppedPartition reports a partition of was that the source drops, and that stays: under another name, or by a choice.
+// The source has deleted its rows too. So if it stays attached, none of the source's changes to that table's rows may land.
+func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Catalog, was *schema.Table, gone schema.Partition) error {
+	oids := []uint32{gone.OID}
+	var stays *schema.Name
+	if now := holderOf(merged, oids); now != nil {
+		stays = &now.Parts()[max(0, slices.IndexFunc(now.Parts(), func(p schema.Partition) bool { return p.OID == gone.OID }))].Name
+	} else if named := merged.Table(gone.Name); named != nil && named.Serial() == was.Serial() {
+		stays = &gone.Name
+	} else if st.target.IsMainNow() && st.found.Table(gone.Name) == nil && holderOf(st.left, oids) == nil {
+		stays = st.lookalike(was, gone)
+	}
+	if stays == nil {
+		return nil
+	}
+	var wrote bool
+	if ours, holder := schema.Counterpart(st.ours.Tables, was), merged.Table(*stays); ours != nil && holder != nil && holder.Serial() == was.Serial() {
+		var err error
+		if wrote, err = st.sourceWrote(ctx, ours); err != nil {
+			return err
+		}
+	}
+	key, detail := "table "+gone.Display(), fmt.Sprintf("the source drops this partition, which the target may have kept as %s", stays.Display())
+	if *stays == gone.Name {
+		if !wrote || len(st.choices) == 0 {
+			return nil
+		}
+		detail = "the source drops this partition, which a choice keeps"
+	}
+	if _, whole := st.whole[was.Serial()]; whole && wrote {
+		st.refuse(was.Display(), key, detail+", and has rewritten its table; drop it in the target too, or leave the table out")
+		return nil
+	} else if wrote {
+		detail, st.spared[was.Serial()] = detail+", so the source's changes to the rows of "+was.Display()+" cannot land", true
+	}
+	st.schemaConflict(was, key, detail, "", branch.Theirs)
 	return nil
 }
 

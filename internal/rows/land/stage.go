@@ -63,6 +63,7 @@ type staging struct {
 	joinable   map[uint32]int     // by serial, the rows that could be joined under the target's old schema
 	unplaced   []branch.Piece     // the source's tables and columns that choices keep out
 	idle       map[uint32]bool    // by serial, the written tables that have no landing because they bring nothing
+	spared     map[uint32]bool    // by serial, those that have none because they keep a partition which the source drops
 	remade     ddl.Remade
 	reordering []branch.Conflict // for each table whose columns are made again to keep their order, in case that fails
 	lost       int               // rows that go with the tables which land whole
@@ -140,7 +141,7 @@ func (ld *Lander) newStaging(ctx context.Context, plan *branch.Merge) (_ *stagin
 
 func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	st.conn, st.whole, st.cells, st.fired, st.Staging = conn, map[uint32]int64{}, nil, nil, branch.Staging{}
-	st.joinable, st.lost = map[uint32]int{}, 0
+	st.joinable, st.spared, st.lost = map[uint32]int{}, map[uint32]bool{}, 0
 	if err := st.begin(ctx); err != nil {
 		_, failed := conn.Exec(ctx, "ROLLBACK")
 		return errors.Join(err, failed)
@@ -327,6 +328,8 @@ func (st *staging) pair(ctx context.Context) error {
 		theirs := schema.Counterpart(st.theirs.Tables, ours)
 		_, whole := st.whole[ours.Serial()]
 		switch {
+		case st.spared[ours.Serial()]:
+			continue
 		case theirs != nil && ddl.Related(theirs, ours):
 			l := newLanding(st.plan, ours, schema.Counterpart(st.base.Tables, ours), lineage.Table{Table: theirs, Layers: st.target})
 			l.whole, l.Began = whole, st.began

@@ -1,0 +1,16 @@
+# Theirs kept a partition but deleted its rows
+
+**Showed.** A fork dropped a partition that main had renamed or indexed. Theirs settled the conflict, and the partition stayed, empty. If it was main's own and renamed, there was no conflict at all.
+Also, a refresh conflicted over a partition that both sides had dropped, if the fork had a new table like it.
+
+**Found by.** The tester of [the fix for a fork's own partition](a-drop-is-missed-if-main-detached-and-renamed-the-forks-partition.md). The form with an index was found while fixing it.
+
+**Cause.** A branch's drop of a partition also deletes its rows, and those deletions landed whatever was chosen. A partition found by its OID in the same table passed for unmoved. The search for a lookalike also ran in a branch, which cannot rename a partition.
+
+**Fix.** `checkDroppedPartition` in `land/losses.go` reports each such partition. If it stays attached, theirs leaves out the source's changes to the table's rows, and the conflict says so. If the source has also rewritten the table, neither side can be taken. Only main is searched for a lookalike.
+
+**Test.** In `test/bugs/merges`: `A-theirs-keeps-a-renamed-partition-but-deletes-its-rows`, `A-theirs-keeps-an-indexed-partition-but-deletes-its-rows`, `B-a-drop-is-missed-if-main-renamed-its-own-partition` and `D-a-refresh-conflicts-over-a-partition-that-both-dropped-if-the-fork-has-a-table-like-it`.
+
+**Cost.** Theirs also leaves out what the source wrote to the other partitions. To land that, drop the partition in the target instead. Leaving out only the deletions was given up on reading: a receipt could not record it.
+
+**Not covered.** By reading: a fork's own partition that landed, was renamed on main, and came to a second branch, into which the fork then merges its drop. That branch keeps it, empty.
