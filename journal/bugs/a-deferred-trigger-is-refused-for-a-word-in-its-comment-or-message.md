@@ -13,3 +13,5 @@
 **Cost.** Each such function is parsed once more when a write is translated.
 
 **Not covered.** Any other string still counts, as it may become a `regclass`. That includes `USING MESSAGE` and `HINT`. So does a column or a variable with such a name.
+
+**Tried afterwards.** A tester compared 34 function bodies with main: nested comments, comment marks in strings, continued and escaped messages, and queries among a `RAISE`'s arguments. Each that names a table, function or sequence was still refused under the later path, and the one that only mentions them committed.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/D-a-fork-with-its-mirror-fails-while-its-parents-host-is-down`.
 
 **Cost.** One more statement after a failed copy.
+
+**Tried afterwards.** With the parent's host killed, a tester read the fork through a node that had not served it, drew from main's sequence and the parent's, and exported and forked it. That held. A later fork that the mirror did not cover was refused, and was right once the host was back. But after that refusal, a node that had not served the first fork refused it too, since it kept asking for the later cut.

@@ -13,3 +13,5 @@
 **Cost.** Each helper is parsed once more when such a view is translated.
 
 **Not covered.** A view whose helper does have an `EXECUTE` [still loses its row type](a-views-helper-that-builds-its-query-reads-the-wrong-table.md).
+
+**Tried afterwards.** A tester read views over 34 helpers under two search paths and beside a temporary table, some with a query inside `SUBSTRING` or `TRIM`, or a comment after `FROM`. No name was missed for the blanks. As before the fix, three bodies with `U&` were refused, and under an empty path a helper still found a function or sequence that PostgreSQL does not.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/B-an-export-loads-money-as-other-amounts`.
 
 **Cost.** None.
+
+**Tried afterwards.** A tester loaded intervals, arrays with nulls, XML, dates, money, their defaults and a materialized view under four sets of `IntervalStyle`, `DateStyle`, `TimeZone`, `array_nulls`, `xmloption` and the like, once without a superuser. Each copy matched the branch.

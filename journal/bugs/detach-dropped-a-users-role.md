@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/A-detach-drops-a-users-role-named-tine-branch-something-and-its-tables`.
 
 **Cost.** None.
+
+**Tried afterwards.** A tester detached with seven roles whose names nearly match, such as `tine_branch_scratch_x` and `tine_branch_admins_indexes`, after forks on main's server and a row host had changed their schemas. All seven kept their tables and grants. Tine's three roles and its scratch databases were gone.

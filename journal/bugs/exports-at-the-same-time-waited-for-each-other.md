@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/C-exports-at-the-same-time-wait-for-each-other-for-ever`.
 
 **Cost.** A fifth export waits for one of the four, however slowly their clients read.
+
+**Tried afterwards.** A tester stalled four exports for a minute. A fork, a schema change and a merge went on, and a fifth export waited and then finished. Six that hung up while waiting held nothing, and one whose branch was discarded meanwhile was cut off with an error. Twelve at once gave the same script.
