@@ -84,7 +84,7 @@ func (m *members) Read(p []byte) (int, error) {
 		switch {
 		case err != nil:
 			return 0, err
-		case header.Typeflag == tar.TypeDir:
+		case header.Typeflag == tar.TypeDir, header.Typeflag == tar.TypeXGlobalHeader:
 			continue
 		case header.Typeflag != tar.TypeReg || header.PAXRecords["GNU.sparse.major"]+header.PAXRecords["GNU.sparse.map"] != "":
 			return 0, s3wire.InvalidArgument.Withf("%q is not a regular file, or is sparse", header.Name)
