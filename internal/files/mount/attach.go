@@ -68,7 +68,8 @@ func isMountRoot(dir string) bool {
 func isFUSE(dir string) bool {
 	var statfs unix.Statfs_t
 	err := unix.Statfs(dir, &statfs)
-	return errors.Is(err, unix.ENOTCONN) || err == nil && statfs.Type == unix.FUSE_SUPER_MAGIC
+	dead := errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED) // the second if it died with the call under way
+	return dead || err == nil && statfs.Type == unix.FUSE_SUPER_MAGIC
 }
 
 func attachAsUser(dir, options string) (int, error) {
