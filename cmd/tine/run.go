@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 
@@ -18,6 +19,7 @@ import (
 
 func init() {
 	var local bool
+	var cwd string
 	cmd := &cobra.Command{
 		Use:     "run BRANCH -- COMMAND...",
 		Short:   "Run a command in a branch's tree, with its environment and no admin token",
@@ -49,12 +51,14 @@ func init() {
 				return err
 			}
 			defer mounted.Close()
-			ended := runIn(environ, mounted.Dir, args[1:])
+			ended := runIn(environ, mounted.Dir, cwd, args[1:])
 			return cmp.Or(mounted.Finish(), ended)
 		},
 	}
 	doorsFlag(cmd)
 	localFlag(cmd, &local)
+	cmd.Flags().StringVar(&cwd, "cwd", "", "where to start, from the tree's root; for the Python client")
+	cmd.Flags().Lookup("cwd").Hidden = true
 	cmd.Flags().SetInterspersed(false)
 	root.AddCommand(cmd)
 }
@@ -73,7 +77,15 @@ func withoutDashes(args []string) []string {
 }
 
 // runIn ends as the command does, with a shell's statuses for one that is killed or cannot be run.
-func runIn(environ []string, dir string, args []string) error {
+func runIn(environ []string, dir, cwd string, args []string) error {
+	if cwd != "" {
+		// Not filepath.Join, which would take ".." before the link that it follows.
+		var err error
+		if dir, err = filepath.EvalSymlinks(dir + "/" + cwd + "/"); err != nil {
+			fmt.Fprintf(os.Stderr, "tine: cannot enter %s: %v\n", cwd, err)
+			return exitStatus(126)
+		}
+	}
 	command := exec.Command(args[0], args[1:]...)
 	command.Dir, command.Env = dir, append(append(client.WithoutAdmin(os.Environ()), environ...), "PWD="+dir)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr

@@ -6,10 +6,10 @@
 
 **Cause.** `cwd` applied to `tine`, which starts its command at the root.
 
-**Fix.** The command is wrapped in a `cd` from the tree's root. An absolute `cwd` raises `ValueError`, since it would lead out of the branch.
+**Fix.** The command starts in that directory of the tree. An absolute `cwd` raises `ValueError`, since it would lead out of the branch.
 
 **Test.** `test/bugs/assorted/B-python-run-ignores-cwd-and-works-at-the-trees-root`.
 
 **Cost.** A program that passed an absolute `cwd`, which had no effect, must leave it out.
 
-**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. A `Path`, spaces, a leading dash and a missing directory held. With `cwd`, the shell in between drops variables whose names it cannot hold, such as `a.b`.
+**Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. A `Path`, spaces, a leading dash and a missing directory held. The first fix put a shell in between, which [dropped variables](python-run-with-cwd-dropped-variables.md).

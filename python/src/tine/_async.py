@@ -9,7 +9,7 @@ import ssl
 import subprocess
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterable, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
@@ -43,6 +43,35 @@ async def _acquire(make: Callable[[], T], undo: Callable[[T], object]) -> T:
     except asyncio.CancelledError:
         _threads().submit(lambda: undo(future.result()))
         raise
+
+
+async def _run(
+    *, input: Any = None, capture_output: bool = False, timeout: float | None = None, check: bool = False, **options: Any
+) -> "subprocess.CompletedProcess[Any]":
+    """As `subprocess.run`, which does not give out its process. A cancellation kills it, as a timeout does."""
+    for stream, piped in ("stdin", input is not None), ("stdout", capture_output), ("stderr", capture_output):
+        if piped:
+            if options.get(stream) is not None:
+                raise ValueError(f"{stream} cannot be used with {'input' if stream == 'stdin' else 'capture_output'}")
+            options[stream] = subprocess.PIPE
+    over: Future[None] = Future()
+
+    def run() -> "subprocess.CompletedProcess[Any]":
+        with subprocess.Popen(**options) as process:
+            over.add_done_callback(lambda _: process.kill())
+            try:
+                output = process.communicate(input, timeout)
+            finally:
+                process.kill()
+        return subprocess.CompletedProcess(process.args, process.returncode, *output)
+
+    try:
+        done = await _call(run)
+    finally:
+        over.set_result(None)
+    if check:
+        done.check_returncode()
+    return done
 
 
 class Pending(Generic[Made]):
@@ -196,7 +225,7 @@ class AsyncBranch:
     async def run(
         self, command: Sequence[str], *, env: Mapping[str, str] | None = None, local: bool = False, **options: Any
     ) -> "subprocess.CompletedProcess[Any]":
-        return await _call(self._branch.run, command, env=env, local=local, **options)
+        return await _run(**self._branch._invocation(command, env, local, **options))
 
     @contextlib.asynccontextmanager
     async def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> AsyncIterator[Path]:

@@ -21,17 +21,13 @@ Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
 
 
-def _in_tree(command: Sequence[str], shell: bool, executable: str | None, cwd: str | os.PathLike[str] | None) -> list[str]:
+def _in_tree(command: Sequence[str], shell: bool, executable: str | None) -> list[str]:
     """Folds into a command the options of `subprocess.run` that would otherwise apply to `tine`."""
     words = [command] if isinstance(command, str | bytes | os.PathLike) else list(command)
     if shell:
         words = ["/bin/sh", "-c", *words]
     if executable is not None:
         words = [executable, *words[1:]]
-    if cwd is not None:
-        if os.path.isabs(cwd):
-            raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
-        words = ["/bin/sh", "-c", 'cd -P "$0" || exit 126; exec "$@"', f"./{os.fsdecode(cwd)}", *words]
     return [os.fsdecode(word) for word in words]
 
 
@@ -244,10 +240,18 @@ class Branch:
 
         `local` is as for `mount`, and `options` are those of `subprocess.run`. `cwd` starts at the tree's root.
         """
-        command = _in_tree(command, options.pop("shell", False), options.pop("executable", None), options.pop("cwd", None))
+        return subprocess.run(**self._invocation(command, env, local, **options))  # noqa: PLW1510
+
+    def _invocation(self, command: Sequence[str], env: Mapping[str, str] | None, local: bool, **options: Any) -> dict[str, Any]:
+        """The arguments of `subprocess.run` for the `tine` that runs a command."""
+        command = _in_tree(command, options.pop("shell", False), options.pop("executable", None))
+        flags = ["--local"] if local else []
+        if (cwd := options.pop("cwd", None)) is not None:
+            if os.path.isabs(cwd):
+                raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
+            flags.append(f"--cwd={os.fsdecode(cwd)}")
         environment = {**(os.environ if env is None else env), **self._client._admin}
-        arguments = [self._client._program, "run", *(["--local"] if local else []), self.name, "--", *command]
-        return subprocess.run(arguments, env=environment, **options)  # noqa: PLW1510
+        return options | {"args": [self._client._program, "run", *flags, self.name, "--", *command], "env": environment}
 
     @contextlib.contextmanager
     def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> Iterator[Path]:
