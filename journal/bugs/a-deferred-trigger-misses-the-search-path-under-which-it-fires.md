@@ -16,3 +16,5 @@ With an `EXECUTE`, every such name of the catalog counts. A trigger with no such
 **Not covered.** By reading: the triggers of a table that this trigger writes, the helpers of a view that it reads, and a temporary table that is made after the write. A name that the later path lacks is still found.
 
 **Tried afterwards.** With three tenants' schemas, on PostgreSQL 18, and on 15 with a row host. Quoted, spaced and upper-case paths, `SET LOCAL`, `COPY` and a block that commits gave main's answers. One regression: after the path had gone back to `public`, a commit was refused because a comment or a `RAISE` message held a table's name. The changed case fails on the earlier build, and takes only a refusal that wrote nothing.
+
+**Open case.** `test/bugs/sql/B-a-deferred-trigger-reaches-the-wrong-table-through-a-trigger-a-view-or-a-temporary-table`.

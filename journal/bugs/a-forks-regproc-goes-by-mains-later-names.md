@@ -14,3 +14,5 @@ A fork that had read the value before main's change kept the right name.
 **Test.** The script of this name in `test/bugs/guards`.
 
 **Cost.** One query over main's functions for each copy of the catalogs, or piece of one, that has a function.
+
+**Open case.** `test/bugs/guards/B-a-forks-regclass-of-an-index-row-type-or-schema-goes-by-mains-later-names`.

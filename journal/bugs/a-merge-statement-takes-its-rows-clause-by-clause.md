@@ -26,3 +26,5 @@ By reading, nor is an order that comes from a view or a deeper subquery, a `MERG
 **Cost.** Such a statement is refused even if its order did not matter.
 
 **Tried afterwards.** Ordered upserts by `MERGE` into a table with a second unique key, a view and a temporary table still ran. One whose trigger only stamps `clock_timestamp()` is now refused. The changed case fails on the earlier build.
+
+**Open case.** `test/bugs/sql/B-a-merge-statement-from-an-ordered-view-takes-its-rows-clause-by-clause`.

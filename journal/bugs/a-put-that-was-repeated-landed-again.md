@@ -13,3 +13,5 @@
 **Cost.** One system call for each write of an object.
 
 **Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. Nothing else was run against it.
+
+**Open case.** `test/bugs/core/B-a-put-that-the-network-held-back-lands-after-its-repeat`. It holds back boto3's first attempt and delivers it later. A pause just before the commit leaves the same gap, and has no fault point.

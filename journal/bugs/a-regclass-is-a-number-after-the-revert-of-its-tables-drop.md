@@ -18,3 +18,5 @@ The same goes for `regtype`, `regproc`, `regprocedure` and `regnamespace`.
 **Cost.** A revert that brings an object back to main reads each table that has a column for its kind.
 
 **Tried afterwards.** Five reverts of drops that no value named landed with no conflict, beside `regclass` columns that the merge had added, renamed, retyped or dropped. The changed case fails on the earlier build.
+
+**Open case.** `test/bugs/merges/B-a-revert-misses-a-regclass-in-a-composite-or-of-an-index-or-row-type`.

@@ -13,3 +13,5 @@
 **Test.** The script of this name in `test/bugs/sql`.
 
 **Tried afterwards.** Seven chains of renames, drops and replacements matched main after each step and after the merge, but for one step: a function that the fork dropped and made again is taken for the old one. [On a row host](a-regproc-on-a-row-host-does-not-follow-a-renamed-function.md) the bug remains.
+
+**Open case.** `test/bugs/sql/B-a-regproc-does-not-follow-the-rename-of-a-function-that-the-fork-made`.

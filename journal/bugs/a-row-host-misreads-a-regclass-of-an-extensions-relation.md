@@ -18,3 +18,5 @@
 **Cost.** A host makes one call for each `regclass` column of each row that it copies or pulls.
 
 **Tried afterwards.** Nulls, empty arrays, a quoted column and a table without a key were still copied. The refusal missed an older relative: a `regclass` that names a table whose row a function takes read as a number. The changed case fails on the earlier build.
+
+**Open case.** `test/bugs/sql/B-a-row-host-misreads-a-regclass-inside-a-composite`.

@@ -13,3 +13,5 @@
 **Cost.** Two round trips for each such write.
 
 **Test.** The script of this name in `test/bugs/guards`.
+
+**Open cases.** `test/bugs/guards/B-a-temporary-tables-index-runs-mains-later-function-under-execute` and `test/bugs/sql/D-a-fork-cannot-index-a-temporary-table-by-a-plpgsql-function`.

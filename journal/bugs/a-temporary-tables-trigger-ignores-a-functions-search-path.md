@@ -13,3 +13,5 @@
 **Cost.** Such a write is refused, where main runs it.
 
 **Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.
+
+**Open case.** `test/bugs/sql/B-a-temporary-tables-trigger-misses-the-search-path-of-an-execute-or-another-trigger`.

@@ -15,3 +15,5 @@
 **Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.
 
 **Tried afterwards.** Ordinary use of temporary views, triggers and indexes matched main. [A view over the view](a-temporary-view-over-another-passes-over-a-later-temporary-table.md) was missed, and a `WITH` query that has the name of such a view is refused needlessly.
+
+**Open cases.** `test/bugs/sql/B-a-temporary-view-that-a-function-reads-passes-over-a-later-temporary-table` and `test/bugs/sql/D-a-with-query-named-like-an-outdated-temporary-view-is-refused`.

@@ -13,3 +13,5 @@
 **Cost.** A relay for each sandbox, on other ports.
 
 **Tried afterwards.** Its case failed before the fix, and passed with it on a busy machine. As first written, the fix caused a new bug: all relays tried the same 100 ports, so the hundredth sandbox on a machine got no environment. Relays started in user namespaces also outlived their callers, one for each. Once that was mended, 110 sandboxes each got one.
+
+**Open case.** `test/bugs/core/C-the-relay-ends-with-the-control-group-that-started-it`.
