@@ -1,13 +1,15 @@
-# An upsert fails on an index of a row that it does not insert (open)
+# An upsert failed on an index of a row that it did not insert
 
-**How it showed.** `ON CONFLICT` that finds its row fails in a branch, if a non-unique index would fail on the proposed row. So does an update of an unindexed column, if the index's function now fails on the old row.
+**How it showed.** `ON CONFLICT` that found its row failed in a branch, if a non-unique index would fail on the proposed row.
 
 **Found by.** The tester of the fix to indexes on functions.
 
-**Cause.** A branch computes indexes when it checks a row, before it looks for a conflict. That was so for built-in expressions, and [the fix](a-branch-takes-a-row-on-which-an-index-of-your-function-fails.md) extended it to functions and conditions.
+**Cause.** A branch computed indexes when it checked a row, before it looked for a conflict. That was so for built-in expressions, and [the fix](a-branch-takes-a-row-on-which-an-index-of-your-function-fails.md) extended it to functions and conditions.
 
-**Fix.** None. The indexes should be computed once the row is known to be put. The earlier fix stays, since its bug took rows that main refuses, and this one is an error that changes nothing.
+**Fix.** The template "compute indexes" in `views/sql/write.sql` runs once no arbiter has found a row. The update of an upsert computes them on its own new row.
 
-**Test.** `test/bugs/merges/D-an-upsert-fails-on-an-index-of-a-row-that-it-does-not-insert`, marked as open.
+**Test.** `test/bugs/merges/D-an-upsert-fails-on-an-index-of-a-row-that-it-does-not-insert`. Thirteen writes each to tables indexed by a function, an expression and a partition's condition gave main's results.
 
 **Cost.** None.
+
+**Not covered.** An update of an unindexed column fails if the index's function has been changed, and now fails on the old row. PostgreSQL's does so only if the update is not HOT.

@@ -152,7 +152,7 @@ func (t table) Narrowed(v Variant) table {
 	return t.Assigning(v)
 }
 
-// Breaches are conditions on tine_new, one of which is true if the template "check row" would refuse it.
+// Breaches are conditions on tine_new, one of which is true if the template "check row" would refuse it. They fail where "compute indexes" does.
 func (t table) Breaches() (breaches []string) {
 	for _, c := range t.Columns {
 		if rule := t.LabelRule(c); rule != nil {
@@ -168,8 +168,8 @@ func (t table) Breaches() (breaches []string) {
 	for _, check := range t.Conditions() {
 		breaches = append(breaches, "NOT ("+t.Expression(check.Expression, "tine_new")+")")
 	}
-	for _, trial := range t.Trials() {
-		breaches = append(breaches, "NOT ("+trial+")")
+	for _, condition := range append(t.Computations(), t.Trials()...) {
+		breaches = append(breaches, "NOT ("+condition+")")
 	}
 	return breaches
 }

@@ -219,7 +219,7 @@ func (t table) holderBy(translate func(sql string) string, kind string, value fu
 // qualifiedCall matches the use of a function or operator that is not built in. A branch may be unable to run it, and must still write.
 var qualifiedCall = regexp.MustCompile(`\.(\w+|"[^"]*")\(|OPERATOR\(`)
 
-// Conditions are the check constraints, in the order in which PostgreSQL tests them, and then the expressions of indexes, which may fail.
+// Conditions are the check constraints, in the order in which PostgreSQL tests them.
 func (t table) Conditions() []schema.Check {
 	var checks []schema.Check
 	for _, part := range t.Parts() {
@@ -231,24 +231,32 @@ func (t table) Conditions() []schema.Check {
 		}
 	}
 	slices.SortStableFunc(checks, func(a, b schema.Check) int { return cmp.Compare(a.Name, b.Name) })
-	return append(checks, t.computables(false)...)
+	return checks
 }
 
 // computables are the conditions of the indexes that use what is not built in, or of the others.
-func (t table) computables(qualified bool) (checks []schema.Check) {
+func (t table) computables(qualified bool) (conditions []string) {
 	for _, part := range t.Parts() {
 		for _, index := range part.Indexes {
 			if condition := index.Computable(); condition != "" && qualifiedCall.MatchString(condition) == qualified {
-				checks = append(checks, schema.Check{Name: index.Name, Expression: fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), condition)})
+				conditions = append(conditions, fmt.Sprintf("CASE WHEN %s THEN %s END", cmp.Or(part.Constraint, "true"), condition))
 			}
 		}
 	}
-	return checks
+	return conditions
+}
+
+// Computations are those of the second kind, on tine_new.
+func (t table) Computations() (computations []string) {
+	for _, condition := range t.computables(false) {
+		computations = append(computations, t.Expression(condition, "tine_new"))
+	}
+	return computations
 }
 
 // Trials are those of the first kind, on tine_new, less any that a branch is known not to run.
 func (t table) Trials() (trials []string) {
-	for _, check := range t.computables(true) {
+	for _, condition := range t.computables(true) {
 		func() {
 			defer func() {
 				if caught := recover(); caught != nil {
@@ -257,7 +265,7 @@ func (t table) Trials() (trials []string) {
 					}
 				}
 			}()
-			trials = append(trials, t.Expression(check.Expression, "tine_new"))
+			trials = append(trials, t.Expression(condition, "tine_new"))
 		}()
 	}
 	return trials

@@ -105,7 +105,7 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 		t.readsCustom = t.readsCustom || !clockOnly.MatchString(expression)
 		return t.evaluate(expression, began, settings)
 	}
-	change := must(b.rewriter.store.Alter(t.Context, request))
+	change := t.planChange(request)
 
 	steps := append([]step{}, t.settledSteps(statement)...)
 	for _, notice := range change.Notices {
@@ -119,6 +119,25 @@ func (t *Translation) alter(began *string, settings map[string]string) {
 	if counts {
 		t.result.Tag = "SELECT"
 	}
+}
+
+// planned is a change, and what it was planned for.
+type planned struct {
+	sql     string
+	catalog *schema.Catalog
+	change  *ddl.Change
+}
+
+// planChange keeps a statement's plan while it is run again for the texts that its steps execute.
+// They are translated for the generation that the plan enters, and another plan would enter another.
+func (t *Translation) planChange(request ddl.Request) *ddl.Change {
+	known := &t.branch.translations
+	if last := known.planned; !t.alters && known.misses > 0 && last.sql == request.SQL && last.catalog == request.Catalog {
+		return last.change
+	}
+	change := must(t.branch.rewriter.store.Alter(t.Context, request))
+	known.planned = planned{request.SQL, request.Catalog, change}
+	return change
 }
 
 // customSetting matches where a default may read one of the application's settings.

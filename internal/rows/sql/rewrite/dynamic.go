@@ -33,6 +33,7 @@ type translations struct {
 	misses   int
 
 	alterations *alterations // of the running statement, if it has been seen to make any
+	planned     planned      // if the running statement is itself a schema change
 }
 
 // dynamicSQL is what a statement has missed: the text of an EXECUTE, or else a piece of a block.
@@ -175,7 +176,7 @@ func (b *Branch) startStatement() {
 		known.retrying = false
 		return
 	}
-	known.misses = 0
+	known.misses, known.planned = 0, planned{}
 	if len(known.encoded) > keptTranslations || known.alterations != nil {
 		*known = translations{}
 		b.sign()

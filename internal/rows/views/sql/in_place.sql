@@ -25,6 +25,7 @@ BEGIN
     END IF;
 {{- if $update}}
     {{- template "check row" .}}
+    {{- template "compute indexes" .}}
 {{- end}}
     {{- template "check uniques" .}}
     {{- template "check foreign keys" .}}

@@ -86,6 +86,11 @@ BEGIN
     {{- end}}
     END IF;
 {{- end}}
+{{- if or .Computations .Trials}}
+    IF tine_op <> 'DELETE' THEN
+    {{- template "compute indexes" .}}
+    END IF;
+{{- end}}
 {{- if .AddsQuickly}}
     IF tine_op = 'INSERT' AND {{template "is added" .}} THEN
     {{- template "note pending" .}}
@@ -174,6 +179,21 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
             USING ERRCODE = 'check_violation', CONSTRAINT = {{literal .Name}}, {{template "failing row" $}};
         END IF;
 {{- end}}
+{{- range .Unverifiable}}
+        tine_done := CASE WHEN {{.}} THEN {{refusal "a foreign key to or from an extension's table"}} END;
+{{- end}}
+{{- range .Uniques}}{{with .Span}}
+        IF isempty(tine_new.{{quote .}}) THEN
+            RAISE 'empty WITHOUT OVERLAPS value found in column "%" in relation "%"', {{literal .}}, {{$.Holder "tine_new"}} USING ERRCODE = 'check_violation';
+        END IF;
+{{- end}}{{end}}
+{{- end}}
+
+{{/* A row that enters the table fails if the expression or condition of an index does. */}}
+{{define "compute indexes"}}
+{{- range .Computations}}
+        tine_done := {{.}};
+{{- end}}
 {{- range .Trials}}
         BEGIN
             tine_done := {{.}};
@@ -183,14 +203,6 @@ CREATE TRIGGER "4 events" AFTER INSERT OR UPDATE OR DELETE ON {{.Self}} EXECUTE 
             END IF;
         END;
 {{- end}}
-{{- range .Unverifiable}}
-        tine_done := CASE WHEN {{.}} THEN {{refusal "a foreign key to or from an extension's table"}} END;
-{{- end}}
-{{- range .Uniques}}{{with .Span}}
-        IF isempty(tine_new.{{quote .}}) THEN
-            RAISE 'empty WITHOUT OVERLAPS value found in column "%" in relation "%"', {{literal .}}, {{$.Holder "tine_new"}} USING ERRCODE = 'check_violation';
-        END IF;
-{{- end}}{{end}}
 {{- end}}
 
 {{define "changed by a trigger" -}}
