@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -51,6 +52,13 @@ func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
 	} else if odd != "" {
 		return branch.ErrUnsupported.Withf("the S3 server does not keep a key with %q as it is, and would write another object; give it another key", odd)
 	}
+	if strings.HasSuffix(item.Path, "/") && item.Size > 0 {
+		if kept, err := b.remember("slash", func() (bool, error) { return b.keeps(ctx, "a/") }); err != nil {
+			return err
+		} else if !kept {
+			return branch.ErrUnsupported.Withf("the S3 server takes a key that ends in a slash for a folder, and would drop its contents; give it another key")
+		}
+	}
 	if !item.Nested {
 		return nil
 	}
@@ -79,7 +87,7 @@ func (b *s3Bucket) remember(name string, probe func() (bool, error)) (bool, erro
 	return answer, err
 }
 
-// keeps puts objects under a prefix of their own, and reports whether they are then listed there by those names.
+// keeps puts objects under a prefix of their own, and reports whether they are then listed there by those names and sizes.
 func (b *s3Bucket) keeps(ctx context.Context, names ...string) (kept bool, err error) {
 	prefix := KeyPrefix + blob.ProbePrefix + rand.Text() + "/"
 	defer func() { err = cmp.Or(err, b.deleteUnder(ctx, prefix, func(string) bool { return true })) }()
@@ -96,7 +104,11 @@ func (b *s3Bucket) keeps(ctx context.Context, names ...string) (kept bool, err e
 		if err != nil {
 			return false, err
 		}
-		found = append(found, strings.TrimPrefix(*object.Key, prefix))
+		name := strings.TrimPrefix(*object.Key, prefix)
+		if aws.ToInt64(object.Size) != int64(len(name)) {
+			return false, nil
+		}
+		found = append(found, name)
 	}
 	return slices.Equal(found, names), nil
 }

@@ -87,6 +87,9 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 	} else if err != nil {
 		return blob.Item{}, denied(err)
 	}
+	if strings.HasSuffix(key, "/") && strings.HasSuffix(unquote(out.ETag), "-0") { // no object has no parts: it is SeaweedFS's folder for the keys below
+		return blob.Item{}, missing
+	}
 	meta := map[string]string{}
 	for name, values := range rawResponse(out).Header {
 		name = strings.ToLower(name)
