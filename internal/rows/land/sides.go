@@ -51,6 +51,16 @@ func (l *landing) OnMain() stretch {
 	return s
 }
 
+// Vouches is true of a stamp of main's whose origin the target will know. A copy also brings writes that the target
+// has inherited from main. It has no receipt for their origins, so those stay main's own.
+func (l *landing) Vouches(stamp string) string {
+	known := l.Known.Has(stamp+".tine_origin_branch", stamp+".tine_origin_from")
+	if !l.Copies || len(l.Theirs.Layers.Branches()) == 0 {
+		return known
+	}
+	return known + " AND NOT " + l.Theirs.Layers.Main().Sees(stamp+".tine_from")
+}
+
 // Unknown is the part of the target, a branch, that the source does not know.
 func (l *landing) Unknown() stretch {
 	return stretch{Rows: l.Theirs, Of: l.Theirs.Table, Floor: l.floor()}
