@@ -23,9 +23,9 @@ Made = TypeVar("Made", "AsyncBranch", "AsyncGroup")
 
 
 @functools.cache
-def _threads() -> ThreadPoolExecutor:
+def _threads(name: str = "tine") -> ThreadPoolExecutor:
     """Threads start only as calls overlap; asyncio's own pool would hold a group's commands to a few at a time."""
-    return ThreadPoolExecutor(max_workers=4096, thread_name_prefix="tine")
+    return ThreadPoolExecutor(max_workers=4096, thread_name_prefix=name)
 
 
 os.register_at_fork(after_in_child=_threads.cache_clear)  # a forked process has none of its parent's threads
@@ -290,8 +290,10 @@ class AsyncQueue:
         def checked(trial: Branch) -> bool:
             return asyncio.run_coroutine_threadsafe(run(trial), loop).result()
 
+        land = functools.partial(self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels)
         try:
-            return await _call(self._queue._land, winner._branch, checked, cancelled, since, combine, greatest, exclude, labels)
+            # A landing holds its thread while it waits for checks, so their calls must not need one of the same pool.
+            return await loop.run_in_executor(_threads("tine-queue"), land)
         finally:
             cancelled.set()
             for task in checking:
