@@ -86,7 +86,8 @@ func runIn(environ []string, dir, cwd string, args []string) error {
 			return exitStatus(126)
 		}
 	}
-	command := exec.Command(args[0], args[1:]...)
+	command := &exec.Cmd{Args: args}
+	command.Path, command.Err = lookPath(dir, args[0])
 	command.Dir, command.Env = dir, append(append(client.WithoutAdmin(os.Environ()), environ...), "PWD="+dir)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// The kernel's idea of the parent is the thread that forked.
