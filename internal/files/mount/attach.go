@@ -94,12 +94,15 @@ func attachAsUser(dir, options string) (int, error) {
 
 func fusermount(socket *os.File, args ...string) error {
 	cmd := exec.Command("fusermount3", args...)
+	if cmd.Err != nil { // under 'tine run', PATH is the one that is meant for the command
+		cmd = exec.Command("/bin/fusermount3", args...)
+	}
 	if socket != nil {
 		cmd.Env, cmd.ExtraFiles = append(os.Environ(), "_FUSE_COMMFD=3"), []*os.File{socket}
 	}
 	output, err := cmd.CombinedOutput()
 	switch {
-	case errors.Is(err, exec.ErrNotFound):
+	case errors.Is(err, os.ErrNotExist):
 		return errors.New("fusermount3 is not installed; install the fuse3 package")
 	case err != nil:
 		return fmt.Errorf("%s (%w)", strings.TrimSpace(string(output)), err)

@@ -3,6 +3,7 @@
 import builtins
 import contextlib
 import os
+import shutil
 import ssl
 import subprocess
 import tempfile
@@ -250,8 +251,11 @@ class Branch:
             if os.path.isabs(cwd):
                 raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
             flags.append(f"--cwd={os.fsdecode(cwd)}")
-        environment = {**(os.environ if env is None else env), **self._client._admin}
-        return options | {"args": [self._client._program, "run", *flags, self.name, "--", *command], "env": environment}
+        # `env` is meant for the command, so the caller's says where `tine` is and whom it trusts.
+        program = shutil.which(self._client._program) or self._client._program
+        trust = {"SSL_CERT_FILE": authority} if (authority := self.access._authority) else {}
+        environment = {**trust, **(os.environ if env is None else env), **self._client._admin}
+        return options | {"args": [program, "run", *flags, self.name, "--", *command], "env": environment}
 
     @contextlib.contextmanager
     def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> Iterator[Path]:
