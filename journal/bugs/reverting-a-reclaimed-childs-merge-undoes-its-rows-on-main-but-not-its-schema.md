@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/B-reverting-a-reclaimed-childs-merge-undoes-its-rows-on-main-but-not-its-schema`, and `TestBranchesInAWebHaveAnExactBase`.
 
 **Cost.** Such a branch's versions stay in storage until those that took it are discarded. A branch that 0.4.0 has already forgotten is not brought back.
+
+**Open case.** `test/bugs/merges/D-branches-conflict-once-0-4-0-has-reclaimed-a-third-whose-schema-both-took`: a later change to such a table is a conflict. The same history under this release lands.
