@@ -12,6 +12,6 @@ Main's later writes to them were conflicts in both directions.
 **Test.** `test/bugs/merges/B-a-refresh-that-copies-a-table-makes-merged-rows-the-forks-own`.
 
 **Cost.** A version has one origin. So if the branch that landed such a row changes it again, and merges straight into that fork, that is now a false conflict. So is the same from a branch that took the row from it.
-The fork's merge into that branch was one before, too. That is open, as `test/bugs/merges/D-a-forks-copy-of-a-table-conflicts-with-a-branch-that-had-landed-its-rows`.
+That is open, as `test/bugs/merges/D-a-forks-copy-of-a-table-conflicts-with-a-branch-that-had-landed-its-rows`.
 The fix stays, since the old bug gave a wrong diff, and stopped merges with main, which every fork makes. Ending both needs receipts for what a fork inherits, or a second origin, and neither was built.
 A copy that was made before the fix keeps its origins.
