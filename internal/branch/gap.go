@@ -139,6 +139,7 @@ func (g Gaps) InTable(serial uint32) Gaps {
 
 // Common describes the schema that both sides of a merge have. It is that of one instant, or else
 // what comes of merging two others. With neither, it is no longer known.
+// Its parts may be shared, so a walk must remember those that it has seen.
 type Common struct {
 	At                 *Instant
 	Base, Ours, Theirs *Common
@@ -176,12 +177,15 @@ func (m *Merge) Bases() []Instant {
 }
 
 // Instants returns those that it is made of.
-func (c *Common) Instants() []Instant {
-	switch {
-	case c == nil:
+func (c *Common) Instants() []Instant { return c.instants(map[*Common]bool{}) }
+
+func (c *Common) instants(seen map[*Common]bool) []Instant {
+	if c == nil || seen[c] {
 		return nil
-	case c.At != nil:
+	}
+	seen[c] = true
+	if c.At != nil {
 		return []Instant{*c.At}
 	}
-	return slices.Concat(c.Base.Instants(), c.Ours.Instants(), c.Theirs.Instants())
+	return slices.Concat(c.Base.instants(seen), c.Ours.instants(seen), c.Theirs.instants(seen))
 }

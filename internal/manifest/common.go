@@ -62,6 +62,13 @@ type commonFinder struct {
 	likely   int             // how many of those there are
 	leftOut  []branch.Piece  // by either side
 	steps    int
+	found    []foundCommon // in those steps
+}
+
+// foundCommon is what common has made of a memory.
+type foundCommon struct {
+	shared memory
+	common *branch.Common
 }
 
 // newFinder returns one for what a plan's source shares with a target that has received some knowledge.
@@ -139,8 +146,21 @@ func (f *commonFinder) tips(shared memory) (tips []tip) {
 	return tips
 }
 
+// same reports whether two memories have the same cuts. Each is part of what the target inherits or has received.
+func (f *commonFinder) same(a, b memory) bool {
+	differs := func(id branch.ID) bool {
+		x, y := a(id), b(id)
+		return x != y && (x == nil || y == nil || x.Rows.Marker != y.Rows.Marker || x.Index != y.Index)
+	}
+	return !slices.ContainsFunc(f.branches, differs) && !slices.ContainsFunc(f.lineages[1], func(cut *branch.Cut) bool { return differs(cut.Branch) })
+}
+
 // common merges the tips of a memory, each from what it shares with those before it.
+// Where merges have crossed, several tips share the same. That is described once.
 func (f *commonFinder) common(shared memory) *branch.Common {
+	if i := slices.IndexFunc(f.found, func(c foundCommon) bool { return f.same(c.shared, shared) }); i >= 0 {
+		return f.found[i].common
+	}
 	f.steps++
 	if f.steps > maxCommon {
 		return &branch.Common{}
@@ -155,6 +175,7 @@ func (f *commonFinder) common(shared memory) *branch.Common {
 		}
 		all, held = &branch.Common{Base: f.common(shared.and(held).and(t.holds)), Ours: next, Theirs: all}, held.or(t.holds)
 	}
+	f.found = append(f.found, foundCommon{shared, all})
 	return all
 }
 

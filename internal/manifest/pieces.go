@@ -58,7 +58,7 @@ func (f *commonFinder) findUnshared(unseen branch.Gaps, shared memory) (all []br
 		}
 		unshared := branch.Unshared{Pieces: pieces}
 		if shared.enters(gaps) {
-			f.steps = 0
+			f.steps, f.found = 0, nil
 			unshared.Before = f.common(shared.before(gaps))
 			unshared.Blurred = slices.ContainsFunc(unshared.Before.Instants(), func(at branch.Instant) bool { return f.receipts.memory(at.Cuts()).enters(gaps) })
 		}
@@ -75,7 +75,7 @@ func (f *commonFinder) findPartway(unseen branch.Gaps, shared memory) (*branch.C
 	if len(gaps) == 0 {
 		return nil, nil
 	}
-	f.steps = 0
+	f.steps, f.found = 0, nil
 	return f.common(shared.before(gaps)), gaps
 }
 

@@ -26,35 +26,54 @@ func (c common) is(other common) bool {
 	return c.Catalog != nil && other.Catalog != nil && c.Generation == other.Generation && (c.Generation != joinedGeneration || c.Catalog == other.Catalog)
 }
 
-func (ld *Lander) readCommon(ctx context.Context, described *branch.Common) (c common, err error) {
+func (ld *Lander) readCommon(ctx context.Context, described *branch.Common) (common, error) {
+	return (&commonReader{ld, map[*branch.Common]common{}}).read(ctx, described)
+}
+
+// commonReader reads each part of a branch.Common once.
+type commonReader struct {
+	*Lander
+	known map[*branch.Common]common
+}
+
+func (r *commonReader) read(ctx context.Context, described *branch.Common) (c common, err error) {
+	c, known := r.known[described]
+	if !known {
+		c, err = r.readPart(ctx, described)
+		r.known[described] = c
+	}
+	return c, err
+}
+
+func (r *commonReader) readPart(ctx context.Context, described *branch.Common) (c common, err error) {
 	if described.At != nil {
 		c.at = lineage.At(*described.At)
-		c.Catalog, err = ld.CatalogAt(ctx, c.at)
+		c.Catalog, err = r.CatalogAt(ctx, c.at)
 		return c, err
 	} else if described.Only != nil {
-		return ld.readGraft(ctx, described)
+		return r.readGraft(ctx, described)
 	} else if lost := described.Lost; lost != nil { // the history of a branch's own schemas outlasts its cuts
 		branches, snapshots := lineage.Layers{{Branch: lost.Branch, Cut: lost}}.Arrays()
-		c.inexact, err = ask.One[bool](ctx, ld.Pool, `SELECT tine.inherited_generation($1, $2::text[]::pg_snapshot[]) IS NOT NULL`, branches, snapshots)
+		c.inexact, err = ask.One[bool](ctx, r.Pool, `SELECT tine.inherited_generation($1, $2::text[]::pg_snapshot[]) IS NOT NULL`, branches, snapshots)
 		return c, err
 	} else if described.Base == nil {
 		return common{inexact: true}, nil
 	}
 	var sides [3]common
 	for i, side := range []*branch.Common{described.Base, described.Ours, described.Theirs} {
-		if sides[i], err = ld.readCommon(ctx, side); err != nil {
+		if sides[i], err = r.read(ctx, side); err != nil {
 			return c, err
 		}
 	}
 	return joinCommon(sides[0], sides[1], sides[2]), nil
 }
 
-func (ld *Lander) readGraft(ctx context.Context, described *branch.Common) (common, error) {
-	c, err := ld.readCommon(ctx, described.Theirs)
+func (r *commonReader) readGraft(ctx context.Context, described *branch.Common) (common, error) {
+	c, err := r.read(ctx, described.Theirs)
 	if err != nil {
 		return c, err
 	}
-	donor, err := ld.readCommon(ctx, described.Ours)
+	donor, err := r.read(ctx, described.Ours)
 	if err != nil {
 		return c, err
 	}
@@ -86,6 +105,7 @@ func joinCommon(base, ours, theirs common) common {
 		c.Generation, inexact = joinedGeneration, inexact || base.inexact || len(m.Conflicts) > 0
 		contested = append(contested, m.Contested...)
 	}
-	c.inexact, c.contested = inexact, contested
+	slices.Sort(contested)
+	c.inexact, c.contested = inexact, slices.Compact(contested)
 	return c
 }
