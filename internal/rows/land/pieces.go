@@ -54,15 +54,13 @@ func (st *staging) restoreUndone(ctx context.Context) error {
 	if len(pieces) == 0 {
 		return nil
 	}
-	branches, snapshots := lineage.Of(st.plan.Source, st.plan.Layers[0]).Branches().Arrays()
-	generations, err := ask.All[string](ctx, st.Pool, `SELECT generation FROM unnest($1::int8[], $2::text[]::pg_snapshot[]) l (branch, snapshot)
-		JOIN tine.schemas USING (branch) WHERE pg_visible_in_snapshot(from_xid, snapshot)`, branches, snapshots)
+	history, err := st.sourcesPast(ctx)
 	if err != nil {
 		return err
 	}
 	var undone []branch.Piece
-	for _, generation := range generations {
-		past, err := st.CatalogOf(ctx, generation)
+	for _, read := range history {
+		past, err := read()
 		if err != nil {
 			return err
 		}
@@ -78,6 +76,23 @@ func (st *staging) restoreUndone(ctx context.Context) error {
 		st.agreed.Generation = joinedGeneration
 	}
 	return nil
+}
+
+// sourcesPast returns a way to read each schema that the source's branches have had, and each that it has received as part of the base.
+// Main keeps no list of its own, so only the second kind shows what main has had.
+func (st *staging) sourcesPast(ctx context.Context) (history []func() (*schema.Catalog, error), err error) {
+	branches, snapshots := lineage.Of(st.plan.Source, st.plan.Layers[0]).Branches().Arrays()
+	generations, err := ask.All[string](ctx, st.Pool, `SELECT generation FROM unnest($1::int8[], $2::text[]::pg_snapshot[]) l (branch, snapshot)
+		JOIN tine.schemas USING (branch) WHERE pg_visible_in_snapshot(from_xid, snapshot)`, branches, snapshots)
+	for _, generation := range generations {
+		history = append(history, func() (*schema.Catalog, error) { return st.CatalogOf(ctx, generation) })
+	}
+	for _, at := range st.plan.Common.Instants() {
+		if st.plan.Known.Covers(at.Cut) {
+			history = append(history, func() (*schema.Catalog, error) { return st.CatalogAt(ctx, lineage.At(at)) })
+		}
+	}
+	return history, err
 }
 
 // mayHideUndoing reports whether a gap may hold both a change to a piece and its undoing, of which its Pieces say nothing.
