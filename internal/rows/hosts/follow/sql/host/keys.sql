@@ -12,7 +12,7 @@ LANGUAGE sql STABLE RETURN format('tine_main."%s %s by %s"', part, sequence, inc
 CREATE OR REPLACE FUNCTION tine.flag(sequence oid, local regclass) RETURNS text
 LANGUAGE sql STABLE RETURN format('%I."tine surrendered %s"', (parse_ident(local::text))[1], sequence);
 
--- Up to 0.4.0 one flag stood for a whole annex.
+-- Up to 0.4.0 one flag stood for a whole annex. Of its sequences, only those that the host has borrowed are on main's server.
 DO $$
 DECLARE
     old text;
@@ -20,7 +20,7 @@ DECLARE
 BEGIN
     FOR flag IN SELECT tine.flag(sequence, local) FROM tine.sequences JOIN pg_class own ON own.oid = local
         JOIN pg_class f ON f.relname = 'tine surrendered' AND f.relnamespace = own.relnamespace
-        WHERE owner IS NULL OR sequence IN (SELECT sequence FROM tine.borrowed) LOOP
+        WHERE sequence IN (SELECT sequence FROM tine.borrowed) LOOP
         EXECUTE 'CREATE SEQUENCE IF NOT EXISTS ' || flag;
     END LOOP;
     FOR old IN SELECT format('%I."tine surrendered"', name) FROM tine.annexes WHERE to_regclass(format('%I."tine surrendered"', name)) IS NOT NULL LOOP
