@@ -11,3 +11,5 @@
 **Test.** In `test/bugs/operating`: `D-a-deleted-folder-marker-still-stops-detach`, and `D-a-folder-marker-over-real-keys-stops-detach`, marked as open.
 
 **Cost.** None.
+
+**Tried afterwards.** Deleting seven real markers, with and without keys below, held. The open bug also shows when main deletes a real marker over keys and puts it again. `tine rescan`, which the refusal suggests, does not clear it, and did not before the fix.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/C-the-async-queue-deadlocks-past-4096-winners`. It cuts the pools to four threads, since 4,096 snapshots take over 20 s on a busy machine.
 
 **Cost.** Up to 4,096 more threads. As before, a winner beyond that number has its snapshot taken only when a thread comes free.
+
+**Tried afterwards.** Of twelve winners at once, with checks that run commands, one failed its check and one was cancelled. Main got exactly the other ten. The case passed, and 4,096 real winners were not tried.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/C-cancelled-async-run-leaves-its-command-running`.
 
 **Cost.** `input`, `capture_output`, `timeout` and `check` are handled in the client. As at a timeout, the processes that the command has started live on.
+
+**Tried afterwards.** A tester cancelled 60 runs at random moments, half of them on local mounts. The next run in the branch always worked, and no mount or directory was left. In 46 calls with input, timeouts, `check` and bad options, the async client did as the blocking one.

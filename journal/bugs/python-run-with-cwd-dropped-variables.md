@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-python-run-with-cwd-drops-variables`.
 
 **Cost.** `cwd` needs a `tine` as new as the client. An older one refuses the flag.
+
+**Tried afterwards.** Sixteen values of `cwd` held, with links, `link/..`, a loop, a file, a comma and bytes. A script with no `#!` line, which the shell used to run, now gives 126, as `subprocess.run` refuses it too.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/D-python-run-with-an-environment-of-its-own-cannot-find-tine` and `-distrusts-the-cluster`; `TestFusermountIsFoundWhateverThePath`.
 
 **Cost.** None.
+
+**Tried afterwards.** An empty `env`, an empty `PATH`, names as bytes and the case with TLS held. For a user other than root, `fusermount3` was found with no `PATH`, but the mount itself was not tried: `/dev/fuse` was closed to that user.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/B-run-looks-for-its-command-outside-the-tree`.
 
 **Cost.** With such an entry, even a stray colon, the tree's program can now come before the machine's. It already did for all that the command ran in turn.
+
+**Tried afterwards.** Relative and empty entries held, also from a `cwd` that is a link. A directory, or a file that cannot be run, with the name of the command was passed over.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/files/D-unmount-leaves-a-mount-whose-process-dies-while-it-waits`.
 
 **Cost.** None.
+
+**Tried afterwards.** A tester unmounted 24 default and local mounts, and killed most of their processes, paused or not, before or during the command. No mount stayed, and no synced write was lost.

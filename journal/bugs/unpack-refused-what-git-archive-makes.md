@@ -11,3 +11,5 @@
 **Test.** `test/bugs/assorted/D-unpack-refuses-what-git-archive-makes`.
 
 **Cost.** None.
+
+**Tried afterwards.** A global header of 70 kB, one between members, one at the end and one alone held. An archive that was cut in or just after the header was refused, and added nothing.
