@@ -62,8 +62,16 @@ func (st *staging) fitColumns(ctx context.Context, table, ours, theirs *schema.T
 	if hides, err := st.copyHidesMain(ctx, l.Source, st.plan.Known, st.plan.Received); err != nil || hides {
 		return nil, err
 	}
-	if len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, schema.Counterpart(st.agreed.Tables, ours)) {
-		return nil, nil
+	if agreed := schema.Counterpart(st.agreed.Tables, ours); len(ours.Key) == 0 && l.OnMain().HasMain() && begunAnew(ours, agreed) {
+		if agreed == nil || !agreed.Private || agreed.ID != theirs.ID || l.declined != nil {
+			return nil, nil
+		}
+		known, err := st.mainAsKnown(ctx, st.plan.Received) // agreed is the target's copy, which may be of this very ledger
+		if err != nil {
+			return nil, err
+		} else if had := schema.Counterpart(known.Tables, ours); had == nil || had.ID != ours.ID {
+			return nil, nil
+		}
 	}
 	fitted := table
 	for i, c := range lineage.Columns(table) {

@@ -19,6 +19,7 @@ import (
 type landing struct {
 	Ours, Base, Theirs    lineage.Table // Ours has only the plan's layers; Base may have no Table
 	Source                lineage.Table // Ours with all its layers
+	Replaced              lineage.Table // see findReplaced; it may have no Table
 	Left                  lineage.Layer // the target, as far as the source knows it; without a cut if it does not
 	Known, Received       lineage.Layers
 	MainHad, MainHas      lineage.Layers // as in branch.Merge

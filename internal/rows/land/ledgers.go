@@ -92,6 +92,23 @@ func (st *staging) fillsAlike(ctx context.Context, c *schema.Column) (bool, erro
 	return st.inertDefault(ctx, st.theirs, c)
 }
 
+// findReplaced gives a landing the rows that main removed when the target's rewritten ledger landed there whole, if the merge brings that.
+// The target's table began empty, so those removals must not come back to it.
+func (st *staging) findReplaced(ctx context.Context, l *landing) error {
+	main := l.OnMain()
+	if len(l.Ours.Key) > 0 || l.whole || l.Undo != nil || !main.HasMain() || !l.Theirs.Private || l.Theirs.Family == l.Ours.Family {
+		return nil
+	}
+	known, err := st.mainAsKnown(ctx, st.plan.Received)
+	if err != nil {
+		return err
+	}
+	if had := schema.Counterpart(known.Tables, l.Ours.Table); had != nil && had.ID == l.Ours.ID && !ddl.Related(had, l.Theirs.Table) {
+		l.Replaced = lineage.Table{Table: l.Ours.Table, Layers: lineage.Layers{main.Floor}}
+	}
+	return nil
+}
+
 // Relays reports whether the source is a branch that brings main's writes to a ledger.
 func (l *landing) Relays() bool {
 	return len(l.MainHas) > 0 && len(l.Ours.Key) == 0 && len(l.Source.Layers.Branches()) > 0

@@ -342,6 +342,9 @@ func (st *staging) pair(ctx context.Context) error {
 			if err := st.findBuried(ctx, l); err != nil {
 				return err
 			}
+			if err := st.findReplaced(ctx, l); err != nil {
+				return err
+			}
 			st.landings = append(st.landings, l)
 			continue
 		case whole, schema.Counterpart(st.agreed.Tables, ours) == nil:

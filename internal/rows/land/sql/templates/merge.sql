@@ -11,11 +11,24 @@ SELECT * FROM (
            {{- range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}}
     {{template "unreceived versions" .}}
     {{- if .Buried}} UNION ALL {{template "hiding versions" .}}{{end}}
-    {{- if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
+    {{- if .Replaced.Table}} UNION ALL {{template "news of a refilled ledger" .}}
+    {{- else if .OnMain.HasMain}} UNION ALL {{template "news of main" .}}{{end}}
     {{- if .Cancels}} UNION ALL {{template "cancellations" .}}{{end}}
     {{- if .Relays}} UNION ALL {{template "uncancelled" .}}{{end}}
 {{- end}}
 ) o {{if .Declined}}WHERE false{{else if .Skipped}}WHERE {{.KeyOf "o"}} <> ALL ({{texts .Skipped}}){{end}}
+{{end}}
+
+{{/* As "news of main", without the first removal of each row that is Replaced. */}}
+{{define "news of a refilled ledger"}}
+SELECT 1, r.tine_to, NOT r.tine_absent {{template "found values" .}} FROM (
+    SELECT *, sum(tine_weight) OVER same AS tine_replaced, count(*) FILTER (WHERE NOT tine_absent) OVER (same ORDER BY tine_order) AS tine_removal
+    FROM (
+        SELECT tine_to, tine_absent, tine_order, 0 AS tine_weight {{template "main values" .Ours}} FROM {{.Ours.History}} m
+        WHERE {{.OnMain.Floor.Misses "m.tine_to"}} AND {{.Ours.Layers.Main.Sees "m.tine_to"}}
+        UNION ALL SELECT NULL, NULL, NULL, * FROM ({{template "rows" .Replaced}}) replaced
+    ) o WINDOW same AS (PARTITION BY {{digest (columns .Ours.Table) "o"}})
+) r WHERE tine_to IS NOT NULL AND (tine_absent OR tine_removal > tine_replaced)
 {{end}}
 
 {{/* Those that branches wrote, but for a ledger's entries that arrive as main's. */}}
