@@ -12,4 +12,4 @@
 
 **Cost.** One more empty sequence on the host for each that moves, and a new annex after each move.
 
-**Tried afterwards.** A tester reached the other name on main's server, which `test/bugs/core/D-a-childs-sequence-cannot-move-to-mains-server-if-its-parent-has-one-of-that-name` now covers. Draws, `currval`, `setval`, an export and merges held from three servers. So did an upgrade from the old flags, but for one state. If a branch on the same host had taken only the earlier of two sequences, the later one hung before the fix, and still hangs after the upgrade, until its branch is merged into main or forked to another host. That state no longer arises.
+**Tried afterwards.** A tester reached the other name on main's server, which `test/bugs/core/D-a-childs-sequence-cannot-move-to-mains-server-if-its-parent-has-one-of-that-name` now covers. Draws, `currval`, `setval`, an export and merges held from three servers. So did an upgrade from the old flags, but for one state. If a branch on the same host had taken only the earlier of two sequences, the later one hung before the fix, and [still hung after the upgrade](a-sequence-that-hung-under-0-4-0-still-hung-after-the-upgrade.md).

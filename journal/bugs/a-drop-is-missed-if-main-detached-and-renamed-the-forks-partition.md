@@ -14,6 +14,6 @@
 
 **Not covered.** Main has also renamed or dropped half of the columns, or attached it again with other bounds. Main then keeps the table with no conflict, as before.
 
-**Tried afterwards.** On a row host, the drop of a partition that main had renamed was a conflict. A plain drop beside a new table of the same columns landed, and both sides' drop of one of main's partitions gave no conflict.
+**Tried afterwards.** On a row host, the drop of a partition that main had renamed was a conflict. A plain drop beside a new table of the same columns landed, and both sides' drop of one of main's partitions gave no conflict. A second tester ran some twenty-five orders of landing, renaming, detaching, refreshing and reverting. [Three things broke](theirs-kept-a-partition-but-deleted-its-rows.md): a needless conflict in a merge into a branch, theirs deleting a kept partition's rows, and a missed drop of main's own renamed partition.
 
 **Open case.** `test/bugs/merges/B-a-drop-is-missed-if-main-renamed-the-forks-partition-and-changed-its-shape`.

@@ -10,6 +10,6 @@
 
 **Test.** `test/bugs/operating/A-detach-loses-the-contents-of-a-key-that-ends-in-a-slash`.
 
-**Cost.** One probe for each node that writes such an object. Empty folder markers need none.
+**Cost.** One probe for each node that writes such an object. Bare folder markers need none.
 
 **Tried afterwards.** On SeaweedFS, contents under a new key or over a marker stopped the detach, which went on once they were deleted or emptied. An export to such a bucket now fails too, without naming the key. One thing broke, as it did before the fix: the metadata and tags of an empty marker are dropped, and the detach succeeds.

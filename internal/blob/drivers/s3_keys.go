@@ -52,11 +52,11 @@ func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
 	} else if odd != "" {
 		return branch.ErrUnsupported.Withf("the S3 server does not keep a key with %q as it is, and would write another object; give it another key", odd)
 	}
-	if strings.HasSuffix(item.Path, "/") && item.Size > 0 {
+	if strings.HasSuffix(item.Path, "/") && !isBareMarker(item) {
 		if kept, err := b.remember("slash", func() (bool, error) { return b.keeps(ctx, "a/") }); err != nil {
 			return err
 		} else if !kept {
-			return branch.ErrUnsupported.Withf("the S3 server takes a key that ends in a slash for a folder, and would drop its contents; give it another key")
+			return branch.ErrUnsupported.Withf("the S3 server takes a key that ends in a slash for a folder, and would drop its contents, metadata and tags; put it again without those, or give it another key")
 		}
 	}
 	if !item.Nested {
@@ -67,6 +67,16 @@ func (b *s3Bucket) requireKept(ctx context.Context, item blob.Item) error {
 		return branch.ErrUnsupported.Withf("the S3 server cannot hold both an object and another below it, and would drop one; give it another key")
 	}
 	return err
+}
+
+// isBareMarker reports whether an object has nothing but a content type, which is all that a server's folder keeps.
+func isBareMarker(item blob.Item) bool {
+	for name := range item.Meta {
+		if name != "content-type" && (name == blob.TagsMeta || blob.ObjectHeader(name)) {
+			return false
+		}
+	}
+	return item.Size == 0
 }
 
 // remember runs a probe until it has once given an answer.
