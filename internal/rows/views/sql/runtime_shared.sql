@@ -33,7 +33,8 @@ BEGIN
         WHERE to_xid >= pg_snapshot_xmin(cut) AND to_xid < '9223372036854775807' AND was.kind = $1 AND tine.current_in(cut, from_xid, to_xid)
           AND description ->> 'schema' = $2 AND description ->> 'name' = $3 AND NOT EXISTS (
             SELECT FROM tine.objects now WHERE (now.to_xid, now.kind, now.object) = ('9223372036854775807', $1, was.object)
-              AND coalesce(nullif(now.description -> 'domain', 'null') - 'default', now.description -> 'definition')
+              AND coalesce(CASE WHEN was.description ? 'domain' -- 0.1.0 gave only the definition
+                  THEN nullif(now.description -> 'domain', 'null') - 'default' END, now.description -> 'definition')
                 = coalesce(nullif(was.description -> 'domain', 'null') - 'default', was.description -> 'definition'))) THEN
         RAISE 'main has changed % %.% since this branch was forked, and this use of it cannot be as it was', kind, schema, name
         USING ERRCODE = 'feature_not_supported', HINT = 'Fork main again.';
