@@ -13,3 +13,5 @@
 **Cost.** A session holds the plan until its next statement.
 
 **Wrong guess.** That the step was not repeated once its text had been translated. Passing over the miss would have accepted an index that fails on a row.
+
+**Tried afterwards.** A tester called functions with `EXECUTE` from new tables, materialized views, conversions, defaults, generated columns, checks and indexes. The texts ran as the branch's role and saw only its rows, and main's row stayed as it was. Tine's own tables, `pg_authid`, files and a change of role were refused. Savepoints, a changed search path and a statement repeated in one query gave main's results.

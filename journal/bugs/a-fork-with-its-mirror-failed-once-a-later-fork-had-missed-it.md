@@ -11,3 +11,5 @@
 **Test.** `test/bugs/core/D-a-fork-with-its-mirror-fails-once-a-later-fork-has-missed-it`.
 
 **Cost.** While a home is down, one statement for each caller that waited, in place of one for all.
+
+**Tried afterwards.** A tester killed the host of a parent with five forks at different cuts, and asked all five at once through each of three nodes. The one that had been opened answered rightly each time, the three later ones were refused, and all were right once the host was back. An earlier fork that had never been opened was refused too, as before the fix, when it failed on reading its sequences from the parent's host.

@@ -15,3 +15,5 @@ Main's later writes to them were conflicts in both directions.
 That is open, as `test/bugs/merges/D-a-forks-copy-of-a-table-conflicts-with-a-branch-that-had-landed-its-rows`.
 The fix stays, since the old bug gave a wrong diff, and stopped merges with main, which every fork makes. Ending both needs receipts for what a fork inherits, or a second origin, and neither was built.
 A copy that was made before the fix keeps its origins.
+
+**Tried afterwards.** A tester ran 42 random histories of writes, forks, widenings and merges in every direction against a model, and 18 by hand with `--combine`, `--exclude` and reverts. No row was lost, overwritten or brought back, and no merge with main had a false conflict at a row. The false conflicts between branches showed as described, and `--combine` settles only some of them.

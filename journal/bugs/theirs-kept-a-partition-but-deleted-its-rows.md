@@ -14,3 +14,5 @@ Also, a refresh conflicted over a partition that both sides had dropped, if the 
 **Cost.** Theirs also leaves out what the source wrote to the other partitions. To land that, drop the partition in the target instead. Leaving out only the deletions was given up on reading: a receipt could not record it.
 
 **Not covered.** By reading: a fork's own partition that landed, was renamed on main, and came to a second branch, into which the fork then merges its drop. That branch keeps it, empty.
+
+**Tried afterwards.** A tester ran some 25 histories, with and without a key, through refreshes, siblings, children, a foreign key and reverts. Theirs kept the rows, and later writes over what was left out were conflicts. Two things broke. If the fork takes main before it lands, a renamed partition comes back to it empty, and its merge then empties main's without a conflict, as before the fix. And if main has dropped the partition too and given its name to one with other bounds, theirs now leaves out the fork's rows needlessly.
