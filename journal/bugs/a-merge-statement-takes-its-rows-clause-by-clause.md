@@ -13,7 +13,7 @@ or a unique index in which one action may free a value that another takes. A tri
 **What failed.** The upsert's [fix](an-upsert-of-several-rows-inserts-before-it-updates.md) was tried on these tables and made them quadratic. It cannot serve `MERGE`, since only one write can draw the rows. That needs a writer which takes the old row and the new as values.
 
 **Still open.** An `ORDER BY` with `LIMIT`, `OFFSET` or `DISTINCT ON` is not refused. It is there to choose the rows, and ordinary batch jobs write that: `sql/B-a-merge-statement-from-a-limited-source-takes-its-rows-clause-by-clause`.
-By reading, nor is an order that comes from a view or a deeper subquery, a `MERGE` into a view, or one whose order shows only in the numbers that several clauses draw from a sequence.
+By reading, nor is an order that comes from a temporary view, a view below the source or a deeper subquery, a `MERGE` into a view, or one whose order shows only in the numbers that several clauses draw from a sequence.
 
 **What failed for a limited source.** Two changes were built and run beside main, and neither was kept.
 - Refusing every `ORDER BY` ends the wrong answers that were tried. It also refuses an ordinary batch, `USING (… ORDER BY 1 LIMIT 100)`, that updates or inserts users with a unique `email`, and which a fork runs without error today.
@@ -27,4 +27,7 @@ By reading, nor is an order that comes from a view or a deeper subquery, a `MERG
 
 **Tried afterwards.** Ordered upserts by `MERGE` into a table with a second unique key, a view and a temporary table still ran. One whose trigger only stamps `clock_timestamp()` is now refused. The changed case fails on the earlier build.
 
-**Open case.** `test/bugs/sql/B-a-merge-statement-from-an-ordered-view-takes-its-rows-clause-by-clause`.
+**An ordered view.** A source that is a view with `ORDER BY` gave the same wrong order, and is refused by the same rule: `test/bugs/sql/B-a-merge-statement-from-an-ordered-view-takes-its-rows-clause-by-clause`.
+`USING (TABLE the_view)` still runs, clause by clause, for a statement that does not need the order.
+
+**Open case.** `test/bugs/sql/D-a-merge-statement-from-an-ordered-view-is-refused`.

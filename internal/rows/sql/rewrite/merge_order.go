@@ -54,13 +54,18 @@ func (m *merging) refuseOrder() {
 			slices.ContainsFunc(part.Indexes, func(index schema.Index) bool { return m.passesValue(table, index, actions) })
 	}) {
 		panic(sqlstate.Hinted(unsupported("MERGE with several actions and an ordered source, where a trigger or a unique index can tell the order,"),
-			"Leave out ORDER BY if the order does not matter, or use one statement for each step."))
+			"If the order does not matter, leave out ORDER BY, or read an ordered view in a subquery. Otherwise use one statement for each step."))
 	}
 }
 
 // asksForOrder reports whether the source has an ORDER BY that does not serve to choose its rows.
 func (m *merging) asksForOrder() bool {
 	query := m.SourceRelation.GetRangeSubselect().GetSubquery().GetSelectStmt()
+	if r := m.SourceRelation.GetRangeVar(); r != nil {
+		if view := m.Resolve(r).View; view != nil && view.Kind == "v" {
+			query = definition(view).GetSelectStmt()
+		}
+	}
 	for _, cte := range m.CTEs {
 		if r := m.SourceRelation.GetRangeVar(); r != nil && r.Schemaname == "" && r.Relname == cte.Ctename {
 			query = cte.Ctequery.GetSelectStmt()
