@@ -8,7 +8,10 @@
 
 **Fix.** A refusal. The session notes the path and the hiding tables with which a temporary view was made. A statement that reads the view fails with `0A000` if a word of its functions now names something else. Making the view again mends it.
 
-**Not covered.** A read from a function.
+**A read from a function.** It gave the same wrong count. Such a view is now refused too if a function that the statement may come to call has its name as a word, or that of a view over it:
+`test/bugs/sql/B-a-temporary-view-that-a-function-reads-passes-over-a-later-temporary-table`.
+
+**Not covered.** By reading: a read from a `DO` block or a trigger, by a name that is put together at run time, or under a function's own search path.
 
 **Cost.** Such a read is refused, where main runs it.
 
@@ -16,4 +19,4 @@
 
 **Tried afterwards.** Ordinary use of temporary views, triggers and indexes matched main. [A view over the view](a-temporary-view-over-another-passes-over-a-later-temporary-table.md) was missed, and a `WITH` query that has the name of such a view is refused needlessly.
 
-**Open cases.** `test/bugs/sql/B-a-temporary-view-that-a-function-reads-passes-over-a-later-temporary-table` and `test/bugs/sql/D-a-with-query-named-like-an-outdated-temporary-view-is-refused`.
+**Open cases.** `test/bugs/sql/D-a-function-cannot-read-a-temporary-view-once-a-temporary-table-hides-its-functions-table` and `test/bugs/sql/D-a-with-query-named-like-an-outdated-temporary-view-is-refused`.

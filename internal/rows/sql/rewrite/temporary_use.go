@@ -45,6 +45,9 @@ func (b *Branch) checkTempLookups(ctx context.Context, sql string, statement *St
 		}
 		fires := func(text string) bool { return user.trigger != "" && writesTo(anyWrite, text, user.relation) }
 		wrong := differs(t.space.path) && (fires(sql) || user.trigger == "" && readsTempView(parse(sql), user.relation, scope))
+		if user.trigger == "" && statement.RunsCode && !wrong && differs(t.space.path) {
+			wrong = b.callReadsTempView(sql, user.relation, scope)
+		}
 		if user.trigger != "" && statement.RunsCode {
 			for _, f := range b.calledBy(sql) {
 				if path := t.ownPath(f); path != nil && differs(path) {
@@ -73,8 +76,23 @@ func readsTempView(statement *pg.Node, view string, scope Scope) bool {
 	names := func(name string) bool {
 		return contains(statement, func(n *pg.Node) bool { return n.GetRangeVar().GetRelname() == name })
 	}
-	return statement.GetViewStmt() == nil && (names(view) ||
-		slices.ContainsFunc(scope.Temp, names) && slices.ContainsFunc(scope.Ask(viewsOverSQL, view), func(row []string) bool { return names(row[0]) }))
+	return statement.GetViewStmt() == nil && reachesTempView(names, view, scope)
+}
+
+// callReadsTempView reports likewise of the functions that a statement may come to call.
+func (b *Branch) callReadsTempView(sql, view string, scope Scope) bool {
+	var texts []string
+	for _, f := range b.calledBy(sql) {
+		texts = append(texts, namingText(f))
+	}
+	names := func(name string) bool { return namesRelation(strings.Join(texts, "\n"), name) }
+	return texts != nil && parse(sql).GetViewStmt() == nil && reachesTempView(names, view, scope)
+}
+
+// reachesTempView reports whether a temporary view is named, or one that reads it.
+func reachesTempView(names func(string) bool, view string, scope Scope) bool {
+	return names(view) ||
+		slices.ContainsFunc(scope.Temp, names) && slices.ContainsFunc(scope.Ask(viewsOverSQL, view), func(row []string) bool { return names(row[0]) })
 }
 
 // ownPath returns the search path that a function sets, or nil.
