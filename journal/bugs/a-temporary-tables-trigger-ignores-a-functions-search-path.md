@@ -8,10 +8,13 @@
 
 **Fix.** A refusal. The session notes the path and the functions with which a temporary trigger was made. A statement fails with `0A000` if it writes the table, itself or by a function that it names, under a path by which a word of those functions names something else.
 
-**Not covered.** It goes by the texts, so it misses a write by `EXECUTE` or from another trigger, and a trigger that a function made.
+**By `EXECUTE` or another trigger.** These wrote the wrong log too. Under a function's path that changes what the trigger names, the check now follows the triggers of the tables that are written, and takes any `EXECUTE` for a write of the temporary table, even one that only reads:
+`test/bugs/sql/B-a-temporary-tables-trigger-misses-the-search-path-of-an-execute-or-another-trigger`.
+
+**Not covered.** It goes by the texts. By reading, it misses a write through a view or a cascade, a path that a trigger's function sets, a function's write after the session has changed its own path, and a trigger that a function made.
 
 **Cost.** Such a write is refused, where main runs it.
 
 **Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.
 
-**Open case.** `test/bugs/sql/B-a-temporary-tables-trigger-misses-the-search-path-of-an-execute-or-another-trigger`.
+**Open case.** `test/bugs/sql/D-a-temporary-tables-trigger-is-refused-under-the-search-path-of-an-execute-or-another-trigger`.

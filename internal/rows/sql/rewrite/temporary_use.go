@@ -51,7 +51,7 @@ func (b *Branch) checkTempLookups(ctx context.Context, sql string, statement *St
 		if user.trigger != "" && statement.RunsCode {
 			for _, f := range b.calledBy(sql) {
 				if path := t.ownPath(f); path != nil && differs(path) {
-					wrong = wrong || slices.ContainsFunc(reachedIn(b.catalog, []string{f.Name.Name}), func(g *schema.Function) bool { return fires(g.Definition) })
+					wrong = wrong || slices.ContainsFunc(b.setOffBy(f), func(g *schema.Function) bool { return fires(g.Definition) || buildsQuery.MatchString(namingText(g)) })
 				}
 			}
 		}
@@ -131,6 +131,39 @@ var (
 
 func writesTo(write *regexp.Regexp, text, relation string) bool {
 	return slices.ContainsFunc(write.FindAllStringSubmatch(text, -1), func(match []string) bool { return slices.Contains(identifiers(match[1]), relation) })
+}
+
+// writtenTable matches the table of a write, in any schema.
+var writtenTable = regexp.MustCompile(`(?i)\b(?:INTO|UPDATE|DELETE\s+FROM|TRUNCATE(?:\s+TABLE)?)\s+(?:ONLY\s+)?(?:(?:"[^"]+"|[\pL\d_$]+)\.)?("(?:[^"]|"")+"|[\pL_][\pL\d_$]*)`)
+
+// setOffBy returns a function and those that it may come to run, by calls and by the triggers of the tables that they write.
+func (b *Branch) setOffBy(f *schema.Function) []*schema.Function {
+	names := []string{f.Name.Name}
+	for {
+		reached, known := reachedIn(b.catalog, names), len(names)
+		var written []string
+		for _, g := range reached {
+			for _, match := range writtenTable.FindAllStringSubmatch(g.Definition, -1) {
+				written = append(written, identifiers(match[1])...)
+			}
+		}
+		for _, table := range b.catalog.Tables {
+			parts := table.Parts()
+			if !slices.ContainsFunc(parts, func(part schema.Partition) bool { return slices.Contains(written, part.Name.Name) }) {
+				continue
+			}
+			for _, part := range parts {
+				for _, g := range part.Triggers {
+					if !slices.Contains(names, g.Function.Name) {
+						names = append(names, g.Function.Name)
+					}
+				}
+			}
+		}
+		if len(names) == known {
+			return reached
+		}
+	}
 }
 
 // preparedSQL lists each temporary table with the functions that its indexes and its partition key have checks of.
