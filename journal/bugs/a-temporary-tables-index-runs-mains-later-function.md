@@ -8,10 +8,13 @@
 
 **Fix.** A session that has made such an index or key repeats its checks before each statement that writes the table, itself or by a function that it names. A check for each row was set aside: the index would no longer match `ON CONFLICT`.
 
-**Not covered.** Main's commit between the check and the end of the write; a write by `EXECUTE`, from a trigger, or through a parent or partition; an index that a function made.
+**By `EXECUTE`.** A function that wrote the table so got past the checks. They are now all repeated before a statement that may call a function with `EXECUTE`. Once main has replaced the index's function, such a call is refused whatever it executes, until the index is dropped:
+`test/bugs/guards/B-a-temporary-tables-index-runs-mains-later-function-under-execute`.
+
+**Not covered.** Main's commit between the check and the end of the write; a write by `EXECUTE` in a `DO` block, from a trigger, or through a parent or partition; an index that a function made.
 
 **Cost.** Two round trips for each such write.
 
 **Test.** The script of this name in `test/bugs/guards`.
 
-**Open cases.** `test/bugs/guards/B-a-temporary-tables-index-runs-mains-later-function-under-execute` and `test/bugs/sql/D-a-fork-cannot-index-a-temporary-table-by-a-plpgsql-function`.
+**Open cases.** `test/bugs/guards/D-a-write-by-execute-is-refused-once-main-replaces-a-temporary-indexs-function` and `test/bugs/sql/D-a-fork-cannot-index-a-temporary-table-by-a-plpgsql-function`.

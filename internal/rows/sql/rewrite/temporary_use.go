@@ -175,16 +175,18 @@ const preparedSQL = `SELECT DISTINCT t.relname, pg_catalog.replace(m[1], '''''',
 
 // checkTempIndexes repeats those checks before a write. PostgreSQL makes them only once, and keeps the expression without them.
 func (b *Branch) checkTempIndexes(sql string, scope Scope) error {
-	texts := sql
+	texts, executes := sql, false
 	for _, f := range b.calledBy(sql) {
 		texts += "\n" + f.Definition
+		executes = executes || buildsQuery.MatchString(namingText(f))
 	}
-	if !slices.ContainsFunc(scope.Temp, func(name string) bool { return writesTo(newRows, texts, name) }) {
+	mayWrite := func(name string) bool { return executes || writesTo(newRows, texts, name) }
+	if !slices.ContainsFunc(scope.Temp, mayWrite) {
 		return nil
 	}
 	var checks []string
 	for _, row := range scope.Ask(preparedSQL) {
-		if writesTo(newRows, texts, row[0]) {
+		if mayWrite(row[0]) {
 			checks = append(checks, recheck.Unreplaced(schema.Name{Schema: row[1], Name: row[2]}))
 		}
 	}
