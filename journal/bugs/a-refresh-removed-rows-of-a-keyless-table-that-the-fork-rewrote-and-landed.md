@@ -14,4 +14,4 @@
 
 **What failed.** Finding the landing's transaction was given up on reading, since reclaim may take the description that dates it. Copying the table instead would have refused a fork that had written since.
 
-**Not covered.** By reading: the removals can still come by way of an older fork that has taken them from main.
+**Not covered.** By reading, the removals might still come by way of an older fork that has taken them from main. The one such history that was tried ended in a conflict, and lost nothing.

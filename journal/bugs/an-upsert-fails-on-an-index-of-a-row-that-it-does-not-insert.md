@@ -12,6 +12,6 @@
 
 **Cost.** None.
 
-**Not covered.** An update of an unindexed column fails if the index's function has been changed, and now fails on the old row. PostgreSQL's does so only if the update is not HOT.
+**Not covered.** An update of an unindexed column fails if the index's function has been changed, and now fails on the old row. PostgreSQL's does so only if the update is not HOT. That is open, as `test/bugs/merges/D-an-update-of-another-column-fails-once-an-indexs-function-fails-on-the-old-row`.
 
 **Tried afterwards.** A tester compared some 40 writes with main: upserts, `MERGE`, `COPY`, a move between partitions, a foreign key's action and a table without a key. A branch took and refused the same rows. A row that both repeats a key and fails an index gets the index's error, where main reported the key.

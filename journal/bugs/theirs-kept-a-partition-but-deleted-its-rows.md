@@ -7,12 +7,12 @@ Also, a refresh conflicted over a partition that both sides had dropped, if the 
 
 **Cause.** A branch's drop of a partition also deletes its rows, and those deletions landed whatever was chosen. A partition found by its OID in the same table passed for unmoved. The search for a lookalike also ran in a branch, which cannot rename a partition.
 
-**Fix.** `checkDroppedPartition` in `land/losses.go` reports each such partition. If it stays attached, theirs leaves out the source's changes to the table's rows, and the conflict says so. If the source has also rewritten the table, neither side can be taken. Only main is searched for a lookalike.
+**Fix.** `checkDroppedPartition` in `land/losses.go` reports each such partition. If it stays attached, theirs leaves out the source's changes to the table's rows, and the conflict says so. If the source has also rewritten the table, neither side can be taken. In a branch, only a partition of the same table and bounds is a lookalike.
 
 **Test.** In `test/bugs/merges`: `A-theirs-keeps-a-renamed-partition-but-deletes-its-rows`, `A-theirs-keeps-an-indexed-partition-but-deletes-its-rows`, `B-a-drop-is-missed-if-main-renamed-its-own-partition` and `D-a-refresh-conflicts-over-a-partition-that-both-dropped-if-the-fork-has-a-table-like-it`.
 
 **Cost.** Theirs also leaves out what the source wrote to the other partitions. To land that, drop the partition in the target instead. Leaving out only the deletions was given up on reading: a receipt could not record it.
 
-**Not covered.** By reading: a fork's own partition that landed, was renamed on main, and came to a second branch, into which the fork then merges its drop. That branch keeps it, empty.
+**What failed.** At first only main was searched. But a fork's own partition can land, be renamed on main, and come to a second branch, into which the fork then merges its drop. That branch kept it, empty, as `B-a-second-branch-keeps-a-renamed-partition-empty` showed. The price is a conflict if both sides drop a partition, and the target makes another with its bounds.
 
 **Tried afterwards.** A tester ran some 25 histories, with and without a key, through refreshes, siblings, children, a foreign key and reverts. Theirs kept the rows, and later writes over what was left out were conflicts. Two things broke. If the fork takes main before it lands, a renamed partition comes back to it empty, and its merge then empties main's without a conflict, as before the fix. And if main has dropped the partition too and given its name to one with other bounds, theirs now leaves out the fork's rows needlessly.

@@ -106,7 +106,7 @@ func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Cat
 		stays = &now.Parts()[max(0, slices.IndexFunc(now.Parts(), func(p schema.Partition) bool { return p.OID == gone.OID }))].Name
 	} else if named := merged.Table(gone.Name); named != nil && named.Serial() == was.Serial() {
 		stays = &gone.Name
-	} else if st.target.IsMainNow() && st.found.Table(gone.Name) == nil && holderOf(st.left, oids) == nil {
+	} else if st.found.Table(gone.Name) == nil && holderOf(st.left, oids) == nil {
 		stays = st.lookalike(was, gone)
 	}
 	if stays == nil {
@@ -150,6 +150,9 @@ func (st *staging) lookalike(was *schema.Table, gone schema.Partition) *schema.N
 			alike := part.Bound == gone.Bound && (table.Serial() == was.Serial() || 2*shared > len(was.Columns))
 			if part.Name == table.Name {
 				alike = schema.Counterpart(st.agreed.Tables, table) == nil && 2*shared > len(was.Columns)
+			}
+			if !st.target.IsMainNow() { // a branch cannot rename a partition, but may have taken one that main has
+				alike = alike && table.Serial() == was.Serial() && part.Name != table.Name
 			}
 			if alike && st.agreed.Table(part.Name) == nil && holderOf(st.left, []uint32{part.OID}) == nil {
 				return &part.Name
