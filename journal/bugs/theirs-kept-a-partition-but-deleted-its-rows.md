@@ -15,4 +15,5 @@ Also, a refresh conflicted over a partition that both sides had dropped, if the 
 
 **What failed.** At first only main was searched. But a fork's own partition can land, be renamed on main, and come to a second branch, into which the fork then merges its drop. That branch kept it, empty, as `B-a-second-branch-keeps-a-renamed-partition-empty` showed. The price is a conflict if both sides drop a partition, and the target makes another with its bounds.
 
-**Tried afterwards.** A tester ran some 25 histories, with and without a key, through refreshes, siblings, children, a foreign key and reverts. Theirs kept the rows, and later writes over what was left out were conflicts. Two things broke. If the fork takes main before it lands, a renamed partition comes back to it empty, and its merge then empties main's without a conflict, as before the fix. And if main has dropped the partition too and given its name to one with other bounds, theirs now leaves out the fork's rows needlessly.
+**Tried afterwards.** A tester ran some 25 histories, with and without a key, through refreshes, siblings, children, a foreign key and reverts. Theirs kept the rows, and later writes over what was left out were conflicts. Two things broke. If the fork takes main before it lands, a renamed partition comes back to it empty, and its merge then empties main's without a conflict, as before the fix. And if main has dropped the partition too and given its name to one with other bounds, theirs left out the fork's rows needlessly.
+The first is now a conflict of the refresh (`B-a-refresh-brings-back-a-dropped-partition-that-main-renamed`), but only for a partition that main made. For the second, which the fix had caused, a partition of that name with other bounds is no longer taken for main's own (`D-theirs-leaves-out-a-forks-rows-if-main-gave-a-dropped-partitions-name-to-another`).

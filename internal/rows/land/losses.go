@@ -69,6 +69,9 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 			if part.Name == was.Name {
 				oids = append(oids, was.Serial())
 			}
+			if holder := holderOf(st.ours, oids); holder != nil && part.Name != was.Name {
+				st.checkRenamedPartition(merged, was, part, holder)
+			}
 			if kept[part.Name] || holderOf(st.ours, oids) != nil {
 				continue
 			}
@@ -97,6 +100,19 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 	return nil
 }
 
+// checkRenamedPartition reports a partition of was that the target has dropped, and that the source has under another name.
+// To the merge of the schemas that is a new one, which would arrive empty.
+func (st *staging) checkRenamedPartition(merged *schema.Catalog, was *schema.Table, part schema.Partition, holder *schema.Table) {
+	i := slices.IndexFunc(holder.Partitions, func(p schema.Partition) bool { return p.OID == part.OID })
+	if i < 0 || holderOf(st.found, []uint32{part.OID}) != nil || st.found.Table(part.Name) != nil {
+		return
+	}
+	if name := holder.Partitions[i].Name; name != part.Name && merged.Table(name) != nil && st.found.Table(name) == nil {
+		detail := fmt.Sprintf("the target has dropped this partition, which the source has renamed to %s, and which would come back empty", name.Display())
+		st.schemaConflict(was, "table "+part.Display(), detail, "", branch.Ours)
+	}
+}
+
 // checkDroppedPartition reports a partition of was that the source drops, and that stays: under another name, or by a choice.
 // The source has deleted its rows too. So if it stays attached, none of the source's changes to that table's rows may land.
 func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Catalog, was *schema.Table, gone schema.Partition) error {
@@ -105,6 +121,9 @@ func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Cat
 	if now := holderOf(merged, oids); now != nil {
 		stays = &now.Parts()[max(0, slices.IndexFunc(now.Parts(), func(p schema.Partition) bool { return p.OID == gone.OID }))].Name
 	} else if named := merged.Table(gone.Name); named != nil && named.Serial() == was.Serial() {
+		if p := named.Partition(gone.Name); p != nil && p.Bound != gone.Bound && holderOf(st.left, oids) != nil {
+			return nil // the target has dropped it too, and given its name to another
+		}
 		stays = &gone.Name
 	} else if st.found.Table(gone.Name) == nil && holderOf(st.left, oids) == nil {
 		stays = st.lookalike(was, gone)
