@@ -57,37 +57,12 @@ var buildsQuery = regexp.MustCompile(`(?i)\bEXECUTE\b`)
 func (t *Translation) findsOther(f *schema.Function) bool {
 	body, ownPath := bodyOf(f)
 	lookup, text := t.builder.Lookup, namingText(f)
-	lacked := func(match []string) bool { return match[2] == "" && t.lacks(append(identifiers(match[1]), "")[0]) }
+	lacked := func(match []string) bool {
+		word := append(identifiers(match[1]), "")[0]
+		return match[2] == "" && t.home(lookup.Path, word) == "" && t.home(t.space.path, word) != ""
+	}
 	return lookup.Hiding != nil && buildsQuery.MatchString(text) || t.namesOther(f, lookup, t.space.path) || lookup.Path != nil && !ownPath &&
 		(namesByPath.MatchString(body) || buildsQuery.MatchString(text) || slices.ContainsFunc(readNames.FindAllStringSubmatch(text, -1), lacked))
-}
-
-// callNames matches a call, with the dot that gives its function a schema. drawnNames matches a sequence that is named without one.
-var (
-	callNames  = regexp.MustCompile(`(\.\s*)?` + called.String())
-	drawnNames = regexp.MustCompile(`(?i)\b(?:next|curr|set)val\s*\(\s*'("(?:[^"']|"")+"|[\pL_][\pL\d_$]*)'`)
-)
-
-// callsLacked reports whether some functions, which all run under the lookup's path, call a function or a sequence that only the space's path has.
-func (t *Translation) callsLacked(functions []*schema.Function) bool {
-	path := t.builder.Lookup.Path
-	if path == nil || slices.ContainsFunc(functions, func(f *schema.Function) bool { return strings.Contains(strings.ToLower(f.Definition), "search_path") }) {
-		return false
-	}
-	function := func(match []string) bool {
-		word := append(identifiers(match[2]), "")[0]
-		return match[1] == "" && t.overloading(path, word) == nil && t.overloading(t.space.path, word) != nil && len(t.Builtins(word)) == 0
-	}
-	sequence := func(match []string) bool { return t.lacks(append(identifiers(match[1]), "")[0]) }
-	return slices.ContainsFunc(functions, func(f *schema.Function) bool {
-		text := namingText(f)
-		return slices.ContainsFunc(callNames.FindAllStringSubmatch(text, -1), function) || slices.ContainsFunc(drawnNames.FindAllStringSubmatch(text, -1), sequence)
-	})
-}
-
-// lacks reports whether the space's path has something of a name, and the lookup's has not.
-func (t *Translation) lacks(word string) bool {
-	return t.home(t.builder.Lookup.Path, word) == "" && t.home(t.space.path, word) != ""
 }
 
 // home returns the first schema of a path that has something of a name, or "".
@@ -133,8 +108,7 @@ func (t *Translation) namesOther(f *schema.Function, lookup views.Lookup, usual 
 func (t *Translation) followsLookup(view *schema.View, seen map[*schema.View]bool) bool {
 	seen[view] = true
 	query := definition(view)
-	helpers := reachedIn(t.Catalog, calledIn(query))
-	return t.builder.Lookup.Path != nil && namesByPath.MatchString(view.Definition) || slices.ContainsFunc(helpers, t.findsOther) || t.callsLacked(helpers) ||
+	return t.builder.Lookup.Path != nil && namesByPath.MatchString(view.Definition) || slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), t.findsOther) ||
 		contains(query, func(n *pg.Node) bool {
 			below := t.Relations[schema.Name{Schema: n.GetRangeVar().GetSchemaname(), Name: n.GetRangeVar().GetRelname()}].View
 			return below != nil && below.Kind == "v" && !seen[below] && t.followsLookup(below, seen)
