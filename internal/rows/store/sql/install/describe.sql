@@ -46,6 +46,20 @@ BEGIN
             FROM pg_type WHERE oid = type);
 END $$;
 
+-- Each place in a type's values, however deep, that holds a regclass or the like. It has SQL for the array of the OIDs there, given SQL for a value.
+CREATE OR REPLACE FUNCTION tine.aliases_in(whole oid, value text) RETURNS TABLE (kind text, oids text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    WITH RECURSIVE parts (part, query) AS (
+        SELECT whole, format('SELECT %s AS v', value) COLLATE "C"
+        UNION ALL
+        SELECT inside, format('SELECT %s AS v FROM (%s) tine_part', step, query) FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
+            SELECT typbasetype, 'v' WHERE typtype = 'd'
+            UNION ALL SELECT typelem, 'pg_catalog.unnest(v)' WHERE typtype = 'b' AND typsubscript = 'array_subscript_handler'::regproc
+            UNION ALL SELECT atttypid, format('(v).%I', attname) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped) steps (inside, step))
+    SELECT part::regtype::text, format('ARRAY(SELECT v::pg_catalog.oid FROM (%s) tine_part)', query) FROM parts
+    WHERE part = ANY ('{regclass,regtype,regproc,regprocedure,regnamespace}'::regtype[])
+$$;
+
 -- Whether a table has rows on another server, of which no history can be kept. Tine then holds none of its rows, and branches refuse it.
 CREATE OR REPLACE FUNCTION tine.has_foreign_rows(relation oid) RETURNS bool
 LANGUAGE sql STABLE RETURN EXISTS (SELECT FROM pg_foreign_table WHERE pg_partition_root(ftrelid) = pg_partition_root(relation));
