@@ -19,4 +19,4 @@ The same goes for `regtype`, `regproc`, `regprocedure` and `regnamespace`.
 
 **Tried afterwards.** Five reverts of drops that no value named landed with no conflict, beside `regclass` columns that the merge had added, renamed, retyped or dropped. The changed case fails on the earlier build.
 
-**Open case.** `test/bugs/merges/B-a-revert-misses-a-regclass-in-a-composite-or-of-an-index-or-row-type`.
+**Fixed later.** [`merges/B-a-revert-misses-a-regclass-in-a-composite-or-of-an-index-or-row-type`](a-revert-misses-a-regclass-in-a-composite-or-of-an-index-or-row-type.md).

@@ -1,12 +1,15 @@
 package land
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
@@ -39,21 +42,16 @@ func (st *staging) aliasRules(l *landing) (rules []rule) {
 
 // checkNamed reports the columns in which a regclass, or the like, named an object that a revert makes again on main, under another OID.
 func (st *staging) checkNamed(ctx context.Context, merged *schema.Catalog) error {
+	returning := st.returning(merged)
+	if len(returning) == 0 {
+		return nil
+	}
 	for _, table := range st.ours.Tables {
+		if schema.Counterpart(merged.Tables, table) == nil {
+			continue
+		}
 		for _, column := range table.Columns {
-			returning := map[uint32]bool{}
-			for _, object := range merged.Numbered(column.Stored) {
-				returning[object.OID] = true
-			}
-			for _, object := range st.found.Numbered(column.Stored) {
-				delete(returning, object.OID)
-			}
-			if len(returning) == 0 || schema.Counterpart(merged.Tables, table) == nil {
-				continue
-			}
-			before := lineage.Table{Table: table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}
-			named, err := ask.One[bool](ctx, st.conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) r WHERE ARRAY[r.%s]::pg_catalog.oid[] && $1 GROUP BY r.%[2]s HAVING sum(tine_weight) > 0)",
-				render("rows", before), column.Field), slices.Collect(maps.Keys(returning)))
+			named, err := st.namesAny(ctx, table, column, returning)
 			if err != nil {
 				return err
 			}
@@ -67,6 +65,88 @@ func (st *staging) checkNamed(ctx context.Context, merged *schema.Catalog) error
 		}
 	}
 	return nil
+}
+
+// returning has a condition for each type, such as regclass, that can name something which a revert makes again. It holds if tine_oid may have named it.
+func (st *staging) returning(merged *schema.Catalog) map[string]string {
+	conditions := map[string]string{}
+	for _, kind := range []string{"regclass", "regtype", "regproc", "regprocedure", "regnamespace"} {
+		if oids := lacking(merged, st.found, kind); len(oids) > 0 {
+			conditions[kind] = "tine_oid = ANY (" + oidArray(oids) + ")"
+		}
+	}
+	// No description has the OID of an index or a row type. So any counts that names nothing now, and is later than its relation's.
+	undescribed := func(kind, catalog string, relations []uint32) {
+		if len(relations) > 0 {
+			conditions[kind] = fmt.Sprintf("%s OR tine_oid > '%d' AND tine_oid <> ALL (%s) AND NOT EXISTS (SELECT FROM pg_catalog.%s c WHERE c.oid = tine_oid)",
+				cmp.Or(conditions[kind], "false"), slices.Min(relations), oidArray(lacking(st.ours, &schema.Catalog{}, kind)), catalog)
+		}
+	}
+	undescribed("regclass", "pg_class", reindexed(merged, st.found))
+	undescribed("regtype", "pg_type", lacking(merged, st.found, "regclass"))
+	return conditions
+}
+
+// lacking returns the OIDs of the objects for a type's values that one catalog has and the other does not.
+func lacking(one, other *schema.Catalog, kind string) []uint32 {
+	oids := map[uint32]bool{}
+	for _, object := range one.Numbered(kind) {
+		oids[object.OID] = true
+	}
+	for _, object := range other.Numbered(kind) {
+		delete(oids, object.OID)
+	}
+	return slices.Collect(maps.Keys(oids))
+}
+
+// reindexed returns the OIDs of the tables and partitions that have an index in one catalog, and none of its name in the other.
+func reindexed(one, other *schema.Catalog) (oids []uint32) {
+	had := map[uint32][]schema.Index{}
+	for _, table := range other.Tables {
+		for _, part := range table.Parts() {
+			had[part.OID] = part.Indexes
+		}
+	}
+	for _, table := range one.Tables {
+		for _, part := range table.Parts() {
+			for _, index := range part.Indexes {
+				if !slices.ContainsFunc(had[part.OID], func(i schema.Index) bool { return i.Name == index.Name }) {
+					oids = append(oids, part.OID)
+				}
+			}
+		}
+	}
+	return oids
+}
+
+func oidArray(oids []uint32) string {
+	return "'{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(oids), "[]"), " ", ",") + "}'::pg_catalog.oid[]"
+}
+
+// namesAny reports whether a column had a value, before the merge that is reverted, with an OID at any depth that meets the condition for its type.
+func (st *staging) namesAny(ctx context.Context, table *schema.Table, column schema.Column, conditions map[string]string) (bool, error) {
+	type place struct{ Kind, OIDs string }
+	places := []place{{strings.TrimSuffix(column.Stored, "[]"), "ARRAY[r." + column.Field + "]::pg_catalog.oid[]"}}
+	if strings.Contains(column.Stored, ".") { // it is not built in
+		result, _ := st.conn.Query(ctx, `SELECT kind, oids FROM pg_catalog.pg_attribute, tine.aliases_in(atttypid, 'r.' || attname)
+			WHERE attrelid = pg_catalog.to_regclass($1) AND attname = $2`, table.Versions(), column.Field)
+		var err error
+		if places, err = pgx.CollectRows(result, pgx.RowToStructByPos[place]); err != nil {
+			return false, err
+		}
+	}
+	before := lineage.Table{Table: table, Layers: lineage.Of(st.plan.Source, st.plan.Layers[0])}
+	for _, p := range places {
+		if conditions[p.Kind] == "" {
+			continue
+		}
+		named, err := ask.One[bool](ctx, st.conn, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) r, pg_catalog.unnest(%s) tine_oid WHERE %s GROUP BY tine_oid HAVING sum(tine_weight) > 0)",
+			render("rows", before), p.OIDs, conditions[p.Kind]))
+		if named || err != nil {
+			return named, err
+		}
+	}
+	return false, nil
 }
 
 // renumbered returns SQL for the source's OIDs, for a type's values, of the objects that the target has under others. Main gives its own to all that it is brought.
