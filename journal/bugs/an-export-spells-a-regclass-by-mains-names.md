@@ -16,4 +16,4 @@
 
 **Tried afterwards.** Quoted names, NULLs, zeros, a domain, and arrays of other shapes loaded as written. The fork itself [misread those arrays](a-fork-flattens-an-array-of-regclass.md).
 
-**Open case.** `test/bugs/operating/B-an-export-spells-a-regconfig-or-a-row-type-by-mains-names`. With a value that names an index, the export does not load even if nothing is renamed, since its rows come before its indexes.
+**Fixed later.** [`operating/B-an-export-spells-a-regconfig-or-a-row-type-by-mains-names`](an-export-spells-a-regconfig-or-a-row-type-by-mains-names.md). With a value that names an index, the export does not load even if nothing is renamed, since its rows come before its indexes.

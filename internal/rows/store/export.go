@@ -176,7 +176,11 @@ func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table l
 	fmt.Fprintf(out, "COPY %s FROM stdin;\n", target)
 	values := make([]string, len(columns))
 	for i, column := range columns {
-		values[i] = spelled(catalog, column)
+		names, err := undescribedNames(ctx, tx, catalog, table.Layers, strings.TrimSuffix(column.Stored, "[]"))
+		if err != nil {
+			return err
+		}
+		values[i] = spelled(catalog, column, names)
 		if madeUp := column.NamesMadeUp("t"); madeUp != "" {
 			found, err := ask.One[bool](ctx, tx, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) t WHERE %s)", render("plain rows", table), madeUp))
 			if err != nil {
@@ -200,9 +204,29 @@ const procedureName = `(SELECT (%s::jsonb ->> (o.description ->> 'oid')) || '(' 
 	FROM pg_catalog.pg_proc p JOIN tine.objects o ON o.to_xid = '9223372036854775807' AND o.kind = 'function' AND o.object = p.oid::int8
 	WHERE p.oid = %s::oid AND o.description ->> 'name' = p.proname)`
 
-// spelled is SQL for a column's value. PostgreSQL would print a regclass, or the like, by main's present names and not the branch's.
-func spelled(catalog *schema.Catalog, column *schema.Column) string {
-	value, names := schema.Quote(column.Name), map[uint32]string{}
+// undescribedNames returns the branch's names, by OID, for the text search objects or the row types that a type's values can name.
+func undescribedNames(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage.Layers, kind string) (map[uint32]string, error) {
+	names, relations := map[uint32]string{}, map[uint32]string{}
+	if kind != "regconfig" && kind != "regdictionary" && kind != "regtype" {
+		return names, nil
+	}
+	for _, relation := range catalog.Numbered("regclass") {
+		relations[relation.OID] = relation.SQL()
+	}
+	var oid uint32
+	var name string
+	result, _ := tx.Query(ctx, script("export_names"), kind, layers.Main().Snapshot(), relations)
+	_, err := pgx.ForEachRow(result, []any{&oid, &name}, func() error {
+		names[oid] = name
+		return nil
+	})
+	return names, err
+}
+
+// spelled is SQL for a column's value. It adds the described objects to names.
+// PostgreSQL would print a regclass, or the like, by main's present names and not the branch's.
+func spelled(catalog *schema.Catalog, column *schema.Column, names map[uint32]string) string {
+	value := schema.Quote(column.Name)
 	kind, isArray := strings.CutSuffix(column.Stored, "[]")
 	for _, object := range catalog.Numbered(kind) {
 		names[object.OID] = strings.TrimPrefix(object.SQL(), `"".`) // a schema is in none
