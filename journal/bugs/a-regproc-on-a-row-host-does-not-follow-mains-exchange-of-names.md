@@ -16,4 +16,4 @@
 
 **Tried afterwards.** Main renamed or moved functions that a domain, a check, a default, a generated column, an index and a trigger use. Earlier and later forks on a row host computed what they do without one. When a rename came together with another function's move to a new schema, earlier forks read the `regprocedure` as a number, as they did before the fix.
 
-**Open case.** `test/bugs/sql/B-a-regproc-on-a-row-host-is-a-number-once-main-moves-its-function-to-a-new-schema`.
+**Fixed later.** [`sql/B-a-regproc-on-a-row-host-is-a-number-once-main-moves-its-function-to-a-new-schema`](a-regproc-on-a-row-host-is-a-number-once-main-moves-its-function-to-a-new-schema.md).

@@ -83,6 +83,9 @@ DECLARE
         WHERE (kind, to_xid) = ('function', '9223372036854775807') AND now.description -> 'oid' = was.description -> 'oid' AND prokind = 'f'
           AND (now.description ->> 'schema', now.description ->> 'name') <> (nspname, proname) AND pg_get_function_identity_arguments(p.oid) = was.description ->> 'arguments');
 BEGIN
+    IF renames IS NOT NULL AND EXISTS (SELECT FROM tine.copies WHERE layout @? '$.live[*].type ? (@ starts with "regproc")') THEN -- tine.furnish comes too late for these
+        EXECUTE (SELECT string_agg(DISTINCT format('CREATE SCHEMA IF NOT EXISTS %I', value ->> 'schema'), '; ') FROM jsonb_each(renames));
+    END IF;
     PERFORM tine.alter_routine(key::oid, format('RENAME TO tine_renamed_%s', key)) FROM jsonb_each(renames);
     PERFORM tine.alter_routine(key::oid, format('SET SCHEMA %I', value ->> 'schema')) FROM jsonb_each(renames);
     PERFORM tine.alter_routine(key::oid, format('RENAME TO %I', value ->> 'name')) FROM jsonb_each(renames);
