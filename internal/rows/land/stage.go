@@ -277,7 +277,7 @@ func (st *staging) land(ctx context.Context) error {
 	if err := st.confirmInert(ctx); err != nil {
 		return err
 	}
-	if err := st.findStored(ctx); err != nil {
+	if err := st.findStored(ctx); err != nil || len(st.Conflicts) > 0 {
 		return st.report(branch.Rows, err)
 	}
 	if err := st.report(branch.Rows, st.apply(ctx)); err != nil || len(st.Conflicts) > 0 {

@@ -65,7 +65,7 @@ func (st *staging) findStored(ctx context.Context) error {
 	return nil
 }
 
-// keptQuery is the argument of the template "recomputed".
+// keptQuery is the argument of the templates "recomputed" and "outdated".
 type keptQuery struct {
 	Landing *landing
 	Spares  bool             // a row that keeps its key is not computed again
@@ -74,10 +74,10 @@ type keptQuery struct {
 }
 
 // checkKept refuses a landing that takes a row out and puts one in with the same stored value and inputs, if main would compute another value.
-// A revert goes ahead, since nobody can change the rows that it brings.
+// Where rows are to land just as they were, any such value is a conflict instead: nobody can change a revert's rows, so a choice must be able to let them in.
 func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error {
 	for _, s := range l.stored {
-		if st.plan.Undo != nil || !slices.Contains(l.Shared, s.column) {
+		if !slices.Contains(l.Shared, s.column) {
 			continue
 		}
 		agrees := agreesWithExpression(s.column)
@@ -86,8 +86,15 @@ func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error
 				agrees = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", cmp.Or(p.Constraint, "true"), agreesWithExpression(&own), agrees)
 			}
 		}
-		if found, err := st.find(ctx, l.owner, render("recomputed", keptQuery{l, spares, append(slices.Clone(s.reads), s.column), agrees})); err != nil {
+		template, verbatim := "recomputed", st.plan.Undo != nil
+		if verbatim {
+			template = "outdated"
+		}
+		if found, err := st.find(ctx, l.owner, render(template, keptQuery{l, spares, append(slices.Clone(s.reads), s.column), agrees})); err != nil {
 			return err
+		} else if len(found) > 0 && verbatim {
+			detail := fmt.Sprintf("main would compute column %q again, and its function now gives other values, which ours accepts", s.column.Name)
+			st.schemaConflict(l.Theirs.Table, "values of "+s.column.Name, detail, "", branch.Ours)
 		} else if len(found) > 0 {
 			return branch.ErrUnsupported.Withf("main would compute column %q of %s again in rows that the branch has changed, and its function now gives other values; "+
 				"take main and set an input of that column to itself in those rows, or leave the table out", s.column.Name, l.Theirs.Display())

@@ -34,6 +34,14 @@ SELECT '', '', NULL::json FROM (
 WHERE CASE WHEN tine_weight > 0 AND tine_least < 0 THEN (SELECT NOT ({{.Agrees}}) FROM ({{named (columns .Landing.Theirs.Table) "d"}}) tine_row) END LIMIT 1
 {{end}}
 
+{{/* A row, if one comes with a stored value that main would not compute, and that no update spares. */}}
+{{define "outdated"}}
+SELECT '', '', NULL::json FROM (
+    SELECT * {{if .Spares}}, min(tine_weight) OVER (PARTITION BY tine_key, ROW({{range $i, $c := .Values}}{{if $i}}, {{end}}{{.Field}}{{end}})::text) AS tine_least{{end}}
+    FROM ({{template "delta" .Landing}}) d) d
+WHERE CASE WHEN tine_weight > 0 {{if .Spares}}AND tine_least > 0{{end}} THEN (SELECT NOT ({{.Agrees}}) FROM ({{named (columns .Landing.Theirs.Table) "d"}}) tine_row) END LIMIT 1
+{{end}}
+
 {{/* An update of all, with some columns spared in some rows. */}}
 {{define "update"}}{{if not .Sparing}}{{template "update all" .}}{{else}}
 WITH n AS MATERIALIZED ({{template "stored states" .}}), tine_rest AS (
