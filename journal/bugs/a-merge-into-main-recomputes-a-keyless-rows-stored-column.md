@@ -17,4 +17,4 @@ It is a refusal and not a conflict, since a choice that left out only the additi
 
 **Tried afterwards.** Thirty merges of tables with a stored column, with type modifiers, domains, renames, partitions and changed expressions, met no false refusal, on PostgreSQL 18 and on a row host. Nor did those that PostgreSQL 15 can run. A second reader found the changed case as strict about wrong values, and it fails without the fix.
 
-**Open cases.** `test/bugs/merges/B-a-revert-on-main-recomputes-a-stored-column` and `test/bugs/merges/B-a-table-that-lands-whole-recomputes-a-stored-column`.
+**Since then.** Both are [a conflict](a-revert-or-a-whole-table-recomputes-a-stored-column.md).

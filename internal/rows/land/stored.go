@@ -41,10 +41,10 @@ type sparing struct {
 func (st *staging) findStored(ctx context.Context) error {
 	for _, l := range st.landings {
 		stores := slices.ContainsFunc(l.Theirs.Columns, func(c schema.Column) bool { return c.Generated == "s" })
-		if !stores || !st.target.IsMainNow() || l.whole {
+		if !stores || !st.target.IsMainNow() {
 			continue
 		}
-		spares := !l.Theirs.HasRules && slices.Contains(st.steps(l, false), "update")
+		spares := !l.whole && !l.Theirs.HasRules && slices.Contains(st.steps(l, false), "update")
 		if err := st.readStored(ctx, l); err != nil {
 			return err
 		} else if err := st.checkKept(ctx, l, spares); err != nil {
@@ -86,7 +86,7 @@ func (st *staging) checkKept(ctx context.Context, l *landing, spares bool) error
 				agrees = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", cmp.Or(p.Constraint, "true"), agreesWithExpression(&own), agrees)
 			}
 		}
-		template, verbatim := "recomputed", st.plan.Undo != nil
+		template, verbatim := "recomputed", st.plan.Undo != nil || l.whole
 		if verbatim {
 			template = "outdated"
 		}
