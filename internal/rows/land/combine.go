@@ -121,6 +121,10 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 	if err != nil {
 		return err
 	}
+	indexed, err := st.opaqueIndexes(ctx, l)
+	if err != nil {
+		return err
+	}
 	unshared, err := st.unsharedBases(ctx, l)
 	if err != nil {
 		return err
@@ -144,7 +148,11 @@ func (st *staging) joinRows(ctx context.Context, l *landing) error {
 		if err := json.Unmarshal(text, &changes); err != nil {
 			return err
 		}
-		if row, clash := l.join(changes); clash == "" && obstacle == "" {
+		row, clash := l.join(changes)
+		if clash == "" && slices.ContainsFunc(indexed, changes.mixes) {
+			clash = needsFunction
+		}
+		if clash == "" && obstacle == "" {
 			found.rows[key] = row
 			if strings.HasPrefix(identity, branch.BuiltOnOmitted) {
 				found.partial = append(found.partial, key)
@@ -229,6 +237,38 @@ func (l *landing) join(changes columnChanges) (row joinedRow, clash string) {
 	return row, ""
 }
 
+const needsFunction = "the joined row needs a function that only a merge into main can run"
+
+// opaqueIndexes returns, for each index that a merge into a branch cannot compute, the places of the shared columns that it may depend on.
+func (st *staging) opaqueIndexes(ctx context.Context, l *landing) (all [][]int, err error) {
+	for _, part := range l.Theirs.Parts() {
+		for _, index := range part.Indexes {
+			text := index.Computable()
+			if text == "" || st.target.IsMainNow() {
+				continue
+			}
+			if pure, err := ddl.Pure(ctx, st.conn, st.theirs, text); err != nil {
+				return nil, err
+			} else if pure {
+				continue
+			}
+			var places []int
+			for i, c := range l.Shared {
+				if ddl.MayRead(l.Theirs.Table, text, c) {
+					places = append(places, i)
+				}
+			}
+			all = append(all, places)
+		}
+	}
+	return all, nil
+}
+
+// mixes reports whether each side has changed one of some columns, so that neither has had their joined values.
+func (c columnChanges) mixes(places []int) bool {
+	return slices.ContainsFunc(places, func(i int) bool { return c.Ours[i] }) && slices.ContainsFunc(places, func(i int) bool { return c.Theirs[i] })
+}
+
 // obstacle says why no joined row could be checked in the landing's table. A branch's functions run only in its own sessions.
 func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
 	if st.target.IsMainNow() {
@@ -251,7 +291,7 @@ func (st *staging) obstacle(ctx context.Context, l *landing) (string, error) {
 	}
 	pure, err := ddl.Pure(ctx, st.conn, st.theirs, strings.Join(expressions, " "))
 	if !pure || slices.ContainsFunc(triggers, func(g ddl.Trigger) bool { return g.Constraint }) {
-		return "the joined row needs a function that only a merge into main can run", err
+		return needsFunction, err
 	}
 	return "", err
 }
