@@ -24,6 +24,8 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 17, all the work, with `--real --stock-limits` | `0d3a708` | 82 | 12 | 302,570 | 31, of 31 kinds | 110 to 266 | **Broken**: 15 `join`, 2 `time`. The 2,798 real files and 2,418 real objects ended as main has them. |
 | 18, all the work | `7885a81` | 83 | 12 | 613,826 | 37, of all 33 kinds | 26 to 164 | **Broken**: 1 `partial`, 1 `git`, 3 `conflict`, 9 `join` |
 | 19, all the work | `4041017` | 91 | 12 | 219,927 | 29, of 29 kinds | 87 to 153 | **Broken**: 1 `join`, 1 `hang` |
+| 20, all the work | `9c13584` | 92 | 12 | 255,981 | 31, of 31 kinds | 74 to 346 | **Broken**: 1 `join`, 1 `time` |
+| 21, the two kinds of fault that run 20 missed | `9c13584` | 93 | 2.5 | 67,072 | 6 | 196 to 237 | **Broken**: 3 `join` |
 
 ## Breaches
 
@@ -84,6 +86,11 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 18 | `join` (P33) | Six were refused since "each side has taken a merge that the other lacks". | Four were reduced, by dropping steps while the refusal stayed, to limits that [Combining](../docs/combining.md) names. In one, both sides had taken a branch that had excluded something. In one, [that branch had merged with `--since`](bugs/branches-cannot-combine-once-both-took-one-that-merged-with-since.md). In two, the target had not taken the `--since` whole. The other two are not traced: a replay of that row's writes joins it. |
 | 19 | `join` (P33) | One merge with `--combine` and `--since` was refused, since "each side has taken a merge that the other lacks". | It is refused when replayed with no fault, and lands without `--since`, or without the writes and choices at other keys. It resembles `D-forks-cannot-combine-once-both-have-chosen-at-another-key`, but was not reduced. |
 | 19 | `hang` | One merge into main took 67 s, and then landed. | The wait spanned an `ambush` of main, 16 other merges into main, and the killing of every server. Why it did not land in the six seconds before that killing was not traced. |
+| 20 | `join` (P33) | A refresh with `--combine` was refused, since "each side has taken a merge that the other lacks". | `D-a-fork-cannot-combine-with-main-once-it-has-a-winner-that-landed-with-since`. Open. |
+| 20 | `time` (P49) | After `mute:node`, at a load of 115, one S3 probe waited 3.1 s. | The groups had new leaders after 2.3 s, and the relay cut its connection after 2.6 s. The repeat's 0.5 s was not traced. |
+| 21 | `join` (P33) | Three merges were refused at one row, after its source had reverted a sibling's merge. | By the record, the documented refusal of run 18. Not replayed. |
+
+In runs 20 and 21, with no fault and at loads over 150, SQL on new forks once waited 12.4 s and once 19.2 s. Neither was traced.
 
 In run 1 a row host's pruning twice failed with a syntax error. `tine.oldest()` had handed on a bare number for a table's name, as happens with one that has just been dropped. Pruning is retried, and nothing leaked.
 
@@ -172,6 +179,7 @@ On run 3's record, `--corrupt` caught all 46 corruptions, on run 8's all 50, and
 
 `make chaos CHAOS='--directory --bucket --seed 33'` passed just after `b05c58d`, at a load of 100 to 250: five minutes, 207,904 operations, 37 faults, 412 merges landed, and none of 3,517 rollouts failed.
 `make chaos` passed on `49fb307`: five minutes, 256,261 operations, 31 faults, 595 merges landed, and none of 4,884 rollouts failed.
+It passed on `8a2d028`, at a load of 46 to 115: 364,337 operations, 31 faults and 6,985 rollouts. Two waits, of 3.1 and 5.4 s, were not traced.
 
 ## Run 4
 
