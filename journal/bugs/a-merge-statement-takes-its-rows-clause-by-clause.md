@@ -30,4 +30,6 @@ By reading, nor is an order that comes from a temporary view, a view below the s
 **An ordered view.** A source that is a view with `ORDER BY` gave the same wrong order, and is refused by the same rule: `test/bugs/sql/B-a-merge-statement-from-an-ordered-view-takes-its-rows-clause-by-clause`.
 `USING (TABLE the_view)` still runs, clause by clause, for a statement that does not need the order.
 
+**Tried afterwards.** A tester compared 27 uses of `MERGE` with main. Sources that are tables, temporary or transition tables, `WITH` queries, catalogs, and unordered, limited or materialized views still ran. The refusal of an ordered view also stops an ordinary upsert that sets a unique `email`, or whose trigger only puts it in lower case. Both ran rightly before.
+
 **Open case.** `test/bugs/sql/D-a-merge-statement-from-an-ordered-view-is-refused`.

@@ -17,4 +17,6 @@
 
 **Test.** The script of this name in `test/bugs/guards`.
 
+**Tried afterwards.** In a session with such an index, functions that read or write by `EXECUTE` answered as on main. A read did so too in a read-only transaction, and after the fork itself had replaced the index's function. Main's replacing it was not tried again.
+
 **Open cases.** `test/bugs/guards/D-a-write-by-execute-is-refused-once-main-replaces-a-temporary-indexs-function` and `test/bugs/sql/D-a-fork-cannot-index-a-temporary-table-by-a-plpgsql-function`.

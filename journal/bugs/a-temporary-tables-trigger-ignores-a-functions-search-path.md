@@ -17,4 +17,6 @@
 
 **Test.** The script of this name in `test/bugs/sql`. It asked for main's answer, and now takes the refusal too.
 
+**Tried afterwards.** A tester looked for needless refusals in twelve sessions with a temporary trigger, and found none. They called functions that read by `EXECUTE` under an empty path, `pg_catalog` or `public`, also after the trigger was dropped, discarded or rolled back. A path with another table of the same name was not tried.
+
 **Open case.** `test/bugs/sql/D-a-temporary-tables-trigger-is-refused-under-the-search-path-of-an-execute-or-another-trigger`.

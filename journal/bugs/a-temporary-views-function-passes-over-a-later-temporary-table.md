@@ -19,4 +19,6 @@
 
 **Tried afterwards.** Ordinary use of temporary views, triggers and indexes matched main. [A view over the view](a-temporary-view-over-another-passes-over-a-later-temporary-table.md) was missed, and a `WITH` query that has the name of such a view is refused needlessly.
 
+**Tried afterwards.** A function's read of the view ran while nothing had changed, and once the view was made again. After a change of path it was refused, where it had counted wrongly. So were three calls that had been right: of a function with a variable of the view's name, one that only drops the view, and one that sets the path that the view was made with. Under a function's own other path the count is still wrong.
+
 **Open cases.** `test/bugs/sql/D-a-function-cannot-read-a-temporary-view-once-a-temporary-table-hides-its-functions-table` and `test/bugs/sql/D-a-with-query-named-like-an-outdated-temporary-view-is-refused`.

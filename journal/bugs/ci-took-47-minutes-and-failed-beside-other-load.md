@@ -19,3 +19,5 @@ A later run, at a load of up to 240 on 32 cores, failed three more tests.
 The machine's wait was for the CPU, and hardly for the disk. By inference, the kernel's `autogroup` makes it worse: each PostgreSQL backend calls `setsid` and so has a full share, and all tests and their nodes have one between them.
 
 No test's workload, seed or limit changed. The last can fail again on a machine with a load of several times its cores.
+
+A second reader ran `scripts/test`, old and new, over a stub of `go`, as for 4 and 32 cores: every package runs on the same versions with the same flags, and a failure in any group or third of `test/sql` fails the script, though the 20 minutes now hold for each third and not for the whole.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/A-detach-loses-the-metadata-of-a-folder-marker`.
 
 **Cost.** On such a server, each directory that s3fs has made through Tine stops a detach until it is put again without metadata. The probe tries contents only, so a server that drops only metadata would pass it.
+
+**Tried afterwards.** On SeaweedFS, markers from boto3 were written back if bare, or with a content type, the standard storage class, a private ACL, a checksum, or empty or deleted tags. Those with metadata, tags or `Cache-Control` were left, and the detach stopped, also for a tag that was added later. So is each of rclone's directory markers, which carries an `mtime`.

@@ -17,3 +17,5 @@ Also, a refresh conflicted over a partition that both sides had dropped, if the 
 
 **Tried afterwards.** A tester ran some 25 histories, with and without a key, through refreshes, siblings, children, a foreign key and reverts. Theirs kept the rows, and later writes over what was left out were conflicts. Two things broke. If the fork takes main before it lands, a renamed partition comes back to it empty, and its merge then empties main's without a conflict, as before the fix. And if main has dropped the partition too and given its name to one with other bounds, theirs left out the fork's rows needlessly.
 The first is now a conflict of the refresh (`B-a-refresh-brings-back-a-dropped-partition-that-main-renamed`), but only for a partition that main made. For the second, which the fix had caused, a partition of that name with other bounds is no longer taken for main's own (`D-theirs-leaves-out-a-forks-rows-if-main-gave-a-dropped-partitions-name-to-another`).
+
+**Tried afterwards.** A tester ran twelve histories on the last two changes, and on a build from before them. A refresh over a dropped partition that main had renamed was a conflict, also by way of a sibling, and theirs on landing kept its row. None became worse. One thing broke on both: if main has attached the partition again with other bounds, theirs leaves it detached on main, so the table no longer shows its rows.
