@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not covered.** The definition includes the default, so such a fork is also refused once main changes only that.
+
+**Tried afterwards.** A fork from 0.1.0 wrote to tables with eleven domains: nested, in arrays, not null, with a function, and with a check that was not valid. It kept its own checks after main changed, renamed or commented on one. Only the domain that main had changed before the upgrade was refused.

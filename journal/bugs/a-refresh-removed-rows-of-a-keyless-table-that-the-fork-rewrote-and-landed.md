@@ -15,3 +15,5 @@
 **What failed.** Finding the landing's transaction was given up on reading, since reclaim may take the description that dates it. Copying the table instead would have refused a fork that had written since.
 
 **Not covered.** By reading, the removals might still come by way of an older fork that has taken them from main. The one such history that was tried ended in a conflict, and lost nothing.
+
+**Tried afterwards.** A tester checked 56 random histories against a model, with equal rows, nulls, rewrites, drops and merges among forks, and wrote 36 by hand, with reverts, choices, exclusions and truncation. No row was lost, doubled or brought back. The random ones checked only the merges that landed.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/sql/B-a-row-host-misreads-a-regclass-of-a-partition`, and `test/bugs/sql/B-a-row-host-misreads-a-regclass-of-a-partition-or-a-composite-type`, marked as open.
 
 **Cost.** Forks on a row host cannot read a table that names such a partition.
+
+**Tried afterwards.** Values that named a partitioned partition, a quoted one in another schema, a view or a table were refused, and so was one in an array. A null and a system catalog were read. Once main writes such a value, forks from before that lose the table too.

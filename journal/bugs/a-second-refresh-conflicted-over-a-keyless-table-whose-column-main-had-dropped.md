@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/D-a-second-refresh-conflicts-over-a-keyless-table-whose-column-main-dropped-before-the-first`.
 
 **Cost.** None.
+
+**Tried afterwards.** A tester began 31 random histories with such a drop, and tried a second drop, a revert and an exclusion by hand. Every merge that landed left the right rows. Seventeen of them, run before the fix too, met no new refusal.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/operating/C-a-sequence-that-hung-under-0-4-0-still-hangs-after-the-upgrade`.
 
 **Cost.** None.
+
+**Tried afterwards.** Under 0.4.0 a tester landed branches' sequences in a parent, in main and on another host, and made later ones. After the upgrade all 14 draws answered, including two that had hung. Main's copy of a landed sequence can give a key that the branch gives too, as it does without row hosts.

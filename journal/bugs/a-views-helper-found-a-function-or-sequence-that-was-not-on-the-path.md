@@ -10,3 +10,5 @@
 The view also lost its row type for a string, an alias or a `FILTER` that looked like one. The words of a body do not tell those apart. The fix was undone, since the bug only gives an answer where main gives an error.
 
 **Test.** In `test/bugs/sql`: `B-a-views-helper-finds-a-function-or-sequence-that-is-not-on-the-path` and `B-a-views-helper-finds-a-type-that-is-not-on-the-path`, marked as open. `D-a-views-helper-fails-for-an-overload-that-it-never-calls` shows what the fix broke.
+
+**Tried afterwards.** A tester read views of 23 helpers in four ways. The fix broke what is said above, and still found an extension's function. With it undone, all 92 answers are as they were before it.

@@ -13,3 +13,5 @@
 **Cost.** Each step compares its memory with those before it. A base of one step pays nothing.
 
 **Still open.** Each round of crossing takes a step, so the 49th in a row is still a conflict, which ours settles: `test/bugs/merges/D-branches-that-cross-their-migrations-fifty-times-lose-their-common-schema`. A higher bound only puts that off, and every merge joins all the rounds before it again. A cure would store the joined schema, which changes the format.
+
+**Tried afterwards.** A tester had three or four branches make and drop tables and columns, and take random snapshots of each other, for seven rounds. In five such histories all 195 merges landed, with the schema that a model gave.

@@ -13,3 +13,5 @@
 **Cost.** A role is left behind in that case.
 
 **Wrong guess.** That a dump and a copy cannot be told apart from inside one database. `pg_shdepend` has the kind of each dependency.
+
+**Tried afterwards.** A tester loaded a dump with a schema, a type, a view and a definer into another database, and one table of it into main's. The detach finished, the tables that were read kept their rows, and the role stayed with no login and no memberships.

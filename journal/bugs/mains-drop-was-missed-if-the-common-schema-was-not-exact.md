@@ -15,3 +15,5 @@
 **Not covered.** What main had only from a cut that can no longer be read.
 
 **Wrong guesses.** The first case forked the third branch before the others' snapshots, and passed. That made it the first tip, which is the one that an inexact base keeps.
+
+**Tried afterwards.** After fifty crossings, and with the third branch discarded, main dropped a table, a view, a function and an index. Each was a conflict: ours landed the drops and kept the fork's rows, and theirs kept all four. A refresh with no drop met no conflict.
