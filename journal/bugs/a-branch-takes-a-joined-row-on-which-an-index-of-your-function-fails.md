@@ -13,3 +13,5 @@
 **Test.** The script of this name in `test/bugs/merges`, and `B-a-branch-joins-the-inputs-of-an-index-of-your-function`.
 
 **Cost.** Valid rows are conflicts too: `D-a-branch-cannot-join-the-inputs-of-an-index-of-your-function`.
+
+**Tried afterwards.** A tester combined rows under eight indexes, on built-in and extension functions, on an enum, and on a function of the user's whose input only one side had changed. All were joined as before.

@@ -13,3 +13,5 @@
 **Cost.** Valid rows are refused too: `D-a-refresh-cannot-bring-rows-to-an-indexs-replaced-function`. Drop the index, and make it again afterwards.
 
 **Not covered.** By reading: a function that the index reaches only through another function or an operator, a unique index, and the rows of a revert. The target's own rows are not checked when the source replaces the function, as PostgreSQL checks none then.
+
+**Tried afterwards.** A tester found refreshes that landed before and were now refused, though the index computes the same: the fork had renamed a function or type that an SQL body uses, or replaced an overload that no index calls. A merge of an older fork into a newer one was refused too, if main had replaced the function between them. A column or a literal with the function's name did no harm.

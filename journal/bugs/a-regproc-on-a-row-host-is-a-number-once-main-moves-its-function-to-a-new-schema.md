@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tried afterwards.** Main renamed a schema with an enum, a domain and functions that rows named. Earlier and later forks each read their own names, and called the functions.
+
+**Tried afterwards.** A tester moved a function to a new schema and back on an upgraded row host, on PostgreSQL 18 and 15, and each fork read its own name. Once main renames a schema, an earlier fork reads a `regnamespace` of it as a number, as it did before the fix.

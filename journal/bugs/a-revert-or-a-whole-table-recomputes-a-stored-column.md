@@ -14,3 +14,5 @@ It is not a refusal, since a table may hold values of two functions, and its del
 **Cost.** One more pass over the landing rows for each stored column that depends on your function.
 
 **Still open.** The old values cannot be kept without the old function: `D-a-revert-or-a-whole-table-cannot-keep-stored-values`.
+
+**Tried afterwards.** A tester merged and reverted 23 changes to tables with stored columns: new, rewritten, emptied, renamed and with changed expressions. One met a new conflict, though no function had been replaced: its function is overloaded for a domain and its base type. A stored column that passes `tableoid` to a function fails the merge, as it did before the fix.

@@ -15,3 +15,5 @@
 **Cost.** For each such value that it copies or pulls, a host looks up what the type is made of. Other tables pay one look at their columns when the host reloads its list.
 
 **Tried afterwards.** Tables with and without a key, with NULLs and a domain over an array of composites, were followed while they named only PostgreSQL's catalogs. They were refused once a pull brought the view's name.
+
+**Tried afterwards.** A tester upgraded a row host that the build before had made. Its forks read as before, and tables without such a field were pulled as fast, on PostgreSQL 18 and 15. But after main wrote 100,000 such composites, a new fork waited 16 s to read another table, where it had waited 2 s. PostgreSQL 15 was slower still.

@@ -15,3 +15,5 @@
 **Cost.** One query for each `regconfig`, `regdictionary` or `regtype` column.
 
 **Tried afterwards.** Quoted names, built-in ones, NULLs, a dictionary and arrays loaded as written, also from a row host. So did the row types of a renamed partition and view, with no row host.
+
+**Tried afterwards.** A tester loaded exports with ordinary columns, a `regconfig` that feeds a stored column, and empty and two-dimensional arrays, on PostgreSQL 18 and 15 and from a row host. They held the same values as before the fix.
