@@ -18,7 +18,7 @@ func (m *Merge) Detach(current, merged *schema.Catalog) (statements []string, de
 	for _, table := range current.Tables {
 		base := schema.Counterpart(m.Base.Tables, table)
 		for _, p := range table.Partitions {
-			if base == nil || base.Partition(p.Name) == nil || !moved(base.Partition(p.Name), base, merged) {
+			if base == nil || base.Partition(p.Name) == nil || !moved(base.Partition(p.Name), base, merged) || stays(&p, table, merged) {
 				continue
 			}
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s DETACH PARTITION %s", p.Parent.SQL(), p.SQL()))
@@ -30,6 +30,14 @@ func (m *Merge) Detach(current, merged *schema.Catalog) (statements []string, de
 		}
 	}
 	return statements, detached
+}
+
+// stays reports whether merged has a partition just where the target has it, as when only the target has moved it.
+func stays(p *schema.Partition, table *schema.Table, merged *schema.Catalog) bool {
+	holder := schema.Counterpart(merged.Tables, table)
+	return holder != nil && slices.ContainsFunc(holder.Partitions, func(next schema.Partition) bool {
+		return next.OID == p.OID && next.Name == p.Name && next.Bound == p.Bound
+	})
 }
 
 // moved reports whether a partition of base still exists in merged, but not where it was.
