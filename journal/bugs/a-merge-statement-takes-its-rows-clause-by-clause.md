@@ -32,4 +32,4 @@ By reading, nor is an order that comes from a temporary view, a view below the s
 
 **Tried afterwards.** A tester compared 27 uses of `MERGE` with main. Sources that are tables, temporary or transition tables, `WITH` queries, catalogs, and unordered, limited or materialized views still ran. The refusal of an ordered view also stops an ordinary upsert that sets a unique `email`, or whose trigger only puts it in lower case. Both ran rightly before.
 
-**Open case.** `test/bugs/sql/D-a-merge-statement-from-an-ordered-view-is-refused`.
+**Open cases.** `test/bugs/sql/D-a-merge-statement-from-an-ordered-view-is-refused`, and `D-an-upsert-by-merge-from-an-ordered-view-is-refused`, which worked before the refusal. The refusal stays, since it ends a wrong answer and has a way on.

@@ -17,3 +17,5 @@
 **Tried afterwards.** Beside arrays of composites that named other objects, the reverts of a table's drop, a type's drop and an index's rename had no conflict.
 
 **Tried afterwards.** A tester reverted drops beside enums, domains, ranges, extension types and nested values that named other objects, on PostgreSQL 18 and 15 and with a row host, and met no conflict. A value that already named nothing does make the conflict, which it did not before.
+
+**Open case.** That is `test/bugs/merges/D-a-revert-conflicts-over-a-regclass-that-already-named-nothing`. The fix stays, since ours settles it.

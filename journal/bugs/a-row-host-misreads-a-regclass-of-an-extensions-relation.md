@@ -19,4 +19,4 @@
 
 **Tried afterwards.** Nulls, empty arrays, a quoted column and a table without a key were still copied. The refusal missed an older relative: a `regclass` that names a table whose row a function takes read as a number. The changed case fails on the earlier build.
 
-**Fixed later.** [`sql/B-a-row-host-misreads-a-regclass-inside-a-composite`](a-row-host-misreads-a-regclass-inside-a-composite.md).
+**Open case.** [`sql/B-a-row-host-misreads-a-regclass-inside-a-composite`](a-row-host-misreads-a-regclass-inside-a-composite.md).

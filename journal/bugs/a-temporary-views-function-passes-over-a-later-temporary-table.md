@@ -22,3 +22,5 @@
 **Tried afterwards.** A function's read of the view ran while nothing had changed, and once the view was made again. After a change of path it was refused, where it had counted wrongly. So were three calls that had been right: of a function with a variable of the view's name, one that only drops the view, and one that sets the path that the view was made with. Under a function's own other path the count is still wrong.
 
 **Open cases.** `test/bugs/sql/D-a-function-cannot-read-a-temporary-view-once-a-temporary-table-hides-its-functions-table` and `test/bugs/sql/D-a-with-query-named-like-an-outdated-temporary-view-is-refused`.
+
+The tester of that refusal added two more, for which there was no time: `test/bugs/sql/B-a-temporary-view-misses-the-search-path-of-a-function-that-reads-it`, which is older, and `D-a-function-with-a-variable-named-like-an-outdated-temporary-view-is-refused`, which the refusal caused by matching words.

@@ -264,7 +264,7 @@ func (st *staging) run(ctx context.Context) error {
 func (st *staging) land(ctx context.Context) error {
 	steps := []func(context.Context) error{
 		st.pair, st.checkFills, st.matchRemovals, st.checkDomains, st.sortTriggers, st.findOwners, st.lockTables, st.checkKeys, st.checkSides, st.checkResult,
-		st.checkReplacedFunctions, st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
+		st.listJoins, st.describeConflicts, st.checkTriggerEvents, st.checkConstraintTriggers,
 	}
 	for _, step := range steps {
 		if err := step(ctx); err != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tinedb/tine/internal/branch"
-	"github.com/tinedb/tine/internal/rows/ask"
 	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
@@ -99,33 +98,6 @@ func (st *staging) checkNewIndexes(ctx context.Context, table *schema.Table) err
 				return err
 			}
 			return cannotEvaluate(table)
-		}
-	}
-	return nil
-}
-
-// checkReplacedFunctions refuses to bring rows to an index whose function the target, a branch, has replaced: the source has computed the old one.
-func (st *staging) checkReplacedFunctions(ctx context.Context) error {
-	if st.target.IsMainNow() || st.plan.Undo != nil || len(st.Conflicts) > 0 {
-		return nil
-	}
-	for _, l := range st.landings {
-		for _, part := range l.Theirs.Parts() {
-			for _, index := range part.Indexes {
-				if index.Computable() == "" {
-					continue
-				}
-				replaced := ddl.ReplacedFunction(st.ours, st.theirs, index.Computable())
-				if replaced == nil {
-					continue
-				}
-				if brings, err := ask.One[bool](ctx, st.conn, "SELECT EXISTS (SELECT FROM ("+render("ours", l)+") o WHERE NOT tine_deleted)"); err != nil {
-					return err
-				} else if brings {
-					return branch.ErrUnsupported.Withf("index %q of %s calls %s, which the target has replaced, and a merge between branches cannot run it on the source's rows; "+
-						"drop the index in the target and make it again afterwards, or leave the table out", index.Name, l.Theirs.Display(), replaced.Display())
-				}
-			}
 		}
 	}
 	return nil

@@ -139,9 +139,6 @@ func (t *turn) copy(ctx context.Context, id int64, altered *bool) error {
 			return err
 		}
 	}
-	if err := t.host.QueryRow(ctx, `SELECT tine.nesting_fields($1)`, id).Scan(&table.nesting); err != nil {
-		return err
-	}
 	if _, err := t.host.Exec(ctx, render("vet copy", &table)); err != nil {
 		return asUnreadable(err)
 	}

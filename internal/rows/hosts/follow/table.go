@@ -3,7 +3,6 @@ package follow
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -21,7 +20,6 @@ type table struct {
 
 	copied     *branch.Snapshot // nil while it needs a copy
 	indexed    bool
-	nesting    []string // the fields that have a regclass inside
 	statements map[string]string
 }
 
@@ -33,8 +31,6 @@ func (t *table) Vetted(row string) string {
 	for _, f := range t.Live {
 		if strings.TrimSuffix(f.Type, "[]") == "regclass" {
 			condition += fmt.Sprintf(" AND tine.names_alike(ARRAY[%s.%s]::oid[])", row, f.Name)
-		} else if slices.Contains(t.nesting, f.Name) {
-			condition += fmt.Sprintf(" AND tine.names_alike_within(%s.%s)", row, f.Name)
 		}
 	}
 	return condition
@@ -69,12 +65,11 @@ func readTables(ctx context.Context, host *pgx.Conn) (*tables, error) {
 	if err := host.QueryRow(ctx, `SELECT revision::text FROM tine.following`).Scan(&set.revision); err != nil {
 		return nil, err
 	}
-	result, _ := host.Query(ctx, `SELECT layout - '{entry,indexes,versions}'::text[], snapshot::text, indexed, announced, refused IS NOT NULL, tine.nesting_fields(id)
-		FROM tine.copies ORDER BY id`)
+	result, _ := host.Query(ctx, `SELECT layout - '{entry,indexes,versions}'::text[], snapshot::text, indexed, announced, refused IS NOT NULL FROM tine.copies ORDER BY id`)
 	all, err := pgx.CollectRows(result, func(row pgx.CollectableRow) (*table, error) {
 		t := new(table)
 		var refused bool
-		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced, &refused, &t.nesting)
+		err := row.Scan(t, into(&t.copied), &t.indexed, &t.Announced, &refused)
 		t.statements = map[string]string{}
 		if t.copied != nil && !refused {
 			set.copied[t.ID] = t

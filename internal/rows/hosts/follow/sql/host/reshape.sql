@@ -59,26 +59,6 @@ BEGIN
     RETURN true;
 END $$;
 
--- The same for each regclass inside a value.
-CREATE OR REPLACE FUNCTION tine.names_alike_within(value anyelement) RETURNS bool
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    relations text;
-BEGIN
-    FOR relations IN SELECT oids FROM tine.aliases_in(pg_typeof(value), '$1') WHERE kind = 'regclass' LOOP
-        EXECUTE format('SELECT tine.names_alike(%s)', relations) USING value;
-    END LOOP;
-    RETURN true;
-END $$;
-
--- The fields of a copy that need it.
-CREATE OR REPLACE FUNCTION tine.nesting_fields(id int8) RETURNS text[]
-LANGUAGE plpgsql STABLE AS $$
-BEGIN
-    RETURN ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = to_regclass('tine_main.t' || id)
-        AND CASE WHEN atttypid >= 16384 THEN EXISTS (SELECT FROM tine.aliases_in(atttypid, '') WHERE kind = 'regclass') END);
-END $$;
-
 -- Has every read of a table fail, until a change to it on main brings on another copy. It counts as copied meanwhile.
 CREATE OR REPLACE FUNCTION tine.refuse_copy(id int8, reason text) RETURNS void
 LANGUAGE plpgsql AS $$
