@@ -36,7 +36,7 @@ func (m *Merge) Detach(current, merged *schema.Catalog) (statements []string, de
 func stays(p *schema.Partition, table *schema.Table, merged *schema.Catalog) bool {
 	holder := schema.Counterpart(merged.Tables, table)
 	return holder != nil && slices.ContainsFunc(holder.Partitions, func(next schema.Partition) bool {
-		return next.OID == p.OID && next.Name == p.Name && next.Bound == p.Bound
+		return next.OID == p.OID && next.Name == p.Name && next.Parent == p.Parent && next.Bound == p.Bound
 	})
 }
 

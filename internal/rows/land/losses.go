@@ -26,6 +26,9 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 	}
 	for _, theirs := range st.found.Tables {
 		table := schema.Counterpart(merged.Tables, theirs)
+		if st.refusesOldBounds(theirs, table) {
+			continue
+		}
 		if _, whole := st.whole[theirs.Serial()]; table == nil || whole || dropsPartition(theirs, table) {
 			write, err := st.targetWrite(ctx, theirs)
 			if err != nil {
@@ -53,6 +56,22 @@ func (st *staging) checkLosses(ctx context.Context, merged *schema.Catalog) erro
 		}
 	}
 	return nil
+}
+
+// refusesOldBounds refuses a choice that gives a partition of main's the bounds that it had before main changed them.
+// It would be made anew, and the source, which never attached it, brings none of its rows.
+func (st *staging) refusesOldBounds(theirs, table *schema.Table) bool {
+	agreed := schema.Counterpart(st.agreed.Tables, theirs)
+	if _, whole := st.whole[theirs.Serial()]; whole || table == nil || agreed == nil || !st.target.IsMainNow() {
+		return false
+	}
+	for _, p := range theirs.Partitions {
+		if was, next := agreed.Partition(p.Name), table.Partition(p.Name); was != nil && next != nil && next.Bound == was.Bound && next.Bound != p.Bound {
+			st.refuse(theirs.Display(), "partition "+p.Display(), "main has changed this partition's bounds, and ours would empty it; take theirs, and make the change again on a fresh fork")
+			return true
+		}
+	}
+	return false
 }
 
 // checkMovedDrops reports what the source drops and the target has attached or detached. To the merge of the schemas, both have dropped that.
