@@ -12,3 +12,5 @@ With no drop at all, any change to the schema by an earlier fork was a false con
 **Test.** In `test/bugs/merges`: `B-theirs-detaches-a-dropped-partition-whose-bounds-main-changed` and `D-a-migration-conflicts-once-main-has-changed-a-partitions-bounds`.
 
 **Cost.** None.
+
+**Tried afterwards.** A tester ran 69 histories on this build and the one before. The fix had left a sub-partition under main's parent if both sides gave it the same bounds, so it now compares parents too: `B-ours-leaves-a-sub-partition-under-the-wrong-parent`. The tester also found [an older loss](ours-emptied-a-partition-whose-bounds-main-had-changed.md).
