@@ -90,7 +90,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 20 | `join` (P33) | A refresh with `--combine` was refused, since "each side has taken a merge that the other lacks". | `D-a-fork-cannot-combine-with-main-once-it-has-a-winner-that-landed-with-since`. Open. |
 | 20 | `time` (P49) | After `mute:node`, at a load of 115, one S3 probe waited 3.1 s. | The groups had new leaders after 2.3 s, and the relay cut its connection after 2.6 s. The repeat's 0.5 s was not traced. |
 | 21 | `join` (P33) | Three merges were refused at one row, after its source had reverted a sibling's merge. | By the record, the documented refusal of run 18. Not replayed. |
-| 22 | `partial` | A merge overwrote a change of main's that its source had never seen. | [`--since` had left it out](bugs/a-fork-overwrote-mains-change-that-since-left-out.md). Fixed. |
+| 22 | `partial` | A merge overwrote a change of main's that its source had never seen. | [`--since` had left it out](bugs/a-fork-overwrote-mains-change-that-since-left-out.md). Open. |
 | 22 | `join` (P33) | Four merges were refused after reverts, and two since "the base is in doubt". | None was replayed. The four are probably the documented refusal. One is like `D-since-keeps-a-winner-that-has-taken-main-from-combining`. One had no earlier revert, exclusion or choice, and matches no case. |
 | 22 | `conflict` (P29) | Rows without a key were refused after several reverts, since "the source has reverted the merge that brought it the opposite change". | The refusal is deliberate. Whether this history deserved it was not traced. |
 | 22 | `hang`, `time` | One merge took 64 s across three faults of several nodes. After `vanish:node`, at a load of 82, control calls waited 3.1 s. | Not traced. |

@@ -63,7 +63,7 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 	separable := omitted.Separable
 	omitted.Separable, omitted.Over = false, joinedOver(plan, report)
 	passedOver := s.passedOver(plan)
-	for _, cut := range slices.Concat(brought(plan), hiddenInMain(plan)) {
+	for _, cut := range brought(plan) {
 		from := had[cut.Branch]
 		r := receipt{Cut: cut, Took: &branch.Gap{From: from, To: cut}, Plain: report.Written.Generation == "" && omitted.Pieces == nil}
 		if earlier := s.receipts.latest(target, cut.Branch); earlier != nil {
@@ -113,20 +113,6 @@ func (s *State) receiptsFor(plan *branch.Merge, report Report) (given []receipt)
 		given = append(given, r)
 	}
 	return s.settleOwed(plan, given, omitted, report.Omitted.Chosen, separable)
-}
-
-// hiddenInMain returns the cuts that a plan's Since leaves out whole, although the writes of main's that it brings hold some of them.
-// Each needs a receipt that is all gap, or the target would pass for having seen those as main's.
-func hiddenInMain(plan *branch.Merge) (cuts []*branch.Cut) {
-	if plan.Since == nil {
-		return nil
-	}
-	for _, id := range slices.Sorted(maps.Keys(plan.MainHas)) {
-		if known := plan.Known[id]; known != nil && plan.Received.Covers(known) && !plan.Had.Covers(known) && !plan.Had.Covers(plan.MainHas[id]) {
-			cuts = append(cuts, known)
-		}
-	}
-	return cuts
 }
 
 // receiptsForRevert returns new receipts for what a revert's merge took from the target's ancestors or cousins,

@@ -1,13 +1,17 @@
-# A fork overwrote main's change that `--since` had left out
+# A fork overwrote main's change that `--since` had left out (open)
 
 **How it showed.** A prepared branch landed a row. Its child took main, and merged into an older fork with `--since`, which left that row out. That fork then changed the row, and overwrote main's value with no conflict. Objects went the same way. 0.4.0 has it too.
 
 **Found by.** The promise check, in run 22, as a `partial` breach. Its tester reduced it.
 
-**Cause.** An ancestor that is left out whole got no receipt, and so no gap. But the fork did get a receipt for main, whose cut held the ancestor's landing. With the origin unknown, main's version counted as seen by its stamp.
+**Cause.** An ancestor that is left out whole gets no receipt, and so no gap. But the fork does get a receipt for main, whose cut holds the ancestor's landing. With the origin unknown, main's version counts as seen by its stamp.
 
-**Fix.** If the writes of main's that such a merge brings hold some of that ancestor's, the target also gets a receipt for the ancestor that is all gap (`hiddenInMain` in `manifest/gap.go`).
+**What failed.** The first fix gave the target a receipt for that ancestor which was all gap. It ended the overwrite, for rows and objects. But a tester found that the ancestor could then no longer be merged into that fork, and that after theirs its unlanded rows never reached main.
+It also failed `TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor`. It was undone. The author's own trial had missed this, because main's unrelated writes made that later merge a conflict on both builds.
 
-**Test.** `test/bugs/merges/A-a-fork-overwrites-mains-change-that-since-left-out`. Tried too: an object, another row, a second merge of the child, and both branches discarded.
+The second made the `--since` merge itself a conflict, by adding that ancestor to the plan's `Owed`. `TestRandomTrees` and the other cases with `--since` passed. It was not kept: theirs passes that conflict and leaves the same state,
+it refuses a merge that the docs promise, and there was no time to run the tests of `test/sql` or to have a tester try it.
 
-**Cost.** A later merge of the ancestor into that fork has two conflicts to settle where it had one. Receipts from before the fix are not mended.
+**Left to try.** That refusal with no way past it. Or the first fix, with `reopens` letting the ancestor's own merge fill a gap that main has seen.
+
+**Test.** `test/bugs/merges/A-a-fork-overwrites-mains-change-that-since-left-out`, marked as open. `A-an-ancestors-row-never-reaches-main-after-since-and-theirs` and `D-an-ancestor-that-since-left-out-can-no-longer-be-merged` show what the first fix broke.

@@ -11,3 +11,5 @@
 **Test.** `test/bugs/merges/A-ours-empties-a-partition-whose-bounds-main-changed`.
 
 **Cost.** Only theirs settles such a conflict. Make the change again on a fresh fork.
+
+**Tried afterwards.** A tester ran nine histories of new bounds on both builds. The only difference was the refusal, where the earlier build lost a row.
