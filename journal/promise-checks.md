@@ -27,6 +27,7 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 20, all the work | `9c13584` | 92 | 12 | 255,981 | 31, of 31 kinds | 74 to 346 | **Broken**: 1 `join`, 1 `time` |
 | 21, the two kinds of fault that run 20 missed | `9c13584` | 93 | 2.5 | 67,072 | 6 | 196 to 237 | **Broken**: 3 `join` |
 | 22, all the work | `81e2a3f` | 94 | 12 | 352,541 | 36, of all 33 kinds | 20 to 224 | **Broken**: 1 `partial`, 6 `join`, 1 `conflict`, 1 `hang`, 1 `time` |
+| 23, all the work, with a fix that was then undone | `8641d7a` | 95 | 12 | 470,336 | 38, of all 33 kinds | 24 to 121 | **Broken**: 1 `partial`, 2 `join`, 1 `crash` |
 
 ## Breaches
 
@@ -94,6 +95,9 @@ Each is a run of [test/promises](../test/promises/README.md) on a 32-core machin
 | 22 | `join` (P33) | Four merges were refused after reverts, and two since "the base is in doubt". | None was replayed. The four are probably the documented refusal. One is like `D-since-keeps-a-winner-that-has-taken-main-from-combining`. One had no earlier revert, exclusion or choice, and matches no case. |
 | 22 | `conflict` (P29) | Rows without a key were refused after several reverts, since "the source has reverted the merge that brought it the opposite change". | The refusal is deliberate. Whether this history deserved it was not traced. |
 | 22 | `hang`, `time` | One merge took 64 s across three faults of several nodes. After `vanish:node`, at a load of 82, control calls waited 3.1 s. | Not traced. |
+| 23 | `partial` | A branch took a third's change to one column, had a snapshot taken, and changed another. `--since` that snapshot joined the later change alone. Merges of the branch and of the snapshot then landed without the first, and the check demands it of the snapshot's. | A script of those steps gives the same without that fix. The third branch's merge is then a conflict at that row, or lands it if there was no join. Merging says that such work lands when the third branch is merged. The check was left as it is, and still objects. |
+| 23 | `join` (P33) | Two merges were refused since "each side has taken a merge that the other lacks", after exclusions and `--since`. | Not replayed. |
+| 23 | `crash` | While a row host's primary was cut off, a standby logged `PANIC: could not open file "pg_wal/…"`, following a timeline that forked inside a record at a segment's end. It streamed again 6 s later. | It looks like PostgreSQL's own fault. Not traced. |
 
 In runs 20 and 21, with no fault and at loads over 150, SQL on new forks once waited 12.4 s and once 19.2 s. Neither was traced.
 
