@@ -43,6 +43,8 @@ type Written struct {
 	// Rights lists the objects of main's that it dropped, or whose rights it changed. Releases before 0.5.0 lack HasRights, and noted none.
 	Rights    []Regrant `cbor:"5,keyasint,omitempty"`
 	HasRights bool      `cbor:"6,keyasint,omitempty"`
+	// Held says that its transaction waited for the verdict open, on the coordinator's connection, since the server prepares none.
+	Held bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Regrant is how a merge changed the rights to one object.

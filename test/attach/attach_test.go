@@ -192,12 +192,13 @@ func (s *site) detachThroughACrash(node *child.Process) {
 func TestPrerequisitesAreExplained(t *testing.T) {
 	bin, err := cluster.Build(true)
 	require.NoError(t, err)
-	s := &site{TB: t, bin: bin, database: postgrestest.StartWith(t, map[string]string{"max_prepared_transactions": "0"})}
+	s := &site{TB: t, bin: bin, database: postgrestest.Start(t)}
+	s.run("psql", s.database, "-c", "CREATE SCHEMA tine_mine")
 	dir := t.TempDir()
 	refusal := s.refused("attach", "--name=one", "--dir="+dir+"/node", "--database="+s.database, "--files="+dir+"/missing", "--objects=ftp://bucket")
-	for _, advice := range []string{"set max_prepared_transactions", "files: the file store must be an existing directory", "objects: a store is"} {
+	for _, advice := range []string{"are reserved: rename them", "files: the file store must be an existing directory", "objects: a store is"} {
 		require.Contains(t, refusal, advice)
 	}
-	require.Equal(t, "0", s.sql("SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tine%'"))
+	require.Equal(t, "1", s.sql("SELECT count(*) FROM pg_namespace WHERE nspname LIKE 'tine%'"))
 	require.NoDirExists(t, dir+"/node")
 }

@@ -52,15 +52,31 @@ func (m *Merger) conclude(ctx context.Context, decision manifest.Decide) (*manif
 	return outcome.Merge, err
 }
 
-// commitRows returns the merge's record, which has been withdrawn if someone rolled its transaction back.
+// commitRows returns the merge's record, which has been withdrawn if its transaction can no longer commit.
 func (m *Merger) commitRows(ctx context.Context, plan *branch.Merge, record *manifest.Merge) (*manifest.Merge, error) {
-	if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil || record.Report.Written.Xid == 0 {
+	if lost, err := m.endTransaction(ctx, plan, record.Report.Written); !lost || err != nil {
 		return record, err
 	}
-	if lost, err := m.Rows.RolledBack(ctx, plan.Target.Host, record.Report.Written.Xid); !lost {
-		return record, err
-	}
-	slog.Warn("withdrawing a merge whose prepared transaction was rolled back outside Tine", "merge", plan.ID)
+	slog.Warn("withdrawing a merge whose transaction was rolled back", "merge", plan.ID, "prepared", !record.Report.Written.Held)
 	outcome, err := m.Manifest.Do(ctx, manifest.Command{Withdraw: plan.ID})
 	return outcome.Merge, err
+}
+
+// endTransaction commits the merge's rows if it can. A prepared transaction is lost only if someone
+// outside Tine rolls it back. One that is held open is also lost with its coordinator, or its server.
+func (m *Merger) endTransaction(ctx context.Context, plan *branch.Merge, written branch.Written) (lost bool, err error) {
+	if written.Held {
+		oldest := plan.ID
+		m.Manifest.Read(func(s *manifest.State) {
+			for _, unfinished := range s.Merges() {
+				oldest = min(oldest, unfinished.ID)
+			}
+		})
+		landed, err := m.Rows.Settle(ctx, plan.Target.Host, plan.ID, written.Xid, oldest)
+		return !landed, err
+	}
+	if err := m.Rows.Commit(ctx, plan.Target.Host, plan.ID); err != nil || written.Xid == 0 {
+		return false, err
+	}
+	return m.Rows.RolledBack(ctx, plan.Target.Host, written.Xid)
 }

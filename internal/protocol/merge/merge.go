@@ -33,6 +33,9 @@ type Rows interface {
 	Commit(context.Context, branch.HostID, branch.MergeID) error
 	// RolledBack reports whether a transaction has ended without a commit.
 	RolledBack(ctx context.Context, host branch.HostID, xid uint64) (bool, error)
+	// Settle commits a transaction that this node holds open, or else keeps it from ever committing, and reports whether it has committed.
+	// Every merge before oldest has finished.
+	Settle(ctx context.Context, host branch.HostID, id branch.MergeID, xid uint64, oldest branch.MergeID) (landed bool, err error)
 	Abort(context.Context, branch.HostID, branch.MergeID) error
 	// Tend runs a duty for each server that may fall to this node.
 	Tend(context.Context, func(context.Context, branch.HostID))

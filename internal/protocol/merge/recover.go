@@ -73,7 +73,7 @@ func (m *Merger) recover(ctx context.Context, record manifest.Merge) error {
 	return err
 }
 
-// sweep rolls back prepared transactions that belong to no merge. A coordinator
+// sweep rolls back staged transactions that belong to no merge. A coordinator
 // that was paused can prepare after its merge has been aborted and finished. (A
 // shard needs no sweep: once it has unstaged a merge, it refuses to stage it.)
 // A committed merge finishes only after its transaction has, so this spares it.

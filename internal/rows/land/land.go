@@ -1,5 +1,5 @@
 // Package land is the database's part in merges and diffs: it finds what a source has written, checks
-// that against the target, and writes it in a transaction that it leaves prepared. Package rowstore commits it.
+// that against the target, and writes it in a transaction that it leaves prepared or open. Package rowstore commits it.
 package land
 
 import (
@@ -38,8 +38,9 @@ type Lander struct {
 	Part func(context.Context, *schema.Catalog, []schema.Name) (*ddl.Part, error)
 	// Durably lends one of Pool's connections, and fails unless what that commits or prepares is replicated.
 	Durably func(context.Context, func(*pgxpool.Conn) error) error
-	// TransactionName returns a merge's prepared transaction as a literal.
-	TransactionName func(*pgxpool.Conn, branch.MergeID) string
+	// Suspend leaves the connection's transaction to wait for the merge's verdict. It reports whether
+	// that is held open rather than prepared. The connection must not be used afterwards.
+	Suspend func(context.Context, *pgxpool.Conn, branch.MergeID) (held bool, err error)
 	// Terminate ends a backend.
 	Terminate func(ctx context.Context, pid uint32) error
 }

@@ -74,7 +74,7 @@ type staging struct {
 	branch.Staging
 }
 
-// Stage writes the plan's rows and schema changes to its target in a prepared transaction, or reports its conflicts.
+// Stage writes the plan's rows and schema changes to its target in a transaction that awaits the verdict, or reports its conflicts.
 func (ld *Lander) Stage(ctx context.Context, plan *branch.Merge) (staging branch.Staging, err error) {
 	err = ld.inOneEra(ctx, plan, func(checkEra func() error) (doubtful bool, err error) {
 		staging, err = ld.stage(ctx, plan, checkEra)
@@ -167,9 +167,9 @@ func (st *staging) try(ctx context.Context, conn *pgxpool.Conn) error {
 	return err
 }
 
-// prepare ends the transaction. PostgreSQL cannot prepare one in which a trigger has sent a notification.
-func (st *staging) prepare(ctx context.Context) error {
-	_, err := st.conn.Exec(ctx, "PREPARE TRANSACTION "+st.TransactionName(st.conn, st.plan.ID))
+// prepare gives the transaction up. Deferred triggers fire now, and PostgreSQL cannot prepare one in which a trigger has sent a notification.
+func (st *staging) prepare(ctx context.Context) (err error) {
+	st.Written.Held, err = st.Suspend(ctx, st.conn, st.plan.ID)
 	if sqlstate.Of(err) == sqlstate.OutOfMemory { // other merges have all of max_prepared_transactions
 		return branch.ErrBusy.Withf("%v; try again", err)
 	}

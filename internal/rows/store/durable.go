@@ -14,7 +14,11 @@ import (
 	"github.com/tinedb/tine/internal/rows/ask"
 )
 
-const warned = "warned"
+// Keys of a connection's CustomData.
+const (
+	warned         = "warned"
+	stopCancelling = "stop cancelling"
+)
 
 func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 	if notice.SeverityUnlocalized == "WARNING" && notice.Routine == "SyncRepWaitForLSN" {
@@ -31,12 +35,14 @@ func (s *Store) prepareConnection(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	var database, timeline uint32
-	err := conn.QueryRow(ctx, `SELECT oid, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8
-		FROM pg_database WHERE datname = current_database()`).Scan(&database, &timeline)
+	var canPrepare bool
+	err := conn.QueryRow(ctx, `SELECT oid, ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8, current_setting('max_prepared_transactions') <> '0'
+		FROM pg_database WHERE datname = current_database()`).Scan(&database, &timeline, &canPrepare)
 	if err != nil {
 		return err
 	}
 	conn.PgConn().CustomData()[databaseOID] = database
+	conn.PgConn().CustomData()[prepares] = canPrepare
 	s.witness.timeline.Store(timeline)
 	return nil
 }
@@ -61,16 +67,31 @@ func outliveCrash(ctx context.Context, db ask.Querier) error {
 // neverCancel keeps a connection from dialling again, as pgx does to cancel a statement that
 // it gives up on. That would end a commit's wait for a standby, and show a merge that a failover can take back.
 func neverCancel(_ context.Context, config *pgx.ConnConfig) error {
-	var connected atomic.Bool
+	stop := stoppableDial(config)
+	config.AfterConnect = func(context.Context, *pgconn.PgConn) error { stop(); return nil }
+	return nil
+}
+
+// cancelUntilHeld lets hold do for a connection what neverCancel does from the start.
+func cancelUntilHeld(_ context.Context, config *pgx.ConnConfig) error {
+	stop := stoppableDial(config)
+	config.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
+		conn.CustomData()[stopCancelling] = stop
+		return nil
+	}
+	return nil
+}
+
+func stoppableDial(config *pgx.ConnConfig) (stop func()) {
+	var stopped atomic.Bool
 	dial := config.DialFunc
-	config.AfterConnect = func(context.Context, *pgconn.PgConn) error { connected.Store(true); return nil }
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if connected.Load() {
+		if stopped.Load() {
 			return nil, errors.ErrUnsupported
 		}
 		return dial(ctx, network, address)
 	}
-	return nil
+	return func() { stopped.Store(true) }
 }
 
 // checkMemory refuses a database that has lost commits. It would hand out their
@@ -99,11 +120,12 @@ func (s *Store) Detached() { s.detached.Store(true) }
 // commit whose wait for a standby is cancelled succeeds with only a warning.
 func durably(ctx context.Context, pool *pgxpool.Pool, commit func(*pgxpool.Conn) error) error {
 	return pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		delete(conn.Conn().PgConn().CustomData(), warned)
+		raw := conn.Conn()
+		delete(raw.PgConn().CustomData(), warned)
 		if err := commit(conn); err != nil {
 			return err
 		}
-		return Confirmed(conn.Conn())
+		return Confirmed(raw)
 	})
 }
 

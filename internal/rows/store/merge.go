@@ -12,7 +12,7 @@ import (
 
 func (s *Store) newLander() *land.Lander {
 	return &land.Lander{
-		Pool: s.merges, Rehearsal: 2 * time.Second, CatalogAt: s.catalogAt, CatalogOf: s.CatalogOf, Inspect: s.Inspect, Part: s.Part, TransactionName: transactionName,
+		Pool: s.merges, Rehearsal: 2 * time.Second, CatalogAt: s.catalogAt, CatalogOf: s.CatalogOf, Inspect: s.Inspect, Part: s.Part, Suspend: s.suspend,
 		Durably: func(ctx context.Context, fn func(*pgxpool.Conn) error) error { return s.witnessed(ctx, s.merges, fn) },
 		Terminate: func(ctx context.Context, pid uint32) error {
 			_, err := s.decisions.Exec(ctx, `SELECT pg_terminate_backend($1)`, pid)
@@ -21,7 +21,7 @@ func (s *Store) newLander() *land.Lander {
 	}
 }
 
-// Stage is land.Lander.Stage. Commit or Abort ends what it prepares.
+// Stage is land.Lander.Stage. Commit or Abort ends what it prepares, and Settle or Abort what it holds open.
 func (s *Store) Stage(ctx context.Context, plan *branch.Merge) (branch.Staging, error) {
 	staging, err := s.lander.Stage(ctx, plan)
 	return staging, classify("merging rows", err)

@@ -70,6 +70,7 @@ type Store struct {
 	catalogs *catalogs
 	readings *otter.Cache[uint64, struct{}] // the markers of other servers whose readings this one is known to have
 	lander   *land.Lander
+	held     sync.Map // branch.MergeID → *heldMerge
 	planner  *ddl.Planner
 
 	dropping sync.Mutex
@@ -78,7 +79,7 @@ type Store struct {
 	ledgers  map[int64]ledger  // by table
 
 	stop       context.CancelFunc
-	closed     <-chan struct{}
+	life       context.Context // ends with Close
 	background sync.WaitGroup
 }
 
@@ -132,7 +133,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	follower := primary.Follow(&base.ConnConfig.Config)
 
 	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
-	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, closed: ctx.Done()}
+	s := &Store{secret: config.Secret, host: config.Host, latest: config.Latest, discards: config.Discards, catalogs: newCatalogs(), stop: stop, life: ctx}
 	s.witness.record, s.horizon, s.decide = config.Record, config.Horizon, config.Committed
 	s.exporting = semaphore.NewWeighted(mostExports)
 	s.readings = otter.Must(&otter.Options[uint64, struct{}]{MaximumSize: 100_000})
@@ -165,6 +166,8 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		}
 		if p.pool == &s.decisions {
 			config.BeforeConnect = neverCancel
+		} else if p.pool == &s.merges {
+			config.BeforeConnect = cancelUntilHeld
 		}
 		if p.pool != &s.decisions && p.pool != &s.witnesses && p.pool != &s.admin { // which must be able to end a prepared merge that is in the way
 			config.AfterConnect = s.prepareReader
@@ -239,7 +242,7 @@ func (s *Store) Reaches(ctx context.Context) bool { return s.follower.Reaches(ct
 func (s *Store) GiveUp() { s.follower.GiveUp() }
 
 // Closed returns a channel that is closed when the Store is.
-func (s *Store) Closed() <-chan struct{} { return s.closed }
+func (s *Store) Closed() <-chan struct{} { return s.life.Done() }
 
 // Secret returns the cluster's secret.
 func (s *Store) Secret() string { return s.secret }

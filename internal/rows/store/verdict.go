@@ -15,6 +15,7 @@ import (
 
 const (
 	databaseOID    = "database"
+	prepares       = "prepares" // whether max_prepared_transactions, which only a restart changes, allows any
 	preparedMerges = `FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ '^tine:\d+:\d+$'`
 )
 
@@ -23,20 +24,30 @@ func transactionName(conn *pgxpool.Conn, id branch.MergeID) string {
 	return fmt.Sprintf("'tine:%d:%d'", conn.Conn().PgConn().CustomData()[databaseOID], id)
 }
 
+// suspend prepares a merge's transaction, or holds it open if the server prepares none.
+func (s *Store) suspend(ctx context.Context, conn *pgxpool.Conn, id branch.MergeID) (held bool, err error) {
+	if conn.Conn().PgConn().CustomData()[prepares] == false {
+		return true, s.hold(ctx, conn, id)
+	}
+	_, err = conn.Exec(ctx, "PREPARE TRANSACTION "+transactionName(conn, id))
+	return false, err
+}
+
 // Commit shows what Stage prepared, if anything, and returns once that is replicated.
 func (s *Store) Commit(ctx context.Context, id branch.MergeID) error {
 	return classify("committing a merge", s.resolve(ctx, "COMMIT", id))
 }
 
-// RolledBack reports whether a transaction has ended without a commit. Commit cannot tell that from a repeat of itself.
+// RolledBack reports whether a prepared transaction has ended without a commit. Commit cannot tell that from a repeat of itself.
 func (s *Store) RolledBack(ctx context.Context, xid uint64) (bool, error) {
 	lost, err := ask.One[bool](ctx, s.decisions, `SELECT pg_xact_status($1::int8::text::xid8) IS NOT DISTINCT FROM 'aborted'`, xid)
 	return lost, classify("committing a merge", err)
 }
 
 // Abort undoes what Stage prepared, if anything, and returns once that is replicated.
-// It also ends a transaction that is yet to be prepared, whose locks a paused coordinator would keep.
+// It also ends a transaction that is open, whose locks a paused coordinator would keep.
 func (s *Store) Abort(ctx context.Context, id branch.MergeID) error {
+	_ = s.release(ctx, id, "ROLLBACK") // if that fails, the next statement ends it
 	if _, err := s.decisions.Exec(ctx, script("end_staging"), land.TagClass, land.Tag(id)); err != nil {
 		return classify("undoing a merge", err)
 	}
@@ -64,8 +75,8 @@ func (s *Store) resolve(ctx context.Context, verb string, id branch.MergeID) err
 	}
 }
 
-// Staged lists the merges that have a prepared transaction.
+// Staged lists the merges that have a prepared transaction, or one that is held open.
 func (s *Store) Staged(ctx context.Context) ([]branch.MergeID, error) {
-	ids, err := ask.All[branch.MergeID](ctx, s.decisions, `SELECT split_part(gid, ':', 3)::int8 `+preparedMerges)
+	ids, err := ask.All[branch.MergeID](ctx, s.decisions, `SELECT split_part(gid, ':', 3)::int8 `+preparedMerges+` UNION `+heldMerges)
 	return ids, classify("listing staged merges", err)
 }

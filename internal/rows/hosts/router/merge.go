@@ -73,12 +73,21 @@ func (r *Router) RolledBack(ctx context.Context, host branch.HostID, xid uint64)
 	return lost, err
 }
 
+// Settle is rows.Store.Settle on the target's home.
+func (r *Router) Settle(ctx context.Context, host branch.HostID, id branch.MergeID, xid uint64, oldest branch.MergeID) (landed bool, err error) {
+	err = r.on(ctx, host, func(ctx context.Context, s *server) (err error) {
+		landed, err = s.Settle(ctx, id, xid, oldest)
+		return err
+	})
+	return landed, err
+}
+
 // Abort is rows.Store.Abort on the target's home.
 func (r *Router) Abort(ctx context.Context, host branch.HostID, id branch.MergeID) error {
 	return r.on(ctx, host, func(ctx context.Context, s *server) error { return s.Abort(ctx, id) })
 }
 
-// Staged lists the merges that have a prepared transaction on a server.
+// Staged lists the merges whose transactions await a verdict on a server.
 func (r *Router) Staged(ctx context.Context, host branch.HostID) (ids []branch.MergeID, err error) {
 	err = r.on(ctx, host, func(ctx context.Context, s *server) (err error) {
 		ids, err = s.Staged(ctx)

@@ -1,8 +1,6 @@
 SELECT problem FROM (VALUES
     (current_setting('server_version_num')::int / 10000 NOT BETWEEN 15 AND 18,
      format('Tine needs PostgreSQL 15 to 18, and this server is %s.', current_setting('server_version'))),
-    (current_setting('max_prepared_transactions')::int = 0,
-     'Merges use prepared transactions: set max_prepared_transactions to 100 on the primary and every standby, and restart them.'),
     (current_setting('is_superuser') = 'off',
      format('Tine creates event triggers and sets session_replication_role, which the role %I may not do: connect as a superuser.', current_user)),
     (to_regclass('tine.state') IS NULL AND EXISTS (SELECT FROM pg_namespace WHERE nspname ~ '^tine(_|$)'),

@@ -3,4 +3,4 @@ SELECT pg_terminate_backend(pid)
 FROM pg_locks JOIN pg_stat_activity USING (pid)
 WHERE NOT (SELECT pg_try_advisory_xact_lock($1::int, $2::int))
   AND locktype = 'advisory' AND (classid, objid, objsubid) = ($1::int::oid, $2::int::oid, 2) AND mode = 'ShareLock'
-  AND datname = current_database() AND application_name = 'tine'
+  AND datname = current_database() AND application_name ~ '^tine( merge [0-9]+)?$'

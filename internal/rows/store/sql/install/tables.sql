@@ -123,6 +123,9 @@ CREATE TABLE tine.shared_tables (id int8 PRIMARY KEY);
 -- The DDL that a merge's cell may still start. No row is ever committed, so a merge sees only its own.
 CREATE TABLE tine.cells (statements int NOT NULL);
 
+-- How each recent merge ended, if its transaction was held open. See held.go.
+CREATE TABLE tine.outcomes (merge int8, xid int8, landed bool NOT NULL, PRIMARY KEY (merge, xid));
+
 -- The markers between which each row host was backed up, if this database was restored from a backup.
 CREATE TABLE tine.restored_hosts (host int2, backup text, span jsonb NOT NULL, checked bool NOT NULL DEFAULT false, PRIMARY KEY (host, backup));
 
