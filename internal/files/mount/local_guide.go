@@ -122,6 +122,10 @@ func (m *localFS) send(kind errandKind, path string, size int, done func()) bool
 		g.errands++
 		return true
 	}
+	// A lookup asks even during a pause. Each timer arms another for as long as the scouts are busy, so there must be only one.
+	if g.paused {
+		return false
+	}
 	g.paused = true
 	time.AfterFunc(errandPause, func() { m.resume(func() { g.paused = m.host.scouts.failed() }) })
 	return false
