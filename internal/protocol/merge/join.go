@@ -101,7 +101,7 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 			j.conflicts[ours.Key] = conflict
 		}
 	}
-	if plan.Options.Combine && space.id == index.Files && !plan.Tangled {
+	if space.id == index.Files && !plan.Tangled {
 		if err := j.joinRepositories(ctx, news); err != nil {
 			return err
 		}

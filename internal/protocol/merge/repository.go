@@ -63,6 +63,9 @@ func (j *joiner) joinRepositories(ctx context.Context, news []index.Record) erro
 	}
 	for _, dir := range slices.Sorted(maps.Keys(written)) {
 		r := repository{j, dir, written[dir], time.Now()}
+		if !j.plan.Options.Combine && r.userDecides() {
+			continue
+		}
 		err := j.Index.ReadCut(ctx, j.plan.Source, j.plan.Layers[0], func(ours index.Reader) error { return r.join(ctx, ours) })
 		if err != nil {
 			return err
@@ -75,22 +78,48 @@ func (j *joiner) joinRepositories(ctx context.Context, news []index.Record) erro
 type verdict struct {
 	gitrepo.Result
 	refusal error
-	absent  bool // a side has made or removed the repository
+	byFile  bool // a side has made or removed the repository, or there is no reason to join it
 }
+
+var errNeedsCombine = errors.New("file by file, the source's commits or refs would not arrive whole; merge with combine")
 
 func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v verdict, _ error) {
 	var sides [3]*tree.FS
 	for i, reader := range []index.Reader{base, ours, r.txn} {
 		if reader.Get(index.Files, r.key("HEAD")).Entry == nil {
-			return verdict{absent: true}, nil
+			return verdict{byFile: true}, nil
 		}
 		sides[i] = tree.NewFS(ctx, reader, r.space.blobs, r.dir)
 	}
 	request := gitrepo.Request{Base: sides[0], Ours: sides[1], Theirs: sides[2], Now: r.now}
 	request.Choice = func(name string) branch.Side { return r.chosen(tree.Key(filewire.Join(r.root(), name))) }
+	request.Lands = r.arrives
 	r.Manifest.Read(func(s *manifest.State) { request.Source = s.Branch(r.plan.Source.Branch).Name })
-	v.Result, v.refusal = gitrepo.Merge(request)
+	if r.plan.Options.Combine {
+		v.Result, v.refusal = gitrepo.Merge(request)
+	} else if plain, err := gitrepo.Plain(request); plain || err != nil {
+		v.byFile = true
+	} else if v.Result, v.refusal = gitrepo.Merge(request); v.Joined != nil {
+		v.refusal = errNeedsCombine
+	}
 	return v, cmp.Or(sides[0].Err(), sides[1].Err(), sides[2].Err())
+}
+
+// arrives reports whether a file of the git directory is to be as the source has it, if nothing is joined.
+func (r repository) arrives(inside string) bool {
+	_, lands := r.landing[r.key(inside)]
+	return lands
+}
+
+// userDecides reports whether a merge without Combine has a conflict, a choice or an exclusion among the repository's files.
+func (r repository) userDecides() bool {
+	return r.plan.Undo != nil || r.contested() || slices.ContainsFunc(r.plan.Options.Exclude, func(x branch.Exclusion) bool {
+		return x.Store == branch.Files && strings.Contains("/"+x.Name, "/.git/")
+	})
+}
+
+func (r repository) contested() bool {
+	return slices.ContainsFunc(r.written, func(key string) bool { return r.chosen(key) != "" })
 }
 
 // merge returns the verdict on which every base agrees.
@@ -100,11 +129,11 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 		err := r.Index.ReadCut(ctx, base.View, base.Cut, func(base index.Reader) (err error) {
 			v, err = r.mergeFrom(ctx, base, ours)
 			if !r.space.shared(r.plan, base.Get(index.Files, r.key("logs/HEAD"))) {
-				v.refusal, v.Diverged = errUnshared, true
+				v.refusal, v.Diverged, v.byFile = errUnshared, true, v.byFile || !r.plan.Options.Combine
 			}
 			return err
 		})
-		if err != nil || v.absent {
+		if err != nil || v.byFile {
 			return v, err
 		}
 		v.refusal = cmp.Or(all.refusal, v.refusal)
@@ -118,15 +147,15 @@ func (r repository) merge(ctx context.Context, ours index.Reader) (all verdict, 
 }
 
 // join replaces the source's changes to the repository's own files with what gitrepo makes of both sides'.
+// Without Combine it does so only if the files would land with another meaning, and it makes no commit.
 func (r repository) join(ctx context.Context, ours index.Reader) error {
 	v, err := r.merge(ctx, ours)
-	if err != nil || v.absent {
+	if err != nil || v.byFile {
 		return err
 	}
 	result, refusal := v.Result, v.refusal
-	contested := slices.ContainsFunc(r.written, func(key string) bool { return r.chosen(key) != "" })
-	if !contested && !result.Diverged {
-		return nil // the source's files land as they would without Combine
+	if !r.contested() && !result.Diverged {
+		return nil // the source's files land as they are
 	}
 	if locked, ok := errors.AsType[*gitrepo.LockedError](refusal); ok {
 		if err := awaitGit(r.dir, filewire.Join(r.root(), locked.Name), locked.Since); err != nil {

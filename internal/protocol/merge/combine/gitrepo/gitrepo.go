@@ -30,6 +30,8 @@ type Request struct {
 	Now                time.Time
 	// Choice returns the side that the working tree takes at a path that cannot be joined, or "".
 	Choice func(path string) branch.Side
+	// Lands reports whether the source's file, or its removal, would land if the directory merged file by file.
+	Lands func(name string) bool
 }
 
 // Result is what to do to the target's git directory. The source's changes to Managed files are otherwise left out.
@@ -38,7 +40,8 @@ type Result struct {
 	Copy   []string // from the source
 	Delete []string
 	Joined []Joined
-	// Diverged says that the target's refs, index or packs have changed. If not, the source's files can land as they are.
+	// Diverged says that the target's refs, index or packs have changed, or that the merge is not Plain.
+	// Otherwise the source's files can land as they are.
 	Diverged bool
 }
 
@@ -107,6 +110,13 @@ func Merge(r Request) (Result, error) {
 		}
 	}
 	m.Diverged = !m.theirs.same(m.base) || !slices.Equal(m.theirs.packs, m.base.packs) || !bytes.Equal(m.theirs.packed, m.base.packed)
+	if !m.Diverged {
+		plain, err := m.plain()
+		if err != nil {
+			return Result{}, err
+		}
+		m.Diverged = !plain
+	}
 	if err = m.ours.checkIdle("source"); err == nil && !m.ours.same(m.base) {
 		err = m.merge()
 	}

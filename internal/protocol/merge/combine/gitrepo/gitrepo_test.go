@@ -43,7 +43,7 @@ func sides(t *testing.T) (dirs [3]fstest.MapFS) {
 func TestDamageIsRefused(t *testing.T) {
 	dirs, random := sides(t), rand.New(rand.NewPCG(1, 1))
 	merge := func(ours fs.FS) (Result, error) {
-		return Merge(Request{Base: dirs[0], Ours: ours, Theirs: dirs[2], Source: "try", Now: time.Unix(1e9, 0)})
+		return Merge(Request{Base: dirs[0], Ours: ours, Theirs: dirs[2], Source: "try", Now: time.Unix(1e9, 0), Lands: Managed})
 	}
 	whole, err := merge(dirs[1])
 	require.NoError(t, err)
@@ -77,6 +77,6 @@ func TestDamageIsRefused(t *testing.T) {
 func TestARefMustNameSomethingThatExists(t *testing.T) {
 	dirs := sides(t)
 	dirs[1]["refs/tags/lost"] = &fstest.MapFile{Data: append(bytes.Repeat([]byte("a"), 40), '\n')}
-	_, err := Merge(Request{Base: dirs[0], Ours: dirs[1], Theirs: dirs[2]})
+	_, err := Merge(Request{Base: dirs[0], Ours: dirs[1], Theirs: dirs[2], Lands: Managed})
 	require.ErrorIs(t, err, errMissing)
 }

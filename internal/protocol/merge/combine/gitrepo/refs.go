@@ -82,13 +82,13 @@ func resolve(refs map[string]string, name string) plumbing.Hash {
 
 // mergeRefs returns the target's refs as they are to be.
 //
-// The working tree will hold both sides' changes, so whatever is checked out must too. If the
-// target has moved its HEAD, it stays on its branch, which takes in the source's HEAD.
+// The working tree will hold both sides' changes, so whatever is checked out must too. The target stays
+// on its branch, which takes in the source's HEAD, unless the source has switched and the target has not moved.
 func (m *merger) mergeRefs() (map[string]string, error) {
 	base, ours, theirs := m.base.refs, m.ours.refs, m.theirs.refs
 	refs := maps.Clone(theirs)
 	current := checkedOut(ours)
-	if theirs[head] != base[head] || resolve(theirs, head) != resolve(base, head) {
+	if !m.Lands(head) || theirs[head] != base[head] || resolve(theirs, head) != resolve(base, head) {
 		current = checkedOut(theirs)
 	} else {
 		refs[head] = ours[head]
@@ -97,13 +97,13 @@ func (m *merger) mergeRefs() (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Either side may have moved that branch while it had another checked out.
+	// Either side may have moved that branch while it had another checked out. If one has deleted it, it stays.
 	for _, side := range []map[string]string{ours, theirs} {
-		if current == checkedOut(side) || side[current] == base[current] {
+		if current == checkedOut(side) || side[current] == base[current] || side[current] == "" {
 			continue
 		}
 		held, err := m.objects.isAncestor(resolve(side, current), tip)
-		if err != nil || !held || side[current] == "" {
+		if err != nil || !held {
 			return nil, cmp.Or(err, fmt.Errorf("one side has %q checked out, and the other has moved it from elsewhere", current))
 		}
 	}
