@@ -98,6 +98,19 @@ type Merge struct {
 // Upward reports whether the target is an ancestor of the source.
 func (m *Merge) Upward() bool { return m.Source.DescendsFrom(m.Target.Branch) }
 
+// SinceIsNews reports whether Since holds anything that the target has not received. If not, it leaves nothing out.
+func (m *Merge) SinceIsNews() bool {
+	if m.Since == nil {
+		return false
+	}
+	for _, cut := range m.Received {
+		if !m.Had.Covers(cut) {
+			return true
+		}
+	}
+	return false
+}
+
 // MergeOptions narrow a merge, or settle the conflicts of an earlier attempt.
 type MergeOptions struct {
 	Exclude []Exclusion `json:"exclude,omitempty"`

@@ -55,15 +55,10 @@ func (s *State) sinceMeetsGap(plan *branch.Merge) bool {
 	})
 }
 
-// sinceIsNews reports whether a plan's Since holds anything that the target has not received. If not, it moves no base.
-func sinceIsNews(plan *branch.Merge) bool {
-	return plan.Since != nil && slices.ContainsFunc(slices.Collect(maps.Values(plan.Received)), func(cut *branch.Cut) bool { return !plan.Had.Covers(cut) })
-}
-
 // latestShared returns the cuts that both sides of a tangled plan have, and that no other of them holds.
 // It is nil if there are too many, or if one can no longer be read.
 func (s *State) latestShared(plan *branch.Merge) (bases []branch.Instant) {
-	if !plan.Tangled || sinceIsNews(plan) {
+	if !plan.Tangled || plan.SinceIsNews() {
 		return nil
 	}
 	var tips []tip

@@ -1,4 +1,4 @@
-# A fork overwrote main's change that `--since` had left out (open)
+# A fork overwrote main's change that `--since` had left out
 
 **How it showed.** A prepared branch landed a row. Its child took main, and merged into an older fork with `--since`, which left that row out. That fork then changed the row, and overwrote main's value with no conflict. Objects went the same way. 0.4.0 has it too.
 
@@ -12,6 +12,7 @@ It also failed `TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor`. It w
 The second made the `--since` merge itself a conflict, by adding that ancestor to the plan's `Owed`. `TestRandomTrees` and the other cases with `--since` passed. It was not kept: theirs passes that conflict and leaves the same state,
 it refuses a merge that the docs promise, and there was no time to run the tests of `test/sql` or to have a tester try it.
 
-**Left to try.** That refusal with no way past it. Or the first fix, with `reopens` letting the ancestor's own merge fill a gap that main has seen.
+**Fix.** That refusal with no way past it: a merge whose `--since` leaves anything out cannot also bring main's writes. Merging main into the target first always lifts it.
+It also ends a false conflict at "branch main", which such a merge left behind even if main had written nothing, and makes a special conflict for tables without a key needless.
 
-**Test.** `test/bugs/merges/A-a-fork-overwrites-mains-change-that-since-left-out`, marked as open. `A-an-ancestors-row-never-reaches-main-after-since-and-theirs` and `D-an-ancestor-that-since-left-out-can-no-longer-be-merged` show what the first fix broke.
+**Test.** `test/bugs/merges/A-a-fork-overwrites-mains-change-that-since-left-out`. `A-an-ancestors-row-never-reaches-main-after-since-and-theirs` and `D-an-ancestor-that-since-left-out-can-no-longer-be-merged` show what the first fix broke.

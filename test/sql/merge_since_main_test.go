@@ -10,7 +10,7 @@ import (
 
 // A winner has taken main, which has taken its ancestor. It lands without that ancestor in a branch that has neither.
 func TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor(t *testing.T) {
-	for _, name := range []string{"theirs", "main first", "the ancestor first", "not in main", "removed again"} {
+	for _, name := range []string{"main first", "the ancestor first", "not in main", "removed again"} {
 		t.Run(name, func(t *testing.T) {
 			prepare(t, `CREATE TABLE trail (name text)`)
 			main, prepared, release := shared.Branch(t, "main"), shared.Fork(t, "main"), shared.Fork(t, "main")
@@ -28,16 +28,13 @@ func TestSinceLandsNoKeylessRowThatMainHasTakenFromTheAncestor(t *testing.T) {
 			change(t, winner, `INSERT INTO trail VALUES ('winners')`)
 			landsIn(t, main, winner)
 			request := api.MergeRequest{Branch: winner.Name, Into: release.Name, Since: prepared.Name}
-			switch name {
-			case "main first":
-				landsIn(t, main, release)
-			case "the ancestor first":
+			_, err := shared.Client.Merge(t.Context(), request)
+			require.ErrorContains(t, err, "merge main into the target first")
+			requireRows(t, release, `TABLE trail`, "")
+			if name == "the ancestor first" {
 				landsIn(t, prepared, release)
-			case "theirs":
-				reply, err := shared.Client.Merge(t.Context(), request)
-				require.NoError(t, err)
-				require.Len(t, reply.Conflicts, 1)
-				request.Choices, want = []api.Choice{{Conflict: reply.Conflicts[0].ID, Take: "theirs"}}, "(prepared)"
+			} else {
+				landsIn(t, main, release)
 			}
 			landsWith(t, winner, release, request)
 			landsIn(t, prepared, release)

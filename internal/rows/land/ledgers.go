@@ -139,32 +139,6 @@ func (st *staging) hasUnreturned(ctx context.Context, l *landing) (bool, error) 
 	return ask.One[bool](ctx, st.conn, "SELECT EXISTS ("+render("unreturned", l)+")")
 }
 
-// checkBrought reports a ledger in which main's writes include some that the plan's Since leaves out. Nothing tells those
-// from the others, so they would land now, and again with their own branch.
-func (st *staging) checkBrought(ctx context.Context, l *landing) error {
-	if st.since == nil || !l.Cancels() {
-		return nil
-	}
-	earlier := schema.Counterpart(st.since.Tables, l.Ours.Table)
-	if earlier == nil || len(earlier.Key) > 0 {
-		return nil
-	}
-	left := newLanding(st.plan, earlier, nil, lineage.Table{Table: earlier})
-	left.Ours.Layers, left.Had = lineage.At(*st.plan.Since), taken{layers: lineage.Known(st.plan.Had)}
-	if brought, err := ask.One[bool](ctx, st.conn, render("brought by main", left)); err != nil || !brought {
-		return err
-	}
-	const detail = "this table has no key, and the merge brings main's changes to it, which include some that since leaves out; " +
-		"merge main into the target first, or take theirs to leave out all of the source's changes to its rows"
-	conflict := bareConflict(branch.Rows, branch.BothChanged, l.Theirs.Display(), "rows", detail)
-	conflict.ID = branch.ConflictID(branch.Rows, conflict.Table, conflict.Key, detail)
-	l.Declined = st.choices[conflict.ID] == branch.Theirs
-	if !l.Declined {
-		st.Conflicts = append(st.Conflicts, conflict)
-	}
-	return nil
-}
-
 // Muddled reports whether the source may bring less than all of main's writes to the ledger.
 func (l *landing) Muddled() bool {
 	return l.since || slices.ContainsFunc(l.astray, func(gap branch.Gap) bool { return gap.To.Branch == branch.Main })

@@ -127,9 +127,6 @@ func (st *staging) checkSides(ctx context.Context) error {
 		if l.whole {
 			continue
 		}
-		if err := st.checkBrought(ctx, l); err != nil {
-			return err
-		}
 		var rules []rule
 		if unreturned, err := st.hasUnreturned(ctx, l); err != nil {
 			return err

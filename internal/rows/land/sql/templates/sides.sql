@@ -101,14 +101,6 @@ SELECT key, '', NULL::json FROM (({{template "unreturned" .}})
 {{- end}}) doubtful
 {{end}}
 
-{{/* Whether main brings a ledger's entries that the merge leaves out. Ours is what that has. */}}
-{{define "brought by main"}}
-SELECT EXISTS (SELECT FROM (
-    SELECT v.tine_deleted {{range .Shared}}, {{$.Value .}} AS {{.Field}}{{end}} FROM {{.Ours.Versions}} v
-    WHERE {{.Ours.Layers.Holds "v"}} AND {{.Had.Lacks "v"}} AND {{.HasEntry .MainAfter}} AND NOT {{.HasEntry .MainBefore}}
-) o GROUP BY {{digest .Shared "o"}} HAVING sum(CASE WHEN tine_deleted THEN -1 ELSE 1 END) <> 0)
-{{end}}
-
 {{/* The rows of a ledger of which ours would take the target past the source's number of copies, and whether it has reached that already. */}}
 {{define "overshot"}}
 SELECT key, sum(net) * (sum(held) - sum(shown)) >= 0 AS reached FROM (
