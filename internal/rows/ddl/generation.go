@@ -44,6 +44,7 @@ func Register(ctx context.Context, db Database, owner branch.ID, parent, catalog
 // RegisterMerged does so for a merge, after which the branch no longer follows some moves, and follows others again.
 func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, catalog *schema.Catalog, overtaken, restored []schema.Move) error {
 	overtaken = slices.Concat(overtaken, restored)
+	catalog.Subjects = parent.Subjects
 	catalog.Named, catalog.Era, catalog.Moved = parent.Named, parent.Era, append(movesOf(parent.Moved, overtaken, false), restored...)
 
 	var name [8]byte
@@ -72,7 +73,7 @@ func RegisterMerged(ctx context.Context, db Database, owner branch.ID, parent, c
 		}
 	}
 	delta.Changed = schema.Catalog{
-		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Named: catalog.Named,
+		Generation: catalog.Generation, Era: catalog.Era, Series: catalog.Series, Schemas: catalog.Schemas, Named: catalog.Named, Subjects: catalog.Subjects,
 		Tables: among(catalog.Tables, fresh), Views: among(catalog.Views, fresh), Functions: among(catalog.Functions, fresh),
 		Sequences: among(catalog.Sequences, fresh), Types: among(catalog.Types, fresh), Grants: grantsSince(parent, catalog), Lapses: catalog.Lapses,
 	}

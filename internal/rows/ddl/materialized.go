@@ -61,7 +61,7 @@ func (e *evolution) fillView(catalog *schema.Catalog, view *schema.View) Step {
 	table := *view.Rows
 	table.Name.Name, table.OID = fmt.Sprint("filled ", table.ID), 1
 	catalog.Tables = append(catalog.Tables, &table)
-	return Step{SQL: fmt.Sprintf("INSERT INTO %s SELECT * FROM (%s) query", table.SQL(), view.Definition), Counts: e.trial.refreshed == 0}
+	return Step{SQL: fmt.Sprintf("INSERT INTO %s SELECT * FROM (%s) query", table.SQL(), view.Definition), Counts: e.trial.refreshed == 0, Fills: view}
 }
 
 // refreshed reports whether a branch has filled or emptied a materialized view between two of its generations.

@@ -85,6 +85,7 @@ type Step struct {
 	Counts  bool            // the Change's tag is SELECT and the number of rows that this inserts
 	Moves   int64           // the ID of a table of which it must see every row, whatever the transaction's snapshot
 	Enters  string          // the generation that this moves the branch to
+	Fills   *schema.View    // the materialized view whose query this runs, as its owner
 }
 
 // Plan prepares a schema change. A *pgconn.PgError is the statement's own fault.

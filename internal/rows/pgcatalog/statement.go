@@ -84,6 +84,8 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 			relation = function("tine_run", "copy_of", relation)
 		}
 		return function("pg_catalog", name, append([]*pg.Node{relation}, call.Args[1:]...)...), err
+	case name == "row_security_active" && s.RunsAsOther():
+		return nil, syntax.Unsupported("calling %s as a role whom row security may bind", name)
 	case slices.Contains(replacedRelations, name):
 		relation, err := s.call("regclass", call.Args[0])
 		if err != nil {

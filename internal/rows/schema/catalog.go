@@ -65,6 +65,8 @@ type Catalog struct {
 	Defaults []map[string]string `json:",omitempty"`
 	// Named lists main's collations, range types and text search objects, each by kind and bare name. It is nil if they are not known.
 	Named []string `json:",omitempty"`
+	// Subjects are the owners whom row security binds.
+	Subjects []Subject `json:",omitempty"`
 
 	// Series is set in a generation that a branch has made, unless it is older than format 4.
 	Series Series `json:",omitzero"`

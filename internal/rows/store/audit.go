@@ -73,7 +73,7 @@ func (s *Store) beginPass(ctx context.Context) ([]described, error) {
 		}
 	}
 	return ask.All[described](ctx, s.reclaim, `SELECT jsonb_build_object('kind', kind, 'object', object) FROM tine.objects
-		WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move') ORDER BY object`)
+		WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move') ORDER BY object`)
 }
 
 // auditRound mends what is plainly out of step, and these objects if they are. One that fails or is locked stops no other.

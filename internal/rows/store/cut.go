@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // Cut marks this instant of the database. The marker is a real, replicated
@@ -28,16 +29,36 @@ func (s *Store) Horizon(ctx context.Context) (branch.RowCut, error) {
 
 func (s *Store) mark(ctx context.Context, pool *pgxpool.Pool, lineage ...branch.ID) (branch.RowCut, error) {
 	if s.host == branch.MainHost && len(lineage) > 0 && lineage[0] == branch.Main {
-		cut, err := s.markIf(ctx, pool, "tine.defaults_noted()", lineage)
-		if !errors.Is(err, pgx.ErrNoRows) {
-			return cut, err
-		}
-		if err := s.noteDefaults(ctx); err != nil {
-			return cut, classify("taking a cut of the database", err)
-		}
+		return s.markMain(ctx, pool, lineage)
 	}
 	return s.markIf(ctx, pool, "true", lineage)
 }
+
+// maxNotings bounds the attempts at a cut of main while its owners and roles keep changing.
+const maxNotings = 8
+
+// markMain first brings up to date what a cut keeps and no trigger follows. See install/defaults.sql and install/subjects.sql.
+func (s *Store) markMain(ctx context.Context, pool *pgxpool.Pool, lineage []branch.ID) (cut branch.RowCut, err error) {
+	defaults := "tine.defaults_noted()"
+	for range maxNotings {
+		cut, err = s.markIf(ctx, pool, defaults+" AND tine.check_subjects(snapshot::pg_snapshot)", lineage)
+		switch {
+		case errors.Is(err, pgx.ErrNoRows):
+			defaults, err = "true", s.noteDefaults(ctx)
+		case sqlstate.Of(err) == codeStaleSubjects:
+			_, err = s.cuts.Exec(ctx, `SELECT tine.note_subjects()`)
+		default:
+			return cut, err
+		}
+		if err != nil {
+			return cut, classify("taking a cut of the database", err)
+		}
+	}
+	return cut, branch.ErrUnavailable.Withf("the roles that main's row security binds keep changing; try again")
+}
+
+// codeStaleSubjects is the error of tine.check_subjects.
+const codeStaleSubjects = "TN030"
 
 // markIf leaves a marker if an SQL condition holds, and otherwise fails with pgx.ErrNoRows.
 func (s *Store) markIf(ctx context.Context, pool *pgxpool.Pool, condition string, lineage []branch.ID) (branch.RowCut, error) {

@@ -196,6 +196,7 @@ func (f foreignKey) Action(deleted bool) action {
 	if deleted && len(f.SetColumns) > 0 {
 		set = f.SetColumns
 	}
+	defer f.Child.b.AsOwnerOf(&f.Child.Object)()
 	writer := f.Child.b.Writer(f.Child.Table, Variant{Partition: f.Child.Partition(f.ChildName), Set: set, Repeat: RepeatSkip, Cascade: true}).SQL()
 	children := f.Pairs("tine_old.@parent @equal tine_t.@child", " AND ")
 	assignments := f.Pairs("@child = tine_new.@parent", ", ")

@@ -98,16 +98,17 @@ func (s *Space) Builder(translator Translator) *Builder {
 // Role names the role that must be granted what a statement uses.
 func (b *Builder) Role() string { return Role(b.runtime.store) }
 
-// A Lookup is how names are found where that differs from a Space's own way. It holds for all
-// that a statement calls or fires, so those have objects of their own.
+// A Lookup is how names are found, and as whom, where that differs from a Space's own way. It holds
+// for all that a statement calls or fires, so those have objects of their own.
 type Lookup struct {
 	Path   []string // that a function has set, or nil
 	Hiding []string // the session's temporary relations that have the names of others, sorted
+	Role   string   // as whom PostgreSQL would run the code, if row security binds them; see schema.Catalog.BoundOwner
 }
 
 // Tag ends the names of objects that depend on it. It is empty for the zero Lookup.
 func (l Lookup) Tag() string {
-	if l.Path == nil && l.Hiding == nil {
+	if l.Path == nil && l.Hiding == nil && l.Role == "" {
 		return ""
 	}
 	return "_" + digest(l)
@@ -118,6 +119,13 @@ func (b *Builder) Under(l Lookup) (restore func()) {
 	before := b.Lookup
 	b.Lookup = l
 	return func() { b.Lookup = before }
+}
+
+// AsOwnerOf sets Lookup.Role likewise, for code that runs as an object's owner.
+func (b *Builder) AsOwnerOf(o *schema.Object) (restore func()) {
+	l := b.Lookup
+	l.Role = b.Catalog.BoundOwner(o)
+	return b.Under(l)
 }
 
 // Require makes sure that a relation or function will exist, calling define for

@@ -283,7 +283,7 @@ func (g trigger) CallAs(row string) string {
 		return g.unlessMisled(call)
 	}
 	// It may run after the function that set the path has ended.
-	defer g.t.b.Under(Lookup{Hiding: lookup.Hiding})()
+	defer g.t.b.Under(Lookup{Hiding: lookup.Hiding, Role: lookup.Role})()
 	return fmt.Sprintf(`CASE WHEN pg_catalog.translate(pg_catalog.current_setting('search_path'), '" ', '') OPERATOR(pg_catalog.=) pg_catalog.translate(%s, '" ', '') THEN %s ELSE %s END`,
 		schema.Literal(strings.Join(lookup.Path, ",")), call, g.unlessMisled(g.function(row)+given))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
@@ -121,6 +122,7 @@ func (in Input) lockedRows(s *pg.SelectStmt, item *pg.Node, locks *Locks) (rows 
 	}
 	in.HideExtras(syntax.SelectNode(s), func(other *pg.Node) bool { return other == item })
 	if relation.View != nil {
+		rules.UnfilteredView(in.Statement, relation.View)
 		names, _ := in.ItemColumns(item)
 		syntax.Replace(item, in.Include(in.ViewQuery(relation.View)))
 		item.GetRangeSubselect().Alias.Colnames = syntax.NameNodes(names...)

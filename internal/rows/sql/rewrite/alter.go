@@ -131,6 +131,7 @@ type planned struct {
 // planChange keeps a statement's plan while it is run again for the texts that its steps execute.
 // They are translated for the generation that the plan enters, and another plan would enter another.
 func (t *Translation) planChange(request ddl.Request) *ddl.Change {
+	t.refuseChangeAsOther()
 	known := &t.branch.translations
 	if last := known.planned; !t.alters && known.misses > 0 && last.sql == request.SQL && last.catalog == request.Catalog {
 		return last.change
@@ -186,7 +187,8 @@ func (t *Translation) takeSteps(steps []step, change *ddl.Change) (call string, 
 		if s.Catalog == nil {
 			next.Signature = b.rewriter.runtime.Sign(b.lineage, s.SQL)
 		} else {
-			statement := must(later.rewrite(t.Context, s.SQL, Scope{SearchPath: b.searchPath, Temp: t.Temp, NoArgs: true, Generated: true, Ask: t.session.Ask}, confirmed))
+			scope := Scope{SearchPath: b.searchPath, Temp: t.Temp, NoArgs: true, Generated: true, Ask: t.session.Ask, role: t.roleOf(s)}
+			statement := must(later.rewrite(t.Context, s.SQL, scope, confirmed))
 			next.SQL, t.result.Opaque = statement.SQL, t.result.Opaque || statement.Opaque
 		}
 		if s.Fail != nil {

@@ -81,7 +81,7 @@ func (t *Translation) under(generation string, path []string) *Translation {
 		}
 		b.space = must(b.rewriter.space(t.Context, b.catalog, b.searchPath, b.earlier))
 	}
-	u := b.translation(t.Context, Scope{Ask: t.session.Ask, Temp: t.Temp}, confirmed).nested(path)
+	u := b.translation(t.Context, Scope{Ask: t.session.Ask, Temp: t.Temp, role: t.builder.Lookup.Role}, confirmed).nested(path)
 	u.setPath(path) // for as long as it lasts, since it has a builder of its own
 	u.Temp, u.alters, u.objects.Variables = t.Temp, t.alters, t.objects.Variables
 	return u

@@ -71,6 +71,7 @@ type Scope struct {
 	Ask func(sql string, args ...string) [][]string
 
 	tempOIDs bool
+	role     string // as in views.Lookup
 }
 
 // doubt says how far a Branch's catalog can be trusted.

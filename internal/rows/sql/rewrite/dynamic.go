@@ -40,6 +40,7 @@ type translations struct {
 type dynamicSQL struct {
 	Path   []string          `json:"path"`
 	Temp   []string          `json:"temp,omitempty"`
+	Role   string            `json:"role,omitempty"`
 	Alters bool              `json:"alters,omitempty"` // what follows it can follow a change of the schema
 	Tables views.Transitions `json:"tables,omitzero"`
 
@@ -63,7 +64,7 @@ func withoutCustom(source string) string {
 // lookup starts the call that finds the translation of a text.
 func (t *Translation) lookup() string {
 	t.space.keepsState.Store(true)
-	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.Temp, Alters: t.alters, Tables: t.transitions})))) + ", "
+	return "tine_run.translated(" + schema.Literal(string(must(json.Marshal(dynamicSQL{Path: t.Path, Temp: t.Temp, Role: t.builder.Lookup.Role, Alters: t.alters, Tables: t.transitions})))) + ", "
 }
 
 // learn translates the text that a statement missed, and reports whether to run it again.
@@ -123,6 +124,7 @@ func (t *Translation) executed(source string) (key, translated string) {
 		u.Temp = append(u.Temp, known.temp...)
 		defer func() { known.temp = append(known.temp, u.result.CreatesTemp...) }()
 	}
+	u.builder.Lookup.Role = wanted.Role
 	u.builder.Lookup.Hiding = u.hiding(u.Temp)
 	u.setPath(wanted.Path) // again, since pg_temp may now count
 	var texts []string

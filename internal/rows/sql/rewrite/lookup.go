@@ -108,7 +108,7 @@ func (t *Translation) namesOther(f *schema.Function, lookup views.Lookup, usual 
 func (t *Translation) followsLookup(view *schema.View, seen map[*schema.View]bool) bool {
 	seen[view] = true
 	query := definition(view)
-	return t.builder.Lookup.Path != nil && namesByPath.MatchString(view.Definition) || slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), t.findsOther) ||
+	return t.followsRole(view, query) || t.builder.Lookup.Path != nil && namesByPath.MatchString(view.Definition) || slices.ContainsFunc(reachedIn(t.Catalog, calledIn(query)), t.findsOther) ||
 		contains(query, func(n *pg.Node) bool {
 			below := t.Relations[schema.Name{Schema: n.GetRangeVar().GetSchemaname(), Name: n.GetRangeVar().GetRelname()}].View
 			return below != nil && below.Kind == "v" && !seen[below] && t.followsLookup(below, seen)

@@ -5,13 +5,17 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/identity"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // forView starts on a view's query. The server binds a view's operators once, so its copy can be made under whatever path they need.
-func (t *Translation) forView(query *pg.Node) *Translation {
-	return t.nested(identity.Spell(query, t.nested(nil).Scope, nil))
+func (t *Translation) forView(view *schema.View, query *pg.Node) *Translation {
+	inner := t.nested(identity.Spell(query, t.nested(nil).Scope, nil))
+	inner.asViewsOwner = rules.ReadsAsOwner(view)
+	return inner
 }
 
 // underPath runs the statement that creates such a copy under its translation's path.

@@ -20,7 +20,7 @@ import (
 )
 
 // A branch calls copies of the user's functions. A copy has its body translated,
-// and runs with the caller's rights whatever the original says.
+// and runs with the caller's rights whatever the original says. See security.go for where that would show.
 
 // copyName keeps a function's name, which its body and its results may use, in a schema for its kind.
 func (t *Translation) copyName(name schema.Name, kind ...any) schema.Name {
@@ -95,6 +95,9 @@ func (t *Translation) routine(f *schema.Function, self schema.Name, tables views
 		return true
 	})
 
+	if f.SecurityDefiner {
+		defer t.builder.AsOwnerOf(&f.Object)()
+	}
 	defer t.setPath(path)()
 	inner := t.nested(path)
 	inner.Enter(analysis.Body)

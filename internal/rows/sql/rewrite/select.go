@@ -11,7 +11,6 @@ import (
 	"github.com/tinedb/tine/internal/rows/sql/analysis"
 	"github.com/tinedb/tine/internal/rows/sql/group"
 	"github.com/tinedb/tine/internal/rows/sql/locking"
-	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sql/syntax"
 )
 
@@ -136,7 +135,7 @@ func (t *Translation) relation(n *pg.Node) {
 	case r.Schemaname == "" && t.transitions.Query(r.Relname) != "":
 		syntax.Replace(n, parse(t.transitions.Query(r.Relname)))
 	case relation.Table != nil:
-		rules.Usable(&t.Statement, relation)
+		t.checkUsable(relation)
 		t.result.readsTable = true
 		if inline {
 			syntax.Replace(n, parse(t.builder.Inline(relation.Table, read)))

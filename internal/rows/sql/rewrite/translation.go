@@ -35,6 +35,8 @@ type Translation struct {
 	transitions views.Transitions // of the trigger that it serves
 	written     string            // the body, or the text of the EXECUTE, as the user wrote it
 
+	asViewsOwner bool // it is a view's query, whose own tables rules.UnfilteredView has judged
+
 	// What the passes have found.
 	objects    alias.Pass
 	sharing    recheck.Shared
@@ -116,6 +118,7 @@ func (b *Branch) translation(ctx context.Context, scope Scope, doubt doubt) *Tra
 		t.TempColumns = func(name string) [][]string { return t.Ask(tempColumnsSQL, name) }
 	}
 	t.builder = b.space.Builder(translator{t})
+	t.builder.Lookup.Role = scope.role
 	t.builder.Lookup.Hiding = t.hiding(scope.Temp)
 	return t
 }

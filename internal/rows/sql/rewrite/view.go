@@ -11,6 +11,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/bind"
 	"github.com/tinedb/tine/internal/rows/sql/place"
+	"github.com/tinedb/tine/internal/rows/sql/rules"
 	"github.com/tinedb/tine/internal/rows/sqlstate"
 	"github.com/tinedb/tine/internal/rows/views"
 )
@@ -27,13 +28,14 @@ func (t *Translation) view(view *schema.View) schema.Name {
 	case view.Kind != "v":
 		panic(sqlstate.Hinted(unsupported("reading %s", view.Name.Name), "Tine does not version foreign tables or extensions' tables."))
 	}
+	rules.UnfilteredView(&t.nested(nil).Statement, view)
 	t.uses.code, t.result.Retryable = true, true                                         // see checkLater
 	if t.builder.Lookup.Tag() != "" && !t.followsLookup(view, map[*schema.View]bool{}) { // with one copy, it has one row type
 		defer t.builder.Under(views.Lookup{})()
 	}
 	return t.requireTagged(fmt.Sprint("view", view.OID), func(self schema.Name, role string) string {
 		query := t.ViewQuery(view)
-		inner := t.forView(query)
+		inner := t.forView(view, query)
 		inner.prepare(query)
 		inner.survey(query)
 		inner.selection(query.GetSelectStmt(), true)
@@ -130,7 +132,7 @@ func (t *Translation) writableView(view *schema.View, command string, variant vi
 	}
 	sum := sha256.Sum256(fmt.Append(nil, command, variant))
 	return t.requireTagged(fmt.Sprintf("writer%d_%x", view.OID, sum[:6]), func(self schema.Name, role string) string {
-		inner := t.forView(selectNode(s))
+		inner := t.forView(view, selectNode(s))
 		inner.prepare(selectNode(s))
 		// A guard would make it a join, which cannot be written through.
 		variant.Set, variant.Barrier = set, variant.Barrier || !inner.Guards.Safe(s.WhereClause) || !inner.Guards.Safe(s.TargetList...)

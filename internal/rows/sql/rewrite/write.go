@@ -58,7 +58,7 @@ func (t *Translation) target(r *pg.RangeVar, command string) Relation {
 	case command != "INSERT" && command != "COPY FROM" && (table.Inherited && r.Inh || table.PartitionBy != "" && relation.Partition == nil && !r.Inh):
 		panic(unsupported("%s on a whole inheritance tree, or on ONLY a partitioned table,", command))
 	}
-	rules.Usable(&t.Statement, relation)
+	t.checkUsable(relation)
 	t.noteWrite(command)
 	t.result.target, t.result.readsTable, t.uses.code = r.Relname, true, true
 	if relation.Table != nil && (command == "UPDATE" || command == "DELETE" || command == "MERGE") {

@@ -27,7 +27,7 @@ LANGUAGE sql STABLE RETURN NOT tine.is_watched(t) OR (SELECT NOT (now @> t.leave
 CREATE OR REPLACE FUNCTION tine.suspects() RETURNS TABLE (kind text, object int8)
 LANGUAGE sql STABLE SET enable_seqscan = on AS $$
     SELECT kind, object FROM (SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) p
-    FULL JOIN (SELECT id, kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move')) o USING (kind, object)
+    FULL JOIN (SELECT id, kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move')) o USING (kind, object)
     WHERE p.object IS NULL OR id IS NULL OR kind = 'table' AND object NOT IN (SELECT relation::int8 FROM tine.tables WHERE relation IS NOT NULL)
     UNION
     SELECT CASE relkind WHEN 'm' THEN 'view' ELSE 'table' END, relation::int8 FROM tine.tables t LEFT JOIN pg_class c ON c.oid = relation

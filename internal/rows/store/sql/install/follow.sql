@@ -512,7 +512,7 @@ BEGIN
         FROM tine.tables WHERE retired IS NOT NULL AND to_regclass('tine_rows.l' || id) IS NULL
           AND to_regclass('tine_rows.v' || id) IS NOT NULL; -- or reclaim has dropped them all since the snapshot
         PERFORM tine.put_object(kind, object, NULL) FROM (
-            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'move')
+            SELECT kind, object FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind NOT IN ('shared', 'default', 'subject', 'move')
             EXCEPT SELECT kind, object::int8 FROM tine.present WHERE tine.is_users(schema)) gone;
     END IF;
     renamed := tine.refresh_all(touched);

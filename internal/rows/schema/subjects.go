@@ -1,0 +1,78 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+)
+
+// A Subject is a role whom some tables' row security binds, and as whom PostgreSQL runs something. It names objects by their serials.
+// A Catalog that has row security also has a Subject with no Role, unless release 0.5.0 or earlier took its cut.
+// That one lists every table that has a partition with row security.
+type Subject struct {
+	Role string `json:"role,omitempty"`
+	// Owns lists its views, its SECURITY DEFINER functions, and its tables whose foreign keys have actions.
+	Owns []uint32 `json:"owns,omitempty"`
+	// Tables bind it. So do some partitions of each of Partitioned, when they are read by their own names.
+	Tables      []uint32 `json:"tables,omitempty"`
+	Partitioned []uint32 `json:"partitioned,omitempty"`
+}
+
+// Anyone stands for an owner who is not known, and whom all row security is therefore taken to bind. No role has this name.
+const Anyone = "public"
+
+// BoundOwner returns the role that owns an object, or "" if no row security binds that role.
+func (c *Catalog) BoundOwner(o *Object) (role string) {
+	if c.ownersUnknown() || len(c.Subjects) > 0 && c.givenAway(o) {
+		return Anyone
+	}
+	for _, s := range c.Subjects {
+		switch {
+		case !slices.Contains(s.Owns, o.Serial()):
+		case role != "": // two sides of a merge disagree
+			return Anyone
+		default:
+			role = s.Role
+		}
+	}
+	return role
+}
+
+func (c *Catalog) ownersUnknown() bool {
+	return len(c.Subjects) == 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity }) ||
+		len(c.Subjects) > 0 && len(c.Grants) > 0 && slices.ContainsFunc(c.Tables, func(t *Table) bool { return t.RowSecurity && c.givenAway(&t.Object) })
+}
+
+// givenAway reports whether a branch has changed an object's owner. Only main could tell what that role may see.
+func (c *Catalog) givenAway(o *Object) bool {
+	return slices.ContainsFunc(c.Grants, func(g Grant) bool { return g.Serial == o.Serial() && strings.HasPrefix(g.After, "OWNER TO ") })
+}
+
+// Binds reports whether a table's row security applies to a result of BoundOwner. With partition set, it is asked of the table's partitions.
+func (c *Catalog) Binds(role string, table *Table, partition bool) bool {
+	if role == "" || !partition && !table.RowSecurity {
+		return false
+	}
+	return role == Anyone && !partition || slices.ContainsFunc(c.Subjects, func(s Subject) bool {
+		bound := s.Tables
+		if partition {
+			bound = s.Partitioned
+		}
+		return (role == Anyone || role == s.Role) && slices.Contains(bound, table.Serial())
+	})
+}
+
+// JoinSubjects returns those of a schema that has objects of two others. Whoever is bound in either stays so.
+func JoinSubjects(ours, theirs []Subject) []Subject {
+	union := func(a, b []uint32) []uint32 { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	joined := slices.Clone(ours)
+	for _, s := range theirs {
+		i := slices.IndexFunc(joined, func(other Subject) bool { return other.Role == s.Role })
+		if i < 0 {
+			joined = append(joined, s)
+			continue
+		}
+		was := joined[i]
+		joined[i] = Subject{s.Role, union(was.Owns, s.Owns), union(was.Tables, s.Tables), union(was.Partitioned, s.Partitioned)}
+	}
+	return joined
+}

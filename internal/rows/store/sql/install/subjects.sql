@@ -1,0 +1,68 @@
+-- A branch's role stands for the owner of every table, whom row security spares. But a view reads as its own owner, and so do a
+-- SECURITY DEFINER function, the refresh of a materialized view, and the triggers that a foreign key's action fires. Each such
+-- owner whom a table's row security binds has an object of kind 'subject', which is a schema.Subject.
+--
+-- No trigger announces a change to a role, so each cut of main checks the objects that it sees.
+
+CREATE OR REPLACE FUNCTION tine.subjects_now() RETURNS TABLE (object int8, description jsonb)
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+#variable_conflict use_column
+DECLARE
+    guarded CONSTANT oid[] := ARRAY(
+        SELECT c.oid FROM (SELECT relation FROM tine.tables UNION ALL SELECT inhrelid FROM pg_inherits) known (relation),
+            LATERAL (SELECT oid FROM pg_class WHERE oid = relation AND relrowsecurity OFFSET 0) c);
+BEGIN
+    IF guarded = '{}' THEN
+        RETURN;
+    END IF;
+    RETURN QUERY
+    WITH described AS (
+        SELECT kind, object::oid, coalesce(description #> '{origin,oid}', description -> 'oid') AS serial
+        FROM tine.objects WHERE to_xid = '9223372036854775807' AND kind IN ('table', 'view', 'function') AND object > 0
+    ), owners (owner, owns) AS (
+        SELECT owner, jsonb_agg(DISTINCT serial) FROM (
+            SELECT relowner, serial FROM described JOIN pg_class ON oid = object WHERE kind = 'view'
+            UNION ALL
+            SELECT proowner, serial FROM described JOIN pg_proc ON oid = object WHERE kind = 'function' AND prosecdef
+            UNION ALL
+            SELECT relowner, serial FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
+            JOIN described ON (kind, object) = ('table', coalesce(pg_partition_root(conrelid)::oid, conrelid))
+            WHERE contype = 'f' AND conparentid = 0 AND concat(confupdtype, confdeltype) ~ '[cnd]'
+        ) owned (owner, serial) GROUP BY owner
+    )
+    SELECT owner::int8, jsonb_build_object('role', rolname, 'owns', owns,
+        'tables', jsonb_agg(DISTINCT serial) FILTER (WHERE NOT relispartition), 'partitioned', jsonb_agg(DISTINCT serial) FILTER (WHERE relispartition))
+    FROM owners JOIN pg_roles r ON r.oid = owner AND NOT rolsuper AND NOT rolbypassrls
+    JOIN pg_class c ON c.oid = ANY (guarded) AND NOT pg_has_role(owner, relowner, 'USAGE')
+    JOIN described ON (kind, object) = ('table', coalesce(pg_partition_root(c.oid)::oid, c.oid))
+    GROUP BY owner, rolname, owns
+    UNION ALL
+    SELECT 0, jsonb_build_object('partitioned', jsonb_agg(DISTINCT serial)) -- a cut that has row security and lacks this is from before they were noted
+    FROM pg_class c JOIN described ON (kind, object) = ('table', pg_partition_root(c.oid)::oid) WHERE c.oid = ANY (guarded) AND relispartition;
+END $$;
+
+-- Those that a snapshot lacks, or has in another form. The description is the present one.
+CREATE OR REPLACE FUNCTION tine.stale_subjects(snapshot pg_snapshot) RETURNS TABLE (object int8, description jsonb)
+LANGUAGE sql STABLE AS $$
+    SELECT object, now.description FROM tine.subjects_now() now FULL JOIN (
+        SELECT object, description FROM tine.objects
+        WHERE to_xid >= pg_snapshot_xmin(snapshot) AND kind = 'subject' AND tine.current_in(snapshot, from_xid, to_xid)) was USING (object)
+    WHERE now.description IS DISTINCT FROM was.description
+$$;
+
+-- Fails, and so takes the cut's marker back, unless the cut has them right. It is VOLATILE in order to look after the cut's instant.
+CREATE OR REPLACE FUNCTION tine.check_subjects(cut pg_snapshot) RETURNS bool
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM tine.stale_subjects(cut)) THEN
+        RAISE 'the roles that row security binds have changed' USING ERRCODE = 'TN030';
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION tine.note_subjects() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM FROM tine.defaults FOR UPDATE; -- one node at a time
+    PERFORM tine.put_object('subject', object, description) FROM tine.stale_subjects(tine.now());
+END $$;
