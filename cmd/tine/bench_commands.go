@@ -70,7 +70,7 @@ func mountTemporarily(cmd *cobra.Command, b client.Branch, local bool) (mounted 
 	if err != nil {
 		return nil, nil, err
 	}
-	request := mountRequest(b, dir)
+	request := mountOf(mount.Request{}, b, dir)
 	request.Temporary, request.Local = true, local
 	if mounted, err = mountShared(cmd, request); err != nil {
 		return nil, nil, errors.Join(err, os.Remove(dir))

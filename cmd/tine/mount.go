@@ -16,11 +16,13 @@ import (
 )
 
 func init() {
-	var foreground, allowOther, local bool
+	var foreground bool
+	var flags mount.Request
 	cmd := &cobra.Command{
 		Use:   "mount BRANCH DIR",
 		Short: "Mount a branch's tree",
 		Long: "Mount a branch's tree on an empty or new directory, and return once it can be used.\n" +
+			"DIR may be /dev/fd/N, a FUSE device that someone else has opened and mounted.\n" +
 			"One background process serves all your mounts of a cluster, and ends after the last.",
 		Args: arguments(2, 2),
 		ValidArgsFunction: func(cmd *cobra.Command, args []string, prefix string) ([]string, cobra.ShellCompDirective) {
@@ -34,8 +36,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			request := mountRequest(b, args[1])
-			request.AllowOther, request.Local = allowOther, local
+			request := mountOf(flags, b, args[1])
 			quiet := func(io.Writer) {}
 			if foreground {
 				go procs.Follow(cmd.Context())
@@ -54,10 +55,7 @@ func init() {
 	// difference was not measured. Turn it on under a service manager, or in a container with one mount. See journal/mount-cpu.md for the shared
 	// process.
 	cmd.Flags().BoolVar(&foreground, "foreground", false, "serve the mount from this process, until it is unmounted or interrupted")
-	// --allow-other lets other accounts use the mount; there is nothing to measure. It is off because they would act with the branch's
-	// credentials. Turn it on when the work runs as another user. No journal entry covers it.
-	cmd.Flags().BoolVar(&allowOther, "allow-other", false, "let other users in, as far as the files' modes do")
-	localFlag(cmd, &local)
+	mountFlags(cmd, &flags)
 	jsonFlag(cmd)
 
 	root.AddCommand(cmd, &cobra.Command{
@@ -91,17 +89,6 @@ func init() {
 		Args:   cobra.NoArgs,
 		RunE:   func(*cobra.Command, []string) error { return mount.Inherit() },
 	})
-}
-
-func localFlag(cmd *cobra.Command, local *bool) {
-	// --local gains speed: on 3,000 files, tar -x took 6 times a disk's time against 174, and rm -r 2.2 against 123. It is off because close no
-	// longer saves a file, and nobody else can write the branch's files. Turn it on for a branch that one sandbox works in. See
-	// journal/local-mounts.md.
-	cmd.Flags().BoolVar(local, "local", false, "own the branch's files, and acknowledge writes only at fsync, 'tine sync', the mount's end, or a fork, diff or merge")
-}
-
-func mountRequest(b client.Branch, dir string) mount.Request {
-	return mount.Request{Branch: b.Name, Credentials: b.Credentials, Doors: b.Doors, Dir: dir}
 }
 
 func mountShared(cmd *cobra.Command, request mount.Request) (*mount.Mounted, error) {

@@ -38,16 +38,11 @@ func environment(cmd *cobra.Command, b client.Branch) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	var authority []byte
-	if file := os.Getenv("SSL_CERT_FILE"); b.Doors.TLS && file != "" {
-		authority, err = os.ReadFile(file)
-	}
+	sql, s3, err := relay.RoutesTo(b.Doors)
 	if err != nil {
 		return nil, err
 	}
-	local, err := relay.Ask(program, client.WithoutAdmin(os.Environ()),
-		relay.Route{Kind: relay.SQL, Doors: b.Doors.SQL, FileDoors: b.Doors.File, TLS: b.Doors.TLS, Authority: authority},
-		relay.Route{Kind: relay.S3, Doors: b.Doors.S3, FileDoors: b.Doors.File, TLS: b.Doors.TLS, Authority: authority})
+	local, err := relay.Ask(program, client.WithoutAdmin(os.Environ()), sql, s3)
 	if err != nil {
 		return nil, fmt.Errorf("the relay process: %w", err)
 	}

@@ -15,22 +15,25 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/files/mount"
 )
 
 func init() {
-	var local bool
+	var flags mount.Request
+	var command []string
 	var cwd string
 	cmd := &cobra.Command{
 		Use:     "run BRANCH -- COMMAND...",
 		Short:   "Run a command in a branch's tree, with its environment and no admin token",
 		Example: `  tine run fix-42 -- sh -c 'psql -f migrate.sql && make test'`,
-		Args: func(cmd *cobra.Command, args []string) error {
-			return arguments(2, 2)(cmd, head(withoutDashes(args), 2))
+		Args: func(cmd *cobra.Command, args []string) (err error) {
+			if command, err = splitCommand(cmd, args, 1); err != nil {
+				return err
+			}
+			return arguments(1, 1)(cmd, command[:min(1, len(command))])
 		},
 		ValidArgsFunction: completeBranches,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			local = local || len(args) > 1 && args[1] == "--local"
-			args = withoutDashes(args)
 			b, err := openBranch(cmd.Context(), args[0])
 			if err != nil {
 				return err
@@ -44,36 +47,35 @@ func init() {
 				return err
 			}
 			defer os.Remove(dir)
-			request := mountRequest(b, dir)
-			request.Temporary, request.Local = true, local
+			request := mountOf(flags, b, dir)
+			request.Temporary = true
 			mounted, err := mountShared(cmd, request)
 			if err != nil {
 				return err
 			}
 			defer mounted.Close()
-			ended := runIn(environ, mounted.Dir, cwd, args[1:])
+			ended := runIn(append(client.WithoutAdmin(os.Environ()), environ...), mounted.Dir, cwd, command)
 			return cmp.Or(mounted.Finish(), ended)
 		},
 	}
 	doorsFlag(cmd)
-	localFlag(cmd, &local)
+	mountFlags(cmd, &flags)
 	cmd.Flags().StringVar(&cwd, "cwd", "", "where to start, from the tree's root; for the Python client")
 	cmd.Flags().Lookup("cwd").Hidden = true
 	cmd.Flags().SetInterspersed(false)
 	root.AddCommand(cmd)
 }
 
-func head(args []string, n int) []string { return args[:min(n, len(args))] }
-
-// withoutDashes drops what may stand between the branch and the command.
-func withoutDashes(args []string) []string {
-	if len(args) > 1 && args[1] == "--local" {
-		args = append([]string{args[0]}, args[2:]...)
+// splitCommand returns the arguments that follow the first few and any flags after those, which it parses.
+// The command must not have interspersed flags, so that those of the program that it runs are left alone.
+func splitCommand(cmd *cobra.Command, args []string, few int) (command []string, err error) {
+	if err := arguments(few, few)(cmd, args[:min(few, len(args))]); err != nil {
+		return nil, err
 	}
-	if len(args) > 1 && args[1] == "--" {
-		return append([]string{args[0]}, args[2:]...)
+	if err := cmd.Flags().Parse(args[few:]); err != nil {
+		return nil, cmd.FlagErrorFunc()(cmd, err)
 	}
-	return args
+	return cmd.Flags().Args(), nil
 }
 
 // runIn ends as the command does, with a shell's statuses for one that is killed or cannot be run.
@@ -88,7 +90,7 @@ func runIn(environ []string, dir, cwd string, args []string) error {
 	}
 	command := &exec.Cmd{Args: args}
 	command.Path, command.Err = lookPath(dir, args[0])
-	command.Dir, command.Env = dir, append(append(client.WithoutAdmin(os.Environ()), environ...), "PWD="+dir)
+	command.Dir, command.Env = dir, append(environ, "PWD="+dir)
 	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// The kernel's idea of the parent is the thread that forked.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

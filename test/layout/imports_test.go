@@ -24,7 +24,7 @@ const (
 // directory, and from any directory on a later line.
 var layers = [][]string{
 	{"cmd"},
-	{"internal/dev", "internal/bench", "internal/ops/export"},
+	{"internal/dev", "internal/bench", "internal/ops/export", "internal/sandbox"},
 	{"client"},
 	{"internal/node", "internal/standin"},
 	{"internal/ops"},

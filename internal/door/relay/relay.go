@@ -16,12 +16,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/base/retry"
 	"github.com/tinedb/tine/internal/base/rpc"
 	filewire "github.com/tinedb/tine/internal/files/wire"
@@ -45,6 +47,17 @@ type Route struct {
 	Authority []byte // in PEM; empty for the system's
 }
 
+// RoutesTo returns the routes to a branch's doors, with the authority that this process trusts.
+func RoutesTo(doors api.Doors) (sql, s3 Route, err error) {
+	sql = Route{Kind: SQL, Doors: doors.SQL, FileDoors: doors.File, TLS: doors.TLS}
+	if file := os.Getenv("SSL_CERT_FILE"); doors.TLS && file != "" {
+		sql.Authority, err = os.ReadFile(file)
+	}
+	s3 = sql
+	s3.Kind, s3.Doors = S3, doors.S3
+	return sql, s3, err
+}
+
 // A route's port follows from its first door, so a relay that is started again takes up its old addresses.
 // The range is below that from which Linux picks the ports of outgoing connections.
 const firstPort, ports, portTries = 10000, 10000, 100
@@ -62,9 +75,9 @@ type Relay struct {
 	used atomic.Int64 // when one last ended or a route was asked for, in Unix seconds
 }
 
-// entrance is the local address of one first door.
+// entrance is the way to one first door.
 type entrance struct {
-	net.Listener
+	address string // on loopback, once one has been asked for; guarded by Relay.mu
 	doors  atomic.Pointer[[]*door]
 	forget context.CancelFunc // stops following the nodes of the latest route; guarded by Relay.mu
 }
@@ -86,32 +99,54 @@ func (r *Relay) Idle() time.Duration {
 
 // Open returns the route's local address. Routes with the same first door share one, and the latest names the other doors.
 func (r *Relay) Open(route Route) (string, error) {
-	if protocols[route.Kind] == nil || len(route.Doors) == 0 {
-		return "", fmt.Errorf("no %q door to relay to", route.Kind)
-	}
-	r.used.Store(time.Now().Unix())
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	e, err := r.entrance(route)
+	if err != nil {
+		return "", err
+	}
+	if e.address == "" {
+		listener, err := listen(route.Doors[0])
+		if err != nil {
+			return "", err
+		}
+		context.AfterFunc(r.ctx, func() { _ = listener.Close() })
+		e.address = listener.Addr().String()
+		go r.accept(r.ctx, listener, e)
+	}
+	return e.address, nil
+}
+
+// Attach relays a listener's connections along a route, and cuts them when ctx ends. The caller then closes the listener.
+func (r *Relay) Attach(ctx context.Context, listener net.Listener, route Route) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e, err := r.entrance(route)
+	if err == nil {
+		go r.accept(ctx, listener, e)
+	}
+	return err
+}
+
+// entrance returns that of the route's first door, now leading along this route. The caller holds the lock.
+func (r *Relay) entrance(route Route) (*entrance, error) {
+	if protocols[route.Kind] == nil || len(route.Doors) == 0 {
+		return nil, fmt.Errorf("no %q door to relay to", route.Kind)
+	}
+	r.used.Store(time.Now().Unix())
 	doors, err := r.doorsAt(route, route.Doors)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	e := r.entrances[doors[0]]
-	if e != nil {
+	if e == nil {
+		e = &entrance{}
+		r.entrances[doors[0]] = e
+	} else {
 		e.forget()
-		r.lead(e, route, doors)
-		return e.Addr().String(), nil
 	}
-	listener, err := listen(route.Doors[0])
-	if err != nil {
-		return "", err
-	}
-	context.AfterFunc(r.ctx, func() { _ = listener.Close() })
-	e = &entrance{Listener: listener}
 	r.lead(e, route, doors)
-	r.entrances[doors[0]] = e
-	go r.accept(e)
-	return e.Addr().String(), nil
+	return e, nil
 }
 
 // lead points an entrance at a route's doors, and from then on at those of them that the cluster still has, and then its others.
@@ -201,15 +236,16 @@ func listen(door string) (net.Listener, error) {
 	return net.Listen("tcp", "127.0.0.1:0")
 }
 
-func (r *Relay) accept(e *entrance) {
-	for r.ctx.Err() == nil {
-		client, err := e.Accept()
+func (r *Relay) accept(ctx context.Context, listener net.Listener, e *entrance) {
+	for ctx.Err() == nil {
+		client, err := listener.Accept()
 		if err != nil { // descriptors may have run out
-			retry.Sleep(r.ctx, 100*time.Millisecond)
+			retry.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		r.open.Add(1)
 		go func() {
+			defer context.AfterFunc(ctx, func() { _ = client.Close() })()
 			if err := r.pass(client, *e.doors.Load()); err != nil {
 				slog.Warn("could not relay a connection", "error", err)
 			}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,29 @@ func attach(name, dir string, allowOther bool) (int, error) {
 		return 0, fmt.Errorf("mounting %s: %w; a container needs --cap-add SYS_ADMIN", dir, err)
 	}
 	return fd, nil
+}
+
+// givenDevice reports whether a mount point names an open descriptor, as it may for libfuse.
+func givenDevice(dir string) (fd int, ok bool) {
+	number, ok := strings.CutPrefix(dir, "/dev/fd/")
+	fd, err := strconv.Atoi(number)
+	return fd, ok && err == nil
+}
+
+// adopt takes over a device that someone with more rights has opened and mounted. It closes the given descriptor, which
+// a helper process would inherit, and so keep the mount's users waiting after this one has died.
+func adopt(given int) (int, error) {
+	const fuseMajor, fuseMinor = 10, 229
+	var stat unix.Stat_t
+	if unix.Fstat(given, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFCHR || stat.Rdev != unix.Mkdev(fuseMajor, fuseMinor) {
+		return 0, fmt.Errorf("descriptor %d is not an open /dev/fuse", given)
+	}
+	polled := []unix.PollFd{{Fd: int32(given)}}
+	if _, err := unix.Poll(polled, 0); err == nil && polled[0].Revents&unix.POLLERR != 0 {
+		return 0, fmt.Errorf("descriptor %d has not been mounted; do that before handing it over", given)
+	}
+	defer unix.Close(given)
+	return unix.FcntlInt(uintptr(given), unix.F_DUPFD_CLOEXEC, 0)
 }
 
 // checkEmpty refuses to hide files, or another mount.
@@ -179,6 +203,9 @@ func checkPlace(dir string) error {
 }
 
 func detach(dir string) error {
+	if _, given := givenDevice(dir); given { // whoever mounted it unmounts it
+		return nil
+	}
 	if os.Geteuid() != 0 {
 		return fusermount(nil, "-uz", "--", dir)
 	}

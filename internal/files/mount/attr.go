@@ -57,19 +57,19 @@ func (m *fileSystem) describe(n *node, out *fuse.Attr) {
 	if n.nameless {
 		links = 0
 	}
-	m.host.describe(&file, n.stored(file.Size), links, out)
+	m.users.describe(&file, n.stored(file.Size), links, out)
 }
 
 // describe fills in the attributes of a file that takes so many bytes.
-func (h *Host) describe(file *filewire.File, stored int64, links uint32, out *fuse.Attr) {
+func (u users) describe(file *filewire.File, stored int64, links uint32, out *fuse.Attr) {
 	*out = fuse.Attr{
 		Ino: file.Inode, Size: uint64(file.Size), Blocks: uint64(stored+511) / 512, Blksize: 64 << 10,
 		Mode: unixMode(file.Mode), Nlink: links, Owner: fuse.Owner{Uid: file.UID, Gid: file.GID},
 	}
 	modified, changed := time.Unix(0, file.Modified), time.Unix(0, file.Changed)
 	out.SetTimes(&modified, &modified, &changed)
-	if h.owner != nil {
-		out.Owner = *h.owner
+	if u.shown != nil {
+		out.Owner = *u.shown
 	}
 }
 
@@ -93,6 +93,7 @@ func (m *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 // change of attributes by the thread whose writes are still in the draft.
 func (m *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := m.nodes[in.NodeId]
+	m.users.restrict(in, n.file)
 	size, resize := in.GetSize()
 	if size > filewire.MaxSize {
 		return m.status(filewire.ErrTooLarge)

@@ -29,6 +29,7 @@ type fileSystem struct {
 	fuse.RawFileSystem
 	sync.Mutex
 	host    *Host
+	users   users
 	cache   *filecache.Cache
 	device  *device
 	ctx     context.Context // ends at the unmount
@@ -92,6 +93,7 @@ func (h *Host) open(ctx context.Context, r *handed, fd int) (served, error) {
 	m.scan.at, m.scan.errands = r, map[*node]*errand{}
 	m.pages.nodes, m.pages.vacating = map[*node]bool{}, map[*node]int{}
 	m.changed = sync.NewCond(m)
+	m.users = usersOf(&r.Request)
 	var err error
 	if m.cache, err = h.caches.Open(ctx, r.session(), m); err != nil {
 		return nil, errors.Join(err, syscall.Close(fd))

@@ -4,15 +4,13 @@ import (
 	"os"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	filecache "github.com/tinedb/tine/internal/files/cache"
 )
 
 // Host is what one process's mounts of one cluster share.
 type Host struct {
-	noEpochs bool        // for tests of what must be done before Linux 6.16
-	owner    *fuse.Owner // of every file, unless the process is root's
+	noEpochs bool // for tests of what must be done before Linux 6.16
 	scouts   scouts
 	probes   scouts // for errands that may wait long
 	heir     heir
@@ -23,11 +21,7 @@ type Host struct {
 func NewHost() *Host {
 	// TINE_MOUNT_NO_EPOCHS gains only a test of what kernels before 6.16 get. It is off because a warm git status then takes 14 times a disk's
 	// time, against 0.9 to 1.2. Turn it on to test that path on a new kernel. See journal/mount-caching.md.
-	h := &Host{noEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", caches: filecache.NewHost(cacheBytes())}
-	if os.Geteuid() != 0 {
-		h.owner = fuse.CurrentOwner()
-	}
-	return h
+	return &Host{noEpochs: os.Getenv("TINE_MOUNT_NO_EPOCHS") != "", caches: filecache.NewHost(cacheBytes())}
 }
 
 // cacheBytes is a share of the memory of the machine, or of the container. A larger one runs

@@ -21,6 +21,7 @@ type localFS struct {
 	fuse.RawFileSystem
 	tree   *local.Tree // whose lock the device holds for each request
 	host   *Host
+	users  users
 	device *device
 	user   string
 	guide  guide
@@ -49,6 +50,7 @@ func (h *Host) own(ctx context.Context, r *handed, fd int) (served, error) {
 		return nil, errors.Join(err, syscall.Close(fd))
 	}
 	m := &localFS{RawFileSystem: fuse.NewDefaultRawFileSystem(), tree: tree, host: h, user: r.Credentials.User, guide: guide{at: r}}
+	m.users = usersOf(&r.Request)
 	if m.device, err = h.newDevice(fd, m, tree, func() {}, localOptions); err != nil {
 		return nil, errors.Join(err, tree.Close(ctx))
 	}
@@ -107,7 +109,7 @@ func (*localFS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut)
 
 // describe leaves a directory its one link, which tells programs that the number of its subdirectories is not known.
 func (m *localFS) describe(n *local.Node, out *fuse.Attr) {
-	m.host.describe(n.File, n.Stored(), uint32(n.Links), out)
+	m.users.describe(n.File, n.Stored(), uint32(n.Links), out)
 }
 
 func (m *localFS) introduce(n *local.Node, out *fuse.EntryOut) {
@@ -144,6 +146,7 @@ func (m *localFS) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrO
 }
 
 func (m *localFS) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	m.users.restrict(in, m.tree.Node(in.NodeId).File)
 	change := local.Attributes{Unprivilege: in.Valid&fuse.FATTR_KILL_SUIDGID != 0, Touch: in.Valid&fuse.FATTR_MTIME_NOW != 0}
 	if size, ok := in.GetSize(); ok {
 		change.Size = new(int64(size))
@@ -172,7 +175,9 @@ func (m *localFS) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.S
 }
 
 func (m *localFS) make(in *fuse.InHeader, name string, mode fs.FileMode, target string, out *fuse.EntryOut) fuse.Status {
-	n, err := m.tree.Make(m.tree.Node(in.NodeId), name, filewire.File{Mode: mode, UID: in.Uid, GID: in.Gid, Target: target}, in.Pid)
+	dir := m.tree.Node(in.NodeId)
+	mode, uid, gid := m.users.creation(dir.File, in, mode)
+	n, err := m.tree.Make(dir, name, filewire.File{Mode: mode, UID: uid, GID: gid, Target: target}, in.Pid)
 	if err == nil {
 		m.introduce(n, out)
 	}

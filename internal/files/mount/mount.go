@@ -19,8 +19,10 @@ type Request struct {
 	Branch      string
 	Credentials api.Credentials
 	Doors       api.Doors
-	Dir         string // made if it is missing
+	Dir         string // made if it is missing; or /dev/fd/N, a FUSE device that someone else has mounted
 	AllowOther  bool   // let other users in, as far as the files' modes do
+	// Owner, if set, is let in, and appears to own every file.
+	Owner *User
 	// Local makes the mount own the branch, and send its changes late. A snapshot's mount is the same with or without it.
 	Local bool
 	// Temporary has the mount process unmount and remove Dir if the caller dies.
@@ -34,23 +36,31 @@ func (r *Request) session() filewire.Session {
 }
 
 func (r *Request) attach() (fd int, err error) {
+	if given, ok := givenDevice(r.Dir); ok {
+		r.chooseScratch()
+		return adopt(given)
+	}
 	if r.Dir, err = filepath.Abs(r.Dir); err != nil {
 		return 0, err
 	}
 	if err := checkPlace(r.Dir); err != nil {
 		return 0, err
 	}
-	// The mount process must not use a mount of its own.
-	if scratch, err := filepath.Abs(os.TempDir()); err == nil && kindAt(scratch) == otherKind && !filewire.Within(scratch, r.Dir) {
-		r.Scratch = scratch
-	}
+	r.chooseScratch()
 	// If this fails, attach has the better explanation.
 	_ = os.MkdirAll(r.Dir, 0o777) //nolint:gosec // as mkdir does, less the umask
 	source := r.Branch
 	if r.Local {
 		source += localMark
 	}
-	return attach(source, r.Dir, r.AllowOther)
+	return attach(source, r.Dir, r.AllowOther || r.Owner != nil && int(r.Owner.UID) != os.Geteuid())
+}
+
+// chooseScratch keeps the mount process from using a mount of its own.
+func (r *Request) chooseScratch() {
+	if scratch, err := filepath.Abs(os.TempDir()); err == nil && kindAt(scratch) == otherKind && !filewire.Within(scratch, r.Dir) {
+		r.Scratch = scratch
+	}
 }
 
 // lastUse is how long a process that has been told to stop goes on serving a mount that is still in use. A mount

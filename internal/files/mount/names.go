@@ -13,9 +13,10 @@ import (
 )
 
 // newFile is the Op that makes a file in dir for a caller, but for its path.
-func newFile(dir *node, caller *fuse.InHeader, mode fs.FileMode) filewire.Op {
-	op := filewire.Op{Verb: filewire.Create, Exclusive: true, Inode: filewire.NewInode(), UID: caller.Uid}
-	op.Mode, op.GID = dir.file.Bequeath(mode, caller.Gid)
+func (m *fileSystem) newFile(dir *node, caller *fuse.InHeader, mode fs.FileMode) filewire.Op {
+	mode, uid, gid := m.users.creation(dir.file, caller, mode)
+	op := filewire.Op{Verb: filewire.Create, Exclusive: true, Inode: filewire.NewInode(), UID: uid}
+	op.Mode, op.GID = dir.file.Bequeath(mode, gid)
 	return op
 }
 
@@ -59,7 +60,7 @@ func (m *fileSystem) name(dir *node, name string, nameless *node, opsFor func(pa
 
 func (m *fileSystem) make(in *fuse.InHeader, name string, mode fs.FileMode, target string) (*node, error) {
 	dir := m.nodes[in.NodeId]
-	op := newFile(dir, in, mode)
+	op := m.newFile(dir, in, mode)
 	return m.name(dir, name, nil, func(path string) ([]filewire.Op, error) {
 		op.Path, op.To = path, target
 		return []filewire.Op{op}, nil
@@ -161,7 +162,7 @@ func (m *fileSystem) conceive(in *fuse.CreateIn, name string) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := blankFile(dir, in)
+	file := m.blankFile(dir, in)
 	n := m.learn(path, file, m.cache.Tick())
 	n.lookups++
 	m.unborn[n], n.reserved = true, in.Flags&syscall.O_EXCL != 0

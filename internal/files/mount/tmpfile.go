@@ -14,7 +14,7 @@ func (m *fileSystem) Tmpfile(_ <-chan struct{}, in *fuse.CreateIn, out *fuse.Cre
 	if err := m.writable(); err != nil {
 		return m.status(err)
 	}
-	n := m.newNode(blankFile(m.nodes[in.NodeId], in))
+	n := m.newNode(m.blankFile(m.nodes[in.NodeId], in))
 	n.lookups, n.removed = 1, true
 	if err := m.preserve(n); err != nil {
 		m.forget(n)
@@ -58,7 +58,7 @@ func (m *fileSystem) reveal(n, dir *node, name string) (*node, error) {
 }
 
 // blankFile is what a caller's open makes in dir.
-func blankFile(dir *node, in *fuse.CreateIn) *filewire.File {
-	op, now := newFile(dir, &in.InHeader, fileMode(in.Mode)), time.Now().UnixNano()
+func (m *fileSystem) blankFile(dir *node, in *fuse.CreateIn) *filewire.File {
+	op, now := m.newFile(dir, &in.InHeader, fileMode(in.Mode)), time.Now().UnixNano()
 	return &filewire.File{Mode: op.Mode, Inode: op.Inode, UID: op.UID, GID: op.GID, Modified: now, Changed: now}
 }

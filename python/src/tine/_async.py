@@ -13,7 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Generic, ParamSpec, Self, TypeVar
 
-from ._client import Branch, Client, Duration, Group
+from ._client import Branch, Client, Duration, Group, Owner, _mount_flags
 from ._queue import Landing, Queue
 from ._types import BranchInfo, Choice, Diff, Exclusion, Json, LogEntry, MergeResult, Token
 
@@ -223,14 +223,24 @@ class AsyncBranch:
         await _call(self._branch.discard)
 
     async def run(
-        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, local: bool = False, **options: Any
+        self,
+        command: Sequence[str],
+        *,
+        env: Mapping[str, str] | None = None,
+        local: bool = False,
+        allow_other: bool = False,
+        owner: Owner | None = None,
+        **options: Any,
     ) -> "subprocess.CompletedProcess[Any]":
-        return await _run(**self._branch._invocation(command, env, local, **options))
+        return await _run(**self._branch._invocation(command, env, _mount_flags(local, allow_other, owner), **options))
 
     @contextlib.asynccontextmanager
-    async def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> AsyncIterator[Path]:
+    async def mount(
+        self, directory: str | os.PathLike[str] | None = None, *, local: bool = False, allow_other: bool = False, owner: Owner | None = None
+    ) -> AsyncIterator[Path]:
+        mount = self._branch.mount(directory, local=local, allow_other=allow_other, owner=owner)
         stack = contextlib.ExitStack()
-        path = await _acquire(lambda: stack.enter_context(self._branch.mount(directory, local=local)), lambda _: stack.close())
+        path = await _acquire(lambda: stack.enter_context(mount), lambda _: stack.close())
         try:
             yield path
         finally:

@@ -21,6 +21,9 @@ from ._types import Access, BranchInfo, Change, Choice, Diff, Exclusion, Json, L
 Duration = float | timedelta
 """A time to live: seconds, or a timedelta."""
 
+Owner = tuple[int, int]
+"""A user and a group, by number."""
+
 
 def _in_tree(command: Sequence[str], shell: bool, executable: str | None) -> list[str]:
     """Folds into a command the options of `subprocess.run` that would otherwise apply to `tine`."""
@@ -30,6 +33,11 @@ def _in_tree(command: Sequence[str], shell: bool, executable: str | None) -> lis
     if executable is not None:
         words = [executable, *words[1:]]
     return [os.fsdecode(word) for word in words]
+
+
+def _mount_flags(local: bool, allow_other: bool, owner: Owner | None) -> list[str]:
+    flags = [flag for flag, wanted in (("--local", local), ("--allow-other", allow_other)) if wanted]
+    return flags if owner is None else [*flags, f"--owner={owner[0]}:{owner[1]}"]
 
 
 def _seconds(ttl: Duration | None) -> float | None:
@@ -235,18 +243,25 @@ class Branch:
         self._client.discard(self.name)
 
     def run(
-        self, command: Sequence[str], *, env: Mapping[str, str] | None = None, local: bool = False, **options: Any
+        self,
+        command: Sequence[str],
+        *,
+        env: Mapping[str, str] | None = None,
+        local: bool = False,
+        allow_other: bool = False,
+        owner: Owner | None = None,
+        **options: Any,
     ) -> "subprocess.CompletedProcess[Any]":
         """Runs a command in the mounted tree, with the branch's environment and no admin token.
 
-        `local` is as for `mount`, and `options` are those of `subprocess.run`. `cwd` starts at the tree's root.
+        `local`, `allow_other` and `owner` are as for `mount`, and `options` are those of `subprocess.run`.
+        `cwd` starts at the tree's root.
         """
-        return subprocess.run(**self._invocation(command, env, local, **options))  # noqa: PLW1510
+        return subprocess.run(**self._invocation(command, env, _mount_flags(local, allow_other, owner), **options))  # noqa: PLW1510
 
-    def _invocation(self, command: Sequence[str], env: Mapping[str, str] | None, local: bool, **options: Any) -> dict[str, Any]:
+    def _invocation(self, command: Sequence[str], env: Mapping[str, str] | None, flags: list[str], **options: Any) -> dict[str, Any]:
         """The arguments of `subprocess.run` for the `tine` that runs a command."""
         command = _in_tree(command, options.pop("shell", False), options.pop("executable", None))
-        flags = ["--local"] if local else []
         if (cwd := options.pop("cwd", None)) is not None:
             if os.path.isabs(cwd):
                 raise ValueError(f"cwd is {cwd!r}; give a path from the root of the branch's tree")
@@ -258,18 +273,21 @@ class Branch:
         return options | {"args": [program, "run", *flags, self.name, "--", *command], "env": environment}
 
     @contextlib.contextmanager
-    def mount(self, directory: str | os.PathLike[str] | None = None, *, local: bool = False) -> Iterator[Path]:
+    def mount(
+        self, directory: str | os.PathLike[str] | None = None, *, local: bool = False, allow_other: bool = False, owner: Owner | None = None
+    ) -> Iterator[Path]:
         """Mounts the branch's tree for the length of a `with` block, by default at a temporary directory.
 
         A `local` mount owns the branch's files, and is much quicker. A write to it is acknowledged only by
         `fsync`, `sync`, the end of the block, or a fork, diff or merge of the branch.
+        `allow_other` lets other users in. So does `owner`, to whom every file then appears to belong.
         """
         with contextlib.ExitStack() as stack:
             if directory is None:
                 directory = tempfile.mkdtemp(prefix="tine-")
                 stack.callback(os.rmdir, directory)
             path = Path(directory).absolute()
-            self._client._tine("mount", *(["--local"] if local else []), "--", self.name, str(path))
+            self._client._tine("mount", *_mount_flags(local, allow_other, owner), "--", self.name, str(path))
             stack.callback(self._client._tine, "unmount", str(path))
             yield path
 
