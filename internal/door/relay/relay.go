@@ -78,8 +78,8 @@ type Relay struct {
 // entrance is the way to one first door.
 type entrance struct {
 	address string // on loopback, once one has been asked for; guarded by Relay.mu
-	doors  atomic.Pointer[[]*door]
-	forget context.CancelFunc // stops following the nodes of the latest route; guarded by Relay.mu
+	doors   atomic.Pointer[[]*door]
+	forget  context.CancelFunc // stops following the nodes of the latest route; guarded by Relay.mu
 }
 
 // New returns a Relay that works until ctx ends.
