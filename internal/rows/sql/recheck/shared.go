@@ -115,7 +115,8 @@ func Unreplaced(name schema.Name) string {
 
 func mustBeImmutable(n *pg.Node) bool {
 	kind := n.GetConstraint().GetContype()
-	return n.GetIndexStmt() != nil || n.GetPartitionElem() != nil || kind == pg.ConstrType_CONSTR_GENERATED || kind == pg.ConstrType_CONSTR_EXCLUSION
+	return n.GetIndexStmt() != nil || n.GetPartitionElem() != nil || n.GetInferClause() != nil ||
+		kind == pg.ConstrType_CONSTR_GENERATED || kind == pg.ConstrType_CONSTR_EXCLUSION
 }
 
 func plannedUnchanged(name schema.Name) string {

@@ -71,6 +71,7 @@ type Rewriter struct {
 	shapes     *otter.Cache[shapeKey, []bool] // which literals can be lifted
 	sizes      *otter.Cache[int64, int64]     // by the table's ID
 	fills      *otter.Cache[fillKey, bool]
+	arbiters   *otter.Cache[arbitersKey, []string]
 	filling    sync.Mutex
 	evictions  atomic.Int64 // of spaces
 
@@ -118,7 +119,7 @@ func New(store *rowstore.Store, options Options) *Rewriter {
 	}
 	options.LargeTable, options.FewChanges = cmp.Or(options.LargeTable, defaultLargeTable), cmp.Or(options.FewChanges, defaultFewChanges)
 	r := &Rewriter{
-		sizes: newSizes(), fills: newFills(),
+		sizes: newSizes(), fills: newFills(), arbiters: newArbiters(),
 		store: store, runtime: views.NewRuntime(store), options: options,
 		shapes: otter.Must(&otter.Options[shapeKey, []bool]{
 			MaximumWeight: cacheBytes / 4,

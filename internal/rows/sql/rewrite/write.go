@@ -110,9 +110,9 @@ func (t *Translation) insert(n *pg.Node, variant views.Variant) (helpers *pg.Wit
 	case relation.View != nil:
 		panic(unsupported("ON CONFLICT on a view"))
 	case relation.Temp:
-		t.walk(conflict)
+		t.tempConflict(conflict)
 	default:
-		variant.Arbiters, s.OnConflictClause = rules.Arbiters(&t.Statement, conflict, relation), nil
+		variant.Arbiters, s.OnConflictClause = rules.Arbiters(&t.Statement, conflict, relation, t.inferrer(s.Relation, relation.Table)), nil
 		if conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE {
 			return t.upsert(s, conflict, relation, variant)
 		}

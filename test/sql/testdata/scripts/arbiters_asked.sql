@@ -1,0 +1,45 @@
+-- ON CONFLICT means the indexes that PostgreSQL's planner takes it to, however they are spelled.
+CREATE FUNCTION folded(text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower($1);
+CREATE TABLE t (id int PRIMARY KEY, a int, b int, c int, d int, e int, n numeric, v varchar(20) UNIQUE, w text, state text, at timestamptz);
+INSERT INTO t VALUES (1, 1, 1, 1, 1, 1, 1, 'a', 'A', 'open', NULL);
+CREATE UNIQUE INDEX ON t ((CASE WHEN a > 0 THEN a END));
+CREATE UNIQUE INDEX ON t (b) WHERE b BETWEEN 1 AND 5;
+CREATE UNIQUE INDEX ON t (c) WHERE c IN (a, b);
+CREATE UNIQUE INDEX ON t (d) WHERE state IN ('open', 'held');
+CREATE UNIQUE INDEX ON t (e, coalesce(at, '1970-01-01 00:00Z'));
+CREATE UNIQUE INDEX ON t ((n::numeric(10)));
+CREATE UNIQUE INDEX ON t (folded(w) text_pattern_ops);
+CREATE TABLE parted (id int, k int, gone bool) PARTITION BY LIST (id);
+CREATE TABLE part PARTITION OF parted DEFAULT;
+CREATE UNIQUE INDEX ON parted (id) WHERE NOT gone;
+CREATE UNIQUE INDEX ON part ((k + 1));
+INSERT INTO parted VALUES (1, 1, false);
+CREATE FUNCTION by_key(given text) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO t (id) VALUES (1) ON CONFLICT (id) WHERE state = given DO NOTHING; END';
+CREATE FUNCTION by_state(given text) RETURNS void LANGUAGE plpgsql AS 'BEGIN INSERT INTO t (id) VALUES (9) ON CONFLICT (d) WHERE state = given DO NOTHING; END';
+CREATE FUNCTION mistaken() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN INSERT INTO t (id) VALUES (1) ON CONFLICT ((id + w)) DO NOTHING; EXCEPTION WHEN undefined_function THEN RETURN 'caught'; END $$;
+-- fork
+INSERT INTO t (id, a) VALUES (2, 1) ON CONFLICT ((CASE WHEN a > 0 THEN a END)) DO NOTHING;
+INSERT INTO t (id, b) VALUES (2, 1) ON CONFLICT (b) WHERE b BETWEEN 1 AND 5 DO NOTHING;
+INSERT INTO t (id, b) VALUES (2, 1) ON CONFLICT (b) WHERE b BETWEEN 2 AND 3 DO NOTHING;
+INSERT INTO t (id, b) VALUES (2, 1) ON CONFLICT (b) WHERE b BETWEEN 0 AND 3 DO NOTHING;
+INSERT INTO t (id, b) VALUES (2, 1) ON CONFLICT (b) DO NOTHING;
+INSERT INTO t AS "T t" (id, a, b, c) VALUES (2, NULL, 1, 1) ON CONFLICT (c) WHERE "T t".c IN (a, b) DO NOTHING;
+INSERT INTO t (id, d, state) VALUES (2, 1, 'held') ON CONFLICT (d) WHERE state = 'open' DO UPDATE SET state = excluded.state RETURNING id, state;
+INSERT INTO t (id, n) VALUES (2, 1.2) ON CONFLICT ((n::numeric(10))) DO UPDATE SET n = excluded.n RETURNING id, n;
+INSERT INTO t (id, v) VALUES (2, 'a') ON CONFLICT ((v::varchar)) DO NOTHING;
+INSERT INTO t (id, v) VALUES (2, 'a') ON CONFLICT (v DESC) DO NOTHING;
+INSERT INTO t (id, w) VALUES (2, 'a') ON CONFLICT (folded(w) text_pattern_ops) DO NOTHING;
+INSERT INTO t (id, w) VALUES (2, 'a') ON CONFLICT (lower(w)) DO NOTHING;
+INSERT INTO t (id) VALUES (1) ON CONFLICT (id) WHERE nothing DO NOTHING;
+SET TimeZone = 'UTC';
+INSERT INTO t (id, e) VALUES (2, 1) ON CONFLICT (e, coalesce(at, '1970-01-01')) DO NOTHING;
+SET TimeZone = 'Asia/Tokyo';
+INSERT INTO t (id, e) VALUES (2, 1) ON CONFLICT (e, coalesce(at, '1970-01-01')) DO NOTHING;
+RESET TimeZone;
+INSERT INTO parted VALUES (1, 2, false) ON CONFLICT (id) WHERE gone = false DO NOTHING;
+INSERT INTO part VALUES (1, 2, false) ON CONFLICT (id) WHERE gone = false DO NOTHING;
+INSERT INTO part VALUES (2, 1, false) ON CONFLICT ((k + 1)) DO NOTHING;
+INSERT INTO parted VALUES (2, 1, false) ON CONFLICT ((k + 1)) DO NOTHING;
+SELECT by_key('open'), mistaken();
+SELECT /* @refused */ by_state('open');
