@@ -61,11 +61,16 @@ func (t table) sends(c *schema.Column) bool {
 // Same is true if two rows of a table are one: they have the same key or, without one, the same values.
 // If the key has an index, its form keeps PostgreSQL from hashing, so that it looks one up for each other in turn.
 func (b *Builder) Same(t *schema.Table, one, other string) string {
-	key := t.KeyColumns()
-	if len(key) == 0 || t.Private || slices.ContainsFunc(key, func(c *schema.Column) bool { return c.Extra || strings.HasSuffix(c.Stored, "]") }) {
+	if !b.LooksUp(t) {
 		return b.table(t).same(one, other)
 	}
-	return each(key, one+".@name @equal ANY (ARRAY["+other+".@name])", " AND ")
+	return each(t.KeyColumns(), one+".@name @equal ANY (ARRAY["+other+".@name])", " AND ")
+}
+
+// LooksUp reports whether Same has that form.
+func (b *Builder) LooksUp(t *schema.Table) bool {
+	key := t.KeyColumns()
+	return len(key) > 0 && !t.Private && !slices.ContainsFunc(key, func(c *schema.Column) bool { return c.Extra || strings.HasSuffix(c.Stored, "]") })
 }
 
 func (t table) same(a, b string) string {

@@ -15,9 +15,7 @@ import (
 	"github.com/tinedb/tine/internal/rows/views"
 )
 
-// merging turns MERGE into one write for each WHEN clause. They share the
-// statement's snapshot and one reading of the source, so each row meets exactly
-// the clause that MERGE would give it.
+// merging translates a MERGE, clause by clause unless the order of its rows could show.
 type merging struct {
 	*Translation
 	*pg.MergeStmt
@@ -33,19 +31,45 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 	if name := aliasOf(m.Relation); name == nameOf(m.SourceRelation) {
 		panic(sqlstate.Errorf("42712", `name "%s" specified more than once`, name))
 	}
-	m.refuseOrder()
+	m.checkClauses()
 	m.surveyClauses()
-	m.readSource()
+	relation := m.ExistingTarget(m.Relation)
+	byRows := m.goesByRows(relation)
+	m.readSource(!byRows && m.showsOrder(relation))
+	switch {
+	case byRows:
+		m.byRows()
+	case relation.Temp && len(m.actions()) > 1 && nameOf(m.source) != "":
+		m.intoTemporary()
+	default:
+		m.byClauses(n)
+	}
+	m.WithClause, t.result.Tag = nil, "MERGE" // the helpers have it
+	return m.helpers
+}
+
+// checkClauses raises the errors of clauses that PostgreSQL will not see as they were written.
+func (m *merging) checkClauses() {
+	ended := map[pg.MergeMatchKind]bool{}
+	for _, item := range m.MergeWhenClauses {
+		when := item.GetMergeWhenClause()
+		if m.Version < 170000 && (len(m.ReturningList) > 0 || isBySource(item)) {
+			panic(sqlstate.Errorf(sqlstate.Syntax, "syntax error: RETURNING and BY SOURCE in MERGE need PostgreSQL 17"))
+		}
+		if ended[when.MatchKind] {
+			panic(sqlstate.Errorf(sqlstate.Syntax, "unreachable WHEN clause specified after unconditional WHEN clause"))
+		}
+		ended[when.MatchKind] = when.Condition == nil
+	}
+}
+
+// byClauses puts one write for each clause in the place of the statement. They share its snapshot and one reading
+// of the source, so each row meets exactly the clause that MERGE would give it, but one clause's rows all come together.
+func (m *merging) byClauses(n *pg.Node) {
 	var arms []*pg.Node
 	earlier := map[pg.MergeMatchKind][]*pg.Node{}
 	for _, item := range m.MergeWhenClauses {
 		when := item.GetMergeWhenClause()
-		if t.Version < 170000 && (len(m.ReturningList) > 0 || when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE) {
-			panic(sqlstate.Errorf(sqlstate.Syntax, "syntax error: RETURNING and BY SOURCE in MERGE need PostgreSQL 17"))
-		}
-		if slices.Contains(earlier[when.MatchKind], nil) {
-			panic(sqlstate.Errorf(sqlstate.Syntax, "unreachable WHEN clause specified after unconditional WHEN clause"))
-		}
 		if when.CommandType != pg.CmdType_CMD_NOTHING {
 			arms = append(arms, m.act(when, earlier[when.MatchKind]))
 		}
@@ -65,16 +89,21 @@ func (t *Translation) merge(n *pg.Node) *pg.WithClause {
 		n.Node = parse("INSERT INTO tine_run.tally SELECT").Node
 		n.GetInsertStmt().SelectStmt = arms[0]
 	}
-	t.result.Tag = "MERGE"
-	return m.helpers
 }
 
 // readSource reads it once. A join has several names, so it is read by each write, and must give them the same rows.
-func (m *merging) readSource() {
+// If the order of its rows would be lost, and would show, it must not have one.
+func (m *merging) readSource(losesOrder bool) {
 	m.source = m.SourceRelation
 	name := nameOf(m.source)
 	if name != "" {
-		m.source = pg.MakeFullRangeVarNode("", m.read(&pg.SelectStmt{TargetList: m.sourceResults(name), FromClause: []*pg.Node{m.source}}), name, -1)
+		var unordered *pg.Node
+		if losesOrder {
+			unordered = m.refuseOrder()
+		}
+		query := &pg.SelectStmt{TargetList: m.sourceResults(name), FromClause: []*pg.Node{m.source}}
+		m.source = pg.MakeFullRangeVarNode("", m.read(query), name, -1)
+		query.WhereClause = and(query.WhereClause, unordered)
 	} else if len(m.ReturningList) > 0 || contains(m.source, func(n *pg.Node) bool {
 		return n.GetSelectStmt().GetLimitCount() != nil || n.GetFuncCall() != nil && m.volatile(n.GetFuncCall())
 	}) {
@@ -95,22 +124,24 @@ func (m *merging) read(query *pg.SelectStmt) string {
 	return m.add(selectNode(query))
 }
 
+// unmatched holds for a row of one side of the join that matches none in the other.
+func (m *merging) unmatched(in *pg.Node) *pg.Node {
+	test := expression("NOT EXISTS (SELECT)")
+	lookup := test.GetBoolExpr().Args[0].GetSubLink().Subselect.GetSelectStmt()
+	lookup.FromClause, lookup.WhereClause = []*pg.Node{m.Twin(in)}, m.Twin(m.JoinCondition)
+	return test
+}
+
 // condition holds for the rows that a clause takes, in a query of from.
 func (m *merging) condition(when *pg.MergeWhenClause, earlier []*pg.Node) (from []*pg.Node, where *pg.Node) {
-	unmatched := func(in *pg.Node) *pg.Node {
-		test := expression("NOT EXISTS (SELECT)")
-		lookup := test.GetBoolExpr().Args[0].GetSubLink().Subselect.GetSelectStmt()
-		lookup.FromClause, lookup.WhereClause = []*pg.Node{m.Twin(in)}, m.Twin(m.JoinCondition)
-		return test
-	}
 	from = []*pg.Node{m.Twin(m.source)}
 	switch when.MatchKind {
 	case pg.MergeMatchKind_MERGE_WHEN_MATCHED:
 		where = m.Twin(m.JoinCondition)
 	case pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE:
-		from, where = nil, unmatched(m.source)
+		from, where = nil, m.unmatched(m.source)
 	default:
-		where = unmatched(&pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.Relation}})
+		where = m.unmatched(&pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.Relation}})
 	}
 	if slices.ContainsFunc(earlier, m.callsVolatile) {
 		panic(errVolatileMerge)
@@ -180,13 +211,10 @@ func (m *merging) nothing() *pg.Node {
 // project evaluates RETURNING. With a and b, and the source's name, from has the source and the column tine_target.
 func (m *merging) project(action, from, a, b string) *pg.Node {
 	source, written := schema.Quote(nameOf(m.source)), schema.Quote(aliasOf(m.Relation))
+	m.spellReturnedStars()
 	query := parse("SELECT FROM " + fmt.Sprintf(from, a, b, source) + ", LATERAL (SELECT (tine_target).*) " + written)
 	s := query.GetSelectStmt()
 	for _, n := range m.ReturningList {
-		if value := n.GetResTarget().Val; isStar(value) && len(value.GetColumnRef().GetFields()) == 1 {
-			s.TargetList = append(s.TargetList, results("%s.*, %s.*", source, written)...)
-			continue
-		}
 		result := m.Twin(n)
 		keepName(result.GetResTarget(), func() {
 			inspect(result, func(part *pg.Node) bool {

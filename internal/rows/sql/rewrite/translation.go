@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
@@ -61,6 +63,8 @@ type survey struct {
 	readsDomain   bool // it names a column whose domain is not stored
 	namesRelation bool // see NamesRelation
 	namesLockKey  bool // see NamesLockKey
+
+	orders map[*pg.MergeStmt]sourceOrder
 }
 
 // A clause is a part of a statement that has rules of its own.

@@ -54,6 +54,8 @@ func (t *Translation) query(n *pg.Node) {
 	case len(helpers.GetCtes()) == 0:
 	case n.GetSelectStmt() != nil:
 		n.GetSelectStmt().WithClause = helpers
+	case n.GetMergeStmt() != nil:
+		n.GetMergeStmt().WithClause = helpers
 	default:
 		n.GetInsertStmt().WithClause = helpers
 	}
@@ -195,6 +197,9 @@ func announced(original, translated string) string {
 func (t *Translation) survey(statement *pg.Node) {
 	writes := 0
 	inspect(statement, func(n *pg.Node) bool {
+		if n.GetMergeStmt() != nil && t.surveyed.orders == nil {
+			t.surveyed.orders = t.surveyOrders(statement)
+		}
 		t.noteLocks(n)
 		switch v := n.Node.(type) {
 		case *pg.Node_ColumnRef:

@@ -25,6 +25,12 @@ CREATE TRIGGER row_b AFTER UPDATE OF b ON stock FOR EACH ROW EXECUTE FUNCTION sa
 CREATE TRIGGER part AFTER DELETE ON parts EXECUTE FUNCTION say();
 CREATE TRIGGER stamp BEFORE UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION stamp();
 CREATE FUNCTION restock(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO stock VALUES (n) ON CONFLICT (id) DO UPDATE SET a = 9 RETURNING id';
+CREATE TABLE loose (id int, place int UNIQUE);
+INSERT INTO loose VALUES (1, 1), (2, 2);
+CREATE VIEW ordered AS SELECT id FROM seats ORDER BY id;
+CREATE VIEW nested AS SELECT id FROM ordered WHERE id < 3;
+CREATE VIEW seated AS SELECT id, place AS spot FROM seats;
+CREATE FUNCTION sorted() RETURNS SETOF int LANGUAGE sql AS 'VALUES (1), (2) ORDER BY 1';
 -- fork
 -- "ORDER BY" in a comment has the notices compared in order.
 INSERT INTO stock VALUES (1), (7) ON CONFLICT (id) DO UPDATE SET a = 1 /* ORDER BY */;
@@ -41,15 +47,26 @@ MERGE INTO stock USING (VALUES (2), (3), (11)) s (id) ON s.id = stock.id
 WHEN MATCHED AND s.id = 2 THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id) WHEN MATCHED THEN UPDATE SET a = 3 /* ORDER BY */;
 MERGE INTO stock USING (VALUES (3)) s (id) ON s.id = stock.id
 WHEN MATCHED AND s.id = 0 THEN UPDATE SET b = 4 WHEN MATCHED THEN UPDATE SET a = 4 WHEN NOT MATCHED THEN INSERT VALUES (s.id) /* ORDER BY */;
--- An order that could show.
-MERGE INTO stock USING (VALUES (12), (3) ORDER BY 1 DESC) s (id) ON s.id = stock.id
-WHEN MATCHED THEN UPDATE SET a = 5 WHEN NOT MATCHED THEN INSERT VALUES (s.id) /* @refused */;
-WITH s (id) AS (VALUES (1), (2) ORDER BY 1) MERGE INTO seats USING s ON s.id = seats.id
+-- An order that could show, where there is no key to go row by row.
+MERGE INTO loose USING (VALUES (1), (2) ORDER BY 1 LIMIT 2) s (id) ON s.id = loose.id
 WHEN MATCHED AND s.id = 2 THEN UPDATE SET place = 1 WHEN MATCHED THEN DELETE /* @refused */;
--- And those that could not, or that only choose the rows.
+WITH s AS (TABLE nested) MERGE INTO loose USING s ON s.id = loose.id
+WHEN MATCHED AND s.id = 2 THEN UPDATE SET place = 1 WHEN MATCHED THEN DELETE /* @refused */;
+MERGE INTO seated USING sorted() s (id) ON s.id = seated.id
+WHEN MATCHED AND s.id = 2 THEN UPDATE SET spot = 1 WHEN MATCHED THEN DELETE /* @refused */;
+CREATE TEMP VIEW shown AS SELECT * FROM (VALUES (1), (2) ORDER BY 1) s (id);
+MERGE INTO loose USING shown s ON s.id = loose.id
+WHEN MATCHED AND s.id = 2 THEN UPDATE SET place = 1 WHEN MATCHED THEN DELETE /* @refused */;
+CREATE TEMP TABLE staged AS TABLE shown;
+MERGE INTO loose USING staged s ON s.id = loose.id WHEN MATCHED AND s.id = 2 THEN UPDATE SET place = 9 WHEN MATCHED THEN DELETE;
+-- A temporary table is PostgreSQL's own.
+CREATE TEMP TABLE own (id int, place int UNIQUE);
+INSERT INTO own VALUES (1, 1), (2, 2);
+MERGE INTO own USING (SELECT id FROM seats WHERE id < 4 ORDER BY 1) s ON s.id = own.id
+WHEN MATCHED AND s.id = 2 THEN UPDATE SET place = 1 WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (s.id, (SELECT max(id) FROM seats));
+TABLE own;
+-- Orders that could not show.
 MERGE INTO stock USING (VALUES (3), (4) ORDER BY 1) s (id) ON s.id = stock.id WHEN MATCHED THEN UPDATE SET a = 6 WHEN NOT MATCHED THEN DO NOTHING;
-MERGE INTO stock USING (SELECT DISTINCT ON (id) * FROM (VALUES (3, 1), (3, 2), (12, 1)) v (id, a) ORDER BY id, a DESC) s ON s.id = stock.id
-WHEN MATCHED THEN UPDATE SET a = s.a WHEN NOT MATCHED THEN INSERT VALUES (s.id);
 MERGE INTO seats USING (VALUES (1), (7) ORDER BY 1) s (id) ON s.id = seats.id
 WHEN MATCHED THEN UPDATE SET note = 'kept' WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.id);
 MERGE INTO stamped USING (VALUES (1), (2) ORDER BY 1) s (id) ON s.id = stamped.id
