@@ -1,4 +1,4 @@
-# A fork cannot read an array of a domain over `regclass` (open)
+# A fork cannot read an array of a domain over `regclass`
 
 **Showed.** Selecting such a column failed with "function spell(jsonb, relation[]) is not unique". Main reads it.
 
@@ -9,3 +9,5 @@
 **Fix.** None; there was no time to try one.
 
 **Test.** The script of this name in `test/bugs/sql`.
+
+**Since then.** [Such a column is refused](../stored-object-numbers.md).

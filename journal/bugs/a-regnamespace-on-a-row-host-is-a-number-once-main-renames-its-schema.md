@@ -1,4 +1,4 @@
-# A `regnamespace` on a row host is a number once main renames its schema (open)
+# A `regnamespace` on a row host is a number once main renames its schema
 
 **Showed.** After `ALTER SCHEMA RENAME` on main, an earlier fork on a row host read a number in such a column, on PostgreSQL 18 and 15.
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried, for lack of time. The host could rename the schema.
 
 **Test.** The script of this name in `test/bugs/sql`, marked as open.
+
+**Since then.** [Such a column is refused](../stored-object-numbers.md).

@@ -1,4 +1,4 @@
-# A row host misread a regclass of a partition or a composite type (open for a type)
+# A row host misread a regclass of a partition or a composite type
 
 **How it showed.** In a fork on a row host, a `regclass` that named a composite type, or a partition whose row a function takes, read as a number or as another relation.
 
@@ -13,3 +13,5 @@
 **Cost.** Forks on a row host cannot read a table that names such a partition.
 
 **Tried afterwards.** Values that named a partitioned partition, a quoted one in another schema, a view or a table were refused, and so was one in an array. A null and a system catalog were read. Once main writes such a value, forks from before that lose the table too.
+
+**Since then.** [Such a column is refused](../stored-object-numbers.md).

@@ -1,4 +1,4 @@
-# A row host misreads a `regclass` inside a composite (open)
+# A row host misreads a `regclass` inside a composite
 
 **Showed.** A composite value of main's named an extension's view. A fork on a row host read a number there.
 
@@ -10,3 +10,5 @@
 That holds up every fork of the host, whatever the values name, so the fix was undone. Looking the type up once for each field would end the wait, and was not built.
 
 **Test.** The script of this name in `test/bugs/sql`, marked as open.
+
+**Since then.** [Such a column is refused](../stored-object-numbers.md).

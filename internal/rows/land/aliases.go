@@ -99,24 +99,33 @@ func lacking(one, other *schema.Catalog, kind string) []uint32 {
 	return slices.Collect(maps.Keys(oids))
 }
 
-// reindexed returns the OIDs of the tables and partitions that have an index in one catalog, and none of its name in the other.
+// reindexed returns the OIDs of the relations that have an index in one catalog, and none of its name in the other.
 func reindexed(one, other *schema.Catalog) (oids []uint32) {
 	had := map[uint32][]schema.Index{}
-	for _, table := range other.Tables {
-		for _, part := range table.Parts() {
-			had[part.OID] = part.Indexes
-		}
+	for _, part := range indexable(other) {
+		had[part.OID] = part.Indexes
 	}
-	for _, table := range one.Tables {
-		for _, part := range table.Parts() {
-			for _, index := range part.Indexes {
-				if !slices.ContainsFunc(had[part.OID], func(i schema.Index) bool { return i.Name == index.Name }) {
-					oids = append(oids, part.OID)
-				}
+	for _, part := range indexable(one) {
+		for _, index := range part.Indexes {
+			if !slices.ContainsFunc(had[part.OID], func(i schema.Index) bool { return i.Name == index.Name }) {
+				oids = append(oids, part.OID)
 			}
 		}
 	}
 	return oids
+}
+
+// indexable returns a catalog's tables, partitions and materialized views.
+func indexable(c *schema.Catalog) (parts []schema.Partition) {
+	for _, table := range c.Tables {
+		parts = append(parts, table.Parts()...)
+	}
+	for _, view := range c.Views {
+		if view.Layout != nil {
+			parts = append(parts, schema.Partition{OID: view.OID, Indexes: view.Layout.Indexes})
+		}
+	}
+	return parts
 }
 
 func oidArray(oids []uint32) string {

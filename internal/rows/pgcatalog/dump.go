@@ -197,7 +197,7 @@ type signature struct {
 }
 
 // keptFunctions returns the OIDs of a branch's functions that main still has, whatever either now calls them.
-// A regproc in a row holds these. On a row host they are the host's own.
+// On a row host they are the host's own.
 func (c *Catalogs) keptFunctions(ctx context.Context, d *dump, main *pgx.Conn, users *schema.Catalog) (map[signature]uint32, error) {
 	signatures, kept := map[uint32]signature{}, map[signature]uint32{}
 	for _, f := range users.Functions {

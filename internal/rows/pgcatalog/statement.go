@@ -151,7 +151,11 @@ func (s statement) call(name string, arguments ...*pg.Node) (*pg.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return function(own.base, name, append([]*pg.Node{own.argument()}, arguments...)...), nil
+	layer := own.argument()
+	if s.StoresRelations() { // see lasting, in sql/functions.sql
+		layer = syntax.Expression(`$1 OPERATOR(pg_catalog.||) '{"stores": true}'::pg_catalog.jsonb`, layer)
+	}
+	return function(own.base, name, append([]*pg.Node{layer}, arguments...)...), nil
 }
 
 func isAlias(name string) bool {

@@ -3,7 +3,6 @@ package rowstore
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -176,18 +175,9 @@ func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table l
 	fmt.Fprintf(out, "COPY %s FROM stdin;\n", target)
 	values := make([]string, len(columns))
 	for i, column := range columns {
-		names, err := undescribedNames(ctx, tx, catalog, table.Layers, strings.TrimSuffix(column.Stored, "[]"))
-		if err != nil {
+		var err error
+		if values[i], err = exportedValue(ctx, tx, catalog, table, column); err != nil {
 			return err
-		}
-		values[i] = spelled(catalog, column, names)
-		if madeUp := column.NamesMadeUp("t"); madeUp != "" {
-			found, err := ask.One[bool](ctx, tx, fmt.Sprintf("SELECT EXISTS (SELECT FROM (%s) t WHERE %s)", render("plain rows", table), madeUp))
-			if err != nil {
-				return err
-			} else if found {
-				return branch.ErrUnsupported.Withf("column %q of %s holds the OID of an object that the branch has made, which an export cannot name; change the column to text", column.Name, table.Display())
-			}
 		}
 	}
 	query := fmt.Sprintf("COPY (SELECT %s FROM (%s) t) TO STDOUT", strings.Join(values, ", "), render("plain rows", table))
@@ -196,61 +186,4 @@ func exportRows(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table l
 	}
 	_, err := fmt.Fprintln(out, `\.`)
 	return err
-}
-
-// procedureName is SQL for the signature of a function that main still has, given names by the OIDs in descriptions.
-// Those are not the real ones after pg_upgrade, or on a row host.
-const procedureName = `(SELECT (%s::jsonb ->> (o.description ->> 'oid')) || '(' || oidvectortypes(p.proargtypes) || ')'
-	FROM pg_catalog.pg_proc p JOIN tine.objects o ON o.to_xid = '9223372036854775807' AND o.kind = 'function' AND o.object = p.oid::int8
-	WHERE p.oid = %s::oid AND o.description ->> 'name' = p.proname)`
-
-// undescribedNames returns the branch's names, by OID, for the text search objects or the row types that a type's values can name.
-func undescribedNames(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage.Layers, kind string) (map[uint32]string, error) {
-	names, relations := map[uint32]string{}, map[uint32]string{}
-	if kind != "regconfig" && kind != "regdictionary" && kind != "regtype" {
-		return names, nil
-	}
-	for _, relation := range catalog.Numbered("regclass") {
-		relations[relation.OID] = relation.SQL()
-	}
-	var oid uint32
-	var name string
-	result, _ := tx.Query(ctx, script("export_names"), kind, layers.Main().Snapshot(), relations)
-	_, err := pgx.ForEachRow(result, []any{&oid, &name}, func() error {
-		names[oid] = name
-		return nil
-	})
-	return names, err
-}
-
-// spelled is SQL for a column's value. It adds the described objects to names.
-// PostgreSQL would print a regclass, or the like, by main's present names and not the branch's.
-func spelled(catalog *schema.Catalog, column *schema.Column, names map[uint32]string) string {
-	value := schema.Quote(column.Name)
-	kind, isArray := strings.CutSuffix(column.Stored, "[]")
-	for _, object := range catalog.Numbered(kind) {
-		names[object.OID] = strings.TrimPrefix(object.SQL(), `"".`) // a schema is in none
-	}
-	if len(names) == 0 {
-		return value
-	}
-	byOID, _ := json.Marshal(names)
-	var byHome strings.Builder
-	for _, t := range catalog.Types {
-		if kind == "regtype" && t.Real != nil {
-			fmt.Fprintf(&byHome, " WHEN %s THEN %s", t.HomeOID(), schema.Literal(t.SQL()))
-		}
-	}
-	spell := func(one string) string {
-		name := fmt.Sprintf("(%s::jsonb ->> %s::oid::text)", schema.Literal(string(byOID)), one)
-		if kind == "regprocedure" { // no description has the arguments in the form that this reads, but a function's never change
-			name = fmt.Sprintf(procedureName, schema.Literal(string(byOID)), one)
-		}
-		return fmt.Sprintf("CASE %s::oid WHEN 0 THEN '-'%s ELSE coalesce(%s, %[1]s::text) END", one, &byHome, name)
-	}
-	if !isArray {
-		return spell("t." + value)
-	}
-	return fmt.Sprintf("CASE WHEN array_ndims(%s) = 1 AND array_lower(%[1]s, 1) = 1 THEN ARRAY(SELECT %s FROM unnest(t.%[1]s) tine_element) ELSE %[1]s::text[] END",
-		value, spell("tine_element"))
 }

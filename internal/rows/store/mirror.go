@@ -183,7 +183,7 @@ type shipment struct {
 	Fields       []string
 	Branch       int64
 	Since, Until branch.Snapshot
-	numbered     map[string]string // see numberFields
+	numbered     map[string]string // see mirroredFields
 }
 
 // Value is SQL for what is sent of a field.
@@ -207,7 +207,7 @@ func (m *mirroring) copyVersions(ctx context.Context, s shipment) error {
 		return err
 	}
 	s.Fields = slices.DeleteFunc(s.Fields, func(field string) bool { return !slices.Contains(fields, field) })
-	if s.numbered, err = m.numberFields(ctx, s.Table); err != nil {
+	if s.numbered, err = m.mirroredFields(ctx, s); err != nil {
 		return err
 	}
 	receive := render("receive versions", s)

@@ -8,7 +8,7 @@ CREATE FUNCTION peek() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE found text; BEGIN EXECUTE 'SELECT string_agg(note, '' '') FROM public.notes' INTO found; RETURN found; END $$;
 CREATE FUNCTION tell(note text) RETURNS bool LANGUAGE plpgsql COST 0.0001 AS $$ BEGIN RAISE NOTICE '%', note; RETURN true; END $$;
 CREATE DOMAIN relation AS regclass;
-CREATE TABLE named (r regclass, f regproc);
+CREATE TABLE named (r regclass, f regclass);
 CREATE FUNCTION returned(n int8) RETURNS regclass LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
 CREATE FUNCTION selected(n int8) RETURNS regclass LANGUAGE sql AS 'SELECT n';
 CREATE FUNCTION selected_row(n int8) RETURNS named LANGUAGE sql AS 'SELECT n, n';

@@ -62,7 +62,20 @@ BEGIN
 END $$;
 {{end}}
 
-CREATE FUNCTION {{$s}}.to_regclass(jsonb, text) RETURNS regclass LANGUAGE sql STABLE AS $$ SELECT {{$s}}.find_regclass($1, $2)::regclass $$;
+-- Returns a relation. If the statement stores or reads one in a row, it must be of a kind whose OID is the same in every copy of the catalogs.
+CREATE FUNCTION {{$s}}.lasting(jsonb, oid) RETURNS oid LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    IF $1 ? 'stores' AND NOT {{$common}}.common($2) THEN
+        PERFORM FROM ({{$.Own "pg_class"}}) c WHERE oid = $2 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S');
+        IF NOT FOUND THEN
+            RAISE 'a stored regclass that names no table, view or sequence is not supported in a branch'
+            USING ERRCODE = 'TN004', HINT = 'Store the name as text, or read the column as an oid.';
+        END IF;
+    END IF;
+    RETURN $2;
+END $$;
+
+CREATE FUNCTION {{$s}}.to_regclass(jsonb, text) RETURNS regclass LANGUAGE sql STABLE AS $$ SELECT {{$s}}.lasting($1, {{$s}}.find_regclass($1, $2))::regclass $$;
 CREATE FUNCTION {{$s}}.to_regproc(jsonb, text) RETURNS regproc LANGUAGE sql STABLE AS $$ SELECT {{$s}}.find_regproc($1, $2)::regproc $$;
 
 CREATE FUNCTION {{$s}}.to_regtype(jsonb, text) RETURNS regtype LANGUAGE sql STABLE AS $$
@@ -102,9 +115,9 @@ BEGIN
 END $$;
 
 -- The casts to each alias of oid, and from it to text. Others' objects become 0, which has no name.
-{{range .Aliases}}
+{{range .Aliases}}{{$object := "$2"}}{{if eq .Type "regclass"}}{{$object = printf "%s.lasting($1, $2)" $s}}{{end}}
 CREATE FUNCTION {{$s}}.{{.Type}}(jsonb, oid) RETURNS {{.Type}} LANGUAGE sql STABLE STRICT AS $$
-    SELECT (CASE WHEN $2 < 16384 OR {{$s}}.fact($1, $2, '{{.Question}}') IS NOT NULL OR {{$common}}.common($2) THEN $2 ELSE 0 END)::{{.Type}}
+    SELECT (CASE WHEN $2 < 16384 OR {{$s}}.fact($1, $2, '{{.Question}}') IS NOT NULL OR {{$common}}.common($2) THEN {{$object}} ELSE 0 END)::{{.Type}}
 $$;
 CREATE FUNCTION {{$s}}.{{.Type}}(jsonb, text) RETURNS {{.Type}} LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
@@ -116,7 +129,7 @@ BEGIN
     RETURN object;
 END $$;
 CREATE FUNCTION {{$s}}.spell(jsonb, {{.Type}}) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT coalesce({{$s}}.fact($1, $2, '{{.Question}}'), CASE WHEN {{$common}}.common($2) THEN $2::text ELSE $2::oid::text END)
+    SELECT coalesce({{$s}}.fact($1, {{$object}}, '{{.Question}}'), CASE WHEN {{$common}}.common($2) THEN $2::text ELSE $2::oid::text END)
 $$;
 CREATE FUNCTION {{$s}}.{{.Type}}_array(jsonb, text[]) RETURNS {{.Type}}[] LANGUAGE sql STABLE STRICT AS
 $$ SELECT {{$s}}.shaped($2, ARRAY(SELECT {{$s}}.{{.Type}}($1, name)::oid::text FROM pg_catalog.unnest($2) name))::oid[]::{{.Type}}[] $$;

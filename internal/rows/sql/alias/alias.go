@@ -17,6 +17,10 @@ type Pass struct {
 	*analysis.Statement
 	Columns   Columns
 	Variables *Variables // of its routine, or nil
+	OnHost    bool       // it runs on a row host
+
+	// Stores is set by Cast if the statement reads or writes a stored regclass. Any that it casts or spells must then name a table, view or sequence.
+	Stores bool
 
 	mixed map[any]bool // see unmixed.go
 	rows  map[any]bool // those that may be records with no named type
@@ -40,6 +44,7 @@ func ColumnsOf(catalog *schema.Catalog) Columns {
 
 // Cast adds the casts and the spelling to a tree that has been bound. That must then be bound again, for FindMixed.
 func (p *Pass) Cast(statement *pg.Node) {
+	p.checkStored(statement)
 	if p.castVariables(statement) {
 		p.Bind(statement)
 	}

@@ -341,6 +341,7 @@ func (p *Pass) castNames(call *pg.FuncCall) {
 // SpellResults spells what a client's statement returns, after it has been sorted and grouped.
 // It returns, for each result that then comes as text, the OID of its type, or nil if there are none.
 func (p *Pass) SpellResults(statement *pg.Node) (spelled []uint32) {
+	p.checkStored(statement) // while its columns have their own names
 	query := cmp.Or(statement.GetPrepareStmt().GetQuery(), statement.GetDeclareCursorStmt().GetQuery(), statement.GetCopyStmt().GetQuery(), statement)
 	s, inner := p.speller(query), query.GetSelectStmt()
 	if syntax.ReturningOf(query) != nil {

@@ -33,7 +33,7 @@ func (p *Pass) FindMixed(statement *pg.Node) {
 		mixes := lazy && syntax.Contains(n, func(part *pg.Node) bool {
 			return p.Bound.Of(part).Mixed && !p.Variables.isPlain(part, p.Bound.Of(part))
 		})
-		if known.Mixed || mixes || p.Bound.Blind && (source || lazy) {
+		if known.Mixed || mixes || p.mayBeUnkept(n) || p.Bound.Blind && (source || lazy) {
 			p.noteMixed(n)
 		}
 		for _, argument := range p.polymorphicArguments(n) {

@@ -34,6 +34,7 @@ type Names struct {
 
 	real    map[schema.Name]*schema.Type // the types that a branch made, by where they live
 	indexes map[string]bool
+	unkept  func() map[string]bool
 	// values holds the Value of each type's text, and of each *schema.Type, Table, View and Function, once it is needed.
 	values sync.Map
 	sizes  sync.Map // see CheckView
@@ -45,6 +46,7 @@ func Index(catalog *schema.Catalog, server *Server) *Names {
 		Server: server, Relations: map[schema.Name]Relation{}, Routines: map[schema.Name][]*schema.Function{},
 		Types: map[schema.Name]*schema.Type{}, real: map[schema.Name]*schema.Type{}, indexes: map[string]bool{},
 	}
+	n.unkept = sync.OnceValue(n.findUnkept)
 	for _, table := range catalog.Tables {
 		n.Relations[table.Name] = Relation{Name: table.Name, Table: table}
 		for i, partition := range table.Partitions {
@@ -287,7 +289,7 @@ func (n *Names) tableColumns(table *schema.Table) []Column {
 	columns := make([]Column, len(table.Columns))
 	for i, c := range table.Columns {
 		columns[i] = Column{c.Name, n.TypeOf(c.Stored)}
-		columns[i].Own = columns[i].Own || c.Type != c.Stored
+		columns[i].Own, columns[i].Stores = columns[i].Own || c.Type != c.Stored, n.stores(&table.Columns[i])
 	}
 	return columns
 }

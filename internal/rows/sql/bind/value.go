@@ -63,6 +63,8 @@ type Value struct {
 	Fields []Column
 	// Origin is the stored column that a result simply is, if any.
 	Origin Origin
+	// Stores is set on a table's column.
+	Stores Stores
 	// Partition is set on the row of one, whose Type is its table's.
 	Partition *schema.Name
 }

@@ -67,6 +67,9 @@ func (t *Translation) Ask(sql string, args ...string) [][]string {
 	return t.session.Ask(sql, args...)
 }
 
+// StoresRelations reports whether the statement reads or writes a column of type regclass.
+func (t *Translation) StoresRelations() bool { return t.objects.Stores }
+
 // NeedContext says that what a hook returns reads the branch's token.
 func (t *Translation) NeedContext() { t.uses.token = true }
 

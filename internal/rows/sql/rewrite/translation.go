@@ -10,6 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/answers"
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/alias"
@@ -132,7 +133,7 @@ func (s *shared) start(site analysis.Site, path []string) *Translation {
 	t.Statement = analysis.Statement{Scope: bind.Scope{Names: s.space.names.Names, Path: path, TempFunctions: t.tempFunctions}, Catalog: s.space.Catalog, Meter: &s.meter}
 	t.Database = t.database
 	t.Enter(site)
-	t.objects = alias.Pass{Statement: &t.Statement, Columns: s.space.names.spelled}
+	t.objects = alias.Pass{Statement: &t.Statement, Columns: s.space.names.spelled, OnHost: s.branch.rewriter.store.Host() != branch.MainHost}
 	t.sharing = recheck.Shared{Statement: &t.Statement, CheckedWith: t.checkedWith}
 	return t
 }

@@ -1,5 +1,5 @@
--- The names that an export gives to what values of type $1 can name, and no description numbers, each by its OID on this server.
--- $2 is the branch's snapshot of main, and $3 has the branch's names for relations, by the OIDs in descriptions.
+-- The names that a branch has for the text search objects that values of type $1 can name, each by its OID on this server.
+-- $2 is the branch's snapshot of main.
 WITH present AS (
     SELECT kind, object, description FROM tine.objects WHERE to_xid = '9223372036854775807'
 ), searching (type, word, oid, name, namespace) AS (
@@ -11,10 +11,3 @@ FROM searching s JOIN pg_catalog.pg_namespace n ON n.oid = namespace
 JOIN present ON kind = 'shared' AND (description ->> 'named', description #>> '{made,1}') = (word || name, nspname)
 JOIN tine.objects was USING (kind, object)
 WHERE type = $1::text AND tine.current_in($2::text::pg_snapshot, was.from_xid, was.to_xid) AND was.description ? 'made'
-UNION ALL
-SELECT one, ($3::jsonb ->> (relation ->> 'oid')) || brackets
-FROM present, jsonb_array_elements(jsonb_path_query_array(description, '$.partitions[*]') || description) relation
-JOIN pg_catalog.pg_namespace n ON nspname = (relation ->> 'schema')::name
-JOIN pg_catalog.pg_type t ON typnamespace = n.oid AND typname = (relation ->> 'name')::name AND typrelid <> 0,
-LATERAL (VALUES (t.oid, ''), (typarray, '[]')) types (one, brackets)
-WHERE $1 = 'regtype' AND kind IN ('table', 'view') AND $3 ? (relation ->> 'oid')

@@ -25,7 +25,9 @@ DO $$ BEGIN ALTER TABLE t ADD opened timestamptz DEFAULT now(); ALTER TABLE t AD
 SELECT made = changed, opened = seen, made < opened FROM t;
 ALTER TABLE t DROP made, DROP changed, DROP opened, DROP seen;
 ALTER TABLE t ADD origin regclass DEFAULT to_regclass('plan'), ADD kind regtype DEFAULT to_regtype('closed.mood');
-SELECT origin, kind FROM t;
+SELECT origin FROM t;
+-- @refused
+SELECT kind FROM t;
 ALTER TABLE t DROP origin, DROP kind;
 CREATE TABLE own ();
 -- @refused

@@ -57,7 +57,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
             UNION ALL SELECT typelem, 'pg_catalog.unnest(v)' WHERE typtype = 'b' AND typsubscript = 'array_subscript_handler'::regproc
             UNION ALL SELECT atttypid, format('(v).%I', attname) FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0 AND NOT attisdropped) steps (inside, step))
     SELECT part::regtype::text, format('ARRAY(SELECT v::pg_catalog.oid FROM (%s) tine_part)', query) FROM parts
-    WHERE part = ANY ('{regclass,regtype,regproc,regprocedure,regnamespace}'::regtype[])
+    WHERE part = ANY ('{regclass,regtype,regproc,regprocedure,regnamespace,regoper,regoperator,regcollation,regconfig,regdictionary}'::regtype[])
 $$;
 
 -- Whether a table has rows on another server, of which no history can be kept. Tine then holds none of its rows, and branches refuse it.

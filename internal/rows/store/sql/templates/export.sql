@@ -19,3 +19,12 @@ BEGIN
     END IF;
 END
 {{end}}
+
+{{/* The text of an array, given that of each e.element. An array of the same bounds serves as the pattern. */}}
+{{define "array text" -}}
+CASE WHEN cardinality({{.Array}}) > 0 THEN format(
+    (SELECT array_fill('%s'::text, array_agg(array_length({{.Array}}, d) ORDER BY d), array_agg(array_lower({{.Array}}, d) ORDER BY d))::text
+     FROM generate_series(1, array_ndims({{.Array}})) d),
+    VARIADIC ARRAY(SELECT coalesce('"' || regexp_replace({{.Element}}, E'["\\\\]', E'\\\\\\&', 'g') || '"', 'NULL') FROM (SELECT unnest({{.Array}}) AS element) e))
+ELSE {{.Array}}::text END
+{{- end}}

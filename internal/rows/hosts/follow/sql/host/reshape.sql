@@ -43,18 +43,13 @@ BEGIN
         (SELECT string_agg(', ' || name, '' ORDER BY ordinal) FROM tine.fields_of(layout -> 'live')));
 END $$;
 
--- Fails as for most of the user's tables if a value names an extension's relation, or a table or partition for whose row type the host has a composite.
--- A branch knows those by main's OIDs, and not by the host's.
+-- Fails if a value names any relation but PostgreSQL's own. A branch knows the others by main's OIDs, and not by the host's.
 CREATE OR REPLACE FUNCTION tine.names_alike(relations oid[]) RETURNS bool
 LANGUAGE plpgsql STABLE AS $$
-DECLARE
-    named CONSTANT regclass := (SELECT one FROM unnest(relations) one WHERE one >= 16384 AND (tine.in_extension('pg_class', one) OR EXISTS (
-        SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, tine.objects o, jsonb_build_object('schema', nspname, 'name', relname) spelled
-        WHERE c.oid = one AND o.to_xid = '9223372036854775807' AND o.kind IN ('table', 'view')
-          AND (description @> spelled OR description -> 'partitions' @> jsonb_build_array(spelled)))) LIMIT 1);
 BEGIN
-    IF named IS NOT NULL THEN
-        RAISE undefined_table USING MESSAGE = format('a regclass names %s, which is a table, a view or an extension''s', named);
+    IF 16384 <= ANY (relations) THEN
+        RAISE undefined_table USING MESSAGE = format('a regclass names %s, which is not one of PostgreSQL''s own',
+            (SELECT max(one)::regclass FROM unnest(relations) one));
     END IF;
     RETURN true;
 END $$;
