@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -226,6 +227,13 @@ func Origins(main, merged *schema.Catalog, families map[uint32]int64) map[uint32
 					id, differs = from.ColumnID(made), true
 				}
 				origin.Columns[c.Field] = id
+			}
+			for _, p := range from.Partitions {
+				if made := table.Partition(p.Name); made != nil && made.OID != p.OID && origin.Partitions[p.OID] == 0 {
+					partitions := map[uint32]uint32{p.OID: made.OID}
+					maps.Copy(partitions, origin.Partitions)
+					origin.Partitions, differs = partitions, true
+				}
 			}
 			if family, ok := families[origin.OID]; ok {
 				origin.Family, origin.As, differs = family, table.Family, true

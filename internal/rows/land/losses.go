@@ -94,6 +94,16 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 			if kept[part.Name] || holderOf(st.ours, oids) != nil {
 				continue
 			}
+			var traced bool
+			if part.Name != was.Name {
+				landed, err := st.landedAs(ctx, part)
+				if err != nil {
+					return err
+				}
+				if oids, traced = append(oids, landed...), len(landed) > 0; holderOf(st.ours, oids) != nil {
+					continue // the source has taken main's, under another name
+				}
+			}
 			now := holderOf(merged, oids)
 			// What a merge has made on main has another OID there. Main's earlier descriptions tell which, or else its name.
 			if now == nil && part.Name == was.Name && was.Private && schema.Counterpart(st.found.Tables, was) == nil {
@@ -110,7 +120,7 @@ func (st *staging) checkMovedDrops(ctx context.Context, merged *schema.Catalog) 
 			if now != nil && now.Serial() != was.Serial() {
 				st.schemaConflict(was, "table "+part.Display(), "the source drops this table, and the target has attached or detached it", "", branch.Theirs)
 			} else if part.Name != was.Name {
-				if err := st.checkDroppedPartition(ctx, merged, was, part); err != nil {
+				if err := st.checkDroppedPartition(ctx, merged, was, part, oids, traced); err != nil {
 					return err
 				}
 			}
@@ -134,18 +144,18 @@ func (st *staging) checkRenamedPartition(merged *schema.Catalog, was *schema.Tab
 
 // checkDroppedPartition reports a partition of was that the source drops, and that stays: under another name, or by a choice.
 // The source has deleted its rows too. So if it stays attached, none of the source's changes to that table's rows may land.
-func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Catalog, was *schema.Table, gone schema.Partition) error {
-	oids := []uint32{gone.OID}
+// oids are those that it has had, and traced says that main's is among them.
+func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Catalog, was *schema.Table, gone schema.Partition, oids []uint32, traced bool) error {
 	var stays *schema.Name
 	if now := holderOf(merged, oids); now != nil {
-		stays = &now.Parts()[max(0, slices.IndexFunc(now.Parts(), func(p schema.Partition) bool { return p.OID == gone.OID }))].Name
+		stays = &now.Parts()[max(0, slices.IndexFunc(now.Parts(), func(p schema.Partition) bool { return slices.Contains(oids, p.OID) }))].Name
 	} else if named := merged.Table(gone.Name); named != nil && named.Serial() == was.Serial() {
 		if p := named.Partition(gone.Name); p != nil && p.Bound != gone.Bound && holderOf(st.left, oids) != nil {
 			return nil // the target has dropped it too, and given its name to another
 		}
 		stays = &gone.Name
-	} else if st.found.Table(gone.Name) == nil && holderOf(st.left, oids) == nil {
-		stays = st.lookalike(was, gone)
+	} else if !traced && st.target.IsMainNow() && st.found.Table(gone.Name) == nil && holderOf(st.left, oids) == nil {
+		stays = st.anyNewer(was) // it landed before 0.6.0, which kept no record
 	}
 	if stays == nil {
 		return nil
@@ -174,30 +184,21 @@ func (st *staging) checkDroppedPartition(ctx context.Context, merged *schema.Cat
 	return nil
 }
 
-// lookalike returns a table or partition of the target's that may be a partition of was under a new name. Nothing records what a merge
-// has made of a branch's partition on main. So it is one that the source does not know, with those bounds or else over half of those columns.
-func (st *staging) lookalike(was *schema.Table, gone schema.Partition) *schema.Name {
+// landedAs returns the OIDs that main has had for a partition: the one that a merge gave it, or its own if it is main's.
+func (st *staging) landedAs(ctx context.Context, p schema.Partition) ([]uint32, error) {
+	return ask.All[uint32](ctx, st.conn, script("landed_as"), p.OID)
+}
+
+// anyNewer returns a table or partition of the target's that the source does not know, and one of was if there is one.
+func (st *staging) anyNewer(was *schema.Table) (newer *schema.Name) {
 	for _, table := range st.found.Tables {
-		shared := 0
-		for _, c := range was.Columns {
-			if table.Column(c.Name) != nil {
-				shared++
-			}
-		}
 		for _, part := range table.Parts() {
-			alike := part.Bound == gone.Bound && (table.Serial() == was.Serial() || 2*shared > len(was.Columns))
-			if part.Name == table.Name {
-				alike = schema.Counterpart(st.agreed.Tables, table) == nil && 2*shared > len(was.Columns)
-			}
-			if !st.target.IsMainNow() { // a branch cannot rename a partition, but may have taken one that main has
-				alike = alike && table.Serial() == was.Serial() && part.Name != table.Name
-			}
-			if alike && st.agreed.Table(part.Name) == nil && holderOf(st.left, []uint32{part.OID}) == nil {
-				return &part.Name
+			if st.agreed.Table(part.Name) == nil && holderOf(st.left, []uint32{part.OID}) == nil && (newer == nil || table.Serial() == was.Serial()) {
+				newer = &part.Name
 			}
 		}
 	}
-	return nil
+	return newer
 }
 
 // holderOf returns the table that has one of some OIDs, or whose partition has.

@@ -126,6 +126,8 @@ type Origin struct {
 	// The branch's rows of family Family are those of main's family As.
 	Family int64 `json:"family"`
 	As     int64 `json:"as"`
+	// Partitions has main's OID for each that a merge has given the table, by the branch's. It outlasts their detaching and dropping.
+	Partitions map[uint32]uint32 `json:"partitions,omitempty"`
 }
 
 // Head returns the object itself, for code that handles every kind.
