@@ -11,6 +11,7 @@ import (
 
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/rows/ask"
+	"github.com/tinedb/tine/internal/rows/ddl"
 	"github.com/tinedb/tine/internal/rows/lineage"
 	"github.com/tinedb/tine/internal/rows/schema"
 )
@@ -21,11 +22,13 @@ import (
 // usersOID is SQL for whether tine_oid is that of anything else. The schema public is the user's, though initdb made it.
 const usersOID = "(tine_oid >= 16384 OR tine_oid = 2200)"
 
+// mayHoldOIDs spares most of PostgreSQL's own types a query.
+func mayHoldOIDs(kind string) bool {
+	return strings.HasPrefix(kind, "reg") || strings.Contains(kind, ".")
+}
+
 // namesAny reports whether a column, which is SQL over rows, holds an OID that meets a condition, at any depth.
 func namesAny(ctx context.Context, db ask.Querier, kind, value, rows, condition string) (bool, error) {
-	if !strings.HasPrefix(kind, "reg") && !strings.Contains(kind, ".") { // it is built in
-		return false, nil
-	}
 	places, err := ask.All[string](ctx, db, `SELECT oids FROM tine.aliases_in(to_regtype($1), $2)`, kind, value)
 	if err != nil || len(places) == 0 {
 		return false, err
@@ -46,14 +49,14 @@ func (m *mirroring) mirroredFields(ctx context.Context, s shipment) (map[string]
 		if !slices.Contains(s.Fields, c.Field) {
 			continue
 		}
-		if kind, brackets, _ := strings.Cut(c.Stored, "class"); kind == "reg" {
+		if brackets, is := strings.CutPrefix(c.Stored, "regclass"); is && strings.Trim(brackets, "[]") == "" {
 			local, err := m.locallyNumbered(ctx)
 			if err != nil {
 				return nil, err
 			}
 			fields[c.Field] = fmt.Sprintf("CASE WHEN ARRAY[v.%[1]s]::oid[] && '{%[2]s}' THEN v.%[1]s::text ELSE v.%[1]s::oid%[3]s::text END",
 				c.Field, strings.Join(local, ","), brackets)
-		} else if !isSpelled(c.Stored) {
+		} else if mayHoldOIDs(c.Stored) && !isSpelled(c.Stored) {
 			named, err := namesAny(ctx, m.home.exports, c.Stored, "v."+c.Field, "(SELECT * FROM "+render("written between", s)+") v", usersOID)
 			if err != nil {
 				return nil, err
@@ -81,7 +84,39 @@ func (m *mirroring) locallyNumbered(ctx context.Context) ([]string, error) {
 		UNION SELECT oid FROM pg_class WHERE relkind = 'c') own WHERE objid <> ALL ($1)`, described)
 }
 
-// exportedValue returns SQL for a column of the table's row t, with the branch's names. It refuses one that cannot have them.
+// checkNameable refuses an export that could not name some value. It comes before any output, after which no error can be told.
+func checkNameable(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, layers lineage.Layers) error {
+	var relations []string
+	for _, relation := range catalog.Numbered("regclass") {
+		relations = append(relations, fmt.Sprint(relation.OID))
+	}
+	tables := slices.Clone(catalog.Tables)
+	for _, view := range ddl.Filled(catalog) {
+		if view.Rows != nil {
+			tables = append(tables, view.Rows)
+		}
+	}
+	for _, table := range tables {
+		for _, c := range table.Columns {
+			unnamed := usersOID
+			if strings.TrimSuffix(c.Stored, "[]") == "regclass" {
+				unnamed += " AND tine_oid <> ALL ('{" + strings.Join(relations, ",") + "}')"
+			} else if isSpelled(c.Stored) || !mayHoldOIDs(c.Stored) {
+				continue
+			}
+			rows := "(" + render("plain rows", lineage.Table{Table: table, Layers: layers}) + ") t"
+			if found, err := namesAny(ctx, tx, c.Stored, "t."+schema.Quote(c.Name), rows, unnamed); err != nil {
+				return err
+			} else if found {
+				return branch.ErrUnsupported.Withf("column %q of %s holds the OID of something other than a table, view or sequence, which an export cannot name; "+
+					"drop the column in a fork and export that, or change it to text on main", c.Name, table.Display())
+			}
+		}
+	}
+	return nil
+}
+
+// exportedValue returns SQL for a column of the table's row t, with the branch's names.
 func exportedValue(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, table lineage.Table, column *schema.Column) (string, error) {
 	value, names := "t."+schema.Quote(column.Name), map[uint32]string{}
 	kind, isArray := strings.CutSuffix(column.Stored, "[]")
@@ -102,16 +137,6 @@ func exportedValue(ctx context.Context, tx pgx.Tx, catalog *schema.Catalog, tabl
 	}
 	encoded, _ := json.Marshal(names)
 	byOID := schema.Literal(string(encoded)) + "::jsonb"
-	if kind == "regclass" || !isSpelled(kind) {
-		unnamed, err := namesAny(ctx, tx, column.Stored, value, "("+render("plain rows", table)+") t", usersOID+" AND NOT "+byOID+" ? tine_oid::text")
-		if unnamed {
-			err = branch.ErrUnsupported.Withf("column %q of %s holds the OID of something other than a table, view or sequence, which an export cannot name; "+
-				"drop the column in a fork and export that, or change it to text on main", column.Name, table.Display())
-		}
-		if err != nil {
-			return "", err
-		}
-	}
 	spell := func(one string) string { return fmt.Sprintf("coalesce(%s ->> %s::oid::text, %[2]s::text)", byOID, one) }
 	switch {
 	case len(names) == 0:

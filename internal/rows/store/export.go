@@ -102,6 +102,9 @@ func (s *Store) exportView(ctx context.Context, tx pgx.Tx, view *branch.View, ou
 	if err != nil {
 		return err
 	}
+	if err := checkNameable(ctx, tx, exportable, layers); err != nil {
+		return err
+	}
 	fmt.Fprint(out, script("export_header"), leftOut(ddl.Omitted(catalog, exportable)))
 	if err := export(ctx, tx, exportable, layers, view, extensions, out); err != nil {
 		return err

@@ -128,5 +128,5 @@ func (p *Pass) checkWrite(n *pg.Node) {
 // mayBeUnkept reports whether a node whose type is not known, such as NEW.x, has the name of a column that checkStored refuses.
 func (p *Pass) mayBeUnkept(n *pg.Node) bool {
 	parts := syntax.NameParts(n.GetColumnRef().GetFields())
-	return len(parts) > 0 && (len(parts) > 1 || !p.Bound.Of(n).Variable) && p.Given == nil && p.Names.Unkept(parts[len(parts)-1])
+	return len(parts) > 0 && (len(parts) > 1 || !p.Bound.Of(n).Variable) && p.Given == nil && p.Unkept(parts[len(parts)-1])
 }
