@@ -1,5 +1,7 @@
 # `make` misses a source file that a merge or a revert changed
 
+Inside a git working tree this is now fixed, by [another rule](../file-times.md). What follows is what was tried with times alone.
+
 **How it showed.** A winner edited a source, and main ran `make` afterwards. In a trial with the winner merged, `make` built nothing, so the check tested main's build. After a revert main kept the reverted build.
 
 **Found by.** The tester of the clients and connectors.
@@ -16,7 +18,7 @@
 
 **Tried afterwards.** Hard links kept one time and one inode number through reverts. Under the first version write-back gave the real file main's time. Reverts then had two regressions.
 
-**Git's index.** A revert that restores `.git/index` now writes the files' new times into it, and changes nothing else (`gitrepo/retime.go`). The index stays older than they are, so git still compares their contents. `D-git-takes-a-reverted-file-for-changed-until-its-index-is-refreshed` shows it. Keeping the old times where the target has written nothing since was weighed, and is wrong: a fork, or a directory outside the tree, may have built from the merged file.
+**Git's index.** A revert that restores `.git/index` now writes the files' new times into it, and changes nothing else. The index stays older than they are, so git still compares their contents. `D-git-takes-a-reverted-file-for-changed-until-its-index-is-refreshed` shows it. Keeping the old times where the target has written nothing since was weighed, and is wrong: a fork, or a directory outside the tree, may have built from the merged file.
 
 **Why `make` stays open.** Let a fork write `x`, and main then write `y`. If `y` is built from `x`, the merge must leave `x` the newer. If `x` is built from `y`, it must leave `y` the newer. The two histories differ only in the text of the makefile, so any rule of times fails one.
 For a revert, let the merge have written `p` and then `q`, and main then `y`. These three makefiles need `y` < `q`, `p` < `q`, and `q` < `p` or `q` < `y`: `y` is built from `q`; `p` is built from `q`, and was stale before the merge; `q` is built from `p` and `y`. No order gives all three. The case that is expected to fail is `B-a-built-file-that-a-revert-restores-hides-a-later-change-from-make`.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/api"
 )
 
 func TestMergedFilesHaveInodesOfTheirOwn(t *testing.T) {
@@ -16,7 +18,10 @@ func TestMergedFilesHaveInodesOfTheirOwn(t *testing.T) {
 	sh(t, dir, `mv f theirs; echo more >> theirs; mkdir both`)
 	kept, inside := sh(t, dir, `stat -c %i g both`), open(t, dir+"/both", os.O_RDONLY)
 
-	require.Empty(t, shared.Merge(t, source.Name).Conflicts)
+	// With the old name left out, it is no rename, and both copies stay.
+	reply, err := shared.Client.Merge(t.Context(), api.MergeRequest{Branch: source.Name, Exclude: []api.Exclusion{{Store: "files", Name: "f"}}})
+	require.NoError(t, err)
+	require.Empty(t, reply.Conflicts)
 	require.Equal(t, kept, sh(t, dir, `stat -c %i moved both`))
 	require.Equal(t, "differ\n", sh(t, dir, `diff -q ours theirs > /dev/null || echo differ`))
 	names, err := inside.Readdirnames(0)

@@ -108,6 +108,9 @@ func (m *Merger) settle(ctx context.Context, txn index.Txn, plan *branch.Merge, 
 	}
 	*o = outcome{Staging: branch.Staging{Joined: j.joined[:min(len(j.joined), branch.MaxConflicts)]}, made: j.made, unchanged: o.unchanged, undoing: o.undoing}
 	if space.id == index.Files {
+		if err := j.traceRenames(ctx, news); err != nil {
+			return err
+		}
 		if err := j.guardObjects(ctx); err != nil {
 			return err
 		}
@@ -294,9 +297,10 @@ func (s Space) storeMade(ctx context.Context, txn index.Txn, target branch.ID, m
 	fault.Point("merge.joins-stored")
 	var offset int64
 	for _, key := range keys {
-		entry := *txn.Get(s.id, key).Entry
+		record := txn.Get(s.id, key)
+		entry := *record.Entry
 		entry.Extents = blob.Slice(stored, offset, entry.Size)
-		txn.Put(s.id, key, &entry)
+		txn.Land(s.id, key, &entry, record.Origin)
 		offset += entry.Size
 	}
 	return nil

@@ -95,11 +95,14 @@ func (r repository) mergeFrom(ctx context.Context, base, ours index.Reader) (v v
 	request.Choice = func(name string) branch.Side { return r.chosen(tree.Key(filewire.Join(r.root(), name))) }
 	request.Lands = r.arrives
 	r.Manifest.Read(func(s *manifest.State) { request.Source = s.Branch(r.plan.Source.Branch).Name })
-	if r.plan.Options.Combine {
+	if !r.plan.Options.Combine {
+		plain, unreadable := gitrepo.Plain(request)
+		v.byFile = plain || unreadable != nil
+	}
+	if !v.byFile {
 		v.Result, v.refusal = gitrepo.Merge(request)
-	} else if plain, err := gitrepo.Plain(request); plain || err != nil {
-		v.byFile = true
-	} else if v.Result, v.refusal = gitrepo.Merge(request); v.Joined != nil {
+	}
+	if v.Joined != nil && !r.plan.Options.Combine {
 		v.refusal = errNeedsCombine
 	}
 	return v, cmp.Or(sides[0].Err(), sides[1].Err(), sides[2].Err())

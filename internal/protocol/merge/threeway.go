@@ -163,14 +163,10 @@ func (m *Merger) mergeSpace(ctx context.Context, txn index.Txn, plan *branch.Mer
 	}
 	staging.Omitted.Names = space.partlyLanded(txn, omitted, staging)
 	staging.overwritten = space.overwritten(txn, plan, staging)
-	if space.id == index.Files && plan.Undo != nil {
-		if err := space.retimeIndexes(ctx, &staging, renewTimes(txn, staging.landing)); err != nil {
-			return staging, err
-		}
-	}
-	for _, conflict := range space.land(txn, staging.landing) {
+	misshapen, err := m.land(ctx, txn, plan, space, &staging)
+	for _, conflict := range misshapen {
 		conflict.ID = cmp.Or(staging.misfits[conflict.Key].id, conflict.ID)
 		staging.Conflicts = append(staging.Conflicts, conflict)
 	}
-	return staging, nil
+	return staging, err
 }

@@ -1,72 +1,173 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"reflect"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
+	filewire "github.com/tinedb/tine/internal/files/wire"
 	"github.com/tinedb/tine/internal/index"
-	"github.com/tinedb/tine/internal/protocol/merge/combine/gitrepo"
 )
 
-// renewal is a file's time of modification, before and after renewTimes.
-type renewal struct{ from, to int64 }
+// A build tool trusts a built file that is newer than its inputs. After a merge, what either side has built lies
+// beside inputs that only the other had. Times cannot tell an input from an output, but git can: it tracks the inputs.
+//
+// So each tracked file in which the sides differ ends up newer than all that either has built. One that lands gets
+// the time of landing, as in a pull. One of the target's gets it too, if an untracked file lands that would hide it.
+// All else keeps its time, but for a revert outside git. See journal/file-times.md.
 
-// renewTimes makes each file whose contents a revert replaces look modified now, since all that
-// the target has built from the merge's contents is newer. Those files keep their order in time, which says what is built from what.
-func renewTimes(target index.Reader, landing []index.Record) (byPath map[string]renewal) {
-	now, renewed, times := time.Now().UnixNano(), map[uint64]bool{}, map[int64]bool{}
-	for _, record := range landing {
-		ours, theirs := record.Entry, target.Get(index.Files, record.Key).Entry
-		if ours == nil || theirs == nil || !ours.Mode.IsRegular() || ours.Modified >= now || reflect.DeepEqual(ours.Extents, theirs.Extents) {
-			continue
-		}
-		// Git judges by its own files' times whether it can trust what they say.
-		if dir, _ := splitGit(tree.Path(record.Key)); dir == "" {
-			renewed[ours.Inode], times[ours.Modified] = true, true
-		}
-	}
-	byPath = map[string]renewal{}
-	order := slices.Sorted(maps.Keys(times))
-	for i, record := range landing {
-		if record.Entry != nil && renewed[record.Entry.Inode] && times[record.Entry.Modified] { // by each of its names
-			entry := *record.Entry
-			rank, _ := slices.BinarySearch(order, entry.Modified)
-			entry.Modified, entry.Changed = now+int64(rank), now+int64(rank)
-			landing[i].Entry, byPath[tree.Path(record.Key)] = &entry, renewal{record.Entry.Modified, entry.Modified}
-		}
-	}
-	return byPath
+// timekeeper sets the times of one run of a merge, after its files have landed in the transaction.
+type timekeeper struct {
+	*Merger
+	txn   index.Txn
+	plan  *branch.Merge
+	space Space
+	ours  index.Reader
+
+	replaced  map[string]*index.Entry // what the target had, at each key that has been written
+	made      map[string][]byte
+	worktrees map[string]*worktree // by each directory in them
 }
 
-// retimeIndexes gives the new times to each git index that lands with those files, or git would take them for changed.
-// The index itself stays older than they are, so git still compares their contents.
-func (s Space) retimeIndexes(ctx context.Context, o *outcome, renewed map[string]renewal) error {
-	for i, record := range o.landing {
-		top, isIndex := strings.CutSuffix("/"+tree.Path(record.Key), "/.git/index")
-		old := record.Entry
-		if !isIndex || len(renewed) == 0 || old == nil || !old.Mode.IsRegular() || old.Links != nil || old.Size > gitrepo.MaxIndex || o.made[record.Key] != nil {
+type span struct{ oldest, newest int64 }
+
+// land writes the outcome's records, and returns the conflicts in the result's shape.
+func (m *Merger) land(ctx context.Context, txn index.Txn, plan *branch.Merge, space Space, o *outcome) ([]branch.Conflict, error) {
+	if space.id != index.Files || plan.ID == 0 || len(o.landing) == 0 || len(o.Conflicts) > 0 {
+		return space.land(txn, o.landing), nil
+	}
+	t := timekeeper{Merger: m, txn: txn, plan: plan, space: space, made: o.made, replaced: map[string]*index.Entry{}, worktrees: map[string]*worktree{}}
+	for _, record := range o.landing {
+		t.replaced[record.Key] = t.merged(record.Key)
+	}
+	if conflicts := space.land(txn, o.landing); len(conflicts) > 0 {
+		return conflicts, nil
+	}
+	return nil, m.Index.ReadCut(ctx, plan.Source, plan.Layers[0], func(ours index.Reader) error {
+		t.ours = ours
+		return t.setTimes(ctx, o.landing)
+	})
+}
+
+func (t *timekeeper) merged(key string) *index.Entry { return t.txn.Get(index.Files, key).Entry }
+
+// theirs returns what the target had before the merge.
+func (t *timekeeper) theirs(key string) *index.Entry {
+	if entry, written := t.replaced[key]; written {
+		return entry
+	}
+	return t.merged(key)
+}
+
+func (t *timekeeper) setTimes(ctx context.Context, landing []index.Record) error {
+	var inputs []string
+	built := map[*worktree]span{} // the times of the untracked files that land in each
+	for _, record := range landing {
+		name, ours, theirs := tree.Path(record.Key), record.Entry, t.replaced[record.Key]
+		if dir, inside := splitGit(name); inside == "index" {
+			if _, err := t.worktreeOf(ctx, dir); err != nil { // to be mended
+				return err
+			}
+			continue
+		} else if dir != "" || !isRegular(ours) || sameContents(ours, theirs) && ours.Modified == theirs.Modified {
 			continue
 		}
-		contents, err := s.contents(ctx, old)
+		switch w, err := t.worktreeOf(ctx, name); {
+		case err != nil:
+			return err
+		case w == nil:
+			// All that the target has built from the merge's contents is newer than what a revert restores.
+			if t.plan.Undo != nil && theirs != nil && !sameContents(ours, theirs) {
+				inputs = append(inputs, record.Key)
+			}
+		case !w.tracks(name):
+			for ; w != nil; w = w.outer {
+				built[w] = span{min(cmp.Or(built[w].oldest, ours.Modified), ours.Modified), max(built[w].newest, ours.Modified)}
+			}
+		case !sameContents(ours, theirs) || ours.Modified < theirs.Modified:
+			inputs = append(inputs, record.Key)
+		}
+	}
+	for w, times := range built {
+		hidden, err := t.hiddenInputs(ctx, w, times)
 		if err != nil {
 			return err
 		}
-		contents = gitrepo.Retime(contents, func(name string, modified int64) int64 {
-			if r := renewed[(top + "/" + name)[1:]]; r.from == modified && r.to > old.Modified {
-				return r.to
-			}
-			return 0
-		})
-		if contents != nil {
-			entry := *old
-			entry.Extents = nil
-			o.landing[i].Entry, o.made[record.Key] = &entry, contents
+		inputs = append(inputs, hidden...)
+	}
+	t.renew(inputs)
+	for dir, w := range t.worktrees {
+		if w != nil && w.root == dir {
+			t.mendIndex(w)
 		}
 	}
 	return nil
+}
+
+// hiddenInputs returns the target's tracked files that would look older than what lands, though that was not built from them.
+// Either the source lacks them, or it took them in after it built. It reads outside the transaction, which would otherwise
+// run again for any edit in the working tree. An edit that it misses is newer than what lands.
+func (t *timekeeper) hiddenInputs(ctx context.Context, w *worktree, built span) (keys []string, _ error) {
+	var submodules []string
+	err := t.Index.Read(ctx, t.plan.Target, func(target index.Reader) error {
+		keys, submodules = nil, nil
+		for _, entry := range w.merged.Entries {
+			key := tree.Key(filewire.Join(w.root, entry.Name))
+			theirs := target.Get(index.Files, key).Entry
+			if isDir(theirs) {
+				submodules = append(submodules, tree.Path(key))
+			} else if isRegular(theirs) && theirs.Modified <= built.newest {
+				if ours := t.ours.Get(index.Files, key).Entry; !sameContents(ours, theirs) || ours.Modified > max(theirs.Modified, built.oldest) {
+					keys = append(keys, key)
+				}
+			}
+		}
+		return nil
+	})
+	for _, root := range submodules {
+		var inner *worktree
+		var more []string
+		if err == nil {
+			inner, err = t.worktreeOf(ctx, root+"/.git")
+		}
+		if err == nil && inner != nil && inner.root == root {
+			more, err = t.hiddenInputs(ctx, inner, built)
+		}
+		keys = append(keys, more...)
+	}
+	return slices.DeleteFunc(keys, func(key string) bool { return !isRegular(t.merged(key)) }), err
+}
+
+// renew makes files look modified now. They keep their order in time, since git may track one that is built from another.
+func (t *timekeeper) renew(keys []string) {
+	now, times := time.Now().UnixNano(), map[int64]bool{}
+	for _, key := range keys {
+		times[t.merged(key).Modified] = true
+	}
+	order := slices.Sorted(maps.Keys(times))
+	for _, key := range keys {
+		file := t.merged(key)
+		if file.Modified >= now { // in the future, or renewed by another of its names
+			continue
+		}
+		rank, _ := slices.BinarySearch(order, file.Modified)
+		for _, name := range tree.PathsOf(tree.Path(key), file) {
+			link := *t.merged(tree.Key(name))
+			link.Modified, link.Changed = now+int64(rank), now+int64(rank)
+			t.rewrite(tree.Key(name), &link)
+		}
+	}
+}
+
+// rewrite changes nothing that anyone chose, so the version keeps its identity and later merges see no new write.
+func (t *timekeeper) rewrite(key string, entry *index.Entry) {
+	record := t.txn.Get(index.Files, key)
+	if _, written := t.replaced[key]; !written {
+		t.replaced[key], record.Origin = record.Entry, originOf(t.plan, record)
+	}
+	t.txn.Land(index.Files, key, entry, record.Origin)
 }

@@ -54,8 +54,8 @@ func Staged(contents []byte) string {
 }
 
 func parseIndex(contents []byte) (*stage, error) {
-	if overgrown(contents) {
-		return nil, fmt.Errorf("%w: its index has names that are damaged, or too long", ErrFormat)
+	if _, err := scanIndex(contents); err != nil { // which bounds what the library will hold
+		return nil, err
 	}
 	var parsed index.Index
 	if err := index.NewDecoder(bytes.NewReader(contents)).Decode(&parsed); err != nil {

@@ -1,0 +1,16 @@
+# Two renames of one file
+
+Files merge by path, so `mv f a` on one side and `mv f b` on the other were two equal removals and two additions. Both copies landed, and nothing said so. Git calls it a conflict, and now Tine does.
+
+| How to know that `a` is `f` | |
+|---|---|
+| Record each rename | A new stored field, which every writer must keep, and which old branches lack. |
+| Compare contents, as git does | It reads every added file, and guesses at a threshold. |
+| The inode number | Free, and it survives edits in place and covers directories. But a merge gives a new number to a file that the target did not have. |
+| **The inode number, or else the extents, or else a number derived from the base's** | Extents survive any number of merges, and derived numbers one. |
+
+The search runs only where both sides have taken a file from the base's path. Only if the source has it under a new name are the target's later writes listed.
+
+A directory's rename moves every entry, which would be thousands of conflicts. An entry that went with its directory on both sides is part of that one conflict and its choice.
+
+A file that was renamed and then *replaced*, as `sed -i` does, has a new number and new contents. It is a removal and an addition, as git too finds once it differs enough.
