@@ -51,5 +51,6 @@ func (n otherDoors) Evict(ctx context.Context, database branch.ID, force bool) b
 }
 
 func (n otherDoors) answer(own *sqldoor.Door) {
+	n.answerCensus(own)
 	evictMethod.Handle(n.peers, func(_ context.Context, e *eviction) (*bool, error) { return new(own.Evict(e.Database, e.Force)), nil })
 }

@@ -125,6 +125,9 @@ func (ds databases) Drop(ctx context.Context, owner, current *branch.View, drop 
 type Others interface {
 	// Evict calls Door.Evict on each, and reports whether any may have sessions in the database.
 	Evict(ctx context.Context, database branch.ID, force bool) bool
+	// Activities and Signal call those of each, and wait for any that is silent until its sessions must have ended.
+	Activities(ctx context.Context, owner branch.ID) ([]session.Activity, error)
+	Signal(ctx context.Context, signal session.Signal) error
 }
 
 func (ds databases) inUse(ctx context.Context, database branch.ID, force bool) bool {
@@ -140,14 +143,12 @@ func (d *Door) Evict(database branch.ID, force bool) (found bool) {
 		if s.Database() == database {
 			found = true
 			if force {
-				s.Interrupt(errDropped)
+				s.Interrupt(session.ErrTerminated)
 			}
 		}
 	}
 	return found
 }
-
-var errDropped = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection due to administrator command")
 
 func errNoDatabase(name string) *pgconn.PgError {
 	return sqlstate.Errorf(sqlstate.UnknownDatabase, "database %q does not exist", name)

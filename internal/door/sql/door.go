@@ -80,14 +80,15 @@ type Door struct {
 
 type tenant struct {
 	*session.Tenant
-	sessions int
+	guests map[*guest]bool
 }
 
 // guest is a session, with what its client must know to cancel its statements.
 type guest struct {
 	*session.Session
-	id  uint32
-	key [4]byte
+	id   uint32
+	key  [4]byte
+	gone chan struct{} // closed once it has left
 }
 
 // New returns a door, which connects to the database only once it has clients.
@@ -182,20 +183,19 @@ func (d *Door) admit(client *wire.Conn, access, database branch.Access, home *se
 	case d.ctx.Err() != nil:
 		return nil, errShutdown
 	case t == nil:
-		t = &tenant{Tenant: session.NewTenant(access, home)}
+		t = &tenant{Tenant: session.NewTenant(access, home), guests: map[*guest]bool{}}
 		d.tenants[id] = t
-	case id != branch.Main && t.sessions >= d.config.Limits.Connections:
-		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this branch is at its limit of %d connections to one node", t.sessions),
+	case id != branch.Main && len(t.guests) >= d.config.Limits.Connections:
+		return nil, sqlstate.Hinted(sqlstate.Errorf(sqlstate.TooManyConnections, "this branch is at its limit of %d connections to one node", len(t.guests)),
 			"Close some, or raise the node's limit.")
 	}
-	t.sessions++
-	g := new(guest)
+	g := &guest{gone: make(chan struct{})}
 	for g.id == 0 || d.sessions[g.id] != nil {
 		g.id = mathrand.Uint32() >> 1
 	}
 	_, _ = rand.Read(g.key[:])
 	g.Session = session.New(client, t.Tenant, database, g.id)
-	d.sessions[g.id] = g
+	d.sessions[g.id], t.guests[g] = g, true
 	return g, nil
 }
 
@@ -204,8 +204,9 @@ func (d *Door) dismiss(g *guest) {
 	defer d.mu.Unlock()
 	delete(d.sessions, g.id)
 	id := g.Tenant().Access.View.Branch
-	d.tenants[id].sessions--
-	if d.tenants[id].sessions == 0 {
+	close(g.gone)
+	delete(d.tenants[id].guests, g)
+	if len(d.tenants[id].guests) == 0 {
 		delete(d.tenants, id)
 	}
 }

@@ -3,7 +3,6 @@ package pgcatalog
 import (
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tinedb/tine/internal/rows/schema"
 	"github.com/tinedb/tine/internal/rows/sql/rewrite"
-	"github.com/tinedb/tine/internal/rows/sqlstate"
 )
 
 // filters hide Tine in the relations that are not copied.
@@ -31,20 +29,6 @@ var filters = map[string]string{
 var roleColumns = map[string]struct{ Name, OID, CreatesDatabases string }{
 	"pg_roles": {"rolname", "oid", "rolcreatedb"},
 	"pg_user":  {"usename", "usesysid", "usecreatedb"},
-}
-
-var namesRelation = regexp.MustCompile(`(?i)\brelation\b`)
-
-// locks returns the query for pg_locks. Those on relations are on Tine's, and say nothing of the user's.
-func locks(t *rewrite.Translation, columns string) (string, error) {
-	if t.NamesRelation() || namesRelation.MatchString(t.Text()) {
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "showing locks on relations is not supported in a branch")
-	}
-	if t.NamesLockKey() { // the server has other keys than the branch gave, and a resting session's are on no connection of its own
-		return "", sqlstate.Hinted(sqlstate.Errorf(sqlstate.Unsupported, "showing the keys of locks is not supported in a branch"),
-			"Use pg_try_advisory_lock to learn whether an advisory lock is held.")
-	}
-	return "SELECT " + columns + " FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation IS NULL OFFSET 0", nil
 }
 
 // settingsSQL shows the settings that a branch keeps elsewhere as SHOW does.
@@ -84,8 +68,8 @@ func (c *Catalogs) Relation(t *rewrite.Translation, name schema.Name) (string, e
 		if name.Name == "pg_database" {
 			return c.databases(t, columns)
 		}
-		if name.Name == "pg_locks" {
-			return locks(t, columns)
+		if query, err := sessionView(t, name.Name, columns); query != "" || err != nil {
+			return query, err
 		}
 		if role := roleColumns[name.Name]; role.Name != "" {
 			t.NeedContext()

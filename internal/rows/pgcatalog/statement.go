@@ -55,6 +55,9 @@ func (s statement) expression(node *pg.Node) (*pg.Node, error) {
 		return function("tine_run", "current_catalog"), nil
 	}
 	call := node.GetFuncCall()
+	if replacement := s.sessionCall(builtin(call.GetFuncname()), call); replacement != nil {
+		return replacement, nil
+	}
 	switch name := builtin(call.GetFuncname()); {
 	case name == "_pg_truetypid", name == "_pg_truetypmod":
 		return function(commonSchema, name, call.Args...), s.install(s.Context)

@@ -75,7 +75,7 @@ func (r *Runtime) Install(ctx context.Context) error {
 	for _, part := range []string{"values", "context", "shared", "locks", "events", "pending", "statements", "serial", "builtins", "clock", "seal", "later", "aliases", "scans", "uses", "sequences", "unset", "alter", "direct", "shortcuts"} {
 		script.WriteString(file("runtime_" + part))
 	}
-	script.WriteString(sessionScript())
+	script.WriteString(sessionScript() + file("runtime_activity"))
 	script.WriteString(render("runtime_role.sql", map[string]string{"Role": Role(r.store), "Password": r.password()}))
 	revision := digest(script.String())
 

@@ -33,6 +33,7 @@ type Lineage struct {
 	Markers   lineage.Markers
 	Database  string // its name, if a branch has created it
 	Login     string // and then that branch's user
+	Session   uint32 // the process id that the client has been told
 	Discards  int64  // a value of Store.Discards after which the branch was seen to be live
 }
 
@@ -86,10 +87,10 @@ func (l layerList) array(element func(layer) string) string {
 
 // Token signs a branch's context. Its fields, as tine_run.field numbers them, are
 // the signature, the four of the lineage, the branch's own schema generation if
-// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, the marker of its cut of main, and all its Markers.
+// it has one, the bytes that it may write, which are zero for a snapshot, its Discards, the marker of its cut of main, all its Markers, and its Session.
 func (r *Runtime) Token(l Lineage, generation string, maxBytes int64) string {
 	body := fmt.Sprintf("|%s|%s|%s|%s|%s|%d|%d", l.Branch, l.Branches, l.Snapshots, l.Cut, generation, maxBytes, l.Discards)
-	body += fmt.Sprintf("|%d|%s", l.Markers.Main(), l.Markers)
+	body += fmt.Sprintf("|%d|%s|%d", l.Markers.Main(), l.Markers, l.Session)
 	if l.Login != "" {
 		body += "|" + l.Login
 	}

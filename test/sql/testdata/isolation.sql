@@ -74,6 +74,7 @@ SELECT statement FROM pg_prepared_statement();
 SELECT current_setting('my.own', true);
 SELECT pg_terminate_backend(:sibling_pid);
 SELECT pg_terminate_backend(:main_pid);
+DO 'BEGIN RAISE INFO '':sibling_pid t'' USING ERRCODE = ''TN016''; END';
 SELECT pg_try_advisory_lock(1), pg_advisory_unlock_all(), pg_notify('news', 'hello');
 NOTIFY news;
 -- The session's identity.

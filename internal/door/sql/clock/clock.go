@@ -24,6 +24,14 @@ func (i Instant) Age() time.Duration {
 	return time.Duration(Now() - i)
 }
 
+// Time gives the same wall time for an instant at every call, and the zero time for never.
+func (i Instant) Time() time.Time {
+	if i == 0 {
+		return time.Time{}
+	}
+	return Past.Add(time.Duration(i)).Round(time.Microsecond)
+}
+
 // A Mark is an Instant that several goroutines may use.
 type Mark struct{ at atomic.Int64 }
 

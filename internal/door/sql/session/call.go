@@ -13,7 +13,7 @@ type statement struct {
 	sqltext.Statement
 	types  string // the parameters' type OIDs, as they are on the wire
 	alias  string // the client's name for it
-	unused int    // the bytes around Text, in the string that it is part of
+	whole  string // the Parse's text, of which Text is part
 	recent rewrite.Recent
 	parsed bool           // the client has been told so
 	origin *pool.Prepared // what the client was told that it takes and returns
@@ -42,6 +42,9 @@ type call struct {
 	locked map[pool.Lock]int // how often its attempt has taken each of the session's advisory locks, less how often it has released it
 
 	copied copied
+
+	census        string // for rewrite.SessionsSQL, if the attempt needs it
+	lacksSessions bool   // an attempt has failed without
 
 	starved   bool   // see maxRaces
 	hopeless  bool   // see maxStale

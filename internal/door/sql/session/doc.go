@@ -21,5 +21,5 @@
 // Methods return no errors. They move the session's phase instead (see pipe.go), and
 // do nothing that matters unless it is serving.
 //
-// Other goroutines touch a session only through its atomics and the methods in signals.go.
+// Other goroutines touch a session only through its atomics and the methods in signals.go and activity.go.
 package session

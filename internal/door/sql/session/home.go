@@ -28,6 +28,7 @@ type HomeConfig struct {
 	AnswerBytes int64
 	KeptBytes   int64 // for branches' prepared statements and portals; zero for no limit
 	Room        *rewrite.Room
+	Census      Census
 	Databases   Databases // if nil, a branch has only its first
 }
 

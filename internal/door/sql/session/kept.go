@@ -128,7 +128,9 @@ func chargeFor(name, text string, bytes int) charge {
 	return charge{text, len(name) + bytes}
 }
 
-func (st *statement) charge() charge { return chargeFor(st.alias, st.Text, len(st.types)+st.unused) }
+func (st *statement) charge() charge {
+	return chargeFor(st.alias, st.Text, len(st.types)+max(len(st.whole)-len(st.Text), 0))
+}
 
 // keepsPortal reports whether the client may execute the call's portal again.
 func (c *call) keepsPortal() bool { return c.values != nil && (!c.execute || c.limit != 0) }

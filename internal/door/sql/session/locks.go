@@ -96,6 +96,7 @@ func (l *locks) handOver(held []pool.Lock) bool {
 	if !kept {
 		return false
 	}
+	p.shown.rest(held)
 	var times [][]string
 	shed := make([]shedLock, len(held))
 	for i, lock := range held {
@@ -126,6 +127,7 @@ func (l *locks) retake() {
 	if !p.insist() {
 		return
 	}
+	p.shown.rest(nil)
 	if err := l.account.Release(); err != nil {
 		p.end(err)
 	}

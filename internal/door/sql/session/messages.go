@@ -14,6 +14,7 @@ import (
 // that it can use a prepared plan and see the effects of the one before.
 func (s *Session) onQuery(fields *wire.Fields) {
 	text := string(fields.String())
+	s.pipe.shown.ask(text)
 	s.planner.statements.drop("")
 	var buffer [1]sqltext.Statement
 	list := sqltext.Split(buffer[:0], text, s.pipe.backslashes)
@@ -55,7 +56,8 @@ func (s *Session) onParse(fields *wire.Fields) {
 	case len(list) == 1:
 		st.Statement = list[0]
 	}
-	st.unused = len(text) - len(st.Text)
+	st.whole = text
+	s.pipe.shown.ask(text)
 	if !s.tenant.allowance.admits(st.charge()) {
 		s.pipe.fail(errKeepsTooMuch)
 	}
@@ -108,6 +110,7 @@ func (s *Session) onBind(fields *wire.Fields, parse func()) {
 	if c.statement == nil {
 		return
 	}
+	s.pipe.shown.ask(c.statement.whole)
 	c.values = bytes.Clone(fields.Rest)
 	if body, ok := s.upcoming('D'); ok && string(body) == "P"+c.portal+"\x00" {
 		s.receive()
@@ -157,6 +160,7 @@ func (s *Session) onExecute(fields *wire.Fields) {
 	case !fields.Done():
 		s.pipe.fail(errMalformed)
 	case bound != nil:
+		s.pipe.shown.ask(bound.statement.whole)
 		s.run(&call{statement: bound.statement, plan: bound.plan, portal: portal, execute: true, limit: limit, last: s.peek() == 'S'})
 	case s.pipe.makeRoom(len(portal)): // a cursor, or a portal that is finished or missing
 		s.transaction.bindContext()

@@ -13,6 +13,8 @@ import (
 var (
 	//go:embed sql/apply_settings.sql
 	applySettingsSQL string
+	//go:embed sql/backends.sql
+	backendsSQL string
 	//go:embed sql/blocked.sql
 	blockedSQL string
 	//go:embed sql/capture.sql

@@ -56,6 +56,7 @@ type pipe struct {
 	branch   *rewrite.Branch // nil on main
 	known    *answers.Branch // nil on main, and if the door keeps no answers
 	database branch.ID       // the branch behind the database that the session is in
+	owner    branch.ID       // the one that logged in
 	id       uint32          // the process id that the client was told
 	furnish  func() bool     // gives a fresh backend the session's state, or reports that it is unfit
 
@@ -88,10 +89,12 @@ type pipe struct {
 	draws       *draws
 	state       *state
 
-	mu          sync.Mutex // taken to change the next two fields, and by other goroutines to read them
+	mu          sync.Mutex // taken to change the next three fields, and by other goroutines to read them
 	backend     *pool.Backend
+	loans       uint64 // how many it has borrowed
 	stopWaiting context.CancelCauseFunc
 	canceled    atomic.Pointer[pgconn.PgError] // the reason for a cancel that is on its way
+	shown       shown
 	vitals
 }
 
@@ -197,6 +200,7 @@ func (p *pipe) acquire() bool {
 	}
 	p.mu.Lock()
 	p.backend = b
+	p.loans++
 	p.mu.Unlock()
 	p.borrowed = replyLists.Get().(*[]reply)
 	p.replies = *p.borrowed

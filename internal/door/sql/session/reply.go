@@ -205,6 +205,8 @@ func (p *pipe) onNotice(c *call, body []byte) {
 		p.state.locks.hear(c, &notice)
 	case notice.Code == codeSetting && p.branch != nil:
 		p.state.hearSetting(notice.Message, notice.Detail == "true")
+	case notice.Code == codeSignal && p.branch != nil:
+		p.hearSignal(&notice)
 	case notice.Code == codeUsed && p.branch != nil:
 		p.draws.hear(c, notice.Message)
 	case notice.Code == codeRecorded && p.branch != nil:
@@ -240,6 +242,8 @@ func (p *pipe) tell(name, value string) {
 	switch name {
 	case "standard_conforming_strings":
 		p.backslashes = value == "off"
+	case "application_name":
+		p.shown.name(value)
 	case "client_encoding":
 		p.encodings.client = value
 	case "server_encoding":

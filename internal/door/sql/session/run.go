@@ -109,6 +109,7 @@ func (s *Session) attempt(c *call) guard {
 		return guard{}
 	}
 	s.planner.tellDatabases(c)
+	t.takeCensus(c)
 	t.bindAhead(c)
 	if p.failed() {
 		return guard{}
@@ -194,6 +195,8 @@ func (s *Session) mayRepeat(c *call, tries *tries) bool {
 	lost := p.failure.Code == rewrite.CodeRetry
 	if p.failedDirectly(c) {
 		c.indirect = true
+	} else if c.wantsCensus(p.failure) {
+		tries.stale++
 	} else if p.branch.Stale(p.home.ctx, p.failure) {
 		tries.stale++
 	} else if p.failure.Code != rewrite.CodeRetry {

@@ -39,7 +39,9 @@ func New(conn *wire.Conn, tenant *Tenant, database branch.Access, id uint32) *Se
 	p.client.Conn, p.home, p.id, p.furnish = conn, tenant.Home, id, s.transaction.furnish
 	p.status, p.synced = idle, true
 	p.lease.Holder, p.lease.Share = p, &tenant.share
-	p.database = database.View.Branch
+	p.database, p.owner = database.View.Branch, tenant.Access.View.Branch
+	p.shown.started = clock.Now()
+	p.shown.ready(idle)
 	if cache := tenant.Home.answers; cache != nil {
 		p.known = cache.Open(database)
 	}
@@ -77,6 +79,7 @@ func (s *Session) Start(ctx context.Context, parameters map[string]string) (err 
 		if err != nil {
 			return err
 		}
+		p.branch.Identify(p.id)
 	}
 	s.state.startup, err = startupSettings(parameters, p.branch)
 	if err != nil {
@@ -195,6 +198,7 @@ func (s *Session) onSync() {
 
 func (s *Session) ready() {
 	p := &s.pipe
+	p.shown.ready(p.status)
 	p.client.Put('Z', []byte{byte(p.status)})
 	p.answered = p.client.Position()
 	p.flush()

@@ -27,6 +27,7 @@ type transaction struct {
 	opening   string     // the BEGIN, until another statement follows it
 	begun     string     // the client's BEGIN, for as long as repeating it would restore the transaction; see park.go
 	looked    bool       // a statement has checked the branch's schema
+	counted   bool       // see takeCensus
 	portals   kept[call] // those that the client may execute again
 	unnamed   *call      // that bound the unnamed portal
 	runsClock bool       // the session has run code that may read 'now', so no transaction of its parks: a repeat must succeed
@@ -109,6 +110,9 @@ func (t *transaction) before(c *call) {
 	}
 	if c.plan.NeedsContext {
 		t.bindContext()
+	}
+	if c.census != "" {
+		t.pipe.own(rewrite.SessionsSQL, c.census)
 	}
 }
 
@@ -288,7 +292,7 @@ func (t *transaction) settle(committed bool) {
 	t.retire(true)
 	t.wrote, t.bound, t.opening, t.begun, t.looked = false, "", "", "", false
 	t.portals.clear()
-	t.unnamed, t.began = nil, began{}
+	t.unnamed, t.began, t.counted = nil, began{}, false
 	t.pipe.openSince.Clear()
 	t.serial.forget()
 	t.state.listens.conclude(committed)

@@ -2,5 +2,5 @@ SELECT * FROM pg_catalog.pg_database WHERE datname IN (pg_catalog.current_databa
 UNION ALL
 SELECT own.* FROM pg_catalog.pg_database first, (SELECT DISTINCT pg_catalog.unnest({{.}})) names (name),
     pg_catalog.jsonb_populate_record(first, pg_catalog.jsonb_build_object(
-        'oid', pg_catalog.hashtext(name) & 1073741823 | 1073741824, 'datname', name, 'datacl', NULL)) own
+        'oid', tine_run.database_oid(name), 'datname', name, 'datacl', NULL)) own
 WHERE first.datname = pg_catalog.current_database() AND name <> first.datname

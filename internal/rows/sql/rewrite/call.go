@@ -16,7 +16,7 @@ import (
 )
 
 // replacedFunctions have stand-ins of the same name in tine_run.
-var replacedFunctions = regexp.MustCompile(`^(set_config|setseed|pg_advisory_unlock_all|pg_(cancel|terminate)_backend|pg_notify|lastval|current_query|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
+var replacedFunctions = regexp.MustCompile(`^(set_config|setseed|pg_advisory_unlock_all|pg_notify|lastval|current_query|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?)$`)
 
 // isDumpPrecaution recognises pg_dump's guard against a table being swapped for a view while it runs. A branch reads
 // every table through a view, so any other such request is refused. This one is let through, without its views.

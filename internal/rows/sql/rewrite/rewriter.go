@@ -246,6 +246,7 @@ type Statement struct {
 	OneRow         bool  // it is direct, and finds its row by the key
 	Draws          bool  // it is direct, and takes a last parameter after Branch.Args: see tine_run.draw_directly
 	ListsDatabases bool  // its code may read pg_database, and so needs DatabasesSQL
+	ListsSessions  bool  // it needs SessionsSQL; if only its code does, it fails: see LacksSessions
 	Bulk           int64 // the ID of the table that it updates or deletes from, unless it finds its row by the key
 	CreatesTemp    []string
 

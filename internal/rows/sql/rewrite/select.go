@@ -207,13 +207,8 @@ func (t *Translation) partOf(relation Relation, descendants bool) string {
 	return fmt.Sprintf("SELECT * FROM %s tine_t WHERE %s", t.builder.Rows(table).SQL(), t.builder.Expression(relation.Table, constraint, "tine_t"))
 }
 
-// ownSession narrows the system views that would show other sessions, which share the role.
-var ownSession = map[string]string{
-	"pg_stat_activity":        "pid = pg_catalog.pg_backend_pid()",
-	"pg_stat_ssl":             "pid = pg_catalog.pg_backend_pid()",
-	"pg_stat_gssapi":          "pid = pg_catalog.pg_backend_pid()",
-	"pg_stat_progress_copy":   "pid = pg_catalog.pg_backend_pid()",
-	"pg_locks":                "pid = pg_catalog.pg_backend_pid()",
+// emptied narrows the system views that would show what other branches have, since they share the role.
+var emptied = map[string]string{
 	"pg_prepared_xacts":       "false",
 	"pg_largeobject_metadata": "false",
 	"pg_stats":                "false",
@@ -231,7 +226,7 @@ func (t *Translation) systemRelation(name schema.Name) string {
 			return query
 		}
 	}
-	if condition := ownSession[name.Name]; condition != "" {
+	if condition := emptied[name.Name]; condition != "" {
 		return fmt.Sprintf("SELECT * FROM %s WHERE %s OFFSET 0", name.SQL(), condition)
 	}
 	return ""

@@ -154,12 +154,6 @@ BEGIN
         DETAIL = jsonb_build_object('piece', piece, 'generation', tine_run.field(6)), HINT = 'Split the block.';
 END $$;
 
--- Teardown scripts call these for the other sessions in pg_stat_activity, which shows none.
-CREATE OR REPLACE FUNCTION tine_run.pg_terminate_backend(pid int, timeout int8 = 0) RETURNS bool
-LANGUAGE sql STRICT RETURN tine_run.refuse('TN004', 'signalling a session is not supported in a branch');
-CREATE OR REPLACE FUNCTION tine_run.pg_cancel_backend(pid int) RETURNS bool
-LANGUAGE sql STRICT RETURN tine_run.pg_terminate_backend(pid);
-
 -- Any number as it is, and an OID as a bigint. See number.go in package guard.
 DO $$
 DECLARE

@@ -144,6 +144,10 @@ LANGUAGE sql SET lock_timeout = 0 RETURN (
     SELECT count(CASE WHEN exclusive THEN pg_catalog.pg_advisory_lock(key) ELSE pg_catalog.pg_advisory_lock_shared(key) END)
     FROM generate_series(1, times));
 
+-- Its top 16 bits begin each of a branch's keys.
+CREATE OR REPLACE FUNCTION tine_run.mark(branch int8) RETURNS int8
+LANGUAGE sql STABLE RETURN ('x' || encode(sha256(tine_run.key() || int8send(branch)), 'hex'))::bit(64)::int8;
+
 -- The server's key for one of a branch's. It depends on the cluster's secret, so no branch can aim at another's lock, main's or Tine's.
 -- Its top 16 bits are the same for all of the branch's, so that they can be counted.
 CREATE OR REPLACE FUNCTION tine_run.scatter(key int8, space int8) RETURNS int8

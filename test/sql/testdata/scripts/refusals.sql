@@ -23,7 +23,7 @@ SET restrict_nonsystem_relation_kind = 'view' /* @refused */;
 INSERT INTO v VALUES (1) ON CONFLICT DO NOTHING /* @refused */;
 SELECT lo_create(0) /* @refused */;
 SELECT query_to_xml('TABLE t', true, true, '') /* @refused */;
-SELECT pg_cancel_backend(pg_backend_pid()) /* @refused */;
+SELECT pg_cancel_backend(pg_backend_pid());
 SELECT pg_describe_object(1259, 1259, 0) /* @refused */;
 PREPARE TRANSACTION 'x' /* @refused */;
 SET standard_conforming_strings = off /* @refused */;

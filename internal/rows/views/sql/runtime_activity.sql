@@ -1,0 +1,108 @@
+-- A branch's sessions are the doors' clients, and not the server's processes, which they borrow. So before a statement that
+-- looks at them, its door asks every node and puts the answer in tine.sessions, as a JSON array of session.Activity.
+
+CREATE OR REPLACE FUNCTION tine_run.pg_backend_pid() RETURNS int
+LANGUAGE sql STABLE PARALLEL RESTRICTED RETURN tine_run.field(11)::int;
+
+-- The server does not know the databases that a branch has created.
+CREATE OR REPLACE FUNCTION tine_run.database_oid(database name) RETURNS oid
+LANGUAGE sql STABLE RETURN coalesce(
+    (SELECT oid FROM pg_database WHERE datname = database AND datname = current_database()), (hashtext(database) & 1073741823 | 1073741824)::oid);
+
+-- The door answers this error by running the statement again, where it can.
+CREATE OR REPLACE FUNCTION tine_run.told_sessions() RETURNS jsonb
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED AS $$
+BEGIN
+    IF tine_run.recall('tine.sessions') OPERATOR(pg_catalog.=) '' THEN
+        RAISE 'looking at sessions or locks in a statement that cannot be run again is not supported in a branch'
+        USING ERRCODE = 'TN004', DETAIL = 'sessions', HINT = 'Look in a query of its own.';
+    END IF;
+    RETURN pg_catalog.current_setting('tine.sessions');
+END $$;
+
+-- The answer is from the statement's start, so code that waits for it to change would wait for ever.
+CREATE OR REPLACE FUNCTION tine_run.sessions() RETURNS TABLE (session jsonb, own bool)
+LANGUAGE plpgsql STABLE PARALLEL RESTRICTED ROWS 10 SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    told CONSTANT jsonb := tine_run.told_sessions();
+BEGIN
+    IF tine_run.recall('tine.slept') <> '' OR clock_timestamp() - statement_timestamp() > interval '10 seconds' THEN
+        RAISE 'looking at sessions or locks after a wait in the same statement is not supported in a branch' USING ERRCODE = 'TN004', HINT = 'Poll from the client.';
+    END IF;
+    RETURN QUERY SELECT s || jsonb_build_object('datname', name, 'datid', tine_run.database_oid(name)), (s ->> 'pid')::int = tine_run.pg_backend_pid()
+    FROM jsonb_array_elements(told) s, coalesce((s ->> 'datname')::name, current_database()) name;
+END $$;
+
+-- These stand in for the built-in functions in a routine.
+DO $$
+DECLARE
+    builtin record;
+BEGIN
+    FOR builtin IN SELECT * FROM (VALUES ('pg_sleep', 'float8'), ('pg_sleep_for', 'interval'), ('pg_sleep_until', 'timestamptz')) builtins (name, takes) LOOP
+        EXECUTE format($f$CREATE OR REPLACE FUNCTION tine_run.%s(%s) RETURNS void LANGUAGE sql STRICT RETURN pg_catalog.%1$s(
+            CASE WHEN tine_run.recall('tine.sessions') = '' THEN $1 WHEN set_config('tine.slept', 'on', true) = 'on' THEN $1 END)$f$, builtin.name, builtin.takes);
+    END LOOP;
+END $$;
+
+-- The locks of some backends, each of which serves a branch, as rows of pg_locks. Tine's own locks on tables and rows are advisory
+-- ones. Those that are held are left out, and a wait for one shows as PostgreSQL's wait for a table or a row would.
+-- key is set for the branch's own advisory locks, and is the same whether the backend has come to the lock or to its shadow.
+CREATE OR REPLACE FUNCTION tine_run.locks_of(backends int[], branches int8[]) RETURNS TABLE (backend int, lock jsonb)
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT pid, jsonb_strip_nulls(jsonb_build_object('locktype', kind, 'granted', granted, 'fastpath', fastpath, 'waitstart', waitstart,
+        'virtualxid', virtualxid, 'transactionid', transactionid, 'virtualtransaction', virtualtransaction, 'key', own_key,
+        'mode', CASE WHEN kind = locktype THEN mode WHEN kind = 'transactionid' THEN 'ShareLock'
+            WHEN mode = 'ShareLock' AND part < 4 THEN ('{AccessShareLock,RowShareLock,RowExclusiveLock}'::text[])[part]
+            WHEN part = 1 THEN 'AccessExclusiveLock' WHEN part = 2 THEN 'ExclusiveLock' WHEN part = 5 THEN 'RowExclusiveLock' ELSE 'ShareLock' END))
+    FROM unnest(backends, branches) served (pid, branch) JOIN pg_locks USING (pid),
+        LATERAL (SELECT classid::int8 << 32 | objid::int8, tine_run.mark(branch)) k (key, mark),
+        LATERAL (SELECT CASE WHEN locktype <> 'advisory' OR objsubid <> 1 THEN NULL WHEN key >> 48 = mark >> 48 THEN key
+            WHEN NOT granted AND tine_run.shadow(key) >> 48 = mark >> 48 THEN tine_run.shadow(key) END) o (own_key),
+        LATERAL (SELECT min(n) FROM tine.tables, generate_series(1, 5) n WHERE NOT granted AND tine_run.table_key(served.branch, id, n) = k.key) t (part),
+        LATERAL (SELECT CASE WHEN locktype <> 'advisory' OR own_key IS NOT NULL THEN locktype WHEN part > 0 THEN 'relation' ELSE 'transactionid' END) shown (kind)
+    WHERE NOT granted OR own_key IS NOT NULL OR locktype IN ('virtualxid', 'transactionid')
+$$;
+
+CREATE OR REPLACE FUNCTION tine_run.own_locks() RETURNS jsonb
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN (SELECT jsonb_agg(lock) FROM tine_run.locks_of(ARRAY[pg_backend_pid()], ARRAY[tine_run.verified_branch()]));
+
+-- The rows of pg_locks.
+CREATE OR REPLACE FUNCTION tine_run.locks() RETURNS jsonb
+LANGUAGE sql SET search_path = pg_catalog, pg_temp RETURN (
+    SELECT jsonb_agg(lock || jsonb_build_object('pid', session -> 'pid', 'database', CASE WHEN lock ->> 'locktype' IN ('advisory', 'relation') THEN session -> 'datid' END))
+    FROM tine_run.sessions(), jsonb_array_elements(CASE WHEN own THEN tine_run.own_locks() ELSE session -> 'locks' END) lock);
+
+-- The rows of pg_stat_activity.
+CREATE OR REPLACE FUNCTION tine_run.activity() RETURNS jsonb
+LANGUAGE sql SET search_path = pg_catalog, pg_temp RETURN (
+    SELECT jsonb_agg(session || jsonb_build_object('usename', current_user, 'usesysid', current_user::regrole::oid, 'backend_type', 'client backend')
+        || CASE WHEN own THEN jsonb_build_object('xact_start', tine_run.now(), 'query_start', statement_timestamp(), 'state_change', statement_timestamp(),
+            'backend_xid', pg_current_xact_id_if_assigned()::xid, 'backend_xmin', pg_snapshot_xmin(pg_current_snapshot())::xid) ELSE '{}' END)
+    FROM tine_run.sessions());
+
+CREATE OR REPLACE FUNCTION tine_run.pg_blocking_pids(pid int) RETURNS int[]
+LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp RETURN ARRAY(
+    SELECT blocker::int FROM tine_run.sessions(), jsonb_array_elements(session -> 'blockers') blocker WHERE (session ->> 'pid')::int = pid);
+
+-- The door carries a signal out when it hears the notice, and so before it passes on the result. It reaches only the branch's own sessions.
+CREATE OR REPLACE FUNCTION tine_run.signal(pid int, terminate bool) RETURNS bool
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT tine_run.told_sessions() @> jsonb_build_array(jsonb_build_object('pid', pid)) THEN
+        RAISE WARNING 'PID % is not a PostgreSQL backend process', pid;
+        RETURN false;
+    ELSIF pid = tine_run.pg_backend_pid() AND NOT terminate THEN
+        RAISE 'canceling statement due to user request' USING ERRCODE = 'query_canceled';
+    END IF;
+    RAISE INFO '% %', pid, terminate USING ERRCODE = 'TN016';
+    PERFORM pg_sleep(3600) WHERE pid = tine_run.pg_backend_pid(); -- until the door ends this process, lest the statement commit
+    RETURN true;
+END $$;
+
+-- The door waits for the session to end, whatever the timeout.
+CREATE OR REPLACE FUNCTION tine_run.pg_terminate_backend(pid int, timeout int8 = 0) RETURNS bool
+LANGUAGE sql STRICT RETURN CASE WHEN timeout < 0 THEN tine_run.refuse('22003', '"timeout" must not be negative') ELSE tine_run.signal(pid, true) END;
+
+CREATE OR REPLACE FUNCTION tine_run.pg_cancel_backend(pid int) RETURNS bool
+LANGUAGE sql STRICT RETURN tine_run.signal(pid, false);

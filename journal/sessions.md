@@ -1,0 +1,32 @@
+# A branch's sessions
+
+## The problem
+
+A fork's `pg_stat_activity` showed only the session that asked, since all branches share one role and the server's rows would have shown them all. An application's test of two racing
+transactions waited for ever to see the other one, and a runner that ends a test database's sessions ended none and then could not drop it. Both pass on PostgreSQL.
+
+The server cannot answer. An idle session has no process, a busy one has a different one in each transaction, its text there is the rewritten one, and its row and table locks are advisory locks on hashes.
+
+## Options
+
+| Option | Against it |
+|---|---|
+| Tag each backend with its branch, and filter the server's view | It misses every idle session, which is what a teardown looks for. |
+| Keep a table of sessions | Two writes for each statement of every rollout, and a repeatable read would not see it change. |
+| Let the running statement ask its door, by a notice | No answer can come back: a table is hidden by the snapshot, and a sequence holds eight bytes. |
+| **The door asks all nodes before the statement, and passes the result in a setting** | Kept. A statement that does not look pays two uncontended locks and two readings of the clock. |
+
+Each node asks the server about the backends that its own sessions hold, and then checks that they still hold them. Joining in the statement itself would have shown the waits of whichever branch borrowed the backend next.
+
+A view or function that looks is found out by failing once, as a new `EXECUTE` text is. Marking the whole schema, as for `pg_database`, would have made every write of every sibling ask every node, once one function named the view.
+
+The price is that the picture is from the statement's start. A loop in a `DO` block would never see a change, so a look after a sleep is refused.
+
+Signals go the other way as notices. The door acts on one before it relays the result, and checks the branch itself, so a forged notice can do no more than the function.
+
+## Locks
+
+A wait on one of the branch's own advisory keys is told by the key's top 16 bits, and one on a table by computing the tables' keys. Any other is a row's. So one wait for a row in 32,768 shows as `advisory`.
+A resting session's advisory locks are with the keeper, so the door lists them, and blockers are matched by key.
+
+The keys that the client gave are still refused: the server has only a hash, and a transaction's locks are not announced to the door.

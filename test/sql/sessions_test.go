@@ -1,0 +1,144 @@
+package sql
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A crowd is some named sessions, of plain PostgreSQL or of a fork, and what one more has seen of them.
+type crowd struct {
+	t        *testing.T
+	url      func(node int) string
+	observer *session
+	pids     []string // each followed by its session's name
+	seen     []string
+}
+
+func (c *crowd) join(name, database string) *session {
+	u, err := url.Parse(c.url(len(c.pids) / 2))
+	require.NoError(c.t, err)
+	if database != "" {
+		u.Path = database
+	}
+	query := u.Query()
+	query.Set("application_name", "crowd_"+name)
+	u.RawQuery = query.Encode()
+	s := connect(c.t, u.String())
+	pid := s.column(`SELECT pg_backend_pid()`)[0]
+	require.Equal(c.t, fmt.Sprint(s.PID()), pid)
+	c.pids = append(c.pids, pid, name)
+	return s
+}
+
+// note records a query's outcome, with sessions' names for their numbers. The two directions share the spelling <name>.
+func (c *crowd) note(sql string) {
+	var in, out []string
+	for i := 0; i < len(c.pids); i += 2 {
+		in, out = append(in, "<"+c.pids[i+1]+">", c.pids[i]), append(out, c.pids[i], "<"+c.pids[i+1]+">")
+	}
+	c.seen = append(c.seen, sql, strings.NewReplacer(out...).Replace(c.observer.outcome(strings.NewReplacer(in...).Replace(sql))))
+}
+
+func (c *crowd) await(condition string) {
+	c.t.Helper()
+	for began := time.Now(); c.observer.column("SELECT " + condition)[0] != "t"; time.Sleep(5 * time.Millisecond) {
+		require.Less(c.t, time.Since(began), *patience, condition)
+	}
+}
+
+const crowdSQL = `FROM pg_stat_activity WHERE application_name LIKE 'crowd%' AND backend_type = 'client backend'`
+
+func (c *crowd) look() {
+	c.note(`SELECT pid, application_name, state, wait_event_type, wait_event, query, xact_start IS NULL, backend_start < query_start, usename = current_user,
+		datname = current_database(), datid = (SELECT oid FROM pg_database d WHERE d.datname = pg_stat_activity.datname), pg_blocking_pids(pid) ` + crowdSQL + ` ORDER BY 2`)
+	c.note(`SELECT application_name, locktype, mode, granted, database = datid FROM pg_locks JOIN (SELECT * ` + crowdSQL + `) a USING (pid)
+		WHERE locktype = 'advisory' OR NOT granted ORDER BY 1, 2, 3`)
+}
+
+// stall starts a statement, looks at it as it waits, and then stops it.
+func (c *crowd) stall(s *session, sql, waitsFor string) {
+	outcome := make(chan string, 1)
+	go func() { outcome <- s.outcome(sql) }()
+	c.await(`count(*) = 1 ` + crowdSQL + ` AND wait_event_type = '` + waitsFor + `'`)
+	c.look()
+	c.note(`SELECT * FROM waiting`)
+	c.note(`SELECT count_waiting()`)
+	c.note(`SELECT pg_cancel_backend(<waiter>)`)
+	c.seen = append(c.seen, <-outcome, s.said)
+}
+
+func (c *crowd) play() {
+	c.observer = c.join("observer", "")
+	holder, waiter := c.join("holder", ""), c.join("waiter", "")
+	c.look()
+
+	holder.must(`BEGIN; UPDATE jobs SET n = 1 WHERE id = 1; -- of the client's own`)
+	c.stall(waiter, `UPDATE jobs SET n = 2 WHERE id = 1`, "Lock")
+	c.stall(waiter, `INSERT INTO jobs VALUES (1, 1) ON CONFLICT (id) DO UPDATE SET n = 3`, "Lock")
+	holder.must(`LOCK jobs`)
+	waiter.extended = true
+	c.stall(waiter, `SELECT count(*) FROM jobs`, "Lock")
+	holder.outcome(`SELECT 1 / 0`)
+	c.stall(waiter, `SELECT pg_sleep(600)`, "Timeout")
+	holder.must(`ROLLBACK`)
+
+	holder.must(`SET application_name = crowd_renamed; SELECT pg_advisory_lock(7), pg_advisory_lock_shared(1, 2)`)
+	c.stall(waiter, `SELECT pg_advisory_lock_shared(7)`, "Lock")
+	time.Sleep(1500 * time.Millisecond) // after which a fork's session rests with no connection
+	c.stall(waiter, `SELECT pg_advisory_xact_lock(1, 2)`, "Lock")
+
+	c.observer.must(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`)
+	c.note(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = <holder>`)
+	c.note(`SELECT pg_terminate_backend(<holder>, 60000)`)
+	c.note(`SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND pid = <holder>`)
+	c.observer.must(`COMMIT`)
+	_, err := holder.ReceiveMessage(c.t.Context())
+	require.ErrorContains(c.t, err, "57P01")
+	c.await(`pg_try_advisory_lock(7)`)
+	c.note(`SELECT pg_terminate_backend(<holder>), pg_cancel_backend(<holder>), pg_cancel_backend(NULL), pg_blocking_pids(<holder>), pg_cancel_backend(<waiter>)`)
+	c.note(`SELECT pg_terminate_backend(<waiter>, -1)`)
+	c.note(`SELECT pid, ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()`)
+	c.note(`INSERT INTO visits DEFAULT VALUES RETURNING pid`)
+
+	c.observer.must(`CREATE DATABASE crowd`)
+	c.join("leaked", "crowd")
+	c.look()
+	c.note(`DO $$ DECLARE pid int; BEGIN FOR pid IN SELECT a.pid FROM pg_stat_activity a WHERE datname = 'crowd' AND backend_type = 'client backend' LOOP
+		PERFORM pg_sleep(0); RAISE NOTICE '%', pg_terminate_backend(pid, 60000); END LOOP; END $$`)
+	c.note(`DROP DATABASE crowd`)
+
+	_, err = waiter.Exec(c.t.Context(), `INSERT INTO jobs SELECT 9, pg_terminate_backend(pg_backend_pid())::int`).ReadAll()
+	require.ErrorContains(c.t, err, "57P01")
+	c.await(`count(*) = 1 ` + crowdSQL)
+	c.note(`TABLE jobs`)
+	c.observer.close()
+}
+
+func TestABranchSeesAndSignalsItsSessions(t *testing.T) {
+	plainURL := prepare(t, `CREATE TABLE jobs (id int PRIMARY KEY, n int); INSERT INTO jobs VALUES (1, 0); CREATE TABLE visits (pid int PRIMARY KEY DEFAULT pg_backend_pid());
+		CREATE VIEW waiting AS SELECT pid, state `+crowdSQL+` AND wait_event_type = 'Lock';
+		CREATE FUNCTION count_waiting() RETURNS int8 LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM waiting); END $$`)
+	plain := crowd{t: t, url: func(int) string { return plainURL }}
+	plain.play()
+
+	fork := shared.Fork(t, "main")
+	for _, other := range []string{shared.Fork(t, "main").DatabaseURL(), shared.Fork(t, fork.Name).DatabaseURL(), shared.Plan.DatabaseURL()} {
+		connect(t, other).must(`SET application_name = crowd_stranger; BEGIN; SELECT pg_advisory_xact_lock(7)`)
+	}
+	tine := crowd{t: t, url: func(node int) string { return fork.Via(node).DatabaseURL() }}
+	tine.play()
+	require.Equal(t, strings.Join(plain.seen, "\n"), strings.Join(tine.seen, "\n"))
+}
+
+func TestPollingForSessionsInOneStatementIsRefused(t *testing.T) {
+	prepare(t, `CREATE PROCEDURE look() LANGUAGE plpgsql AS $$ BEGIN COMMIT; PERFORM FROM pg_stat_activity; END $$`)
+	s := connect(t, shared.Fork(t, "main").DatabaseURL())
+	for _, sql := range []string{`DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$`, `CALL look()`} {
+		same(t, s, sql, "error 0A000 [I]", s.outcome(sql))
+	}
+}
