@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,9 +10,13 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/fault"
 )
@@ -23,6 +28,8 @@ const (
 	innerDigits = 9
 	// A directory takes new blobs for seconds, and may be removed after a minute.
 	dirBusyFor = time.Minute
+	// unlinksAtOnce hides the milliseconds that a file server takes for each.
+	unlinksAtOnce = 64
 )
 
 // dir keeps each blob in a file of its own in a directory tree that every node
@@ -32,6 +39,9 @@ type dir struct {
 	root     string
 	creating sync.Mutex
 	settled  atomic.Value // the busy directory whose own path is known to be durable
+
+	watching  sync.Mutex
+	unwatched []string // the replaced files that this round has yet to look at
 }
 
 // OpenDir returns the driver for the tree at path, which must exist.
@@ -122,7 +132,7 @@ func SyncDir(path string) error {
 }
 
 func (d *dir) Get(_ context.Context, id ID, off, n int64) ([]byte, error) {
-	file, err := os.Open(d.path(id))
+	file, err := d.open(d.path(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrMissing
 	} else if err != nil {
@@ -137,47 +147,54 @@ func (d *dir) Get(_ context.Context, id ID, off, n int64) ([]byte, error) {
 	return stored[:got], err
 }
 
+// Delete works in many directories at once, since a client's kernel unlinks one name at a time in each.
 func (d *dir) Delete(ctx context.Context, ids []ID) error {
-	parents := map[string]time.Time{}
+	byParent := map[string][]ID{}
 	for _, id := range ids {
-		path := d.path(id)
-		if err := os.Remove(path); err == nil {
-			parents[filepath.Dir(path)] = id.Created()
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+		parent := filepath.Dir(d.path(id))
+		byParent[parent] = append(byParent[parent], id)
 	}
-	for parent, created := range parents {
-		if err := SyncDir(parent); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if time.Since(created) > dirBusyFor && os.Remove(parent) == nil {
-			_ = os.Remove(filepath.Dir(parent)) // fails unless it is empty too
-		}
+	var group errgroup.Group
+	group.SetLimit(unlinksAtOnce)
+	for parent, ids := range byParent {
+		group.Go(func() error { return d.deleteIn(ctx, parent, ids) })
 	}
-	return nil
+	return group.Wait()
+}
+
+func (d *dir) deleteIn(ctx context.Context, parent string, ids []ID) error {
+	err := d.refresh(parent)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		err = cmp.Or(removeIfThere(d.path(ids[i])), ctx.Err())
+	}
+	if err == nil {
+		err = SyncDir(parent)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err == nil && time.Since(ids[0].Created()) > dirBusyFor && os.Remove(parent) == nil {
+		_ = os.Remove(filepath.Dir(parent)) // fails unless it is empty too
+	}
+	return err
 }
 
 func (d *dir) List(ctx context.Context, from, to ID) iter.Seq2[ID, error] {
-	return func(yield func(ID, error) bool) { listDir(ctx, filepath.Join(d.root, Reserved), from, to, yield) }
+	return func(yield func(ID, error) bool) { d.listDir(ctx, filepath.Join(d.root, Reserved), from, to, yield) }
 }
 
-func listDir(ctx context.Context, path string, from, to ID, yield func(ID, error) bool) bool {
-	entries, err := os.ReadDir(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return true
-	} else if err = errors.Join(err, ctx.Err()); err != nil {
+func (d *dir) listDir(ctx context.Context, path string, from, to ID, yield func(ID, error) bool) bool {
+	entries, err := d.readDir(path)
+	if err = errors.Join(err, ctx.Err()); err != nil {
 		yield("", err)
 		return false
 	}
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
 	for _, entry := range entries {
 		switch name := ID(entry.Name()); {
 		case name >= to || name < from[:min(len(name), len(from))]:
 		case entry.IsDir():
-			if !listDir(ctx, filepath.Join(path, entry.Name()), from, to, yield) {
+			if !d.listDir(ctx, filepath.Join(path, entry.Name()), from, to, yield) {
 				return false
 			}
 		case name >= from && name.Valid() && !yield(name, nil):

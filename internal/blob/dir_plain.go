@@ -55,34 +55,36 @@ func (d *dir) openParent(path string) (*os.File, string, error) {
 }
 
 // fileTag ends in the file's ctime, which every change moves and no program can set.
-func fileTag(stat *unix.Stat_t) string {
+func fileTag(stat *unix.Statx_t) string {
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 		return dirTag
 	}
-	return fmt.Sprintf("%x-%x-%x%s%x", stat.Size, stat.Mtim.Nano(), stat.Ino, changeMark, stat.Ctim.Nano())
+	return fmt.Sprintf("%x-%x-%x%s%x", stat.Size, timeOf(stat.Mtime).UnixNano(), stat.Ino, changeMark, timeOf(stat.Ctime).UnixNano())
 }
+
+func timeOf(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
 
 var modeBits = map[uint32]fs.FileMode{unix.S_ISUID: fs.ModeSetuid, unix.S_ISGID: fs.ModeSetgid, unix.S_ISVTX: fs.ModeSticky}
 
-func statAt(parent *os.File, name, path string) (Item, error) {
-	var stat unix.Stat_t
-	if err := unix.Fstatat(int(parent.Fd()), name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+func statAt(parent *os.File, name, path string, source int) (Item, error) {
+	stat, err := lstat(int(parent.Fd()), name, source)
+	if err != nil {
 		return Item{}, &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
 	item := Item{
-		Path: path, Tag: fileTag(&stat), Modified: time.Unix(stat.Mtim.Unix()), Mode: fs.FileMode(stat.Mode).Perm(),
-		Device: uint64(stat.Dev), Inode: stat.Ino, Links: uint64(stat.Nlink), UID: stat.Uid, GID: stat.Gid, //nolint:unconvert // their widths vary
+		Path: path, Tag: fileTag(stat), Modified: timeOf(stat.Mtime), Mode: fs.FileMode(stat.Mode).Perm(),
+		Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor), Inode: stat.Ino, Links: uint64(stat.Nlink), UID: stat.Uid, GID: stat.Gid,
 	}
 	if stat.Mode&(unix.S_ISUID|unix.S_ISGID|unix.S_ISVTX) != 0 {
 		for bit, mode := range modeBits {
-			if stat.Mode&bit != 0 {
+			if uint32(stat.Mode)&bit != 0 {
 				item.Mode |= mode
 			}
 		}
 	}
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
-		item.Size = stat.Size
+		item.Size = int64(stat.Size)
 	case unix.S_IFDIR:
 		item.Mode |= fs.ModeDir
 	case unix.S_IFLNK:
@@ -95,7 +97,6 @@ func statAt(parent *os.File, name, path string) (Item, error) {
 	default:
 		item.Mode |= fs.ModeIrregular
 	}
-	var err error
 	item.Meta, err = attributes(inside(parent, name))
 	return item, err
 }
@@ -108,7 +109,7 @@ func (d *dir) Stat(_ context.Context, path string) (Item, error) {
 		return Item{}, err
 	}
 	defer parent.Close()
-	return statAt(parent, name, path)
+	return statAt(parent, name, path, fromServer)
 }
 
 var errStopped = errors.New("the caller stopped the walk")
@@ -141,7 +142,7 @@ func walkDir(ctx context.Context, at *os.File, prefix, after string, yield func(
 		if name != resume {
 			below = ""
 		}
-		item, err := statAt(at, name, prefix+name)
+		item, err := statAt(at, name, prefix+name, fromCache) // which reading the directory has just filled
 		if err == nil && name != resume && !yield(item, nil) {
 			return errStopped
 		}
@@ -185,19 +186,16 @@ func (d *dir) withOriginal(original Original, use func(*os.File)) error {
 	}
 	defer file.Close()
 	use(file)
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(file.Fd()), &stat); err != nil {
-		return err
-	}
-	if fileTag(&stat) != original.Tag {
+	stat, err := lstat(int(file.Fd()), "", fromServer)
+	if errors.Is(err, unix.ESTALE) || err == nil && fileTag(stat) != original.Tag { // a server forgets a file that another machine removes
 		return Changed(original.Path)
 	}
-	return nil
+	return err
 }
 
 // tagAt returns the tag of a directory's entry, or "" if there is none.
 func tagAt(parent *os.File, name string) (string, error) {
-	item, err := statAt(parent, name, name)
+	item, err := statAt(parent, name, name, fromServer)
 	if errors.Is(err, fs.ErrNotExist) {
 		return "", nil
 	}

@@ -17,6 +17,9 @@ func (d *dir) reserved(name string) string { return filepath.Join(d.root, Reserv
 
 // walkReserved visits the reserved directory, as ".", and all in it.
 func (d *dir) walkReserved(ctx context.Context, visit func(name string, isDir bool) error) error {
+	if err := d.refresh(d.root); err != nil {
+		return err
+	}
 	return fs.WalkDir(os.DirFS(d.reserved("")), ".", func(name string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
@@ -42,7 +45,7 @@ func (d *dir) Reserved(ctx context.Context) iter.Seq2[string, error] {
 }
 
 func (d *dir) ReadRecord(_ context.Context, name Record) ([]byte, error) {
-	file, err := os.Open(d.reserved(string(name)))
+	file, err := d.open(d.reserved(string(name)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, ErrMissing
 	} else if err != nil {
@@ -85,13 +88,13 @@ func removeIfThere(path string) error {
 }
 
 func (d *dir) Purge(ctx context.Context) error {
-	if err := d.clearSwaps("", 0); err != nil {
+	if err := errors.Join(d.clearSwaps("", 0), d.endWatch()); err != nil {
 		return err
 	}
 	var dirs []string
 	err := d.walkReserved(ctx, func(name string, isDir bool) error {
 		switch {
-		case isDir && (name == "." || name == asideDir || blobDirName.MatchString(name)):
+		case isDir && (name == "." || name == asideDir || name == replacedDir || blobDirName.MatchString(name)):
 			dirs = append(dirs, name)
 		case isDir:
 			return fs.SkipDir

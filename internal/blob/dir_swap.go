@@ -12,9 +12,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinedb/tine/internal/base/fault"
@@ -34,6 +36,7 @@ type swap struct {
 
 const (
 	asideDir   = "swaps"
+	turnsFile  = "turns"
 	noteSuffix = ".note"
 	keptInfix  = ".tine-kept-"
 	sumMark    = "#"
@@ -58,27 +61,26 @@ func inside(parent *os.File, name string) string {
 
 // tagOf returns the tag of what is at a path, or "" if nothing is.
 func tagOf(path string) (string, error) {
-	var stat unix.Stat_t
-	if err := unix.Lstat(path, &stat); errors.Is(err, unix.ENOENT) {
+	stat, err := lstat(unix.AT_FDCWD, path, fromServer)
+	if errors.Is(err, unix.ENOENT) {
 		return "", nil
 	} else if err != nil {
 		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
 	}
-	return fileTag(&stat), nil
+	return fileTag(stat), nil
 }
 
 // fingerprint sums up a file's contents, as far as this user can read them, and its mode, owner and attributes.
 func fingerprint(path string) string {
 	sum := sha256.New()
-	var stat unix.Stat_t
-	_ = unix.Lstat(path, &stat) // what fails is left out, and differs if it does not fail again
+	stat, _ := lstat(unix.AT_FDCWD, path, fromServer) // what fails is left out, and differs if it does not fail again
 	target, _ := os.Readlink(path)
 	meta, _ := attributes(path)
 	fmt.Fprintf(sum, "%o %d %d %q %q", stat.Mode, stat.Uid, stat.Gid, target, meta)
 	if stat.Mode&unix.S_IFMT == unix.S_IFREG {
 		if file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0); err == nil {
 			if stat.Size > Huge {
-				_ = SumSparse(sum, holeyFile{file}, stat.Size)
+				_ = SumSparse(sum, holeyFile{file}, int64(stat.Size))
 			} else { // as in the notes of earlier releases
 				_, _ = io.Copy(sum, file)
 			}
@@ -108,28 +110,10 @@ func moveIfFree(from, to string) error {
 	return unix.Unlink(from)
 }
 
-// openForWriting reports whether the kernel knows of a process that could still
-// write to a file. Network file systems refuse leases for reasons of their own.
-func openForWriting(path string) bool {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
-	var system unix.Statfs_t
-	_ = unix.Fstatfs(fd, &system)
-	switch uint32(system.Type) {
-	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC:
-		return false
-	}
-	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK)
-	return errors.Is(err, unix.EAGAIN)
-}
-
 // check returns ErrChanged unless the file at path is the old one, and will stay so.
 // Moving a file changes its ctime, so one that has been moved is known by its identity and fingerprint.
 func (s swap) check(path string, moved bool) error {
-	if s.Old != "" && openForWriting(path) {
+	if s.Old != "" && writersOf(path) == someWriters {
 		return fmt.Errorf("%q is open for writing, and so is being %w", s.Path, ErrChanged)
 	}
 	if tag, err := tagOf(path); err != nil || moved && !s.isOld(path, tag) || !moved && tag != s.Old {
@@ -138,15 +122,24 @@ func (s swap) check(path string, moved bool) error {
 	return nil
 }
 
-// takeTurn keeps two nodes from swapping in one directory at once, in which case one
-// would show a file and then take it back. No outside write depends on it, so a node
-// that is paused in its turn is not waited for long.
-func takeTurn(parent *os.File) (end func()) {
-	fd := int(parent.Fd())
-	for start := time.Now(); errors.Is(unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) && time.Since(start) < turnWait; {
-		time.Sleep(200 * time.Microsecond)
+// takeTurn keeps two nodes from swapping one path at once, in which case one would show a file and then
+// take it back. It locks a byte of a regular file, since NFS tells its server of no lock on a directory.
+// No outside write depends on it, so a node that is paused in its turn is not waited for long.
+func (d *dir) takeTurn(path string) (end func()) {
+	turns, err := d.create(d.reserved(turnsFile))
+	if err != nil {
+		return func() {}
 	}
-	return func() { _ = unix.Flock(fd, unix.LOCK_UN) }
+	turn := turnOf(path)
+	for start := time.Now(); errors.Is(unix.FcntlFlock(turns.Fd(), unix.F_OFD_SETLK, turn), unix.EAGAIN) && time.Since(start) < turnWait; {
+		time.Sleep(time.Millisecond)
+	}
+	return func() { turns.Close() }
+}
+
+// turnOf gives names that differ only in case one lock, at an offset that every server takes.
+func turnOf(path string) *unix.Flock_t {
+	return &unix.Flock_t{Type: unix.F_WRLCK, Start: int64(xxhash.Sum64String(strings.ToLower(path)) >> 34), Len: 1}
 }
 
 // swap takes the new file, if there is one, from temp.
@@ -156,7 +149,7 @@ func (d *dir) swap(parent *os.File, s swap, temp string) error {
 	if s.Old != "" {
 		s.Sum = fingerprint(target) // of the old file, if the check that follows passes
 	}
-	defer takeTurn(parent)()
+	defer d.takeTurn(s.Path)()
 	err := s.check(target, false)
 	if err != nil {
 		return err
@@ -221,20 +214,33 @@ func (s swap) run(target, aside, temp string) error {
 	return err
 }
 
-// clearAside deletes what a swap left aside if that is the old file or the new
-// one. Otherwise it moves it beside its path, or failing that to the root.
+// clearAside drops what a swap left aside if that is the old file or the new one, and otherwise keeps it.
 func (d *dir) clearAside(s swap, aside string) error {
 	tag, err := tagOf(aside)
 	switch {
-	case err != nil:
-	case tag == "" || Identity(tag) == Identity(s.New) || s.isOld(aside, tag):
+	case err != nil || tag == "":
+	case Identity(tag) == Identity(s.New):
 		err = os.Remove(aside)
+	case s.isOld(aside, tag):
+		err = d.dropOld(aside)
 	default:
-		suffix := keptInfix + aside[len(aside)-8:]
-		if err = d.keep(aside, s.Path+suffix); err != nil {
-			err = d.keep(aside, "file"+suffix)
-		}
+		return d.keepAside(s, aside)
 	}
+	return dropNote(aside, err)
+}
+
+// keepAside moves a file beside its path, or failing that to the root.
+func (d *dir) keepAside(s swap, aside string) error {
+	suffix := keptInfix + aside[len(aside)-8:]
+	err := d.keep(aside, s.Path+suffix)
+	if err != nil {
+		err = d.keep(aside, "file"+suffix)
+	}
+	return dropNote(aside, err)
+}
+
+// dropNote removes a file's note, unless moving or removing the file has failed.
+func dropNote(aside string, err error) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -252,29 +258,51 @@ func (d *dir) keep(aside, path string) error {
 }
 
 // Recover leaves recent swaps to the nodes that may still be making them.
-func (d *dir) Recover(context.Context) error { return d.clearSwaps("", swapTime) }
+func (d *dir) Recover(ctx context.Context) error {
+	return errors.Join(d.clearSwaps("", swapTime), d.watch(ctx))
+}
 
 func (d *dir) clearSwaps(prefix string, age time.Duration) error {
-	swaps := filepath.Join(d.root, Reserved, asideDir)
-	entries, err := os.ReadDir(swaps)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), prefix) {
+	asides, err := d.asides(asideDir)
+	for _, aside := range asides {
+		if !strings.HasPrefix(filepath.Base(aside), prefix) {
 			continue
 		}
-		aside := filepath.Join(swaps, strings.TrimSuffix(entry.Name(), noteSuffix))
-		if info, err := os.Lstat(aside + noteSuffix); err == nil && age > 0 && time.Since(info.ModTime()) < age {
-			continue
+		s, noted, noteErr := readNote(aside)
+		if noteErr == nil && (age == 0 || time.Since(noted) >= age) {
+			noteErr = d.clearAside(s, aside)
 		}
-		var s swap // if power failed before the note was stored, the file is kept in the root
-		note, _ := os.Readlink(aside + noteSuffix)
-		if fields := strings.SplitN(note, " ", 3); len(fields) == 3 {
-			s = swap{New: fields[1], Path: fields[2]}
-			s.Old, s.Sum, _ = strings.Cut(fields[0], sumMark)
-		}
-		err = errors.Join(err, d.clearAside(s, aside))
+		err = errors.Join(err, noteErr)
 	}
 	return err
+}
+
+// asides returns the paths in a reserved directory at which there is a file, or for which there is a note.
+func (d *dir) asides(name string) ([]string, error) {
+	entries, err := d.readDir(d.reserved(name))
+	var paths []string
+	for _, entry := range entries {
+		if scratchName.MatchString(entry.Name()) { // not NFS's own name for a file that is removed while open
+			paths = append(paths, filepath.Join(d.reserved(name), strings.TrimSuffix(entry.Name(), noteSuffix)))
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), err
+}
+
+// readNote returns a file's swap, and when it began. If power failed before the
+// note was stored there is neither, and so the file is kept in the root.
+func readNote(aside string) (s swap, noted time.Time, _ error) {
+	info, statErr := os.Lstat(aside + noteSuffix)
+	note, readErr := os.Readlink(aside + noteSuffix)
+	if err := cmp.Or(statErr, readErr); errors.Is(err, fs.ErrNotExist) {
+		return s, noted, nil
+	} else if err != nil {
+		return s, noted, err
+	}
+	if fields := strings.SplitN(note, " ", 3); len(fields) == 3 {
+		s = swap{New: fields[1], Path: fields[2]}
+		s.Old, s.Sum, _ = strings.Cut(fields[0], sumMark)
+	}
+	return s, info.ModTime(), nil
 }

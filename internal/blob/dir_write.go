@@ -45,11 +45,11 @@ func (d *dir) Replace(_ context.Context, item Item, old string, contents io.Read
 			return "", err
 		}
 	}
-	var built unix.Stat_t
-	if err := unix.Lstat(temp, &built); err != nil {
+	built, err := lstat(unix.AT_FDCWD, temp, fromServer)
+	if err != nil {
 		return "", err
 	}
-	tag, sum := fileTag(&built), fingerprint(temp)
+	tag, sum := fileTag(built), fingerprint(temp)
 	if err := d.swap(parent, swap{Path: item.Path, Old: old, New: tag}, temp); err != nil {
 		return "", err
 	}
@@ -64,10 +64,7 @@ func tempPrefix(path string) string { return fmt.Sprintf("tmp-%016x-", xxhash.Su
 
 // Interrupt removes the files that are being built for a path, or were when their node died, and ends its swaps.
 func (d *dir) Interrupt(_ context.Context, path string) error {
-	if parent, _, err := d.openParent(path); err == nil {
-		defer parent.Close()
-		defer takeTurn(parent)()
-	}
+	defer d.takeTurn(path)()
 	reserved := filepath.Join(d.root, Reserved)
 	temps, err := fs.Glob(os.DirFS(reserved), tempPrefix(path)+"*")
 	for _, temp := range temps {

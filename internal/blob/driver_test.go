@@ -34,8 +34,8 @@ func TestInterruptedReplaceLeavesNothing(t *testing.T) {
 	plain := blob.NewStore(driver).Plain()
 	_, err = plain.Replace(t.Context(), blob.Item{Path: "f", Size: 1, Mode: 0o644}, "", readerAt(func(p []byte, _ int64) (int, error) {
 		require.NoError(t, plain.Interrupt(t.Context(), "f"))
-		left, err := os.ReadDir(filepath.Join(root, blob.Reserved))
-		require.Empty(t, left)
+		left, err := filepath.Glob(filepath.Join(root, blob.Reserved, "*"))
+		require.Equal(t, []string{filepath.Join(root, blob.Reserved, "turns")}, left) // the file of locks
 		return len(p), err
 	}))
 	require.Error(t, err)

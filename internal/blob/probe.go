@@ -20,9 +20,9 @@ func (s *Store) Probe(ctx context.Context) error {
 	return ProbeDriver(ctx, s.driver)
 }
 
-// ProbeDriver asks for a blob that was never written.
+// ProbeDriver asks for a blob that was never written. It is dated long ago, so that no cache learns that a name is missing which is about to be made.
 func ProbeDriver(ctx context.Context, driver Driver) error {
-	_, err := driver.Get(ctx, NewID(branch.Main, 1), 0, 1)
+	_, err := driver.Get(ctx, newID(EndOfMarks, branch.Main, 1), 0, 1)
 	if errors.Is(err, ErrMissing) {
 		return nil
 	}

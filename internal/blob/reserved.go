@@ -49,7 +49,7 @@ const (
 )
 
 var (
-	scratchName = regexp.MustCompile(`^(` + asideDir + `/)?tmp-[0-9a-f]{16}-[A-Z2-7]{26}(\` + noteSuffix + `)?$|^` + ProbePrefix + `[A-Z2-7]{26}(/|$)`)
+	scratchName = regexp.MustCompile(`^((` + asideDir + `|` + replacedDir + `)/)?tmp-[0-9a-f]{16}-[A-Z2-7]{26}(\` + noteSuffix + `)?$|^` + ProbePrefix + `[A-Z2-7]{26}(/|$)`)
 	blobDirName = regexp.MustCompile(`^` + formatVersion + `[0-9a-f]{5}(/` + formatVersion + `[0-9a-f]{8})?$`)
 )
 
@@ -59,7 +59,7 @@ func KindOf(name string) Kind {
 	switch dir := path.Dir(name); {
 	case name == string(OwnerRecord), name == string(ThawRecord):
 		return Held
-	case name == string(ClaimRecord), name == "", scratchName.MatchString(name): // a bucket's console makes the empty one
+	case name == string(ClaimRecord), name == turnsFile, name == "", scratchName.MatchString(name): // a bucket's console makes the empty one
 		return Scratch
 	case !id.Valid() || dir != "." && !blobDirName.MatchString(dir):
 		return Foreign

@@ -1,0 +1,139 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A program that has a file open goes on writing to it after a swap has replaced it. Where the kernel cannot
+// rule such a program out, the old file is watched for a while, with its note, and put beside its path if it changes.
+// See journal/file-servers.md.
+
+const (
+	replacedDir = "replaced"
+
+	// A file is watched for watchFactor times as long as it had stood unchanged, so one that
+	// is replaced again and again takes a bounded multiple of its size.
+	watchFactor = 10
+	leastWatch  = 2 * time.Minute // a client holds back writes for about half a minute
+	mostWatch   = 24 * time.Hour
+	watchBatch  = 1024 // files that one Recover looks at
+)
+
+// writers is what the kernel knows of the processes that have a file open for writing.
+type writers int
+
+const (
+	unknownWriters writers = iota
+	noWriters
+	someWriters
+)
+
+// writersOf is a variable so that tests can play NFS.
+var writersOf = func(path string) writers {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return unknownWriters
+	}
+	defer unix.Close(fd)
+	var system unix.Statfs_t
+	_ = unix.Fstatfs(fd, &system)
+	switch uint32(system.Type) {
+	case unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC: // which refuse leases for reasons of their own
+		return unknownWriters
+	}
+	switch _, err = unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK); {
+	case errors.Is(err, unix.EAGAIN):
+		return someWriters
+	case err == nil && ofOneMachine[uint32(system.Type)]:
+		return noWriters
+	}
+	return unknownWriters
+}
+
+const zfsMagic = 0x2fc12fc1
+
+// ofOneMachine are the file systems on which a lease speaks for every process.
+var ofOneMachine = map[uint32]bool{
+	unix.EXT4_SUPER_MAGIC: true, unix.XFS_SUPER_MAGIC: true, unix.BTRFS_SUPER_MAGIC: true, unix.F2FS_SUPER_MAGIC: true,
+	unix.TMPFS_MAGIC: true, unix.OVERLAYFS_SUPER_MAGIC: true, zfsMagic: true,
+}
+
+// dropOld deletes the old file of a swap, or begins to watch it. Writes to a file that has another name reach that.
+func (d *dir) dropOld(aside string) error {
+	stat, err := lstat(unix.AT_FDCWD, aside, fromServer)
+	if err != nil {
+		return err
+	}
+	if stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Nlink > 1 || writersOf(aside) == noWriters {
+		return os.Remove(aside)
+	}
+	watched := filepath.Join(d.reserved(replacedDir), filepath.Base(aside))
+	note, err := os.Readlink(aside + noteSuffix)
+	if err := cmp.Or(err, d.makeDirs(filepath.Dir(watched))); err != nil {
+		return err
+	}
+	if err := os.Symlink(note, watched+noteSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.Rename(aside, watched)
+}
+
+// watch looks at the next of the replaced files, going round them all.
+func (d *dir) watch(ctx context.Context) (err error) {
+	d.watching.Lock()
+	defer d.watching.Unlock()
+	if len(d.unwatched) == 0 {
+		d.unwatched, err = d.asides(replacedDir)
+	}
+	for n := 0; n < watchBatch && len(d.unwatched) > 0 && ctx.Err() == nil; n++ {
+		err = errors.Join(err, d.lookAtReplaced(d.unwatched[0], time.Now()))
+		d.unwatched = d.unwatched[1:]
+	}
+	return err
+}
+
+// endWatch takes a last look at every replaced file.
+func (d *dir) endWatch() error {
+	all, err := d.asides(replacedDir)
+	for _, watched := range all {
+		err = errors.Join(err, d.lookAtReplaced(watched, EndOfTime))
+	}
+	return err
+}
+
+// lookAtReplaced keeps a file that has changed, and deletes one whose time is up. It judges by the
+// fingerprint, since in a restored copy of the tree every file has another inode.
+func (d *dir) lookAtReplaced(watched string, now time.Time) error {
+	s, noted, err := readNote(watched)
+	tag, tagErr := tagOf(watched)
+	if err := cmp.Or(err, tagErr); err != nil {
+		return err
+	}
+	due := now.After(noted.Add(s.watchTime(noted)))
+	switch {
+	case !due && (tag == "" || Identity(tag) == Identity(s.Old)): // it may still be on its way here
+		return nil
+	case tag != "" && fingerprint(watched) != s.Sum:
+		return d.keepAside(s, watched)
+	case !due:
+		return nil
+	}
+	return cmp.Or(removeIfThere(watched), removeIfThere(watched+noteSuffix))
+}
+
+// watchTime takes when the file was replaced, by the clock that set its own times.
+func (s swap) watchTime(replaced time.Time) time.Duration {
+	_, ctime, _ := strings.Cut(s.Old, changeMark)
+	changed, _ := strconv.ParseInt(ctime, 16, 64)
+	return max(leastWatch, watchFactor*min(max(replaced.Sub(time.Unix(0, changed)), 0), mostWatch/watchFactor))
+}
