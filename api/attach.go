@@ -16,6 +16,7 @@ type PlainStatus struct {
 	LagSeconds float64      `json:"lag_seconds"` // the age of the oldest of those
 	Diverged   int          `json:"diverged"`    // paths changed outside Tine, or that write-back failed on
 	Paths      []PathStatus `json:"paths,omitempty"`
+	Warnings   []string     `json:"warnings,omitempty"` // settings of the bucket that lose contents, or keep what is deleted
 }
 
 // PathStatus is a real path that is not as main has it.

@@ -13,3 +13,9 @@ starts or stops being held. A fork's write touches no more keys than before. A s
 wrote or that a merge brought, so one is counted twice while both a merge's source and its target live in different shards.
 
 Old records have no such fields, and old versions carry sizes. Those are counted the old way until they go, which needs no migration.
+
+## Blobs that wait to be deleted
+
+A blob left the total when its last version went, which can be long before it leaves the store. On a slow file server `status` said that 0 B was held while 10,132 blobs remained.
+Now its bytes move to a second total, and leave that when the collector strikes it off. A scan of the suspects was the other way, but a scrape would then cost most when the cluster is furthest behind.
+A blob that another shard still uses counts twice until the next collection. Suspects from before this count are not in it.

@@ -130,6 +130,11 @@ func printRealPaths(w io.Writer, status api.Status) {
 		}
 		return []any{p.Store, state, p.Pending, fmt.Sprintf("%.1fs", p.LagSeconds), p.Diverged}
 	})
+	for _, p := range status.Plain {
+		for _, warning := range p.Warnings {
+			fmt.Fprintf(w, "Warning: %s.\n", warning)
+		}
+	}
 	if len(paths) > 0 {
 		fmt.Fprintln(w)
 		printPaths(w, paths)

@@ -39,7 +39,7 @@ func openAt(parent *os.File, name string, flags int) (*os.File, error) {
 // openParent opens the directory that holds path, and returns path's last name.
 func (d *dir) openParent(path string) (*os.File, string, error) {
 	names := strings.Split(path, "/")
-	if names[0] == Reserved || slices.ContainsFunc(names, func(n string) bool { return n == "" || n == "." || n == ".." }) {
+	if names[0] == Reserved || path != Root && slices.ContainsFunc(names, func(n string) bool { return n == "" || n == "." || n == ".." }) {
 		return nil, "", branch.ErrInvalid.Withf("%q is reserved, or is not a clean path inside the tree", path)
 	}
 	at, err := os.Open(d.root)

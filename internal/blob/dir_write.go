@@ -100,6 +100,8 @@ func replaceDir(parent *os.File, name string, item Item, old string) error {
 		return err
 	case tag != old || tag != "" && tag != dirTag:
 		return Changed(item.Path)
+	case name == Root && item.Mode&0o700 != 0o700:
+		return fmt.Errorf("the root's owner would lose the right to read, write or enter it, which Tine's nodes may need: %w", fs.ErrPermission)
 	case tag == "":
 		if err := unix.Mkdirat(int(parent.Fd()), name, 0o700); err != nil {
 			return &fs.PathError{Op: "mkdir", Path: item.Path, Err: err}

@@ -3,7 +3,6 @@ package blob_test
 import (
 	"bytes"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,10 +35,6 @@ func Adopt(item Item) []Extent {
 // returns ErrChanged if a piece is neither at its path nor preserved. The copies
 // are encrypted as the original, whose Meta is given, is.
 func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]string) error {
-	driver := s.driver
-	if bucket, ok := driver.(Encrypting); ok {
-		driver = bucket.EncryptingAs(meta)
-	}
 	done := map[ID]bool{}
 	for _, e := range extents {
 		if e.Original == nil || done[e.Blob] {
@@ -46,9 +43,17 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]
 		done[e.Blob] = true
 		size := e.Blob.Size()
 		whole := Extent{Blob: e.Blob, Original: e.Original, Offset: e.Offset - e.Offset%MaxSize, Length: size}
+		fetched, version, err := s.fetchOriginal(ctx, whole)
 		var contents bytes.Buffer
-		if err := s.fetch(ctx, whole)(&contents); err != nil {
+		if err == nil {
+			err = fetched(&contents)
+		}
+		if err != nil {
 			return err
+		}
+		driver := s.driver
+		if bucket, ok := driver.(Encrypting); ok {
+			driver = bucket.EncryptingAs(cmp.Or(version, &Item{Meta: meta}).Meta)
 		}
 		if err := s.put(ctx, driver, e.Blob, framed(contents.Bytes())); err != nil {
 			return err
@@ -59,10 +64,11 @@ func (s *Store) Preserve(ctx context.Context, extents []Extent, meta map[string]
 
 // fetchOriginal tries the real path first. Write-back preserves before it
 // replaces, so if the path has changed and there is no blob, Tine did not change it.
-func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, error) {
+// Then the bucket may have an earlier version, which is returned too.
+func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, *Item, error) {
 	plain := s.Plain()
 	if plain == nil {
-		return nil, fmt.Errorf("%q was adopted from a store other than this one", e.Original.Path)
+		return nil, nil, fmt.Errorf("%q was adopted from a store other than this one", e.Original.Path)
 	}
 	original := *e.Original
 	if tag, ok := s.retags.GetIfPresent(original); ok {
@@ -71,7 +77,7 @@ func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, error) {
 	for {
 		contents, err := plain.ReadOriginal(ctx, original, e.Offset, e.Length)
 		if !errors.Is(err, ErrChanged) {
-			return verbatim(contents), err
+			return verbatim(contents), nil, err
 		}
 		tag, retagErr := "", ErrChanged
 		preserved, err := s.fetchPreserved(ctx, e)
@@ -81,17 +87,20 @@ func (s *Store) fetchOriginal(ctx context.Context, e Extent) (piece, error) {
 		}
 		switch {
 		case !errors.Is(err, ErrMissing):
-			return preserved, err
+			return preserved, nil, err
 		case retagErr == nil && tag != original.Tag:
 			original.Tag = tag
 			s.retags.Set(*e.Original, tag)
 			continue
 		case retagErr != nil && !errors.Is(retagErr, ErrChanged):
-			return nil, retagErr
+			return nil, nil, retagErr
 		case s.OnChanged != nil:
 			s.OnChanged(original.Path)
 		}
-		return nil, fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", original.Path, ErrChanged)
+		if earlier, version, err := s.fetchEarlier(ctx, e); !errors.Is(err, ErrChanged) {
+			return earlier, version, err
+		}
+		return nil, nil, fmt.Errorf("%q was %w, and its earlier contents are gone; rescan to adopt the change", original.Path, ErrChanged)
 	}
 }
 

@@ -14,8 +14,17 @@ import (
 // ErrChanged means that a real path does not hold what a condition named.
 var ErrChanged = errors.New("changed outside Tine")
 
+// ErrArchived means that an object's storage class keeps it from being read.
+var ErrArchived = errors.New("the object is archived; restore it in the real bucket")
+
+// ErrDisplaced means that a put or a delete stands, although Item.Displaced objected.
+var ErrDisplaced = errors.New("its tags or headers were changed outside Tine during write-back")
+
 // Changed returns ErrChanged for a path.
 func Changed(path string) error { return fmt.Errorf("%q was %w", path, ErrChanged) }
+
+// Root is the path by which Stat and Replace know a tree's root.
+const Root = "."
 
 const changeMark = "@"
 
@@ -48,6 +57,10 @@ type Item struct {
 	Nested bool
 	// LastLook, if set, is called just before the request that puts an object in place, which its error stops.
 	LastLook func(context.Context) error
+	// Displaced, if set, is shown the object that the put has replaced, if the bucket keeps it. Its error takes the put back.
+	Displaced func(Item) error
+	// Version is set by Versioned.Earlier.
+	Version string
 
 	// Meta holds a file's extended attributes, or an object's headers under their
 	// lower-case names. Walk leaves an object's out.

@@ -23,6 +23,7 @@ const (
 	// SmallSize is the largest stored blob that is read and cached whole.
 	SmallSize     = 4 * frameSize
 	maxRetags     = 1 << 15
+	maxVersions   = 1 << 12
 	cacheOverhead = 160 // bytes of bookkeeping for each cached blob
 
 	// A writer fills a buffer of leanSize, and moves on to one of MaxSize if
@@ -47,11 +48,12 @@ type Store struct {
 	// GuardPuts, if set before use, must let each blob be stored.
 	GuardPuts func(context.Context) error
 
-	driver  Driver
-	cache   *otter.Cache[span, []byte] // verified
-	retags  *otter.Cache[Original, string]
-	buffers *semaphore.Weighted
-	ahead   *semaphore.Weighted
+	driver   Driver
+	cache    *otter.Cache[span, []byte] // verified
+	retags   *otter.Cache[Original, string]
+	versions *otter.Cache[Original, Item] // of originals that are no longer current
+	buffers  *semaphore.Weighted
+	ahead    *semaphore.Weighted
 }
 
 // span keys the cache. With only an id, it is a small blob's whole frames. Otherwise it is
@@ -70,9 +72,10 @@ func NewStore(driver Driver) *Store {
 			Executor:      func(upkeep func()) { upkeep() }, // waking a goroutine costs more
 			Weigher:       func(_ span, stored []byte) uint32 { return uint32(cap(stored) + cacheOverhead) },
 		}),
-		retags:  otter.Must(&otter.Options[Original, string]{MaximumSize: maxRetags}),
-		buffers: semaphore.NewWeighted(fullBuffers),
-		ahead:   semaphore.NewWeighted(aheadBuffers),
+		retags:   otter.Must(&otter.Options[Original, string]{MaximumSize: maxRetags}),
+		versions: otter.Must(&otter.Options[Original, Item]{MaximumSize: maxVersions}),
+		buffers:  semaphore.NewWeighted(fullBuffers),
+		ahead:    semaphore.NewWeighted(aheadBuffers),
 	}
 }
 

@@ -49,7 +49,7 @@ func (x *Index) Versions(ctx context.Context) (map[branch.ShardID]branch.Version
 }
 
 // Usage counts every version but main's current ones, and the sizes of the blobs
-// that they keep. One that several versions share is counted once.
+// that they keep or that have yet to be deleted. One that several versions share is counted once.
 func (x *Index) Usage(ctx context.Context) (map[Space]branch.Usage, error) {
 	statuses, err := x.statuses(ctx)
 	if err != nil {
@@ -59,7 +59,7 @@ func (x *Index) Usage(ctx context.Context) (map[Space]branch.Usage, error) {
 	for _, s := range statuses {
 		for space := Files; space <= Uploads; space++ {
 			sum, more := usage[space], s.Meta.Usage[space]
-			usage[space] = branch.Usage{Versions: sum.Versions + more.Versions, Bytes: sum.Bytes + more.Bytes}
+			usage[space] = branch.Usage{Versions: sum.Versions + more.Versions, Bytes: sum.Bytes + more.Bytes + s.Meta.Undeleted[space]}
 		}
 	}
 	return usage, nil
@@ -169,13 +169,16 @@ func (m *marks) sweep(version branch.Version, uploadLife time.Duration) *shard.S
 	if len(m.past) == 0 || now.Sub(m.past[len(m.past)-1].at) >= min(changeLife, uploadLife)/16 {
 		m.past = append(m.past, mark{now, version})
 	}
-	for len(m.past) > 1 && now.Sub(m.past[1].at) >= max(changeLife, uploadLife) {
+	for len(m.past) > 1 && now.Sub(m.past[1].at) >= max(repeatLife, uploadLife) {
 		m.past = m.past[1:]
 	}
 	sweep := &shard.Sweep{Recent: true}
 	for _, old := range m.past {
 		if now.Sub(old.at) >= changeLife {
 			sweep.Forget = old.version
+		}
+		if now.Sub(old.at) >= repeatLife {
+			sweep.Lapse = old.version
 		}
 		if now.Sub(old.at) >= uploadLife && old.at.UnixMilli() <= now.Add(-uploadLife).UnixMilli() {
 			sweep.Seal = old.at.UnixMilli()

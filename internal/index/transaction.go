@@ -21,6 +21,7 @@ const (
 // private copy of the layer, which becomes the cached view if they commit.
 type transaction struct {
 	*reader
+	answer []byte // see Once
 	before *layer // as it was at the first write
 	reads  []shard.Span
 	seen   []*Entry // that were read, and have contents
@@ -93,7 +94,7 @@ func (t *transaction) Upload(extents []blob.Extent) { t.stored = append(t.stored
 
 // prepare fills in what the transaction read and wrote.
 func (t *transaction) prepare(c *shard.Commit) error {
-	c.Base, c.Reads = t.layer.head, shard.Join(t.reads)
+	c.Base, c.Reads, c.Answer = t.layer.head, shard.Join(t.reads), t.answer
 	c.Writes = make([]shard.Version, len(t.writes))
 	size := c.Reads.Bytes()
 	for i, w := range t.writes {

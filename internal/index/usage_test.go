@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,4 +49,29 @@ func TestUsageCountsSharedContentsOnce(t *testing.T) {
 	requireHeld(large + 3*8)
 	write(cluster.Main, "main's", large)
 	requireHeld(2*large + 3*8 + 1)
+}
+
+func TestUsageCountsBlobsUntilTheyAreDeleted(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := indextest.Start(t, 1, index.Config{Shards: 2}), t.Context()
+	x, fork := cluster.Index(0), cluster.Fork(cluster.Main)
+	driver, err := blob.OpenDir(t.TempDir())
+	require.NoError(t, err)
+	store := blob.NewStore(driver)
+	extents, err := store.Write(ctx, fork.Branch, strings.NewReader("contents"))
+	require.NoError(t, err)
+	require.NoError(t, x.Update(ctx, fork, index.WriteOptions{}, func(txn index.Txn) error {
+		txn.Put(index.Files, "file", &index.Entry{Extents: extents, Size: blob.Size(extents)})
+		return nil
+	}))
+	require.NoError(t, x.Fence(ctx, fork.Shard, []branch.ID{fork.Branch}))
+	require.NoError(t, x.Drop(ctx, fork.Shard, []branch.ID{fork.Branch}))
+	usage, err := x.Usage(ctx)
+	require.NoError(t, err)
+	require.Equal(t, branch.Usage{Bytes: blob.Size(extents)}, usage[index.Files])
+
+	require.NoError(t, x.CollectBlobs(ctx, map[index.Space]*blob.Store{index.Files: store}))
+	usage, err = x.Usage(ctx)
+	require.NoError(t, err)
+	require.Zero(t, usage[index.Files])
 }

@@ -29,6 +29,7 @@ var (
 	InvalidAccessKeyID      = &Error{403, "InvalidAccessKeyId", "the access key id is unknown"}
 	InvalidArgument         = &Error{400, "InvalidArgument", "invalid argument"}
 	InvalidDigest           = &Error{400, "InvalidDigest", "Content-MD5 is not an MD5 in base64"}
+	InvalidObjectState      = &Error{403, "InvalidObjectState", "the object is archived"}
 	InvalidPart             = &Error{400, "InvalidPart", "a part was not uploaded, or has another ETag or checksum"}
 	InvalidPartNumber       = &Error{416, "InvalidPartNumber", "the object has no such part"}
 	InvalidPartOrder        = &Error{400, "InvalidPartOrder", "parts must be listed in ascending order"}

@@ -98,6 +98,7 @@ func newS3Bucket(settings aws.Config, name string) *s3Bucket {
 	client := s3.NewFromConfig(settings, func(o *s3.Options) {
 		o.UsePathStyle = o.BaseEndpoint != nil
 		o.Retryer = patientRetryer()
+		o.APIOptions = append(o.APIOptions, classifyErrors, unsignEncoding)
 		// Blobs carry their own checksums, and not every S3 server knows the newer ones.
 		o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 		o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
@@ -110,6 +111,7 @@ func newS3Bucket(settings aws.Config, name string) *s3Bucket {
 func patientRetryer() aws.Retryer {
 	return retry.NewStandard(func(o *retry.StandardOptions) {
 		o.MaxAttempts, o.RateLimiter = 8, ratelimit.None
+		o.Retryables = append(o.Retryables, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusTooManyRequests: {}}}) // as GCS throttles
 		o.Backoff = retry.BackoffDelayerFunc(func(attempt int, _ error) (time.Duration, error) {
 			return rand.N(min(25*time.Millisecond<<attempt, 2*time.Second)), nil
 		})

@@ -59,7 +59,7 @@ func checkKey(key string) error {
 
 // changed turns the ways in which S3 refuses a condition into ErrChanged.
 func changed(key string, err error) error {
-	if isCode(err, "PreconditionFailed", "NoSuchKey", "InvalidRange") {
+	if isCode(err, "PreconditionFailed", "NoSuchKey", "NoSuchVersion", "InvalidRange") {
 		return blob.Changed(key)
 	}
 	return err
@@ -77,18 +77,24 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 	if err := checkKey(key); err != nil {
 		return blob.Item{}, err
 	}
-	missing := &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist}
 	if odd, err := b.cleaned(ctx, key); odd != "" {
-		return blob.Item{}, cmp.Or[error](err, missing)
+		return blob.Item{}, cmp.Or(err, missing(key))
 	}
-	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key})
+	return b.head(ctx, key, nil)
+}
+
+func missing(key string) error { return &fs.PathError{Op: "stat", Path: key, Err: fs.ErrNotExist} }
+
+// head describes one version of an object, or the current one.
+func (b *s3Bucket) head(ctx context.Context, key string, version *string) (blob.Item, error) {
+	out, err := b.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: b.name, Key: &key, VersionId: version})
 	if isCode(err, "NotFound", "NoSuchKey") {
-		return blob.Item{}, missing
+		return blob.Item{}, missing(key)
 	} else if err != nil {
 		return blob.Item{}, denied(err)
 	}
 	if strings.HasSuffix(key, "/") && strings.HasSuffix(unquote(out.ETag), "-0") { // no object has no parts: it is SeaweedFS's folder for the keys below
-		return blob.Item{}, missing
+		return blob.Item{}, missing(key)
 	}
 	meta := map[string]string{}
 	for name, values := range rawResponse(out).Header {
@@ -98,7 +104,7 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 		}
 	}
 	if aws.ToInt32(out.TagCount) > 0 {
-		tagging, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: b.name, Key: &key})
+		tagging, err := b.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: b.name, Key: &key, VersionId: version})
 		if err != nil {
 			return blob.Item{}, denied(err)
 		}
@@ -108,7 +114,9 @@ func (b *s3Bucket) Stat(ctx context.Context, key string) (blob.Item, error) {
 		}
 		meta[blob.TagsMeta] = tags.Encode()
 	}
-	return blob.Item{Path: key, Tag: unquote(out.ETag), Size: aws.ToInt64(out.ContentLength), Modified: aws.ToTime(out.LastModified), Meta: meta}, nil
+	return blob.Item{
+		Path: key, Version: aws.ToString(version), Tag: unquote(out.ETag), Size: aws.ToInt64(out.ContentLength), Modified: aws.ToTime(out.LastModified), Meta: meta,
+	}, nil
 }
 
 func rawResponse(out *s3.HeadObjectOutput) *smithyhttp.Response {
@@ -116,12 +124,18 @@ func rawResponse(out *s3.HeadObjectOutput) *smithyhttp.Response {
 }
 
 func (b *s3Bucket) ReadOriginal(ctx context.Context, original blob.Original, off, n int64) ([]byte, error) {
+	return b.read(ctx, original, nil, off, n)
+}
+
+func (b *s3Bucket) read(ctx context.Context, original blob.Original, version *string, off, n int64) ([]byte, error) {
 	if err := checkKey(original.Path); err != nil {
 		return nil, err
 	}
-	out, err := b.client.GetObject(ctx, &s3.GetObjectInput{
-		Bucket: b.name, Key: &original.Path, IfMatch: quote(original.Tag), Range: byteRange(off, n),
-	})
+	request := &s3.GetObjectInput{Bucket: b.name, Key: &original.Path, VersionId: version, Range: byteRange(off, n)}
+	if version == nil { // SeaweedFS would test the current version, whichever is asked for
+		request.IfMatch = quote(original.Tag)
+	}
+	out, err := b.client.GetObject(ctx, request)
 	if err != nil {
 		return nil, changed(original.Path, err)
 	}
@@ -163,6 +177,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 	if checksum == "" && (described[blob.LockMode] != "" || described[blob.LegalHold] != "") { // S3 locks nothing that came without one
 		checksum = types.ChecksumAlgorithmCrc32
 	}
+	replaced := blob.Original{Path: item.Path, Tag: old}
 	if item.Size <= b.maxWhole {
 		if err := lastLook(ctx, item); err != nil {
 			return "", err
@@ -174,7 +189,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 		if err != nil {
 			return "", changed(item.Path, err)
 		}
-		return unquote(out.ETag), nil
+		return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, item.Displaced)
 	}
 
 	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: b.name, Key: &item.Path, ChecksumAlgorithm: checksum}, headers)
@@ -192,7 +207,7 @@ func (b *s3Bucket) Replace(ctx context.Context, item blob.Item, old string, cont
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 		})
 		if err == nil {
-			return unquote(out.ETag), nil
+			return unquote(out.ETag), b.reconsider(ctx, replaced, out.VersionId, item.Displaced)
 		}
 	}
 	_, abortErr := b.client.AbortMultipartUpload(context.WithoutCancel(ctx), &s3.AbortMultipartUploadInput{
@@ -229,6 +244,10 @@ func (b *s3Bucket) uploadParts(ctx context.Context, item blob.Item, upload *stri
 }
 
 func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
+	return b.RemoveChecked(ctx, key, old, nil)
+}
+
+func (b *s3Bucket) RemoveChecked(ctx context.Context, key, old string, displaced func(blob.Item) error) error {
 	item, err := b.Stat(ctx, key)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -241,11 +260,13 @@ func (b *s3Bucket) Remove(ctx context.Context, key, old string) error {
 	if err := b.requireConditionalDeletes(ctx); err != nil {
 		return err
 	}
-	_, err = b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &key, IfMatch: quote(old)})
+	out, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &key, IfMatch: quote(old)})
 	if isCode(err, "NoSuchKey") {
 		return nil
+	} else if err != nil {
+		return changed(key, err)
 	}
-	return changed(key, err)
+	return b.reconsider(ctx, blob.Original{Path: key, Tag: old}, out.VersionId, displaced)
 }
 
 func (*s3Bucket) Mounted() bool { return false }

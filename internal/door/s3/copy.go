@@ -19,8 +19,8 @@ import (
 
 const copySourceHeader = "X-Amz-Copy-Source"
 
-// usingSource is using for the object that a copy reads, which is in the same branch.
-func (c *call) usingSource(fn func(index.Record) error) error {
+// usingSource is using for the object that a copy reads, which is in the same branch. It sends the result.
+func (c *call) usingSource(result string, fn func(index.Record) (*index.Entry, error)) error {
 	escaped, version, _ := strings.Cut(c.Header.Get(copySourceHeader), "?versionId=")
 	path, err := url.PathUnescape(escaped)
 	name, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
@@ -33,12 +33,28 @@ func (c *call) usingSource(fn func(index.Record) error) error {
 	if err := checkVersion(version); err != nil {
 		return err
 	}
-	return c.using(key, func(source index.Record) error {
+	entry, err := c.copying(key, func(source index.Record) (*index.Entry, error) {
 		if c.checkRead(copySourceHeader+"-", source.Entry) != nil {
-			return s3wire.PreconditionFailed
+			return nil, s3wire.PreconditionFailed
 		}
 		return fn(source)
 	})
+	if err != nil {
+		return err
+	}
+	return c.send(addChecksum(s3wire.NewDocument(result).Text("ETag", etag(entry)).Time("LastModified", modified(entry)), entry))
+}
+
+// copying is using for a write that is made from an object.
+func (c *call) copying(key string, fn func(index.Record) (*index.Entry, error)) (written *index.Entry, err error) {
+	err = c.using(key, func(source index.Record) (err error) {
+		written, err = fn(source)
+		return err
+	})
+	if err != nil {
+		return c.bucket.RefuseCopy(c.ctx, c.view, err)
+	}
+	return written, nil
 }
 
 // replaces reads a header that says whether a copy keeps something of its source's.
@@ -63,9 +79,9 @@ func (c *call) copyObject(asked map[string]string, condition bucket.Condition) e
 		}
 		return newHeaders && blob.ObjectHeader(name) || name == storageClassHeader || name == "x-amz-website-redirect-location"
 	}
-	return c.usingSource(func(source index.Record) (err error) {
+	return c.usingSource("CopyObjectResult", func(source index.Record) (_ *index.Entry, err error) {
 		if source.Key == c.key && !newHeaders && algorithm == nil && c.Header.Get(storageClassHeader) == "" {
-			return s3wire.InvalidRequest.Withf("a copy of an object to itself must change its metadata or storage class")
+			return nil, s3wire.InvalidRequest.Withf("a copy of an object to itself must change its metadata or storage class")
 		}
 		meta := map[string]string{}
 		for name, value := range source.Entry.Meta {
@@ -84,35 +100,29 @@ func (c *call) copyObject(asked map[string]string, condition bucket.Condition) e
 		if joins || algorithm != nil && (algorithm != had || !bucket.ChecksumOf(entry).Full) {
 			entry, err = c.rehash(source, s3wire.Range{Length: entry.Size}, cmp.Or(algorithm, had, s3wire.DefaultAlgorithm), io.Discard)
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
 		entry.Meta, entry.Modified = bucket.Redescribed(entry.Meta, meta), time.Now().UnixNano()
-		if err := c.bucket.Copy(c.ctx, c.view, source, c.key, entry, condition); err != nil {
-			return err
-		}
-		return c.copied("CopyObjectResult", entry)
+		return c.bucket.Copy(c.ctx, c.view, source, c.key, entry, condition)
 	})
 }
 
 func (c *call) copyPart(number int, algorithm *s3wire.Algorithm) error {
-	return c.usingSource(func(source index.Record) error {
+	return c.usingSource("CopyPartResult", func(source index.Record) (*index.Entry, error) {
 		wanted := c.Header.Get(copySourceHeader + "-Range")
 		span, err := s3wire.ParseRange(wanted, source.Entry.Size)
 		if err != nil || wanted != "" && wanted != fmt.Sprintf("bytes=%d-%d", span.Offset, span.Offset+span.Length-1) {
-			return s3wire.InvalidArgument.Withf("x-amz-copy-source-range reads bytes=FIRST-LAST, within the source's %d bytes", source.Entry.Size)
+			return nil, s3wire.InvalidArgument.Withf("x-amz-copy-source-range reads bytes=FIRST-LAST, within the source's %d bytes", source.Entry.Size)
 		}
 		if span.Length > s3wire.MaxBody {
-			return s3wire.EntityTooLarge
+			return nil, s3wire.EntityTooLarge
 		}
 		entry, err := storePart(algorithm, func(also io.Writer) (*index.Entry, error) { return c.rehash(source, span, algorithm, also) })
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if err := c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, &source); err != nil {
-			return err
-		}
-		return c.copied("CopyPartResult", entry)
+		return c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, &source)
 	})
 }
 
@@ -134,8 +144,4 @@ func (c *call) rehash(source index.Record, span s3wire.Range, algorithm *s3wire.
 	}
 	bucket.SetChecksum(entry, bucket.Checksum{Algorithm: algorithm, Value: s3wire.Encode(sum)})
 	return entry, nil
-}
-
-func (c *call) copied(result string, entry *index.Entry) error {
-	return c.send(addChecksum(s3wire.NewDocument(result).Text("ETag", etag(entry)).Time("LastModified", modified(entry)), entry))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/door/pace"
 	"github.com/tinedb/tine/internal/objects/bucket"
@@ -139,6 +140,9 @@ var translations = map[branch.Code]*s3wire.Error{
 }
 
 func translate(err error) *s3wire.Error {
+	if errors.Is(err, blob.ErrArchived) {
+		return s3wire.InvalidObjectState.Withf("%v", blob.ErrArchived)
+	}
 	if kind, ok := translations[branch.AsError(err).Code]; ok {
 		return kind.Withf("%v", err)
 	}

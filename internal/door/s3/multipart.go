@@ -70,7 +70,7 @@ func (c *call) putPart() error {
 	if err != nil {
 		return err
 	}
-	if err := c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, nil); err != nil {
+	if _, err := c.bucket.PutPart(c.ctx, c.view, c.upload(), number, entry, nil); err != nil {
 		return err
 	}
 	return c.stored(entry)

@@ -34,6 +34,7 @@ func (c *call) route(table routes) error {
 	cost := pace.Read
 	if c.writes() {
 		cost = pace.Write
+		c.nameWrite()
 	}
 	if err := c.spend(cost); err != nil {
 		return err

@@ -79,12 +79,13 @@ func (c *call) deleteTags() error {
 }
 
 func (c *call) retag(tags url.Values) error {
-	return c.using(c.key, func(record index.Record) error {
+	_, err := c.copying(c.key, func(record index.Record) (*index.Entry, error) {
 		entry := *record.Entry
 		entry.Meta = bucket.Redescribed(entry.Meta, entry.Meta)
 		if err := setTags(entry.Meta, tags); err != nil {
-			return err
+			return nil, err
 		}
 		return c.bucket.Copy(c.ctx, c.view, record, c.key, &entry, nil)
 	})
+	return err
 }

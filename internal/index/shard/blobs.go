@@ -31,6 +31,8 @@ type Suspect struct {
 	Blob  blob.ID        `cbor:"1,keyasint,omitempty"`
 	Space byte           `cbor:"2,keyasint"`
 	Since branch.Version `cbor:"3,keyasint"`
+	// Metered is the space in whose Undeleted it counts, if any.
+	Metered byte `cbor:"4,keyasint,omitempty"`
 }
 
 // Acquit strikes off suspects that have been deleted or found in use, unless
@@ -134,10 +136,21 @@ func (s *step) unrefer(space byte, id blob.ID) {
 	if now.versions > 0 {
 		return
 	}
-	s.w.Set(suspects.text(string(id)), codec.Marshal(Suspect{Space: space, Since: s.now}))
+	key := suspects.text(string(id))
+	earlier, _ := load[Suspect](s.State, key)
+	s.await(earlier.Metered, -id.Size())
+	s.await(old.space, id.Size())
+	s.w.Set(key, codec.Marshal(Suspect{Space: space, Since: s.now, Metered: old.space}))
 	s.meta.Suspected = s.now
 	if s.writes(id.Owner()) && id >= s.meta.firstOpen() {
 		s.w.Set(spent.text(string(id)), nil)
+	}
+}
+
+// await counts bytes that wait to be deleted.
+func (s *step) await(space byte, bytes int64) {
+	if space != 0 {
+		s.meta.Undeleted[space] += bytes
 	}
 }
 
@@ -155,6 +168,7 @@ func (s *step) acquit(a *Acquit) {
 		key := suspects.text(string(suspect.Blob))
 		if stored, ok := load[Suspect](s.State, key); ok && stored.Since == suspect.Since {
 			s.w.Delete(key)
+			s.await(stored.Metered, -suspect.Blob.Size())
 			s.meta.Acquitted = s.now
 		}
 	}

@@ -31,7 +31,6 @@ func (s *step) change(b *Branch, change Change, versions []Version, uploads []bl
 	if b.Head == 0 {
 		b.wrote = new(filter)
 	}
-	b.wrote.add(change.Request)
 	s.refer(b, versions, uploads, change.Branch == branch.Main)
 	change.Prev, change.Keys, change.Time = b.Head, keysOf(versions), s.time
 	for i, stored := range s.stored(change.Branch, versions, b.wrote) {

@@ -27,6 +27,8 @@ type Commit struct {
 	Request string         `cbor:"10,keyasint,omitempty"` // the client's id, if it gave one
 	Merge   branch.MergeID `cbor:"11,keyasint,omitempty"` // if set, stage the writes
 	Parts   int            `cbor:"12,keyasint,omitempty"` // how many have gone ahead with more of a merge's writes
+	Answer  []byte         `cbor:"13,keyasint,omitempty"` // for repeats of Request
+	Lasting bool           `cbor:"14,keyasint,omitempty"` // see request.go
 }
 
 func (s *step) commit(c *Commit) Result {
@@ -74,10 +76,8 @@ func (s *step) write(b *Branch, c *Commit) error {
 	if err := s.admit(b, c); err != nil {
 		return err
 	}
-	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: c.Request}, c.Writes, c.Uploads)
-	if c.Request != "" {
-		s.w.Set(requestKey(c.Branch, c.Request), nil)
-	}
+	s.change(b, Change{Branch: c.Branch, Attempt: c.Attempt, Request: s.remember(c)}, c.Writes, c.Uploads)
+	b.wrote.add(c.Request)
 	b.Written += c.Bytes
 	s.save(c.Branch, b)
 	return nil
@@ -95,10 +95,4 @@ func (s *step) admit(b *Branch, c *Commit) error {
 		return ErrLeased
 	}
 	return nil
-}
-
-func requestKey(id branch.ID, request string) []byte { return append(requests.of(id), request...) }
-
-func (s State) applied(id branch.ID, request string) bool {
-	return request != "" && s.has(requestKey(id, request))
 }

@@ -16,8 +16,9 @@ import (
 )
 
 // format is the version of the commands, the key layout and what versions hold. Each includes
-// the ones before: 2 adds extents that have a patch, and 3 merges that are staged in parts.
-const format = 3
+// the ones before: 2 adds extents that have a patch, 3 merges that are staged in parts,
+// and 4 requests' answers and the count of what waits to be deleted.
+const format = 4
 
 // Command is one entry of a shard's log. Exactly one field is set, besides Reign and Time.
 type Command struct {
@@ -105,6 +106,8 @@ type Meta struct {
 	Listed [Spaces]int64 `cbor:"8,keyasint"`
 	// Usage counts, by space, every version but main's current ones, and the blobs that only those keep.
 	Usage [Spaces]branch.Usage `cbor:"9,keyasint"`
+	// Undeleted is, by space, the bytes that have left Usage and whose blobs are still suspects.
+	Undeleted [Spaces]int64 `cbor:"14,keyasint"`
 	// Suspected is the latest version at which a blob lost its last reference.
 	Suspected branch.Version `cbor:"11,keyasint,omitempty"`
 	// Followed is, by space, the version through which main has been written back.

@@ -167,7 +167,7 @@ func (s *script) command(a args) Command {
 	case "retire":
 		c.Retire = &Retire{Branch: id, Oldest: a.version("oldest")}
 	case "sweep":
-		c.Sweep = &Sweep{Forget: a.version("forget"), Seal: 1000 * int64(a.number("seal"))}
+		c.Sweep = &Sweep{Forget: a.version("forget"), Seal: 1000 * int64(a.number("seal")), Lapse: a.version("lapse")}
 	case "follow":
 		c.Follow = &Follow{Space: Files, Through: a.version("through")}
 	case "freeze":
@@ -185,7 +185,7 @@ func (s *script) commit(a args) *Commit {
 	c := &Commit{
 		Branch: a.branch(), Attempt: cmp.Or(a.number("attempt"), 1000+s.version), Base: s.Branch(a.branch()).Head,
 		Holder: Holder(a.number("holder")), Merge: branch.MergeID(a.number("merge")),
-		Bytes: int64(a.number("bytes")), Limit: int64(a.number("limit")), Request: strings.Join(a.list("request"), ""),
+		Bytes: int64(a.number("bytes")), Limit: int64(a.number("limit")), Request: strings.Join(a.list("request"), ""), Lasting: a.HasArg("lasting"),
 	}
 	if a.HasArg("base") {
 		c.Base = a.version("base")

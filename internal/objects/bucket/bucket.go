@@ -14,7 +14,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/tinedb/tine/internal/base/s3wire"
-	"github.com/tinedb/tine/internal/base/socket"
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/blob/drivers"
 	"github.com/tinedb/tine/internal/branch"
@@ -49,16 +48,6 @@ func CheckWrite(view *branch.View, key string) error {
 		return s3wire.AccessDenied.Withf("keys that start with %s are reserved", drivers.KeyPrefix)
 	}
 	return nil
-}
-
-// update does not commit for a client that has left. While this node was paused, it may have repeated the write elsewhere and gone on.
-func (b *Bucket) update(ctx context.Context, view *branch.View, fn func(index.Txn) error) error {
-	return b.index.Update(ctx, view, index.WriteOptions{}, func(txn index.Txn) error {
-		if err := fn(txn); err != nil || !socket.Abandoned(ctx) {
-			return err
-		}
-		return context.Canceled
-	})
 }
 
 // Get returns the key's version. Its Entry is nil if there is no such object.
@@ -106,7 +95,8 @@ func (b *Bucket) Store(ctx context.Context, view *branch.View, contents io.Reade
 
 // Put makes an entry from Store the key's object.
 func (b *Bucket) Put(ctx context.Context, view *branch.View, key string, entry *index.Entry, condition Condition) error {
-	return b.update(ctx, view, func(txn index.Txn) error { return put(txn, key, entry, condition) })
+	_, err := b.update(ctx, view, entry.ETag, func(txn index.Txn) (answer, error) { return answer{}, put(txn, key, entry, condition) })
+	return err
 }
 
 func put(txn index.Txn, key string, entry *index.Entry, condition Condition) error {
@@ -119,15 +109,16 @@ func put(txn index.Txn, key string, entry *index.Entry, condition Condition) err
 	return nil
 }
 
-// Copy is Put for an entry that shares the extents of source. It returns
-// ErrReplaced unless that version is still current.
-func (b *Bucket) Copy(ctx context.Context, view *branch.View, source index.Record, key string, entry *index.Entry, condition Condition) error {
-	return b.update(ctx, view, func(txn index.Txn) error {
+// Copy is Put for an entry that shares the extents of source. It returns ErrReplaced unless that
+// version is still current, and otherwise the ETag, time and checksum of the copy that stands.
+func (b *Bucket) Copy(ctx context.Context, view *branch.View, source index.Record, key string, entry *index.Entry, condition Condition) (*index.Entry, error) {
+	a, err := b.update(ctx, view, "", func(txn index.Txn) (answer, error) {
 		if txn.Get(index.Objects, source.Key).Stamp != source.Stamp {
-			return ErrReplaced
+			return answer{}, ErrReplaced
 		}
-		return put(txn, key, entry, condition)
+		return summary(entry), put(txn, key, entry, condition)
 	})
+	return a.Entry, err
 }
 
 // Deletion is one object to delete.
@@ -139,19 +130,30 @@ type Deletion struct {
 // Delete removes objects in one step, and returns what each one's condition said.
 // Deleting an absent key writes nothing, and so cannot make a merge conflict.
 func (b *Bucket) Delete(ctx context.Context, view *branch.View, deletions []Deletion) ([]error, error) {
-	refusals := make([]error, len(deletions))
-	return refusals, b.update(ctx, view, func(txn index.Txn) error {
+	keys := make([]string, len(deletions))
+	for i, d := range deletions {
+		keys[i] = d.Key
+	}
+	a, err := b.update(ctx, view, keys, func(txn index.Txn) (answer, error) {
+		refused := map[int]*s3wire.Error{}
 		for i, d := range deletions {
 			current := txn.Get(index.Objects, d.Key).Entry
 			if d.Condition != nil {
-				refusals[i] = d.Condition(current)
+				if err := d.Condition(current); err != nil {
+					refused[i] = s3wire.AsError(err)
+				}
 			}
-			if current != nil && refusals[i] == nil {
+			if current != nil && refused[i] == nil {
 				txn.Put(index.Objects, d.Key, nil)
 			}
 		}
-		return nil
+		return answer{Refusals: refused}, nil
 	})
+	refusals := make([]error, len(deletions))
+	for i, refusal := range a.Refusals {
+		refusals[i] = refusal
+	}
+	return refusals, err
 }
 
 // Same reports whether two objects, either of which may be nil, have the same

@@ -31,7 +31,11 @@ func (b *Bucket) Unpack(ctx context.Context, view *branch.View, archive io.Reade
 	if err != nil {
 		return err
 	}
-	return b.update(ctx, view, func(txn index.Txn) error {
+	var contents []string
+	for _, m := range members.read {
+		contents = append(contents, m.key, string(m.sum.Sum(nil)))
+	}
+	_, err = b.update(ctx, view, contents, func(txn index.Txn) (answer, error) {
 		var off int64
 		for _, m := range members.read {
 			txn.Put(index.Objects, m.key, &index.Entry{
@@ -39,8 +43,9 @@ func (b *Bucket) Unpack(ctx context.Context, view *branch.View, archive io.Reade
 			})
 			off += m.size
 		}
-		return nil
+		return answer{}, nil
 	})
+	return err
 }
 
 // unending fails a reader that asks for more than there is. A whole archive says where it ends, and one that was cut between members does not.

@@ -66,34 +66,43 @@ func (b *Bucket) Begin(ctx context.Context, view *branch.View, key string, meta 
 	entry := &index.Entry{Modified: time.Now().UnixNano(), Meta: meta}
 	SetChecksum(entry, checksum)
 	u := Upload{key, fmt.Sprintf("%016x%016x", entry.Modified, rand.Uint64())}
-	return u, b.update(ctx, view, func(txn index.Txn) error {
+	a, err := b.update(ctx, view, "", func(txn index.Txn) (answer, error) {
 		txn.Put(index.Uploads, u.record(), entry)
-		return nil
+		return answer{Upload: u.ID}, nil
 	})
+	return Upload{key, a.Upload}, err
 }
 
 // PutPart adds or replaces a part. Its entry comes from Store, or else shares
-// the extents of source, as in Copy.
-func (b *Bucket) PutPart(ctx context.Context, view *branch.View, u Upload, number int, entry *index.Entry, source *index.Record) error {
-	return b.update(ctx, view, func(txn index.Txn) error {
+// the extents of source. It returns what Copy does.
+func (b *Bucket) PutPart(ctx context.Context, view *branch.View, u Upload, number int, entry *index.Entry, source *index.Record) (*index.Entry, error) {
+	body := entry.ETag
+	if source != nil {
+		body = ""
+	}
+	a, err := b.update(ctx, view, body, func(txn index.Txn) (answer, error) {
 		if source != nil && txn.Get(index.Objects, source.Key).Stamp != source.Stamp {
-			return ErrReplaced
+			return answer{}, ErrReplaced
 		}
-		txn.Put(index.Uploads, u.part(number), entry)
 		_, err := u.get(txn)
-		return err
+		if err == nil {
+			txn.Put(index.Uploads, u.part(number), entry)
+		}
+		return summary(entry), err
 	})
+	return a.Entry, err
 }
 
 // Abort removes an upload and its parts.
 func (b *Bucket) Abort(ctx context.Context, view *branch.View, u Upload) error {
-	return b.update(ctx, view, func(txn index.Txn) error {
+	_, err := b.update(ctx, view, "", func(txn index.Txn) (answer, error) {
 		_, err := u.get(txn)
 		if err == nil {
 			u.remove(txn)
 		}
-		return err
+		return answer{}, err
 	})
+	return err
 }
 
 // Part is an uploaded part.
@@ -142,28 +151,30 @@ type Choice struct {
 
 // Complete makes an object of the chosen parts, in one step with the end of the
 // upload, if verify accepts it. A repeat succeeds while that object is current,
-// so a client may retry after a lost reply.
-func (b *Bucket) Complete(ctx context.Context, view *branch.View, u Upload, choices []Choice, verify func(*index.Entry) error, condition Condition) (object *index.Entry, err error) {
-	err = b.update(ctx, view, func(txn index.Txn) error {
+// so any client may retry after a lost reply. It returns what Copy does.
+func (b *Bucket) Complete(ctx context.Context, view *branch.View, u Upload, choices []Choice, verify func(*index.Entry) error, condition Condition) (*index.Entry, error) {
+	a, err := b.update(ctx, view, fmt.Sprint(choices), func(txn index.Txn) (answer, error) {
 		upload, err := u.get(txn)
 		if err != nil {
-			object = txn.Get(index.Objects, u.Key).Entry
-			if object != nil && u.ID != "" && object.Meta[metaUpload] == u.ID {
-				return nil
+			if object := txn.Get(index.Objects, u.Key).Entry; object != nil && u.ID != "" && object.Meta[metaUpload] == u.ID {
+				return summary(object), nil
 			}
-			return err
+			return answer{}, err
 		}
-		object, err = u.assemble(txn, upload, choices)
+		object, err := u.assemble(txn, upload, choices)
+		if err == nil {
+			err = verify(object)
+		}
+		if err == nil {
+			err = put(txn, u.Key, object, condition)
+		}
 		if err != nil {
-			return err
-		}
-		if err := verify(object); err != nil {
-			return err
+			return answer{}, err
 		}
 		u.remove(txn)
-		return put(txn, u.Key, object, condition)
+		return summary(object), nil
 	})
-	return object, err
+	return a.Entry, err
 }
 
 func (u Upload) assemble(r index.Reader, upload *index.Entry, choices []Choice) (*index.Entry, error) {

@@ -57,14 +57,20 @@ func (m *mirror) adoptAll(ctx context.Context) error {
 		return err
 	}
 	from, err := m.listing(ctx)
-	m.attached.Store(from.done)
+	if err == nil && from.done {
+		err = m.adoptRoot(ctx)
+		m.attached.Store(err == nil)
+	}
 	if err != nil || from.done {
 		return err
 	}
 	if err := m.present(ctx); err != nil {
 		return err
 	}
-	switch err = m.list(ctx, from); {
+	if err = m.adoptRoot(ctx); err == nil {
+		err = m.list(ctx, from)
+	}
+	switch {
 	case errors.Is(err, errListed):
 		return nil
 	case errors.Is(err, fs.ErrPermission), errors.Is(err, branch.ErrLimit):

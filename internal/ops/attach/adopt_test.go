@@ -44,7 +44,7 @@ func (g *generated) Walk(_ context.Context, after string) iter.Seq2[blob.Item, e
 func TestListingResumes(t *testing.T) {
 	t.Parallel()
 	s, ctx := newSite(t, nil), t.Context()
-	tree := &generated{files: 7*batchItems + 1, failAt: 6*batchItems + 10}
+	tree := &generated{Plain: s.plain, files: 7*batchItems + 1, failAt: 6*batchItems + 10}
 	s.plain = tree
 	require.ErrorIs(t, s.adoptAll(ctx), errFlaky)
 	status, err := s.status(ctx)
@@ -64,7 +64,7 @@ func TestListingResumes(t *testing.T) {
 		for range r.Scan(index.Files, "", "") {
 			found++
 		}
-		require.Equal(t, tree.files, found)
+		require.Equal(t, tree.files+1, found) // and the root
 		return nil
 	}))
 }
@@ -73,7 +73,7 @@ func TestTimesThatCannotBeStoredAreClamped(t *testing.T) {
 	t.Parallel()
 	for year, want := range map[int]int64{2400: math.MaxInt64, 1600: math.MinInt64, 1970: 0} {
 		s := newSite(t, nil)
-		s.plain = &generated{files: 1, modified: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)}
+		s.plain = &generated{Plain: s.plain, files: 1, modified: time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)}
 		require.NoError(t, s.adoptAll(t.Context()))
 		require.NoError(t, s.index.Read(t.Context(), mainView, func(r index.Reader) error {
 			require.Equal(t, want, r.Get(index.Files, tree.Key("file00000000")).Entry.Modified, year)
@@ -85,7 +85,7 @@ func TestTimesThatCannotBeStoredAreClamped(t *testing.T) {
 // BenchmarkListing times all but the walk, for each file.
 func BenchmarkListing(b *testing.B) {
 	s := newSite(b, nil)
-	s.plain = &generated{files: b.N}
+	s.plain = &generated{Plain: s.plain, files: b.N}
 	b.ResetTimer()
 	require.NoError(b, s.adoptAll(b.Context()))
 }

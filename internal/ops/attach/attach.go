@@ -79,6 +79,7 @@ func (s *Stores) Run(ctx context.Context, duty Duty) error {
 		})
 		jobs.Go(func() { m.examineReported(ctx) })
 		jobs.Go(func() { m.defend(ctx) })
+		jobs.Go(func() { m.watchRules(ctx) })
 		afterwards("write back", followPause, m.follow)
 		afterwards("digest", followPause, m.digestAll)
 		afterwards("retry", retryPause, m.retry)

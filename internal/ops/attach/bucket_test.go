@@ -34,6 +34,7 @@ type fakeBucket struct {
 	throttles func() bool
 	onPut     func(key string)
 	onACL     func(key string)
+	rule      string // of its lifecycle
 	options   string // of its URL
 }
 
@@ -57,6 +58,8 @@ func (b *fakeBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch match := r.Header.Get("If-Match"); {
 	case r.Method == http.MethodHead && b.throttles != nil && b.throttles():
 		refuse(http.StatusServiceUnavailable, "SlowDown")
+	case query.Has("lifecycle"):
+		fmt.Fprintf(w, "<LifecycleConfiguration><Rule>%s</Rule></LifecycleConfiguration>", b.rule)
 	case key == "":
 		fmt.Fprint(w, "<ListBucketResult>")
 		for _, key := range slices.Sorted(maps.Keys(b.objects)) {
@@ -110,6 +113,16 @@ func attachedBucket(t *testing.T, outer *fakeBucket) *mirror {
 	return m
 }
 
+func TestBucketWhoseRuleWouldExpireBlobsIsRefused(t *testing.T) {
+	server := httptest.NewServer(&fakeBucket{rule: "<ID>tidy</ID><Status>Enabled</Status><Expiration><Days>30</Days></Expiration>"})
+	defer server.Close()
+	store := blob.NewStore(drivers.OpenDoor(drivers.S3Config{Bucket: "real", Endpoint: server.URL, Region: "us-east-1", AccessKey: "test", Secret: "test"}))
+	_, err := Check(t.Context(), "objects", store, true, false)
+	require.ErrorContains(t, err, `rule "tidy"`)
+	m := newMirror(indextest.Start(t, 1, index.Config{Shards: 1}).Index(0), index.Objects, store)
+	require.True(t, isRefusal(m.adoptAll(t.Context())))
+}
+
 func TestThrottledBucketIsAttachedInOneGo(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	outer := &fakeBucket{objects: map[string]fakeObject{}, throttles: func() bool { return random.IntN(10) < 3 }}
@@ -139,7 +152,8 @@ func TestWriteBackKeepsWhatProtectsAnObject(t *testing.T) {
 	objects := bucket.New(m.index, m.blobs)
 	source, err := objects.Get(ctx, mainView, "secret")
 	require.NoError(t, err)
-	require.NoError(t, objects.Copy(ctx, mainView, source, "copy", source.Entry, nil))
+	_, err = objects.Copy(ctx, mainView, source, "copy", source.Entry, nil)
+	require.NoError(t, err)
 	for _, key := range []string{"secret", "relabeled", "fresh"} {
 		entry, err := objects.Store(ctx, mainView, strings.NewReader("new"))
 		require.NoError(t, err)

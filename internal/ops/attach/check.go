@@ -64,7 +64,7 @@ type Survey struct {
 func Check(ctx context.Context, name branch.Store, store *blob.Store, dryRun, resumed bool) (survey Survey, err error) {
 	if plain := store.Plain(); plain != nil {
 		if survey, err = count(ctx, plain, dryRun); err == nil {
-			err = cmp.Or(checkKind(name, plain), checkUnused(ctx, plain))
+			err = cmp.Or(checkKind(name, plain), checkUnused(ctx, plain), checkRules(ctx, store))
 		}
 	} else {
 		err = checkNoBlobs(ctx, store)

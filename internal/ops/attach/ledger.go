@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
@@ -32,6 +34,8 @@ type mirror struct {
 	attached atomic.Bool
 	digests  digests
 	digested atomic.Bool
+	rescued  *otter.Cache[blob.ID, struct{}] // originals, by their first blob, that rescue need not try again
+	warnings warnings
 	listed   atomic.Int64 // bytes, towards smallTree
 	owner    atomic.Pointer[owner]
 	seen     atomic.Bool // the owner record was in the store at the last look
@@ -41,6 +45,7 @@ type mirror struct {
 
 func newMirror(x *index.Index, space index.Space, blobs *blob.Store) *mirror {
 	m := &mirror{index: x, space: space, blobs: blobs, plain: blobs.Plain(), reserve: blobs.Plain(), reported: make(chan string, stepPaths), digests: newDigests()}
+	m.rescued = otter.Must(&otter.Options[blob.ID, struct{}]{MaximumSize: counted})
 	if space == index.Objects && m.plain.Mounted() {
 		m.plain = objectDir{m.plain}
 	}
@@ -96,7 +101,15 @@ func (m *mirror) name(key string) string {
 
 func (m *mirror) mainKey(name string) string {
 	if m.space == index.Files {
-		return tree.Key(name)
+		return tree.Key(treePath(name))
+	}
+	return name
+}
+
+// treePath returns main's name for a real path.
+func treePath(name string) string {
+	if name == blob.Root {
+		return ""
 	}
 	return name
 }
@@ -227,6 +240,9 @@ func (m *mirror) adopted(item *blob.Item, extents []blob.Extent, digest string) 
 	entry = &index.Entry{Size: item.Size, Modified: filewire.Nanoseconds(item.Modified), Extents: extents}
 	if m.space == index.Files {
 		entry.Mode, entry.UID, entry.GID, entry.Inode, entry.Changed = item.Mode, item.UID, item.GID, filewire.NewInode(), entry.Modified
+		if item.Path == blob.Root {
+			entry.Inode = filewire.RootInode
+		}
 		entry.Target, entry.Size = item.Target, item.Size+int64(len(item.Target))
 		entry.Meta, entry.Vouched, entry.Owned = item.Meta, blob.Privileged(*item), true
 	} else {

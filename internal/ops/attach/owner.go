@@ -197,7 +197,7 @@ func (m *mirror) markNew(ctx context.Context, attaching bool) (*owner, error) {
 	case listing.done:
 		err = m.checkFamiliar(ctx)
 	default:
-		err = cmp.Or(checkKind(m.store(), m.blobs.Plain()), checkUnused(ctx, m.reserve))
+		err = cmp.Or(checkKind(m.store(), m.blobs.Plain()), checkUnused(ctx, m.reserve), checkRules(ctx, m.blobs))
 	}
 	if errors.Is(err, errTaken) { // perhaps by another node of this cluster
 		if found, readErr := readOwner(ctx, m.reserve); found != nil || readErr != nil {

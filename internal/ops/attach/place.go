@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/tinedb/tine/internal/base/fault"
 	"github.com/tinedb/tine/internal/blob"
@@ -27,7 +28,7 @@ func (m *mirror) examine(ctx context.Context, j *job) error {
 		return err
 	}
 	old := j.placed.Entry
-	if err := m.outsideChange(ctx, old, item); err != nil || item == nil {
+	if err := cmp.Or(m.rescue(ctx, old, item), m.outsideChange(ctx, old, item)); err != nil || item == nil {
 		return err
 	}
 	if err := m.secureLate(ctx, j.path); err != nil {
@@ -78,6 +79,9 @@ func (m *mirror) claim(ctx context.Context, j *job, item *blob.Item) error {
 
 // failed settles a change that returned an error, since it may have been made all the same.
 func (m *mirror) failed(ctx context.Context, j *job, err error) error {
+	if errors.Is(err, blob.ErrDisplaced) { // the mark will go with the next try
+		slog.Warn("write-back could not be taken back", "key", j.name, "error", err)
+	}
 	_ = m.settle(ctx, j) // if that fails too, the intent stays
 	return err
 }
@@ -107,6 +111,9 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 		return blob.Item{}, fmt.Errorf("kept until its contents have been written to %q", j.awaited.name)
 	}
 	item, err := m.look(ctx, j.name)
+	if err == nil {
+		err = m.rescue(ctx, j.placed.Entry, item)
+	}
 	if err != nil || item == nil {
 		return blob.Item{}, err
 	}
@@ -137,10 +144,10 @@ func (m *mirror) clear(ctx context.Context, j *job) (blob.Item, error) {
 // sameTags looks at an object again. Preserving it, or reading what replaces it, can take minutes, and no condition of S3's covers tags or headers.
 func (m *mirror) sameTags(ctx context.Context, item *blob.Item) error {
 	now, err := m.look(ctx, item.Path)
-	if err == nil && now != nil && now.Tag == item.Tag && !sameAttributes(m.sighting(item), m.sighting(now)) {
-		return errRelabeled
+	if err != nil || now == nil {
+		return err
 	}
-	return err
+	return m.sameLabels(item)(*now)
 }
 
 // edits reports whether the job writes a later version of the file that is at the path.
@@ -157,7 +164,12 @@ func (m *mirror) keepsAttributes(j *job) bool {
 func (m *mirror) remove(ctx context.Context, j *job) error {
 	old, err := m.clear(ctx, j)
 	if err == nil && old.Tag != "" {
-		if err = m.plain.Remove(ctx, j.name, old.Tag); err != nil {
+		if bucket := m.blobs.Versioned(); bucket != nil {
+			err = bucket.RemoveChecked(ctx, j.name, old.Tag, m.sameLabels(&old))
+		} else {
+			err = m.plain.Remove(ctx, j.name, old.Tag)
+		}
+		if err != nil {
 			return m.failed(ctx, j, err)
 		}
 	}
@@ -180,6 +192,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	case m.space == index.Objects:
 		item.Meta = blob.ProtectedAs(item.Meta, old.Meta)
 		item.LastLook = func(ctx context.Context) error { return m.sameTags(ctx, &old) }
+		item.Displaced = m.sameLabels(&old)
 	case m.keepsAttributes(j):
 		item.Meta = old.Meta
 	case m.edits(j):
@@ -198,7 +211,7 @@ func (m *mirror) put(ctx context.Context, j *job) error {
 	}
 	item.LinkOf = m.linkTo(ctx, j.linkOf)
 	if item.Tag, err = m.plain.Replace(ctx, item, old.Tag, m.blobs.ReaderAt(ctx, entry.Extents)); errors.Is(err, errRelabeled) {
-		return err // nothing was put, and to settle it could take those tags for Tine's own
+		return err // no put stands, and to settle it could take those tags for Tine's own
 	} else if err != nil {
 		return m.failed(ctx, j, err)
 	}

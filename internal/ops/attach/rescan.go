@@ -162,8 +162,11 @@ func (r *rescan) judge(ctx context.Context, f *finding) (err error) {
 	case f.onlyCopy(), (!f.written() || unsecured(f.placed.Entry)) && r.lost(ctx, f.main.Entry):
 		f.why = errLost
 	}
-	if f.why == nil || f.item == nil || r.dryRun {
+	if f.why == nil || r.dryRun {
 		return nil
+	}
+	if err := r.rescue(ctx, f.placed.Entry, f.item); err != nil || f.item == nil {
+		return err
 	}
 	if f.digest, err = r.digest(ctx, f.item); err != nil || f.placed.Entry == nil {
 		return err
@@ -256,7 +259,7 @@ func (r *rescan) takeFile(txn index.Txn, p *path, item *blob.Item, entry, record
 	if item != nil {
 		r.join(txn, item, entry, record)
 	}
-	inside, err := tree.Replace(txn, p.name, entry)
+	inside, err := tree.Replace(txn, treePath(p.name), entry)
 	if slices.ContainsFunc(inside, func(record index.Record) bool { return record.Stamp.From > r.kept }) {
 		return errContested
 	}

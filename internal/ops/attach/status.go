@@ -34,7 +34,7 @@ func (s *Stores) Status(ctx context.Context) (state string, statuses []api.Plain
 
 func (m *mirror) status(ctx context.Context) (status api.PlainStatus, err error) {
 	listing, err := m.listing(ctx)
-	status = api.PlainStatus{Store: m.store(), Attached: listing.done, Adopted: listing.count}
+	status = api.PlainStatus{Store: m.store(), Attached: listing.done, Adopted: listing.count, Warnings: m.warnings.get()}
 	if !listing.done {
 		return status, err
 	}

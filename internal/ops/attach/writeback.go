@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinedb/tine/internal/base/fault"
+	"github.com/tinedb/tine/internal/blob"
 	"github.com/tinedb/tine/internal/branch"
 	"github.com/tinedb/tine/internal/files/tree"
 	"github.com/tinedb/tine/internal/index"
@@ -50,8 +51,8 @@ func (m *mirror) names(backlog index.Backlog) (names []string) {
 		return backlog.Keys
 	}
 	for _, key := range backlog.Keys {
-		if name := tree.Path(key); tree.Mergeable(key) && name != "" {
-			names = append(names, name)
+		if tree.Mergeable(key) {
+			names = append(names, cmp.Or(tree.Path(key), blob.Root))
 		}
 	}
 	return names
@@ -181,7 +182,7 @@ func (m *mirror) begin(ctx context.Context, pass pass, names []string, twins map
 		jobs = nil
 		for _, name := range names {
 			p := m.load(txn, name)
-			if !pass.takes(p) {
+			if !pass.takes(p) || name == blob.Root && m.space == index.Files && p.placed.Entry == nil { // adoptRoot has yet to run
 				continue
 			}
 			blocks := pass.backward && (twins[name] || m.blocks(txn, p))

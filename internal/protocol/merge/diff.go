@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tinedb/tine/internal/branch"
@@ -60,7 +61,8 @@ func (m *Merger) diffSpace(ctx context.Context, plan *branch.Merge, space Space,
 		if count > limit {
 			continue
 		}
-		change := branch.Change{Store: space.store, Op: op, Key: space.name(ours.Key), Before: space.describe(bases[i]), After: space.describe(ours.Entry)}
+		name := cmp.Or(space.name(ours.Key), ".") // the tree's root
+		change := branch.Change{Store: space.store, Op: op, Key: name, Before: space.describe(bases[i]), After: space.describe(ours.Entry)}
 		if patch {
 			if change.Patch, err = patcher.patch(ctx, ours.Key, bases[i], ours.Entry); err != nil {
 				return err

@@ -1,0 +1,22 @@
+package s3
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinedb/tine/internal/objects/bucket"
+)
+
+// nameWrite has a write applied once, if its client is one of the AWS SDKs, which send one id with all of a call's attempts.
+func (c *call) nameWrite() {
+	id := c.Header.Get("Amz-Sdk-Invocation-Id")
+	if id == "" {
+		return
+	}
+	progress := strings.Split(strings.ReplaceAll(c.Header.Get("Amz-Sdk-Request"), " ", ""), ";") // "attempt=2; max=3"
+	c.ctx = bucket.WithRequest(c.ctx, bucket.Request{
+		ID:     fmt.Sprintf("%q", []string{id, c.operation.name, c.key, c.Query.Get("uploadId"), c.Query.Get("partNumber"), c.Header.Get(copySourceHeader)}),
+		Repeat: !slices.Contains(progress, "attempt=1"),
+	})
+}

@@ -1,0 +1,52 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index/shard"
+)
+
+// repeatLife is how long a shard remembers its answer to a repeat. An earlier attempt may begin to arrive for as long
+// as its signature holds, which is up to half an hour with a fast clock, and its body may take an hour.
+const repeatLife = 90 * time.Minute
+
+// Attempt is one try at a request that its client may send again.
+type Attempt struct {
+	Request [16]byte // the same for all
+	// Repeat says that an earlier attempt may still be on its way. So even a run that writes nothing is committed, to keep that one out.
+	Repeat bool
+}
+
+// Once is Update for such a request. It returns the answer that fn gave in whichever attempt was committed, which must not be empty.
+func (x *Index) Once(ctx context.Context, view *branch.View, attempt Attempt, fn func(Txn) ([]byte, error)) ([]byte, error) {
+	var answer []byte
+	c := shard.Commit{Branch: view.Branch, Request: string(attempt.Request[:]), Lasting: attempt.Repeat}
+	err := x.transact(ctx, view, c, x.config.NameBytes, func(txn Txn) (err error) {
+		answer, err = fn(txn)
+		txn.(*transaction).answer = answer
+		return err
+	}, nil)
+	if !errors.Is(err, ErrApplied) {
+		return answer, err
+	}
+	earlier, err := fetchAnswer.call(ctx, x, view.Shard, &shard.Query{Branch: c.Branch, Request: c.Request})
+	if err != nil {
+		return nil, err
+	}
+	if len(*earlier) == 0 {
+		return nil, branch.ErrUnavailable.Withf("an earlier attempt at this write took effect, and its answer has just been forgotten")
+	}
+	return *earlier, nil
+}
+
+var fetchAnswer = onAnyCopy("answer", func(r *replica, ctx context.Context, q *shard.Query) (*[]byte, error) {
+	now, err := r.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer now.Close()
+	return new(now.Answer(q.Branch, q.Request)), nil
+})

@@ -1,0 +1,96 @@
+package bucket
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/tinedb/tine/internal/base/codec"
+	"github.com/tinedb/tine/internal/base/s3wire"
+	"github.com/tinedb/tine/internal/base/socket"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+)
+
+// A client that hears nothing sends its write again, and the network may deliver the attempts in any order. So the
+// first to be committed stands, with its answer, and the others get that answer. See journal/repeated-writes.md.
+
+// Request names a write whose client gives all its attempts one id.
+type Request struct {
+	ID     string
+	Repeat bool // as in index.Attempt
+}
+
+type requestKey struct{}
+
+// WithRequest returns a context in which a write is applied once.
+func WithRequest(ctx context.Context, request Request) context.Context {
+	return context.WithValue(ctx, requestKey{}, request)
+}
+
+// answer is all that the reply to a write says. It is stored.
+type answer struct {
+	Refusal  *s3wire.Error         `cbor:"1,keyasint,omitempty"`
+	Entry    *index.Entry          `cbor:"2,keyasint,omitempty"` // from summary
+	Upload   string                `cbor:"3,keyasint,omitempty"`
+	Refusals map[int]*s3wire.Error `cbor:"4,keyasint,omitempty"` // of some of a batch
+}
+
+// summary keeps what a reply says of the entry that was written.
+func summary(entry *index.Entry) answer {
+	brief := &index.Entry{Size: entry.Size, Modified: entry.Modified, ETag: entry.ETag}
+	SetChecksum(brief, ChecksumOf(entry))
+	return answer{Entry: brief}
+}
+
+// final returns the refusal in err, if no SDK would try again after it.
+func final(err error) *s3wire.Error {
+	if refusal, refused := errors.AsType[*s3wire.Error](err); refused && refusal.Status < http.StatusInternalServerError {
+		return refusal
+	}
+	return nil
+}
+
+// update runs a write. If fn refuses it with one of S3's errors, it must have written nothing. Body
+// tells apart requests that a faulty client gives one id, so that neither is taken for a repeat.
+func (b *Bucket) update(ctx context.Context, view *branch.View, body any, fn func(index.Txn) (answer, error)) (a answer, err error) {
+	run := func(txn index.Txn) (err error) {
+		if a, err = fn(txn); err == nil && socket.Abandoned(ctx) {
+			return context.Canceled // while this node was paused, the client may have repeated the write elsewhere and gone on
+		}
+		return err
+	}
+	request, named := ctx.Value(requestKey{}).(Request)
+	if !named {
+		err = b.index.Update(ctx, view, index.WriteOptions{}, run)
+		return a, err
+	}
+	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", request.ID, body))
+	stored, err := b.index.Once(ctx, view, index.Attempt{Request: [16]byte(id[:]), Repeat: request.Repeat}, func(txn index.Txn) ([]byte, error) {
+		err := run(txn)
+		if refusal := final(err); refusal != nil {
+			a, err = answer{Refusal: refusal}, nil
+		}
+		return codec.Marshal(a), err
+	})
+	var first answer
+	if err == nil {
+		err = codec.Unmarshal(stored, &first)
+	}
+	if first.Refusal != nil {
+		return answer{}, first.Refusal
+	}
+	return first, err
+}
+
+// RefuseCopy ends a Copy, or a PutPart from a source, that the source as it is now rules out. An
+// earlier attempt may have succeeded, and then this one does too. Other errors than S3's it only returns.
+func (b *Bucket) RefuseCopy(ctx context.Context, view *branch.View, refusal error) (*index.Entry, error) {
+	if final(refusal) == nil || ctx.Value(requestKey{}) == nil {
+		return nil, refusal
+	}
+	a, err := b.update(ctx, view, "", func(index.Txn) (answer, error) { return answer{}, refusal })
+	return a.Entry, err
+}

@@ -1,0 +1,166 @@
+package attach
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinedb/tine/internal/base/s3wire"
+	"github.com/tinedb/tine/internal/blob"
+	"github.com/tinedb/tine/internal/blob/blobtest"
+	"github.com/tinedb/tine/internal/blob/drivers"
+	"github.com/tinedb/tine/internal/branch"
+	"github.com/tinedb/tine/internal/index"
+	"github.com/tinedb/tine/internal/index/indextest"
+	"github.com/tinedb/tine/internal/objects/bucket"
+)
+
+// versioned is a real S3 server's bucket that keeps versions, attached through a proxy.
+type versioned struct {
+	*testing.T
+	*mirror
+	*bucket.Bucket
+	cluster *indextest.Cluster
+	client  *s3.Client
+	name    *string
+	before  atomic.Pointer[func(*http.Request)] // each request of Tine's
+}
+
+func attachVersioned(t *testing.T, keys ...string) *versioned {
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	config, client := blobtest.Seaweed(t)
+	v := &versioned{T: t, client: client, name: &config.Bucket, cluster: indextest.Start(t, 1, index.Config{Shards: 1})}
+	v.outside("from before versions", "original")
+	_, err := client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: v.name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(t, err)
+	for _, key := range keys {
+		v.outside(key, "original")
+	}
+	target, _ := url.Parse(config.Endpoint)
+	forward := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hook := v.before.Load(); hook != nil {
+			(*hook)(r)
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	config.Endpoint = proxy.URL
+	driver, err := drivers.OpenS3(t.Context(), config)
+	require.NoError(t, err)
+	v.mirror = newMirror(v.cluster.Index(0), index.Objects, blob.NewStore(driver))
+	v.blobs.SetCacheBytes(0)
+	v.Bucket = bucket.New(v.index, v.blobs)
+	require.NoError(t, v.adoptAll(t.Context()))
+	return v
+}
+
+func (v *versioned) outside(key, text string) {
+	_, err := v.client.PutObject(v.Context(), &s3.PutObjectInput{Bucket: v.name, Key: &key, Body: strings.NewReader(text)})
+	require.NoError(v, err)
+}
+
+func (v *versioned) write(key, text string) {
+	entry, err := v.Store(v.Context(), mainView, strings.NewReader(text))
+	require.NoError(v, err)
+	require.NoError(v, v.Put(v.Context(), mainView, key, entry, nil))
+}
+
+func (v *versioned) read(view *branch.View, key string) string {
+	record, err := v.Get(v.Context(), view, key)
+	require.NoError(v, err)
+	var text bytes.Buffer
+	require.NoError(v, v.Read(v.Context(), view, &text, record, s3wire.Range{Length: record.Entry.Size}), key)
+	return text.String()
+}
+
+// expire does what a lifecycle rule would to the versions that are not current.
+func (v *versioned) expire(key string) {
+	all, err := v.client.ListObjectVersions(v.Context(), &s3.ListObjectVersionsInput{Bucket: v.name, Prefix: &key})
+	require.NoError(v, err)
+	for _, version := range all.Versions {
+		if *version.Key == key && !aws.ToBool(version.IsLatest) {
+			_, err := v.client.DeleteObject(v.Context(), &s3.DeleteObjectInput{Bucket: v.name, Key: &key, VersionId: version.VersionId})
+			require.NoError(v, err)
+		}
+	}
+}
+
+func TestForkReadsAnObjectThatWasChangedOutside(t *testing.T) {
+	const busy = "busy + é"
+	keys := []string{"from before versions", "removed", busy, "audited", "rescanned", "rewritten"}
+	v, ctx := attachVersioned(t, append(keys[1:], busy+" too")...), t.Context()
+	fork := v.cluster.Fork(v.cluster.Main)
+	remove := func(key string) {
+		_, err := v.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: v.name, Key: &key})
+		require.NoError(t, err)
+	}
+	remove("removed")
+	v.outside(keys[0], "outside!")
+	for range 40 { // more than a page of versions
+		v.outside(busy, "outside!")
+	}
+	for _, key := range keys[:3] {
+		require.Equal(t, "original", v.read(fork, key))
+	}
+
+	// Whatever notices the change copies the version, which may then expire.
+	stores := &Stores{index: v.index, mirrors: []*mirror{v.mirror}}
+	for _, notice := range []struct {
+		key string
+		run func(context.Context) error
+	}{
+		{"audited", v.audit},
+		{"rewritten", func(ctx context.Context) error { v.write("rewritten", "main's"); return v.follow(ctx) }},
+		{"rescanned", func(ctx context.Context) error { _, err := stores.Rescan(ctx, false, nil); return err }},
+	} {
+		remove(notice.key)
+		require.NoError(t, notice.run(ctx))
+		v.expire(notice.key)
+		require.Equal(t, "original", v.read(fork, notice.key))
+	}
+	require.Equal(t, "outside!", v.read(mainView, busy))
+}
+
+func TestWriteBackIsTakenBackIfATagWasSetOnItsWay(t *testing.T) {
+	v, ctx := attachVersioned(t, "replaced", "removed", "calm"), t.Context()
+	v.before.Store(new(func(r *http.Request) {
+		if key := strings.TrimPrefix(r.URL.Path, "/plain/"); strings.HasPrefix(key, "re") && r.Method != http.MethodGet && r.Header.Get("If-Match") != "" {
+			tags := &types.Tagging{TagSet: []types.Tag{{Key: new("scan"), Value: new("clean")}}}
+			if _, err := v.client.PutObjectTagging(ctx, &s3.PutObjectTaggingInput{Bucket: v.name, Key: &key, Tagging: tags}); err != nil {
+				t.Error(err)
+			}
+		}
+	}))
+	v.write("replaced", "main's")
+	v.write("calm", "main's")
+	_, err := v.Delete(ctx, mainView, []bucket.Deletion{{Key: "removed"}})
+	require.NoError(t, errors.Join(err, v.follow(ctx), v.retry(ctx)))
+
+	for _, key := range []string{"replaced", "removed"} {
+		item, err := v.plain.Stat(ctx, key)
+		require.NoError(t, err, key)
+		require.Equal(t, "scan=clean", item.Meta[blob.TagsMeta], key)
+		require.EqualValues(t, len("original"), item.Size)
+	}
+	status, err := v.status(ctx)
+	require.NoError(t, err)
+	require.Len(t, status.Paths, 2)
+	for _, path := range status.Paths {
+		require.Equal(t, errRelabeled.Error(), path.Reason)
+	}
+}

@@ -1,0 +1,49 @@
+# What the stores give no means to prevent
+
+Each of these is a loss that stays. Each argument shows two histories that Tine cannot tell apart, in which it would have to act differently.
+
+## A tag that is set during write-back, in a bucket without versions
+
+`test/bugs/operating/A-write-back-overwrites-a-tag-that-is-set-just-then`
+
+Write-back must replace an object's contents, and only `PutObject`, `CopyObject` and `CompleteMultipartUpload` do. Take the last moment at which Tine reads the object, and the later one at which the server applies that write. In one history
+somebody calls `PutObjectTagging` between them, and in the other nobody does.
+
+- The write cannot be made to fail in only the first. Its conditions on the target are `If-Match` and `If-None-Match`, and tagging changes neither the ETag nor whether the key exists.
+- The write cannot keep the tags. It replaces them with those of the request. A copy can take its source's, but the source is the new contents.
+- Nothing shows it afterwards. Without versions the old object and its tags are gone, so the bucket is the same in both histories.
+- The other writer cannot be held off. S3 has no lock on tags, and Object Lock needs versions.
+
+What is left is outside the object's API: a bucket policy, event notifications or an audit trail, all of which are its owner's to set up, and differ by server. To refuse would be to refuse every replacement in such a bucket.
+The last look comes just before the final request, so the window is that request. With versions the third point fails, and Tine [takes its write back](bucket-versions.md).
+
+## A write through a descriptor that was open on another machine
+
+A program on an NFS client opens a file, and does not write. Tine, on another client, replaces the file, and after any time that it may choose, deletes the old one. Then the program writes.
+
+Until then, this history differs from one with no such program only in that client's memory and, with NFSv4, the server's table of opens. NFSv3 has no open at all. NFSv4 has no operation that lists others' opens. Its share reservations and delegations would
+conflict with one, but Linux has no flag of `open` that asks for the first, and a server may withhold the second for any reason, so a refused lease says nothing. So Tine must keep every replaced file for ever, or
+delete one that may be open. It [watches](file-servers.md) for up to a day. `mv` gives the program no time at all.
+
+## All the nodes are put back together
+
+`test/bugs/core/A-three-nodes-put-back-together-lose-an-object-and-say-nothing`
+
+This breaks a stated assumption: that `fsync` is honest, and one disk is lost at a time. Every copy of the write's record is destroyed, and a blob does not say which key it was for, so the write cannot be had back. The question is whether it can be noticed.
+
+A write stores its blob, commits in its shard, and is acknowledged. Take two histories with the same copy of the disks, made just before the commit:
+
+1. The write commits and is acknowledged. The nodes are put back to the copy.
+2. All the nodes lose power just before the commit, and start again.
+
+The disks are the same, and so are the stores and the database, unless something was written to them between the commit and the acknowledgement. In the second history the nodes must start, since nothing was lost. So they start in the first.
+
+| Witness | Why it fails |
+|---|---|
+| A blob that no version points into | Both histories have it. Every crash under load leaves some. A delete, a rename, a copy and an empty object have no blob at all. |
+| A blob whose name has its node's count of disk writes | The count is from before the commit, so both histories have that too. |
+| A heartbeat | The reclaimer's cuts are one, every two seconds, which is why a longer step back is refused. A faster one narrows the window and cannot close it: the write may come just after a beat. |
+| A write to the database or a store after each commit, before its acknowledgement | It tells the two apart, and nothing else does. |
+
+So noticing is possible, at the price of a second durable commit in another system within every write of a file or object. Writes would then stop whenever that system does, or else go unwitnessed just when machines are being restored.
+A cluster of one node pays that, as long as the database answers, since for it one disk put back is within the assumption. A larger one has two other witnesses for each disk, and does not.
