@@ -28,9 +28,12 @@ require github.com/bmatcuk/doublestar/v4 v4.10.7
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/aymanbagabas/go-udiff v0.4.2
+	github.com/container-storage-interface/spec v1.14.0
 	github.com/go-git/go-git/v5 v5.19.4
 	github.com/lib/pq v1.12.3
 	golang.org/x/net v0.62.0
+	google.golang.org/grpc v1.86.0
+	k8s.io/kubelet v0.34.3
 )
 
 require (
@@ -45,6 +48,7 @@ require (
 	github.com/pjbgf/sha1cd v0.8.0 // indirect
 	github.com/sergi/go-diff v1.3.2-0.20230802210424-5b0b94c5c0d3 // indirect
 	golang.org/x/crypto v0.59.0 // indirect
+	google.golang.org/genproto/googleapis/rpc v0.0.0-20261221170044-6871568f69e5 // indirect
 	gopkg.in/warnings.v0 v0.1.2 // indirect
 )
 

@@ -15,7 +15,15 @@ type Released struct {
 // Release takes the branch back from its local mount, which then fails every call. Unless
 // that mount answers within two seconds, whatever it had not acknowledged is lost.
 func (f *Files) Release(ctx context.Context) (Released, error) {
-	reply, err := filewire.Call(ctx, f.session, filewire.DisownCall, 0)
+	return released(filewire.Call(ctx, f.session, filewire.DisownCall, 0))
+}
+
+// ReleaseIfSilent is Release, but only from a mount that says nothing for 20 seconds. Otherwise From is empty.
+func (f *Files) ReleaseIfSilent(ctx context.Context) (Released, error) {
+	return released(filewire.Call(ctx, f.session, filewire.EvictCall, filewire.None{}))
+}
+
+func released(reply *filewire.DisownReply, err error) (Released, error) {
 	if err != nil {
 		return Released{}, err
 	}

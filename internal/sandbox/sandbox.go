@@ -6,7 +6,7 @@
 //	env             the branch's variables, for a shell that sees the directory at /run/tine
 //	branch.json     the same, for Bridge
 //
-// It holds the branch's credentials and no others. Only its maker can add to it, or remove from it.
+// It holds the branch's credentials and no others.
 package sandbox
 
 import (
@@ -188,7 +188,9 @@ func (s *Sandbox) Close() (err error) {
 		err = mount.Unmount(s.mounted.Dir)
 	}
 	for _, name := range s.made {
-		err = errors.Join(err, os.Remove(s.path(name)))
+		if left := os.Remove(s.path(name)); !errors.Is(left, os.ErrNotExist) {
+			err = errors.Join(err, left)
+		}
 	}
 	return err
 }

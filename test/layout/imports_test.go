@@ -24,6 +24,7 @@ const (
 // directory, and from any directory on a later line.
 var layers = [][]string{
 	{"cmd"},
+	{"internal/csi"},
 	{"internal/dev", "internal/bench", "internal/ops/export", "internal/sandbox"},
 	{"client"},
 	{"internal/node", "internal/standin"},
@@ -108,6 +109,7 @@ func TestEachDependencyHasItsOwners(t *testing.T) {
 		"internal/standin":          {"internal/standin", "internal/dev", "cmd"},
 		"github.com/hanwen/go-fuse": {"internal/files/mount"},
 		"github.com/go-git":         {"internal/protocol/merge/combine/gitrepo"},
+		"google.golang.org/grpc":    {"internal/csi"},
 		"go.etcd.io/raft":           {"internal/consensus"},
 		"github.com/pganalyze":      {"internal/rows", "internal/door/sql"},
 		"github.com/jackc":          {"internal/rows", "internal/door/sql", "internal/standin", "internal/bench", "internal/dev"},

@@ -60,6 +60,7 @@ func (d *Door) Register(s *rpc.Server) {
 	handle(d, s, filewire.AttendCall, d.attend)
 	handle(d, s, filewire.AnswerCall, d.answer)
 	handle(d, s, filewire.DisownCall, d.disown)
+	handle(d, s, filewire.EvictCall, d.evict)
 }
 
 type handler[Body, Reply any] = func(context.Context, branch.Access, *Body) (*Reply, error)

@@ -66,6 +66,13 @@ func (d *Door) disown(ctx context.Context, access branch.Access, leaving *filewi
 	return owner.Disown(ctx, d.index, access.View, *leaving)
 }
 
+func (d *Door) evict(ctx context.Context, access branch.Access, _ *filewire.None) (*filewire.DisownReply, error) {
+	if err := d.pacer.Spend(ctx, access.View.Branch, pace.Read); err != nil {
+		return nil, err
+	}
+	return owner.Evict(ctx, d.index, access.View)
+}
+
 // caughtUp has the branch's owner send its changes before fn reads, unless the request is exempt. It waits outside the node's turns.
 func caughtUp[Body, Reply any](d *Door, exempt func(*Body) bool, fn handler[Body, Reply]) handler[Body, Reply] {
 	return func(ctx context.Context, access branch.Access, body *Body) (*Reply, error) {

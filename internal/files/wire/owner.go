@@ -15,7 +15,12 @@ const (
 	RoomCall   rpc.Method[Request[None], Room]             = "file/1/room"
 	// DisownCall gives up the branch of the owner that it names. With no owner, it takes the branch from whoever has it.
 	DisownCall rpc.Method[Request[Owner], DisownReply] = "file/1/disown"
+	// EvictCall takes the branch from an owner only if that stays silent for EvictAfter.
+	EvictCall rpc.Method[Request[None], DisownReply] = "file/1/evict"
 )
+
+// EvictAfter is several times what an owner needs to leave a dead node for another.
+const EvictAfter = 20 * time.Second
 
 // AttendWait is the longest that AttendCall waits for news.
 const AttendWait = 3 * time.Second

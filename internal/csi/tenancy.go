@@ -1,0 +1,83 @@
+package csi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+
+	"github.com/tinedb/tine/api"
+	"github.com/tinedb/tine/client"
+	"github.com/tinedb/tine/internal/base/retry"
+)
+
+// tenancy is a volume's hold on its branch. A fork that goes with its pod has a time to live, which is
+// renewed from here. So it ends by itself if the machine dies, with nobody else needing the pod's token.
+type tenancy struct {
+	branch       client.Branch
+	cluster      *client.Client
+	stopRenewing context.CancelFunc // nil for a branch that outlives the pod
+}
+
+// begin opens or makes a volume's branch, with the volume's token.
+func begin(ctx context.Context, url string, v *volume) (t *tenancy, err error) {
+	t = &tenancy{}
+	// A secret that was made from a file often ends in a newline.
+	if t.cluster, err = client.New(client.Config{URL: url, Token: strings.TrimSpace(v.Token)}); err != nil {
+		return nil, err
+	}
+	defer t.cluster.Close()
+	if v.From != "" {
+		return t, t.fork(ctx, v)
+	}
+	t.branch, err = t.cluster.Branch(ctx, v.Branch)
+	if err == nil && v.ReadOnly && !t.branch.Snapshot {
+		err = client.ErrInvalid.Withf(`%s can be written with the volume's credentials; for a readOnly volume name a snapshot, or use "from"`, v.Branch)
+	}
+	return t, err
+}
+
+func (t *tenancy) fork(ctx context.Context, v *volume) error {
+	forks, err := t.cluster.Branches(ctx, api.ForkRequest{Name: v.name(), From: v.From, Snapshot: v.ReadOnly, TTLSeconds: v.TTL.Seconds(), Labels: v.Labels})
+	switch {
+	case err == nil:
+		t.branch = forks[0]
+	case errors.Is(err, client.ErrExists): // the machine has restarted, or an earlier call got this far
+		t.branch, err = t.cluster.Branch(ctx, v.name())
+	}
+	if err != nil {
+		return err
+	}
+	ctx, t.stopRenewing = context.WithCancel(ctx)
+	go func() {
+		for again := true; again; again = retry.Sleep(ctx, v.TTL/4) {
+			err := t.cluster.Renew(ctx, api.RenewRequest{Branches: []string{t.branch.Name}, TTLSeconds: v.TTL.Seconds()})
+			if err != nil && ctx.Err() == nil {
+				slog.Warn("could not renew a pod's fork", "branch", t.branch.Name, "error", err)
+			}
+			if errors.Is(err, client.ErrNotFound) {
+				return
+			}
+		}
+	}()
+	return nil
+}
+
+// pause leaves a fork to its time to live.
+func (t *tenancy) pause() {
+	if t.stopRenewing != nil {
+		t.stopRenewing()
+	}
+	t.cluster.Close()
+}
+
+// end discards a fork that goes with the pod. If the cluster is away, or the token may not, its time to live does.
+func (t *tenancy) end(ctx context.Context) {
+	defer t.pause()
+	if t.stopRenewing == nil {
+		return
+	}
+	if err := t.cluster.Discard(ctx, api.DiscardRequest{Branches: []string{t.branch.Name}}); err != nil {
+		slog.Warn("a pod's fork is left to expire", "branch", t.branch.Name, "error", err)
+	}
+}
