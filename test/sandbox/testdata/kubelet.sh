@@ -95,7 +95,7 @@ start_kubernetes() {
 }
 
 # What the pod runs. It waits for the test between its two halves.
-cat >make <<'EOF'
+cat >./make <<'EOF'
 #!/bin/sh -e
 echo "pod: user $(id -u), $(grep CapEff /proc/self/status), ${TINE_TOKEN-no token}, $(cat task)"
 exec 3>open
