@@ -32,6 +32,17 @@ func TestMainsLaterOperatorIsJudgedBeforeItRuns(t *testing.T) {
 	require.Equal(t, "1", s.must(`SELECT count(*) FROM t WHERE code < 'b'`))
 }
 
+func TestARangeTypeOutdatesNoTranslation(t *testing.T) {
+	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)`, Options{})
+	s := w.open(w.fork(w.root))
+	const sql = `SELECT string_agg(r::text, ' ' ORDER BY r::text) FROM (TABLE t) r`
+	require.Equal(t, "(1)", s.must(sql))
+	space := s.branch.space
+	w.main.script(`CREATE TYPE span AS RANGE (subtype = float8)`)
+	require.Equal(t, "(1)", s.must(sql+" WHERE true")) // the check runs in planning
+	require.False(t, space.dropped.Load())
+}
+
 func TestAVariablesFieldNeverBecomesMainsLaterFunction(t *testing.T) {
 	w := newWorld(t, `CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2);
 		CREATE FUNCTION one(x t) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN (x).n || (x).later; END';

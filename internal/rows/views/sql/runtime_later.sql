@@ -38,13 +38,15 @@ DO $$ BEGIN
 END $$;
 
 -- Stands for the operators and casts that are not PostgreSQL's own, as far as a bind.Reach goes.
+-- The cast that comes with each range type joins two new types, and so displaces nothing. Reclaim drops copies of such types at any time.
 CREATE OR REPLACE FUNCTION tine_run.callers(reach int) RETURNS int8
 LANGUAGE plpgsql VOLATILE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT coalesce(bit_xor(hashtextextended(caller, 0)), 0) FROM (
         SELECT concat_ws(' ', oid, (SELECT nspname FROM pg_namespace n WHERE n.oid = oprnamespace), oprcode::oid) FROM pg_operator
         WHERE oid >= 16384 AND (reach = 3 OR reach = 2 AND oprname IN (SELECT oprname FROM pg_operator WHERE oid < 16384))
-        UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384 AND (reach > 1 OR greatest(castsource, casttarget) < 16384)) own (caller));
+        UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384 AND (reach > 1 OR greatest(castsource, casttarget) < 16384)
+            AND (castsource, casttarget) NOT IN (SELECT rngtypid, rngmultitypid FROM pg_range)) own (caller));
 END $$;
 
 -- The error has the door translate the statement again, in a new space.
