@@ -1,7 +1,6 @@
 # Each target installs what it needs. To test some packages only: make test PACKAGES=./test/cli
-PACKAGES ?= ./...
 
-.PHONY: build demo test test-go test-bugs chaos chaos-planted promises lint dist clean
+.PHONY: build demo test test-bugs chaos chaos-planted promises lint dist clean
 
 build:
 	scripts/with build go build -o bin/tine ./cmd/tine
@@ -10,11 +9,8 @@ build:
 demo: $(if $(wildcard go.mod),build)
 	scripts/with demo scripts/demo
 
-# The cases come after the other tests and not beside them, since many wait on clocks.
+# With no PACKAGES, the cases of test/bugs too, as root.
 test:
-	$(MAKE) -j1 --keep-going test-go $(if $(filter ./...,$(PACKAGES)),test-bugs)
-
-test-go:
 	scripts/with test scripts/test $(PACKAGES)
 
 # As root. For some only: make test-bugs CASES='merges/A-*'

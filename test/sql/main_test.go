@@ -2,10 +2,13 @@
 package sql
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"hash/crc32"
 	"net/url"
 	"os"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -26,19 +29,38 @@ func TestMain(m *testing.M) {
 // half, if "1" or "2", runs only that half of the tests, so that two versions of PostgreSQL can share them.
 var half = os.Getenv("TINE_TEST_HALF")
 
+// shard, if "N/OF", runs only that share of them, so that several processes can, each with a cluster of its own.
+var shard = cmp.Or(os.Getenv("TINE_TEST_SHARD"), "1/1")
+
 // whole lists the tests that both halves run.
 var whole = map[string]bool{"TestIntrospection": true}
 
-// share skips the tests of the other half. The two shapes of a script, or targets of a merge, go to different halves.
+// taken lists the tests that fell to this process. It is the only one to see their subtests, and so must run them all.
+var taken sync.Map
+
+// share skips the tests of other halves and shards. The two shapes of a script, or targets of a merge, go to different halves.
 func share(t testing.TB) {
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, ok := taken.Load(name); ok {
+			return
+		}
+	}
 	name, second := strings.CutSuffix(t.Name(), "/deep")
 	if !second {
 		name, second = strings.CutSuffix(name, "/branch")
 	}
 	name = strings.TrimSuffix(strings.TrimSuffix(name, "/shallow"), "/main")
-	if half != "" && !whole[name] && (crc32.ChecksumIEEE([]byte(name))%2 == 0 == second) != (half == "1") {
+	sum := crc32.ChecksumIEEE([]byte(name))
+	if half != "" && !whole[name] && (sum%2 == 0 == second) != (half == "1") {
 		t.Skip("the other half runs it")
 	}
+	var n, of uint32
+	_, err := fmt.Sscanf(shard, "%d/%d", &n, &of)
+	require.True(t, err == nil && n >= 1 && n <= of, "TINE_TEST_SHARD is %q, and not N/OF", shard)
+	if sum/2%of != n-1 {
+		t.Skip("another shard runs it")
+	}
+	taken.Store(t.Name(), true)
 }
 
 var twin sync.Once
