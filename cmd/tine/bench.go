@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/bench"
 	"github.com/tinedb/tine/internal/dev"
+	"github.com/tinedb/tine/internal/door/relay"
 )
 
 // benchFlags are those that all of bench's workloads share.
@@ -72,6 +74,9 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	// --mount counts what mounts cost a rollout, and makes nothing faster. It is off so that the benchmark needs no FUSE. Turn it on for figures
 	// to set beside those of docs/performance.md. See journal/mount-cpu.md.
 	flags.BoolVar(&f.mount, "mount", false, "reach files through FUSE mounts, and not the Go client")
+	// --fair costs Tine more, and makes nothing faster. It is off so that the standard rollout stays comparable between commits. Turn it on to see
+	// what applications would meet; scripts/bench-fair does, on attached data. See journal/fair-rollout.md.
+	flags.BoolVar(&f.config.Fair, "fair", false, "make the calls as applications do: in transactions, in binary, and by way of the relay")
 	// As jsonFlag.
 	flags.Bool("json", false, "print JSON")
 }
@@ -108,6 +113,11 @@ func (f *benchFlags) run(workload func(*cobra.Command, *bench.Bench) error) func
 			}
 			defer end()
 		}
+		if f.config.Fair {
+			if err := f.useRelay(cmd); err != nil {
+				return err
+			}
+		}
 		b, err := bench.Open(cmd.Context(), f.config)
 		if err != nil {
 			return err
@@ -137,6 +147,34 @@ func (f *benchFlags) useMounts(cmd *cobra.Command) (end func(), err error) {
 		return mounted.Dir, unmount, nil
 	}
 	return end, nil
+}
+
+// useRelay sends SQL and S3 calls through the relay, as `tine env` does for a cluster on other machines, and counts its CPU time.
+func (f *benchFlags) useRelay(cmd *cobra.Command) error {
+	doorsFlag(cmd)
+	if err := cmd.Flags().Set("doors", "relayed"); err != nil {
+		return err
+	}
+	f.config.Relay = func(b client.Branch) (database, s3 string, err error) {
+		environ, err := environment(cmd, b)
+		for _, entry := range environ {
+			switch name, value, _ := strings.Cut(entry, "="); name {
+			case "DATABASE_URL":
+				database = value
+			case "AWS_ENDPOINT_URL":
+				s3 = value
+			}
+		}
+		return database, s3, err
+	}
+	trunk, err := f.config.Client.Branch(cmd.Context(), "main")
+	if err == nil {
+		_, _, err = f.config.Relay(trunk) // which starts the process
+	}
+	if len(f.config.Servers) > 0 {
+		f.config.Servers = append(f.config.Servers, bench.Helpers(relay.ServerCommand)...)
+	}
+	return err
 }
 
 // conclude prints a workload's result. One that was interrupted prints what it has.

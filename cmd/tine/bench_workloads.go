@@ -5,20 +5,32 @@ import (
 	"errors"
 	"io"
 	"os"
+	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tinedb/tine/client"
 	"github.com/tinedb/tine/internal/bench"
 )
 
 func benchLoad(shared *benchFlags) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "load",
-		Short: "Generate the data in main, and run nothing",
+		Short: "Generate the data in main, or in plain stores, and run nothing",
 		Args:  arguments(0, 0),
-		RunE:  shared.run(func(*cobra.Command, *bench.Bench) error { return nil }),
 	}
+	plain := plainFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if plain.Database == "" {
+			return shared.run(func(*cobra.Command, *bench.Bench) error { return nil })(cmd, args)
+		}
+		if err := shared.complete(cmd); err != nil {
+			return err
+		}
+		return bench.LoadPlain(cmd.Context(), shared.config, *plain)
+	}
+	return cmd
 }
 
 func benchSum(shared *benchFlags) *cobra.Command {
@@ -49,10 +61,23 @@ func benchForks(shared *benchFlags) *cobra.Command {
 		Short: "Time a burst of forks, with one call for each",
 		Args:  arguments(0, 0),
 		RunE: shared.run(func(cmd *cobra.Command, b *bench.Bench) error {
-			result, err := b.RunForks(cmd.Context(), pace, ready)
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			forker := exec.CommandContext(cmd.Context(), program, "bench", "forks", "forker")
+			forker.Cancel = func() error { return forker.Process.Signal(os.Interrupt) } // so that it still names the forks that it has made
+			forker.Stderr = cmd.ErrOrStderr()
+			result, err := b.RunForks(cmd.Context(), pace, ready, forker)
 			return conclude(cmd, result, result.Outcome, err, func(w io.Writer) { printRate(w, "fork", result) })
 		}),
 	}
+	cmd.AddCommand(&cobra.Command{
+		Use: "forker", Hidden: true, Args: cobra.NoArgs,
+		RunE: withClient(func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			return bench.ServeForks(cmd.Context(), c, cmd.InOrStdin(), cmd.OutOrStdout())
+		}),
+	})
 	paceFlags(cmd, &pace, bench.Pace{Count: 8192, Over: 5 * time.Second, Clients: 256})
 	// --ready times a fork up to its first reads and writes, and makes nothing faster. It is off so that the fork alone is timed. Turn it on to
 	// see how soon a rollout can work. See journal/readiness.md.

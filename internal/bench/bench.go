@@ -31,6 +31,10 @@ type Config struct {
 	Progress    io.Writer // gets a line every few seconds
 	// Mount, if set, puts a branch's tree in a directory. Otherwise files go through the Go client.
 	Mount func(client.Branch) (dir string, unmount func(), err error)
+	// Fair makes the calls as applications do: see fair.go.
+	Fair bool
+	// Relay, if set, gives the database's URL and the S3 endpoint by which stock clients reach a branch.
+	Relay func(client.Branch) (database, s3 string, err error)
 }
 
 // Bench is one run.
@@ -40,6 +44,7 @@ type Bench struct {
 
 	data    *model.Dataset
 	sql     statements
+	mix     []card
 	main    client.Branch
 	tracks  []track
 	lanes   chan int // those that this process drives, and no rollout holds
@@ -91,7 +96,11 @@ func prepare(config Config) (*Bench, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Bench{Config: config, Outcome: newOutcome(), data: data, sql: statementsFor(data.Name())}, nil
+	b := &Bench{Config: config, Outcome: newOutcome(), data: data, sql: statementsFor(data.Name()), mix: standardMix}
+	if config.Fair {
+		b.mix = fairMix
+	}
+	return b, nil
 }
 
 // Open loads the dataset into main unless it is there, and returns a bench for one workload.

@@ -2,10 +2,11 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"os/exec"
 	"slices"
+	"sync"
 	"time"
-
-	"github.com/tinedb/tine/api"
 )
 
 // Rate is the outcome of a run of calls of one kind.
@@ -18,7 +19,10 @@ type Rate struct {
 
 // RunForks forks main with one call for each fork, while writers change it. With ready, it
 // forks a prepared branch instead, and makes one read and one write in each store of each fork.
-func (b *Bench) RunForks(ctx context.Context, pace Pace, ready bool) (Rate, error) {
+//
+// The calls are made by another process, which forker starts and which runs ServeForks. Here they would
+// queue behind this one's reads, writes and mounts, and be timed as waits for Tine.
+func (b *Bench) RunForks(ctx context.Context, pace Pace, ready bool, forker *exec.Cmd) (Rate, error) {
 	result := Rate{Outcome: b.Outcome, Calls: pace.Count}
 	parent := b.open(b.main, nil)
 	if ready {
@@ -38,17 +42,29 @@ func (b *Bench) RunForks(ctx context.Context, pace Pace, ready bool) (Rate, erro
 
 	names, sessions := make([]string, pace.Count), make([]*session, pace.Count)
 	servers, stopWriters := measure(b.Servers), b.writeMain(ctx, b.Times)
-	result.Seconds = pace.Run(ctx, func(n int, due time.Time) {
-		forks, err := b.fork(ctx, due, api.ForkRequest{From: parent.name})
-		if err == nil {
-			names[n] = forks[0].Name
+	var working sync.WaitGroup
+	start := time.Now()
+	err := orderForks(forker, forkOrder{b.Size.Seed, parent.name, pace}, func(fork forked) {
+		if fork.N == 0 {
+			start = fork.Due
 		}
-		if err == nil && ready {
-			sessions[n] = b.open(forks[0], parent.state.Fork())
-			_, err = sessions[n].getReady(ctx, due)
+		if fork.Failure != "" {
+			b.fail(ctx, errors.New(fork.Failure))
+			return
 		}
-		b.fail(ctx, err)
+		b.Times.Add("fork", fork.Wait)
+		names[fork.N] = fork.Branch.Name
+		if ready {
+			working.Go(func() {
+				sessions[fork.N] = b.open(fork.Branch, parent.state.Fork())
+				_, err := sessions[fork.N].getReady(ctx, fork.Due)
+				b.fail(ctx, err)
+			})
+		}
 	})
+	b.fail(ctx, err)
+	working.Wait()
+	result.Seconds = time.Since(start).Seconds()
 	stopWriters()
 	result.Servers = measure(b.Servers).since(servers)
 

@@ -20,8 +20,8 @@ type card struct {
 	write bool
 }
 
-// mix is the standard rollout. It opens with one of each of the first readyCards: a read and a write in each store.
-var mix = []card{
+// standardMix is the standard rollout. It opens with one of each of the first readyCards: a read and a write in each store.
+var standardMix = []card{
 	{250, model.Order, (*session).readRow, false},
 	{model.Writes[model.Order], model.Order, (*session).write, true},
 	{400, model.File, (*session).readFile, false},
@@ -51,7 +51,7 @@ const readyCards = 6
 // deal returns the indexes in mix of one rollout's operations, in order.
 func (s *session) deal() []byte {
 	var opening, rest []byte
-	for i, card := range mix {
+	for i, card := range s.mix {
 		hand := slices.Repeat([]byte{byte(i)}, card.count)
 		if i < readyCards {
 			opening, hand = append(opening, hand[0]), hand[1:]
@@ -64,6 +64,7 @@ func (s *session) deal() []byte {
 
 // getReady mounts, connects, and makes a rollout's opening. It returns the operations that are left.
 func (s *session) getReady(ctx context.Context, due time.Time) ([]byte, error) {
+	s.transacts = s.Fair
 	if err := s.mount(); err != nil {
 		return nil, err
 	}
@@ -80,16 +81,21 @@ func (s *session) getReady(ctx context.Context, due time.Time) ([]byte, error) {
 
 // writeAll makes a rollout's writes, without its reads.
 func (s *session) writeAll(ctx context.Context) error {
-	return s.play(ctx, slices.DeleteFunc(s.deal(), func(i byte) bool { return !mix[i].write }))
+	return s.play(ctx, slices.DeleteFunc(s.deal(), func(i byte) bool { return !s.mix[i].write }))
 }
 
 func (s *session) play(ctx context.Context, cards []byte) error {
 	for _, i := range cards {
-		if err := mix[i].run(s, ctx, mix[i].kind, s.draw(mix[i].kind)); err != nil {
+		card := s.mix[i]
+		err := card.run(s, ctx, card.kind, s.draw(card.kind))
+		if err == nil && card.kind < model.File {
+			err = s.counted(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.finish(ctx)
 }
 
 // draw returns a Zipf key. About one in thirty is of an item, file or object that does not exist.
@@ -149,9 +155,7 @@ func (s *session) placeOrder(ctx context.Context, _ model.Kind, customer model.K
 		return s.place(ctx, strconv.Itoa(model.House))
 	}
 	s.lane.noted = true
-	return s.do(ctx, "row update", func(ctx context.Context, again bool) error {
-		return s.commit(ctx, again, s.trackTo(s.lane.track, s.lane.step))
-	})
+	return s.change(ctx, func(bool) change { return s.trackTo(s.lane.track, s.lane.step) })
 }
 
 // read checks the whole of one record.

@@ -17,7 +17,7 @@ type Plain struct {
 }
 
 func (b *Bench) openPlain(stores Plain) *session {
-	only := route{stores.Database, S3Client(stores.Endpoint, stores.Region, stores.Key, stores.Secret), stores.Bucket}
+	only := route{database: stores.Database, s3: S3Client(stores.Endpoint, stores.Region, stores.Key, stores.Secret), bucket: stores.Bucket}
 	s := b.newSession("plain", func(int) route { return only }, dirTree(stores.Dir), b.data.At(make(model.Cut, b.data.Tracks())))
 	s.unchecked = true
 	return s
@@ -25,6 +25,15 @@ func (b *Bench) openPlain(stores Plain) *session {
 
 func (b *Bench) loadPlain(ctx context.Context, stores Plain) error {
 	return b.load(ctx, func(int) *session { return b.openPlain(stores) })
+}
+
+// LoadPlain generates the dataset in plain stores, to which Tine can then be attached.
+func LoadPlain(ctx context.Context, config Config, stores Plain) error {
+	b, err := prepare(config)
+	if err != nil {
+		return err
+	}
+	return b.loadPlain(ctx, stores)
 }
 
 // RunPlain loads plain stores, and makes the reads and writes of count rollouts there, clients at a time.

@@ -53,7 +53,7 @@ type Result struct {
 type rolloutRun struct {
 	*Bench
 	Rollouts
-	verified, merged, live, peak atomic.Int64
+	started, verified, merged, live, peak atomic.Int64
 	// recent also gets the reads and writes, until the next sample.
 	recent atomic.Pointer[Times]
 }
@@ -211,13 +211,23 @@ func (r *rolloutRun) rollout(ctx context.Context, s *session, due time.Time) err
 			return err
 		}
 	}
+	play := s.play
+	if r.Fair && r.started.Add(1)%holderEvery == 0 {
+		play = s.playAndHold
+	}
 	for turn := range slices.Chunk(cards, len(cards)/turns+1) {
 		s.due = time.Now().Add(time.Duration(s.random.Float64() * 2 * float64(r.Think)))
 		sleep(ctx, time.Until(s.due))
-		s.turn, s.recent = s.turn+1, r.recent.Load()
-		if err := s.play(ctx, turn); err != nil {
+		if err := s.finish(ctx); err != nil {
 			return err
 		}
+		s.turn, s.recent = s.turn+1, r.recent.Load()
+		if err := play(ctx, turn); err != nil {
+			return err
+		}
+	}
+	if err := s.finish(ctx); err != nil {
+		return err
 	}
 	if s.lane != nil {
 		if err := r.merge(ctx, s, time.Now()); err != nil {

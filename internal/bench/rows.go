@@ -18,10 +18,19 @@ func (s *session) query(ctx context.Context, sql string, args ...any) (result []
 		return nil, err
 	}
 	options := []any{pgx.QueryResultFormats{pgx.TextFormatCode}}
+	if s.Fair {
+		options, args = nil, typed(args)
+	}
 	if s.unprepared {
 		options = append(options, pgx.QueryExecModeSimpleProtocol)
 	}
 	rows, _ := conn.Query(ctx, sql, append(options, args...)...)
+	if s.Fair {
+		return pgx.CollectRows(rows, func(row pgx.CollectableRow) (model.Row, error) {
+			values, err := row.Values()
+			return printed(values), err
+		})
+	}
 	for rows.Next() {
 		row := make(model.Row, len(rows.RawValues()))
 		for i, value := range rows.RawValues() {
@@ -121,7 +130,7 @@ func (s *session) trackTo(track int, step uint32) change {
 	return change{"row update", 1, s.sql.setTrack, []any{track, int64(step)}}
 }
 
-// commit makes changes in one transaction.
+// commit sends changes together. They are a transaction of their own, unless the session has one open.
 func (s *session) commit(ctx context.Context, again bool, changes ...change) error {
 	conn, err := s.conn(ctx)
 	if err != nil {
@@ -129,6 +138,9 @@ func (s *session) commit(ctx context.Context, again bool, changes ...change) err
 	}
 	var batch pgx.Batch
 	for _, c := range changes {
+		if s.Fair {
+			c.args = typed(c.args)
+		}
 		batch.Queue(c.sql, c.args...)
 	}
 	results := conn.SendBatch(ctx, &batch)
@@ -146,15 +158,22 @@ func (s *session) commit(ctx context.Context, again bool, changes ...change) err
 }
 
 func (s *session) writeRow(ctx context.Context, record model.Record) error {
-	return s.do(ctx, s.changeTo(record, false).name, func(ctx context.Context, again bool) error {
-		return s.commit(ctx, again, s.changeTo(record, again))
-	})
+	return s.change(ctx, func(again bool) change { return s.changeTo(record, again) })
+}
+
+// change makes one write, whose statement depends on whether it may have run before.
+func (s *session) change(ctx context.Context, statement func(again bool) change) error {
+	s.begin()
+	err := s.do(ctx, statement(false).name, func(ctx context.Context, again bool) error { return s.commit(ctx, again, statement(again)) })
+	s.wrote(statement(true))
+	return err
 }
 
 // place adds an order with a generated key.
 func (s *session) place(ctx context.Context, customer string) error {
 	order := s.data.Row(model.Record{Kind: model.Order, Key: model.Key(s.random.Uint32()), Rev: s.freshRev()})
 	order[1] = customer
+	s.begin()
 	return s.do(ctx, "row insert", func(ctx context.Context, again bool) error {
 		if again && !s.unchecked {
 			if _, err := s.query(ctx, s.sql.unplace, customer, order[5]); err != nil {
@@ -170,6 +189,7 @@ func (s *session) place(ctx context.Context, customer string) error {
 		}
 		order[0] = ids[0][0]
 		s.state.Place(order)
+		s.wrote(change{sql: s.sql.placeAgain, args: []any{order[0], order[1], order[2], order[3], order[4], order[5]}})
 		return nil
 	})
 }

@@ -36,6 +36,7 @@ type route struct {
 	database string
 	s3       *s3.Client
 	bucket   string
+	err      error // why there is none
 }
 
 var s3Transport = &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 1024, IdleConnTimeout: time.Minute}}
@@ -63,6 +64,8 @@ type session struct {
 
 	unprepared bool // send reads as plain text
 	unchecked  bool // others write the same stores, so no answer is wrong
+	transacts  bool // write rows inside transactions
+	pending    *transaction
 
 	routes  func(n int) route // the nth is tried after n failures
 	failed  int
@@ -77,7 +80,12 @@ type session struct {
 func (b *Bench) open(branch client.Branch, state *model.Branch) *session {
 	routes := func(n int) route {
 		via := branch.Via(n)
-		return route{via.DatabaseURL(), S3Client(via.S3Endpoint(), via.Doors.Region, via.Credentials.User, via.Credentials.Secret), via.Doors.Bucket}
+		way, endpoint := route{database: via.DatabaseURL(), bucket: via.Doors.Bucket}, via.S3Endpoint()
+		if b.Relay != nil {
+			way.database, endpoint, way.err = b.Relay(via)
+		}
+		way.s3 = S3Client(endpoint, via.Doors.Region, via.Credentials.User, via.Credentials.Secret)
+		return way
 	}
 	s := b.newSession(branch.Name, routes, doorTree{client.OpenFiles(branch.Doors, branch.Credentials)}, state)
 	s.branch = branch
@@ -100,10 +108,16 @@ func (s *session) conn(ctx context.Context) (_ *pgx.Conn, err error) {
 			*conn, err = pgx.ConnectConfig(ctx, config)
 		}
 	}
+	if err == nil {
+		err = s.resume(ctx)
+	}
 	return *conn, err
 }
 
 func (s *session) close() {
+	if s.pending != nil {
+		s.pending.begun = false
+	}
 	for i, conn := range s.conns {
 		if conn != nil {
 			_ = conn.Close(context.Background())
@@ -157,7 +171,10 @@ func (s *session) do(ctx context.Context, name string, op func(ctx context.Conte
 		start = time.Now()
 	}
 	for attempt := 0; ; attempt++ {
-		err := op(ctx, attempt > 0 || s.unchecked)
+		err := s.route.err
+		if err == nil {
+			err = op(ctx, attempt > 0 || s.unchecked)
+		}
 		if err == nil || s.unchecked && errors.As(err, new(mismatch)) {
 			wait := time.Since(start)
 			s.times.Add(name, wait)
@@ -177,8 +194,8 @@ func (s *session) do(ctx context.Context, name string, op func(ctx context.Conte
 
 func passing(err error) bool {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-		// Connection, rollback, resources, operator and system errors, and a lock timeout.
-		return strings.Contains("08 40 53 57 58", refusal.Code[:2]) || refusal.Code == "55P03"
+		// Connection, rollback, resources, operator and system errors, a lock timeout, and an idle transaction that was ended.
+		return strings.Contains("08 40 53 57 58", refusal.Code[:2]) || refusal.Code == "55P03" || refusal.Code == "25P03"
 	}
 	if status := httpStatus(err); status != 0 {
 		return status >= http.StatusInternalServerError

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tinedb/tine/api"
 	"github.com/tinedb/tine/internal/bench/model"
 )
@@ -147,6 +149,9 @@ func (b *Bench) writeMain(ctx context.Context, times *Times) (stop func()) {
 	for writer := range model.Writers {
 		if b.MainRate > 0 && b.drives(writer) {
 			s := b.open(b.main.Via(writer), b.data.At(make(model.Cut, len(b.tracks))))
+			if b.Fair {
+				s.conns = make([]*pgx.Conn, mainClients/model.Writers)
+			}
 			gap := time.Duration(float64(time.Second) * rowsPerStep * model.Writers / b.MainRate)
 			writers.Go(func() {
 				defer s.close()
@@ -200,6 +205,7 @@ func (s *session) step(ctx context.Context, writer int, due time.Time, times *Ti
 }
 
 func (s *session) stepRows(ctx context.Context, writer int, step uint32) error {
+	s.turn++ // to its next connection
 	return s.do(ctx, "main rows", func(ctx context.Context, again bool) error {
 		changes := []change{s.trackTo(writer, step)}
 		for kind := range model.File {

@@ -48,6 +48,26 @@ func TestBenchRunsTheStandardMix(t *testing.T) {
 	require.Empty(t, labelled(t, "bench=1"))
 }
 
+func TestBenchRunsTheFairMix(t *testing.T) {
+	result := asJSON[struct {
+		Rollouts, Merged int
+		Times            []bench.Wait
+		Servers          bench.Usage
+	}](t, benchArgs("1", "--fair --rollouts 4 --group 4 --think 0 --merge-every 4")...)
+	require.Equal(t, 4, result.Rollouts)
+	require.Equal(t, 1, result.Merged)
+	require.Positive(t, result.Servers.CPU["tine relay-server"])
+
+	counts := map[string]int64{}
+	for _, wait := range result.Times {
+		counts[wait.Name] = wait.Count
+	}
+	require.EqualValues(t, 4*800, counts["row by key"]+counts["rows by index"]+counts["row join"]+counts["row range"])
+	require.EqualValues(t, 4*200, counts["row aggregate"]+counts["rows sorted"])
+	require.EqualValues(t, 4*150, counts["row insert"]+counts["row update"]+counts["row delete"])
+	require.Greater(t, counts["row commit"], int64(4*150/5))
+}
+
 func TestBenchWorkloads(t *testing.T) {
 	require.Regexp(t, `ready +20 `, shared.Tine(t, benchArgs("1", "forks --count 20 --over 100ms --ready --mount")...))
 	require.Regexp(t, `merge +2 `, shared.Tine(t, benchArgs("1", "merges --count 2 --over 0 --calm 0")...))
